@@ -1,19 +1,34 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 204 are mended, and 9 are open. Most were found by reading version 0.2.
+Each has a page: how it showed, its cause, its fix and its test. 206 are mended, and 24 are open. Most were found by reading version 0.2.
 
 ## Open
 
 | Bug | Class |
 |---|---|
+| [Nodes that were off build on a restored etcd, and the others then accept the loss of what they acknowledged](node_that_saw_less_builds_on_an_old_catalog.md) | lost |
+| [The only seed, emptied while all other nodes are off, answers from an empty cluster and acknowledges writes that are then gone](only_seed_founds_anew_while_all_are_off.md) | lost |
+| [`whatif cluster recover` through a minority that is merely cut off takes back what the living majority acknowledged](recover_through_a_cut_off_minority_wins.md) | lost |
+| [A capture that version 0.2 made with wrong terms gives wrong answers until it is refreshed](captures_of_0_2_keep_wrong_terms.md) | wrong |
 | [Just after a voter was replaced, one old disk and two stopped voters let a node answer without an acknowledged write, for a few seconds](former_quorum_answers_the_old_way.md) | wrong |
 | [CASE does not keep a row from a subquery that a subquery in FROM computes](guard_does_not_reach_into_from.md) | wrong |
+| [An explanation does not hold in PostgreSQL where relaxed SQL cannot name the order of a window's ties](relaxed_sql_still_leaves_ties_open.md) | wrong |
+| [`SERIALIZABLE` commits although a system view that it read has changed](serializable_ignores_system_views.md) | wrong |
+| [sources() gives both of two identical rows where a LIMIT is over a join or under an aggregate](sources_gives_both_twins_over_a_join.md) | wrong |
+| [Two old images of disks and a laggard answer without an acknowledged load while the other two voters are away](two_old_images_answer_the_old_way.md) | wrong |
+| [Once a capture's tables are dropped, a subquery that no row asks for raises its error under a scenario](unasked_subquery_fails_without_its_tables.md) | wrong |
+| [A change whose `WHERE` widens an integer can succeed where PostgreSQL fails](widened_conjunct_is_tested_too_early.md) | wrong |
 | [A parameter without a type gets it from a window's keys, and in PostgreSQL from the select list](window_settles_a_parameter_too_early.md) | wrong |
+| [A stream of inserts keeps `ALTER TABLE` and `PURGE` from ever committing](appends_starve_an_alter.md) | crash |
+| [One user's connections can take all the memory that sessions may keep](one_user_fills_what_sessions_may_keep.md) | crash |
+| [An analyst's capture in `public` makes another user's bare table name fail](analysts_capture_makes_a_bare_name_fail.md) | security |
 | [A scenario that is too large to be gathered can wait more than 2 s longer when nodes fall silent or a link is cut](large_scenario_waits_for_two_paused_nodes.md) | faults |
 | [After a power cut that two of five machines do not survive, a name that was being committed cannot be read](name_unreadable_after_power_cut.md) | faults |
 | [With two nodes in trouble, a read in the simulation took 2.2 s](simulated_read_takes_over_two_seconds.md) | faults |
-| [A retired node that wakes to find itself off the map gives `WI002` at once, and not after the timeout](struck_off_node_refuses_at_once.md) | faults |
+| [`pg_stat_activity` shows a statement without its leading comment](activity_drops_a_leading_comment.md) | refused |
 | [On small nodes under far too many scenarios, a few are refused for memory and not delayed](crowded_scenarios_are_still_refused.md) | refused |
+| [A view or capture that version 0.2 stored fails if its text is now refused](stored_text_of_0_2_is_refused.md) | refused |
+| [Updating a temporary table again and again uses up its user's quota](updated_temporary_table_fills_its_quota.md) | refused |
 | [Some captures cost over ten times their query, and some scenarios are slower than their rerun](costs_pass_their_bounds.md) | slow |
 
 ## Mended: lost data
@@ -68,6 +83,7 @@ Each has a page: how it showed, its cause, its fix and its test. 204 are mended,
 | [The declared type of an array parameter is thrown away, so `= ANY($1)` finds the wrong rows](array_parameter_loses_its_type.md) | A capture made with such a parameter has a variant that version 0.2 does not read. |
 | [With a view in the statement, the baseline over HTTP is the scenario itself](baseline_is_the_scenario.md) | The baseline's audit line has the bare query as its text. |
 | [The baseline over HTTP is of a later snapshot, so others' writes show as the scenario's effect](baseline_reads_another_snapshot.md) |  |
+| [A change with a cast from or to text in its `WHERE` failed where PostgreSQL succeeds, or the reverse](cast_through_text_is_tested_too_early.md) |  |
 | [A real `UPDATE` or `DELETE` missed an error that PostgreSQL raises](change_skips_a_conjunct_that_fails.md) | Conjuncts that are dearer than one that can fail skip no files. |
 | [ORDER BY and LIMIT after a query in parentheses applied to its result](clauses_after_a_parenthesis.md) | A clause that comes twice is now `42601`, as in PostgreSQL. |
 | [`COMMIT AND CHAIN` is not understood](commit_and_chain_is_not_understood.md) |  |
@@ -223,6 +239,7 @@ Each has a page: how it showed, its cause, its fix and its test. 204 are mended,
 | [A voter that needs over 20 s to catch up is begun again for ever](slow_learner_never_votes.md) |  |
 | [A cluster on small disks that it has filled itself never starts again](small_full_disks_never_start_again.md) |  |
 | [A node that had been struck off gave `WI002` at once, for a shuffle](struck_off_node_refuses_a_shuffle_at_once.md) |  |
+| [A retired node that woke to find itself off the map gave `WI002` at once, and not after the timeout](struck_off_node_refuses_at_once.md) |  |
 | [No node could retire while any session had a temporary table](temporary_table_blocks_retiring.md) |  |
 | [A test could take a port's probe for its node, and fail](tests_probe_ports_by_listening.md) |  |
 | [After a restart of all nodes, two that are short of disk keep the catalog down](two_short_disks_keep_the_catalog_down.md) |  |

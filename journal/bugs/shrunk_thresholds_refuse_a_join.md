@@ -9,6 +9,7 @@ Class: refused
 batches share once for each. Compacting or joining the sort's input did not help.
 
 **Fix.** A source is cut into at most 128 shrunk batches, so tables of up to 2,048 rows are cut as finely as before.
+The first fix went by the statistics, which a random test makes up, and a second reader saw that this left that test with large batches.
 
 **Test.** `governing::shrunk_thresholds_do_not_have_a_large_join_refused`.
 

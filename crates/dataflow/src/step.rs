@@ -185,9 +185,11 @@ impl Step {
         let Dataflow { cluster, node, thresholds, .. } = &self.dataflow;
         let shards_here = (cluster.shard_count() as usize).div_ceil(cluster.node_count().max(1));
         let runs_at_once = if shards.is_empty() { 1 } else { shards_here.div_ceil(shards.len()) };
+        let statistics = share_of(statistics(&self.inputs), shards.len() as u64, cluster.shard_count().into());
         table_executor::Options {
             parallelism: if self.is_parallel { node.cores.div_ceil(runs_at_once) } else { 1 },
-            statistics: share_of(statistics(&self.inputs), shards.len() as u64, cluster.shard_count().into()),
+            input_rows: statistics.values().map(|source| source.rows).max().unwrap_or(0),
+            statistics,
             thresholds: *thresholds,
         }
     }

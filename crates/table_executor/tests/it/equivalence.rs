@@ -30,7 +30,8 @@ proptest! {
         let plan = fill_in(if seed.is_multiple_of(3) { plan } else { optimize(plan, &sources)? });
         let input = |rows| if from_files { files(rows, &TYPES, 5, 2).0 } else { input(rows, &TYPES, 4) };
         let inputs = tables.iter().map(|(source, rows)| (source.clone(), input(rows))).collect();
-        let options = Options { parallelism, statistics: sources, thresholds: Thresholds::shrunk_by(divisor) };
+        let thresholds = Thresholds::shrunk_by(divisor);
+        let options = Options { parallelism, statistics: sources, thresholds, ..Options::default() };
         let rows = run_with(&executor(1 << 30).0, &plan, &inputs, options);
         prop_assert_eq!(rows.map(bag), Ok(expected), "\n{}", plan);
     }
