@@ -54,6 +54,13 @@ The count of copies after an episode found nothing in 0.2 that another check had
 | | 7 | 10022, 10023 | Eight new ones each, 420 s and 330 s | |
 | | 26 | 10026 | `two_faults`, a cut link and two ailing nodes under shuffles | |
 | | 7 | 7002 | `bugs/history.py`, 150 s | **`53200` under `shrink_thresholds`,** three times. |
+| 17f28e6 | 12 | 508 | The deck, 300 s | |
+| | 5 | 10031 | The deck, 360 s | |
+| | 7 | 10032 | Eight new ones, of which it got to seven, 360 s | |
+| | 7 | 801 | `every_disk_filled_once`, 120 s | |
+| | 7, 5 | 7003, 7001 | `bugs/history.py`, 200 s | **[Writes took effect after `40003`, unannounced](bugs/users_view_does_not_tell_after_40003.md),** once and five times. |
+
+The runs at 17f28e6 were made by a third reader, with the load average up to 880.
 
 Not run: more than 26 nodes, `bugs/history.py` on 12, and the planted bugs, whose build failed for a full disk. Their patches apply.
 

@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 206 are mended, and 24 are open. Most were found by reading version 0.2.
+Each has a page: how it showed, its cause, its fix and its test. 206 are mended, and 26 are open. Most were found by reading version 0.2.
 
 ## Open
 
@@ -17,6 +17,7 @@ Each has a page: how it showed, its cause, its fix and its test. 206 are mended,
 | [sources() gives both of two identical rows where a LIMIT is over a join or under an aggregate](sources_gives_both_twins_over_a_join.md) | wrong |
 | [Two old images of disks and a laggard answer without an acknowledged load while the other two voters are away](two_old_images_answer_the_old_way.md) | wrong |
 | [Once a capture's tables are dropped, a subquery that no row asks for raises its error under a scenario](unasked_subquery_fails_without_its_tables.md) | wrong |
+| [After `40003` a change to a user, or probably to a view, can take effect though the system views showed no sign of it](users_view_does_not_tell_after_40003.md) | wrong |
 | [A change whose `WHERE` widens an integer can succeed where PostgreSQL fails](widened_conjunct_is_tested_too_early.md) | wrong |
 | [A parameter without a type gets it from a window's keys, and in PostgreSQL from the select list](window_settles_a_parameter_too_early.md) | wrong |
 | [A stream of inserts keeps `ALTER TABLE` and `PURGE` from ever committing](appends_starve_an_alter.md) | crash |
@@ -25,6 +26,7 @@ Each has a page: how it showed, its cause, its fix and its test. 206 are mended,
 | [A scenario that is too large to be gathered can wait more than 2 s longer when nodes fall silent or a link is cut](large_scenario_waits_for_two_paused_nodes.md) | faults |
 | [After a power cut that two of five machines do not survive, a name that was being committed cannot be read](name_unreadable_after_power_cut.md) | faults |
 | [With two nodes in trouble, a read in the simulation took 2.2 s](simulated_read_takes_over_two_seconds.md) | faults |
+| [On a starved machine, a write just after the loss of two voters was refused](starved_cluster_refuses_a_write_after_two_losses.md) | faults |
 | [`pg_stat_activity` shows a statement without its leading comment](activity_drops_a_leading_comment.md) | refused |
 | [On small nodes under far too many scenarios, a few are refused for memory and not delayed](crowded_scenarios_are_still_refused.md) | refused |
 | [A view or capture that version 0.2 stored fails if its text is now refused](stored_text_of_0_2_is_refused.md) | refused |
