@@ -16,11 +16,13 @@ from .clients import Clients
 from .judge import judge, oracle
 from .lab import episodes
 from .lab.cluster import Cluster
-from .lab.stage import RECOVERY_S, Stage
+from .lab.stage import FIRST_CALM_S, RECOVERY_S, Stage
 from .record import CALM, DUTIES, Recorder, add_event, now
 from .session import seems_whole_to
 
 INSIDE_NAMESPACES = "PROMISES_INSIDE_NAMESPACES"
+# Long enough for each large scenario to be timed several times with all nodes up.
+LARGE_CALM_S = 45
 
 
 def run(options):
@@ -44,11 +46,19 @@ def break_a_cluster(options):
     recorder = Recorder(options.record)
     for log in options.record.glob("*.log"):
         log.unlink()
-    cluster = Cluster(options.binary.resolve(), options.nodes, scratch, options.record)
+    first_binary = (options.upgrade_from or options.binary).resolve()
+    cluster = Cluster(first_binary, options.nodes, scratch, options.record, options.own_etcd)
     addresses = [node.address for node in cluster.nodes]
-    clients = Clients(addresses, recorder, options.seed, cluster.import_folder)
+    clients = Clients(addresses, recorder, options.seed, cluster.import_folder, options.large_rows)
     deck = [episodes.BY_NAME[name] for name in options.episodes or []]
-    Stage(cluster, clients, recorder).play(options.seed, options.seconds, deck, options.ruin)
+    Stage(cluster, clients, recorder).play(
+        options.seed,
+        options.seconds,
+        deck or episodes.OWN_ETCD_DECK * options.own_etcd,
+        options.ruin,
+        first_calm_s=LARGE_CALM_S if options.large_rows else FIRST_CALM_S,
+        upgrade_to=options.upgrade_from and options.binary.resolve(),
+    )
     for node in cluster.nodes:
         for log in node.disk.folder.glob("*/*.log"):
             shutil.copy(log, options.record / f"node-{node.index}-{log.name}")
@@ -124,6 +134,11 @@ def parse_arguments():
     running.add_argument("--nodes", type=int, default=7, help="five or more")
     running.add_argument("--episodes", nargs="+", choices=episodes.BY_NAME, help="only these")
     running.add_argument("--ruin", action="store_true", help="end by destroying 3 or 4 disks")
+    once = {"dest": "seconds", "action": "store_const", "const": None, "default": argparse.SUPPRESS}
+    running.add_argument("--once", help="deal each episode once, however long that takes", **once)
+    running.add_argument("--own-etcd", action="store_true", help="in place of voters on the nodes")
+    running.add_argument("--upgrade-from", type=Path, help="start on this program")
+    running.add_argument("--large-rows", type=int, default=0, help="add a table; 5000000 shuffles")
     for flags in (recording, recovering):
         flags.add_argument("--addresses", type=lambda text: text.split(","), required=True)
     announcing.add_argument("fault", help="its name")

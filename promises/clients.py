@@ -8,7 +8,9 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 from . import hostile, workload
+from .chains import Chains
 from .imports import Importer
+from .lab.strain import repeating
 from .record import UNSENT, now
 from .session import DEFAULT_TIMEOUT_S, Session
 from .stock import Warehouse
@@ -29,7 +31,7 @@ WRITE_TIMEOUTS_S = [2, DEFAULT_TIMEOUT_S]
 
 
 class Clients:
-    def __init__(self, addresses, recorder, seed, import_folder=None):
+    def __init__(self, addresses, recorder, seed, import_folder=None, large_rows=0):
         self._addresses, self._recorder, self._seed = addresses, recorder, seed
         self._nodes = range(len(addresses))
         self._lock, self._stop = threading.Lock(), threading.Event()
@@ -47,6 +49,8 @@ class Clients:
         self._guests = [Warehouse(seed, self._nodes)]
         if import_folder:
             self._guests.append(Importer(import_folder, seed, self._nodes))
+        if large_rows:
+            self._guests.append(Chains(large_rows, self._nodes))
 
     def start(self):
         self._stop.clear()
@@ -191,6 +195,29 @@ class Clients:
                 ended.set()
             for reader in running:
                 reader.result()
+
+    @contextmanager
+    def reading_through(self, node):
+        """One more reader, which keeps to one node, and reads the table that is being loaded."""
+        session = Session(self._addresses, self._recorder)
+
+        def read():
+            session.send(workload.scan(self._tables[-1]), node)
+
+        read()
+        with repeating(read, every_s=0.05):
+            yield
+
+    @contextmanager
+    def exchanging(self):
+        """One more reader, whose joins move the large table between all nodes. Yields its session."""
+        session, rng = Session(self._addresses, self._recorder), random.Random(self._name("reader"))
+
+        def read():
+            session.send(workload.regrouped_join(self._large, rng), rng.choice(self._nodes))
+
+        with repeating(read, every_s=0.5):
+            yield session
 
     def audit(self, nodes, final=False):
         """Reads back all that should be there, through each of the nodes."""

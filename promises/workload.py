@@ -107,6 +107,18 @@ def shuffled_join(table):
     return Call("scan", table, sql, {"settings": {"gather_limit_rows": 0}})
 
 
+def regrouped_join(table, rng):
+    """Joins and groups off the key. A row that is lost or doubled changes its group's total."""
+    key = f"sale_id % {rng.choice([5003, 70_001])}"
+    groups = f"SELECT {key} AS k, count(*) AS n, sum(quantity) AS units FROM {table} GROUP BY 1"
+    sql = (
+        "SELECT s.load, count(*) AS sales, sum(s.mark) AS marks, "
+        f"sum(s.sale_id * g.n + g.units) AS total FROM {table} s "
+        f"JOIN ({groups}) g ON g.k = s.{key} GROUP BY 1"
+    )
+    return Call("scan", table, sql, {"settings": {"gather_limit_rows": 0}})
+
+
 def query(capture, least="$least", relaxed=()):
     """The query of the capture with these facts, with the `relaxed` operators relaxed."""
     conditions = [condition for condition in CONDITIONS if condition not in relaxed] or ["true"]

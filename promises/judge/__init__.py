@@ -4,7 +4,7 @@ import re
 from collections import Counter
 
 from .. import record
-from . import answers, copies, hostile, listings, service, stock
+from . import answers, chains, copies, hostile, listings, service, stock
 from .history import History
 from .verdict import Verdict
 
@@ -20,6 +20,7 @@ def judge(folder, oracle_dsn):
             verdict.figures["explained scenarios, by the nodes that they read"][int(nodes)] += 1
     answers.check(history, oracle_dsn, verdict)
     stock.check(history, oracle_dsn, verdict)
+    chains.check(calls, oracle_dsn, verdict)
     hostile.check(calls, verdict)
     listings.check(history, verdict)
     copies.check(calls, censuses, verdict)

@@ -14,7 +14,7 @@ from .verdict import ATOMIC, DURABLE, EXACT, EXPLAINED, HONEST_ERRORS
 
 CONNECTIONS = 3
 QUESTIONS = {"what if", "rerun", "why not", "explain"}
-NEVER_DROPPED = {"transaction", "snapshot", "pinned", "refresh", "stop"}
+NEVER_DROPPED = {"transaction", "snapshot", "pinned", "refresh", "stop", "large what if"}
 
 
 def check(history, oracle_dsn, verdict):

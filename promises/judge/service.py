@@ -7,7 +7,7 @@ from .. import workload
 from ..record import ANSWERING, BESET, CALM, DUTIES, LOST, OK, PROMPT, SAFE, SILENT, UNSENT
 from .verdict import AVAILABLE, DURABLE, HONEST_ERRORS, RECOVERS, TIMELY
 
-READS = {"what if", "why not", "explain", "scan", "rerun", "snapshot", "pinned"}
+READS = {"what if", "why not", "explain", "scan", "rerun", "snapshot", "pinned", "large what if"}
 VIEWS = {"list", "health", "stop"}
 EXTRA_WAIT_S = 2
 
@@ -27,6 +27,7 @@ def check(history, events, verdict):
         if (event.kind, event.what) == ("fault", "failed disk"):
             without_disk[phases[bisect.bisect(starts, event.time) - 1]] += event.nodes
     waits = {duty: [] for duty in DUTIES}
+    large_waits = defaultdict(lambda: defaultdict(list))
     for call in calls:
         first, last = bisect.bisect(starts, call.start) - 1, bisect.bisect(starts, call.end)
         during = phases[first:last] if first >= 0 else []
@@ -40,7 +41,10 @@ def check(history, events, verdict):
         _check_refusal(call, duty, writes, verdict)
         if call.kind == "what if" and call.ok:
             waits[duty].append(call)
+        elif call.kind == "large what if" and call.ok:
+            large_waits[call.facts["change"]][duty].append(call)
     _check_waits(history, waits, verdict)
+    _check_large_waits(large_waits, verdict)
     for event in events:
         if event.kind == "breach" or (event.kind == "phase" and event.duty == CALM):
             verdict.hold(RECOVERS, event.kind != "breach", None, event.what)
@@ -105,6 +109,17 @@ def _check_waits(history, waits, verdict):
     bound_s = max((call.wait_s for call in usual), default=0) + EXTRA_WAIT_S
     for call in waits[PROMPT] + waits[BESET]:
         verdict.hold(TIMELY, call.wait_s <= bound_s, call, f"waited more than {bound_s:.2f} s")
+
+
+def _check_large_waits(waits_by_change, verdict):
+    """Each large scenario is held to its own waits with all up, and loosens no other's bound."""
+    for change, waits in waits_by_change.items():
+        for duty, calls in waits.items():
+            worst_ms = round(max(call.wait_s for call in calls) * 1000)
+            verdict.figures[f"worst wait in ms, {change}"][f"{duty} ({len(calls)})"] = worst_ms
+        bound_s = max((call.wait_s for call in waits[CALM]), default=0) + EXTRA_WAIT_S
+        for call in waits[PROMPT] + waits[BESET]:
+            verdict.hold(TIMELY, call.wait_s <= bound_s, call, f"waited more than {bound_s:.2f} s")
 
 
 def _is_aside(history, call):

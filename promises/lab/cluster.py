@@ -1,10 +1,12 @@
 """The nodes' processes, and what can be found out about them from outside."""
 
+import copy
 import glob
 import itertools
 import json
 import os
 import re
+import shutil
 import signal
 import ssl
 import subprocess
@@ -18,6 +20,7 @@ from pathlib import Path
 from ..session import ask
 from .disk import Disk, run
 from .network import FIRST_GROUP, Network
+from .own_etcd import URL, OwnEtcd
 
 PORT = 24_000
 
@@ -31,7 +34,7 @@ class Node:
         self._clock = disk.folder.with_suffix(".clock")
         self.set_clock(0)
 
-    def start(self, failpoints="", cores=(), flags=()):
+    def start(self, failpoints="", cores=(), flags=(), environment=None):
         confinement = ["taskset", "--cpu-list", ",".join(map(str, cores))] if cores else []
         environment = {
             **os.environ,
@@ -41,6 +44,7 @@ class Node:
             "FAKETIME_CACHE_DURATION": "1",
             "FAKETIME_DONT_FAKE_MONOTONIC": "1",
             "NO_FAKE_STAT": "1",
+            **(environment or {}),
         }
         with self._log.open("ab") as log:
             self._process = subprocess.Popen(
@@ -61,6 +65,23 @@ class Node:
             self._command[at : at + 2] = [] if value is None else [f"--{flag}", value]
         yield
         self._command = usual
+
+    @contextmanager
+    def twin(self, folder, cloned):
+        """A second node with this one's command, on an empty folder or on a snapshot of its disk."""
+        folder.mkdir()
+        if cloned:
+            with self.disk.stalled():
+                run("cp", "--archive", "--sparse=always", f"{self.disk.folder}/.", folder)
+        twin = copy.copy(self)
+        twin._log = self._log.with_stem(f"{self._log.stem}-twin")
+        with twin.configured(data=str(folder)):
+            yield twin
+        shutil.rmtree(folder)
+
+    def install(self, binary):
+        """The program that it runs from its next start."""
+        self._command[0] = str(binary)
 
     @property
     def running(self):
@@ -133,7 +154,7 @@ class Node:
 
 
 class Cluster:
-    def __init__(self, binary, size, scratch, logs):
+    def __init__(self, binary, size, scratch, logs, own_etcd=False):
         self.network = Network()
         data = scratch / "cluster"
         self.scratch = scratch
@@ -141,16 +162,40 @@ class Cluster:
         disks = [Disk(data / f"node-{n}", scratch / f"disk-{n}.image") for n in range(size)]
         self.import_folder = scratch / "imports"
         self.import_folder.mkdir()
-        flags = ["--port", PORT, "--", "--import-folder", self.import_folder]
-        run(binary, "cluster", "up", "--nodes", size, "--data", data, *flags)
-        listings = json.loads((data / "cluster.json").read_text())["nodes"]
-        # Nodes have to be our own children, to be given their groups and clocks.
-        run(binary, "cluster", "down", "--data", data)
+        self.own_etcd = OwnEtcd(scratch, logs) if own_etcd else None
+        listings = self._list_on_own_etcd(disks) if own_etcd else self._found(size, data)
         self.nodes = [Node(n, listings[n], disks[n], logs) for n in range(size)]
         self.network.attach(self.nodes)
         for node in self.nodes:
             node.disk.back_up()
             node.start()
+
+    def _found(self, size, data):
+        flags = ["--port", PORT, "--", "--import-folder", self.import_folder]
+        run(self._binary, "cluster", "up", "--nodes", size, "--data", data, *flags)
+        listings = json.loads((data / "cluster.json").read_text())["nodes"]
+        # Nodes have to be our own children, to be given their groups and clocks.
+        run(self._binary, "cluster", "down", "--data", data)
+        return listings
+
+    def _list_on_own_etcd(self, disks):
+        self.own_etcd.start(self.own_etcd.folder)
+        run(self._binary, "cluster", "credentials", self._credentials)
+        shared = ["--etcd", URL, "--nodes", len(disks), "--credentials", self._credentials]
+        shared += ["--import-folder", self.import_folder]
+        listings = []
+        for n, disk in enumerate(disks):
+            sql, peer = f"127.0.0.1:{PORT + n}", f"127.0.0.1:{PORT + len(disks) + 3 * n}"
+            own = [self._binary, "node", "--data", disk.folder, "--sql", sql, "--peer", peer]
+            listings.append({"sql": sql, "peer": peer, "command": list(map(str, own + shared))})
+        return listings
+
+    def shims(self, **variables):
+        """The environment in which a node has `shims.c` in place of libfaketime."""
+        library = self.scratch / "shims.so"
+        if not library.exists():
+            run("cc", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("shims.c"))
+        return {name: str(value) for name, value in {"LD_PRELOAD": library, **variables}.items()}
 
     def others(self, *nodes):
         return [node for node in self.nodes if node not in nodes]

@@ -5,7 +5,7 @@ import time
 from contextlib import ExitStack
 
 from ..record import ANSWERING, PROMPT, SAFE
-from . import catalogs, faults, machines, members, strain
+from . import catalogs, faults, identities, machines, members, own_etcd, relays, strain
 from .faults import AILMENTS, OUTAGES
 
 HALTS = [faults.kill, faults.pause, faults.power_loss]
@@ -469,14 +469,17 @@ STRAIN_DECK = [
 ]
 MISHAP_DECK_FROM_SEED = 10_000
 MISHAP_DECK = [*members.DECK, *machines.DECK, *catalogs.DECK]
-BY_NAME = {
-    episode.__name__: episode
-    for episode in DECK + CELLS_DECK + LATER_DECK + STRAIN_DECK + MISHAP_DECK
-}
+IDENTITY_DECK_FROM_SEED = 20_000
+IDENTITY_DECK = [*identities.DECK, relays.exchange_interrupted]
+# A cluster on its operator's own etcd has no voters, so it has a deck of its own.
+OWN_ETCD_DECK = [*own_etcd.DECK, two_faults, two_down, blackout_that_ruins_two_disks]
+DECKS = [DECK, CELLS_DECK, LATER_DECK, STRAIN_DECK, MISHAP_DECK, IDENTITY_DECK, OWN_ETCD_DECK]
+BY_NAME = {episode.__name__: episode for deck in [*DECKS, relays.DECK] for episode in deck}
 
 
 def deck_for(seed, cells):
     later = LATER_DECK * (seed >= LATER_DECK_FROM_SEED)
     strains = STRAIN_DECK * (seed >= STRAIN_DECK_FROM_SEED)
     mishaps = MISHAP_DECK * (seed >= MISHAP_DECK_FROM_SEED)
-    return DECK + CELLS_DECK * (cells > 1) + later + strains + mishaps
+    latest = (IDENTITY_DECK + relays.DECK * (cells > 1)) * (seed >= IDENTITY_DECK_FROM_SEED)
+    return DECK + CELLS_DECK * (cells > 1) + later + strains + mishaps + latest

@@ -15,6 +15,8 @@ from .disk import run
 FIRST_GROUP = 50_000
 MTU = 16_000
 DELAY_DEVICE, DELAY_MARK = "delay", 1
+# Where a second machine listens that is given a node's address.
+ELSEWHERE = "127.0.0.2"
 
 
 class Network:
@@ -53,6 +55,10 @@ class Network:
         packets = self._packets(these, those) + self._packets(those, these)
         return self._imposed("output", packets, f"meta mark set {DELAY_MARK}")
 
+    def redirect(self, node):
+        """New connections of the node's peers lead elsewhere. Its clients still reach it."""
+        return self._imposed("names", [f"tcp dport {node.peer_port}"], f"dnat to {ELSEWHERE}")
+
     def _requests(self, callers, callees):
         return [f"ct direction original ct mark {marks(callers)} tcp dport {ports(callees)}"]
 
@@ -71,11 +77,13 @@ class Network:
         self._apply()
 
     def _apply(self):
+        names = ["add chain ip faults names { type nat hook output priority -100; }"]
         script = [
             "add table ip faults",
             "flush table ip faults",
             "add chain ip faults output { type route hook output priority 0; }",
             "add chain ip faults input { type filter hook input priority 0; }",
+            *(names if any(" names " in rule for rule in self._rules) else []),
             *(
                 f"add rule ip faults output ct direction original meta skgid {node.group} "
                 f"ct mark set {node.group}"

@@ -1,10 +1,11 @@
 """Plays episodes on a cluster under load, and writes down what it did."""
 
 import itertools
+import math
 import random
 import time
 
-from ..record import ANSWERING, CALM, COPIES, SAFE, Census, now
+from ..record import ANSWERING, CALM, COPIES, PROMPT, SAFE, Census, now
 from ..session import ask, seems_whole_to
 from . import episodes
 
@@ -18,8 +19,12 @@ class Stage:
         self._episode, self._victims = "start", []
         self._asked_at = now()
 
-    def play(self, seed, seconds, deck, end_in_ruin):
-        """Deals episodes until the time is up, or the cluster does not recover from one."""
+    def play(self, seed, seconds, deck, end_in_ruin, first_calm_s=FIRST_CALM_S, upgrade_to=None):
+        """Deals episodes until the time is up, or the cluster does not recover from one.
+
+        With no `seconds`, the deck is dealt once. With `upgrade_to`, one more node is given that
+        program before each episode.
+        """
         everyone = [node.index for node in self.cluster.nodes]
         if not self.await_whole(self.cluster.nodes):
             return
@@ -29,10 +34,14 @@ class Stage:
         self._clients.set_up()
         self._clients.start()
         self.count_copies(since=self._asked_at)
-        time.sleep(FIRST_CALM_S)
-        shuffler, deadline, whole = random.Random(seed), now() + seconds, True
-        deals = (card for _ in itertools.count() for card in shuffler.sample(deck, len(deck)))
+        time.sleep(first_calm_s)
+        shuffler, deadline, whole = random.Random(seed), now() + (seconds or math.inf), True
+        rounds = itertools.count() if seconds else range(1)
+        deals = (card for _ in rounds for card in shuffler.sample(deck, len(deck)))
+        outdated = random.Random(f"{seed}/upgrade").sample(self.cluster.nodes, len(everyone))
         for number, episode in enumerate(deals):
+            if whole and upgrade_to and outdated:
+                whole = self._upgrade(outdated.pop(), upgrade_to)
             if not whole or now() > deadline:
                 break
             rng = random.Random(f"{seed}/episode/{number}")
@@ -47,6 +56,16 @@ class Stage:
             self._clients.start()
             episodes.ruin(self, shuffler)
             self._clients.stop()
+
+    def _upgrade(self, node, binary):
+        self._episode = "upgrade"
+        self.phase(PROMPT, [node])
+        self.note("upgrade", [node])
+        node.terminate()
+        self.await_exit(node, "stop")
+        node.install(binary)
+        node.start()
+        return self._recover(random.Random(node.index))
 
     def _recover(self, rng):
         if not self.await_whole(self.cluster.nodes):
@@ -163,6 +182,12 @@ class Stage:
 
     def shuffling(self, nodes):
         return self._clients.shuffling([node.index for node in nodes])
+
+    def reading_through(self, node):
+        return self._clients.reading_through(node.index)
+
+    def exchanging(self):
+        return self._clients.exchanging()
 
     def look_at_rush(self, nodes):
         self._clients.look_at_rush([node.index for node in nodes])
