@@ -23,23 +23,29 @@ def split(text):
 
 
 def parameterised(text):
-    """(The text with `$1` and so on for some of its literals, their values.) PostgreSQL allows none in DDL."""
+    """(The text with `$1` and so on for some of its literals, their values.) None are offered in DDL, or in a statement in FROM."""
+    if not text.startswith(("SELECT", "WHAT IF", "INSERT", "UPDATE", "DELETE")) or "FROM (WHAT IF" in text: return text, []
     values = []
     def bind(found):
         if not found[1]: return found[0]
         values.append(found[1].strip("'"))
         return f"${len(values)}"
-    return (BOUND.sub(bind, text) if text.startswith(("SELECT", "WHAT IF", "INSERT", "UPDATE", "DELETE")) else text), values
+    return BOUND.sub(bind, text), values
 
 
 class Wire:
-    """One connection of the administrator. A statement stays prepared, whatever becomes of what it names."""
+    """One connection that needs no password. A statement stays prepared, whatever becomes of what it names."""
 
-    def __init__(self, port):
-        self.socket = socket.create_connection(("127.0.0.1", port), timeout=30)
-        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    def __init__(self, address, user="whatif", database="whatif"):
+        """The address is a port on loopback, or the path of PostgreSQL's socket."""
+        if isinstance(address, int):
+            self.socket = socket.create_connection(("127.0.0.1", address), timeout=30)
+            self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        else:
+            self.socket = socket.socket(socket.AF_UNIX)
+            self.socket.connect(address)
         self.input, self.prepared, self.names = self.socket.makefile("rb"), {}, itertools.count()
-        self.send(b"", struct.pack("!i", 3 << 16), b"user\0whatif\0database\0whatif\0\0")
+        self.send(b"", struct.pack("!i", 3 << 16), "user", user, "database", database, "")
         self.await_readiness()
         self.socket.settimeout(None)
 
