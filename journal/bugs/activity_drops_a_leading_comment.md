@@ -1,14 +1,15 @@
-# `pg_stat_activity` shows a statement without its leading comment
+# `pg_stat_activity` shows a statement without its comments
 
-State: open
+State: mended
 Class: refused
 
 **How it showed.** `/* nightly report */ SELECT …` was listed as `SELECT …`. PostgreSQL keeps the comment.
 
-**Cause.** The text that is shown is the parsed statement's, which begins at its first token.
+**Cause.** The text that was shown was the parsed statement's, from its first token to its last.
 
-**Fix.** None yet.
+**Fix.** A statement keeps the comments around it, and is shown with them, unless part of it is withheld as a secret or
+the comment would push it out of sight.
 
-**Test.** `bugs/open/refused/activity_drops_a_leading_comment.py`.
+**Test.** `access::a_running_statement_is_shown_with_its_comments`.
 
 **Cost.** None.

@@ -1,16 +1,19 @@
 # An analyst's capture in `public` makes another user's bare table name fail
 
-State: open
+State: mended
 Class: security
 
-**How it showed.** With `search_path = public, sales`, an administrator's `SELECT * FROM pay` got `42P09` once an analyst
-had made `public.pay`.
-
-**Cause.** Every analyst may capture in `public`, and `analyst_shadows_a_table` refuses such a name lest the capture take
+**How it showed.** With `search_path = public, sales`, an administrator's `SELECT * FROM pay` got `42P09` once an
+analyst had made `public.pay`. With her own schema in the path too, and a capture of that name in both, hers was read in
 the table's place.
 
-**Fix.** None yet. The name works when it is written with its schema.
+**Cause.** Every analyst may capture in `public`. `analyst_shadows_a_table` refused such a name, and looked only at the
+first two relations that had it.
 
-**Test.** `bugs/open/security/analysts_capture_makes_a_bare_name_fail.py`.
+**Fix.** For a bare name, a capture or scenario that is neither the user's own nor an administrator's comes after all
+else (`SearchPath::settle`). A dropped user's no longer pass to `whatif`, which would make them trusted.
 
-**Cost.** None.
+**Test.** `access::an_analysts_capture_cannot_take_the_place_of_anothers_table`.
+
+**Cost.** To read an analyst's capture that has a table's name, write its schema. A name that only several analysts'
+captures have still gets `42P09`.

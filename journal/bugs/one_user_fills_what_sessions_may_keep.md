@@ -1,15 +1,14 @@
 # One user's connections can take all the memory that sessions may keep
 
-State: open
+State: mended
 Class: crash
 
 **How it showed.** While an analyst's six connections held temporary tables, an administrator's of 100 kB got `53400`.
 
-**Cause.** `scheduler/src/kept.rs` bounds each session and all together (`session_state_passes_memory_limit`), but not those
-of one user.
+**Cause.** `scheduler/src/kept.rs` bounded each session and all together, but not those of one user.
 
-**Fix.** None yet. It needs a share for each user.
+**Fix.** Beyond one session's share, a user's sessions must leave as much as they take.
 
-**Test.** `bugs/open/crash/one_user_fills_what_sessions_may_keep.py`.
+**Test.** `governing::one_users_sessions_leave_room_for_what_another_keeps`.
 
-**Cost.** None.
+**Cost.** One user's sessions keep at most a sixteenth of a node's memory, where it was an eighth.

@@ -1,17 +1,17 @@
 # Updating a temporary table again and again uses up its user's quota
 
-State: open
+State: mended
 Class: refused
 
-**How it showed.** The fifth `UPDATE` of 200 kB under a quota of 1 MB got `53400`, and so did an `INSERT` after
-`TRUNCATE`. It came with the fix of `temporary_table_fills_the_disk`, which stays because that bug was worse.
+**How it showed.** The fifth `UPDATE` of 200 kB under a quota of 1 MB got `53400`. So did every write after one that had
+failed for the quota. It came with the fix of `temporary_table_fills_the_disk`.
 
-**Cause.** All of a session's temporary files are staged under one write, so none is collected before all are.
+**Cause.** All of a session's temporary files were staged under one write, so none was collected before all were.
 
-**Fix.** In part: the write ends when no table has a file left, and not only when no table is left. Single files would
-need a write for each version.
+**Fix.** A session has up to eight writes. Each ends when no table has any of its files, and a transaction leaves one
+that has unused files for a new one.
 
-**Test.** `bugs/open/refused/updated_temporary_table_fills_its_quota.py`. For `TRUNCATE`:
-`access::the_temporary_tables_of_all_of_a_users_sessions_count_against_her_quota`.
+**Test.** `access::rows_that_no_temporary_table_has_any_more_do_not_count_against_the_quota`.
 
-**Cost.** None.
+**Cost.** A transaction that writes to a temporary table usually takes two more round trips to the catalog. A replaced
+file counts for as long as one of the same write is in use.

@@ -53,7 +53,8 @@ impl Segment {
         self.0.to_string()
     }
 
-    pub(crate) fn write(&self) -> WriteId {
+    /// The write that it was staged under.
+    pub fn write(&self) -> WriteId {
         WriteId(self.0.owner)
     }
 

@@ -61,7 +61,13 @@ impl Answer {
             ("why_not", [capture, row, rest @ ..]) if rest.len() <= 1 => {
                 let capture = quoted::relation(known(capture)?, qualifier)?;
                 let command = Command::WhyNot { what_if: Some(statements(rest)?), capture, condition: condition(row)? };
-                Answer::Statement(Box::new(Statement { text: String::new(), position: 1, placeholders: 0, command }))
+                Answer::Statement(Box::new(Statement {
+                    text: String::new(),
+                    comments: Default::default(),
+                    position: 1,
+                    placeholders: 0,
+                    command,
+                }))
             }
             ("answer", [text]) => Answer::Statement(Box::new(quoted::question(known(text)?, qualifier)?)),
             _ => {

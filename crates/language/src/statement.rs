@@ -13,6 +13,8 @@ use crate::{AlterTable, Axis, Condition, CreateTableAs, Insert, Name, Select, St
 pub struct Statement {
     /// As written, without the semicolon.
     pub text: String,
+    /// What the client sent before and after that, since the last semicolon and up to the next.
+    pub comments: [String; 2],
     /// Where it starts in what the client sent.
     pub position: u32,
     /// The highest `$n` in it.
@@ -296,7 +298,13 @@ impl Statement {
         let Command::Select { explain: false, what_if: Some(_), select } = &self.command else { return Ok(None) };
         let (text, skipped) = crate::parse::after_what_if(&self.text)?;
         let command = Command::Select { explain: false, what_if: None, select: select.clone() };
-        Ok(Some(Statement { text, position: self.position + skipped, placeholders: self.placeholders, command }))
+        Ok(Some(Statement {
+            text,
+            comments: Default::default(),
+            position: self.position + skipped,
+            placeholders: self.placeholders,
+            command,
+        }))
     }
 
     /// The tables, captures and views that binding it will look up. `public.x` is `x`, and a relation of any other

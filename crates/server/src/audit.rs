@@ -16,6 +16,7 @@ use crate::users;
 
 const TARGET: &str = "audit";
 const LOGGED_BYTES_MAX: usize = 4096;
+const COMMENT_BYTES_MAX: usize = 768;
 
 /// An id for one of a client's statements, and the span that names it in the log.
 pub struct Label {
@@ -39,7 +40,7 @@ pub struct Entry {
     pub account: Arc<Account>,
     kind: &'static str,
     /// Its text, without secrets, and perhaps cut short.
-    pub text: String,
+    text: String,
     /// The relations as it writes them, which is all there is to tell if it fails early.
     written: BTreeSet<String>,
     /// What its names turn out to stand for. These are logged in full, whatever the text is padded with.
@@ -74,6 +75,18 @@ impl Entry {
             started: Instant::now(),
             rows: 0,
             outcome: Code::new(b"08006"),
+        }
+    }
+
+    /// How the statement is shown while it runs. Where part of it is withheld, a comment may have the secret too.
+    pub fn text_with_comments(&self, statement: &Statement) -> String {
+        let [before, after] = &statement.comments;
+        // No comment is long enough to push the statement out of sight.
+        let is_shown = statement.text.starts_with(&self.text) && before.len() <= COMMENT_BYTES_MAX;
+        if is_shown && !matches!(statement.command, Command::User(_)) {
+            [before, &self.text, &after[..after.floor_char_boundary(COMMENT_BYTES_MAX)]].concat()
+        } else {
+            self.text.clone()
         }
     }
 

@@ -7,10 +7,10 @@ use std::os::fd::{AsRawFd, RawFd};
 use std::sync::Arc;
 
 use exact::{Code, Error, Result, Type, Value};
-use futures::{FutureExt, TryStreamExt};
+use futures::TryStreamExt;
 use language::{Argument, Command, Statement};
 use scheduler::Account;
-use session::{Authority, Description, Moment, Notices, Outcome, Rows, Session};
+use session::{Description, Moment, Notices, Outcome, Rows, Session};
 use tokio::net::TcpStream;
 
 use crate::audit::{Entry, Label};
@@ -18,7 +18,7 @@ use crate::backend::{self, Backend};
 use crate::limits::PARSED_BYTES_SMALL;
 use crate::pg_catalog::{self, Calls, Contents, Mention};
 use crate::quota::Reservation;
-use crate::users::{self, Identity};
+use crate::users::{self, Accounts, Identity};
 use crate::{Log, Server, activity};
 
 /// Tells whether a client has closed its socket. Once we have closed it too, the answer means nothing.
@@ -72,7 +72,7 @@ impl Conversation {
         metrics::gauge!("whatif_connections").increment(1);
         let mut session = server.engine.session(identity.user.clone());
         session.set_rights(identity.user.role, identity.quotas.clone());
-        session.set_authority(authority(server, identity.clone()));
+        session.set_authority(Arc::new(Accounts { cluster: server.engine.cluster().clone(), own: identity.clone() }));
         let backend = server.backends.register(identity, client, session.canceller(), place);
         let server = server.clone();
         Ok(Conversation { session, backend, hang_up_test, server, client, next_label: None, has_changed_a_user: false })
@@ -99,7 +99,7 @@ impl Conversation {
         let label = self.next_label.take().unwrap_or_else(|| self.label());
         let id = label.id;
         let entry = Entry::begin(label, statement);
-        self.backend.begin(id, &entry.text);
+        self.backend.begin(id, &entry.text_with_comments(statement));
         self.session.note_names_in(entry.named.clone());
         self.make_stoppable(&entry.account);
         entry
@@ -208,7 +208,7 @@ impl Conversation {
 
     /// Fails if the session has to end.
     async fn check_may_go_on(&self) -> Result<()> {
-        if self.session.has_lost_temporary_tables().await {
+        if self.session.has_lost_temporary_tables() {
             self.backend.terminated.cancel();
             let message = "terminating connection, since its node was out of touch for so long that its temporary tables are gone";
             return Err(Error::new(backend::TERMINATED, message).with_hint("Connect again, and make them anew."));
@@ -303,15 +303,6 @@ impl Conversation {
 
 fn is_not_understood(error: &Error) -> bool {
     error.code == Code::UNSUPPORTED || error.code.as_str().starts_with("42")
-}
-
-fn authority(server: &Server, identity: Identity) -> Authority {
-    let cluster = server.engine.cluster().clone();
-    Arc::new(move || {
-        let cluster = cluster.clone();
-        let identity = identity.clone();
-        async move { Ok(identity.renewed(&cluster).await?.ok_or_else(backend::terminated)?.user.role) }.boxed()
-    })
 }
 
 impl Drop for Conversation {

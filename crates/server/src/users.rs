@@ -3,12 +3,14 @@
 use bytes::Bytes;
 use cluster::Cluster;
 use exact::{Code, Error, Result};
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use language::{UserAction, UserChange};
 use serde::{Deserialize, Serialize};
-use session::{Quotas, Role, User, from_cluster, to_cluster};
+use session::{Authority, Quotas, Role, User, from_cluster, to_cluster};
 
-use crate::limits;
 use crate::verifier::Verifier;
+use crate::{backend, limits};
 
 /// The user that every cluster has.
 pub const ADMINISTRATOR: &str = "whatif";
@@ -63,6 +65,23 @@ impl Identity {
     }
 }
 
+/// The catalog's accounts, as a session asks them.
+pub struct Accounts {
+    pub cluster: Cluster,
+    pub own: Identity,
+}
+
+impl Authority for Accounts {
+    fn own_role(&self) -> BoxFuture<'_, Result<Role>> {
+        async { Ok(self.own.renewed(&self.cluster).await?.ok_or_else(backend::terminated)?.user.role) }.boxed()
+    }
+
+    fn is_administrator<'a>(&'a self, user: &'a str) -> BoxFuture<'a, Result<bool>> {
+        let is_so = |account: Account| account.is_administrator;
+        async move { Ok(user == ADMINISTRATOR || find(&self.cluster, user).await?.is_some_and(is_so)) }.boxed()
+    }
+}
+
 /// The user that every cluster has, who can be neither dropped nor limited.
 pub fn administrator() -> User {
     User { name: ADMINISTRATOR.to_owned(), role: Role::Administrator }
@@ -99,10 +118,11 @@ pub fn tag(action: UserAction) -> &'static str {
 /// Carries out `CREATE USER`, `ALTER USER` or `DROP USER`.
 pub async fn change(cluster: &Cluster, by: &Identity, change: &UserChange) -> Result<()> {
     permit(&by.user, change)?;
-    // A dropped user's name stays on what they made. That must not pass to whoever is given the name next.
+    // A dropped user's name stays on what they made. That must not pass to whoever is given the name next, nor to an
+    // administrator, whose captures others' bare names would trust.
     let name = &change.name.text;
     if change.action == UserAction::Create && name != ADMINISTRATOR && matches!(find(cluster, name).await, Ok(None)) {
-        session::reassign(cluster, name, ADMINISTRATOR).await?;
+        session::reassign(cluster, name, &format!("{name} (dropped)")).await?;
     }
     scheduler::Account::current().begin_commit()?;
     let decide = |stored: Option<&Bytes>| decide(stored, by, change).map_err(to_cluster);

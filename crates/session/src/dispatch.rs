@@ -146,6 +146,7 @@ pub(crate) fn run<'a>(
         let resolver = Resolver {
             cluster: &call.dataflow.cluster,
             transaction: &call.transaction,
+            authority: &*call.authority,
             arguments: &call.arguments,
             search_path: &search_path,
             user_schema: call.settings.user_schema(&call.user.name),

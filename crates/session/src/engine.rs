@@ -10,6 +10,7 @@ use exact::Result;
 use language::Table;
 use load::{Generator, Loader, Loads, Origins};
 use object_store::aws::AmazonS3Builder;
+use scheduler::{SessionMemory, UserMemory};
 use statement::{Reruns, Settings, User};
 use tables::{Kind, Temporary, TemporaryBytes};
 
@@ -69,8 +70,8 @@ pub struct Engine {
     dataflow: Dataflow,
     loads: Arc<Loads>,
     reruns: Arc<Reruns>,
-    /// By user.
-    temporary_bytes: Arc<Mutex<HashMap<String, TemporaryBytes>>>,
+    /// What each user's sessions hold, on the disks and in memory.
+    held: Arc<Mutex<HashMap<String, (TemporaryBytes, UserMemory)>>>,
 }
 
 impl Engine {
@@ -90,7 +91,7 @@ impl Engine {
         let mut requests = Requests::default();
         Loader { dataflow: dataflow.clone(), loads: loads.clone() }.serve(&mut requests);
         dataflow.serve(requests, capture::prepare);
-        Ok(Engine { reruns: Reruns::serve(&dataflow.cluster), dataflow, loads, temporary_bytes: Arc::default() })
+        Ok(Engine { reruns: Reruns::serve(&dataflow.cluster), dataflow, loads, held: Arc::default() })
     }
 
     /// This node's part in the cluster.
@@ -100,8 +101,10 @@ impl Engine {
 
     /// A new conversation with a user who has signed in.
     pub fn session(&self, user: User) -> Session {
-        let mut by_user = self.temporary_bytes.lock().expect("nothing panics while it is locked");
-        let temporary = Temporary::new(by_user.entry(user.name.clone()).or_default().clone());
-        Session::new(self.dataflow.clone(), self.loads.clone(), self.reruns.clone(), user, temporary)
+        let mut held = self.held.lock().expect("nothing panics while it is locked");
+        let (temporary_bytes, memory) = held.entry(user.name.clone()).or_default().clone();
+        let temporary = Temporary::new(temporary_bytes);
+        let memory = SessionMemory::new(memory);
+        Session::new(self.dataflow.clone(), self.loads.clone(), self.reruns.clone(), user, temporary, memory)
     }
 }

@@ -9,7 +9,7 @@ use capture::{ask, scenarios};
 use cluster::Cluster;
 use exact::{Error, Result};
 use language::{Answer, Argument, Command, Name, Qualifier, Statement, WhatIf};
-use statement::Scope;
+use statement::{Authority, Scope};
 use tables::{Kind, Transaction};
 
 use crate::resolve::without_position;
@@ -20,6 +20,7 @@ use crate::views::Views;
 pub(crate) struct Resolver<'a> {
     pub cluster: &'a Cluster,
     pub transaction: &'a Transaction,
+    pub authority: &'a dyn Authority,
     pub arguments: &'a [Argument],
     pub search_path: &'a [String],
     /// The schema that `"$user"` has put into the search path.

@@ -4,6 +4,7 @@ use std::borrow::Cow;
 
 use exact::{Code, Error, Result};
 use language::{Command, Mention, Qualifier, Rewritten, Statement, is_temporary};
+use tables::SearchPath;
 use tables::Transaction;
 
 use crate::names::{Names, Resolver};
@@ -68,15 +69,36 @@ impl Resolver<'_> {
     }
 
     async fn resolve_once<'s>(&self, statement: &'s Statement, depth: usize) -> Result<(Resolved<'s>, Names)> {
-        let qualified = Cow::Borrowed(statement);
-        let mut resolved = Resolved { qualified, over_tables: None, steps: vec![], position: statement.position };
-        let (path, scenario) = match reads_nothing_stored(statement) {
+        let (mut path, scenario) = match reads_nothing_stored(statement) {
             true => (None, None),
             false => (self.transaction.search_path(self.search_path).await?, PathScenario::of(self).await?),
         };
+        let is_trusted = |owner: String| async move {
+            Ok(owner == self.transaction.user || self.authority.is_administrator(&owner).await?)
+        };
+        loop {
+            let resolved = self.resolve_by(statement, depth, path.as_ref(), scenario.as_ref()).await;
+            if let Some(path) = &mut path
+                && Box::pin(path.settle(is_trusted)).await?
+            {
+                continue;
+            }
+            return resolved;
+        }
+    }
+
+    async fn resolve_by<'s>(
+        &self,
+        statement: &'s Statement,
+        depth: usize,
+        path: Option<&SearchPath>,
+        scenario: Option<&PathScenario>,
+    ) -> Result<(Resolved<'s>, Names)> {
+        let qualified = Cow::Borrowed(statement);
+        let mut resolved = Resolved { qualified, over_tables: None, steps: vec![], position: statement.position };
         let qualify = |mention: &Mention, used: Use| {
-            let ordinary = path.as_ref().map_or(Ok(None), |path| path.qualify(mention))?;
-            scenario.as_ref().map_or(Ok(ordinary.clone()), |scenario| scenario.qualify(mention, ordinary, used))
+            let ordinary = path.map_or(Ok(None), |path| path.qualify(mention))?;
+            scenario.map_or(Ok(ordinary.clone()), |scenario| scenario.qualify(mention, ordinary, used))
         };
         let in_strings = |mention: &Mention| qualify(mention, Use::Asks);
         let qualifier = (path.is_some() || scenario.is_some()).then_some(&in_strings as Qualifier);
@@ -89,9 +111,6 @@ impl Resolver<'_> {
         if !names.scope.to_write_out.is_empty() && depth == 0 {
             resolved.write_out_views(self.transaction).await?;
             names = Names::of(self, resolved.statement(), qualifier).await.map_err(|error| resolved.blame(error))?;
-        }
-        if let Some(path) = &path {
-            path.check_nothing_hidden(self.transaction).await?;
         }
         match names.scope.to_write_out.first() {
             None => Ok((resolved, names)),

@@ -32,7 +32,7 @@ pub struct Session {
     loads: Arc<Loads>,
     reruns: Arc<Reruns>,
     user: Arc<User>,
-    authority: Authority,
+    authority: Arc<dyn Authority>,
     state: State,
     /// Set while a statement runs that was opened earlier.
     moment: Option<Moment>,
@@ -59,15 +59,15 @@ impl Session {
         reruns: Arc<Reruns>,
         user: User,
         temporary: Temporary,
+        memory: SessionMemory,
     ) -> Session {
-        let memory = SessionMemory::default();
         Session {
             kept: Mutex::new(memory.nothing()),
             memory,
             dataflow,
             loads,
             reruns,
-            authority: Arc::new(move || futures::future::ok(user.role).boxed()),
+            authority: Arc::new(user.clone()),
             user: Arc::new(user),
             moment: None,
             named: Named::default(),
@@ -99,7 +99,7 @@ impl Session {
     }
 
     /// Gives it the means to check those rights again at each commit.
-    pub fn set_authority(&mut self, authority: Authority) {
+    pub fn set_authority(&mut self, authority: Arc<dyn Authority>) {
         self.authority = authority;
     }
 
@@ -109,8 +109,8 @@ impl Session {
     }
 
     /// Whether the cluster has collected the files of its temporary tables. It must then end, since they are to last as long.
-    pub async fn has_lost_temporary_tables(&self) -> bool {
-        self.temporary.is_lost().await
+    pub fn has_lost_temporary_tables(&self) -> bool {
+        self.temporary.is_lost()
     }
 
     /// Whether anything that it wrote may have been committed.
@@ -203,6 +203,7 @@ impl Session {
         let resolver = Resolver {
             cluster: &self.dataflow().cluster,
             transaction: &self.transaction(),
+            authority: &*self.authority,
             arguments: &arguments,
             search_path: &self.search_path(),
             user_schema: self.state.settings().user_schema(&self.user.name),

@@ -26,7 +26,7 @@ pub struct Call {
     pub is_autocommit: bool,
     /// As of the statement's start.
     pub user: Arc<User>,
-    pub authority: Authority,
+    pub authority: Arc<dyn Authority>,
     pub settings: Arc<Settings>,
     pub arguments: Arc<[Argument]>,
     /// Where a sweep or a search has got to.
@@ -51,7 +51,7 @@ impl Call {
     pub async fn check_rights_again(&self) -> Result<()> {
         // Only an administrator's block has anything to commit to the cluster, whatever the user is by its last statement.
         let needs_administrator = self.user.role == Role::Administrator || !self.is_autocommit;
-        if (self.authority)().await? != Role::Administrator && needs_administrator {
+        if self.authority.own_role().await? != Role::Administrator && needs_administrator {
             let message = "the transaction wrote as an administrator, which its user no longer is";
             return Err(Error::new(Code::NOT_PERMITTED, message).with_hint("Nothing was changed."));
         }

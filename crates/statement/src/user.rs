@@ -1,9 +1,8 @@
 //! Who sends a statement, and what they may do.
 
-use std::sync::Arc;
-
 use exact::{Code, Error, Result};
-use futures::future::BoxFuture;
+use futures::FutureExt;
+use futures::future::{BoxFuture, ok};
 use tables::{Entry, Kind};
 
 /// Someone who has signed in.
@@ -22,8 +21,25 @@ pub enum Role {
     Administrator,
 }
 
-/// Tells the role that a session's user has at this moment. It fails if the user has been dropped.
-pub type Authority = Arc<dyn Fn() -> BoxFuture<'static, Result<Role>> + Send + Sync>;
+/// Tells a session what roles users have at this moment.
+pub trait Authority: Send + Sync {
+    /// That of the session's user. It fails if the user has been dropped.
+    fn own_role(&self) -> BoxFuture<'_, Result<Role>>;
+
+    /// False too if there is no such user.
+    fn is_administrator<'a>(&'a self, user: &'a str) -> BoxFuture<'a, Result<bool>>;
+}
+
+/// Where there are no accounts, a user keeps her role, and knows nobody else's.
+impl Authority for User {
+    fn own_role(&self) -> BoxFuture<'_, Result<Role>> {
+        ok(self.role).boxed()
+    }
+
+    fn is_administrator<'a>(&'a self, user: &'a str) -> BoxFuture<'a, Result<bool>> {
+        ok(user == self.name && self.role == Role::Administrator).boxed()
+    }
+}
 
 impl User {
     /// Whether they may drop or replace the entry as a `kind`.

@@ -60,6 +60,7 @@ impl Transaction {
         let mut state = std::mem::take(&mut *self.state.lock());
         let temporary = state.changes.extract_if(.., |name, _| is_temporary(name)).collect();
         let written = self.commit_to_cluster(state, statement).await?;
+        self.temporary_write.lock().await.take();
         self.temporary.apply(temporary).await;
         Ok(written)
     }

@@ -3,7 +3,7 @@
 //! A relation's name holds its schema, as in `sales.calls`, unless that is `public`. The schema itself is an entry named
 //! `sales.`, so a table can be called `sales` too.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cluster::Names;
 use exact::{Code, Error, Result};
@@ -75,7 +75,8 @@ impl Transaction {
                 self.foreseen.lock().insert(names).clone()
             }
         };
-        let path = SearchPath { schemas: vec![], committed, own, hidden: Mutex::default() };
+        let path =
+            SearchPath { schemas: vec![], committed, own, contested: Mutex::default(), settled: BTreeMap::new() };
         schemas.retain(|schema| schema == PUBLIC || path.exists(&schema_entry(schema)));
         Ok((schemas != [PUBLIC] || has_temporary).then_some(SearchPath { schemas, ..path }))
     }
@@ -95,8 +96,10 @@ pub struct SearchPath {
     committed: Names,
     /// Whether each name stands for anything, where the session knows better.
     own: BTreeMap<String, bool>,
-    /// Each name that a bare one was found to stand for, and the next that it would have stood for otherwise.
-    hidden: Mutex<BTreeMap<String, String>>,
+    /// The bare names that were found in several schemas, and are not yet settled.
+    contested: Mutex<BTreeSet<String>>,
+    /// What such names stand for.
+    settled: BTreeMap<String, String>,
 }
 
 impl SearchPath {
@@ -120,29 +123,62 @@ impl SearchPath {
         Ok((whole != mention.name).then_some(whole))
     }
 
-    /// Fails if a bare name has found what a third user made, in front of another's relation. Any analyst can make a capture
-    /// or a scenario in `public`, and must not decide by that what others' statements read.
-    pub async fn check_nothing_hidden(&self, transaction: &Transaction) -> Result<()> {
-        let pairs = std::mem::take(&mut *self.hidden.lock());
-        for (front, behind) in pairs.into_iter().filter(|(front, _)| !self.own.contains_key(front)) {
-            let Some(Found { entry, .. }) = Found::readable_among(&self.committed, &front).await? else { continue };
-            let hidden = Found::readable_among(&self.committed, &behind).await?;
-            let is_trusted = entry.owner == transaction.user || hidden.is_some_and(|it| it.entry.owner == entry.owner);
-            if matches!(entry.kind(), Kind::Capture | Kind::Scenario) && !is_trusted {
-                let message = format!("{}'s {} \"{front}\" hides \"{behind}\"", entry.owner, entry.kind());
-                return Err(Error::new(Code::new(b"42P09"), message).with_hint("Write the name with its schema."));
+    /// Settles the bare names that were found in several schemas. True if one now means something else than it did.
+    ///
+    /// Any analyst can make a capture or a scenario in `public`, and must not decide by that what others' statements read.
+    /// So what an owner who is not trusted has made comes after all else.
+    pub async fn settle<Trust: Future<Output = Result<bool>>>(
+        &mut self,
+        is_trusted: impl Fn(String) -> Trust,
+    ) -> Result<bool> {
+        let mut is_changed = false;
+        for bare in std::mem::take(self.contested.get_mut()) {
+            let candidates = self.candidates(&bare);
+            let mut doubted = vec![];
+            for name in &candidates {
+                match self.owner_of_capture(name).await? {
+                    Some(owner) if !is_trusted(owner.clone()).await? => doubted.push(owner),
+                    _ => break,
+                }
             }
+            let chosen = match candidates.get(doubted.len()) {
+                Some(trusted) => trusted,
+                None if doubted.iter().all(|owner| *owner == doubted[0]) => &candidates[0],
+                None => {
+                    let message = format!("several analysts have made something of the name \"{bare}\"");
+                    return Err(Error::new(Code::new(b"42P09"), message).with_hint("Write the name with its schema."));
+                }
+            };
+            is_changed |= *chosen != candidates[0];
+            self.settled.insert(bare, chosen.clone());
         }
-        Ok(())
+        Ok(is_changed)
+    }
+
+    /// Or of the scenario, if the name stands for one. These are all that an analyst can make for others to see.
+    async fn owner_of_capture(&self, name: &str) -> Result<Option<String>> {
+        if self.own.contains_key(name) {
+            return Ok(None);
+        }
+        let entry = Found::readable_among(&self.committed, name).await?.map(|found| found.entry);
+        Ok(entry.filter(|entry| matches!(entry.kind(), Kind::Capture | Kind::Scenario)).map(|it| it.owner.clone()))
     }
 
     /// A name that stands for nothing may still be that of a table which a capture knows.
     fn find(&self, bare: &str) -> String {
-        let schemas = [TEMPORARY_SCHEMA].into_iter().chain(self.schemas.iter().map(String::as_str));
-        let mut existing = schemas.map(|schema| in_schema(schema, bare)).filter(|name| self.exists(name));
-        let found = existing.next();
-        self.hidden.lock().extend(found.clone().zip(existing.next()));
+        if let Some(settled) = self.settled.get(bare) {
+            return settled.clone();
+        }
+        let candidates = self.candidates(bare);
+        self.contested.lock().extend((candidates.len() > 1).then(|| bare.to_owned()));
+        let found = candidates.into_iter().next();
         found.unwrap_or_else(|| in_schema(self.schemas.first().map_or(TEMPORARY_SCHEMA, String::as_str), bare))
+    }
+
+    /// All that a bare name could stand for, in the path's order.
+    fn candidates(&self, bare: &str) -> Vec<String> {
+        let schemas = [TEMPORARY_SCHEMA].into_iter().chain(self.schemas.iter().map(String::as_str));
+        schemas.map(|schema| in_schema(schema, bare)).filter(|name| self.exists(name)).collect()
     }
 
     fn exists(&self, name: &str) -> bool {

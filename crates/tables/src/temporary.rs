@@ -1,8 +1,10 @@
 //! A session's own tables and views.
 //!
-//! Their entries stay in the memory of the session's node. Their files are staged like any others, under a write that is
-//! never committed, so the cluster keeps them for as long as that write runs, and collects them when it ends or its node
-//! dies. A node that is out of touch for a whole lease cannot be told from a dead one, so then the session has to end.
+//! Their entries stay in the memory of the session's node. Their files are staged like any others, under writes that are
+//! never committed, so the cluster keeps a file for as long as its write runs, and collects it when that ends or its node
+//! dies. A write ends when no table has any of its files, so transactions take writes of their own while there are few.
+//!
+//! A node that is out of touch for a whole lease cannot be told from a dead one, so then the session has to end.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -10,22 +12,31 @@ use std::sync::{Arc, Weak};
 
 use cluster::{Cluster, Write, WriteId};
 use exact::Result;
+use futures::future::join_all;
 use language::{Kind, is_temporary};
 use parking_lot::Mutex;
 
 use crate::entry::{Entry, begin};
 use crate::errors::encode;
 
+/// A session's writes. Every heartbeat names them all. Half are kept for leaving a write that has unused files.
+const WRITES_MAX: usize = 8;
+
 /// What a session has in the schema `pg_temp`.
 #[derive(Default)]
 pub struct Temporary {
     pub(crate) entries: Mutex<BTreeMap<String, Arc<Entry>>>,
-    pub(crate) write: LazyWrite,
-    /// All that has been staged under the write, whether or not a table still has it.
-    bytes: AtomicU64,
+    /// The last is the one that files are staged under.
+    writes: Mutex<Vec<Charged>>,
     users_bytes: TemporaryBytes,
     /// Each entry that the session has made, with its size. A temporary name, a block or a savepoint may still have it.
     made: Mutex<Vec<(Weak<Entry>, usize)>>,
+}
+
+struct Charged {
+    write: Write,
+    /// All that has been staged under it, whether or not a table still has it.
+    bytes: u64,
 }
 
 /// What the temporary files of all of one user's sessions on this node take.
@@ -34,20 +45,16 @@ pub type TemporaryBytes = Arc<AtomicU64>;
 impl Temporary {
     /// Without any tables yet.
     pub fn new(users_bytes: TemporaryBytes) -> Temporary {
-        Temporary {
-            entries: Mutex::default(),
-            write: LazyWrite::default(),
-            bytes: AtomicU64::new(0),
-            users_bytes,
-            made: Mutex::default(),
-        }
+        Temporary { entries: Mutex::default(), writes: Mutex::default(), users_bytes, made: Mutex::default() }
     }
 
     /// Counts a file that is to be staged, unless the user would then have more than `bytes_max`.
     pub fn charge(&self, bytes: u64, bytes_max: u64) -> bool {
+        let mut writes = self.writes.lock();
+        let Some(last) = writes.last_mut() else { return false };
         let add = |taken: u64| Some(taken + bytes).filter(|sum| *sum <= bytes_max);
         let is_charged = self.users_bytes.try_update(Ordering::Relaxed, Ordering::Relaxed, add).is_ok();
-        self.bytes.fetch_add(if is_charged { bytes } else { 0 }, Ordering::Relaxed);
+        last.bytes += if is_charged { bytes } else { 0 };
         is_charged
     }
 
@@ -69,37 +76,70 @@ impl Temporary {
         made.iter().map(|(_, bytes)| bytes).sum()
     }
 
-    fn refund(&self) {
-        self.users_bytes.fetch_sub(self.bytes.swap(0, Ordering::Relaxed), Ordering::Relaxed);
-    }
-
     /// Whether the cluster has given its files up, as far as this node knows.
-    pub async fn is_lost(&self) -> bool {
-        self.write.0.lock().await.as_ref().is_some_and(Write::is_lost)
+    pub fn is_lost(&self) -> bool {
+        self.writes.lock().iter().any(|charged| charged.write.is_lost())
     }
 
-    /// Makes a transaction's changes. Space is given back only when no table has a file left.
-    pub(crate) async fn apply(&self, changes: BTreeMap<String, Option<Arc<Entry>>>) {
-        let is_empty = {
-            let mut entries = self.entries.lock();
-            for (name, entry) in changes {
-                match entry {
-                    Some(entry) => entries.insert(name, entry),
-                    None => entries.remove(&name),
-                };
+    /// The write for a transaction that has staged no temporary file yet.
+    pub(crate) async fn next_write(&self, cluster: &Cluster, table: &str, user: &str) -> Result<WriteId> {
+        let used_bytes = self.end_unused_writes().await;
+        {
+            let writes = self.writes.lock();
+            if let Some(Charged { write, bytes }) = writes.last() {
+                let has_unused_files = used_bytes.get(&write.id()).is_some_and(|used| used < bytes);
+                if writes.len() >= if has_unused_files { WRITES_MAX } else { WRITES_MAX / 2 } {
+                    return Ok(write.id());
+                }
             }
-            entries.values().flat_map(|entry| &entry.relations).all(|relation| relation.files().is_empty())
-        };
-        if is_empty && let Some(write) = self.write.take().await {
-            self.refund();
-            write.discard().await;
         }
+        let write = begin(cluster, Kind::Table, table, user).await?;
+        let id = write.id();
+        self.writes.lock().push(Charged { write, bytes: 0 });
+        Ok(id)
+    }
+
+    /// Makes a transaction's changes.
+    pub(crate) async fn apply(&self, changes: BTreeMap<String, Option<Arc<Entry>>>) {
+        for (name, entry) in changes {
+            match entry {
+                Some(entry) => self.entries.lock().insert(name, entry),
+                None => self.entries.lock().remove(&name),
+            };
+        }
+        self.end_unused_writes().await;
+    }
+
+    /// Only while no transaction has temporary files of its own. Gives what the tables have of each write that is left.
+    async fn end_unused_writes(&self) -> BTreeMap<WriteId, u64> {
+        let mut used_bytes = BTreeMap::new();
+        for relation in self.entries.lock().values().flat_map(|entry| &entry.relations) {
+            for file in relation.files() {
+                *used_bytes.entry(file.segment.write()).or_default() += file.segment.bytes();
+            }
+        }
+        let is_unused = |charged: &mut Charged| !used_bytes.contains_key(&charged.write.id());
+        let unused: Vec<_> = self.writes.lock().extract_if(.., is_unused).map(|charged| self.refund(charged)).collect();
+        join_all(unused.into_iter().map(Write::discard)).await;
+        used_bytes
+    }
+
+    fn refund(&self, charged: Charged) -> Write {
+        self.users_bytes.fetch_sub(charged.bytes, Ordering::Relaxed);
+        charged.write
     }
 }
 
 impl Drop for Temporary {
     fn drop(&mut self) {
-        self.refund();
+        std::mem::take(self.writes.get_mut()).into_iter().for_each(|charged| discard_later(self.refund(charged)));
+    }
+}
+
+/// A write that is merely dropped would be listed as a failure, in the place of one that somebody wants to read.
+fn discard_later(write: Write) {
+    if let Ok(runtime) = tokio::runtime::Handle::try_current() {
+        runtime.spawn(write.discard());
     }
 }
 
@@ -123,11 +163,6 @@ impl LazyWrite {
 
 impl Drop for LazyWrite {
     fn drop(&mut self) {
-        // Otherwise it would be listed as a failure, in the place of one that somebody wants to read.
-        if let Some(write) = self.0.get_mut().take()
-            && let Ok(runtime) = tokio::runtime::Handle::try_current()
-        {
-            runtime.spawn(write.discard());
-        }
+        self.0.get_mut().take().into_iter().for_each(discard_later);
     }
 }

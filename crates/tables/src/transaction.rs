@@ -27,7 +27,7 @@ pub(crate) type Changes = BTreeMap<String, Option<Arc<Entry>>>;
 /// Dropped before it commits, it leaves nothing behind.
 pub struct Transaction {
     pub(crate) cluster: Cluster,
-    pub(crate) user: String,
+    pub user: String,
     /// In microseconds since 1970, by this node's clock.
     pub began_at: i64,
     /// Whether it may have more than one statement.
@@ -35,6 +35,8 @@ pub struct Transaction {
     snapshot: OnceCell<Mutex<Names>>,
     pub(crate) write: LazyWrite,
     pub temporary: Arc<Temporary>,
+    /// The one of the session's writes that its temporary files are staged under.
+    pub(crate) temporary_write: tokio::sync::Mutex<Option<WriteId>>,
     pub(crate) state: Mutex<State>,
     /// The names on whose rows or text its outcome depends.
     pub(crate) read: Arc<Mutex<BTreeSet<String>>>,
@@ -76,6 +78,7 @@ impl Transaction {
             snapshot: OnceCell::new(),
             write: LazyWrite::default(),
             temporary,
+            temporary_write: Default::default(),
             state: Mutex::default(),
             read: Arc::default(),
             named: Mutex::default(),
@@ -241,8 +244,14 @@ impl Transaction {
 
     /// The write under which a table's new files are to be staged.
     pub async fn write_id(&self, table: &str) -> Result<WriteId> {
-        let write = if is_temporary(table) { &self.temporary.write } else { &self.write };
-        write.id(&self.cluster, table, &self.user).await
+        if !is_temporary(table) {
+            return self.write.id(&self.cluster, table, &self.user).await;
+        }
+        let mut write = self.temporary_write.lock().await;
+        match *write {
+            Some(id) => Ok(id),
+            None => Ok(*write.insert(self.temporary.next_write(&self.cluster, table, &self.user).await?)),
+        }
     }
 
     /// Removes all of the session's own tables and views.

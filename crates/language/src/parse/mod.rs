@@ -111,7 +111,10 @@ struct Reader<'a> {
 
 impl<'a> Reader<'a> {
     fn statement(&mut self) -> Result<Option<Statement>> {
-        while self.take(Token::SemiColon) {}
+        let mut after_semicolon = 1;
+        while self.take(Token::SemiColon) {
+            after_semicolon = self.end_of_last_token();
+        }
         if *self.peek() == Token::EOF {
             return Ok(None);
         }
@@ -121,7 +124,9 @@ impl<'a> Reader<'a> {
             return Err(self.unexpected("the end of the statement"));
         }
         let (text, placeholders) = (self.text_since(position).to_owned(), self.placeholders_since(first)?);
-        Ok(Some(Statement { text, position, placeholders, command }))
+        let before = self.slice(after_semicolon, position).trim_start();
+        let after = self.slice(self.end_of_last_token(), self.position()).trim_end();
+        Ok(Some(Statement { text, comments: [before, after].map(str::to_owned), position, placeholders, command }))
     }
 
     fn command(&mut self) -> Result<Command> {
@@ -363,7 +368,11 @@ impl<'a> Reader<'a> {
 
     /// From `position` to the end of the last token taken.
     fn text_since(&self, position: u32) -> &'a str {
-        self.slice(position, self.parser.get_current_token().span.end.column as u32)
+        self.slice(position, self.end_of_last_token())
+    }
+
+    fn end_of_last_token(&self) -> u32 {
+        self.parser.get_current_token().span.end.column as u32
     }
 
     fn placeholders_since(&self, first: usize) -> Result<usize> {

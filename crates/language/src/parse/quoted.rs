@@ -48,7 +48,7 @@ pub(crate) fn question(text: &str, qualifier: Option<Qualifier>) -> Result<State
         return Err(Error::unsupported("this statement in FROM")
             .with_hint("It takes SELECT, WHY NOT, COMPARE, SWEEP and SEEK."));
     }
-    Ok(Statement { text: text.to_owned(), position: 1, placeholders: 0, command })
+    Ok(Statement { text: text.to_owned(), comments: Default::default(), position: 1, placeholders: 0, command })
 }
 
 /// Reads all of the text as one part.

@@ -12,7 +12,7 @@ use crate::governing::eventually;
 use crate::http::Http;
 use crate::raw::TIMEOUT;
 
-fn sign_in(service: &Service, user: &str, password: Option<&str>) -> Result<Connection, String> {
+pub fn sign_in(service: &Service, user: &str, password: Option<&str>) -> Result<Connection, String> {
     let mut login = Login::default();
     (login.user, login.password) = (user.to_owned(), password.map(str::to_owned));
     Connection::open(&service.addresses()[0], &login, TIMEOUT).map_err(|error| error.to_string())
@@ -136,8 +136,23 @@ fn an_analysts_capture_cannot_take_the_place_of_anothers_table() {
     let mut administrator = service.connect(0).unwrap();
     administrator.execute("CREATE TABLE grace.pay (n integer); SET search_path = public, grace").unwrap();
     ada.execute(&capture("public.pay")).unwrap();
-    assert_eq!(refusal(&mut administrator, "SELECT * FROM pay"), "42P09");
     administrator.execute("SELECT * FROM grace.pay, public.pay p").unwrap();
+    let reads_the_table = |client: &mut Connection| {
+        assert_eq!(client.execute("SELECT count(n) FROM pay").unwrap().scalar(), Some("0"));
+    };
+    reads_the_table(&mut administrator);
+    ada.execute(&capture("ada.pay")).unwrap();
+    administrator.execute("SET search_path = public, ada, grace").unwrap();
+    reads_the_table(&mut administrator);
+    administrator.execute("DROP USER ada").unwrap();
+    reads_the_table(&mut administrator);
+    administrator.execute("CREATE USER ada PASSWORD 'y' ADMINISTRATOR").unwrap();
+    reads_the_table(&mut administrator);
+
+    let mut ada = sign_in(&service, "ada", Some("y")).unwrap();
+    ada.execute("CREATE OR REPLACE CAPTURE public.pay AS SELECT 1 AS n FROM public.calls LIMIT 1").unwrap();
+    let count = administrator.execute("SELECT count(n) FROM pay").unwrap();
+    assert_eq!(count.scalar(), Some("1"), "an administrator's capture has its place in the path");
 }
 
 #[test]
@@ -174,6 +189,35 @@ fn the_temporary_tables_of_all_of_a_users_sessions_count_against_her_quota() {
         second.execute("TRUNCATE t").unwrap();
         second.execute(&fill.replace("CREATE TEMP TABLE t AS", "INSERT INTO t")).unwrap();
     }
+}
+
+#[test]
+fn rows_that_no_temporary_table_has_any_more_do_not_count_against_the_quota() {
+    let service = Service::start(WHATIF, 1).unwrap();
+    let mut administrator = service.connect(0).unwrap();
+    administrator.execute("CREATE USER ada PASSWORD 'x'; ALTER USER ada SET capture_budget = '1MB'").unwrap();
+    let mut ada = sign_in(&service, "ada", Some("x")).unwrap();
+    let rows = |count| format!("SELECT g AS id, md5(g::text) FROM generate_series(1, {count}) g");
+    for n in 0..12 {
+        ada.execute(&format!("CREATE TEMP TABLE small{n} AS SELECT {n} AS n")).unwrap();
+    }
+    ada.execute(&format!("CREATE TEMP TABLE t AS {}", rows(5000))).unwrap();
+    for _ in 0..12 {
+        ada.execute("UPDATE t SET id = id + 1").unwrap();
+    }
+    for _ in 0..12 {
+        ada.execute("BEGIN; UPDATE t SET id = 0; ROLLBACK").unwrap();
+    }
+    assert_eq!(refusal(&mut ada, &format!("INSERT INTO t {}", rows(100_000))), "53400");
+    ada.execute("UPDATE t SET id = id + 1").unwrap();
+    assert_eq!(ada.execute("SELECT min(id + a.n + b.n) FROM t, small0 a, small11 b").unwrap().scalar(), Some("25"));
+}
+
+#[test]
+fn a_running_statement_is_shown_with_its_comments() {
+    let service = Service::start(WHATIF, 1).unwrap();
+    let sql = "/* nightly */ SELECT query FROM pg_stat_activity WHERE pid = pg_backend_pid() -- report";
+    assert_eq!(service.connect(0).unwrap().execute(sql).unwrap().scalar(), Some(sql));
 }
 
 #[test]

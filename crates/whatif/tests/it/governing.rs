@@ -271,6 +271,21 @@ fn what_a_session_keeps_is_bounded_and_can_be_let_go() {
 }
 
 #[test]
+fn one_users_sessions_leave_room_for_what_another_keeps() {
+    let service = small_node();
+    let mut administrator = connect(&service, 0);
+    administrator.execute("CREATE USER ada PASSWORD 'x'").unwrap();
+    let table = |n, bytes| format!("CREATE TEMPORARY TABLE t{n}_{bytes} (a text DEFAULT repeat('x', {bytes}))");
+    let mut hoarders = [(); 6].map(|()| crate::access::sign_in(&service, "ada", Some("x")).unwrap());
+    for hoarder in &mut hoarders {
+        for bytes in [500_000, 20_000] {
+            assert_eq!(first_refusal(hoarder, (0..500).map(|n| table(n, bytes))).as_deref(), Some("53400"));
+        }
+    }
+    administrator.execute(&table(0, 100_000)).unwrap();
+}
+
+#[test]
 fn stored_definitions_are_bounded_together() {
     let service = small_node();
     let mut client = connect(&service, 0);
