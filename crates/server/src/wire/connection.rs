@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use exact::{Code, Error};
 use futures::StreamExt;
-use language::{Argument, Command, Statement};
+use language::{Argument, Command, Field, Statement};
 use pgwire::messages::PgWireFrontendMessage as Request;
 use pgwire::messages::copy::{CopyDone, CopyInResponse, CopyOutResponse};
 use pgwire::messages::data::NoData;
@@ -223,7 +223,7 @@ impl Connection {
             if is_script {
                 self.conversation.session.begin_implicit_block();
             }
-            running = self.start(statement, &[], &Formats::default(), Preface::Columns).await?;
+            running = self.start(statement, &[], &Formats::default(), Preface::Columns, |_| Ok(())).await?;
         }
         // The client may take any time over the last rows, and others can have the room meanwhile.
         drop(parsed);
@@ -243,6 +243,7 @@ impl Connection {
         arguments: &[Argument],
         formats: &Formats,
         preface: Preface,
+        check_columns: impl FnOnce(&[Field]) -> exact::Result<()>,
     ) -> Result<Option<Running>> {
         self.answered = None;
         let mut entry = self.conversation.record(statement);
@@ -253,6 +254,7 @@ impl Connection {
             }
             match outcome {
                 Outcome::Rows(rows) => {
+                    check_columns(&rows.fields)?;
                     if preface != Preface::Nothing {
                         write_description(&rows.fields, formats, &mut self.socket.output)?;
                     }

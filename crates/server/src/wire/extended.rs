@@ -327,11 +327,12 @@ impl Connection {
         if !self.is_about_to_sync() || matches!(statement.command, Command::CopyFrom(_)) {
             self.conversation.session.begin_implicit_block();
         }
-        let running = self.start(statement, &portal.arguments, &portal.formats, portal.preface).await?;
-        if let Some(running) = &running {
+        let Portal { prepared, arguments, formats, preface, .. } = &*portal;
+        let check =
+            |fields: &[Field]| check_unchanged(prepared, fields).and_then(|()| formats.check_count(fields.len()));
+        let running = self.start(statement, arguments, formats, *preface, check).await?;
+        if running.is_some() {
             self.prepared.forget_large_tree();
-            portal.formats.check_count(running.cursor.rows.fields.len())?;
-            check_unchanged(&portal.prepared, &running.cursor.rows.fields)?;
         }
         Ok(running)
     }

@@ -221,6 +221,11 @@ fn a_prepared_statement_fails_once_its_columns_have_other_names() {
     raw.exchange(&[parse("s", "SELECT * FROM t", &[]), describe('S', "s"), sync()], b'Z');
     raw.exchange(&[query("DROP TABLE t; CREATE TABLE t AS SELECT 60 AS cost, 100 AS revenue")], b'Z');
     assert_eq!(raw.exchange(&[bind("", "s", false, &[]), execute("", 0), sync()], b'Z'), ["2 ", "E 0A000", "Z I"]);
+
+    raw.exchange(&[query("ALTER TABLE t ADD COLUMN tax integer")], b'Z');
+    let with_two_formats = crate::raw::message(b'B', b"\0s\0\0\0\0\0\0\x02\0\0\0\x01");
+    let messages = [with_two_formats, describe('P', ""), execute("", 0), sync()];
+    assert_eq!(raw.exchange(&messages, b'Z'), ["2 ", "E 0A000", "Z I"]);
 }
 
 #[test]
