@@ -493,7 +493,7 @@ impl CatalogClient {
         &self,
         Notice { revision, keys, names_digest, proposed, progress, secured }: Notice,
     ) -> Result<bool> {
-        self.note_seen(progress);
+        self.note_seen(&progress);
         self.backend.witness(secured);
         let mut noticed = Vec::new();
         for (key, stored) in keys {

@@ -17,6 +17,7 @@
 
 use bytes::Bytes;
 
+use super::lineage::Lineage;
 use super::record::{self, Ledger, Progress, Revision, is_binding};
 use super::{Outcome, Transaction};
 use crate::Result;
@@ -74,6 +75,7 @@ pub(crate) struct Audit {
     /// Of the names and values that were found.
     digest: u64,
     unrecorded: u64,
+    pub lineage: Lineage,
 }
 
 impl Audit {
@@ -85,6 +87,7 @@ impl Audit {
             ledger_stamp: outcome.stamp(record::LEDGER),
             epoch: outcome.get(record::EPOCH)?.unwrap_or(0),
             unrecorded: version(record::STATE_STAMP).wrapping_sub(version(record::LEDGER_STAMP)),
+            lineage: Lineage::of(outcome)?,
             ..Audit::default()
         };
         for (key, stored) in &outcome.found {
@@ -107,7 +110,8 @@ impl Audit {
     }
 
     pub fn progress(&self) -> Progress {
-        Progress { epoch: self.epoch, changes: self.ledger.changes + self.entries.len() as u64 }
+        let changes = self.ledger.changes + self.entries.len() as u64;
+        Progress { epoch: self.epoch, changes, proposers: self.lineage.enacted() }
     }
 
     /// Adds the entries up, or makes the digest anew, if either is due. What is enacted meanwhile has its own entry.

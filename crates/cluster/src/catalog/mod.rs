@@ -11,6 +11,7 @@ mod clock;
 pub(crate) mod embedded;
 pub(crate) mod lease;
 pub(crate) mod ledger;
+pub(crate) mod lineage;
 pub(crate) mod notice;
 mod proposal;
 pub(crate) mod record;

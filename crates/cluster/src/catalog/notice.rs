@@ -91,12 +91,15 @@ impl CatalogClient {
     /// Returns once no node has older values of these keys than a transaction found. The transaction must have read
     /// what [`Notice::prepare`] adds.
     pub async fn announce(&self, keys: &[String], outcome: &Outcome) {
+        // Every other proposer tells of its own changes.
+        let mut progress = self.highest_seen();
+        progress.proposers.retain(|proposer, _| *proposer == self.context.settings.incarnation);
         let notice = Notice {
             revision: outcome.revision,
             keys: keys.iter().map(|key| (key.clone(), outcome.found.get(key).cloned())).collect(),
             names_digest: names_digest(outcome.found.iter().map(|(key, stored)| (key, &stored.value))),
             proposed: Vec::new(),
-            progress: self.highest_seen(),
+            progress,
             secured: self.backend.secured(),
         };
         // A catalog without voters of ours has no other witness, should all nodes stop now and an old one be put back.

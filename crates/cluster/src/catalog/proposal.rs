@@ -35,7 +35,7 @@ use futures::future::try_join_all;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::lease::{CatalogClient, catalog_is_unreachable};
-use super::record::{Proposal, is_binding};
+use super::record::{Progress, Proposal, Revision, is_binding};
 use super::view::KnownProposal;
 use super::{Outcome, Read, Transaction, record};
 use crate::context::RETRY_AFTER;
@@ -69,8 +69,9 @@ impl CatalogClient {
     /// If another's proposal was in the way, that is enacted instead. As ever, only what `swap` reads can tell.
     pub async fn swap(&self, swap: Transaction, meanwhile: Transaction) -> Result<Outcome> {
         let Transaction { expected, mut changes, reads, ledger_entry, .. } = swap;
-        let entry = format!("{:x}-{}", self.context.settings.incarnation, self.swaps_begun.fetch_add(1, Relaxed));
-        changes.push((format!("{}{entry}", record::LEDGER_ENTRIES), Some(encode(&ledger_entry))));
+        let proposer = self.context.settings.incarnation;
+        let entry = format!("{}{proposer:x}-{}", record::LEDGER_ENTRIES, self.swaps_begun.fetch_add(1, Relaxed));
+        changes.push((entry.clone(), Some(encode(&ledger_entry))));
         let keys: BTreeSet<_> = changes.iter().map(|(key, _)| key.clone()).filter(|key| is_binding(key)).collect();
         let first = keys.first().expect("a swap changes a name or a value");
         let mut propose = Transaction { expected, reads: reads.clone(), ..meanwhile };
@@ -84,18 +85,37 @@ impl CatalogClient {
         if operations > self.backend.operations_max() || proposal.len() > PROPOSAL_BYTES_MAX {
             return Err(Error::TooLarge(format!("the catalog cannot change {} names at once", keys.len())));
         }
-        let propose = propose.set(&proposal_key(first), Some(proposal));
+        let propose =
+            propose.set(&proposal_key(first), Some(proposal)).set(&record::proposer_key(proposer), Some(Bytes::new()));
         let propose = propose.read(Read::Prefix, record::PROPOSALS).read(Read::Stamp, record::MAP);
         let fits = propose.expected.len() + OPERATIONS_OF_A_STEP <= self.backend.conditions_max();
         let outcome = if fits { self.transact(&propose).await? } else { self.transact_condensed(propose).await? };
+        let mut in_the_way = None;
         for (key, stored) in &outcome.found {
             let Some(key) = key.strip_prefix(record::PROPOSALS) else { continue };
             let known = KnownProposal::read(stored, &outcome)?;
-            if known.proposal.keys().any(|key| keys.contains(key)) {
-                return self.enact(key, known, reads).await;
+            if known.proposal.changes.iter().any(|(key, _)| *key == entry) {
+                let enacted = self.enact(key, known, reads).await?;
+                if enacted.found.contains_key(&entry) {
+                    self.note_enacted(stored.created, &enacted)?;
+                }
+                return Ok(enacted);
+            } else if known.proposal.keys().any(|key| keys.contains(key)) {
+                in_the_way.get_or_insert((key, known));
             }
         }
-        Ok(outcome)
+        match in_the_way {
+            Some((key, known)) => self.enact(key, known, reads).await,
+            None => Ok(outcome),
+        }
+    }
+
+    /// Notes that this process's proposal of this revision is enacted. Its stamp does not tell, while a later one waits.
+    fn note_enacted(&self, proposed_at: Revision, outcome: &Outcome) -> Result<()> {
+        let proposer = self.context.settings.incarnation;
+        let proposers = [(proposer, proposed_at.min(outcome.stamp(&record::proposer_key(proposer))))].into();
+        self.note_seen(&Progress { epoch: outcome.get(record::EPOCH)?.unwrap_or(0), changes: 0, proposers });
+        Ok(())
     }
 
     /// Runs a transaction with more conditions than the catalog takes, all on the state or on locks. They are checked

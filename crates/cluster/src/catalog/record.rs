@@ -1,5 +1,6 @@
 //! What the catalog holds.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -52,6 +53,10 @@ pub const LEDGER: &str = "state/ledger";
 pub const LEDGER_ENTRIES: &str = "state/ledger/";
 /// Changes with [`STATE_STAMP`], unless version 0.2 makes the change.
 pub const LEDGER_STAMP: &str = "state/stamp";
+/// An empty value for each process that has proposed a change, stamped with its last proposal (`lineage`).
+pub const PROPOSERS: &str = "state/proposers/";
+/// The highest [`Revision`] that one of the [`PROPOSERS`] had when it was removed.
+pub const HORIZON: &str = "state/horizon";
 /// The [`Progress`] that a node had seen when it found the catalog behind that.
 pub const SEEN: &str = "state/seen";
 
@@ -61,6 +66,10 @@ pub fn name_key(name: &str) -> String {
 
 pub fn heartbeat_key(address: &str) -> String {
     format!("{HEARTBEATS}{address}")
+}
+
+pub fn proposer_key(incarnation: u64) -> String {
+    format!("{PROPOSERS}{incarnation:x}")
 }
 
 pub fn cluster_key(cluster: u64) -> String {
@@ -95,12 +104,15 @@ pub struct Seen {
 }
 
 /// How far a catalog has come. Unlike its revision, this does not grow while nothing happens.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Progress {
     /// See [`EPOCH`].
     pub epoch: u64,
     /// How many changes to names and values have been enacted.
     pub changes: u64,
+    /// For some of the [`PROPOSERS`], the revision of a proposal that has been enacted.
+    #[serde(default)]
+    pub proposers: BTreeMap<u64, Revision>,
 }
 
 /// What a node says each time that it renews its lease.

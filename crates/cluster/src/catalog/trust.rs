@@ -8,8 +8,9 @@
 //!   other catalog. A node that knows no cluster yet requires that there is none.
 //! - **Whole.** See `ledger`.
 //! - **Not behind.** The folder remembers how many changes the node has seen enacted. The catalog may forget an
-//!   enactment, but then has its proposal again (`proposal`), so proposals count too. A node that finds it behind
-//!   writes that into it, so that those who saw less do not build on it either.
+//!   enactment, but then has its proposal again (`proposal`), so proposals count too. Those changes must also be
+//!   the same ones (`lineage`). A node that finds it behind writes that into it, so that those who saw less do not build
+//!   on it either.
 //!
 //! After an answer that fails, the node asks another voter, and only reads until one passes. Meanwhile its lease is
 //! not renewed, it deletes nothing, and its statements get the [`Refusal`] as their error.
@@ -56,6 +57,11 @@ impl fmt::Display for Refusal {
                  or an etcd of its own"
             ),
             Refusal::Damaged(how) => write!(f, "the catalog is damaged: {how}; restore it from a backup"),
+            Refusal::Behind { has, seen } if (has.epoch, has.changes) >= (seen.epoch, seen.changes) => write!(
+                f,
+                "the catalog has gone back in time and been built on: it lacks a change that was seen; bring the one \
+                 back that has it, and give up what the one that you keep lacks with `whatif cluster recover`"
+            ),
             Refusal::Behind { has, seen } => write!(
                 f,
                 "the catalog has gone back in time: it has {} changes of epoch {}, and {} of epoch {} were seen; bring \
@@ -144,15 +150,18 @@ impl CatalogClient {
         settings.cluster.get_or_init(|| cluster);
         let audited = self.send(audit).await?;
         if let Err(Refusal::Behind { seen, .. }) = &audited {
-            self.mark_as_behind(&key, *seen).await?;
+            self.mark_as_behind(&key, seen).await?;
         }
         Ok(audited.map(drop))
     }
 
-    async fn mark_as_behind(&self, cluster_key: &str, seen: Progress) -> Result<()> {
+    async fn mark_as_behind(&self, cluster_key: &str, seen: &Progress) -> Result<()> {
         let look = Transaction::default().read(Read::Key, record::SEEN);
         let Ok(outcome) = self.send(look).await? else { return Ok(()) };
-        if outcome.get(record::SEEN)? < Some(seen) {
+        let marked: Option<Progress> = outcome.get(record::SEEN)?;
+        let mut seen = seen.clone();
+        marked.iter().for_each(|marked| seen.merge(marked));
+        if marked.as_ref() != Some(&seen) {
             let mark = Transaction::default().require(cluster_key).expect(record::SEEN, outcome.stamp(record::SEEN));
             drop(self.send(mark.put(record::SEEN, &seen)).await?);
         }
@@ -173,8 +182,8 @@ impl CatalogClient {
         let is_ours = required.is_none_or(|key| outcome.stamp(&key) > 0);
         let checked = strip_checksums(&mut outcome).map_err(Refusal::Damaged);
         Ok(match checked.and_then(|()| (reads_state && is_ours).then(|| check_state(&outcome, seen)).transpose()) {
-            Ok(progress) => {
-                self.note_seen(progress.unwrap_or_default());
+            Ok(audit) => {
+                audit.iter().for_each(|audit| self.note_audited(audit));
                 Ok(outcome)
             }
             Err(refusal) => Err(refusal),
@@ -222,15 +231,21 @@ impl CatalogClient {
 
     /// The furthest that this node has seen the catalog come.
     pub fn highest_seen(&self) -> Progress {
-        *self.trust.highest_seen.lock()
+        self.trust.highest_seen.lock().clone()
     }
 
-    pub(super) fn note_seen(&self, progress: Progress) {
+    pub(super) fn note_seen(&self, progress: &Progress) {
         let mut highest = self.trust.highest_seen.lock();
-        if progress > *highest {
-            *highest = progress;
+        let before = highest.clone();
+        highest.merge(progress);
+        if *highest != before {
             self.trust.has_risen.notify_one();
         }
+    }
+
+    fn note_audited(&self, audit: &Audit) {
+        self.note_seen(&audit.progress());
+        self.trust.highest_seen.lock().proposers.retain(|_, stamp| *stamp > audit.lineage.horizon);
     }
 
     /// Takes up what earlier processes on this folder saw. That also names the cluster, if the folder's claim is damaged.
@@ -239,8 +254,8 @@ impl CatalogClient {
         if let Some(Seen { cluster, progress }) = settings.folder.recall(SEEN_FILE).await?.found()
             && cluster == *settings.cluster.get_or_init(|| cluster)
         {
+            self.note_seen(&progress);
             *self.trust.saved.lock().await = Some(progress);
-            self.note_seen(progress);
         }
         Ok(())
     }
@@ -249,9 +264,10 @@ impl CatalogClient {
     pub async fn save_seen(&self) {
         let mut saved = self.trust.saved.lock().await;
         let progress = self.highest_seen();
-        let Some(cluster) = self.context.cluster().filter(|_| *saved != Some(progress)) else { return };
-        match self.context.settings.folder.remember(SEEN_FILE, &Seen { cluster, progress }).await {
-            Ok(()) => *saved = Some(progress),
+        let Some(cluster) = self.context.cluster().filter(|_| saved.as_ref() != Some(&progress)) else { return };
+        let seen = Seen { cluster, progress };
+        match self.context.settings.folder.remember(SEEN_FILE, &seen).await {
+            Ok(()) => *saved = Some(seen.progress),
             Err(error) => tracing::debug!(%error, "the folder could not remember how far the catalog has come"),
         }
     }
@@ -265,19 +281,17 @@ impl CatalogClient {
     }
 }
 
-/// How far the catalog has come, if it is whole and not behind.
-fn check_state(outcome: &Outcome, seen: Progress) -> Result<Progress, Refusal> {
+/// The catalog's audit, if it is whole and not behind.
+fn check_state(outcome: &Outcome, mut seen: Progress) -> Result<Audit, Refusal> {
     let unreadable = |error: Error| Refusal::Damaged(error.to_string());
     let audit = Audit::of(outcome).map_err(unreadable)?;
     if !audit.is_whole() {
         return Err(Refusal::Damaged("its names do not match their digest".into()));
     }
-    let seen = seen.max(outcome.get(record::SEEN).map_err(unreadable)?.unwrap_or_default());
+    seen.merge(&outcome.get(record::SEEN).map_err(unreadable)?.unwrap_or_default());
     let proposals = outcome.found.keys().filter(|key| key.starts_with(record::PROPOSALS)).count() as u64;
     let has = audit.progress();
-    if (Progress { changes: has.changes + proposals, ..has }) < seen {
-        Err(Refusal::Behind { has, seen })
-    } else {
-        Ok(has)
-    }
+    let has_all =
+        has.epoch == seen.epoch && has.changes + proposals >= seen.changes && audit.lineage.descends_from(&seen);
+    if has_all || has.epoch > seen.epoch { Ok(audit) } else { Err(Refusal::Behind { has, seen }) }
 }

@@ -155,11 +155,20 @@ impl Controller<'_> {
             self.settle_writes(&view).await?;
             self.release_manifests(&view).await?;
             self.redraw_map(&view).await?;
-            if let Some(tidying) = view.state.audit.tidying() {
-                self.catalog.transact(&tidying).await?;
-            }
+            self.tidy_ledger(&view).await?;
         }
         Ok(true)
+    }
+
+    async fn tidy_ledger(&self, view: &View) -> Result<()> {
+        let audit = &view.state.audit;
+        // A member that is down may have seen changes that this catalog lacks, and must be able to tell.
+        let are_all_up = view.map.members.values().all(Member::is_up);
+        let seen_by_all = if are_all_up { self.seen_by_all(view) } else { 0 };
+        for tidying in audit.tidying().into_iter().chain(audit.lineage.tidying(seen_by_all)) {
+            self.catalog.transact(&tidying).await?;
+        }
+        Ok(())
     }
 
     async fn redraw_map(&mut self, view: &View) -> Result<()> {

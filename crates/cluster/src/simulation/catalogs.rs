@@ -176,7 +176,7 @@ async fn a_node_that_saw_less_does_not_build_on_an_old_catalog_until_its_epoch_i
 async fn a_lease_ends_when_its_catalog_is_found_to_be_behind() {
     let (world, _) = after_two_appends(0).await;
     let node = world.serving(0).unwrap();
-    let seen = record::Progress { epoch: 0, changes: node.catalog.highest_seen().changes + 1 };
+    let seen = record::Progress { changes: node.catalog.highest_seen().changes + 1, ..Default::default() };
     world.catalog.lock().run(&Transaction::default().put(record::SEEN, &seen)).unwrap();
     sleep(Duration::from_secs(2)).await;
     assert!(node.manifests.lookup(TABLE).await.is_err());

@@ -12,6 +12,7 @@
 mod catalogs;
 mod client;
 mod forgetting;
+mod forks;
 mod gathering;
 mod history;
 mod keeping;
