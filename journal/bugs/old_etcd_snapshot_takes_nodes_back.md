@@ -9,8 +9,8 @@ Class: lost
 
 **Fix.** The ledger counts enacted changes. Each node keeps the highest count in its folder (`seen`), refuses a catalog
 that is behind, and marks it so that nodes which saw less refuse too. Only a raised epoch overrides that.
-docs/operating.md tells how to back etcd up. A node that saw less and runs alone with the old catalog can still build on
-it, and once it has made as many changes as were lost, the others cannot tell.
+docs/operating.md tells how to back etcd up. A count is not enough against nodes that saw less and build on the old catalog:
+see `node_that_saw_less_builds_on_an_old_catalog`.
 
 **Test.** `simulation::catalogs::nothing_is_deleted_or_answered_by_a_false_catalog_and_the_true_one_brings_all_back`,
 `a_node_that_saw_less_does_not_build_on_an_old_catalog_until_its_epoch_is_raised`, and

@@ -13,6 +13,7 @@ use tonic::transport::Channel;
 use crate::catalog::record;
 use crate::catalog::snapshot::Snapshot;
 use crate::commit::committer::WriteStatus;
+use crate::commit::pending::Pending;
 use crate::commit::write::Write;
 use crate::config::Config;
 use crate::context::{RETRY_AFTER, UNREACHABLE_TIMEOUT};
@@ -252,6 +253,11 @@ impl Cluster {
     /// that follows has every write that is no longer here.
     pub async fn writes(&self) -> Result<Vec<WriteStatus>> {
         self.timed(self.node.committer.write_statuses()).await
+    }
+
+    /// What writes may yet change, from the catalog itself. It waits for none of them.
+    pub async fn pending(&self) -> Result<Pending> {
+        Ok(Pending::of(&self.timed(self.node.catalog.refresh()).await?.state))
     }
 
     /// Keeps only a part of the reason of each write that has failed.

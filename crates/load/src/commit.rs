@@ -40,6 +40,12 @@ impl Committing for Commit<'_> {
         self.call.is_autocommit
     }
 
+    async fn give_way(&self, names: &[&str]) {
+        if !self.loader.has_precedence {
+            self.loader.loads.claims.wait(names, None).await;
+        }
+    }
+
     async fn begin_attempt(&self, write: WriteId, names: &[&str]) {
         // Any attempt before has certainly failed.
         self.call.interrupt.return_from_commit();

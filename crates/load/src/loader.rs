@@ -11,6 +11,7 @@ use object_store::aws::AmazonS3Builder;
 use parking_lot::Mutex;
 
 use crate::generator::Generator;
+use crate::precedence::Claims;
 use crate::turns::Reservations;
 
 /// Loads that a node coordinates at once, and that wait to.
@@ -29,6 +30,14 @@ const MAX_BUFFER_BYTES: usize = 96 << 20;
 pub struct Loader {
     pub dataflow: Dataflow,
     pub loads: Arc<Loads>,
+    /// Whether its statement has claimed [`Precedence`](crate::Precedence), and so gives way to nobody at its commit.
+    pub(crate) has_precedence: bool,
+}
+
+impl Loader {
+    pub fn new(dataflow: Dataflow, loads: Arc<Loads>) -> Loader {
+        Loader { dataflow, loads, has_precedence: false }
+    }
 }
 
 /// Where `COPY … FROM` may get rows, besides from its client.
@@ -51,6 +60,7 @@ pub struct Loads {
     /// The tables that this node is compacting, and whether each has been written to since that began.
     pub(crate) compacting: Mutex<HashMap<String, bool>>,
     pub(crate) reservations: Reservations,
+    pub(crate) claims: Claims,
 }
 
 impl Loads {
@@ -64,6 +74,7 @@ impl Loads {
             shares: AtomicUsize::new(0),
             compacting: Mutex::default(),
             reservations: Reservations::default(),
+            claims: Claims::default(),
         }
     }
 }

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use cluster::WriteId;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tables::{decode, encode};
+use tables::{ALL_NAMES, decode, encode};
 use tokio::time::{Instant, sleep};
 
 use crate::loader::Loader;
@@ -63,7 +63,8 @@ impl Reservations {
         reservations.retain(|_, (_, until)| *until > Instant::now());
         let has_reserved = reservations.contains_key(&write);
         let mut before_it = reservations.iter().filter(|(other, _)| !has_reserved || **other < write);
-        before_it.any(|(_, (reserved, _))| reserved.iter().any(|name| names.contains(&name.as_str())))
+        before_it
+            .any(|(_, (reserved, _))| reserved.iter().any(|name| name == ALL_NAMES || names.contains(&name.as_str())))
     }
 }
 

@@ -249,16 +249,27 @@ impl Conversation {
         self.session.admit(&statement.command)?;
         Account::current().set_timeout(pg_catalog::QUERY_TIMEOUT);
         self.apply_timeout(&Account::current());
-        let engine = &self.server.engine;
+        let cluster = self.server.engine.cluster();
+        let reads_relations = !statement.relations().is_empty();
+        if reads_relations {
+            self.session.note_listing().await?;
+        }
+        // First, so that a user who is not pending is shown with every earlier change.
+        let pending_users =
+            if pg_catalog::needs_pending_users(statement) { users::pending(cluster).await? } else { vec![] };
         Ok(pg_catalog::Query {
             text: statement.text.clone(),
-            reads_relations: !statement.relations().is_empty(),
+            reads_relations,
             arguments,
             user: self.session.user().clone(),
             pid: self.backend.pid,
             settings: self.session.settings(),
             search_path: self.session.search_path(),
-            contents: Contents { listing: self.session.listing().await?, users: users::list(engine.cluster()).await? },
+            contents: Contents {
+                listing: self.session.listing().await?,
+                users: users::list(cluster).await?,
+                pending_users,
+            },
             sessions: vec![],
         })
     }

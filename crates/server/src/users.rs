@@ -106,6 +106,12 @@ pub async fn list(cluster: &Cluster) -> Result<Vec<User>> {
     Ok(users)
 }
 
+/// The names of the users to whom a change may yet take effect. It asks the catalog.
+pub async fn pending(cluster: &Cluster) -> Result<Vec<String>> {
+    let keys = cluster.pending().await.map_err(from_cluster)?.values;
+    Ok(keys.iter().filter_map(|key| key.strip_prefix(KEY_PREFIX)).map(str::to_owned).collect())
+}
+
 /// The command tag.
 pub fn tag(action: UserAction) -> &'static str {
     match action {

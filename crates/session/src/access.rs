@@ -40,6 +40,11 @@ impl Writes {
     }
 }
 
+/// Whether a conflict leaves no trace of the command. A capture that cannot be committed is listed as failed.
+pub(crate) fn may_be_tried_again(command: &Command) -> bool {
+    Writes::of(command) != Writes::Alone || matches!(command, Command::Drop(_) | Command::Purge(_))
+}
+
 /// Whether the command adds rows to this table without reading it.
 pub(crate) fn only_appends_to(command: &Command, table: &str) -> bool {
     match command {

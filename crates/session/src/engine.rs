@@ -89,7 +89,7 @@ impl Engine {
         };
         let loads = Arc::new(Loads::new(Origins { import_folders, s3, generators }, cores, memory_bytes / 8));
         let mut requests = Requests::default();
-        Loader { dataflow: dataflow.clone(), loads: loads.clone() }.serve(&mut requests);
+        Loader::new(dataflow.clone(), loads.clone()).serve(&mut requests);
         dataflow.serve(requests, capture::prepare);
         Ok(Engine { reruns: Reruns::serve(&dataflow.cluster), dataflow, loads, held: Arc::default() })
     }

@@ -49,6 +49,7 @@ impl PathScenario {
             if name == "public" || resolver.user_schema == Some(name) {
                 continue;
             }
+            resolver.transaction.note_looked_up(name);
             let reading = Transaction::reading(resolver.cluster);
             if is_scenario(&reading, name).await? {
                 let is_hidden = |capture: &String| {

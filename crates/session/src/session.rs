@@ -1,20 +1,20 @@
 //! One client's conversation.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use dataflow::Dataflow;
 use exact::{Code, Error, Result, Type, Value};
 use futures::FutureExt;
 use language::{Argument, Command, Field, Statement, Transaction as Control};
-use load::{Loader, Loads};
+use load::{Loader, Loads, Precedence};
 use nix::time::{ClockId, clock_gettime};
 use parking_lot::Mutex;
 use scheduler::{Kept, SessionMemory};
 use statement::{Authority, Call, Canceller, Interrupt, Notices, Quotas, Reruns, Role, Rows, Settings, User};
-use tables::{CONFLICT, Kind, Named, Temporary, Transaction};
+use tables::{Aspect, CONFLICT, Kind, Named, Temporary, Transaction};
 
-use crate::access::Writes;
+use crate::access::{Writes, may_be_tried_again};
 use crate::dispatch::{describe, run};
 use crate::engine::Listed;
 use crate::names::Resolver;
@@ -23,6 +23,8 @@ use crate::transaction::{BlockStatus, State};
 
 /// How often a statement that is a transaction of its own is run, while it keeps conflicting with others.
 const MAX_ATTEMPTS: u32 = 50;
+/// After so many, the others are asked to let it go first.
+const ATTEMPTS_BEFORE_PRECEDENCE: u32 = 3;
 /// About how much larger an entry is in memory.
 const DECODED_PER_ENCODED: usize = 2;
 
@@ -303,33 +305,43 @@ impl Session {
         Ok(tag)
     }
 
-    /// Runs a statement, and commits it unless it is part of a block.
+    /// Runs a statement, and commits it unless it is part of a block. By itself it is tried again after a conflict: the
+    /// client has seen nothing yet, so it can as well have come a moment later.
     async fn run_in_transaction(&self, mut call: Call, statement: &Statement) -> Result<Outcome> {
         let loader = self.loader();
+        let mut precedence: Option<Precedence> = None;
         let mut attempts = 1;
         loop {
-            let mut outcome = run(&call, &loader, statement, call.settings.scenario(), 0).await;
-            if Writes::of(&statement.command) == Writes::Tables
-                && (!call.is_autocommit || call.transaction.has_temporary_changes())
-            {
-                outcome = outcome.and_then(|outcome| self.count_kept().map(|()| outcome));
-            }
-            let outcome = match outcome {
-                Ok(outcome) if call.is_autocommit && call.transaction.has_changes() => {
-                    load::commit(&call, &loader).boxed().await.map(|()| outcome)
-                }
-                // Such a statement has committed by itself, or is listed as failed.
-                outcome if Writes::of(&statement.command) == Writes::Alone => return outcome,
-                outcome => outcome,
+            let began = Instant::now();
+            let outcome = match &precedence {
+                None => self.attempt(&call, &loader, statement).await,
+                Some(held) => held.during(self.attempt(&call, held.loader(), statement).boxed()).boxed().await,
             };
-            match outcome {
-                // The client has seen nothing yet, so the statement can as well have come a moment later.
-                Err(error) if error.code == CONFLICT && call.is_autocommit && attempts < MAX_ATTEMPTS => attempts += 1,
-                outcome => return outcome,
+            let has_lost = outcome.as_ref().is_err_and(|error| error.code == CONFLICT);
+            if !(has_lost && call.is_autocommit && may_be_tried_again(&statement.command)) || attempts == MAX_ATTEMPTS {
+                return outcome;
             }
+            if attempts >= ATTEMPTS_BEFORE_PRECEDENCE {
+                let precedence = precedence.get_or_insert_with(|| Precedence::new(&loader));
+                precedence.extend(call.transaction.names_at_stake(), began.elapsed());
+            }
+            attempts += 1;
             call.interrupt.return_from_commit();
             call.transaction = self.transaction();
         }
+    }
+
+    async fn attempt(&self, call: &Call, loader: &Loader, statement: &Statement) -> Result<Outcome> {
+        let outcome = run(call, loader, statement, call.settings.scenario(), 0).await?;
+        if Writes::of(&statement.command) == Writes::Tables
+            && (!call.is_autocommit || call.transaction.has_temporary_changes())
+        {
+            self.count_kept()?;
+        }
+        if call.is_autocommit && call.transaction.has_changes() {
+            load::commit(call, loader).boxed().await?;
+        }
+        Ok(outcome)
     }
 
     async fn discard_temporary(&self) -> Result<()> {
@@ -393,6 +405,11 @@ impl Session {
         Ok(listed.collect())
     }
 
+    /// Notes that the client has been shown the [`Session::listing`], on which its block then depends.
+    pub async fn note_listing(&self) -> Result<()> {
+        self.transaction().note_listing(Aspect::Definition).await
+    }
+
     /// The block's transaction, or else a new one.
     fn transaction(&self) -> Arc<Transaction> {
         let new = || Transaction::new(self.dataflow().cluster, &self.user.name, self.temporary.clone());
@@ -420,7 +437,7 @@ impl Session {
     }
 
     fn loader(&self) -> Loader {
-        Loader { dataflow: self.dataflow(), loads: self.loads.clone() }
+        Loader::new(self.dataflow(), self.loads.clone())
     }
 
     /// The dataflow, with this session's timeout for nodes that are out of reach, and its bound on gathering.

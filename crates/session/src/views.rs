@@ -6,9 +6,9 @@ use algebra::Distribution;
 use cluster::Cluster;
 use dataflow::Input;
 use exact::{Numeric, Result, Type, Value};
-use language::{Table, TableColumn};
+use language::{Table, TableColumn, is_temporary};
 use statement::{MissingLine, Reruns};
-use tables::{Entry, Format, Kind, Note, Relation, Transaction, decode, from_cluster};
+use tables::{Aspect, Entry, Format, Kind, Note, Relation, Transaction, decode, from_cluster, is_pin};
 
 const FRACTION: Type = Type::Decimal { precision: Some(3), scale: 2 };
 
@@ -36,6 +36,7 @@ const RERUNS: Columns = &[
     ("more_bytes", Type::Int8),
 ];
 const SCENARIOS: Columns = &[("name", Type::Text), ("owner", Type::Text), ("statements", Type::Text)];
+const PENDING: Columns = &[("kind", Type::Text), ("name", Type::Text)];
 const UNREADABLE: Columns = &[("name", Type::Text), ("reason", Type::Text)];
 const TABLES: Columns = &[
     ("name", Type::Text),
@@ -84,6 +85,7 @@ impl Views<'_> {
             "whatif.reruns" => (RERUNS, self.reruns().await?),
             "whatif.scenarios" => (SCENARIOS, self.scenarios().await?),
             "whatif.tables" => (TABLES, self.tables().await?),
+            "whatif.pending" => (PENDING, self.pending().await?),
             "whatif.unreadable" => (UNREADABLE, self.unreadable().await?),
             "whatif.nodes" => (NODES, self.nodes().await?),
             "whatif.health" => (HEALTH, vec![self.health().await?]),
@@ -95,6 +97,9 @@ impl Views<'_> {
     }
 
     async fn captures(&self) -> Result<Vec<Vec<Value>>> {
+        // As fresh as `whatif.tables` needs it, which the statement may read next.
+        self.transaction.open_for_pending().await?;
+        self.transaction.note_listing(Aspect::Contents).await?;
         // In this order, a capture that commits meanwhile is listed twice rather than not at all.
         let writes = self.cluster.writes().await.map_err(from_cluster)?;
         let mut rows = vec![];
@@ -147,6 +152,7 @@ impl Views<'_> {
     }
 
     async fn scenarios(&self) -> Result<Vec<Vec<Value>>> {
+        self.transaction.note_listing(Aspect::Definition).await?;
         let row = |entry: &Entry| Some([&entry.table.name, &entry.owner, entry.scenario_text()?].map(text).to_vec());
         Ok(self.transaction.entries().await?.iter().filter_map(|entry| row(entry)).collect())
     }
@@ -154,6 +160,7 @@ impl Views<'_> {
     async fn tables(&self) -> Result<Vec<Vec<Value>>> {
         let mut rows = vec![];
         self.transaction.open_for_pending().await?;
+        self.transaction.note_listing(Aspect::Contents).await?;
         let listing = self.transaction.for_listing().await?;
         for entry in listing.entries().await? {
             let Some(version) = entry.version() else { continue };
@@ -189,7 +196,17 @@ impl Views<'_> {
         Ok(rows)
     }
 
+    async fn pending(&self) -> Result<Vec<Vec<Value>>> {
+        let pending = self.cluster.pending().await.map_err(from_cluster)?;
+        let names = pending.names.iter().filter(|name| !is_pin(name) && !is_temporary(name));
+        let names = names.map(|name| name.strip_suffix('.').map_or(["relation", name], |schema| ["schema", schema]));
+        // A value's key is its kind and its name, as in `user/ann`.
+        let values = pending.values.iter().filter_map(|key| key.split_once('/')).map(<[&str; 2]>::from);
+        Ok(names.chain(values).map(|row| row.map(text).to_vec()).collect())
+    }
+
     async fn unreadable(&self) -> Result<Vec<Vec<Value>>> {
+        self.transaction.note_listing(Aspect::Definition).await?;
         let unreadable = tables::unreadable(self.cluster).await?;
         Ok(unreadable.iter().map(|(name, error)| vec![text(name), text(&error.message)]).collect())
     }

@@ -11,10 +11,10 @@
 //! That is snapshot isolation with a table as the unit of conflict, except that appends commute with everything but a
 //! change of columns. To drop or rename a table conflicts with any write to it, since the transaction may have copied
 //! the base to take its place. Any other name must still stand for what it stood for, and `dependencies` has what must
-//! hold between names. A serializable transaction also needs whatever it read to be unchanged, so that it could as well
+//! hold between names. A serializable transaction also needs whatever it read to be unchanged (`reads`), so that it could as well
 //! have run at the instant of its commit.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -28,9 +28,13 @@ use crate::entry::{Entry, Found, begin};
 use crate::errors::{CONFLICT, from_cluster, to_cluster};
 use crate::file::File;
 use crate::pins::{pins_of_capture, pins_of_table};
-use crate::records::{PinnedTable, TableId, Version};
+use crate::reads::Reads;
+use crate::records::{TableId, Version};
 use crate::transaction::{Changes, State, Transaction};
 use crate::version::{NewFiles, Tail};
+
+/// Among the names at stake in a commit, it stands for all.
+pub const ALL_NAMES: &str = "";
 
 /// What a commit needs from the statement that asks for it.
 #[async_trait]
@@ -41,7 +45,10 @@ pub trait Committing: Sync {
     /// Whether the transaction is one statement, which its client cannot have based on the snapshot.
     fn is_autocommit(&self) -> bool;
 
-    /// Called first in each attempt to commit to these names. It may wait for others' turns.
+    /// Called before the first attempt to commit, with the names at stake. It may wait for others to go first.
+    async fn give_way(&self, names: &[&str]);
+
+    /// Called first in each attempt. It may wait for others' turns.
     async fn begin_attempt(&self, write: WriteId, names: &[&str]);
 
     /// Fails if the user has lost the right to make these changes. It is asked in each attempt to commit.
@@ -65,6 +72,11 @@ impl Transaction {
         Ok(written)
     }
 
+    /// Once it has tried to commit: the names to which others' writes could get in its way.
+    pub fn names_at_stake(&self) -> Vec<String> {
+        self.at_stake.lock().clone()
+    }
+
     async fn commit_to_cluster(&self, state: State, statement: &dyn Committing) -> Result<Vec<String>> {
         let State { mut changes, mut staged } = state;
         if changes.is_empty() {
@@ -73,6 +85,16 @@ impl Transaction {
         let base = &self.snapshot().await?;
         changes.retain(|name, entry| entry.is_some() || base.contains(name));
         let Some(first) = changes.keys().next() else { return Ok(vec![]) };
+        let read = if statement.is_serializable() { std::mem::take(&mut *self.read.lock()) } else { Reads::default() };
+        let kept = read.to_keep(|name| changes.contains_key(name));
+        let mut at_stake = Vec::from_iter(changes.keys().map(String::as_str));
+        match &kept {
+            Some(kept) => at_stake.extend(kept.iter().map(String::as_str)),
+            None => at_stake.push(ALL_NAMES),
+        }
+        *self.at_stake.lock() = at_stake.iter().map(|name| (*name).to_owned()).collect();
+        statement.give_way(&at_stake).await;
+
         let write = match self.write.take().await {
             Some(write) => write,
             None => begin(&self.cluster, Kind::Table, first, &self.user).await?,
@@ -81,12 +103,12 @@ impl Transaction {
         let listed: HashSet<_> = relations.flat_map(|relation| relation.files()).map(|file| file.segment).collect();
         staged.retain(|staged| listed.contains(&staged.segment()));
 
-        let mut read = std::mem::take(&mut *self.read.lock());
-        read.retain(|name| statement.is_serializable() && !is_temporary(name));
         let id = write.id();
         let decide = async |now: Names| {
-            let merge =
-                Merge { statement, write: id, base, now: &now, changes: &changes, decision: Decision::default() };
+            statement.begin_attempt(id, &at_stake).await;
+            let keeps = kept.iter().flatten().map(|name| (name.clone(), Change::Keep)).collect();
+            let decision = Decision { changes: keeps, staged: vec![], keeps_all: kept.is_none() };
+            let merge = Merge { statement, write: id, base, now: &now, changes: &changes, decision };
             merge.decide(&read).await.map_err(to_cluster)
         };
         write.commit(staged, decide).await.map_err(from_cluster)?;
@@ -104,12 +126,8 @@ struct Merge<'a> {
 }
 
 impl Merge<'_> {
-    async fn decide(mut self, read: &BTreeSet<String>) -> Result<Decision> {
-        self.statement.begin_attempt(self.write, &Vec::from_iter(self.changes.keys().map(String::as_str))).await;
-        for name in read {
-            self.check_unchanged(name).await?;
-            self.decision.changes.insert(name.clone(), Change::Keep);
-        }
+    async fn decide(mut self, read: &Reads) -> Result<Decision> {
+        read.check(self.base, self.now).await?;
         let relied_on = Dependencies { base: self.base, now: self.now, changes: self.changes }.check().await?;
         self.decision.changes.extend(relied_on.into_iter().map(|name| (name, Change::Keep)));
         // The tables that had the changed names. One may have moved to another of them.
@@ -172,16 +190,6 @@ impl Merge<'_> {
             _ if self.base.agrees_on(name, self.now) => Ok(None),
             _ => Err(conflict(name, "created, replaced or dropped")),
         }
-    }
-
-    async fn check_unchanged(&self, name: &str) -> Result<()> {
-        let is_unchanged = match (Found::among(self.base, name).await?, Found::among(self.now, name).await?) {
-            (Some(base), Some(now)) => {
-                base.is(&now) || PinnedTable::of(&base.entry).is_some_and(|it| it.is(&now.entry))
-            }
-            (base, now) => base.is_none() && now.is_none(),
-        };
-        if is_unchanged { Ok(()) } else { Err(conflict(name, "changed")) }
     }
 
     async fn merge_table(&mut self, base: &Entry, ours: &Entry, theirs: &Entry) -> Result<Entry> {

@@ -15,7 +15,7 @@ pub fn from_cluster(error: cluster::Error) -> Error {
         Unreachable(reason) => Error::new(Code::UNREACHABLE, reason)
             .with_hint("It is safe to try again. whatif.nodes shows which nodes are down."),
         OutcomeUnknown(reason) => Error::new(Code::OUTCOME_UNKNOWN, reason)
-            .with_hint("whatif.captures or whatif.tables will tell whether it took effect, or is still pending."),
+            .with_hint("Once whatif.pending does not list what it wrote to, you can see whether it took effect."),
         Aborted(reason) => Error::new(CONFLICT, reason).with_hint("Nothing was changed. It is safe to try again."),
         TooLarge(reason) => {
             Error::new(Code::LIMIT_EXCEEDED, reason).with_hint("Commit in several steps, or choose a shorter name.")

@@ -156,7 +156,8 @@ async fn find_table(names: &Names, likely_name: &str, id: TableId) -> Result<Opt
     Ok(None)
 }
 
-pub(crate) fn is_pin(name: &str) -> bool {
+/// Whether the name is one by which a capture keeps a version, which no client sees.
+pub fn is_pin(name: &str) -> bool {
     name.starts_with(PINS)
 }
 

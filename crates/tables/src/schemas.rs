@@ -4,6 +4,7 @@
 //! `sales.`, so a table can be called `sales` too.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use cluster::Names;
 use exact::{Code, Error, Result};
@@ -12,6 +13,7 @@ use parking_lot::Mutex;
 
 use crate::entry::{Body, Entry, Found, unknown};
 use crate::errors::from_cluster;
+use crate::reads::{Aspect, Reads};
 use crate::transaction::Transaction;
 
 const PUBLIC: &str = "public";
@@ -75,8 +77,9 @@ impl Transaction {
                 self.foreseen.lock().insert(names).clone()
             }
         };
+        let read = self.read.clone();
         let path =
-            SearchPath { schemas: vec![], committed, own, contested: Mutex::default(), settled: BTreeMap::new() };
+            SearchPath { schemas: vec![], committed, own, contested: Mutex::default(), settled: BTreeMap::new(), read };
         schemas.retain(|schema| schema == PUBLIC || path.exists(&schema_entry(schema)));
         Ok((schemas != [PUBLIC] || has_temporary).then_some(SearchPath { schemas, ..path }))
     }
@@ -100,6 +103,8 @@ pub struct SearchPath {
     contested: Mutex<BTreeSet<String>>,
     /// What such names stand for.
     settled: BTreeMap<String, String>,
+    /// The transaction's, which depends on the names that were passed over too.
+    read: Arc<Mutex<Reads>>,
 }
 
 impl SearchPath {
@@ -182,6 +187,7 @@ impl SearchPath {
     }
 
     fn exists(&self, name: &str) -> bool {
+        self.read.lock().note(name, Aspect::Definition);
         self.own.get(name).copied().unwrap_or_else(|| self.committed.contains(name))
     }
 }

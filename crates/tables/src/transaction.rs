@@ -19,6 +19,7 @@ use tokio::sync::OnceCell;
 use crate::entry::{Entry, Found};
 use crate::errors::{UNREADABLE, from_cluster};
 use crate::pins::{capture_of, is_pin};
+use crate::reads::{Aspect, Reads};
 use crate::temporary::{LazyWrite, Temporary};
 
 /// What each name is to stand for, if anything.
@@ -38,8 +39,9 @@ pub struct Transaction {
     /// The one of the session's writes that its temporary files are staged under.
     pub(crate) temporary_write: tokio::sync::Mutex<Option<WriteId>>,
     pub(crate) state: Mutex<State>,
-    /// The names on whose rows or text its outcome depends.
-    pub(crate) read: Arc<Mutex<BTreeSet<String>>>,
+    pub(crate) read: Arc<Mutex<Reads>>,
+    /// See [`Transaction::names_at_stake`].
+    pub(crate) at_stake: Mutex<Vec<String>>,
     /// Those of the statement that is running.
     named: Mutex<Named>,
     /// What a search path was made from, before there was a snapshot.
@@ -81,6 +83,7 @@ impl Transaction {
             temporary_write: Default::default(),
             state: Mutex::default(),
             read: Arc::default(),
+            at_stake: Mutex::default(),
             named: Mutex::default(),
             foreseen: Mutex::default(),
         }
@@ -199,6 +202,7 @@ impl Transaction {
 
     /// What a name stands for.
     pub async fn find(&self, name: &str) -> Result<Option<Found>> {
+        self.note_looked_up(name);
         let found = self.look_up(name).await?;
         if found.as_ref().is_some_and(|found| found.entry.kind() != Kind::Schema) {
             self.note_named(name);
@@ -223,7 +227,18 @@ impl Transaction {
 
     /// Notes that the transaction's outcome depends on the rows or the text that a name stands for.
     pub fn note_read(&self, name: &str) {
-        self.read.lock().insert(name.to_owned());
+        self.read.lock().note(name, Aspect::Contents);
+    }
+
+    /// Notes that it depends on the definition that a name stands for, or on there being none.
+    pub fn note_looked_up(&self, name: &str) {
+        self.read.lock().note(name, Aspect::Definition);
+    }
+
+    /// Notes that it depends on which names there are, and on this much of each. To be called before they are listed.
+    pub async fn note_listing(&self, aspect: Aspect) -> Result<()> {
+        self.read.lock().note_listing(aspect);
+        self.snapshot().await.map(drop)
     }
 
     /// Every entry, by name, but for those that are [`unreadable`](crate::unreadable).

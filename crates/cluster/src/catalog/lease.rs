@@ -23,7 +23,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::clock::Moment;
 use super::notice::{Audience, Notice, names_digest};
-use super::record::{Fitness, Heartbeat, Process, Revision, WriteState};
+use super::record::{Fitness, Heartbeat, Process, Revision};
 use super::snapshot::Pins;
 use super::tenure::Tenure;
 use super::trust::{Refusal, Trust};
@@ -109,7 +109,7 @@ pub(crate) struct Consistent {
     pub bindings: Arc<Bindings>,
     /// The proposals that were waiting then.
     pub proposed: Vec<Proposed>,
-    /// The names of the writes that were running then.
+    /// The full keys of the writes that were running then.
     pub being_written: BTreeSet<String>,
     /// Whether a key that was not wanted may have been changed already, though its writer has yet to be told so.
     pub may_lag: bool,
@@ -174,8 +174,7 @@ impl Cache {
             bindings: state.proposed.get(key).cloned().unwrap_or_default(),
             doubt: self.doubts(known).then(Arc::default),
         });
-        let running = state.writes.values().filter(|write| write.record.state == WriteState::Running);
-        let being_written = running.map(|write| write.record.name.clone()).collect();
+        let being_written = state.writes.values().flat_map(|write| write.record.keys()).collect();
         Consistent { bindings: bindings.clone(), proposed: proposed.collect(), being_written, may_lag }
     }
 
@@ -432,7 +431,7 @@ impl CatalogClient {
             let read = (with_state, with_map);
             let outcome = match read {
                 (false, false) => self.send_heartbeat(tenure, &heartbeat, &reads).await?,
-                _ => self.ask(&reads).await?,
+                _ => self.read_under_heartbeat(tenure, &heartbeat, &reads).await?,
             };
             let may_be_forgotten = self.cache.lock().remembered_until(self.now()).is_none();
             with_state |= may_be_forgotten || outcome.stamp(record::STATE_STAMP) != old.state.stamp;

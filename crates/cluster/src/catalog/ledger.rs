@@ -14,6 +14,7 @@
 //!
 //! Version 0.2 works side by side with this one, and keeps no ledger. Its changes can be counted, though: they stamp
 //! [`record::STATE_STAMP`] without [`record::LEDGER_STAMP`]. After one, the digest says nothing until it is made anew.
+//! Damage to either stamp must not pass for that, so the two are held to what this version has certainly written.
 
 use bytes::Bytes;
 
@@ -74,7 +75,9 @@ pub(crate) struct Audit {
     epoch: u64,
     /// Of the names and values that were found.
     digest: u64,
-    unrecorded: u64,
+    /// How often the state has been written, and how often by a version that keeps the ledger.
+    state_writes: u64,
+    recorded_writes: u64,
     pub lineage: Lineage,
 }
 
@@ -86,7 +89,8 @@ impl Audit {
             ledger: outcome.get(record::LEDGER)?.unwrap_or_default(),
             ledger_stamp: outcome.stamp(record::LEDGER),
             epoch: outcome.get(record::EPOCH)?.unwrap_or(0),
-            unrecorded: version(record::STATE_STAMP).wrapping_sub(version(record::LEDGER_STAMP)),
+            state_writes: version(record::STATE_STAMP),
+            recorded_writes: version(record::LEDGER_STAMP),
             lineage: Lineage::of(outcome)?,
             ..Audit::default()
         };
@@ -102,16 +106,27 @@ impl Audit {
 
     /// Whether the ledger has every change, which it has not if a node of version 0.2 has made one.
     fn is_current(&self) -> bool {
-        self.unrecorded == self.ledger.unrecorded
+        self.unrecorded() == self.ledger.unrecorded
+    }
+
+    fn unrecorded(&self) -> u64 {
+        self.state_writes.wrapping_sub(self.recorded_writes)
+    }
+
+    fn changes(&self) -> u64 {
+        self.ledger.changes + self.entries.len() as u64
     }
 
     pub fn is_whole(&self) -> bool {
-        !self.is_current() || self.digest == sum(&self.entries) ^ self.ledger.digest
+        if self.is_current() {
+            self.digest == sum(&self.entries) ^ self.ledger.digest
+        } else {
+            (self.changes()..=self.state_writes).contains(&self.recorded_writes)
+        }
     }
 
     pub fn progress(&self) -> Progress {
-        let changes = self.ledger.changes + self.entries.len() as u64;
-        Progress { epoch: self.epoch, changes, proposers: self.lineage.enacted() }
+        Progress { epoch: self.epoch, changes: self.changes(), proposers: self.lineage.enacted() }
     }
 
     /// Adds the entries up, or makes the digest anew, if either is due. What is enacted meanwhile has its own entry.
@@ -122,7 +137,7 @@ impl Audit {
         let (added, left) = self.entries.split_at(self.entries.len().min(ENTRIES_ADDED_MAX));
         // What version 0.2 did counts as one change, so that a catalog from before it is behind.
         let changes = self.ledger.changes + added.len() as u64 + u64::from(!self.is_current());
-        let ledger = Ledger { changes, digest: self.digest ^ sum(left), unrecorded: self.unrecorded };
+        let ledger = Ledger { changes, digest: self.digest ^ sum(left), unrecorded: self.unrecorded() };
         let tidying = Transaction::default().expect(record::LEDGER, self.ledger_stamp).put(record::LEDGER, &ledger);
         Some(added.iter().fold(tidying, |tidying, (key, _)| tidying.set(key, None)))
     }

@@ -106,6 +106,8 @@ pub(crate) struct Transaction {
     pub reads: Vec<Read>,
     /// What its changes do to the digest of names and values.
     pub ledger_entry: u64,
+    /// For a swap that depends on all names, and on there being no others: their [`notice::names_digest`].
+    pub names_digest: Option<u64>,
 }
 
 #[derive(Clone, Debug)]

@@ -73,7 +73,7 @@ impl Notice {
 
 /// Equal for two sets of keys, in order, only if their names stand for the same manifests. Programs that hash otherwise
 /// would merely ask the catalog more often.
-pub(super) fn names_digest<'a>(keys: impl Iterator<Item = (&'a String, &'a Bytes)>) -> u64 {
+pub(crate) fn names_digest<'a>(keys: impl Iterator<Item = (&'a String, &'a Bytes)>) -> u64 {
     let mut hasher = DefaultHasher::new();
     keys.filter(|(key, _)| key.starts_with(record::NAMES)).for_each(|name| name.hash(&mut hasher));
     hasher.finish()

@@ -35,6 +35,7 @@ use futures::future::try_join_all;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::lease::{CatalogClient, catalog_is_unreachable};
+use super::notice;
 use super::record::{Progress, Proposal, Revision, is_binding};
 use super::view::KnownProposal;
 use super::{Outcome, Read, Transaction, record};
@@ -68,13 +69,20 @@ impl CatalogClient {
     ///
     /// If another's proposal was in the way, that is enacted instead. As ever, only what `swap` reads can tell.
     pub async fn swap(&self, swap: Transaction, meanwhile: Transaction) -> Result<Outcome> {
-        let Transaction { expected, mut changes, reads, ledger_entry, .. } = swap;
+        let Transaction { expected, mut changes, reads, ledger_entry, names_digest, .. } = swap;
         let proposer = self.context.settings.incarnation;
         let entry = format!("{}{proposer:x}-{}", record::LEDGER_ENTRIES, self.swaps_begun.fetch_add(1, Relaxed));
         changes.push((entry.clone(), Some(encode(&ledger_entry))));
         let keys: BTreeSet<_> = changes.iter().map(|(key, _)| key.clone()).filter(|key| is_binding(key)).collect();
         let first = keys.first().expect("a swap changes a name or a value");
-        let mut propose = Transaction { expected, reads: reads.clone(), ..meanwhile };
+        let mut propose = Transaction { expected, reads: reads.clone(), names_digest, ..meanwhile };
+        // A swap that depends on all names locks their prefix.
+        let lock_on_all = format!("{}{}", record::LOCKS, record::NAMES);
+        propose = propose.expect(&lock_on_all, 0);
+        if names_digest.is_some() {
+            propose = propose.set(&lock_on_all, Some(Bytes::new()));
+            changes.push((lock_on_all, None));
+        }
         for lock in keys.iter().map(|key| format!("{}{key}", record::LOCKS)) {
             propose = propose.expect(&lock, 0).set(&lock, Some(Bytes::new()));
             changes.push((lock, None));
@@ -88,7 +96,8 @@ impl CatalogClient {
         let propose =
             propose.set(&proposal_key(first), Some(proposal)).set(&record::proposer_key(proposer), Some(Bytes::new()));
         let propose = propose.read(Read::Prefix, record::PROPOSALS).read(Read::Stamp, record::MAP);
-        let fits = propose.expected.len() + OPERATIONS_OF_A_STEP <= self.backend.conditions_max();
+        let fits =
+            names_digest.is_none() && propose.expected.len() + OPERATIONS_OF_A_STEP <= self.backend.conditions_max();
         let outcome = if fits { self.transact(&propose).await? } else { self.transact_condensed(propose).await? };
         let mut in_the_way = None;
         for (key, stored) in &outcome.found {
@@ -100,7 +109,9 @@ impl CatalogClient {
                     self.note_enacted(stored.created, &enacted)?;
                 }
                 return Ok(enacted);
-            } else if known.proposal.keys().any(|key| keys.contains(key)) {
+            } else if names_digest.is_some()
+                || known.proposal.keys().any(|key| keys.contains(key) || key == record::NAMES)
+            {
                 in_the_way.get_or_insert((key, known));
             }
         }
@@ -118,15 +129,21 @@ impl CatalogClient {
         Ok(())
     }
 
-    /// Runs a transaction with more conditions than the catalog takes, all on the state or on locks. They are checked
-    /// here, and it expects only that the state has not changed since.
+    /// Runs a transaction with more conditions than the catalog takes, all on the state or on locks, or one on all names.
+    /// They are checked here, and it expects only that the state has not changed since.
     async fn transact_condensed(&self, transaction: Transaction) -> Result<Outcome> {
-        let Transaction { expected, changes, reads, .. } = transaction;
+        let Transaction { expected, changes, reads, names_digest, .. } = transaction;
         let look = Transaction { reads, ..Transaction::default() };
         let look = look.read(Read::Prefix, record::STATE).read(Read::Prefix, record::LOCKS);
         let mut outcome = self.transact(&look).await?;
         for _ in 0..CONDENSED_TRIES_MAX {
-            if expected.iter().any(|(key, stamp)| outcome.stamp(key) != *stamp) {
+            let has_other_names = |digest| {
+                digest != notice::names_digest(outcome.found.iter().map(|(key, stored)| (key, &stored.value)))
+                    || outcome.found.keys().any(|key| key.starts_with(record::PROPOSALS))
+            };
+            if expected.iter().any(|(key, stamp)| outcome.stamp(key) != *stamp)
+                || names_digest.is_some_and(has_other_names)
+            {
                 break;
             }
             let condensed = Transaction { changes: changes.clone(), ..look.clone() };

@@ -77,7 +77,7 @@ pub fn cluster_key(cluster: u64) -> String {
 }
 
 /// An absent key has the stamp 0 both before it is made and after it is removed. This one's stamp tells the two apart.
-/// Many values share it, so that there are no more than 256.
+/// Many values share it, so that there are no more than 256. A node that changes values without a [`WriteRecord`] needs it.
 pub fn removal_key(value_key: &str) -> String {
     format!("{REMOVALS}{}", super::ledger::checksum(value_key, &[]) as u8)
 }
@@ -174,10 +174,22 @@ pub enum Fitness {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct WriteRecord {
+    /// Empty for a write of a value.
     pub name: String,
     pub note: Bytes,
     pub coordinator: String,
     pub state: WriteState,
+    /// While it runs: the full keys that a swap on its way to the catalog may change, beside that of `name`.
+    #[serde(default)]
+    pub other_keys: Vec<String>,
+}
+
+impl WriteRecord {
+    /// The full keys that it may yet propose to change.
+    pub fn keys(&self) -> impl Iterator<Item = String> {
+        let named = Some(&self.name).filter(|name| !name.is_empty()).map(|name| name_key(name));
+        named.into_iter().chain(self.other_keys.iter().cloned()).filter(|_| self.state == WriteState::Running)
+    }
 }
 
 /// A write leaves `Running` once, by a compare-and-swap, to fail or be proposed. What is proposed will be committed.

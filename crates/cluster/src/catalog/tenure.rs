@@ -56,6 +56,18 @@ impl CatalogClient {
         }
     }
 
+    /// The same once it has been sent. A twin may have taken over since, and it is the twin that the map then has as up.
+    pub(super) async fn read_under_heartbeat(
+        &self,
+        tenure: &mut Tenure,
+        ours: &Heartbeat,
+        reads: &Transaction,
+    ) -> Result<Outcome> {
+        let key = record::heartbeat_key(&self.context.settings.address);
+        let outcome = self.ask(&reads.clone().read(Read::Stamp, &key)).await?;
+        if outcome.stamp(&key) == tenure.stamp { Ok(outcome) } else { self.send_heartbeat(tenure, ours, reads).await }
+    }
+
     /// Adds to a transaction the conditions under which no other process holds the address's lease, once there are such.
     async fn outlast_rival(&self, tenure: &mut Tenure, key: &str, reads: &Transaction) -> Result<Transaction> {
         let settings = &self.context.settings;

@@ -40,12 +40,14 @@ pub struct Decision {
     pub changes: BTreeMap<String, Change>,
     /// What was staged in the course of deciding.
     pub staged: Vec<Staged>,
+    /// Whether it depends on all other names too, and on there being no more. No other commit can then overlap this one.
+    pub keeps_all: bool,
 }
 
 impl Decision {
     /// A change to one name.
     pub fn of(name: &str, change: Change) -> Decision {
-        Decision { changes: BTreeMap::from([(name.to_owned(), change)]), staged: Vec::new() }
+        Decision { changes: BTreeMap::from([(name.to_owned(), change)]), ..Decision::default() }
     }
 }
 

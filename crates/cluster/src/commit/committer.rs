@@ -7,7 +7,6 @@ use std::sync::atomic::AtomicU64;
 use bytes::Bytes;
 
 use crate::catalog::lease::CatalogClient;
-use crate::catalog::notice::Notice;
 use crate::catalog::record::{Heartbeat, WriteRecord, WriteState};
 use crate::catalog::snapshot::{Manifest, Snapshot};
 use crate::catalog::{Read, Transaction, record};
@@ -73,45 +72,6 @@ impl Committer {
     pub(super) async fn stage_manifest(&self, write: WriteId, manifest: Manifest) -> Result<Snapshot> {
         let staged = self.replicator.stage_bytes(write, Place::Replicated, encode(&manifest)).await?;
         self.manifests.load(self.catalog.pins.pin(staged.segment)).await
-    }
-
-    /// Sets or removes one of the small values, as `decide` says on seeing the present one.
-    pub async fn update_value(
-        &self,
-        key: &str,
-        decide: &(dyn Fn(Option<&Bytes>) -> Result<Option<Bytes>> + Send + Sync),
-    ) -> Result<()> {
-        let full_key = format!("{}{key}", record::VALUES);
-        let removal = record::removal_key(&full_key);
-        // Once no doubt is left about the value, it is read together with what tells its absences apart.
-        self.catalog.fresh_binding(&full_key).await?;
-        let look = Notice::prepare(Transaction::default().read(Read::Stamp, &removal));
-        let mut outcome = self.catalog.transact(&look).await?;
-        for swaps in 0..SWAPS_MAX {
-            // A swap that seems lost may have been made, and overwritten since.
-            let perhaps_made = |error| if swaps > 0 { unknown(error) } else { error };
-            let old = outcome.found.get(&full_key).map(|stored| &stored.value);
-            let new = decide(old).map_err(perhaps_made)?;
-            if swaps == 0 && new.as_ref() == old {
-                return Ok(());
-            }
-            check_size(key, new.as_deref().unwrap_or_default())?;
-            // The conditions keep a delayed copy of this transaction from undoing a later one.
-            let mut swap = look.clone().expect(&full_key, outcome.stamp(&full_key)).bind(&full_key, old, new.clone());
-            if old.is_none() {
-                swap = swap.expect(&removal, outcome.stamp(&removal));
-            }
-            if new.is_none() {
-                swap = swap.set(&removal, Some(Bytes::new()));
-            }
-            self.catalog.await_margin().await.map_err(perhaps_made)?;
-            outcome = self.catalog.swap(swap, Transaction::default()).await.map_err(unknown)?;
-            if outcome.found.get(&full_key).map(|stored| &stored.value) == new.as_ref() {
-                self.catalog.announce(&[full_key], &outcome).await;
-                return self.catalog.await_margin().await.map_err(unknown);
-            }
-        }
-        Err(unknown(contended(key)))
     }
 
     /// See [`crate::Cluster::shorten_failures`].

@@ -6,6 +6,7 @@
 //! secure     those copies are confirmed, and any that were lost meanwhile are made again
 //! decide     the writer looks at the names as they are, and says what is to become of some (`change`)
 //! manifest   each new list of segments is staged like one of them, and what it takes up from older ones is secured
+//! declare    its record lists those names, so that they show as pending for as long as the swap could arrive
 //! swap       if the write still runs and those names are as they were: all change, and the write is
 //!            committed; this takes two steps (`catalog::proposal`)
 //! announce   no node can answer the old way any more, and the record is removed
@@ -18,4 +19,6 @@
 
 pub(crate) mod change;
 pub(crate) mod committer;
+pub(crate) mod pending;
+mod value;
 pub(crate) mod write;

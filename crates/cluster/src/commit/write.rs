@@ -12,15 +12,17 @@ use tokio::time::{sleep, timeout};
 
 use super::change::Swap;
 use super::committer::{Committer, SWAPS_MAX, check_size, contended, step, unknown};
-use crate::catalog::notice::Notice;
-use crate::catalog::record::{WriteRecord, WriteState};
+use crate::catalog::notice::{Notice, names_digest};
+use crate::catalog::record::{Revision, WriteRecord, WriteState};
 use crate::catalog::{Outcome, Read, Transaction, record};
 use crate::context::UNREACHABLE_TIMEOUT;
-use crate::{Decision, Error, Names, Result, Segment, Snapshot, Staged, WriteId};
+use crate::{Change, Decision, Error, Names, Result, Segment, Snapshot, Staged, WriteId};
 
 const REASON_CHARS_MAX: usize = 1000;
 /// How long the caller is kept for tidying that the controller would otherwise do.
 const TIDY_FOR: Duration = Duration::from_secs(2);
+/// More could not be proposed either.
+const DECLARED_BYTES_MAX: usize = 256 << 10;
 
 /// A running write. If it is dropped, the node's heartbeats stop naming it and the controller fails it.
 pub struct Write {
@@ -28,13 +30,15 @@ pub struct Write {
     key: String,
     id: WriteId,
     record: WriteRecord,
+    /// That of the record, when it was last seen running.
+    stamp: Revision,
     timeout: Duration,
 }
 
 /// The last swap that was sent.
 #[derive(Default)]
-struct Sent {
-    keys: Vec<String>,
+pub(super) struct Sent {
+    pub keys: Vec<String>,
     manifests: Vec<Snapshot>,
 }
 
@@ -69,14 +73,20 @@ impl Write {
     /// Changes some names, all at once. `decide` sees the names as they are now, and is called again if another write
     /// to one of those that it changes comes between.
     pub async fn commit<Deciding: Future<Output = Result<Decision>> + Send>(
-        self,
+        mut self,
         staged: Vec<Staged>,
         decide: impl Fn(Names) -> Deciding + Send + Sync,
     ) -> Result<()> {
         let mut swapped = Sent::default();
         let decide = |names| decide(names).boxed();
-        let published = Box::pin(self.publish(staged, &decide, &mut swapped));
-        let outcome = match UNREACHABLE_TIMEOUT.scope(self.timeout, published).await {
+        let published =
+            UNREACHABLE_TIMEOUT.scope(self.timeout, Box::pin(self.publish(staged, &decide, &mut swapped))).await;
+        self.conclude(published, swapped).await
+    }
+
+    /// Finds out what has become of the write, and returns once that can be told to its client.
+    pub(super) async fn conclude(self, published: Result<Outcome>, swapped: Sent) -> Result<()> {
+        let outcome = match published {
             Ok(outcome) => outcome,
             Err(error) if swapped.keys.is_empty() => {
                 self.fail(&error.to_string()).await;
@@ -85,7 +95,7 @@ impl Write {
             Err(error) => {
                 let outcome =
                     self.committer.catalog.transact(&self.fence(&error.to_string())).await.map_err(unknown)?;
-                match self.state(&outcome).map_err(unknown)? {
+                match self.record_in(&outcome).map_err(unknown)?.state {
                     WriteState::Committed => outcome,
                     WriteState::Proposed => return Err(unknown(error)),
                     _ => return Err(error),
@@ -111,12 +121,12 @@ impl Write {
 
     /// Returns a transaction that found the write committed.
     async fn publish<'a>(
-        &self,
+        &mut self,
         staged: Vec<Staged>,
         decide: &(dyn Fn(Names) -> BoxFuture<'a, Result<Decision>> + Send + Sync),
         swapped: &mut Sent,
     ) -> Result<Outcome> {
-        let committer = &*self.committer;
+        let committer = &*self.committer.clone();
         let mut secured: BTreeSet<_> = staged.iter().map(Staged::segment).collect();
         step("commit::staged");
         committer.replicator.secure(&Vec::from_iter(secured.iter().copied())).await?;
@@ -131,7 +141,11 @@ impl Write {
                 return Err(Error::Invalid("a commit changes a name, and takes only what was staged for it".into()));
             }
             let keys = decision.changes.keys().map(|name| record::name_key(name)).collect();
-            let transaction = self.leave_running(WriteState::Committed);
+            let changed = decision.changes.iter().filter(|(_, change)| !matches!(change, Change::Keep));
+            self.declare(changed.map(|(name, _)| record::name_key(name)).collect()).await?;
+            let bindings = view.state.bindings.iter().map(|(key, binding)| (key, &binding.value));
+            let names_digest = decision.keeps_all.then(|| names_digest(bindings));
+            let transaction = Transaction { names_digest, ..self.leave_running(WriteState::Committed) };
             let manifests = Vec::new();
             let mut swap =
                 Swap { committer, write: self.id, view: &view, names: &names, staged, manifests, transaction };
@@ -146,18 +160,53 @@ impl Write {
             // At the last moment, so that voters that were lost earlier make a refusal, and no proposal that must wait.
             committer.catalog.await_margin().await?;
             *swapped = Sent { keys, manifests: swap.manifests };
-            let outcome = committer.catalog.swap(swap.transaction, self.leave_running(WriteState::Proposed)).await?;
-            match self.state(&outcome)? {
-                WriteState::Committed => return Ok(outcome),
-                WriteState::Failed(reason) => return Err(Error::Aborted(reason)),
-                WriteState::Proposed => return Err(Error::Unreachable("the catalog has gone back in time".into())),
-                // Writers that keep colliding fall out of step.
-                WriteState::Running => {
-                    sleep(Duration::from_millis(outcome.revision % (5 * u64::from(swaps) + 1))).await
-                }
+            if let Some(outcome) = self.swap(swap.transaction, swaps).await? {
+                return Ok(outcome);
             }
         }
         Err(contended(&self.record.name))
+    }
+
+    /// Has the record list these keys, unless the write runs no more.
+    async fn declare(&mut self, keys: BTreeSet<String>) -> Result<()> {
+        if keys.iter().map(String::len).sum::<usize>() > DECLARED_BYTES_MAX {
+            return Err(Error::TooLarge(format!("the catalog cannot change {} names at once", keys.len())));
+        }
+        // An earlier swap expects the stamp that this replaces, so its keys need not stay.
+        while !keys.is_subset(&self.record.keys().collect()) {
+            let record = WriteRecord { other_keys: Vec::from_iter(keys.iter().cloned()), ..self.record.clone() };
+            let declare = Transaction::default().expect(&self.key, self.stamp).put(&self.key, &record);
+            let outcome = self.committer.catalog.transact(&declare.read(Read::Key, &self.key)).await?;
+            if self.follow(&outcome)? != WriteState::Running {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives a transaction that found the write committed, or nothing if it has lost to another, as so many swaps did before.
+    pub(super) async fn swap(&mut self, swap: Transaction, swaps_lost: u32) -> Result<Option<Outcome>> {
+        let outcome = self.committer.catalog.swap(swap, self.leave_running(WriteState::Proposed)).await?;
+        match self.follow(&outcome)? {
+            WriteState::Committed => Ok(Some(outcome)),
+            WriteState::Failed(reason) => Err(Error::Aborted(reason)),
+            WriteState::Proposed => Err(Error::Unreachable("the catalog has gone back in time".into())),
+            // Writers that keep colliding fall out of step.
+            WriteState::Running => {
+                sleep(Duration::from_millis(outcome.revision % (5 * u64::from(swaps_lost) + 1))).await;
+                Ok(None)
+            }
+        }
+    }
+
+    /// The write's state. If it still runs, its next transaction expects the record as it was found.
+    fn follow(&mut self, outcome: &Outcome) -> Result<WriteState> {
+        let record = self.record_in(outcome)?;
+        if record.state == WriteState::Running {
+            self.stamp = outcome.stamp(&self.key);
+            self.record = record.clone();
+        }
+        Ok(record.state)
     }
 
     /// The segments that must have their copies. A node that runs alone can do nothing for those of earlier writes.
@@ -167,9 +216,9 @@ impl Write {
         listed.filter(|segment| !is_alone || segment.write() == self.id).collect()
     }
 
-    fn leave_running(&self, state: WriteState) -> Transaction {
-        let leave = Transaction::default().expect(&self.key, self.id.0);
-        let leave = leave.put(&self.key, &WriteRecord { state, ..self.record.clone() });
+    pub(super) fn leave_running(&self, state: WriteState) -> Transaction {
+        let leave = Transaction::default().expect(&self.key, self.stamp);
+        let leave = leave.put(&self.key, &WriteRecord { state, other_keys: Vec::new(), ..self.record.clone() });
         Notice::prepare(leave.read(Read::Key, &self.key))
     }
 
@@ -177,11 +226,11 @@ impl Write {
         self.leave_running(WriteState::Failed(reason.chars().take(REASON_CHARS_MAX).collect()))
     }
 
-    fn state(&self, outcome: &Outcome) -> Result<WriteState> {
+    fn record_in(&self, outcome: &Outcome) -> Result<WriteRecord> {
         let is_ours = outcome.found.get(&self.key).is_some_and(|stored| stored.created == self.id.0);
         let record: Option<WriteRecord> = outcome.get(&self.key)?.filter(|_| is_ours);
         let forgotten = || Error::Aborted("the write was interrupted for so long that the catalog forgot it".into());
-        record.map(|record| record.state).ok_or_else(forgotten)
+        record.ok_or_else(forgotten)
     }
 
     async fn tidy(&self, transaction: &Transaction) {
@@ -199,18 +248,23 @@ impl Drop for Write {
 
 impl Committer {
     pub async fn begin(self: &Arc<Self>, name: &str, note: Bytes) -> Result<Write> {
+        self.register(name, note, Vec::new()).await
+    }
+
+    pub(super) async fn register(self: &Arc<Self>, name: &str, note: Bytes, other_keys: Vec<String>) -> Result<Write> {
         check_size(name, &note)?;
         let number = self.begun.fetch_add(1, Ordering::Relaxed);
         let key = format!("{}{:x}-{number}", record::WRITES, self.context.settings.incarnation);
         let coordinator = self.context.settings.address.clone();
-        let record = WriteRecord { name: name.into(), note, coordinator, state: WriteState::Running };
+        let record = WriteRecord { name: name.into(), note, coordinator, state: WriteState::Running, other_keys };
         let begin = Transaction::default().expect(&key, 0).put(&key, &record).read(Read::Stamp, &key);
         // Heartbeats name the write before the catalog knows it, so the controller never takes it for abandoned.
-        let mut write =
-            Write { committer: self.clone(), key, id: WriteId(0), record, timeout: self.context.unreachable_timeout() };
+        let timeout = self.context.unreachable_timeout();
+        let mut write = Write { committer: self.clone(), key, id: WriteId(0), record, stamp: 0, timeout };
         write.set_progress(0.0);
         let outcome = self.catalog.transact(&begin).await?;
         write.id = WriteId(outcome.found.get(&write.key).ok_or_else(|| contended(name))?.created);
+        write.stamp = write.id.0;
         Ok(write)
     }
 }

@@ -365,7 +365,8 @@ impl Controller<'_> {
                 WriteState::Running if abandoned => {
                     let state = WriteState::Failed(format!("{INTERRUPTED}, node {coordinator}"));
                     let fence = Transaction::default().expect(key, write.stamp);
-                    self.catalog.transact(&fence.put(key, &WriteRecord { state, ..write.record.clone() })).await?;
+                    let failed = WriteRecord { state, other_keys: Vec::new(), ..write.record.clone() };
+                    self.catalog.transact(&fence.put(key, &failed)).await?;
                 }
                 WriteState::Committed if abandoned && seen_by_all >= write.stamp => forgotten.push(key),
                 WriteState::Failed(_) => failures.push((key, write)),

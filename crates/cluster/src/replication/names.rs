@@ -95,7 +95,8 @@ impl Names {
 
     /// Whether a write to the name was under way, which may yet take effect whatever its client was told.
     pub fn is_pending(&self, name: &str) -> bool {
-        self.keys.being_written.contains(name) || self.proposal_for(&record::name_key(name)).is_some()
+        let key = record::name_key(name);
+        self.keys.being_written.contains(&key) || self.proposal_for(&key).is_some()
     }
 
     /// What the names that stood for nothing will stand for, once the changes that were waiting are made.
@@ -142,7 +143,12 @@ impl Names {
         keys.take_while(move |key| key.starts_with(&first)).map(|key| &key[record::NAMES.len()..])
     }
 
+    /// With a change that was in doubt, if [`Names::get`] has found it made.
     pub(crate) fn binding(&self, name: &str) -> Option<&Binding> {
-        self.keys.bindings.get(&record::name_key(name))
+        let key = record::name_key(name);
+        match self.proposal_for(&key) {
+            Some((proposed, Some(is_made))) if is_made.get() == Some(&true) => proposed.as_ref(),
+            _ => self.keys.bindings.get(&key),
+        }
     }
 }

@@ -215,6 +215,42 @@ async fn a_catalog_that_only_version_0_2_has_changed_cannot_lose_its_state_unnot
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_lost_stamp_is_not_taken_for_a_change_by_version_0_2() {
+    for stamp in [record::LEDGER_STAMP, record::STATE_STAMP] {
+        let (world, _) = after_two_appends(0).await;
+        let before = files(&world);
+        world.catalog.lock().retain(|key, _| key != stamp && !key.starts_with(record::NAMES));
+        world.catalog.lock().run(&Transaction::default().set(&format!("{}nothing", record::SUPERSEDED), None)).unwrap();
+        sleep(Duration::from_secs(120)).await;
+        assert_eq!(files(&world), before, "without {stamp}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_twin_that_takes_over_in_the_midst_of_a_heartbeat_leaves_it_without_a_lease() {
+    let world = five_nodes(0).await;
+    let node = world.serving(0).unwrap();
+    let key = record::heartbeat_key(&node.context.settings.address);
+    let stamp = || world.catalog.lock()[&key].stamp;
+    for round in 0..20 {
+        // The heartbeat then needs a second transaction, to read the state.
+        world.catalog.lock().run(&Transaction::default().set(&format!("{}nothing", record::SUPERSEDED), None)).unwrap();
+        let before = stamp();
+        let twin = async {
+            while stamp() == before {
+                sleep(Duration::from_millis(1)).await;
+            }
+            let mut heartbeat: record::Heartbeat = decode(&world.catalog.lock()[&key].value).unwrap();
+            heartbeat.process = None;
+            world.catalog.lock().run(&Transaction::default().put(&key, &heartbeat)).unwrap().revision
+        };
+        let (view, taken_at) = tokio::join!(biased; node.catalog.refresh(), twin);
+        assert!(view.unwrap().revision < taken_at || stamp() > taken_at, "round {round}: two processes have a lease");
+        node.catalog.refresh().await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_writers_folder_knows_of_a_change_before_it_is_acknowledged() {
     let world = five_nodes(0).await;
     let node = world.serving(0).unwrap();

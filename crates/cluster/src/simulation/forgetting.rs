@@ -125,6 +125,7 @@ fn a_snapshot_that_was_taken_in_doubt_can_be_read_once_that_is_settled() {
         assert!(names.is_pending(doubted), "seed {seed}");
         let table = names.get(TABLE).await.unwrap_or_else(|error| panic!("seed {seed}: {error}"));
         assert!(table.is_some() || !was_seen, "seed {seed}: what was read is gone");
+        assert_eq!(names.contains(TABLE), table.is_some(), "seed {seed}: the snapshot contradicts itself");
         table.is_some()
     };
     assert!(

@@ -18,6 +18,7 @@ mod history;
 mod keeping;
 mod leases;
 mod machines;
+mod pending;
 mod stepping_aside;
 mod transactions;
 mod world;

@@ -6,10 +6,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use super::client::listing;
@@ -56,7 +58,12 @@ impl Load {
         (load, clients)
     }
 
+    /// Goes on until a pin has been read, which in so short a run is a matter of chance.
     pub async fn stop(&self, clients: JoinSet<()>) {
+        let deadline = Instant::now() + super::HEALS_WITHIN;
+        while self.ledger.lock().pins_read == 0 && Instant::now() < deadline {
+            sleep(Duration::from_secs(1)).await;
+        }
         self.stop.cancel();
         clients.join_all().await;
     }
@@ -163,7 +170,7 @@ impl Load {
         let change = version.map_or(Change::Remove, Change::Alias);
         let mut decision = Decision::of(pin, change);
         decision.changes.insert(table.into(), Change::Keep);
-        let decide = |_| std::future::ready(Ok(Decision { changes: decision.changes.clone(), staged: Vec::new() }));
+        let decide = |_| std::future::ready(Ok(Decision { changes: decision.changes.clone(), ..Decision::default() }));
         write.commit(Vec::new(), decide).await
     }
 

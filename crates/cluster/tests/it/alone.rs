@@ -88,7 +88,7 @@ async fn a_commit_of_too_many_names_changes_none() {
     append(&cluster, "0", 7).await.unwrap();
     let remove_all = async |_| {
         let changes = (0..5000).map(|number| (number.to_string(), Change::Remove)).collect();
-        Ok(Decision { changes, staged: Vec::new() })
+        Ok(Decision { changes, ..Decision::default() })
     };
     let outcome = cluster.begin("0", Bytes::new()).await.unwrap().commit(Vec::new(), remove_all).await;
     assert!(matches!(outcome, Err(Error::TooLarge(_))), "{outcome:?}");

@@ -182,7 +182,7 @@ async fn one_commit_changes_more_names_than_etcd_takes_operations() {
     let version = node.lookup("numbers").await.unwrap().unwrap();
     for (change, names) in [(Change::Alias(version), 301), (Change::Remove, 1)] {
         let changes = || (0..300).map(|number| (format!("pin {number}"), change.clone())).collect();
-        let decide = async |_| Ok(Decision { changes: changes(), staged: Vec::new() });
+        let decide = async |_| Ok(Decision { changes: changes(), ..Decision::default() });
         node.begin("numbers", Bytes::new()).await.unwrap().commit(Vec::new(), decide).await.unwrap();
         assert_eq!(together.nodes[1].list().await.unwrap().len(), names);
     }

@@ -21,7 +21,7 @@ use datafusion_pg_catalog::sql::PostgresCompatibilityParser;
 use exact::Type;
 use futures::TryStreamExt;
 use language::TableColumn;
-use session::{Kind, Listed, Role};
+use session::{Kind, Listed, Role, User};
 
 use super::results::texts;
 use super::rewrite::rewrite;
@@ -43,7 +43,7 @@ const DERIVED: [(&str, &str); 9] = [
         "pg_catalog.pg_roles",
         "SELECT (row_number() OVER ())::int AS oid, name AS rolname, is_administrator AS rolsuper, true AS rolinherit,
                 is_administrator AS rolcreaterole, false AS rolcreatedb, true AS rolcanlogin, false AS rolreplication,
-                -1::int AS rolconnlimit, NULL::text AS rolvaliduntil, false AS rolbypassrls
+                -1::int AS rolconnlimit, NULL::text AS rolvaliduntil, false AS rolbypassrls, pending
          FROM users",
     ),
     (
@@ -272,10 +272,12 @@ fn schema_and_name(name: &str) -> (&str, &str) {
 }
 
 /// As a `WITH` clause, since a table would list itself.
-fn declared(Contents { listing, users }: &Contents) -> String {
+fn declared(Contents { listing, users, pending_users }: &Contents) -> String {
     let quoted = |name: &str| format!("'{}'", name.replace('\'', "''"));
-    let users: Vec<_> =
-        users.iter().map(|user| format!("({}, {})", quoted(&user.name), user.role == Role::Administrator)).collect();
+    let row = |User { name, role }: &User| {
+        format!("({}, {}, {})", quoted(name), *role == Role::Administrator, pending_users.contains(name))
+    };
+    let users: Vec<_> = users.iter().map(row).collect();
     let columns = listing.iter().zip(FIRST_OWNER_OID..).flat_map(|(Listed { table, kind, .. }, owner)| {
         let (schema, name) = schema_and_name(&table.name);
         let kind = if *kind == Kind::View { "'v'" } else { "'r'" };
@@ -289,7 +291,7 @@ fn declared(Contents { listing, users }: &Contents) -> String {
            SELECT column1 AS relation, column2::int AS owner, column3 AS position, column4::int AS type,
                   column5::int AS modifier, column6 AS namespace, column7 AS kind
            FROM (VALUES ('', 0, 0, 0, 0, '', ''){})),
-         users AS (SELECT column1 AS name, column2 AS is_administrator FROM (VALUES {}))",
+         users AS (SELECT column1 AS name, column2 AS is_administrator, column3 AS pending FROM (VALUES {}))",
         columns.collect::<String>(),
         users.join(", ")
     )

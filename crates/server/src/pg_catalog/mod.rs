@@ -85,6 +85,11 @@ pub fn needs_sessions(statement: &Statement) -> bool {
     [sessions::VIEW, sessions::CANCEL, sessions::TERMINATE].iter().any(|name| text.contains(name))
 }
 
+/// Whether the query could show which users are pending, which costs a question to the catalog.
+pub fn needs_pending_users(statement: &Statement) -> bool {
+    statement.relations().iter().any(|name| name.trim_start_matches("pg_catalog.") == "pg_roles")
+}
+
 /// A query, with all that it may ask about.
 pub struct Query {
     pub text: String,
@@ -105,6 +110,8 @@ pub struct Query {
 pub struct Contents {
     pub listing: Vec<Listed>,
     pub users: Vec<User>,
+    /// Empty unless a query [needs them](needs_pending_users).
+    pub pending_users: Vec<String>,
 }
 
 /// A query's rows, and what it wants done.

@@ -1,6 +1,7 @@
 //! The engine of a lone node, driven through sessions.
 
 mod changes;
+mod contention;
 mod copy_files;
 mod copy_s3;
 mod copy_text;

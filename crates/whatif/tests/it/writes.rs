@@ -116,3 +116,22 @@ fn a_hot_key_is_spread_over_a_cluster_which_answers_as_a_lone_node_does() {
     });
     assert!(cluster.equals(&lone, false));
 }
+
+#[test]
+fn pg_catalog_takes_part_in_transactions() {
+    let service = Service::start(WHATIF, 1).unwrap();
+    let [mut ann, mut bob] = [(); 2].map(|()| service.connect(0).unwrap());
+    bob.execute("CREATE TABLE t (a integer); CREATE TABLE log (a integer); CREATE USER ada PASSWORD 'x'").unwrap();
+    assert_eq!(ann.execute("SELECT pending FROM pg_roles WHERE rolname = 'ada'").unwrap().scalar(), Some("f"));
+    for (read, change, code) in [
+        ("SELECT count(*) FROM information_schema.columns", "ALTER TABLE t ADD b text", Some("40001")),
+        ("SELECT count(*) FROM pg_class", "CREATE VIEW v AS SELECT 1", Some("40001")),
+        ("SELECT count(*) FROM pg_class", "INSERT INTO t VALUES (1)", None),
+        ("SELECT version()", "DROP VIEW v", None),
+    ] {
+        ann.execute(&format!("BEGIN ISOLATION LEVEL SERIALIZABLE; {read}; INSERT INTO log VALUES (1)")).unwrap();
+        bob.execute(change).unwrap();
+        let failure = ann.run("COMMIT").unwrap().err();
+        assert_eq!(failure.map(|failure| failure.code).as_deref(), code, "{read}, then {change}");
+    }
+}

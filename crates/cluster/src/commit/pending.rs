@@ -1,0 +1,31 @@
+//! What may yet change, though its writer has been told that the outcome is unknown.
+//!
+//! A swap succeeds only while its write's record is running, and then leaves a proposal until it is enacted. The record and
+//! the proposal both list what they would change. So once a name or a value is in neither, all earlier writes to it are settled.
+
+use std::collections::BTreeSet;
+
+use crate::catalog::record;
+use crate::catalog::view::State;
+
+/// What writes that have begun may yet change.
+#[derive(Debug, Default, PartialEq)]
+pub struct Pending {
+    pub names: BTreeSet<String>,
+    /// By their keys.
+    pub values: BTreeSet<String>,
+}
+
+impl Pending {
+    pub(crate) fn of(state: &State) -> Pending {
+        let declared = state.writes.values().flat_map(|write| write.record.keys());
+        let proposed = state.proposals.values().flat_map(|known| known.proposal.bindings());
+        let changed = proposed.filter(|(key, new)| state.bindings.get(key).map(|old| &old.value) != new.as_ref());
+        let mut pending = Pending::default();
+        for key in declared.chain(changed.map(|(key, _)| key.clone())) {
+            pending.names.extend(key.strip_prefix(record::NAMES).map(str::to_owned));
+            pending.values.extend(key.strip_prefix(record::VALUES).map(str::to_owned));
+        }
+        pending
+    }
+}

@@ -1,0 +1,95 @@
+//! What a transaction has read, all of which must be unchanged for it to commit under `SERIALIZABLE`.
+//!
+//! To look a name up is to read its definition, or that it stands for nothing. To list names is to read that of all names.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cluster::Names;
+use exact::Result;
+use language::{Kind, is_temporary};
+
+use crate::commit::conflict;
+use crate::entry::Found;
+use crate::pins::is_pin;
+use crate::records::PinnedTable;
+
+/// Past these, a name that was only looked up counts as a listing.
+const NAMES_MAX: usize = 1024;
+const NAME_BYTES_MAX: usize = 256;
+/// The catalog takes only so many names in a commit. With more that were only looked up, the commit keeps all names.
+const DEFINITIONS_KEPT_MAX: usize = 8;
+
+/// How much of what a name stands for was read.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Aspect {
+    /// All but the rows of a table or a capture.
+    Definition,
+    Contents,
+}
+
+#[derive(Default)]
+pub(crate) struct Reads {
+    names: BTreeMap<String, Aspect>,
+    /// What was read of all names.
+    listed: Option<Aspect>,
+}
+
+impl Reads {
+    pub fn note(&mut self, name: &str, aspect: Aspect) {
+        if let Some(noted) = self.names.get_mut(name) {
+            *noted = aspect.max(*noted);
+        } else if aspect == Aspect::Definition && (self.names.len() >= NAMES_MAX || name.len() > NAME_BYTES_MAX) {
+            self.note_listing(aspect);
+        } else if !is_temporary(name) && !is_pin(name) {
+            self.names.insert(name.to_owned(), aspect);
+        }
+    }
+
+    pub fn note_listing(&mut self, aspect: Aspect) {
+        self.listed = self.listed.max(Some(aspect));
+    }
+
+    /// The names that must stay as they are until the commit is made, beside those that it writes. Absent if all must.
+    pub fn to_keep(&self, is_written: impl Fn(&str) -> bool) -> Option<Vec<String>> {
+        let others = self.names.iter().filter(|(name, _)| !is_written(name));
+        let definitions = others.clone().filter(|(_, aspect)| **aspect == Aspect::Definition).count();
+        (self.listed.is_none() && definitions <= DEFINITIONS_KEPT_MAX)
+            .then(|| others.map(|(name, _)| name.clone()).collect())
+    }
+
+    /// Fails with `40001` unless all that was read in `base` is the same `now`.
+    pub async fn check(&self, base: &Names, now: &Names) -> Result<()> {
+        for (name, aspect) in &self.names {
+            check_unchanged(base, now, name, *aspect).await?;
+        }
+        let Some(aspect) = self.listed else { return Ok(()) };
+        let all: BTreeSet<_> =
+            base.starting_with("").chain(now.starting_with("")).filter(|name| !is_pin(name)).collect();
+        for name in all {
+            check_unchanged(base, now, name, aspect).await?;
+        }
+        Ok(())
+    }
+}
+
+async fn check_unchanged(base: &Names, now: &Names, name: &str, aspect: Aspect) -> Result<()> {
+    let is_unchanged = base.agrees_on(name, now)
+        || match (Found::among(base, name).await?, Found::among(now, name).await?) {
+            (Some(base), Some(now)) => is_same(&base, &now, aspect),
+            (base, now) => base.is_none() && now.is_none(),
+        };
+    if is_unchanged { Ok(()) } else { Err(conflict(name.trim_end_matches('.'), "changed")) }
+}
+
+fn is_same(base: &Found, now: &Found, aspect: Aspect) -> bool {
+    let [old, new] = [base, now].map(|found| &*found.entry);
+    match aspect {
+        _ if base.is(now) => true,
+        // Its files may have been merged.
+        Aspect::Contents => PinnedTable::of(old).is_some_and(|version| version.is(new)),
+        Aspect::Definition => {
+            matches!(old.kind(), Kind::Table | Kind::Capture)
+                && (old.kind(), &old.owner, &old.table) == (new.kind(), &new.owner, &new.table)
+        }
+    }
+}
