@@ -1,6 +1,6 @@
 # Just after a voter was replaced, one old disk and two stopped voters let a node answer without an acknowledged write, for a few seconds
 
-State: open
+State: mended
 Class: wrong
 
 **How it showed.** Seed 508 of the promise check, on 12 nodes at cffb35e, in `forgetful_voter`. One transaction, on the node of the replaced voter, read a table as it
@@ -11,12 +11,14 @@ that was acknowledged. But their logs did not know the successor, and with the r
 When a further voter resumed, the old catalog answered for a second. The nodes that had seen more refused it. The replaced voter's node had not,
 took a lease from it, refused it 60 ms later, and went on answering from that lease for another 2.5 s.
 
-**Fix.** In part: a refusal now ends the lease. The old quorum can still answer until a node that knows better is heard.
-And a removed voter now stops as soon as any node tells it of the later members, where it used to wait for a leader
-(`bugs/mended/removed_voter_goes_on_voting.py`). With that the script did not show in three runs. But it is still a race, between that word and
-the old quorum's election.
-Untried: no log that ends before the last change of members resumes.
+**Fix.** A refusal ends the lease, and a removed voter stops as soon as any node tells it of the later members
+(`bugs/mended/removed_voter_goes_on_voting.py`). That left a race between this word and the old quorum's election. So each voter now
+remembers the voters that its log has, its *electorate*. A log that lacks the latest mark neither resumes nor returns beside a leader if such logs
+and former voters would then be a quorum of one (`etcd/resume.rs`). Former voters count whether they run or not, so nothing rests on timing.
 
-**Test.** `bugs/open/wrong/former_quorum_answers_the_old_way.py`, which is expected to fail. It wins the race by also cutting the successor off for 6 s, and showed in two of three runs.
+To bar every log from before the last change of members would be simpler, but two losses just after a change could then stop the catalog.
 
-**Cost.** None.
+**Test.** `logs_that_lag_do_not_resume_as_a_quorum_of_former_voters`, and `a_log_that_lags_does_not_return_if_former_voters_could_elect_with_it`.
+
+**Cost.** In that case the catalog waits for one more voter with a good log. A voter that has missed the replacement of two others learns anew.
+A log that last ran under an earlier version has no electorate, and is not held back.

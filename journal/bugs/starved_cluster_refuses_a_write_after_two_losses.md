@@ -1,6 +1,6 @@
 # On a starved machine, a write just after the loss of two voters was refused
 
-State: open
+State: mended
 Class: faults
 
 **How it showed.** `cluster::two_voters_at_a_time_are_lost_for_good_and_replaced` failed once at 17f28e6, with `WI002`
@@ -11,8 +11,10 @@ for too few voters. Other checks had the load average at several hundred on 32 c
 voter, however much progress is made. With the machine nearly idle, three such writes took 9, 19 and 12 s, and in
 version 0.2 they took 9, 17 and 11.
 
-**Fix.** None has been tried. The wait could go by time without progress.
+**Fix.** The 25 s now begin anew whenever a member is added, promoted or removed, up to 40 s beyond the `unreachable_timeout`, so that
+a statement still has its reply within a minute. The wait for a leader is the `unreachable_timeout`, as documented: an election shows no
+progress before it ends. A machine that is starved enough can still outlast either.
 
-**Test.** That test, on a starved machine. It has no script.
+**Test.** `a_change_waits_for_voters_while_their_replacement_makes_progress_but_not_for_a_minute`, in the simulation.
 
-**Cost.** None.
+**Cost.** While learners fail one after another, a write is refused after 50 s and not 28.

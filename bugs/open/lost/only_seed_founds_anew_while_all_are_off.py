@@ -28,4 +28,6 @@ with OneSeed(n=5, flags=["--memory-mib", "512"]) as c:
     c.start(1, 2, 3, 4), c.wait(1, 2, 3, 4)
     at_last = c.sql(1, "SELECT * FROM later")
     print(f"the seed alone reads {read}, and writes with {written}\nthe others then give {at_last}")
+    c.kill(*range(5)), c.start(0), c.wait(0)
+    assert (kept := c.sql(0, "SELECT * FROM later")) == [(2,)], f"the seed's folder has lost what it acknowledged: {kept}"
     verdict("42P01" in read or not failed(written) and "42P01" in at_last, "a wiped seed answers from an empty cluster")

@@ -26,7 +26,7 @@ use super::notice::{Audience, Notice, names_digest};
 use super::record::{Fitness, Heartbeat, Process, Revision};
 use super::snapshot::Pins;
 use super::tenure::Tenure;
-use super::trust::{Refusal, Trust};
+use super::trust::Trust;
 use super::view::{Binding, Bindings, KnownProposal, State, View};
 use super::{Catalog, FORGETS_AFTER, Outcome, Read, Transaction, record};
 use crate::context::{Context, RETRY_AFTER, Settings};
@@ -216,9 +216,9 @@ impl CatalogClient {
 
     /// Bounds something that waits for the catalog.
     async fn with_catalog<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
-        let refused = |(refusal, _): (Refusal, _)| Error::Unreachable(refusal.to_string());
+        let cause = || self.backend.obstacle().or_else(|| self.refusal().map(|(refusal, _)| refusal.to_string()));
         let outcome = timeout(self.context.unreachable_timeout(), work).await;
-        outcome.map_err(|_| self.refusal().map_or_else(catalog_is_unreachable, refused))?
+        outcome.map_err(|_| cause().map_or_else(catalog_is_unreachable, Error::Unreachable))?
     }
 
     fn now(&self) -> Moment {

@@ -66,6 +66,16 @@ pub(crate) trait Catalog: Send + Sync {
         None
     }
 
+    /// Why it does not answer, if that is known and takes an operator.
+    fn obstacle(&self) -> Option<String> {
+        None
+    }
+
+    /// Changes with each step by which voters are replaced.
+    fn succession(&self) -> u64 {
+        0
+    }
+
     /// Returns when the catalog has all its voters, or as many as the nodes that are up can give it.
     async fn at_strength(&self) {}
 

@@ -49,8 +49,10 @@ const SUSPEND_AFTER: Duration = Duration::from_millis(500);
 const SUSPEND_AGAIN_AFTER: Duration = Duration::from_millis(2500);
 /// After this long, the proposals of the latest heartbeat are taken up instead.
 const TEND_FOR: Duration = Duration::from_secs(3);
-/// What the voters' leader may take to give a voter up and let a learner catch up.
-const VOTER_REPLACED_WITHIN: Duration = Duration::from_secs(25);
+/// What the voters' leader may take for one step, such as to give a voter up, or to let a learner catch up.
+const SUCCESSION_STALLED_FOR_MAX: Duration = Duration::from_secs(25);
+/// Beyond the `unreachable_timeout`. Learners that fail one after another make steps without end.
+const SUCCESSION_AWAITED_FOR_MAX: Duration = Duration::from_secs(40);
 /// What a step adds to a proposal's own changes and reads, with some to spare.
 const OPERATIONS_OF_A_STEP: usize = 16;
 /// A third of what etcd takes in one request, which also has the locks and the conditions.
@@ -226,18 +228,24 @@ impl CatalogClient {
     async fn margin_is_hopeless(&self) -> String {
         let wait = self.context.unreachable_timeout();
         let deadline = Instant::now() + wait;
+        let mut step = self.backend.succession();
         sleep(wait / 4).await;
         let has_leader = matches!(timeout_at(deadline, self.refresh()).await, Ok(Ok(_)));
-        let replaced_by = Instant::now() + VOTER_REPLACED_WITHIN;
+        let mut progressed = has_leader.then(Instant::now);
         sleep_until(deadline).await;
         // A leader replaces the lost voters, if there are nodes to take their members.
         loop {
+            let (now, latest_step) = (Instant::now(), self.backend.succession());
+            if std::mem::replace(&mut step, latest_step) != latest_step {
+                progressed = Some(now);
+            }
+            let is_stalled = progressed.is_none_or(|at| now - at >= SUCCESSION_STALLED_FOR_MAX);
             let map = self.view().map;
             let (up, needed) = (map.up().count(), voters_for_a_change(map.node_count()));
             if up < needed {
                 let remedy = "start or add one, or retire a lost one";
                 return format!("a change needs {needed} nodes and {up} are up: {remedy}");
-            } else if !has_leader || Instant::now() >= replaced_by {
+            } else if is_stalled || now >= deadline + SUCCESSION_AWAITED_FOR_MAX {
                 return "too few of the catalog's voters are reachable to make a change".into();
             }
             sleep(RETRY_AFTER).await;

@@ -16,7 +16,7 @@ use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, timeout_at};
 
 use super::clients::Clients;
-use super::history::Mark;
+use super::history::{EPOCH_KEYS, Mark, epoch_key};
 use super::voter::Voter;
 use crate::catalog::record::Revision;
 use crate::catalog::{Catalog, OPERATIONS_MAX, Outcome, Read, Stored, Transaction, Voting, record};
@@ -61,7 +61,8 @@ impl Etcd {
         Etcd { endpoints, clients: Clients::new(tls), favourite, send_again_after }
     }
 
-    async fn send(&self, turn: usize, txn: Txn) -> Result<Outcome> {
+    async fn send(&self, turn: usize, transaction: &Transaction) -> Result<Outcome> {
+        let txn = translate(transaction, &self.endpoints);
         let urls = match &self.endpoints {
             Endpoints::Voters(voter) => voter.catalog_urls(),
             Endpoints::Given(urls) => urls.clone(),
@@ -71,12 +72,15 @@ impl Etcd {
         let client = self.clients.get(url).await.map_err(failed)?;
         let response =
             client.kv_client().max_decoding_message_size(RESPONSE_BYTES_MAX).txn(txn).await.map_err(failed)?;
-        self.favourite.store(turn, Relaxed);
         let mut found = BTreeMap::new();
         for response in response.op_responses() {
             let TxnOpResponse::Get(mut range) = response else { continue };
             found.extend(range.take_kvs().into_iter().map(unrooted));
         }
+        if found.keys().any(|key| key.starts_with(EPOCH_KEYS)) {
+            return Err(Error::Unreachable(format!("{url} is of a recovery that this node has not accepted")));
+        }
+        self.favourite.store(turn, Relaxed);
         let header = response.header().ok_or_else(|| Error::Unreachable(format!("{url} sent no revision")))?;
         Ok(Outcome { revision: header.revision() as Revision, found })
     }
@@ -85,10 +89,9 @@ impl Etcd {
 #[async_trait]
 impl Catalog for Etcd {
     async fn transact(&self, transaction: &Transaction) -> Result<Outcome> {
-        let (txn, mut sent) =
-            (translate(transaction, matches!(self.endpoints, Endpoints::Given(_))), FuturesUnordered::new());
+        let mut sent = FuturesUnordered::new();
         for turn in self.favourite.load(Relaxed).. {
-            sent.push(self.send(turn, txn.clone()));
+            sent.push(self.send(turn, transaction));
             // The more are out, the likelier that etcd is just slow, and more would make it slower.
             let (began, wait) = (Instant::now(), self.send_again_after * (1 + sent.len() as u32 / 4));
             match timeout_at(began + wait, sent.next()).await {
@@ -132,6 +135,14 @@ impl Catalog for Etcd {
             Endpoints::Voters(voter) => Some(voter.voting()),
             Endpoints::Given(_) => None,
         }
+    }
+
+    fn obstacle(&self) -> Option<String> {
+        if let Endpoints::Voters(voter) = &self.endpoints { voter.known.lock().dispute() } else { None }
+    }
+
+    fn succession(&self) -> u64 {
+        if let Endpoints::Voters(voter) = &self.endpoints { voter.succession() } else { 0 }
     }
 
     async fn at_strength(&self) {
@@ -193,7 +204,7 @@ pub(super) fn unrooted(pair: KeyValue) -> (String, Stored) {
     (key, Stored { value: value.into(), created, stamp, version })
 }
 
-fn translate(transaction: &Transaction, has_default_limit: bool) -> Txn {
+fn translate(transaction: &Transaction, endpoints: &Endpoints) -> Txn {
     let rooted = |key: &str| format!("{ROOT}{key}");
     let expect =
         |(key, stamp): &(String, Revision)| Compare::mod_revision(rooted(key), CompareOp::Equal, *stamp as i64);
@@ -209,12 +220,17 @@ fn translate(transaction: &Transaction, has_default_limit: bool) -> Txn {
     // With a write in it, a transaction goes through the log, and so cannot read what is stale.
     let always: Vec<_> = [TxnOp::put(rooted(record::TICK), "", None)].into_iter().chain(reads).collect();
     let mut changes: Vec<_> = changes.collect();
-    if has_default_limit && changes.len() + always.len() > OPERATIONS_MAX_BY_DEFAULT {
+    if matches!(endpoints, Endpoints::Given(_)) && changes.len() + always.len() > OPERATIONS_MAX_BY_DEFAULT {
         changes = changes.chunks(OPERATIONS_NESTED_MAX).map(|batch| TxnOp::txn(Txn::new().and_then(batch))).collect();
     }
     let required = transaction.required.iter().map(|key| Compare::mod_revision(rooted(key), CompareOp::Greater, 0));
-    Txn::new()
-        .when(transaction.expected.iter().map(expect).chain(required).collect::<Vec<_>>())
-        .and_then([changes, always.clone()].concat())
-        .or_else(always)
+    let mut conditions = Vec::from_iter(transaction.expected.iter().map(expect).chain(required));
+    let mut otherwise = always.clone();
+    if let Endpoints::Voters(voter) = endpoints {
+        // A voter that the node knows may have been recovered from, and whether to follow it is for `dispute` to say.
+        let [first, end] = [voter.epoch() + 1, u64::MAX].map(epoch_key);
+        conditions.push(Compare::version(first.clone(), CompareOp::Equal, 0).with_range(end.clone()));
+        otherwise.push(TxnOp::get(first, Some(GetOptions::new().with_range(end))));
+    }
+    Txn::new().when(conditions).and_then([changes, always].concat()).or_else(otherwise)
 }

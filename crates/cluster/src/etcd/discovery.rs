@@ -106,6 +106,7 @@ impl Voter {
             disk: known.disk,
             reach: Some(known.reach),
             is_returning: known.could_return(&known.membership.history),
+            electorate: known.memory.log.electorate.clone(),
         }
     }
 

@@ -14,13 +14,20 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::dispute::Extents;
 use super::log::LogEnd;
 use crate::encoding::{decode, encode};
 
 /// It is the voters' own, and so lies outside the catalog's keys.
 pub(super) const HISTORY_KEY: &str = "whatif-history";
+/// An empty value for each epoch but 0, by which a transaction can require that the catalog has no later one.
+pub(super) const EPOCH_KEYS: &str = "whatif-epochs/";
 /// A mark from before so many elections is taken on trust.
 const REIGNS_KEPT: usize = 32;
+
+pub(super) fn epoch_key(epoch: u64) -> String {
+    format!("{EPOCH_KEYS}{epoch:020}")
+}
 
 /// The time of one leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -53,8 +60,11 @@ impl Mark {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct History {
-    /// An operator raises it to go on from one log, which makes all earlier marks void. See `recover`.
+    /// An operator raises it to go on from one log, which makes earlier marks void. See `recover`.
     pub epoch: u64,
+    /// How far the earlier epochs' marks are void. See `dispute`.
+    #[serde(default)]
+    pub settled: Extents,
     /// The latest ones, oldest first.
     pub reigns: Vec<Reign>,
 }
@@ -108,7 +118,7 @@ mod tests {
     const FORK: Reign = Reign { term: 3, after: 90, name: 0x3c };
 
     fn history(reigns: &[Reign]) -> History {
-        History { epoch: 0, reigns: reigns.to_vec() }
+        History { reigns: reigns.to_vec(), ..History::default() }
     }
 
     fn mark(reign: Reign, index: u64) -> Mark {

@@ -9,7 +9,7 @@ use etcd_client::{Compare, CompareOp, MemberAddOptions, Txn, TxnOp};
 use futures::future::join_all;
 use tokio::time::{Instant, timeout};
 
-use super::history::{HISTORY_KEY, History, Reign};
+use super::history::{HISTORY_KEY, History, Reign, epoch_key};
 use super::log::MemberId;
 use super::membership::{EtcdMember, Membership, Question, Report, VoterState};
 use super::succession::{Condition, Seat, Step, is_short, next_step};
@@ -274,9 +274,15 @@ async fn note_reign(voter: &Voter) -> Result<()> {
         return Err(crate::Error::Unreachable("the catalog's leader has yet to write to its log".into()));
     };
     history.epoch = history.epoch.max(voter.known.lock().memory.log.epoch);
+    if let Some(recovery) = voter.known.lock().recovery.clone() {
+        history.epoch = recovery.epoch;
+        history.settled = recovery.settled;
+    }
     history.begin(Reign { term, after, name: RandomState::new().hash_one(term) });
     let unchanged = Compare::mod_revision(HISTORY_KEY, CompareOp::Equal, stored.map_or(0, |it| it.mod_revision()));
-    let txn = Txn::new().when([unchanged]).and_then([TxnOp::put(HISTORY_KEY, history.value(), None)]);
+    let mut changes = vec![TxnOp::put(HISTORY_KEY, history.value(), None)];
+    changes.extend((history.epoch > 0).then(|| TxnOp::put(epoch_key(history.epoch), "", None)));
+    let txn = Txn::new().when([unchanged]).and_then(changes);
     voter.with_own_etcd(CHANGE_WITHIN, async |mut etcd| etcd.txn(txn).await).await.map(drop)
 }
 

@@ -12,6 +12,8 @@ use std::path::{Path, PathBuf};
 use prost::Message;
 use serde::{Deserialize, Serialize};
 
+use crate::disk::folder::replace_file;
+
 /// etcd's number for a member. A node that is added again gets a new one.
 pub(super) type MemberId = u64;
 
@@ -131,6 +133,10 @@ pub(super) fn commit_all(folder: &Path) -> io::Result<MemberId> {
         records.pop();
     }
     let (last, end) = records.last().ok_or_else(unreadable)?;
+    // A record that cannot be read need not be the last, so what follows is kept. etcd looks at no file of that name.
+    if let Some(last_written) = content[*end as usize..].iter().rposition(|byte| *byte != 0) {
+        replace_file(&path.with_extension(format!("from-{end}")), &content[*end as usize..][..=last_written])?;
+    }
     let file = File::options().write(true).open(path)?;
     file.set_len(*end)?;
 
@@ -184,4 +190,21 @@ fn framed(record: &Record) -> Vec<u8> {
 fn crc32c(before: u32, data: &[u8]) -> u32 {
     let shift = |sum: u32, _| sum >> 1 ^ if sum & 1 == 1 { 0x82f6_3b78 } else { 0 };
     !data.iter().fold(!before, |sum, byte| (0..8).fold(sum ^ u32::from(*byte), shift))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_follows_a_damaged_record_outlives_a_recovery() {
+        let folder = tempfile::tempdir().unwrap();
+        create(folder.path(), 1, 7).unwrap();
+        let path = folder.path().join(FIRST_FILE);
+        let end = records(&fs::read(&path).unwrap()).last().unwrap().1;
+        let rest = b"\xff\xff\xff\xff\xff\xff\xff\xff and later entries";
+        File::options().write(true).open(&path).unwrap().write_all_at(rest, end).unwrap();
+        assert_eq!(commit_all(folder.path()).unwrap(), 1);
+        assert_eq!(fs::read(path.with_extension(format!("from-{end}"))).unwrap(), rest);
+    }
 }

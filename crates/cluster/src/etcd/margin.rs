@@ -44,8 +44,10 @@ impl Voter {
         let mut reads: FuturesUnordered<_> =
             addresses.iter().map(|address| self.with_etcd_of(address, REPORT_WITHIN, read)).collect();
         let mut voters = Vec::new();
+        let epoch = self.epoch();
         while voters.len() < wanted {
-            voters.extend(reads.next().await?);
+            // A voter that a recovery has gone on from is caught up with itself alone.
+            voters.extend(reads.next().await?.ok().filter(|voter| voter.history.epoch <= epoch));
         }
         Some(voters)
     }

@@ -107,6 +107,9 @@ pub(crate) struct Report {
     /// Whether a stopped voter means to start beside the leader, with the log that it has.
     #[serde(default)]
     pub(super) is_returning: bool,
+    /// The voters that its log has, if that is known.
+    #[serde(default)]
+    pub(super) electorate: Vec<MemberId>,
 }
 
 /// What a look at a voter's folder tells.

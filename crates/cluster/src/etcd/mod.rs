@@ -9,11 +9,14 @@
 //!
 //! Every node keeps a list of the voters, which it gets from its seeds at first and from the voters later
 //! (`discovery`), and is a `witness` of what was acknowledged. The loop that draws the consequences is in `supervise`.
-//! When none of that starts the catalog, an operator can `recover` it.
+//! When none of that starts the catalog, an operator can `recover` it. One that overlooks
+//! acknowledged changes leads to a `dispute`.
 
+pub(crate) mod acceptance;
 pub(crate) mod catalog;
 mod clients;
 mod discovery;
+mod dispute;
 pub(crate) mod history;
 mod leader;
 mod log;

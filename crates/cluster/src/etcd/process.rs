@@ -53,6 +53,15 @@ pub(super) enum Start<'a> {
     Refound,
 }
 
+/// Why a log is kept that the catalog does not go on from.
+#[derive(Clone, Copy)]
+pub(super) enum Aside {
+    /// Its history was given up, and may have had changes acknowledged. No other log ever takes its place.
+    Refuted,
+    /// It was replaced by a leader that has every mark. That is common, so only the latest is kept.
+    Unproven,
+}
+
 /// Dropping it kills etcd, which is made to survive that.
 pub(super) struct Process {
     keep_running: mpsc::Sender<()>,
@@ -191,12 +200,19 @@ pub(super) fn discard(folder: &Path) -> Result<()> {
     Ok(())
 }
 
-/// Keeps etcd's data under another name, in place of what had that name before. Tells where, if there was any.
-pub(super) fn set_aside(folder: &Path, name: &str) -> Result<Option<PathBuf>> {
+/// Keeps etcd's data under another name. Tells where, if there was any.
+pub(super) fn set_aside(folder: &Path, why: Aside) -> Result<Option<PathBuf>> {
     if log::files(&log_folder(folder), "wal").is_empty() {
         return discard(folder).map(|()| None);
     }
-    let aside = folder.join(format!("set-aside-{name}"));
+    let aside = match why {
+        Aside::Unproven => folder.join("set-aside-unproven"),
+        Aside::Refuted => {
+            let suffixes = std::iter::once(String::new()).chain((2u64..).map(|number| format!("-{number}")));
+            let mut names = suffixes.map(|suffix| folder.join(format!("set-aside-refuted{suffix}")));
+            names.find(|name| !name.exists()).expect("the numbers do not run out")
+        }
+    };
     if aside.exists() {
         fs::remove_dir_all(&aside)?;
     }
@@ -262,4 +278,19 @@ pub(super) fn log_folder(folder: &Path) -> PathBuf {
 /// Where etcd's messages go.
 pub(super) fn log_file(folder: &Path) -> PathBuf {
     folder.join("etcd.log")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_refuted_log_does_not_take_the_place_of_another() {
+        let folder = tempfile::tempdir().unwrap();
+        let asides = [1, 2].map(|member| {
+            log::create(&log_folder(folder.path()), member, 7).unwrap();
+            set_aside(folder.path(), Aside::Refuted).unwrap().unwrap()
+        });
+        assert_eq!(asides.map(|aside| log::read_end(&aside.join("member/wal")).unwrap().0), [1, 2]);
+    }
 }

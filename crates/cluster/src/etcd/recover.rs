@@ -5,36 +5,30 @@
 //! acknowledged once four of five voters have it, so with three lost the better of the other two has every such write.
 //!
 //! The catalog then has a higher *epoch*. That outranks every earlier membership and makes the witnesses' marks void, so a
-//! lost voter that returns after all sets its log aside. A catalog that runs, but was restored, needs only the new epoch.
+//! lost voter that returns after all sets its log aside, unless it has seen changes that the operator was not told of
+//! (`dispute`). A catalog that runs, but was restored, needs only an `acceptance`.
 
 use std::collections::BTreeMap;
-use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
-use bytes::Bytes;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::catalog::ROOT;
-use super::clients::Clients;
-use super::history::Mark;
+use super::acceptance::{Acceptance, epoch_after};
+use super::dispute::Extents;
+use super::history::{History, Mark};
 use super::log::{LogEnd, MemberId};
 use super::membership::{Membership, VoterState};
 use super::process::Start;
 use super::voter::{REPORT_WITHIN, Voter};
 use super::witness::OwnLog;
 use super::{log, process, resume};
-use crate::catalog::embedded::{self, Embedded};
-use crate::catalog::ledger::with_checksum;
-use crate::catalog::{Catalog, FORGETS_AFTER, Read, Transaction, record};
+use crate::catalog::FORGETS_AFTER;
 use crate::context::RETRY_AFTER;
 use crate::disk::blocking;
-use crate::disk::folder::{check_format, lock_folder};
-use crate::encoding::{decode, encode};
 use crate::placement::voters_for_a_change;
-use crate::transport::credentials::Tls;
 use crate::transport::grpc::method;
 use crate::{Error, Result};
 
@@ -75,12 +69,21 @@ pub enum Changes {
 }
 
 /// A log that the catalog could go on from.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 struct Survivor {
     id: MemberId,
     end: LogEnd,
     own: OwnLog,
     is_copy: bool,
+}
+
+/// What the voter with the best log is to do.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Recovery {
+    /// The epoch in which the logs were compared.
+    follows: u64,
+    pub epoch: u64,
+    pub settled: Extents,
 }
 
 #[derive(Debug, PartialEq)]
@@ -111,53 +114,86 @@ fn plan(membership: &Membership, logs: &BTreeMap<String, Survivor>, secured: Opt
 impl Voter {
     pub(super) fn recovery_router(self: Arc<Self>) -> axum::Router {
         let [recovering, reading, refounding] = [(); 3].map(|()| self.clone());
-        let recover = move |()| {
+        let recover = move |given_up: Option<String>| {
             let voter = recovering.clone();
-            async move { Some(voter.recover().await) }
+            async move { Some(voter.recover(given_up.as_deref()).await) }
         };
         let log = move |()| {
             let voter = reading.clone();
             async move { voter.survivor().await }
         };
-        let refound = move |epoch| {
+        let refound = move |recovery| {
             // It must not stop half way because its caller has gone.
-            let refounding = tokio::spawn(refounding.clone().refound(epoch));
+            let refounding = tokio::spawn(refounding.clone().refound(recovery));
             async move { refounding.await.ok() }
         };
         let router = axum::Router::new().route(RECOVER_METHOD, method(recover));
         router.route(LOG_METHOD, method(log)).route(REFOUND_METHOD, method(refound))
     }
 
-    async fn recover(&self) -> Result<Recovered> {
+    /// `given_up` is a node of the side that is to lose a `dispute`.
+    async fn recover(&self, given_up: Option<&str>) -> Result<Recovered> {
         let mut leaderless_since = self.known.lock().leaderless_since.unwrap_or_else(Instant::now);
         let (membership, reports, secured) = loop {
             let (membership, reports) = self.survey().await;
             if let Some((address, _)) = reports.iter().find(|(_, report)| report.has_leader()) {
                 // A voter goes on believing in a lost leader for a moment.
-                if let Ok(recovered) = self.with_etcd_of(address, REPORT_WITHIN, accept_if_behind).await {
-                    return Ok(recovered);
+                if let Ok(acceptance) = self.with_etcd_of(address, REPORT_WITHIN, Acceptance::read).await {
+                    let acceptance = acceptance?;
+                    if !acceptance.is_needed {
+                        return Ok(Recovered::ByItself);
+                    }
+                    self.with_etcd_of(address, STEP_WITHIN, |etcd| acceptance.write(etcd)).await?;
+                    return Ok(Recovered::Accepted);
                 }
                 leaderless_since = Instant::now();
             }
             let secured = self.known.lock().latest_mark();
+            let is_disputed = self.known.lock().dispute().is_some();
             // Nodes doubt what they know only after the catalog has been away for so long (`catalog::proposal`). Voters that
             // can resume by themselves get the time that they need.
-            let resumes = resume::who_resumes(&membership, &reports, Duration::MAX, secured).is_ok();
+            let resumes = !is_disputed && resume::who_resumes(&membership, &reports, Duration::MAX, secured).is_ok();
             if leaderless_since.elapsed() > FORGETS_AFTER * if resumes { 3 } else { 1 } {
                 break (membership, reports, secured);
             }
             sleep(SURVEY_EVERY).await;
         };
+        let side_to_keep = self.known.lock().side_to_keep(given_up)?;
+        if let Some(other) = side_to_keep {
+            let recovered = self.connections.invoke::<_, Result<_>>(&other, RECOVER_METHOD, None::<String>).await?;
+            return recovered.map_err(|error| {
+                Error::Invalid(format!(
+                    "{other} has seen changes that this node's catalog lacks, and cannot go on from them ({error}). To do \
+                     without them, add `--give-up {other}`"
+                ))
+            });
+        }
         let logs = reports.into_keys().map(async |address| {
             let log = timeout(STEP_WITHIN, self.connections.invoke(&address, LOG_METHOD, ())).await.ok()?.ok()?;
             Some((address, log))
         });
         let logs = join_all(logs).await.into_iter().flatten().collect();
-        let Plan { from, lost_voters, changes } = plan(&membership, &logs, secured).ok_or_else(|| {
+        let Plan { from, lost_voters, mut changes } = plan(&membership, &logs, secured).ok_or_else(|| {
             Error::Invalid("no voter answers that has a log: start one on its own disk, or on a backup of that".into())
         })?;
-        let epoch = epoch_after(secured.map_or(0, |mark| mark.epoch).max(membership.history.epoch));
-        self.connections.invoke::<_, Result<()>>(&from, REFOUND_METHOD, epoch).await??;
+        let recovery = {
+            let known = self.known.lock();
+            let follows = membership.history.epoch;
+            let mut settled = membership.history.settled.clone();
+            let mut latest = secured.map_or(0, |mark| mark.epoch).max(follows);
+            for (_, opponent) in known.opponents() {
+                settled = settled.with(&opponent.settled);
+                latest = latest.max(opponent.epoch);
+            }
+            settled.extend(logs[&from].own.epoch, logs[&from].end);
+            let mut told = known.told.clone();
+            secured.iter().chain(&known.memory.secured).for_each(|mark| told.extend(mark.epoch, mark.end()));
+            if !settled.cover_all(&told) {
+                changes = Changes::SomeLost;
+            }
+            Recovery { follows, epoch: epoch_after(latest), settled: settled.with(&told) }
+        };
+        self.connections.invoke::<_, Result<()>>(&from, REFOUND_METHOD, recovery).await??;
         self.recheck_membership();
         Ok(Recovered::Refounded { from, lost_voters, changes })
     }
@@ -167,25 +203,32 @@ impl Voter {
         let folder = process::log_folder(&self.folder);
         let (id, end) = blocking(move || Ok(log::read_end(&folder))).await.ok()??;
         let known = self.known.lock();
-        (!known.has_failed).then_some(Survivor { id, end, own: known.memory.log, is_copy: known.disk.is_copy })
+        (!known.has_failed).then_some(Survivor { id, end, own: known.memory.log.clone(), is_copy: known.disk.is_copy })
     }
 
     /// Returns once this node's voter leads a catalog of which it is the only member.
-    async fn refound(self: Arc<Self>, epoch: u64) -> Result<()> {
+    async fn refound(self: Arc<Self>, recovery: Recovery) -> Result<()> {
+        let epoch = recovery.epoch;
         {
             let mut process = self.process.lock().await;
-            if epoch <= self.known.lock().membership.history.epoch {
+            if self.known.lock().recovery.is_some() || self.epoch() > recovery.follows {
                 return Err(Error::Invalid("another recovery has come between".into()));
+            }
+            if self.look_at_disk().await?.cannot_resume {
+                let problem = "has the best log, but its disk is full or it cannot run etcd; mend that first";
+                return Err(Error::Invalid(format!("{} {problem}", self.address)));
             }
             tracing::warn!(epoch, "the catalog is founded anew from this node's log");
             let state = self.halt(&mut process).await?;
             self.known.lock().state = state;
+            // Should the node stop from here on, the log must not resume as one of the old members'.
+            let was_refounding = std::mem::replace(&mut self.known.lock().memory.log.is_refounding, true);
+            self.save_memory().await.inspect_err(|_| self.known.lock().memory.log.is_refounding = was_refounding)?;
+            self.known.lock().state = VoterState::Idle;
             let folder = process::log_folder(&self.folder);
             let id = blocking(move || Ok(log::commit_all(&folder)?)).await?;
-            // The others hear of the epoch only once this voter leads, and so stay as they are if it never does.
-            self.known.lock().memory.log = OwnLog { epoch, ..OwnLog::default() };
-            self.save_memory().await?;
             self.start(&mut process, Start::Refound, Some(id))?;
+            self.known.lock().recovery = Some(recovery);
         }
         self.doubted.notify_one();
         let leads = async {
@@ -202,56 +245,27 @@ impl Voter {
             let advice = "see its voter/etcd.log, and recover again to go on from another";
             return Err(Error::Unreachable(format!("the voter of {} does not start: {advice}", self.address)));
         }
-        self.with_own_etcd(STEP_WITHIN, raise_epoch).await
+        let acceptance = self.with_own_etcd(STEP_WITHIN, Acceptance::read).await??;
+        self.with_own_etcd(STEP_WITHIN, |etcd| acceptance.write(etcd)).await
     }
-}
 
-/// The time, since a catalog that was restored does not know which epochs came after it.
-fn epoch_after(known: u64) -> u64 {
-    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_secs()).max(known + 1)
-}
-
-fn epoch_value(known: u64) -> Bytes {
-    with_checksum(record::EPOCH, &encode(&epoch_after(known)))
-}
-
-/// A node that finds the catalog behind what it has seen notes that in it (`catalog::trust`).
-async fn accept_if_behind(mut etcd: etcd_client::Client) -> Result<Recovered, etcd_client::Error> {
-    if etcd.get(format!("{ROOT}{}", record::SEEN), None).await?.kvs().is_empty() {
-        return Ok(Recovered::ByItself);
+    /// Fails while a recovery is under way that this node's etcd has yet to note in its history. So the others hear of an epoch
+    /// only once its voter leads, and stay as they are if it never does.
+    pub(super) async fn finish_recovery(&self, history: &History) -> Result<()> {
+        {
+            let known = &mut *self.known.lock();
+            match &known.recovery {
+                None => return Ok(()),
+                Some(recovery) if history.epoch < recovery.epoch => {
+                    return Err(Error::Unreachable("the recovered catalog has yet to note its epoch".into()));
+                }
+                Some(_) => known.memory.log = OwnLog { epoch: history.epoch, ..OwnLog::default() },
+            }
+        }
+        self.save_memory().await?;
+        self.known.lock().recovery = None;
+        Ok(())
     }
-    raise_epoch(etcd).await.map(|()| Recovered::Accepted)
-}
-
-async fn raise_epoch(mut etcd: etcd_client::Client) -> Result<(), etcd_client::Error> {
-    let key = format!("{ROOT}{}", record::EPOCH);
-    let stored = etcd.get(key.clone(), None).await?;
-    let known = stored.kvs().first().and_then(|stored| decode(stored.value()).ok()).unwrap_or(0);
-    etcd.put(key, epoch_value(known).to_vec(), None).await.map(drop)
-}
-
-/// Has the nodes accept an operator's own etcd as it is, though it was restored to before what they have seen.
-pub async fn recover_own_etcd(url: &str, credentials: Option<&Path>) -> Result<()> {
-    let tls = credentials.map(|it| Tls::for_own_etcd(it)?.map_or_else(|| Tls::for_host(it, "localhost"), Ok));
-    let clients = Clients::new(tls.transpose()?);
-    let raised = timeout(STEP_WITHIN, async { raise_epoch(clients.get(url).await?).await }).await;
-    let failed = |cause: String| Error::Unreachable(format!("{url}: {cause}"));
-    raised.map_err(|error| failed(error.to_string()))?.map_err(|error| failed(error.to_string()))
-}
-
-/// The same for the catalog of a node that runs alone, which must be stopped.
-pub async fn recover_lone_node(data: &Path) -> Result<()> {
-    if !data.join(embedded::FILE).exists() {
-        return Err(Error::Invalid(format!("{} has no {}: put a backup of it there", data.display(), embedded::FILE)));
-    }
-    let _lock = lock_folder(data).await?;
-    check_format(data)?;
-    let catalog = Embedded::open(data)?;
-    let stored = catalog.transact(&Transaction::default().read(Read::Key, record::EPOCH)).await?;
-    let epoch = epoch_value(stored.get(record::EPOCH)?.unwrap_or(0));
-    let raised = catalog.transact(&Transaction::default().set(record::EPOCH, Some(epoch))).await;
-    catalog.close();
-    raised.map(drop)
 }
 
 #[cfg(test)]

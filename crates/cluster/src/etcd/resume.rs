@@ -13,6 +13,10 @@
 //!
 //! Past those losses, whatever evidence there is stops a resumption: a mark that the best log does not reach (`history`),
 //! or so many voters silent, wiped, copied or far behind that they may be all four of those that had a change.
+//!
+//! A log counts votes among the voters that it has, its *electorate*. Those of an old log may include former voters, which may
+//! still run, and lack the one with the best log. So a log that lacks the latest mark starts only if no quorum of an electorate
+//! could then be made of such logs and of former voters.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -20,7 +24,7 @@ use std::fmt;
 use std::time::Duration;
 
 use super::history::Mark;
-use super::log::LogEnd;
+use super::log::{LogEnd, MemberId};
 use super::membership::{Membership, Report, VoterState};
 use super::witness::RECOVER;
 use crate::catalog::FORGETS_AFTER;
@@ -36,6 +40,7 @@ pub(super) enum Obstacle {
     WaitingForSilent,
     BehindWitness,
     MayBeOld,
+    FormerQuorum,
 }
 
 impl fmt::Display for Obstacle {
@@ -54,6 +59,7 @@ impl fmt::Display for Obstacle {
             Obstacle::WaitingForSilent => f.write_str("some voters are silent"),
             Obstacle::BehindWitness => f.write_str("a node has seen changes acknowledged that these voters' logs lack"),
             Obstacle::MayBeOld => f.write_str("some voters are silent, and too many of the others may have old disks"),
+            Obstacle::FormerQuorum => f.write_str("too many logs are from before the voters were last changed"),
         }?;
         write!(f, ". Start the other voters on their own disks or, if those are gone for good, {RECOVER}")
     }
@@ -69,12 +75,17 @@ pub(super) fn who_resumes(
 ) -> Result<Vec<String>, Obstacle> {
     let (mut running, mut stopped, mut hindered) = (Vec::new(), Vec::new(), Vec::new());
     let (mut silent, mut wiped) = (0, 0);
+    let mut laggards = Vec::new();
     for member in membership.voters() {
         match reports.get(&member.address).map(|report| (report.state, report)) {
-            Some((VoterState::Running { id, .. }, report)) if id == Some(member.id) => running.push(report.reach),
+            Some((VoterState::Running { id, .. }, report)) if id == Some(member.id) => {
+                running.push(report.reach);
+                let lags = report.reach.zip(secured).is_some_and(|(reach, mark)| reach < mark.index);
+                laggards.extend(lags.then_some((member.id, &report.electorate[..])));
+            }
             Some((VoterState::Stopped(id, end), report)) if id == member.id => match report.disk.cannot_resume {
                 true => hindered.push(end),
-                false => stopped.push((Reverse(end), &member.address, report.disk.is_copy)),
+                false => stopped.push((Reverse(end), &member.address, report.disk.is_copy, member.id)),
             },
             Some(_) => wiped += 1,
             None => silent += 1,
@@ -96,13 +107,46 @@ pub(super) fn who_resumes(
         return Err(Obstacle::BehindWitness);
     }
     let may_be_old =
-        stopped.iter().filter(|(end, _, is_copy)| *is_copy || end.0.index + FAR_BEHIND_ENTRIES < best.index);
+        stopped.iter().filter(|(end, _, is_copy, _)| *is_copy || end.0.index + FAR_BEHIND_ENTRIES < best.index);
     if silent > 0 && silent + wiped + may_be_old.count() >= voters_for_a_change(membership.voters().count()) {
         return Err(Obstacle::MayBeOld);
     }
+    stopped.retain(|&(Reverse(end), address, _, id)| {
+        if secured.is_some_and(|mark| end < mark.end()) {
+            laggards.push((id, &reports[address].electorate));
+            let lags = |id| laggards.iter().any(|(laggard, _)| *laggard == id);
+            if laggards.iter().any(|(_, electorate)| could_elect(electorate, membership, lags)) {
+                laggards.pop();
+                return false;
+            }
+        }
+        true
+    });
+    if running.len() + stopped.len() < quorum {
+        return Err(Obstacle::FormerQuorum);
+    }
     // If the last change of members is missing from the membership, its quorum is one too few, and elects no one.
     let needed = if waited > 2 * FORGETS_AFTER { quorum + 1 } else { quorum };
-    Ok(stopped.into_iter().map(|(_, address, _)| address.clone()).take(needed.saturating_sub(running.len())).collect())
+    Ok(stopped.into_iter().map(|(_, address, ..)| address.clone()).take(needed.saturating_sub(running.len())).collect())
+}
+
+/// Whether a stopped log, which has this electorate and end, may start beside the voters that have a leader. It may not if it lags, and
+/// could elect another without them.
+pub(super) fn may_return(
+    membership: &Membership,
+    reports: &BTreeMap<String, Report>,
+    electorate: &[MemberId],
+    end: LogEnd,
+    secured: Option<Mark>,
+) -> bool {
+    let is_led = |id| reports.values().any(|it| it.state == VoterState::Running { id: Some(id), has_leader: true });
+    secured.is_none_or(|mark| end >= mark.end()) || !could_elect(electorate, membership, |id| !is_led(id))
+}
+
+/// Whether former voters, and present ones that may lag, are a quorum of an electorate.
+fn could_elect(electorate: &[MemberId], membership: &Membership, may_lag: impl Fn(MemberId) -> bool) -> bool {
+    let is_former = |id| membership.voters().all(|voter| voter.id != id);
+    electorate.iter().filter(|id| is_former(**id) || may_lag(**id)).count() > electorate.len() / 2
 }
 
 #[cfg(test)]
@@ -110,7 +154,6 @@ mod tests {
     use proptest::prelude::*;
 
     use super::super::history::Reign;
-    use super::super::log::MemberId;
     use super::super::membership::EtcdMember;
     use super::*;
 
@@ -190,6 +233,32 @@ mod tests {
         assert!(at_last(&reports, 0).is_ok());
         of(&mut reports, 1).disk.is_copy = true;
         assert_eq!(at_last(&reports, 0), Err(Obstacle::MayBeOld));
+    }
+
+    #[test]
+    fn logs_that_lag_do_not_resume_as_a_quorum_of_former_voters() {
+        // Voter 0 has taken the place of voter 9, which voters 1 and 2 do not know.
+        let mut reports = stopped(&[120, 90, 91]);
+        (1..3).for_each(|id| of(&mut reports, id).electorate = vec![9, 1, 2, 3, 4]);
+        assert_eq!(at_last(&reports, 120), Err(Obstacle::FormerQuorum));
+        assert_eq!(at_last(&reports, 91), Ok(vec![0, 2, 1]));
+        start(&mut reports, 2);
+        assert_eq!(at_last(&reports, 120), Err(Obstacle::FormerQuorum));
+        of(&mut reports, 1).electorate = vec![0, 1, 2, 3, 4];
+        of(&mut reports, 2).electorate = vec![0, 1, 2, 3, 4];
+        assert_eq!(at_last(&reports, 120), Ok(vec![0, 1]));
+    }
+
+    #[test]
+    fn a_log_that_lags_does_not_return_if_former_voters_could_elect_with_it() {
+        let mut reports = stopped(&[90; 5]);
+        (1..4).for_each(|id| of(&mut reports, id).state = VoterState::Running { id: Some(id), has_leader: true });
+        let mark = Mark { epoch: 0, index: 120, reign: Reign { term: 1, after: 0, name: 7 } };
+        let returns = |electorate: &[MemberId], index| {
+            may_return(&membership(), &reports, electorate, LogEnd { term: 1, index }, Some(mark))
+        };
+        assert!(returns(&[0, 1, 2, 3, 4], 90) && returns(&[0, 1, 2, 3, 9], 90) && returns(&[0, 1, 2, 9, 4], 120));
+        assert!(!returns(&[0, 1, 2, 9, 4], 90) && !returns(&[0], 90));
     }
 
     #[test]

@@ -30,6 +30,9 @@ const FAILED_STARTS_MAX: u32 = 3;
 const DAMAGE_DOUBTED_AFTER: Duration = FORGETS_AFTER.saturating_mul(3);
 /// An etcd that exits within this time cannot run on its log, as when that lacks what it has told its leader it had.
 const STARTED_WITHIN: Duration = Duration::from_secs(10);
+/// A seed that founded a cluster while its own was off may have acknowledged writes since.
+const KEEP_FOLDER: &str = "What was written to this node's cluster is not in the other. So move its folder away, and do not \
+                           delete it: a node on that folder serves it whenever the other cluster is out of its reach";
 
 impl Voter {
     /// The methods by which voters call each other.
@@ -100,7 +103,7 @@ impl Voter {
         self.outnumbered.notified().await;
         let folder = self.folder.parent().unwrap_or(&self.folder).display();
         Error::Invalid(format!(
-            "{folder} holds the data of another cluster than the one that runs; use an empty folder"
+            "{folder} holds the data of another cluster than the one that runs; use an empty folder. {KEEP_FOLDER}"
         ))
     }
 
@@ -136,9 +139,14 @@ impl Voter {
             let waited = known.leaderless_since.map_or(Duration::ZERO, |since| since.elapsed());
             (waited, known.outnumbered(reports.len().max(1)), known.latest_mark(), known.failed_starts)
         };
+        let dispute = self.known.lock().dispute();
+        if let Some(dispute) = dispute {
+            self.complain(dispute);
+            return Ok(());
+        }
         if let Some(strangers_run) = outnumbered.filter(|_| !is_led) {
             self.complain(
-                "most nodes at this cluster's addresses are of another cluster, so its catalog does not start",
+                format!("most nodes at this cluster's addresses are of another cluster, so its catalog does not start. {KEEP_FOLDER}"),
             );
             if strangers_run {
                 self.outnumbered.notify_one();
@@ -194,7 +202,11 @@ impl Voter {
                 known.failed_starts = 0;
                 known.state = state;
             }
-            VoterState::Stopped(id, _) if is_led => self.return_beside_leader(&mut process, membership, id).await?,
+            VoterState::Stopped(id, end) if is_led => {
+                let electorate = self.known.lock().memory.log.electorate.clone();
+                self.known.lock().is_outdated = !resume::may_return(membership, reports, &electorate, end, secured);
+                self.return_beside_leader(&mut process, membership, id).await?;
+            }
             VoterState::Stopped(id, _) if has_listened && resuming.is_ok_and(|it| it.iter().any(leads_here)) => {
                 tracing::info!("the catalog has no quorum, so this node's voter resumes from its disk");
                 self.start(&mut process, Start::Resume, Some(id))?;
@@ -249,9 +261,12 @@ impl Voter {
             }
             self.unsaved.notify_one();
             self.halt(&mut process).await?;
+        } else if process.is_some() && self.known.lock().dispute().is_some() {
+            let state = self.halt(&mut process).await?;
+            self.known.lock().state = state;
         } else if is_displaced.is_some() && process.is_some() {
             // It was founded on an empty disk while the cluster that has its seeds was away.
-            self.complain("a larger cluster has this node's seeds, so its voter stops; use an empty folder");
+            self.complain(format!("a larger cluster has this node's seeds, so its voter stops. {KEEP_FOLDER}"));
             let state = self.halt(&mut process).await?;
             self.known.lock().state = state;
         }
@@ -316,7 +331,9 @@ impl Voter {
     /// Reads the membership from this node's etcd, which knows best while it has a leader.
     pub(super) async fn adopt_own_membership(&self) -> Result<Membership> {
         let membership = self.read_membership().await?;
+        self.finish_recovery(&membership.history).await?;
         let adopt = |known: &mut Known| {
+            known.memory.log.electorate = membership.voters().map(|voter| voter.id).collect();
             known.memory.log.is_learning = false;
             known.memory.log.epoch = membership.history.epoch;
             known.memory.log.followed = membership.history.latest().or(known.memory.log.followed);

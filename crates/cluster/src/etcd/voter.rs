@@ -11,17 +11,21 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
 use super::clients::Clients;
+use super::dispute::{Extents, Opponent};
 use super::history::{HISTORY_KEY, History, Mark};
 use super::log::MemberId;
 use super::membership::{DiskReport, EtcdMember, Membership, VoterState};
-use super::process::{Process, Start};
+use super::process::{Aside, Process, Start};
+use super::recover::Recovery;
 use super::witness::{MEMORY_FILE, Memory, OwnLog, Stranger};
 use super::{log, process};
 use crate::catalog::Voting;
+use crate::catalog::ledger::checksum;
 use crate::config::Peering;
 use crate::context::Settings;
 use crate::disk::blocking;
 use crate::disk::folder::{Folder, was_claimed};
+use crate::encoding::encode;
 use crate::placement::Map;
 use crate::transport::address::Address;
 use crate::transport::grpc::Connections;
@@ -68,6 +72,12 @@ pub(super) struct Known {
     pub(super) callers: BTreeMap<String, bool>,
     /// The nodes of other clusters that have been met at this one's addresses.
     pub(super) strangers: BTreeMap<String, Stranger>,
+    /// The nodes that have been met on the other side of a `dispute`.
+    pub(super) opponents: BTreeMap<String, Opponent>,
+    /// How far the marks reach that any node has told of, whatever its history.
+    pub(super) told: Extents,
+    /// What the running etcd was started for, until its history has that.
+    pub(super) recovery: Option<Recovery>,
     pub(super) memory: Memory,
     /// The latest mark that another node has told of.
     pub(super) heard: Option<Mark>,
@@ -82,6 +92,8 @@ pub(super) struct Known {
     pub(super) is_hindered: Option<bool>,
     /// Whether etcd has exited on this log as soon as it had started.
     pub(super) has_failed: bool,
+    /// Whether the stopped log must not start beside the leader, since its former voters could elect another.
+    pub(super) is_outdated: bool,
     pub(super) failed_starts: u32,
     pub(super) complained: Option<Instant>,
 }
@@ -97,7 +109,7 @@ impl Voter {
         process::prepare(&folder, connections.tls.as_ref())?;
         let memory: Memory = settings.folder.recall(MEMORY_FILE).await?.found().unwrap_or_default();
         let known = Known {
-            state: stopped(&folder, memory.log),
+            state: stopped(&folder, &memory.log),
             membership: Membership::read(&folder),
             // Nothing is promised before the first round has looked.
             disk: DiskReport { cannot_join: true, ..process::look(&folder, memory.log.born) },
@@ -126,10 +138,23 @@ impl Voter {
 
     pub fn catalog_urls(&self) -> Vec<String> {
         let known = self.known.lock();
+        if known.opponents().next().is_some() {
+            return Vec::new();
+        }
         // A stranger's etcd may be listening where a voter's did.
         let voters = known.membership.voters().filter(|member| !known.has_met_stranger_at(&member.address));
         let addresses = voters.filter_map(|member| member.address.parse::<Address>().ok());
         addresses.map(|address| self.connections.url(address.catalog())).collect()
+    }
+
+    /// That of the catalog which this node follows.
+    pub fn epoch(&self) -> u64 {
+        self.known.lock().membership.history.epoch
+    }
+
+    /// Changes whenever a member is added, promoted or removed.
+    pub fn succession(&self) -> u64 {
+        checksum("", &encode(&self.known.lock().membership.members))
     }
 
     pub fn voting(&self) -> Voting {
@@ -244,26 +269,27 @@ impl Voter {
         if let Some(process) = process.take() {
             process.stop().await;
         }
-        let (folder, log) = (self.folder.clone(), self.known.lock().memory.log);
-        blocking(move || Ok(stopped(&folder, log))).await
+        self.known.lock().recovery = None;
+        let (folder, log) = (self.folder.clone(), self.known.lock().memory.log.clone());
+        blocking(move || Ok(stopped(&folder, &log))).await
     }
 
     /// Does away with the log. It is deleted only if the catalog is known to have all of it, and set aside otherwise.
     pub(super) async fn discard(&self, process: &mut Option<Process>) -> Result<()> {
         self.known.lock().state = VoterState::Idle;
         let state = self.halt(process).await?;
-        let name = {
+        let aside = {
             let known = self.known.lock();
             match state {
-                _ if known.memory.log.is_refuted => Some("refuted"),
+                _ if known.memory.log.is_refuted => Some(Aside::Refuted),
                 _ if known.memory.log.is_learning => None,
                 VoterState::Stopped(_, end) if known.memory.log.is_within(end, &known.membership.history) => None,
-                _ => Some("unproven"),
+                _ => Some(Aside::Unproven),
             }
         };
         let folder = self.folder.clone();
-        let aside = blocking(move || match name {
-            Some(name) => process::set_aside(&folder, name),
+        let aside = blocking(move || match aside {
+            Some(aside) => process::set_aside(&folder, aside),
             None => process::discard(&folder).map(|()| None),
         });
         if let Some(aside) = aside.await? {
@@ -272,6 +298,7 @@ impl Voter {
         let known = &mut *self.known.lock();
         known.memory.log = OwnLog { epoch: known.membership.history.epoch, ..OwnLog::default() };
         known.has_failed = false;
+        known.is_outdated = false;
         self.unsaved.notify_one();
         Ok(())
     }
@@ -298,7 +325,20 @@ impl Voter {
 }
 
 /// The state of a voter whose etcd is not running.
-fn stopped(folder: &Path, own: OwnLog) -> VoterState {
-    let end = log::read_end(&process::log_folder(folder)).filter(|_| !own.is_refuted);
+fn stopped(folder: &Path, own: &OwnLog) -> VoterState {
+    let end = log::read_end(&process::log_folder(folder)).filter(|_| !own.is_refuted && !own.is_refounding);
     end.map_or(VoterState::Idle, |(id, end)| VoterState::Stopped(id, end))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_log_that_a_recovery_has_begun_to_rewrite_does_not_resume() {
+        let folder = tempfile::tempdir().unwrap();
+        log::create(&process::log_folder(folder.path()), 1, 7).unwrap();
+        assert!(matches!(stopped(folder.path(), &OwnLog::default()), VoterState::Stopped(1, _)));
+        assert_eq!(stopped(folder.path(), &OwnLog { is_refounding: true, ..OwnLog::default() }), VoterState::Idle);
+    }
 }

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use super::discovery::CALLED_WITHIN;
+use super::dispute::Extents;
 use super::history::{History, Mark, Reign};
 use super::log::{LogEnd, MemberId};
 use super::membership::{MEMBERSHIP_FILE, Membership, VoterState};
@@ -24,7 +25,7 @@ pub(super) const MEMORY_FILE: &str = "voter/memory";
 pub(super) const RECOVER: &str = "run `whatif cluster recover`";
 
 /// What outlives the process, beside the membership.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Memory {
     /// The latest mark that this node is a witness of.
     pub secured: Option<Mark>,
@@ -32,7 +33,7 @@ pub(super) struct Memory {
 }
 
 /// What etcd's log does not tell of itself.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct OwnLog {
     pub epoch: u64,
     /// The last reign in which it was seen to vote.
@@ -44,6 +45,12 @@ pub(super) struct OwnLog {
     pub is_learning: bool,
     /// It is of a history that has been given up, and never votes again.
     pub is_refuted: bool,
+    /// A recovery has begun to rewrite it, so only a recovery starts it.
+    #[serde(default)]
+    pub is_refounding: bool,
+    /// The voters that it was last seen to have. etcd counts its votes among those, whoever the voters are by now.
+    #[serde(default)]
+    pub electorate: Vec<MemberId>,
 }
 
 impl OwnLog {
@@ -62,8 +69,10 @@ pub(super) struct Stranger {
 }
 
 #[derive(Debug, PartialEq)]
-enum Verdict {
+pub(super) enum Verdict {
     Stranger,
+    /// It is on the other side of a `dispute`.
+    Disputed,
     /// It lacks the latest mark, and will stop when it hears of that.
     Behind,
     /// It has the latest mark, but lacks an earlier one that this node is a witness of.
@@ -78,14 +87,17 @@ impl Known {
 
     /// Whether this node's log can never become part of the history that is to go on.
     pub(super) fn log_is_ruled_out(&self) -> bool {
-        let log = self.memory.log;
-        let rules_out = |mark: Mark| mark.epoch > log.epoch || log.followed.is_some_and(|reign| mark.rules_out(reign));
-        log.epoch < self.membership.history.epoch || self.latest_mark().is_some_and(rules_out)
+        let log = &self.memory.log;
+        let has_forked =
+            |mark: Mark| mark.epoch == log.epoch && log.followed.is_some_and(|reign| mark.rules_out(reign));
+        let rules_out = |mark: Mark| mark.epoch > log.epoch || has_forked(mark);
+        self.recovery.is_none()
+            && (log.epoch < self.membership.history.epoch || self.latest_mark().is_some_and(rules_out))
     }
 
     /// Whether this node's stopped voter could start again beside the leader of this history.
     pub(super) fn could_return(&self, history: &History) -> bool {
-        let is_sound = !self.has_failed && !self.disk.is_copy && !self.disk.cannot_resume;
+        let is_sound = !self.has_failed && !self.is_outdated && !self.disk.is_copy && !self.disk.cannot_resume;
         is_sound && matches!(self.state, VoterState::Stopped(_, end) if self.memory.log.is_within(end, history))
     }
 
@@ -93,7 +105,7 @@ impl Known {
     /// is ahead of any membership.
     pub(super) fn has_removed(&self, own: MemberId) -> bool {
         let is_current = self.membership.as_of > 0 && self.memory.log.epoch <= self.membership.history.epoch;
-        is_current && self.membership.members.iter().all(|member| member.id != own)
+        is_current && self.recovery.is_none() && self.membership.members.iter().all(|member| member.id != own)
     }
 
     pub(super) fn has_met_stranger_at(&self, address: &str) -> bool {
@@ -108,7 +120,15 @@ impl Known {
     }
 
     /// `cluster` is the one that this node is tied to.
-    fn hear(&mut self, cluster: Option<u64>, theirs: Membership, secured: Option<Mark>, is_led: bool) -> Verdict {
+    pub(super) fn hear(
+        &mut self,
+        from: &str,
+        cluster: Option<u64>,
+        theirs: Membership,
+        secured: Option<Mark>,
+        is_led: bool,
+    ) -> Verdict {
+        self.opponents.remove(from);
         if cluster.or(self.membership.cluster).zip(theirs.cluster).is_some_and(|(ours, theirs)| ours != theirs) {
             // An empty node may have asked a stranger first.
             if cluster.is_some() || self.state != VoterState::Idle || !is_led {
@@ -117,8 +137,15 @@ impl Known {
             self.membership = Membership::default();
             self.memory.secured = None;
             self.heard = None;
+            self.told = Extents::default();
         }
-        self.heard = self.heard.max(secured);
+        secured.iter().for_each(|mark| self.told.extend(mark.epoch, mark.end()));
+        if let Some(opponent) = self.opposed_by(&theirs.history, secured) {
+            self.opponents.insert(from.into(), opponent);
+            return Verdict::Disputed;
+        }
+        // A mark of a later epoch counts only with the history that says what that epoch has settled.
+        self.heard = self.heard.max(secured.filter(|mark| mark.epoch <= theirs.history.epoch));
         if self.membership.lacks(self.latest_mark()) {
             // Its addresses are still the best guess, but any other membership is to outrank it.
             self.membership.as_of = 0;
@@ -155,8 +182,9 @@ impl Voter {
 
     /// Makes this node a witness that more voters than a bare quorum have a mark.
     pub fn witness(&self, mark: Option<Mark>) {
-        let memory = &mut self.known.lock().memory;
-        if mark > memory.secured {
+        let Known { memory, membership, .. } = &mut *self.known.lock();
+        // One of a later epoch would take the place of a mark that this epoch may have overlooked.
+        if mark > memory.secured && mark.is_some_and(|mark| mark.epoch <= membership.history.epoch) {
             memory.secured = mark;
             self.unsaved.notify_one();
         }
@@ -165,7 +193,7 @@ impl Voter {
     /// Takes in what a node knows, and tells whether that is of this cluster and its history.
     pub(super) async fn hear(&self, from: &str, theirs: Membership, secured: Option<Mark>, is_led: bool) -> bool {
         let stranger = Stranger { met: Instant::now(), running_voters: theirs.voters().filter(|_| is_led).count() };
-        let verdict = self.revise(|known| known.hear(self.cluster.get().copied(), theirs, secured, is_led)).await;
+        let verdict = self.revise(|known| known.hear(from, self.cluster.get().copied(), theirs, secured, is_led)).await;
         if verdict == Verdict::Stranger {
             self.known.lock().strangers.insert(from.into(), stranger);
         } else {
@@ -184,7 +212,7 @@ impl Voter {
     pub(super) async fn revise<T>(&self, change: impl FnOnce(&mut Known) -> T) -> T {
         let (outcome, is_new) = {
             let known = &mut *self.known.lock();
-            let (before, memory) = (known.membership.clone(), known.memory);
+            let (before, memory) = (known.membership.clone(), known.memory.clone());
             let outcome = change(known);
             if known.memory != memory {
                 self.unsaved.notify_one();
@@ -210,7 +238,7 @@ impl Voter {
 
     pub(super) async fn save_memory(&self) -> Result<()> {
         let _saving = self.saving.lock().await;
-        let memory = self.known.lock().memory;
+        let memory = self.known.lock().memory.clone();
         self.records.remember(MEMORY_FILE, &memory).await
     }
 
@@ -245,7 +273,7 @@ mod tests {
             members: vec![EtcdMember { id: as_of, address: "voter".into(), learner: false }],
             cluster: Some(cluster),
             etcd_cluster: None,
-            history: History { epoch: 0, reigns: reigns.to_vec() },
+            history: History { reigns: reigns.to_vec(), ..History::default() },
         }
     }
 
@@ -257,30 +285,30 @@ mod tests {
     #[test]
     fn nothing_is_taken_from_another_cluster() {
         let mut known = knowing(membership(1, 10, &[FORK]), None);
-        assert_eq!(known.hear(Some(1), membership(2, 500, &[FIRST]), ACKNOWLEDGED, true), Verdict::Stranger);
+        assert_eq!(known.hear("other", Some(1), membership(2, 500, &[FIRST]), ACKNOWLEDGED, true), Verdict::Stranger);
         assert_eq!((known.membership.as_of, known.latest_mark()), (10, None));
     }
 
     #[test]
     fn an_empty_node_that_has_met_a_stranger_goes_with_the_catalog_that_runs() {
         let mut known = Known::default();
-        assert_eq!(known.hear(None, membership(2, 500, &[FIRST]), ACKNOWLEDGED, false), Verdict::Ours);
-        assert_eq!(known.hear(None, membership(1, 95, &[FORK]), None, false), Verdict::Stranger);
-        assert_eq!(known.hear(None, membership(1, 95, &[FORK]), None, true), Verdict::Ours);
+        assert_eq!(known.hear("other", None, membership(2, 500, &[FIRST]), ACKNOWLEDGED, false), Verdict::Ours);
+        assert_eq!(known.hear("other", None, membership(1, 95, &[FORK]), None, false), Verdict::Stranger);
+        assert_eq!(known.hear("other", None, membership(1, 95, &[FORK]), None, true), Verdict::Ours);
         assert_eq!(known.membership.as_of, 95);
     }
 
     #[test]
     fn a_witness_does_not_follow_an_old_catalog_however_long_that_has_run() {
         let mut known = knowing(membership(1, 100, &[FIRST]), ACKNOWLEDGED);
-        assert_eq!(known.hear(Some(1), membership(1, 9000, &[FIRST, FORK]), None, true), Verdict::Behind);
+        assert_eq!(known.hear("other", Some(1), membership(1, 9000, &[FIRST, FORK]), None, true), Verdict::Behind);
         assert!(known.membership.as_of == 100 && !known.log_is_ruled_out());
     }
 
     #[test]
     fn an_old_catalog_gives_way_to_a_witness() {
         let mut known = knowing(membership(1, 9000, &[FIRST, FORK]), None);
-        assert_eq!(known.hear(Some(1), membership(1, 100, &[FIRST]), ACKNOWLEDGED, false), Verdict::Ours);
+        assert_eq!(known.hear("other", Some(1), membership(1, 100, &[FIRST]), ACKNOWLEDGED, false), Verdict::Ours);
         assert!(known.membership.as_of == 100 && known.log_is_ruled_out());
     }
 
@@ -288,7 +316,7 @@ mod tests {
     fn a_witness_stays_out_of_a_catalog_that_has_acknowledged_other_changes() {
         let mut known = knowing(membership(1, 100, &[FIRST]), ACKNOWLEDGED);
         let later = Some(Mark { epoch: 0, index: 8000, reign: FORK });
-        assert_eq!(known.hear(Some(1), membership(1, 9000, &[FIRST, FORK]), later, true), Verdict::Rival);
+        assert_eq!(known.hear("other", Some(1), membership(1, 9000, &[FIRST, FORK]), later, true), Verdict::Rival);
         assert_eq!(known.memory.secured, ACKNOWLEDGED);
     }
 }

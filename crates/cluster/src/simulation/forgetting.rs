@@ -133,3 +133,21 @@ fn a_snapshot_that_was_taken_in_doubt_can_be_read_once_that_is_settled() {
         "no name was in doubt"
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_change_waits_for_voters_while_their_replacement_makes_progress_but_not_for_a_minute() {
+    for (steps, step_s, is_made) in [(2, 20, true), (1, 30, false), (5, 20, false)] {
+        let world = World::found_with(SeedableRng::seed_from_u64(0), 5, false).await;
+        *world.laggards.lock() = Some(world.catalog.lock().clone());
+        let replacing = world.clone();
+        tokio::spawn(async move {
+            for _ in 0..steps {
+                sleep(Duration::from_secs(step_s)).await;
+                *replacing.succession.lock() += 1;
+            }
+            *replacing.laggards.lock() = None;
+        });
+        let margin = timeout(Duration::from_secs(55), world.serving(WRITER).unwrap().catalog.await_margin()).await;
+        assert_eq!(margin.unwrap().is_ok(), is_made, "{steps} steps of {step_s} s");
+    }
+}

@@ -111,6 +111,10 @@ impl Catalog for Port {
         outcome
     }
 
+    fn succession(&self) -> u64 {
+        *self.world().succession.lock()
+    }
+
     async fn with_margin(&self) {
         let world = self.world();
         world.wait_while(|_| world.laggards.lock().is_some()).await;

@@ -28,6 +28,8 @@ pub struct World {
     pub catalog: Mutex<BTreeMap<String, Stored>>,
     /// While only a bare quorum of voters is in touch: what the others have.
     pub laggards: Mutex<Option<BTreeMap<String, Stored>>>,
+    /// How many steps have been taken to replace them.
+    pub succession: Mutex<u64>,
     /// Nothing gets from the first node to the second.
     pub cuts: Mutex<BTreeSet<(usize, usize)>>,
     pub history: Mutex<History>,
@@ -97,6 +99,7 @@ impl World {
             machines: Mutex::default(),
             catalog: Mutex::default(),
             laggards: Mutex::default(),
+            succession: Mutex::default(),
             cuts: Mutex::default(),
             history: Mutex::default(),
             founders,

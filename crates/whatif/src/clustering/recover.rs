@@ -20,6 +20,9 @@ pub struct RecoverFlags {
     /// The folder with the cluster's credentials
     #[arg(long, value_name = "DIR")]
     credentials: Option<PathBuf>,
+    /// If an earlier recovery has left two catalogs, a node of the one whose changes are to be given up
+    #[arg(long, value_name = "HOST:PORT", requires = "via")]
+    give_up: Option<String>,
 }
 
 #[derive(clap::Args)]
@@ -39,7 +42,9 @@ struct Catalog {
 pub async fn recover(flags: &RecoverFlags) -> Result<()> {
     let credentials = flags.credentials.as_deref();
     match &flags.catalog {
-        Catalog { via: Some(node), .. } => return recover_voters(&Remote::new(node, credentials)?).await,
+        Catalog { via: Some(node), .. } => {
+            return recover_voters(&Remote::new(node, credentials)?, flags.give_up.clone()).await;
+        }
         Catalog { etcd: Some(url), .. } => cluster::recover_own_etcd(url, credentials).await?,
         Catalog { data, .. } => {
             cluster::recover_lone_node(data.as_ref().expect("one of the three is required")).await?
@@ -49,12 +54,12 @@ pub async fn recover(flags: &RecoverFlags) -> Result<()> {
     Ok(())
 }
 
-async fn recover_voters(node: &Remote) -> Result<()> {
+async fn recover_voters(node: &Remote, given_up: Option<String>) -> Result<()> {
     if node.health().await.is_ok() {
         println!("The catalog works, so nothing was changed.");
         return report_files(node).await;
     }
-    match node.recover().await? {
+    match node.recover(given_up).await? {
         Recovered::ByItself => println!("The catalog's voters have a leader, so nothing was changed."),
         Recovered::Accepted => println!("{ACCEPTED}"),
         Recovered::Refounded { from, lost_voters, changes } => {

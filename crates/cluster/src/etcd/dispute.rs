@@ -1,0 +1,192 @@
+//! A recovery gives up only what its operator was told of.
+//!
+//! Nothing can tell voters that are gone from ones that are cut off, and those may go on acknowledging changes. So an epoch
+//! *settles* the earlier ones only as far as its log reaches, or as the nodes that answered had told. A mark beyond that was
+//! overlooked, and two catalogs then have a claim to be the cluster's.
+//!
+//! ```text
+//! epoch 0 ── 1 … 90 ──┬── 91 … 140      (epoch 0, 120) is overlooked,
+//!                     └── epoch 7       since epoch 7 has settled epoch 0 up to 90
+//! ```
+//!
+//! While nodes of the two sides are in touch they are in *dispute*. Neither takes anything from the other, their voters stop
+//! and keep their logs, and no node asks a catalog. It ends with a recovery that settles both, or when one side is off.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use super::discovery::CALLED_WITHIN;
+use super::history::{History, Mark};
+use super::log::LogEnd;
+use super::voter::Known;
+use crate::{Error, Result};
+
+/// A mark from before so many recoveries is void.
+const EPOCHS_KEPT: usize = 16;
+/// Nodes without a leader keep calling on each other, so one that has been silent for so long is off.
+const DISPUTED_FOR: Duration = CALLED_WITHIN.saturating_mul(2);
+
+/// How far each of some epochs has come. Term and index count apart, since an epoch may have had several histories.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Extents(BTreeMap<u64, LogEnd>);
+
+impl Extents {
+    pub fn extend(&mut self, epoch: u64, end: LogEnd) {
+        let extent = self.0.entry(epoch).or_default();
+        *extent = LogEnd { term: extent.term.max(end.term), index: extent.index.max(end.index) };
+        if self.0.len() > EPOCHS_KEPT {
+            self.0.pop_first();
+        }
+    }
+
+    pub fn with(mut self, other: &Extents) -> Extents {
+        other.0.iter().for_each(|(epoch, end)| self.extend(*epoch, *end));
+        self
+    }
+
+    /// Whether these reach a place. Nothing is recorded of the epochs before the first, which all count as covered.
+    fn cover(&self, epoch: u64, end: LogEnd) -> bool {
+        let is_recorded = self.0.first_key_value().is_some_and(|(first, _)| *first <= epoch);
+        !is_recorded || self.0.get(&epoch).is_some_and(|extent| end.term <= extent.term && end.index <= extent.index)
+    }
+
+    pub fn cover_all(&self, other: &Extents) -> bool {
+        other.0.iter().all(|(epoch, end)| self.cover(*epoch, *end))
+    }
+}
+
+impl History {
+    fn overlooks(&self, mark: Option<Mark>) -> bool {
+        mark.is_some_and(|mark| mark.epoch < self.epoch && !self.settled.cover(mark.epoch, mark.end()))
+    }
+}
+
+/// What is known of a node of the other side.
+pub(super) struct Opponent {
+    met: Instant,
+    /// The later of the two sides' epochs.
+    pub epoch: u64,
+    /// What that has settled.
+    pub settled: Extents,
+    /// Whether its side may have acknowledged changes in the epoch that it has.
+    has_acknowledged: bool,
+}
+
+impl Known {
+    /// The opponent that a node with this history and this mark is, if any.
+    pub(super) fn opposed_by(&self, theirs: &History, secured: Option<Mark>) -> Option<Opponent> {
+        let ours = &self.membership.history;
+        let later = if theirs.epoch > ours.epoch { theirs } else { ours };
+        (later.overlooks(self.memory.secured) || later.overlooks(secured)).then(|| Opponent {
+            met: Instant::now(),
+            epoch: later.epoch,
+            settled: later.settled.clone(),
+            has_acknowledged: secured.is_some_and(|mark| mark.epoch >= theirs.epoch),
+        })
+    }
+
+    /// The nodes that this one is in dispute with.
+    pub(super) fn opponents(&self) -> impl Iterator<Item = (&String, &Opponent)> {
+        let epoch = self.recovery.as_ref().map_or(self.membership.history.epoch, |recovery| recovery.epoch);
+        self.opponents.iter().filter(move |(_, it)| it.epoch >= epoch && it.met.elapsed() < DISPUTED_FOR)
+    }
+
+    /// What an operator is told, if there is a dispute.
+    pub(super) fn dispute(&self) -> Option<String> {
+        let (address, _) = self.opponents().next()?;
+        Some(format!(
+            "the catalog was recovered without changes that had been acknowledged, and this node and {address} are on \
+             different sides of that, so both catalogs stop and nothing is deleted; run `whatif cluster recover` again"
+        ))
+    }
+
+    /// The node that a recovery is passed on to, since only its side has something to lose. `given_up` is a node of the side
+    /// that the operator does not want.
+    pub(super) fn side_to_keep(&self, given_up: Option<&str>) -> Result<Option<String>> {
+        if let Some(given_up) = given_up {
+            let is_opponent = self.opponents().any(|(address, _)| address == given_up);
+            let mistake = || Error::Invalid(format!("this node is not in dispute with {given_up}"));
+            return if is_opponent { Ok(None) } else { Err(mistake()) };
+        }
+        match self.opponents().find(|(_, opponent)| opponent.has_acknowledged) {
+            None => Ok(None),
+            Some((address, _)) if self.latest_mark().is_none() => Ok(Some(address.clone())),
+            Some((address, _)) => Err(Error::Invalid(format!(
+                "this node and {address} have two catalogs, and each may have acknowledged changes that the other lacks. \
+                 To keep this node's, add `--give-up {address}`. To keep the other, run the command `--via {address}`"
+            ))),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::history::Reign;
+    use super::super::membership::Membership;
+    use super::super::witness::{Memory, Verdict};
+    use super::*;
+
+    fn mark(epoch: u64, term: u64, index: u64) -> Option<Mark> {
+        Some(Mark { epoch, index, reign: Reign { term, after: 0, name: term } })
+    }
+
+    /// It has settled each of these epochs up to an index of term 2.
+    fn membership(epoch: u64, settled: &[(u64, u64)]) -> Membership {
+        let settled = Extents(settled.iter().map(|&(epoch, index)| (epoch, LogEnd { term: 2, index })).collect());
+        Membership { as_of: 1, history: History { epoch, settled, reigns: Vec::new() }, ..Membership::default() }
+    }
+
+    fn knowing(membership: Membership, secured: Option<Mark>) -> Known {
+        Known { membership, memory: Memory { secured, ..Memory::default() }, ..Known::default() }
+    }
+
+    #[test]
+    fn a_witness_yields_to_a_recovery_only_if_that_has_settled_its_mark() {
+        for (secured, yields) in [(mark(0, 2, 90), true), (mark(0, 2, 91), false), (mark(0, 3, 80), false)] {
+            let mut known = knowing(membership(0, &[]), secured);
+            let verdict = known.hear("other", None, membership(7, &[(0, 90)]), mark(7, 3, 95), true);
+            assert_eq!(verdict, if yields { Verdict::Ours } else { Verdict::Disputed });
+            assert_eq!([known.log_is_ruled_out(), known.dispute().is_none()], [yields; 2]);
+        }
+    }
+
+    #[test]
+    fn two_recoveries_from_one_epoch_do_not_overlook_each_other() {
+        let mut known = knowing(membership(7, &[(0, 90)]), mark(7, 2, 95));
+        assert_eq!(known.hear("other", None, membership(8, &[(0, 99)]), None, true), Verdict::Disputed);
+    }
+
+    #[test]
+    fn a_recovery_that_recorded_nothing_makes_all_marks_void() {
+        let mut known = knowing(membership(0, &[]), mark(0, 2, 91));
+        assert_eq!(known.hear("other", None, membership(7, &[]), None, true), Verdict::Ours);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_recovered_catalog_stops_until_the_witness_is_off_or_another_recovery_has_settled_it() {
+        let mut known = knowing(membership(7, &[(0, 90)]), None);
+        known.hear("witness", None, membership(0, &[]), mark(0, 2, 91), false);
+        assert!(known.dispute().is_some());
+        tokio::time::advance(DISPUTED_FOR).await;
+        assert!(known.dispute().is_none());
+        known.hear("witness", None, membership(0, &[]), mark(0, 2, 91), false);
+        assert_eq!(known.hear("other", None, membership(8, &[(0, 91)]), None, true), Verdict::Ours);
+        assert!(known.dispute().is_none());
+    }
+
+    #[test]
+    fn a_side_that_has_acknowledged_changes_is_given_up_only_by_name() {
+        let recovered = |secured| {
+            let mut known = knowing(membership(7, &[(0, 90)]), secured);
+            known.hear("witness", None, membership(0, &[]), mark(0, 2, 91), false);
+            known
+        };
+        assert_eq!(recovered(mark(0, 2, 80)).side_to_keep(None), Ok(Some("witness".into())));
+        assert!(recovered(mark(7, 3, 95)).side_to_keep(None).is_err());
+        assert!(recovered(mark(7, 3, 95)).side_to_keep(Some("another")).is_err());
+        assert_eq!(recovered(mark(7, 3, 95)).side_to_keep(Some("witness")), Ok(None));
+    }
+}
