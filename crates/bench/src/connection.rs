@@ -14,6 +14,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::BytesMut;
 use fallible_iterator::FallibleIterator;
 use oracle::Oracle;
+use postgres_protocol::IsNull;
 use postgres_protocol::authentication::sasl::{ChannelBinding, SCRAM_SHA_256, ScramSha256};
 use postgres_protocol::message::backend::{ErrorFields, Message};
 use postgres_protocol::message::frontend;
@@ -25,6 +26,7 @@ use crate::{Answer, Failure, Outcome};
 
 /// A server that says nothing for this long is taken for stuck, unless the caller sets its own timeout.
 const DEFAULT_PATIENCE: Duration = Duration::from_secs(600);
+pub(crate) const SILENCE: &str = "the server did not answer in time";
 const READ_BYTES: usize = 64 << 10;
 const COPY_CHUNK_BYTES: usize = 1 << 20;
 
@@ -86,6 +88,8 @@ pub struct Connection {
     received: BytesMut,
     /// What has arrived of the statement under way.
     pending: Outcome,
+    /// The types of the parameters of the last statement that was described.
+    parameter_oids: Vec<u32>,
     /// The notices of the last statement.
     pub notices: Vec<String>,
 }
@@ -119,7 +123,7 @@ impl Connection {
     /// Runs statements and returns the last rows or the error. The outer error means that the connection is lost.
     pub fn run(&mut self, sql: &str) -> Result<Outcome> {
         self.send(sql)?;
-        self.receive()?.context("the server did not answer in time")
+        self.receive()?.context(SILENCE)
     }
 
     /// Runs statements that should succeed.
@@ -129,13 +133,39 @@ impl Connection {
 
     /// The columns that a query would have, with no rows. It is neither planned nor run, so no value can fail it.
     pub fn describe(&mut self, sql: &str) -> Result<Answer> {
+        self.try_to_describe(sql)?.with_context(|| format!("describing {sql:.2000}"))
+    }
+
+    /// The types that the server gives to a query's parameters, or none if it refuses the query.
+    pub fn parameter_types(&mut self, sql: &str) -> Result<Option<Vec<u32>>> {
+        Ok(self.try_to_describe(sql)?.ok().map(|_| self.parameter_oids.clone()))
+    }
+
+    /// Like [`Connection::run`], for one statement with parameters. Their values are text, and their types the server's affair.
+    pub fn run_bound(&mut self, sql: &str, values: &[Option<String>]) -> Result<Outcome> {
+        let put = |value: &Option<String>, out: &mut BytesMut| {
+            out.extend_from_slice(value.as_deref().unwrap_or_default().as_bytes());
+            Ok(if value.is_some() { IsNull::No } else { IsNull::Yes })
+        };
+        self.write(|out| {
+            frontend::parse("", sql, [], out)?;
+            frontend::bind("", "", [], values, put, [], out).map_err(|_| io::Error::other("a value is too long"))?;
+            frontend::describe(b'P', "", out)?;
+            frontend::execute("", 0, out)?;
+            frontend::sync(out);
+            Ok(())
+        })?;
+        self.receive()?.context(SILENCE)
+    }
+
+    fn try_to_describe(&mut self, sql: &str) -> Result<Outcome> {
         self.write(|out| {
             frontend::parse("", sql, [], out)?;
             frontend::describe(b'S', "", out)?;
             frontend::sync(out);
             Ok(())
         })?;
-        self.receive()?.context("the server did not answer in time")?.with_context(|| format!("describing {sql:.2000}"))
+        self.receive()?.context(SILENCE)
     }
 
     /// Runs `COPY table FROM STDIN` on `csv`.
@@ -148,7 +178,7 @@ impl Connection {
             frontend::copy_done(out);
             Ok(())
         })?;
-        self.receive()?.context("the server did not answer in time")
+        self.receive()?.context(SILENCE)
     }
 
     pub fn send(&mut self, sql: &str) -> Result<()> {
@@ -168,6 +198,7 @@ impl Connection {
                     let text = |range| String::from_utf8_lossy(&body.buffer()[range]).into_owned();
                     answer.rows.push(body.ranges().map(|range| Ok(range.map(text))).collect()?);
                 }
+                (Message::ParameterDescription(body), _) => self.parameter_oids = body.parameters().collect()?,
                 (Message::ErrorResponse(body), pending) => *pending = Err(failure(body.fields())?),
                 (Message::NoticeResponse(body), _) => self.notices.push(failure(body.fields())?.message),
                 (Message::ReadyForQuery(_), pending) => {
@@ -185,13 +216,14 @@ impl Connection {
             block: vec![0; READ_BYTES].into(),
             received: BytesMut::new(),
             pending: Ok(Answer::default()),
+            parameter_oids: Vec::new(),
             notices: Vec::new(),
         };
         this.write(|out| frontend::startup_message([("user", &*login.user), ("database", &*login.database)], out))?;
         let password = login.password.as_deref().unwrap_or_default();
         let mut scram = ScramSha256::new(password.as_bytes(), ChannelBinding::unsupported());
         loop {
-            match this.read()?.context("the server did not answer in time")? {
+            match this.read()?.context(SILENCE)? {
                 Message::AuthenticationSasl(_) => {
                     ensure!(login.password.is_some(), "the server demands a password");
                     this.write(|out| frontend::sasl_initial_response(SCRAM_SHA_256, scram.message(), out))?;

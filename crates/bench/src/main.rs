@@ -85,6 +85,9 @@ struct FuzzFlags {
     /// How many of a hundred scenarios are asked through a random query over the capture.
     #[arg(long, default_value_t = fuzz::OUTER_QUERY_PERCENT)]
     outer_percent: u32,
+    /// Draw further shapes: more types, schemas, views, LATERAL, renames, bound parameters and ALTER TABLE.
+    #[arg(long)]
+    wide: bool,
     /// How many findings of one kind are shrunk. The rest are only counted.
     #[arg(long, default_value_t = 5)]
     max_alike: usize,
@@ -222,8 +225,10 @@ fn main() -> Result<()> {
     }
 }
 
-fn run_fuzzer(FuzzFlags { campaign: flags, picky, max_alike, with_changes, outer_percent }: FuzzFlags) -> Result<()> {
-    let options = fuzz::Options { campaign: flags.campaign(), picky, max_alike, with_changes, outer_percent };
+fn run_fuzzer(flags: FuzzFlags) -> Result<()> {
+    let FuzzFlags { campaign: flags, picky, max_alike, with_changes, outer_percent, wide } = flags;
+    let shapes = fuzz::Shapes { outer_percent, with_changes, wide };
+    let options = fuzz::Options { campaign: flags.campaign(), picky, max_alike, shapes };
     let report = fuzz::run(&options, |finding| {
         let path = flags.keep(&format!("{}.sql", finding.seed), &finding.psql_script)?;
         Ok(std::fs::write(path.with_extension("slt"), &finding.sqllogictest_script)?)

@@ -127,6 +127,11 @@ impl Failure {
         self.code.get(..2).unwrap_or_default()
     }
 
+    /// Whether no statement should ever get it: a panic, a crash or a hang.
+    pub fn is_a_fault(&self) -> bool {
+        matches!(self.class(), "XX" | "08")
+    }
+
     /// Whether values caused it: arithmetic, a subquery with too many rows, or a NULL where none may be.
     pub fn is_about_data(&self) -> bool {
         matches!(self.class(), "21" | "22" | "23")

@@ -2,15 +2,18 @@
 
 use itertools::Itertools;
 
+use super::renames::{self, Rename};
 use crate::Answer;
 use crate::random::Random;
-use crate::sql::{Capture, Form, Query, Statement, Table};
+use crate::sql::{Alteration, Capture, Form, Query, Statement, Table};
 
 const SCENARIOS_A_CASE: usize = 20;
 const CHANGES_A_CASE: usize = 4;
 const REQUESTS_BETWEEN_CHANGES: usize = 6;
 const WHY_NOT_PERCENT: u32 = 40;
 pub const OUTER_QUERY_PERCENT: u32 = 8;
+/// Of the other scenarios of a wide case.
+const WIDE_OUTER_QUERY_PERCENT: u32 = 40;
 
 /// Without it, a scenario that is not declared must be answered all the same.
 pub const REFUSING: &str = "SET undeclared = 'refuse'";
@@ -27,6 +30,23 @@ const SETTINGS: &[(u32, &[&str])] = &[
     (50, &["SET shrink_thresholds = 10000", "SET shrink_thresholds = 1000000", "SET shrink_thresholds = 100000000"]),
 ];
 
+/// What cases are drawn. With other shapes, a seed draws another case.
+#[derive(Clone, Copy, Debug)]
+pub struct Shapes {
+    /// How many of a hundred scenarios are asked through filters, limits, subqueries and totals over the capture.
+    pub outer_percent: u32,
+    /// Whether the tables are really changed, and the capture refreshed, between scenarios.
+    pub with_changes: bool,
+    /// Whether cases are wide, as [`crate::random`] has it, and have views, renames, bound parameters and alterations.
+    pub wide: bool,
+}
+
+impl Default for Shapes {
+    fn default() -> Shapes {
+        Shapes { outer_percent: OUTER_QUERY_PERCENT, with_changes: false, wide: false }
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct Case {
     pub tables: Vec<Table>,
@@ -39,6 +59,13 @@ pub struct Case {
     pub spelling: Spelling,
     /// Transactions that really change the tables. After each, the requests are made again, and again after a refresh.
     pub changes: Vec<Vec<Statement>>,
+    /// Whether whatif has the query's first `WITH` queries as views, as far as they have no parameters.
+    pub has_views: bool,
+    /// Whether the plain query is sent with its parameters bound, and without types where PostgreSQL needs none.
+    pub binds_parameters: bool,
+    pub renames: Vec<Rename>,
+    /// They come last, and end with the first that fails.
+    pub alterations: Vec<Alteration>,
 }
 
 /// How scenarios are put to whatif, where they can be. None may change an answer.
@@ -61,18 +88,26 @@ pub enum Request {
 
 impl Case {
     pub fn new(seed: u64) -> Case {
-        Case::with_outer_queries_in(OUTER_QUERY_PERCENT, seed)
+        Case::of(Shapes::default(), seed)
     }
 
-    /// A case in which so many of a hundred scenarios are asked through a random query over the capture.
-    pub fn with_outer_queries_in(percent: u32, seed: u64) -> Case {
-        let mut random = Random::new(seed).with_rarer_sql();
+    pub fn of(shapes: Shapes, seed: u64) -> Case {
+        let random = Random::new(seed).with_rarer_sql();
+        let mut random = if shapes.wide { random.widened() } else { random };
         let tables = random.tables();
-        let capture = random.capture(&tables);
+        let mut capture = random.capture(&tables);
+        // A refresh reads the tables that have the captured names now.
+        let is_renamed = !shapes.with_changes && random.widely(20);
+        let renames = if is_renamed { renames::draw(&mut random, &tables) } else { vec![] };
+        // Without an alias, an output would keep the name that its column had.
+        for (place, item) in capture.query.selects[0].items.iter_mut().enumerate().filter(|_| is_renamed) {
+            item.alias.get_or_insert(format!("output{place}"));
+        }
         let mut requests = vec![Request::Plain, Request::BASELINE];
         for _ in 0..SCENARIOS_A_CASE {
             let statements = random.scenario(&tables, &capture);
-            let outer = if random.chance(percent) { random.query_over(&capture) } else { None };
+            let has_outer = random.chance(shapes.outer_percent) || random.widely(WIDE_OUTER_QUERY_PERCENT);
+            let outer = if has_outer { random.query_over(&capture) } else { None };
             requests.push(Request::Scenario { statements, outer });
         }
         let mut settings = vec![];
@@ -87,11 +122,24 @@ impl Case {
             1 => Spelling::Sweep,
             _ => Spelling::WhatIf,
         };
-        Case { tables, capture, why_not, settings, requests, spelling, changes: vec![] }
+        let case = Case {
+            has_views: random.widely(60),
+            binds_parameters: random.widely(80),
+            alterations: if random.widely(50) { random.alterations(&tables) } else { vec![] },
+            changes: vec![],
+            tables,
+            capture,
+            why_not,
+            settings,
+            requests,
+            spelling,
+            renames,
+        };
+        if shapes.with_changes { case.with_changes() } else { case }
     }
 
     /// The same case, with the statements of some of its scenarios as real changes.
-    pub fn with_changes(mut self) -> Case {
+    fn with_changes(mut self) -> Case {
         let later = self.requests.split_off(self.requests.len() - CHANGES_A_CASE);
         let changes = later
             .iter()
@@ -101,24 +149,51 @@ impl Case {
         self
     }
 
-    pub fn create_capture(&self) -> String {
-        let Capture { name, query, .. } = &self.capture;
-        if !self.why_not {
-            return self.capture.create();
-        }
-        let allow = self.capture.allow().into_iter().chain(["WHY NOT".into()]).join("; ");
-        format!("CREATE CAPTURE {name} AS {query}\nALLOW ({allow})")
+    pub fn create_capture(&self, why_not: bool) -> String {
+        let capture = Capture { query: self.query_over_views(), ..self.capture.clone() };
+        let Capture { name, query, .. } = &capture;
+        let allow = capture.allow().into_iter().chain(["WHY NOT".into()]).join("; ");
+        let text =
+            if why_not { format!("CREATE CAPTURE {name} AS {query}\nALLOW ({allow})") } else { capture.create() };
+        self.with_former_names(text)
+    }
+
+    fn views(&self) -> impl Iterator<Item = &(String, Query)> {
+        self.capture.query.with.iter().take_while(|(_, query)| self.has_views && !query.has_parameters())
+    }
+
+    /// The capture's query as whatif is sent it.
+    pub fn query_over_views(&self) -> Query {
+        let mut query = self.capture.query.clone();
+        query.with.drain(..self.views().count());
+        query
     }
 
     /// The statements that make the tables in whatif.
     pub fn load(&self) -> impl Iterator<Item = String> {
-        self.tables.iter().flat_map(|table| std::iter::once(table.create()).chain(table.inserts()))
+        let schemas = self.tables.iter().filter_map(Table::schema).map(|schema| format!("CREATE SCHEMA {schema}"));
+        let tables = self.tables.iter().flat_map(|table| std::iter::once(table.create()).chain(table.inserts()));
+        schemas.chain(tables).chain(self.views().map(|(name, query)| format!("CREATE VIEW {name} AS {query}")))
+    }
+
+    pub fn drop_views(&self) -> impl Iterator<Item = String> {
+        self.views().map(|(name, _)| format!("DROP VIEW IF EXISTS {name} CASCADE"))
+    }
+
+    /// The statements that leave whatif as it was before the case.
+    pub fn unload(&self) -> impl Iterator<Item = String> {
+        let tables = self.tables.iter().map(|table| &table.name).chain(self.alterations.iter().map(|it| &it.table));
+        let schemas = self.tables.iter().filter_map(Table::schema);
+        self.drop_views()
+            .chain(tables.unique().map(|name| format!("DROP TABLE IF EXISTS {name}")))
+            .chain([format!("DROP CAPTURE IF EXISTS {}", self.capture.name)])
+            .chain(schemas.map(|schema| format!("DROP SCHEMA IF EXISTS {schema} CASCADE")))
     }
 
     /// What whatif is sent.
     pub fn sql(&self, request: &Request) -> String {
         let Request::Scenario { statements, outer } = request else {
-            let mut query = self.capture.query.clone();
+            let mut query = self.query_over_views();
             self.capture.fill_parameters(&mut query, &[]);
             return query.to_string();
         };

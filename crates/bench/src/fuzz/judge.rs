@@ -5,6 +5,7 @@ use anyhow::Result;
 use super::case::{Case, Request};
 use super::plans;
 use super::reference::{Admission, Expected, Reference};
+use crate::connection::SILENCE;
 use crate::{Agreement, Answer, Failure, Outcome};
 
 pub const OUTSIDE_CLASSES: &str = "WI001";
@@ -31,6 +32,10 @@ pub fn judge(reference: &mut Reference, case: &Case, request: &Request, got: &Ou
     let expected = reference.expect(case, request)?;
     let difference = |what: &str| Verdict::Difference(what.into());
     let verdict = match (got, &expected.outcome) {
+        // A panic or a crash is one whatever PostgreSQL makes of the statement.
+        (Err(ours), _) if ours.is_a_fault() && !ours.message.starts_with(SILENCE) => {
+            difference(&format!("error {}", ours.code))
+        }
         (_, Err(failure)) if failure.code == TIMED_OUT => Verdict::Unjudged("too slow for PostgreSQL"),
         (_, Err(failure)) if !failure.is_about_data() => Verdict::Unjudged("not valid in PostgreSQL"),
         (Err(ours), _) if ours.code == OUTSIDE_CLASSES => match expected.admission {
@@ -81,6 +86,20 @@ pub fn judge(reference: &mut Reference, case: &Case, request: &Request, got: &Ou
         },
     };
     Ok((verdict, expected))
+}
+
+/// Holds a table after an alteration to PostgreSQL's, to the digit.
+pub fn judge_alteration(got: &Outcome, expected: &Outcome) -> Verdict {
+    match (got, expected) {
+        (Err(ours), _) if ours.is_a_fault() => Verdict::Difference(format!("error {}", ours.code)),
+        (_, Err(theirs)) if !theirs.is_about_data() => Verdict::Unjudged("not valid in PostgreSQL"),
+        (Err(ours), Err(theirs)) if ours.code == theirs.code => Verdict::SameError,
+        (Err(ours), _) if ours.code == UNSUPPORTED => Verdict::Unsupported(ours.message.clone()),
+        (Err(ours), _) => Verdict::Difference(format!("error {}", ours.code)),
+        (Ok(_), Err(_)) => Verdict::Difference("an error was missed".into()),
+        (Ok(ours), Ok(theirs)) if ours.compare(theirs, false) == Agreement::Identical => Verdict::SameRows,
+        (Ok(_), Ok(_)) => Verdict::Difference("a table has other rows".into()),
+    }
 }
 
 /// Of equal values, `min`, `max`, `GROUP BY` and `DISTINCT` keep whichever they meet first or last. So our digits may

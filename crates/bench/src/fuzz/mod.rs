@@ -5,6 +5,7 @@ mod case;
 mod judge;
 pub(crate) mod plans;
 mod reference;
+mod renames;
 mod script;
 mod shrink;
 #[cfg(test)]
@@ -15,7 +16,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use anyhow::{Context, Result};
-pub use case::{Case, OUTER_QUERY_PERCENT, REFUSING, Request};
+pub use case::{Case, OUTER_QUERY_PERCENT, REFUSING, Request, Shapes};
 pub use judge::Verdict;
 use oracle::Oracle;
 use parking_lot::Mutex;
@@ -30,10 +31,7 @@ pub struct Options {
     pub picky: bool,
     /// After this many findings with one verdict at one step, more are only counted.
     pub max_alike: usize,
-    /// Whether the tables are really changed, and the capture refreshed, between scenarios.
-    pub with_changes: bool,
-    /// How many of a hundred scenarios are asked through filters, limits, subqueries and totals over the capture.
-    pub outer_percent: u32,
+    pub shapes: Shapes,
 }
 
 /// A small case that shows a difference.
@@ -60,8 +58,7 @@ pub fn run(options: &Options, found: impl Fn(Finding) -> Result<()> + Sync) -> R
     campaign.deal(|seeds| {
         let mut trial = Trial::new(&campaign.binary, campaign.nodes, &oracle)?;
         for seed in seeds {
-            let case = Case::with_outer_queries_in(options.outer_percent, seed);
-            let case = if options.with_changes { case.with_changes() } else { case };
+            let case = Case::of(options.shapes, seed);
             let checks = trial.run(&case).with_context(|| format!("seed {seed}"))?;
             let shown = report.lock().record(seed, checks, options);
             if let Some(check) = shown {
@@ -74,7 +71,7 @@ pub fn run(options: &Options, found: impl Fn(Finding) -> Result<()> + Sync) -> R
 }
 
 fn finding(trial: &mut Trial, seed: u64, case: Case, mut check: Check) -> Result<Finding> {
-    let request = if check.step == Step::Change { Request::BASELINE } else { check.request.clone() };
+    let request = if check.step >= Step::Change { Request::BASELINE } else { check.request.clone() };
     let case = shrink::shrink(Case { requests: vec![request], ..case }, |smaller| {
         let alike = trial.run(smaller)?.into_iter().find(|new| new.verdict == check.verdict);
         Ok(alike.map(|alike| check = alike).is_some())

@@ -151,7 +151,7 @@ fn forgive_call(expr: &mut Expr) {
 }
 
 fn can_fail(kind: Kind, template: &str) -> bool {
-    matches!(kind, Kind::Integer | Kind::Number) && !is_lazy(template) && !template.starts_with("nullif")
+    matches!(kind, Kind::Integer | Kind::Number | Kind::Float) && !is_lazy(template) && !template.starts_with("nullif")
 }
 
 /// Whether it evaluates an argument only on the rows that need it.
@@ -185,9 +185,12 @@ impl Probes {
     }
 
     fn select(&mut self, select: &Select) {
-        for relation in &select.from {
+        let enclosing = self.visible.len();
+        for (place, relation) in select.from.iter().enumerate() {
             if let Source::Query(query) = &relation.source {
+                self.enter(&select.from[..if relation.lateral { place } else { 0 }]);
                 self.query(query);
+                self.visible.truncate(enclosing);
             }
         }
         let tested = select.having.iter().flat_map(eager_parts).map(|expr| Item { expr: expr.clone(), alias: None });
@@ -195,11 +198,7 @@ impl Probes {
             self.evaluate(Select { items: vec![item], having: Vec::new(), ..without_distinct(select) }, false);
         }
 
-        let enclosing = self.visible.len();
-        self.visible.extend(select.from.iter().cloned());
-        if select.from.iter().any(|relation| matches!(relation.join, Join::Right | Join::Full)) {
-            self.visible[enclosing..].iter_mut().for_each(|padded| padded.join = Join::Left);
-        }
+        self.enter(&select.from);
         // A condition of HAVING that has no aggregate may be moved to WHERE.
         let moved = select.having.iter().filter(|expr| !expr.has(|form| matches!(form, Form::Aggregate { .. })));
         for part in select.conditions().chain(moved).flat_map(eager_parts) {
@@ -211,26 +210,37 @@ impl Probes {
         self.visible.truncate(enclosing);
     }
 
+    /// Makes the relations visible. Those that a join may pad with NULLs are marked as left-joined.
+    fn enter(&mut self, from: &[Relation]) {
+        let pads_all = from.iter().any(|relation| matches!(relation.join, Join::Right | Join::Full));
+        let marked = |it: &Relation| Relation { join: if pads_all { Join::Left } else { it.join }, ..it.clone() };
+        self.visible.extend(from.iter().map(marked));
+    }
+
     /// Adds a probe that runs `select` for every combination of rows of the visible relations that it reads. If
     /// `pushed_down`, those that are subqueries lose their conditions, as when a condition is moved into them.
     fn evaluate(&mut self, select: Select, pushed_down: bool) {
         let text = select.to_string();
         let loosen = |query: &Query| if pushed_down { unfiltered(query) } else { query.clone() };
-        let read = self.visible.iter().filter(|relation| text.contains(&format!("{}.", relation.alias)));
-        let from = read.map(|Relation { join, source, alias, .. }| {
-            let source = match source {
-                Source::Query(query) => format!("({})", loosen(query)),
-                named => named.to_string(),
-            };
-            match join {
-                Join::Left => {
-                    format!("(VALUES (true), (false)) {alias}_(kept) LEFT JOIN {source} {alias} ON {alias}_.kept, ")
-                }
-                _ => format!("{source} {alias}, "),
+        // From the last, since a subquery may read the relations before it.
+        let mut from: Vec<String> = Vec::new();
+        for relation in self.visible.iter().rev() {
+            let prefix = format!("{}.", relation.alias);
+            if !from.iter().chain([&text]).any(|reader| reader.contains(&prefix)) {
+                continue;
             }
-        });
+            let item = match &relation.source {
+                Source::Query(query) => format!("LATERAL ({}) {}", loosen(query), relation.alias),
+                Source::Named(_) => relation.item(),
+            };
+            let switch = relation.alias.replace('.', "_") + "_";
+            from.push(match relation.join {
+                Join::Left => format!("(VALUES (true), (false)) {switch}(kept) LEFT JOIN {item} ON {switch}.kept, "),
+                _ => format!("{item}, "),
+            });
+        }
         let with = self.with.iter().map(|(name, query)| format!("{name} AS ({}), ", loosen(query)));
-        let (with, from) = (with.format(""), from.format(""));
+        let (with, from) = (with.format(""), from.iter().rev().format(""));
         let probe =
             format!("WITH {with}nothing AS (SELECT) SELECT count(v) FROM {from}LATERAL ({text} OFFSET 0) probe(v)");
         self.found.push(probe);

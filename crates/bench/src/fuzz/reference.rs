@@ -12,7 +12,7 @@ use oracle::Oracle;
 
 use super::case::{Case, REFUSING, Request};
 use super::plans;
-use crate::sql::{Action, Class, Expr, Form, Query, Statement};
+use crate::sql::{Action, Alteration, Class, Expr, Form, Query, Statement};
 use crate::{Connection, Failure, Outcome};
 
 /// A rerun that takes longer is given up, and counted.
@@ -36,20 +36,29 @@ pub struct Expected {
 
 pub struct Reference {
     connection: Connection,
+    /// Those of the case that is loaded. Its other tables are temporary.
+    schemas: Vec<String>,
 }
 
 impl Reference {
     pub fn new(oracle: &Oracle) -> Result<Reference> {
         let mut connection = Connection::to_oracle(oracle)?;
         connection.execute(SETTINGS)?;
-        Ok(Reference { connection })
+        Ok(Reference { connection, schemas: Vec::new() })
     }
 
     /// Replaces the tables with those of `case`.
     pub fn load(&mut self, case: &Case) -> Result<Result<(), Failure>> {
         let mut sql = vec!["DISCARD TEMP".to_owned(), plans::FUNCTIONS.to_owned()];
+        for schema in self.schemas.drain(..) {
+            self.connection.execute(&format!("DROP SCHEMA IF EXISTS {schema} CASCADE"))?;
+        }
         for table in &case.tables {
-            sql.push(format!("CREATE TEMP TABLE {}", table.definition()));
+            self.schemas.extend(table.schema().map(str::to_owned));
+            sql.push(match table.schema() {
+                Some(schema) => format!("CREATE SCHEMA {schema}; CREATE UNLOGGED TABLE {}", table.definition()),
+                None => format!("CREATE TEMP TABLE {}", table.definition()),
+            });
             sql.extend(table.inserts());
             sql.push(format!("ALTER TABLE {0} ADD row_number serial; ANALYZE {0}", table.name));
         }
@@ -67,6 +76,52 @@ impl Reference {
             sql.extend(scope.iter().map(|scope| format!("UPDATE {table} SET in_scope_{number} = {scope} IS TRUE")));
         }
         Ok(self.connection.run(&sql.join("; "))?.map(drop))
+    }
+
+    /// The table after each of the case's alterations, up to the error of the first that fails. All are then undone.
+    pub fn alter(&mut self, case: &Case) -> Result<Vec<Outcome>> {
+        let flags = case.capture.classes.iter().enumerate().map(|(n, class)| (&class.table, format!("in_scope_{n}")));
+        let hidden = case.tables.iter().map(|table| (&table.name, "row_number".to_owned())).chain(flags);
+        let drops = hidden.map(|(table, column)| format!("ALTER TABLE {table} DROP {column}"));
+        self.connection.execute(&format!("BEGIN; {}", drops.format("; ")))?;
+        let mut outcomes: Vec<Outcome> = Vec::new();
+        for Alteration { sql, table } in &case.alterations {
+            if outcomes.iter().all(Result::is_ok) {
+                outcomes.push(self.connection.run(&format!("{sql}; SELECT * FROM {table}"))?);
+            }
+        }
+        self.connection.execute("ROLLBACK")?;
+        Ok(outcomes)
+    }
+
+    /// The plain query for whatif with `$1`, `$2`… for its parameters, and their values as text.
+    ///
+    /// It has the fewest casts with which PostgreSQL gives the parameters their declared types: none, one at the first
+    /// mention of each, or one at every mention. So it means what the query with the values written out means.
+    pub fn with_placeholders(&mut self, case: &Case) -> Result<Option<(String, Vec<Option<String>>)>> {
+        let parameters = &case.capture.parameters;
+        let values = parameters.iter().map(|it| format!("CAST({} AS {})", it.default, it.ty)).join(", ");
+        let Ok(declared) = self.connection.run(&format!("SELECT {values}"))? else { return Ok(None) };
+        for cast_count in [0, 1, usize::MAX].into_iter().filter(|_| !parameters.is_empty()) {
+            let spell = |mut query: Query| {
+                let mut mentions = vec![0; parameters.len()];
+                query.rewrite(&mut |expr| {
+                    let Form::Parameter(name) = &expr.form else { return };
+                    let Some(place) = parameters.iter().position(|it| it.name == *name) else { return };
+                    let bare = format!("${}", place + 1);
+                    let cast = format!("CAST({bare} AS {})", parameters[place].ty);
+                    expr.form = Form::Literal(if mentions[place] < cast_count { cast } else { bare });
+                    mentions[place] += 1;
+                });
+                query.to_string()
+            };
+            if self.connection.parameter_types(&spell(case.capture.query.clone()))?.as_ref()
+                == Some(&declared.type_oids)
+            {
+                return Ok(Some((spell(case.query_over_views()), declared.rows[0].clone())));
+            }
+        }
+        Ok(None)
     }
 
     /// The outcome of any query on the tables as they are.
@@ -221,7 +276,8 @@ fn fitting<'a>(case: &'a Case, statement: &'a Statement) -> impl Iterator<Item =
 
 /// SQL for whether a statement kept to a class, as an aggregate over each row that it touched: `old` and `new`.
 fn verdict(statement: &Statement, number: usize, class: &Class) -> String {
-    let changed = |name: &str| format!("new.{name} IS DISTINCT FROM old.{name}");
+    // As text, since 1.0 in place of 1.00 is a change.
+    let changed = |name: &str| format!("new.{name}::text IS DISTINCT FROM old.{name}::text");
     let outside = format!("NOT old.in_scope_{number}");
     let (mut refused, mut doubtful) = (vec!["false".to_owned()], vec!["false".to_owned()]);
     if matches!(statement, Statement::Delete { .. }) {

@@ -2,7 +2,7 @@
 
 use itertools::Itertools;
 
-use super::case::{Case, Request};
+use super::case::Case;
 use super::judge::OUTSIDE_CLASSES;
 use super::reference::Admission;
 use super::trial::{Check, Step};
@@ -38,11 +38,13 @@ pub fn for_sqllogictest(case: &Case, check: &Check) -> String {
 }
 
 fn setup(case: &Case, check: &Check) -> impl Iterator<Item = String> {
-    let captures = check.step != Step::Load && (!matches!(check.request, Request::Plain) || !check.history.is_empty());
+    let captures = !matches!(check.step, Step::Load | Step::PlainQuery);
+    let (before, after) = case.renamings();
+    let capture = [before, vec![case.create_capture(case.why_not)], after].concat();
     case.settings
         .iter()
         .map(ToString::to_string)
         .chain(case.load())
-        .chain(captures.then(|| case.create_capture()))
+        .chain(capture.into_iter().filter(move |_| captures))
         .chain(check.history.clone())
 }

@@ -17,6 +17,12 @@ const MAX_ROW_PIECES: usize = 8;
 pub fn shrink(mut case: Case, mut still_fails: impl FnMut(&Case) -> Result<bool>) -> Result<Case> {
     let deadline = Instant::now() + MAX_SHRINKING;
     let (mut number, mut progressed) = (0, false);
+    // An outer query may rely on the capture's order, and its answer would be open without.
+    let needs_order = !case.capture.query.order_by.is_empty();
+    let is_determined = |case: &Case| {
+        let has_outer = case.requests.iter().any(|request| matches!(request, Request::Scenario { outer: Some(_), .. }));
+        !(needs_order && has_outer && case.capture.query.order_by.is_empty())
+    };
     while Instant::now() < deadline {
         let mut smaller = case.clone();
         if Walk(number).case(&mut smaller).is_ok() {
@@ -24,7 +30,7 @@ pub fn shrink(mut case: Case, mut still_fails: impl FnMut(&Case) -> Result<bool>
                 break;
             }
             number = 0;
-        } else if is_well_declared(&smaller) && still_fails(&smaller)? {
+        } else if is_well_declared(&smaller) && is_determined(&smaller) && still_fails(&smaller)? {
             (case, progressed) = (smaller, true);
         } else {
             number += 1;
@@ -84,6 +90,13 @@ impl Walk {
                 self.clear(outer)?;
             }
         }
+        self.drop_one(&mut case.alterations, 0)?;
+        self.drop_one(&mut case.changes, 0)?;
+        case.changes.iter_mut().try_for_each(|statements| self.drop_one(statements, 1))?;
+        self.offer(!case.renames.is_empty(), || case.renames.clear())?;
+        self.offer(case.has_views, || case.has_views = false)?;
+        self.offer(case.binds_parameters, || case.binds_parameters = false)?;
+        self.offer(case.why_not, || case.why_not = false)?;
         self.drop_one(&mut case.settings, 0)?;
         self.drop_one(&mut case.capture.classes, 0)?;
         self.query(&mut case.capture.query)?;

@@ -149,6 +149,10 @@ fn over_zero_and_three(expr: Expr, filter: Vec<Expr>) -> Case {
     let capture = Capture { name: "capture".into(), query, classes: Vec::new(), parameters: Vec::new() };
     Case {
         changes: vec![],
+        has_views: false,
+        binds_parameters: false,
+        renames: vec![],
+        alterations: vec![],
         tables: vec![table],
         capture,
         why_not: false,

@@ -8,9 +8,9 @@ use itertools::Itertools;
 use oracle::Oracle;
 
 use super::case::{Case, Request};
-use super::judge::{Verdict, judge};
+use super::judge::{Verdict, judge, judge_alteration};
 use super::reference::{Admission, Expected, Reference};
-use crate::sql::Statement;
+use crate::sql::{Alteration, Statement};
 use crate::{Agreement, Connection, Failure, Outcome, Service};
 
 /// Cases are small, so a node that takes this long is stuck.
@@ -28,6 +28,8 @@ pub enum Step {
     Scenario,
     /// A real change: its error, or the tables after it.
     Change,
+    /// An alteration's error, or its table after it.
+    Alteration,
 }
 
 impl Step {
@@ -85,11 +87,11 @@ impl Trial {
                 break;
             }
         }
+        self.alter(case, &mut checks)?;
         if self.connections.is_empty() {
             (self.service, self.connections) = start(&self.binary, self.service.node_count())?;
         } else {
-            let tables = case.tables.iter().map(|table| format!("DROP TABLE IF EXISTS {}", table.name));
-            for sql in tables.chain([format!("DROP CAPTURE IF EXISTS {}", case.capture.name)]) {
+            for sql in case.unload() {
                 self.send(&sql)?;
             }
         }
@@ -116,18 +118,23 @@ impl Trial {
         for request in &case.requests {
             let step = Step::of(request);
             if step != Step::PlainQuery && !std::mem::replace(&mut captured, true) {
-                let mut got = self.send(&case.create_capture());
-                // The relaxed query may fail, or have too many operators. Whether it should is another fuzzer's affair.
-                if case.why_not && got.is_err() && !self.connections.is_empty() {
-                    got = self.send(&case.capture.create());
-                }
+                let got = self.capture(case);
                 if got.is_err() {
                     checks.push(self.check(case, Step::Capture, &Request::BASELINE, got)?);
                     break;
                 }
             }
-            let got = self.send(&case.sql(request)).map(|reply| case.answer(request, reply));
-            let check = self.check(case, step, request, got)?;
+            let check = if step == Step::PlainQuery
+                && case.binds_parameters
+                && let Some((sql, values)) = self.reference.with_placeholders(case)?
+            {
+                let got = self.converse(|connection| connection.run_bound(&sql, &values));
+                let history = vec![format!("-- It was sent as {sql} with {values:?}")];
+                Check { history, ..self.check(case, step, request, got)? }
+            } else {
+                let got = self.send(&case.sql(request)).map(|reply| case.answer(request, reply));
+                self.check(case, step, request, got)?
+            };
             let hopeless = step != Step::Scenario && matches!(check.verdict, Verdict::Unjudged(_));
             checks.push(check);
             if hopeless || self.connections.is_empty() {
@@ -135,6 +142,54 @@ impl Trial {
             }
         }
         Ok(checks)
+    }
+
+    fn capture(&mut self, case: &Case) -> Outcome {
+        let (before, after) = case.renamings();
+        before.iter().try_for_each(|sql| self.send(sql).map(drop))?;
+        let mut got = self.send(&case.create_capture(case.why_not));
+        // The relaxed query may fail, or have too many operators. Whether it should is another fuzzer's affair.
+        if case.why_not && got.as_ref().is_err_and(|failure| !failure.is_a_fault()) {
+            got = self.send(&case.create_capture(false));
+        }
+        let restored = after.iter().try_for_each(|sql| self.send(sql).map(drop));
+        got.and_then(|reply| restored.map(|()| reply))
+    }
+
+    /// Alters the tables, unless the two systems may already have different ones.
+    fn alter(&mut self, case: &Case, checks: &mut Vec<Check>) -> Result<()> {
+        let is_in_doubt = |check: &Check| match check.verdict {
+            Verdict::Difference(_) => true,
+            Verdict::Unsupported(_) | Verdict::Unjudged(_) => check.step == Step::Change,
+            _ => false,
+        };
+        if case.alterations.is_empty() || checks.iter().any(is_in_doubt) {
+            return Ok(());
+        }
+        for sql in case.drop_views() {
+            self.send(&sql)?;
+            self.history.push(sql);
+        }
+        for (Alteration { sql, table }, outcome) in case.alterations.iter().zip(self.reference.alter(case)?) {
+            let select = format!("SELECT * FROM {table}");
+            let got = self.send(sql).and_then(|_| self.send(&select));
+            self.history.extend([sql.clone(), select]);
+            let verdict = judge_alteration(&got, &outcome);
+            let goes_on = verdict == Verdict::SameRows;
+            checks.push(Check {
+                step: Step::Alteration,
+                request: Request::BASELINE,
+                got,
+                expected: Expected { admission: Admission::Admitted, outcome, failed_statement: None },
+                verdict,
+                ways: vec![],
+                history: self.history.clone(),
+            });
+            if !goes_on {
+                break;
+            }
+        }
+        Ok(())
     }
 
     /// Makes a real change, and tells whether both systems still have the same tables and capture.
@@ -175,7 +230,7 @@ impl Trial {
             // As at its creation, it may be only the relaxed query that fails. Then the capture must do without.
             let is_relaxed = case.why_not && failure.is_about_data();
             let got = if is_relaxed {
-                self.send(&case.capture.create().replacen("CREATE", "CREATE OR REPLACE", 1))
+                self.send(&case.create_capture(false).replacen("CREATE", "CREATE OR REPLACE", 1))
             } else {
                 refreshed
             };
@@ -210,11 +265,16 @@ impl Trial {
     }
 
     fn send(&mut self, sql: &str) -> Outcome {
+        self.converse(|connection| connection.run(sql))
+    }
+
+    /// Has the next node in turn give an outcome.
+    fn converse(&mut self, exchange: impl FnOnce(&mut Connection) -> Result<Outcome>) -> Outcome {
         if self.connections.is_empty() {
             return Err(Failure::connection_lost("it was lost earlier".into()));
         }
         self.connections.rotate_left(1);
-        self.connections[0].run(sql).unwrap_or_else(|error| {
+        exchange(&mut self.connections[0]).unwrap_or_else(|error| {
             self.connections.clear();
             Err(Failure::connection_lost(format!("{error:#}\n{}", self.service.log_tail())))
         })

@@ -3,7 +3,7 @@
 use rand::Rng;
 
 use super::Random;
-use crate::sql::{Column, Table, Type};
+use crate::sql::{Column, Kind, Table, Type};
 
 /// Names that start so are join keys. Every table has the first two.
 pub(super) const KEY_NAMES: [&str; 3] = ["id", "k", "j"];
@@ -32,6 +32,11 @@ const INTERVALS: &[&[&str]] = &[
     &["0", "1 month -30 days"],
     &["2 months", "60 days", "1 month 30 days"],
 ];
+const OFFSETS: &[&str] = &["+00", "+00", "+01", "-05", "+05:30", "+14"];
+/// Beside small ones, floats so large that adding 1 changes nothing, or that their shortest digits are in doubt.
+const FLOATS: &[&str] =
+    &["0", "1", "-1", "0.1", "0.5", "2.5", "-7.25", "100", "1e-5", "33554448", "1e17", "2e17", "3e17", "-1e17", "2e23"];
+const HARSH_FLOATS: &[&str] = &["Infinity", "-Infinity", "NaN", "3e38", "1e-38"];
 const PLAIN_NUMERICS: &[(usize, usize)] = &[(8, 2), (10, 6), (6, 3), (12, 4), (9, 0), (15, 2)];
 const HARSH_NUMERICS: &[(usize, usize)] = &[(4, 3), (3, 1), (18, 2), (19, 0), (20, 10), (38, 0), (38, 10), (38, 30)];
 
@@ -44,12 +49,20 @@ impl Random {
             self.key_count = self.weighted(&[(2, self.key_count), (2, 40), (1, 300)]);
         }
         let count = self.weighted(&[(1, 1), (4, 2), (4, 3), (1, 4)]);
+        let count = if self.chain { 4 } else { count };
+        // Tables then have one name, each in a schema of its own.
+        let suffix = if self.widely(30) { ".t" } else { "" };
         (0..count)
             .map(|place| {
                 let keys = self.key_count as usize;
                 let usual = self.weighted(&[(2, 0..=0), (4, 1..=3), (40, keys..=keys + 5), (50, 10..=45)]);
                 let rows = if place == 0 && largest > 0 { largest } else { self.between(usual) };
-                self.table(format!("{}_{}", char::from(b'a' + place), self.seed), rows)
+                let rows = if self.widely(4) { 0 } else { rows };
+                let mut table = self.table(format!("{}_{}{suffix}", char::from(b'a' + place), self.seed), rows);
+                if self.widely(20) {
+                    table.rows.extend(self.subset(&table.rows, 1..=20));
+                }
+                table
             })
             .collect()
     }
@@ -80,6 +93,7 @@ impl Random {
             }
         }
         let key_place = self.weighted(&[(3, None), (3, Some(0)), (4, Some(1)), (1, Some(columns.len() - 1))]);
+        let key_place = key_place.filter(|place| columns[*place].ty.kind() != Kind::Float);
         let key = key_place.map(|place| columns[place].name.clone());
         Table { name, columns, key, rows, loads: self.weighted(&[(4, 1), (1, 3)]) }
     }
@@ -94,6 +108,9 @@ impl Random {
     }
 
     pub(super) fn any_type(&mut self) -> Type {
+        if self.widely(30) {
+            return *self.pick(&[Type::Real, Type::Float8, Type::Float8, Type::Timestamptz, Type::Timestamptz]);
+        }
         let numeric = self.numeric_type();
         self.weighted(&[
             (6, numeric),
@@ -109,6 +126,9 @@ impl Random {
     }
 
     fn numeric_type(&mut self) -> Type {
+        if self.widely(20) {
+            return Type::AnyNumeric;
+        }
         let shapes = if self.harsh && self.chance(60) { HARSH_NUMERICS } else { PLAIN_NUMERICS };
         let &(precision, scale) = self.pick(shapes);
         Type::Numeric { precision, scale }
@@ -122,7 +142,20 @@ impl Random {
             Type::Integer => self.integer(i32::MAX.into()),
             Type::Bigint => self.integer(i64::MAX),
             Type::Numeric { precision, scale } => self.decimal(precision - scale, scale),
+            // Each value has one spelling, or it would be open which of them a group keeps.
+            Type::AnyNumeric if self.wide => {
+                let scale = self.between(1..=4);
+                let short = self.decimal(3, scale).trim_end_matches('0').to_owned();
+                if short.ends_with('.') { short + "0" } else { short }
+            }
             Type::AnyNumeric => self.decimal(3, 2),
+            Type::Real | Type::Float8 => {
+                let floats = if self.harsh && self.chance(20) { HARSH_FLOATS } else { FLOATS };
+                format!("'{}'::{ty}", self.pick(floats))
+            }
+            Type::Timestamptz => {
+                format!("TIMESTAMPTZ '{} {}{}'", self.pick(DATES), self.pick(TIMES), self.pick(OFFSETS))
+            }
             Type::Interval => {
                 let equal = *self.pick(INTERVALS);
                 format!("INTERVAL '{}'", self.pick(equal))

@@ -1,7 +1,7 @@
 //! Expressions, conditions and parameters.
 
 use super::Random;
-use super::templates::{self, AGGREGATES, ANY, COMPARISONS, POLYNOMIAL, SUMS};
+use super::templates::{self, AGGREGATES, ANY, COMPARISONS, POLYNOMIAL, SUMS, WIDE_AGGREGATES};
 use crate::sql::{Expr, Form, Kind, Parameter, Type};
 
 const MAX_PARAMETERS: usize = 3;
@@ -35,10 +35,14 @@ impl Random {
         let templates = match kind {
             Kind::Number if self.as_a_tariff() => POLYNOMIAL,
             _ if self.chance(20) => ANY,
-            _ => templates::returning(kind),
+            _ => self.templates(kind),
         };
         let template = self.weighted(templates);
         Expr::call(kind, template, self.arguments(scope, template, kind, depth - 1))
+    }
+
+    fn templates(&mut self, kind: Kind) -> templates::Templates {
+        if self.widely(12) { templates::widely_returning(kind) } else { templates::returning(kind) }
     }
 
     /// An operand of any kind, or a call on operands of that kind. It is never a bare constant.
@@ -58,7 +62,8 @@ impl Random {
             return self.constant(Kind::Boolean, &[]);
         }
         if depth > 0 && self.chance(30) {
-            let template = self.weighted(templates::returning(Kind::Boolean));
+            let templates = self.templates(Kind::Boolean);
+            let template = self.weighted(templates);
             return Expr::call(Kind::Boolean, template, self.arguments(scope, template, Kind::Boolean, depth - 1));
         }
         let subject = self.reading(scope, if depth > 0 { 25 } else { 0 });
@@ -101,6 +106,8 @@ impl Random {
             Kind::Number => Type::Numeric { precision: 20, scale: 6 },
             Kind::Date => Type::Date,
             Kind::Timestamp => Type::Timestamp,
+            Kind::Float => Type::Float8,
+            Kind::Zoned => Type::Timestamptz,
             Kind::Boolean | Kind::Text | Kind::Interval => return None,
         };
         let bound = if self.chance(25) {
@@ -118,7 +125,7 @@ impl Random {
     /// A bound that moves when its parameter is set to a value that is equal to the one that it had.
     fn bound_with_synonyms(&mut self, kind: Kind, samples: &[String]) -> Option<Expr> {
         let (ty, template) = match kind {
-            Kind::Date | Kind::Timestamp => (Type::Interval, "({x} + {v})"),
+            Kind::Date | Kind::Timestamp | Kind::Zoned => (Type::Interval, "({x} + {v})"),
             _ => (Type::AnyNumeric, *self.pick(&["({x} + length(CAST({n} AS text)) - 4)", "({x} + {n} / 3)"])),
         };
         let values = self.several(3..=5, |this| this.value(ty));
@@ -128,9 +135,11 @@ impl Random {
 
     pub(super) fn aggregate(&mut self, scope: &[Operand]) -> Expr {
         let options = if self.as_a_tariff() { SUMS } else { AGGREGATES };
+        let options = if self.widely(20) { WIDE_AGGREGATES } else { options };
         let (kind, template) = self.weighted(options);
         let template = format!("{template}{}", if self.chance(12) { " FILTER (WHERE {b})" } else { "" });
         let depth = self.weighted(&[(3, 0), (4, 1), (3, 2), (1, 3)]);
+        let depth = if self.widely(30) { 0 } else { depth };
         let arguments = self.arguments(scope, &template, kind, depth);
         Expr { kind, form: Form::Aggregate { template, arguments } }
     }
@@ -150,6 +159,8 @@ impl Random {
             Kind::Date => Type::Date,
             Kind::Timestamp => Type::Timestamp,
             Kind::Interval => Type::Interval,
+            Kind::Float => Type::Float8,
+            Kind::Zoned => Type::Timestamptz,
         };
         if self.chance(2) {
             return Expr::literal(kind, format!("CAST(NULL AS {ty})"));
@@ -173,11 +184,12 @@ impl Random {
         let declared = self.parameters.as_ref()?;
         let (count, known) = (declared.len(), declared.iter().find(|known| known.ty == ty).map(|p| p.name.clone()));
         let name = match known {
-            Some(name) if self.chance(30) => name,
+            Some(name) if self.chance(30) || self.widely(40) => name,
             _ if count == MAX_PARAMETERS => return None,
             _ => {
-                if matches!(ty.kind(), Kind::Integer | Kind::Number) {
-                    let rank = |value: &String| value.parse::<f64>().expect("a number");
+                if matches!(ty.kind(), Kind::Integer | Kind::Number | Kind::Float) {
+                    let rank =
+                        |value: &String| value.split('\'').find_map(|it| it.parse::<f64>().ok()).expect("a number");
                     values.sort_by(|a, b| rank(a).total_cmp(&rank(b)).then(a.cmp(b)));
                 } else {
                     values.sort();
@@ -186,7 +198,7 @@ impl Random {
                 let inside = &values[..values.len() - 1];
                 let domain = match self.between(0..=2) {
                     0 => Some(format!("IN ({})", inside.join(", "))),
-                    1 if !matches!(ty, Type::Text | Type::Interval) && !self.harsh => {
+                    1 if !matches!(ty, Type::Text | Type::Interval | Type::Timestamptz) && !self.harsh => {
                         Some(format!("BETWEEN {} AND {}", inside[0], inside[inside.len() - 1]))
                     }
                     _ => None,

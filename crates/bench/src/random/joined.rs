@@ -23,7 +23,94 @@ const VALUES: &[&str] = &[
     "coalesce((SELECT v_ FROM OTHER WHERE k_ = {x} ORDER BY v_ LIMIT 1), (SELECT min(v_) FROM OTHER))",
 ];
 
+/// PostgreSQL scans the other table for each changed row.
+const MAX_CORRELATED_PAIRS: usize = 300_000;
+/// Subqueries that name the other table `OTHER`, with no subquery in between, and read `{x}` and `{y}` of the changed
+/// row. They read `{y}` only inside an aggregate. `KEY` is a column of `{x}`'s kind, and `MATE` one of `{y}`'s.
+const CORRELATED_CONDITIONS: &[&str] = &[
+    "((SELECT count(*) FILTER (WHERE MATE <= {y}) FROM OTHER WHERE KEY = {x}) > 0)",
+    "((SELECT count(nullif(MATE, {y})) FROM OTHER WHERE KEY <= {x}) > 1)",
+    "(SELECT bool_or(MATE > {y}) FROM OTHER WHERE KEY = {x})",
+    "(EXISTS (SELECT 1 FROM OTHER WHERE MATE <= {y} AND KEY = {x}))",
+    "(NOT EXISTS (SELECT 1 FROM OTHER WHERE MATE < {y} AND KEY = {x}))",
+];
+/// New values, likewise. `VALUE` is a column of their kind.
+const CORRELATED_VALUES: &[&str] = &[
+    "(SELECT max(VALUE) FILTER (WHERE MATE <= {y}) FROM OTHER WHERE KEY = {x})",
+    "(SELECT min(CASE WHEN MATE <> {y} THEN VALUE END) FROM OTHER WHERE KEY >= {x})",
+];
+
 impl Random {
+    /// Gives the statement subqueries with correlated aggregates, in which columns have their tables' whole names.
+    pub(super) fn correlate(&mut self, statement: &mut Statement, class: &Class, table: &Table, tables: &[Table]) {
+        let may_read = |column: &&Column| class.by.as_ref().is_none_or(|by| by.contains(&column.name));
+        let readable: Vec<_> = table.columns.iter().filter(may_read).collect();
+        match statement {
+            Statement::Insert { columns, rows, selected, .. } => {
+                let source = self.pick(tables);
+                let readable: Vec<_> = source.columns.iter().collect();
+                let cells = table.columns.iter().map(|column| {
+                    let kind = column.ty.kind();
+                    // With only one column that may not fit, the statement's error does not depend on the rows' order.
+                    let is_computed = column.name == table.columns[1].name && !column.not_null;
+                    let value = is_computed.then(|| self.correlated_value(kind, source, &readable, tables)).flatten();
+                    value.map_or_else(|| self.pick(&column.samples).clone(), |value| value.to_string())
+                });
+                *rows = vec![cells.collect()];
+                *columns = Some(table.columns.iter().map(|column| column.name.clone()).collect());
+                *selected = Some(format!("{} WHERE {} <= 3", source.name, source.columns[0].name));
+                return;
+            }
+            Statement::Update { set, .. } if self.chance(70) => {
+                let value = &mut set[0].1;
+                *value = self.correlated_value(value.kind, table, &readable, tables).unwrap_or(value.clone());
+            }
+            _ => {}
+        }
+        let Some(filter) = statement.filter_mut() else { return };
+        filter.retain(cannot_fail);
+        filter.extend(
+            self.several(1..=2, |this| {
+                let template = *this.pick(CORRELATED_CONDITIONS);
+                let other = this.pick(tables);
+                this.correlated_call(Kind::Boolean, template, table, &readable, other)
+            })
+            .into_iter()
+            .flatten(),
+        );
+    }
+
+    fn correlated_value(&mut self, kind: Kind, table: &Table, readable: &[&Column], tables: &[Table]) -> Option<Expr> {
+        let other = self.pick(tables);
+        let value = self.ordered_column(other, kind)?;
+        let template = self.pick(CORRELATED_VALUES).replace("VALUE", &value.name);
+        self.correlated_call(kind, &template, table, readable, other)
+    }
+
+    fn correlated_call(
+        &mut self,
+        kind: Kind,
+        template: &str,
+        table: &Table,
+        readable: &[&Column],
+        other: &Table,
+    ) -> Option<Expr> {
+        if table.rows.len() * other.rows.len() > MAX_CORRELATED_PAIRS {
+            return None;
+        }
+        let is_itself = other.name == table.name;
+        let name = if is_itself { "other_" } else { &other.name };
+        let mut template = template.replace("OTHER", &format!("{} {}", other.name, if is_itself { name } else { "" }));
+        let mut arguments = Vec::new();
+        for word in ["MATE", "KEY"] {
+            let own = *self.pick(readable);
+            let column = self.ordered_column(other, own.ty.kind())?;
+            template = template.replace(word, &format!("{name}.{}", column.name));
+            arguments.push(Expr::column(own.ty.kind(), &table.name, &own.name));
+        }
+        Some(Expr::call(kind, template, arguments))
+    }
+
     /// Leaves the statement as it is if the tables have no fitting columns.
     pub(super) fn join_to_another(
         &mut self,
@@ -59,8 +146,7 @@ impl Random {
             Statement::Delete { joined, filter, .. } => (None, joined, filter),
             _ => return,
         };
-        // Whether a condition that can fail is tested before a join or after it depends on the plan.
-        filter.retain(|conjunct| !conjunct.to_string().contains(['+', '-', '*', '/', '%']));
+        filter.retain(cannot_fail);
         match (self.between(0..=9), set) {
             (0..=2, set) => {
                 // With several matches, PostgreSQL's choice of a value would depend on its plan.
@@ -81,4 +167,9 @@ impl Random {
             table.columns.iter().filter(|column| column.ty.kind() == kind && kind != Kind::Boolean).collect();
         (!fitting.is_empty()).then(|| *self.pick(&fitting))
     }
+}
+
+/// Whether a condition that can fail is tested before a join or after it depends on the plan.
+fn cannot_fail(conjunct: &Expr) -> bool {
+    !conjunct.to_string().contains(['+', '-', '*', '/', '%'])
 }

@@ -6,12 +6,19 @@
 //!
 //! Nor does it often write a sum of products over a star of key joins, or a statement that picks a single row. Those
 //! are what the fast paths are for, so a share of the cases are *tariffs*, which lean that way.
+//!
+//! A seed must go on drawing the case that it drew, or the tests would drift. So further shapes are drawn only for
+//! *wide* cases: more types, schemas, `LATERAL`, several windows, chains of left joins, and what is put over a capture.
 
+mod alter;
 mod data;
 mod expr;
+mod from;
 mod joined;
+mod over;
 mod query;
 mod scenario;
+mod subquery;
 mod templates;
 mod window;
 
@@ -30,11 +37,18 @@ pub struct Random {
     harsh: bool,
     tariff: bool,
     rarer_sql: bool,
+    wide: bool,
+    /// Whether the case is a tariff whose joins are left joins, with a class on every table.
+    chain: bool,
     /// Keys run from 1 to this, give or take the dangling ones.
     key_count: i64,
     names_given: usize,
     /// What the query being written may read.
-    sources: Vec<query::Readable>,
+    sources: Vec<from::Readable>,
+    /// What a correlated subquery that is being written may read of the queries around it.
+    outer: Vec<expr::Operand>,
+    /// The columns of every relation so far, from which outputs take their samples.
+    seen: Vec<expr::Operand>,
     /// The parameters that the query being written uses, or none if it may not have any.
     parameters: Option<Vec<Parameter>>,
 }
@@ -50,6 +64,10 @@ impl Random {
             harsh,
             tariff,
             rarer_sql: false,
+            wide: false,
+            chain: false,
+            outer: Vec::new(),
+            seen: Vec::new(),
             key_count,
             names_given: 0,
             sources: Vec::new(),
@@ -63,9 +81,16 @@ impl Random {
         self
     }
 
+    /// Makes the case a wide one.
+    pub fn widened(mut self) -> Random {
+        self.wide = true;
+        self.chain = self.tariff && self.chance(35);
+        self
+    }
+
     /// A query over `tables`, with classes on those that it reads.
     pub fn capture(&mut self, tables: &[Table]) -> Capture {
-        self.sources = tables.iter().map(query::Readable::table).collect();
+        self.sources = tables.iter().map(from::Readable::table).collect();
         self.parameters = self.chance(50).then(Vec::new);
         let query = self.outermost_query();
         let read: Vec<_> = tables.iter().filter(|table| query.reads(&table.name)).collect();
@@ -107,6 +132,11 @@ impl Random {
 
     fn rarely(&mut self, percent: u32) -> bool {
         self.rarer_sql && self.chance(percent)
+    }
+
+    /// Like [`Random::chance`] in a wide case. In any other it is false, and draws nothing.
+    pub fn widely(&mut self, percent: u32) -> bool {
+        self.wide && self.chance(percent)
     }
 
     fn fresh_name(&mut self, prefix: &str) -> String {

@@ -1,69 +1,32 @@
 //! Queries. A rough bound on rows travels with each relation, and keeps joins and subqueries small enough to rerun.
 
 use super::Random;
-use super::data::KEY_NAMES;
 use super::expr::Operand;
-use crate::sql::{Capture, Expr, Form, Item, Join, Kind, Order, Query, Relation, Select, Source, Table, Type};
+use super::from::{Body, Readable};
+use crate::sql::{Expr, Form, Item, Kind, Order, Query, Relation, Select, Source, Type};
 
-const MAX_JOINED_ROWS: usize = 150_000;
-/// A correlated subquery may be run once for each row outside it.
-const MAX_CORRELATED_ROWS: usize = 2_000_000;
+pub(super) const MAX_JOINED_ROWS: usize = 150_000;
 const SET_OPERATORS: &[&str] = &["UNION", "UNION", "EXCEPT", "EXCEPT ALL", "INTERSECT", "INTERSECT ALL"];
-const QUANTIFIED: &[&str] = &["({x} < ANY ({query}))", "({x} >= ALL ({query}))", "({x} <> ANY ({query}))"];
 const GROUPING_SETS: &[&str] =
     &["ROLLUP ({keys})", "CUBE ({keys})", "GROUPING SETS ({keys})", "GROUPING SETS (({keys}), ())"];
 pub(super) const DIRECTIONS: &[(u32, &str)] = &[(5, ""), (4, " DESC"), (1, " NULLS FIRST"), (1, " DESC NULLS LAST")];
 
-/// Something that `FROM` can name.
-#[derive(Clone)]
-pub(super) struct Readable {
-    source: Source,
-    /// Each column's name, kind and samples.
-    columns: Vec<(String, Kind, Vec<String>)>,
-    rows: usize,
-}
-
-impl Readable {
-    pub(super) fn table(table: &Table) -> Readable {
-        let columns = table.columns.iter().map(|c| (c.name.clone(), c.ty.kind(), c.samples.clone())).collect();
-        Readable { source: Source::Named(table.name.clone()), columns, rows: table.rows.len() }
-    }
-
-    fn of(query: &Query, source: Source, rows: usize) -> Readable {
-        let column = |item: &Item| Some((item.alias.clone()?, item.expr.kind, Vec::new()));
-        Readable { source, columns: query.selects[0].items.iter().filter_map(column).collect(), rows }
-    }
-
-    /// Its columns, as a query that gives it this alias names them.
-    fn operands(&self, alias: &str) -> Vec<Operand> {
-        let operand = |(name, kind, samples): &(String, Kind, Vec<String>)| Operand {
-            expr: Expr::column(*kind, alias, name),
-            samples: samples.clone(),
-        };
-        self.columns.iter().map(operand).collect()
-    }
-}
-
-/// A `SELECT` whose `FROM` and `WHERE` are written.
-struct Body {
-    select: Select,
-    scope: Vec<Operand>,
-    rows: usize,
-}
-
 impl Random {
-    /// A query over `capture` alone, if any of its columns has an alias.
-    pub fn query_over(&mut self, capture: &Capture) -> Option<Query> {
-        let readable = Readable::of(&capture.query, Source::Named(capture.name.clone()), MAX_JOINED_ROWS / 10);
-        self.sources = vec![readable];
-        (!self.sources[0].columns.is_empty()).then(|| self.query(0, true).0)
+    /// The query's outputs that have an alias. In a wide case each has the samples of a column that it reads.
+    pub(super) fn outputs(&self, query: &Query, source: Source, rows: usize) -> Readable {
+        let samples = |expr: &Expr| {
+            let read = self.seen.iter().find(|seen| seen.expr.kind == expr.kind && expr.parts().contains(&&seen.expr));
+            read.filter(|_| self.wide).map(|read| read.samples.clone()).unwrap_or_default()
+        };
+        let column = |item: &Item| Some((item.alias.clone()?, item.expr.kind, samples(&item.expr)));
+        Readable { source, columns: query.selects[0].items.iter().filter_map(column).collect(), rows }
     }
 
     pub(super) fn outermost_query(&mut self) -> Query {
         let mut with = Vec::new();
-        for _ in 0..self.weighted(&[(85, 0), (12, 1), (3, 2)]) {
+        for _ in 0..self.weighted(&[(85, 0), (12, 1), (3, 2)]) + usize::from(self.widely(15)) {
             let (name, (query, rows)) = (self.fresh_name("w"), self.query(0, false));
-            let readable = Readable::of(&query, Source::Named(name.clone()), rows);
+            let readable = self.outputs(&query, Source::Named(name.clone()), rows);
             self.sources.extend([readable.clone(), readable]);
             with.push((name, query));
         }
@@ -81,7 +44,7 @@ impl Random {
     }
 
     /// A query with up to `nesting` levels of queries inside it, and a bound on its rows.
-    fn query(&mut self, nesting: usize, outermost: bool) -> (Query, usize) {
+    pub(super) fn query(&mut self, nesting: usize, outermost: bool) -> (Query, usize) {
         if nesting > 0 && self.chance(8) {
             return self.first_of_sorted(nesting - 1);
         }
@@ -104,7 +67,8 @@ impl Random {
             {
                 select.distinct_on = vec![query.order_by[0].column];
             }
-            if !outermost {
+            // Over a sorted capture or view, `DISTINCT ON` would break ties by that order.
+            if !outermost || self.wide && !query.selects[0].distinct_on.is_empty() {
                 query.break_ties();
             }
             if !outermost || self.chance(45) {
@@ -124,7 +88,7 @@ impl Random {
             sorted.break_ties();
         }
         let (name, alias) = (self.fresh_name("w"), self.fresh_name("r"));
-        let scope = Readable::of(&sorted, Source::Named(name.clone()), rows).operands(&alias);
+        let scope = self.outputs(&sorted, Source::Named(name.clone()), rows).operands(&alias);
         let (source, with) = if self.chance(50) {
             (Source::Named(name.clone()), vec![(name, sorted)])
         } else {
@@ -140,7 +104,7 @@ impl Random {
         (Query { with, limit: Some(self.limit()), ..Query::of(select) }, rows)
     }
 
-    fn limit(&mut self) -> Expr {
+    pub(super) fn limit(&mut self) -> Expr {
         let counts = ["0", "1", "2", "3", "5", "10", "100"].map(String::from);
         // No other parameter is a smallint, so none that may be negative is taken for this one.
         let parameter = if self.chance(40) { self.parameter(Type::Smallint, counts.to_vec()) } else { None };
@@ -177,7 +141,7 @@ impl Random {
         }
         let has_subquery = |expr: &Expr| expr.subqueries().next().is_some();
         if kinds.is_none() && !exprs.iter().chain(scope.iter().map(|operand| &operand.expr)).any(has_subquery) {
-            if self.chance(20) {
+            if self.chance(20) || !self.tariff && self.widely(15) {
                 exprs.extend(self.window_calls(&scope, &exprs));
             } else if self.chance(4) {
                 let arguments = vec![self.expr(&scope, Kind::Integer, 0)];
@@ -223,186 +187,4 @@ impl Random {
         }
         outputs
     }
-
-    fn body(&mut self, nesting: usize, max_rows: usize) -> Body {
-        let mut body = Body { select: Select::default(), scope: Vec::new(), rows: 1 };
-        let commas = self.chance(15);
-        for place in 0..self.weighted(&[(7, 1), (9, 2), (4, 3), (1, 4)]) {
-            let in_turn = self.sources.get(place).cloned().filter(|next| next.rows <= max_rows && self.as_a_tariff());
-            let readable = in_turn.unwrap_or_else(|| self.readable(nesting, max_rows));
-            let keyed = self.as_a_tariff() || self.chance(88);
-            let joined_rows = (body.rows * readable.rows / if keyed { 3 } else { 1 }).max(body.rows).max(readable.rows);
-            if place > 0 && joined_rows > max_rows {
-                break;
-            }
-            let alias = self.fresh_name("r");
-            let columns = readable.operands(&alias);
-            let mut relation = Relation::new(readable.source, alias);
-            if place > 0 {
-                self.join(&mut relation, &body, &columns, keyed, commas);
-            }
-            if commas {
-                body.select.filter.append(&mut relation.on);
-            }
-            body.select.from.push(relation);
-            body.scope.extend(columns);
-            body.rows = joined_rows;
-        }
-        for _ in 0..self.weighted(&[(10, 0), (9, 1), (2, 2), (1, 3)]) {
-            let condition = self.mild_condition(&body.scope, 2);
-            body.select.filter.push(condition);
-        }
-        if self.chance(50) {
-            body.select.filter.extend(self.threshold(&body.scope));
-        }
-        if nesting > 0 && self.chance(35) {
-            let condition = self.subquery_condition(&body.scope, Some(body.rows), nesting - 1);
-            body.select.filter.push(condition);
-        }
-        body
-    }
-
-    fn readable(&mut self, nesting: usize, max_rows: usize) -> Readable {
-        if nesting > 0 && self.chance(30) {
-            let (query, rows) = self.query(nesting - 1, false);
-            return Readable::of(&query, Source::Query(query.clone()), rows);
-        }
-        let smallest = self.sources.iter().map(|source| source.rows).min().unwrap_or_default();
-        let fitting: Vec<_> = self.sources.iter().filter(|s| s.rows <= max_rows.max(smallest)).cloned().collect();
-        self.pick(&fitting).clone()
-    }
-
-    fn join(&mut self, relation: &mut Relation, left: &Body, right: &[Operand], keyed: bool, commas: bool) {
-        if !commas {
-            relation.join = self.weighted(&[(2, Join::Inner), (1, Join::Left)]);
-            if self.rarely(35) {
-                relation.join = if keyed { *self.pick(&[Join::Right, Join::Full]) } else { Join::Right };
-            }
-            let shared = *self.pick(&KEY_NAMES);
-            let count = |scope: &[Operand]| scope.iter().filter(|operand| column_name(operand) == shared).count();
-            if keyed && count(&left.scope) == 1 && count(right) == 1 && self.chance(20) {
-                relation.using = Some(shared.into());
-                return;
-            }
-        }
-        if let (true, Some(id)) = (self.as_a_tariff(), right.iter().find(|key| column_name(key) == KEY_NAMES[0])) {
-            let foreign: Vec<_> = left.scope.iter().filter(|key| column_name(key) != KEY_NAMES[0]).cloned().collect();
-            relation.on.extend(self.link(&foreign, std::slice::from_ref(id), "="));
-            return;
-        }
-        let operators = if keyed { &["="; 2][..self.weighted(&[(15, 1), (1, 2)])] } else { &["<"][..] };
-        for operator in operators {
-            relation.on.extend(self.link(&left.scope, right, operator));
-        }
-        if self.chance(25) {
-            relation.on.push(self.mild_condition(&[&left.scope, right, right].concat(), 1));
-        }
-    }
-
-    /// Compares something of `left` with something of `right`: most often their keys.
-    fn link(&mut self, left: &[Operand], right: &[Operand], operator: &str) -> Option<Expr> {
-        let keys = |scope: &[Operand]| -> Vec<_> {
-            scope.iter().filter(|operand| KEY_NAMES.contains(&column_name(operand))).cloned().collect()
-        };
-        let narrow = self.chance(93);
-        let [left, right] = [left, right].map(|side| match keys(side) {
-            keys if narrow && !keys.is_empty() => keys,
-            _ => side.to_vec(),
-        });
-        let numeric = |operand: &Operand| matches!(operand.expr.kind, Kind::Integer | Kind::Number);
-        let pairs = itertools::iproduct!(&left, &right);
-        let pairs: Vec<_> = pairs.filter(|(a, b)| a.expr.kind == b.expr.kind || numeric(a) && numeric(b)).collect();
-        let (a, b) = if pairs.is_empty() { return None } else { *self.pick(&pairs) };
-        let mut sides = [a.expr.clone(), b.expr.clone()];
-        if numeric(a) && self.chance(12) {
-            let shift = self.constant(Kind::Integer, &["1".into()]);
-            sides[0] =
-                Expr::call(a.expr.kind, *self.pick(&["({x} + {i})", "({x} % 3 + {i})"]), [a.expr.clone(), shift]);
-        }
-        sides.rotate_left(self.between(0..=1));
-        Some(Expr::call(Kind::Boolean, format!("({{x}} {operator} {{x}})"), sides))
-    }
-
-    /// `EXISTS`, `IN` or a comparison with a scalar subquery. It may be correlated if the outer rows are given.
-    fn subquery_condition(&mut self, scope: &[Operand], outer_rows: Option<usize>, nesting: usize) -> Expr {
-        let (outer, rows) = outer_rows.map_or((&[][..], 1), |rows| (scope, rows));
-        let shape = self.between(0..=2);
-        let condition = if shape == 0 {
-            let scalar = self.scalar_subquery(outer, rows, nesting);
-            let subject = self.expr(scope, scalar.kind, 1);
-            Expr::call(Kind::Boolean, *self.pick(&["({x} < {x})", "({x} >= {x})", "({x} = {x})"]), [subject, scalar])
-        } else {
-            let exists = shape == 1;
-            let Body { mut select, scope: inner, .. } =
-                self.correlated(outer, rows, nesting, if exists { 92 } else { 25 });
-            let (template, arguments, expr) = match self.link(scope, &inner, "=").filter(|_| !exists) {
-                Some(link) => {
-                    let mut sides = link.arguments().to_vec();
-                    let is_inner = |side: &Expr| side.parts().iter().any(|part| inner.iter().any(|o| o.expr == **part));
-                    sides.sort_by_key(is_inner);
-                    let member = sides.remove(1);
-                    let usual = self.weighted(&[(2, "({x} IN ({query}))"), (1, "({x} NOT IN ({query}))")]);
-                    (if self.rarely(30) { *self.pick(QUANTIFIED) } else { usual }, sides, member)
-                }
-                None => (
-                    *self.pick(&["EXISTS ({query})", "(NOT EXISTS ({query}))"]),
-                    vec![],
-                    Expr::literal(Kind::Integer, "1"),
-                ),
-            };
-            if !arguments.is_empty() && self.chance(20) {
-                select.group_by = vec![expr.clone()];
-                let aggregate = self.aggregate(&inner).into();
-                select.having = vec![self.condition(&[aggregate], 0)];
-            }
-            select.items = vec![Item { expr, alias: None }];
-            Expr {
-                kind: Kind::Boolean,
-                form: Form::Subquery { template: template.into(), arguments, query: Query::of(select).into() },
-            }
-        };
-        if self.chance(30) {
-            Expr::call(Kind::Boolean, "({b} OR {b})", [condition, self.condition(scope, 0)])
-        } else {
-            condition
-        }
-    }
-
-    fn scalar_subquery(&mut self, outer: &[Operand], outer_rows: usize, nesting: usize) -> Expr {
-        let Body { select, scope, .. } = self.correlated(outer, outer_rows, nesting, 60);
-        let mut query = Query::of(select);
-        let expr = if self.chance(85) {
-            self.aggregate(&scope)
-        } else {
-            // Without the limit it fails wherever it finds two rows, as it should.
-            if self.chance(70) {
-                query.order_by = vec![Order { column: 0, direction: self.weighted(DIRECTIONS) }];
-                query.limit = Some(Expr::literal(Kind::Integer, "1"));
-            }
-            self.reading(&scope, 20).expr
-        };
-        let kind = expr.kind;
-        query.selects[0].items = vec![Item { expr, alias: None }];
-        Expr { kind, form: Form::Subquery { template: "({query})".into(), arguments: Vec::new(), query: query.into() } }
-    }
-
-    /// The body of a subquery, which with the given chance reads `outer` in its `WHERE`.
-    fn correlated(&mut self, outer: &[Operand], outer_rows: usize, nesting: usize, percent: u32) -> Body {
-        let max_rows = (MAX_CORRELATED_ROWS / outer_rows.max(1)).min(MAX_JOINED_ROWS);
-        let mut body = self.body(nesting, max_rows);
-        if !outer.is_empty() && body.rows <= max_rows && self.chance(percent) {
-            let operator = self.weighted(&[(8, "="), (1, "<"), (1, "<>")]);
-            body.select.filter.extend(self.link(outer, &body.scope, operator));
-            if self.chance(20) {
-                let condition = self.mild_condition(&[outer, &body.scope].concat(), 1);
-                body.select.filter.push(condition);
-            }
-        }
-        body
-    }
-}
-
-/// The name of a column, or nothing for another operand.
-fn column_name(operand: &Operand) -> &str {
-    if let Form::Column { name, .. } = &operand.expr.form { name } else { "" }
 }

@@ -15,14 +15,20 @@ impl Random {
     pub(super) fn classes(&mut self, tables: &[&Table], query: &Query) -> Vec<Class> {
         let text = query.to_string();
         let count = self.weighted(&[(4, 1), (5, 2), (5, 3), (3, 4), (2, 6)]);
-        self.several(count..=count, |this| {
+        let mut classes = self.several(count..=count, |this| {
             let table = *this.pick(tables);
             // Mostly on columns that the query reads, since only a change to those can show.
             let read = table.columns.iter().filter(|column| text.contains(&format!(".{}", column.name)));
             let read: Vec<_> = read.cloned().collect();
             let settable = if read.is_empty() || this.chance(25) { &table.columns } else { &read };
             this.class(table, settable)
-        })
+        });
+        for table in tables {
+            if self.chain && self.chance(80) || self.widely(15) {
+                classes.push(Class { table: table.name.clone(), action: Action::Delete, by: None, scope: None });
+            }
+        }
+        classes
     }
 
     /// One to five statements.
@@ -40,6 +46,8 @@ impl Random {
             let mut statement = this.statement(&class, table);
             if this.chance(JOINED_PERCENT) {
                 this.join_to_another(&mut statement, &class, table, tables);
+            } else if this.widely(JOINED_PERCENT) {
+                this.correlate(&mut statement, &class, table, tables);
             }
             statement
         })

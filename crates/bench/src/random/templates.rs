@@ -1,7 +1,7 @@
 //! The operators, functions and aggregates that queries are made of, each with its weight.
 //!
 //! A hole's letter gives its argument's kind: `b`oolean, `i`nteger, `n`umber, `t`ext, `d`ate, time`s`tamp,
-//! inter`v`al, or `x` for the result's own. `I` and `N` are divisors, which are mostly kept from being zero.
+//! inter`v`al, `f`loat, `z`oned, or `x` for the result's own. `I` and `N` are divisors, which are mostly kept from being zero.
 
 use crate::sql::Kind;
 
@@ -165,6 +165,33 @@ const TIMESTAMP: Templates = &[
 
 const INTERVAL: Templates = &[(2, "({v} + {v})"), (1, "({v} * 2)"), (1, "(- {v})")];
 
+/// `+ 0` keeps a result from being -0, which equals 0, so that it would be open which of them a group keeps.
+const FLOAT: Templates = &[
+    (4, "({f} + {f})"),
+    (2, "({f} - {f})"),
+    (3, "({f} * {f} + 0)"),
+    (2, "({f} * {n} + 0)"),
+    (2, "({f} / {I} + 0)"),
+    (1, "abs({f})"),
+    (1, "(round({f}) + 0)"),
+    (1, "(floor({f}) + 0)"),
+    (1, "sqrt(abs({f}))"),
+    (1, "CAST({n} AS float8)"),
+    (1, "CAST({i} AS real)"),
+    (1, "date_part('epoch', {z})"),
+];
+
+const ZONED: Templates = &[
+    (2, "date_trunc('day', {z})"),
+    (1, "date_trunc('month', {z})"),
+    (2, "({z} + {v})"),
+    (1, "({z} - INTERVAL '90 minutes')"),
+    (1, "({z} + (now() - now()))"),
+    (2, "({s} AT TIME ZONE 'Europe/Paris')"),
+    (1, "CAST({s} AS timestamptz)"),
+    (1, "CAST({d} AS timestamptz)"),
+];
+
 pub(super) const COMPARISONS: Templates = &[
     (5, "({x} = {x})"),
     (5, "({x} <> {x})"),
@@ -218,11 +245,47 @@ pub(super) const AGGREGATES: &[(u32, (Kind, &str))] = &[
     (1, (Kind::Text, "string_agg(DISTINCT {t}, '/')")),
 ];
 
+/// No sum of floats is among them, since its digits depend on the order of the rows.
+pub(super) const WIDE_AGGREGATES: &[(u32, (Kind, &str))] = &[
+    (6, (Kind::Number, "max({n})")),
+    (4, (Kind::Number, "min({n})")),
+    (4, (Kind::Integer, "max({i})")),
+    (2, (Kind::Float, "max({f})")),
+    (1, (Kind::Float, "min({f})")),
+    (1, (Kind::Integer, "count(DISTINCT {f})")),
+    (2, (Kind::Zoned, "max({z})")),
+    (1, (Kind::Boolean, "bool_and({b})")),
+    (1, (Kind::Boolean, "bool_or({b})")),
+];
+
+/// What wide cases have besides. The data is far from `now()`, so the two servers' clocks give one answer.
+pub(super) fn widely_returning(kind: Kind) -> Templates {
+    match kind {
+        Kind::Boolean => &[
+            (2, "({z} < now())"),
+            (1, "({s} > now() - INTERVAL '20 years')"),
+            (1, "({d} <= current_date)"),
+            (1, "({z} >= {s})"),
+            (1, "({z} < {d})"),
+            (2, "({f} < {n})"),
+            (1, "({f} >= {i})"),
+        ],
+        Kind::Integer => &[(1, "CAST(least(abs({f}), 1000) AS integer)"), (1, "CAST({z} < now() AS integer)")],
+        Kind::Number => &[(1, "CAST(least(abs({f}), 1e9) AS numeric)"), (1, "extract(hour FROM {z})")],
+        Kind::Text => &[(2, "CAST({f} AS text)"), (2, "CAST({z} AS text)"), (1, "substr({t}, '2')")],
+        Kind::Date => &[(1, "CAST({z} AS date)")],
+        Kind::Timestamp => &[(1, "({z} AT TIME ZONE 'America/New_York')"), (1, "CAST({z} AS timestamp)")],
+        Kind::Float | Kind::Zoned | Kind::Interval => returning(kind),
+    }
+}
+
 pub(super) fn returning(kind: Kind) -> Templates {
     match kind {
         Kind::Boolean => BOOLEAN,
         Kind::Integer => INTEGER,
         Kind::Number => NUMBER,
+        Kind::Float => FLOAT,
+        Kind::Zoned => ZONED,
         Kind::Text => TEXT,
         Kind::Date => DATE,
         Kind::Timestamp => TIMESTAMP,
@@ -235,6 +298,8 @@ pub(super) fn kind_of_hole(hole: &str, result: Kind) -> Kind {
         "b" => Kind::Boolean,
         "i" | "I" => Kind::Integer,
         "n" | "N" => Kind::Number,
+        "f" => Kind::Float,
+        "z" => Kind::Zoned,
         "t" => Kind::Text,
         "d" => Kind::Date,
         "s" => Kind::Timestamp,

@@ -32,19 +32,33 @@ const EXCLUSIONS: &[(u32, &str)] =
     &[(12, ""), (1, " EXCLUDE CURRENT ROW"), (1, " EXCLUDE GROUP"), (1, " EXCLUDE TIES")];
 
 impl Random {
-    /// One or two calls over `scope`, for a `SELECT` whose other outputs are `shown`.
+    /// Calls over `scope`, for a `SELECT` whose other outputs are `shown`.
+    ///
+    /// Only one of their windows tells peers apart. If two did, duplicate rows could pair their results up in any way.
     pub(super) fn window_calls(&mut self, scope: &[Operand], shown: &[Expr]) -> Vec<Expr> {
+        let scope = &[scope, &self.outer].concat();
+        let mut others = Vec::new();
+        while self.widely(40) {
+            others.extend(self.calls_of_one_window(scope, None));
+        }
+        let shown = shown.iter().chain(others.iter().flat_map(Expr::arguments)).cloned().collect_vec();
+        [self.calls_of_one_window(scope, Some(&shown)), others].concat()
+    }
+
+    /// One or two calls. They may tell peers apart only if it is given what else is `shown` of a row.
+    fn calls_of_one_window(&mut self, scope: &[Operand], shown: Option<&[Expr]>) -> Vec<Expr> {
         let partition = self.several(0..=2, |this| this.reading(scope, 15).expr);
         let order = self.several(0..=2, |this| (this.reading(scope, 15).expr, this.weighted(DIRECTIONS)));
         let argument = self.pick(scope).expr.clone();
-        let tie_breakers = shown.iter().chain([&argument]).map(|expr| (expr.clone(), ""));
+        let tie_breakers = shown.into_iter().flatten().chain([&argument]).map(|expr| (expr.clone(), ""));
         let total_order: Vec<_> = order.iter().cloned().chain(tie_breakers).collect();
         self.several(1..=2, |this| {
             let aggregates =
                 if matches!(argument.kind, Kind::Integer | Kind::Number) { OF_NUMBERS } else { OF_ANYTHING };
-            let functions = this.weighted(&[(1, OF_PEERS), (2, OF_ROWS), (4, aggregates)]);
+            let functions =
+                this.weighted(&[(1, OF_PEERS), (if shown.is_some() { 2 } else { 0 }, OF_ROWS), (4, aggregates)]);
             let (kind, function) = *this.pick(functions);
-            let is_total = functions == OF_ROWS || this.chance(30);
+            let is_total = functions == OF_ROWS || shown.is_some() && this.chance(30);
             let order = if is_total { &total_order } else { &order };
             let holes = |keyword: &str, holes: Vec<String>| match holes.is_empty() {
                 true => String::new(),
@@ -69,7 +83,9 @@ impl Random {
             _ if is_total => ("ROWS", "1", "3"),
             [Kind::Integer] if self.chance(70) => ("RANGE", "1", "10"),
             [Kind::Number] if self.chance(70) => ("RANGE", "0.5", "20"),
-            [Kind::Date | Kind::Timestamp] if self.chance(70) => ("RANGE", "INTERVAL '1 day'", "INTERVAL '45 days'"),
+            [Kind::Date | Kind::Timestamp | Kind::Zoned] if self.chance(70) => {
+                ("RANGE", "INTERVAL '1 day'", "INTERVAL '45 days'")
+            }
             _ => ("GROUPS", "1", "2"),
         };
         let exclusion = self.weighted(EXCLUSIONS);

@@ -15,9 +15,12 @@ pub enum Kind {
     Integer,
     /// Always `numeric`, since `round` of an integer would be a float.
     Number,
+    Float,
     Text,
     Date,
     Timestamp,
+    /// `timestamptz`.
+    Zoned,
     /// Only constants and parameters have it.
     Interval,
 }

@@ -10,4 +10,4 @@ mod table;
 pub use capture::{Action, Capture, Class, Parameter, Statement};
 pub use expr::{Expr, Form, Kind};
 pub use query::{Item, Join, Order, Query, Relation, Select, Source};
-pub use table::{Column, Table, Type};
+pub use table::{Alteration, Column, Table, Type};

@@ -4,7 +4,7 @@ use std::fmt;
 
 use itertools::Itertools;
 
-use super::Expr;
+use super::{Expr, Form};
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Query {
@@ -50,7 +50,9 @@ pub struct Item {
 pub struct Relation {
     pub join: Join,
     pub source: Source,
-    /// Unique in the whole query.
+    /// Whether it is a subquery that may read the relations before it.
+    pub lateral: bool,
+    /// Unique in the whole query. A table that goes by its own name has that here.
     pub alias: String,
     /// With neither this nor `using`, an inner join is a `CROSS JOIN` and an outer join is `ON true`.
     pub on: Vec<Expr>,
@@ -76,6 +78,12 @@ pub enum Source {
 impl Query {
     pub fn of(select: Select) -> Query {
         Query { selects: vec![select], ..Query::default() }
+    }
+
+    pub fn has_parameters(&self) -> bool {
+        let mut found = false;
+        self.clone().rewrite(&mut |expr| found |= matches!(expr.form, Form::Parameter(_)));
+        found
     }
 
     pub fn width(&self) -> usize {
@@ -139,7 +147,15 @@ impl Select {
 
 impl Relation {
     pub fn new(source: Source, alias: String) -> Relation {
-        Relation { join: Join::Comma, source, alias, on: Vec::new(), using: None }
+        Relation { join: Join::Comma, source, lateral: false, alias, on: Vec::new(), using: None }
+    }
+
+    /// The relation as `FROM` has it, without its join.
+    pub fn item(&self) -> String {
+        match &self.source {
+            Source::Named(name) if *name == self.alias => name.clone(),
+            source => format!("{}{source} {}", if self.lateral { "LATERAL " } else { "" }, self.alias),
+        }
     }
 }
 
@@ -163,7 +179,8 @@ impl fmt::Display for Select {
             write!(f, " DISTINCT ON ({})", self.distinct_on.iter().map(|place| place + 1).format(", "))?;
         }
         write!(f, " {}", self.items.iter().format(", "))?;
-        for (place, Relation { join, source, alias, on, using }) in self.from.iter().enumerate() {
+        for (place, relation @ Relation { join, on, using, .. }) in self.from.iter().enumerate() {
+            let item = relation.item();
             let on = on.iter().join(" AND ");
             let word = match join {
                 Join::Comma | Join::Inner => "JOIN",
@@ -172,11 +189,11 @@ impl fmt::Display for Select {
                 Join::Full => "FULL JOIN",
             };
             match (join, using) {
-                _ if place == 0 => write!(f, " FROM {source} {alias}")?,
-                (Join::Comma, _) => write!(f, ", {source} {alias}")?,
-                (_, Some(column)) => write!(f, " {word} {source} {alias} USING ({column})")?,
-                (Join::Inner, _) if on.is_empty() => write!(f, " CROSS JOIN {source} {alias}")?,
-                _ => write!(f, " {word} {source} {alias} ON {}", if on.is_empty() { "true" } else { &on })?,
+                _ if place == 0 => write!(f, " FROM {item}")?,
+                (Join::Comma, _) => write!(f, ", {item}")?,
+                (_, Some(column)) => write!(f, " {word} {item} USING ({column})")?,
+                (Join::Inner, _) if on.is_empty() => write!(f, " CROSS JOIN {item}")?,
+                _ => write!(f, " {word} {item} ON {}", if on.is_empty() { "true" } else { &on })?,
             }
         }
         clause(f, "WHERE", &self.filter, " AND ")?;

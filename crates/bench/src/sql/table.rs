@@ -19,12 +19,16 @@ pub enum Type {
         precision: usize,
         scale: usize,
     },
-    /// `numeric` without a scale, which tells 1.5 from 1.50. Like `Interval`, it is for parameters only.
+    /// `numeric` without a scale, which tells 1.5 from 1.50.
     AnyNumeric,
+    Real,
+    Float8,
     Text,
     Varchar(usize),
     Date,
     Timestamp,
+    Timestamptz,
+    /// For parameters only.
     Interval,
 }
 
@@ -49,12 +53,22 @@ pub struct Table {
     pub loads: usize,
 }
 
+/// Statements that define or redefine a table and then write to it, so that its definition shows in its rows.
+#[derive(Clone, Debug)]
+pub struct Alteration {
+    pub sql: String,
+    /// The table to read afterwards.
+    pub table: String,
+}
+
 impl Type {
     pub fn kind(self) -> Kind {
         match self {
             Type::Boolean => Kind::Boolean,
             Type::Smallint | Type::Integer | Type::Bigint => Kind::Integer,
             Type::Numeric { .. } | Type::AnyNumeric => Kind::Number,
+            Type::Real | Type::Float8 => Kind::Float,
+            Type::Timestamptz => Kind::Zoned,
             Type::Text | Type::Varchar(_) => Kind::Text,
             Type::Date => Kind::Date,
             Type::Timestamp => Kind::Timestamp,
@@ -82,6 +96,11 @@ impl Column {
 }
 
 impl Table {
+    /// The schema that its name has, if any.
+    pub fn schema(&self) -> Option<&str> {
+        self.name.split_once('.').map(|(schema, _)| schema)
+    }
+
     /// `CREATE TABLE` for whatif.
     pub fn create(&self) -> String {
         let placement = self.key.as_ref().map_or("REPLICATED".into(), |key| format!("BY ({key})"));

@@ -13,6 +13,7 @@ use language::{Answer, WhatIf};
 use statement::{Call, Scope};
 
 use super::question::Asker;
+use super::renamed::outline;
 use super::strategy;
 use crate::stored::Capture;
 
@@ -75,7 +76,7 @@ async fn among_statements(
     let leading = what_if.first(faulty.min(what_if.steps().len()));
     let captures = Capture::among(scope, names).into_iter().flatten();
     let mut refusals =
-        captures.filter_map(|(.., capture)| capture.admission(&leading.outline(&capture.declaration)).err());
+        captures.filter_map(|(_, found, capture)| capture.admission(&outline(scope, found, capture, &leading)).err());
     refusals.find(|refusal| refusal.code == Code::UNDECLARED).unwrap_or(error)
 }
 

@@ -14,7 +14,7 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use exact::Result;
-use language::{Declaration, Table, WhatIf};
+use language::{Declaration, Scenario, Table, WhatIf};
 use statement::{Renamed, Scope};
 use tables::{Entry, Found, PinnedTable, Transaction};
 
@@ -35,6 +35,15 @@ pub async fn follow_renames(scope: &mut Scope, transaction: &Transaction, scenar
 /// The capture's declaration, with its tables as statements name them now.
 pub(super) fn declaration_now<'a>(scope: &'a Scope, found: &Found, capture: &'a Capture) -> &'a Declaration {
     scope.renamed.get(&found.entry.table.name).map_or(&capture.declaration, |renamed| &renamed.declaration)
+}
+
+/// The scenario's [outline](WhatIf::outline), with its tables and columns as the capture knows them.
+pub(super) fn outline(scope: &Scope, found: &Found, capture: &Capture, what_if: &WhatIf) -> Scenario {
+    let mut outline = what_if.outline(declaration_now(scope, found, capture));
+    if let Some(renamed) = scope.renamed.get(&found.entry.table.name) {
+        outline.changes.iter_mut().for_each(|change| change.table = renamed.captured_names[&change.table].clone());
+    }
+    outline
 }
 
 async fn renamed(

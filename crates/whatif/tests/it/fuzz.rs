@@ -3,14 +3,13 @@
 use std::ops::Range;
 
 use bench::Campaign;
-use bench::fuzz::{self, Options, Step, Verdict, WAYS};
+use bench::fuzz::{self, Options, Shapes, Step, Verdict, WAYS};
 
 use crate::WHATIF;
 
-fn agrees_with_postgresql(nodes: usize, threads: usize, seeds: Range<u64>, with_changes: bool) {
+fn agrees_with_postgresql(nodes: usize, threads: usize, seeds: Range<u64>, shapes: Shapes) {
     let campaign = Campaign { binary: WHATIF.into(), nodes, threads, seeds };
-    let options =
-        Options { campaign, picky: false, max_alike: 1, with_changes, outer_percent: fuzz::OUTER_QUERY_PERCENT };
+    let options = Options { campaign, picky: false, max_alike: 1, shapes };
     let report = fuzz::run(&options, |finding| {
         println!("seed {}:\n{}", finding.seed, finding.psql_script);
         Ok(())
@@ -18,21 +17,31 @@ fn agrees_with_postgresql(nodes: usize, threads: usize, seeds: Range<u64>, with_
     let report = report.unwrap();
     assert_eq!(report.differences(), 0, "{report}");
     let changes = report.count(|step, verdict| step == Step::Change && *verdict == Verdict::SameRows);
-    assert!(!with_changes || changes >= report.cases, "too few changes were made:\n{report}");
+    assert!(!shapes.with_changes || changes >= report.cases, "too few changes were made:\n{report}");
     assert!(WAYS.iter().all(|way| report.ways.contains_key(way)), "a way was never taken:\n{report}");
 }
 
 #[test]
 fn random_scenarios_on_one_node() {
-    agrees_with_postgresql(1, 4, 0..600, false);
+    agrees_with_postgresql(1, 4, 0..600, Shapes::default());
 }
 
 #[test]
 fn random_scenarios_on_a_cluster() {
-    agrees_with_postgresql(5, 1, 600..700, false);
+    agrees_with_postgresql(5, 1, 600..700, Shapes::default());
 }
 
 #[test]
 fn random_changes_and_refreshes_on_a_cluster() {
-    agrees_with_postgresql(3, 2, 2000..2070, true);
+    agrees_with_postgresql(3, 2, 2000..2070, Shapes { with_changes: true, ..Shapes::default() });
+}
+
+#[test]
+fn wide_scenarios_on_one_node() {
+    agrees_with_postgresql(1, 4, 3000..3150, Shapes { wide: true, ..Shapes::default() });
+}
+
+#[test]
+fn wide_changes_on_one_node() {
+    agrees_with_postgresql(1, 2, 3150..3200, Shapes { wide: true, with_changes: true, ..Shapes::default() });
 }

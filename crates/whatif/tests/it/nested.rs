@@ -1,5 +1,6 @@
 //! Random queries in which subqueries, windows, outer and lateral joins, `WITH` and guards stand inside one another. Each
-//! must give PostgreSQL's rows: by itself, as a capture, and under a scenario. `NESTED_SEEDS=1000..50000` runs others.
+//! must give PostgreSQL's rows: by itself, as a capture, and under a scenario. `NESTED_SEEDS=1000..50000` runs others,
+//! and `NESTED_NODES=5` runs them on a cluster.
 
 use std::ops::Range;
 
@@ -151,11 +152,13 @@ fn seeds() -> Range<u64> {
 
 #[test]
 fn nested_queries_give_postgresqls_rows() {
-    let (service, oracle) = (Service::start(WHATIF, 1).unwrap(), Oracle::start().unwrap());
+    let nodes = std::env::var("NESTED_NODES").map_or(1, |count| count.parse().unwrap());
+    let (service, oracle) = (Service::start(WHATIF, nodes).unwrap(), Oracle::start().unwrap());
     let (mut ours, mut postgres) = (service.connect(0).unwrap(), Connection::to_oracle(&oracle).unwrap());
     ours.execute(TABLES).unwrap();
     postgres.execute(TABLES).unwrap();
     let mut failures = Vec::new();
+    let mut statement_count = 0;
     for seed in seeds() {
         let query = Writer { rng: StdRng::seed_from_u64(seed), aliases: 0, named: Vec::new() }.query(&[], 2, 2);
         if query.len() > QUERY_BYTES_MAX {
@@ -168,15 +171,21 @@ fn nested_queries_give_postgresqls_rows() {
         let captured = format!("CREATE OR REPLACE CAPTURE q AS {query} {ALLOW}; SELECT * FROM q");
         let asked = format!("WHAT IF ({SCENARIO}) SELECT * FROM q");
         for (sql, theirs) in [(&query, &baseline), (&captured, &baseline), (&asked, &changed)] {
-            // PostgreSQL's own errors here come of its plan: it may divide before the guard.
-            let Ok(theirs) = theirs else { break };
-            match ours.run(sql).unwrap_or_else(|error| panic!("{sql}: {error}\n{}", service.log_tail())) {
-                Ok(got) if got.compare(theirs, false) != Agreement::Different => continue,
-                Ok(got) => failures.push(format!("seed {seed}: {query}\n{sql}\n{got}\nPostgreSQL:\n{theirs}")),
-                Err(error) => failures.push(format!("seed {seed}: {query}\n{sql}\n{error}")),
+            statement_count += 1;
+            match (ours.run(sql).unwrap_or_else(|error| panic!("{sql}: {error}\n{}", service.log_tail())), theirs) {
+                (Ok(got), Ok(theirs)) if got.compare(theirs, false) != Agreement::Different => continue,
+                (Ok(got), Ok(theirs)) => {
+                    failures.push(format!("seed {seed}: {query}\n{sql}\n{got}\nPostgreSQL:\n{theirs}"))
+                }
+                (Err(error), _) if theirs.is_ok() || error.is_a_fault() => {
+                    failures.push(format!("seed {seed}: {query}\n{sql}\n{error}"))
+                }
+                // PostgreSQL's own errors here come of its plan: it may divide before the guard.
+                _ => {}
             }
             break;
         }
     }
+    println!("{statement_count} statements, {} failures", failures.len());
     assert!(failures.is_empty(), "{}", failures.join("\n\n"));
 }
