@@ -147,3 +147,37 @@ With `--nodes 3` (3,980 scenarios) and `--with-changes` (13,405) there was no di
 
 The test with changes had seeds 2000 to 2059. Once the generator drew floats, none of those was answered by a rerun, and the test's check
 of its own coverage failed. It now has ten more.
+
+## Wide cases
+
+The fuzzer had found none of the wrong answers of version 0.2. They lay in shapes that it did not draw, and `--wide` draws them. Without
+that option every seed draws the case that it drew before.
+
+| Where | What is drawn |
+|---|---|
+| Tables | `real`, `float8`, `timestamptz` and plain `numeric` columns; more empty tables; duplicate rows; tables of one name in several schemas, called by their whole names |
+| Queries | `LATERAL`; joins and windows that read an outer row; several windows; chains of left joins with a class on each table; views; `now()` |
+| Over a capture | filters, totals of few rows or none, subqueries, and limits and windows that rely on its order, in 45 of 100 scenarios |
+| Statements | subqueries with correlated aggregates in `UPDATE`, `DELETE` and `INSERT … SELECT`, supposed and (`--with-changes`) real |
+| Around them | renamed and swapped tables and columns between the capture and its scenarios; parameters bound without a type; `ALTER TABLE` and `CREATE TABLE … AS`, after which the table must be PostgreSQL's to the digit |
+
+The judge got no new excuse. It got stricter: `XX000` or a lost node is a difference even where PostgreSQL refuses the statement or takes too
+long over it. The probes see through `LATERAL`, a float can have a stand-in as any number can, and 1.0 in place of 1.00 counts as a change to a
+row. What has no one right answer is not drawn: sums of floats, -0, and two windows that both tell peers apart. So the fuzzer cannot
+find `two_windows_break_ties_apart`, where PostgreSQL may give either answer.
+
+### On version 0.2
+
+`whatif-bench fuzz --wide --binary whatif-0.2 --seed 6000000 --cases 400`, with 014bd24 as that program. Each seed was shrunk and read.
+
+| Seed | Bug |
+|---|---|
+| 6000010, 6000154 | `scenario_on_a_renamed_table_is_ignored`, for a table and for columns |
+| 6000050, 6000276 | `sorted_capture_loses_its_order_in_a_subquery`, under a window and under a limit |
+| 6000138 | `lateral_loses_its_left_side` |
+| 6000024, 6000176 | `parameter_has_a_type_for_each_use` |
+| 6000060 | `substr_takes_a_number_for_a_pattern` |
+| 6000018 | `floats_are_printed_with_other_digits` |
+| 6000087 | `schema_of_a_column_is_ignored` |
+| 6000091 | `aggregate_in_a_change_hides_columns`, which ends the node |
+| 6000173 | `window_keyed_by_outer_column_kills_every_node` |

@@ -179,6 +179,12 @@ impl<'a> Binder<'a> {
         Ok(Query { plan, fields })
     }
 
+    /// The fields of a `SELECT` that is not run. Nothing is computed, so no constant of it can fail.
+    pub fn fields(mut self, select: &Select) -> Result<Vec<Field>> {
+        self.typing.describing = true;
+        Ok(self.query(select)?.fields)
+    }
+
     /// The limits on complexity hold for each plan by itself.
     fn start_plan(&mut self) {
         self.complexity = Complexity::default();
