@@ -11,5 +11,5 @@ Class: wrong
 
 **Test.** `crates/whatif/tests/golden/wide_range_of_a_float_parameter.slt`.
 
-**Cost.** Such a capture has a term for each float beyond the range too. A capture that 0.2 made in this way keeps its
-wrong terms until it is refreshed.
+**Cost.** Such a capture has a term for each float beyond the range too. For what 0.2 made in this way, see
+`captures_of_0_2_keep_wrong_terms`.

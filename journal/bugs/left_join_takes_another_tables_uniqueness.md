@@ -12,5 +12,5 @@ handed out in order. But an answer changes which questions come next.
 
 **Test.** `crates/whatif/tests/golden/chain_of_left_joins.slt`.
 
-**Cost.** The query is planned once for each such question. A capture that 0.2 made in this way keeps its wrong terms
-until it is refreshed.
+**Cost.** The query is planned once for each such question. For what 0.2 made in this way, see
+`captures_of_0_2_keep_wrong_terms`.

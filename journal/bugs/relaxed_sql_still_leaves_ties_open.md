@@ -1,6 +1,6 @@
-# An explanation does not hold in PostgreSQL where relaxed SQL cannot name the order of a window's ties
+# An explanation did not hold in PostgreSQL where relaxed SQL could not name the order of a window's ties
 
-State: open
+State: mended
 Class: wrong
 
 **How it showed.** We explain a row with `n = 27`, and PostgreSQL numbers it 7. The window reads a sorted subquery that is
@@ -9,9 +9,14 @@ broken by another window's result.
 
 **Cause.** `language/src/bind/peers.rs` ends the order that it writes out at the first key without a name.
 
-**Fix.** None yet. `explanation_fails_on_rerun_with_tied_window` and
-`explanation_fails_where_a_window_inherits_a_hidden_order` name the keys of the other shapes, and do not reach these.
+**Fix.** Relaxed SQL numbers the rows of whichever item of `FROM` gives the order (`language/src/bind/items.rs`), and renames
+columns that share a name. That also serves `DISTINCT ON`, a limit or a subquery that has its order through a join, and the
+order of `VALUES`, a series or `UNION ALL`, which were all left open. Where a `SELECT` has several windows, we now order alike
+rows by their place in the earlier window, not by its result, and relaxed SQL ends each order with the rows' numbers or their group's keys.
+What is left is in `relaxed_sql_numbers_rows_too_coarsely`.
 
-**Test.** `bugs/open/wrong/relaxed_sql_still_leaves_ties_open.py`.
+**Test.** `an_inherited_order_is_named_wherever_it_comes_from` and `two_windows_take_alike_rows_in_one_order` in
+`crates/whatif/tests/it/relaxed_sql.rs`.
 
-**Cost.** None.
+**Cost.** Such relaxed SQL is longer. A window with `lag` or the like computes a `row_number` too if another follows. Rows
+that are alike may be paired otherwise with the results of two windows than before.

@@ -1,15 +1,16 @@
-# sources() gives both of two identical rows where a LIMIT is over a join or under an aggregate
+# sources() gave both of two identical rows where a LIMIT was over a join or under an aggregate
 
-State: open
+State: mended
 Class: wrong
 
 **How it showed.** `LIMIT 1` took one of two rows that were alike, and both were given as sources.
 
 **Cause.** There, `provenance/src/lineage.rs` traces rows by their values.
 
-**Fix.** None yet. `sources_gives_both_twins_under_a_limit` carries the row through the limit, but only in a plan without
-joins and aggregates.
+**Fix.** Where a limit, or a window that depends on the order of peers, sees a table's own rows, those that are equal are
+numbered, and its ties are broken by the rows that its input comes from (`provenance/src/twins.rs`). That also mends `DISTINCT ON`,
+a test of `row_number()`, and rows that differ only in columns which the query does not show.
 
-**Test.** `bugs/open/wrong/sources_gives_both_twins_over_a_join.py`.
+**Test.** `crates/whatif/tests/golden/sources_tell_twins_apart.slt`.
 
-**Cost.** None.
+**Cost.** For such a query, `sources()` sorts the traced table by all its columns, once for each time that it reads it.

@@ -7,8 +7,8 @@ Class: wrong
 
 **Cause.** Rows are traced by their values.
 
-**Fix.** Where each row of the result comes from one row of the table, that row is carried through the limit. Under a
-join or an aggregate, identical rows still stand or fall together: nothing tells which of them it was.
+**Fix.** Where each row of the result comes from one row of the table, that row is carried through the limit. For a
+join or an aggregate, see `sources_gives_both_twins_over_a_join`.
 
 **Test.** `crates/whatif/tests/golden/sources_are_only_what_fed.slt`.
 

@@ -1,6 +1,7 @@
 //! A capture, as its manifest holds it.
 
 use std::collections::BTreeSet;
+use std::sync::OnceLock;
 
 use algebra::{Plan, Source};
 use dataflow::{Batches, Executor, Input, Inputs};
@@ -12,11 +13,13 @@ use statement::{Call, Scope};
 use tables::{Body, Entry, Found, Kind};
 use whynot::Relaxations;
 
+use crate::review::Review;
+
 /// What a capture's manifest holds besides its relations.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Capture {
     pub query_text: String,
-    /// The query, bound but not optimised, for reruns.
+    /// The query, bound but not optimised, that the terms were made from. Reruns take [`Capture::query`].
     pub plan: Plan,
     pub fields: Vec<Field>,
     /// The limit that each field is declared with. Empty in a capture of whatif 0.2.
@@ -27,6 +30,9 @@ pub(crate) struct Capture {
     pub variables: Artefact<Variables>,
     /// Absent also where it is allowed, if its terms could not be computed.
     pub why_not: Option<WhyNot>,
+    /// Made when it is first read.
+    #[serde(skip)]
+    pub review: OnceLock<Review>,
 }
 
 /// Something that reads tables of terms, which are among a capture's relations.
@@ -73,7 +79,26 @@ pub(crate) struct Kept {
 impl Capture {
     /// Absent if the entry is no capture's.
     pub fn of(entry: &Entry) -> Result<Option<&Capture>> {
+        Ok(Capture::decoded(entry)?.inspect(|capture| _ = capture.review.get_or_init(|| Review::of(capture, entry))))
+    }
+
+    /// The same, but perhaps not yet reviewed.
+    pub fn decoded(entry: &Entry) -> Result<Option<&Capture>> {
         if let Body::Capture(_, encoded) = &entry.body { encoded.get().map(Some) } else { Ok(None) }
+    }
+
+    /// How far its terms can be trusted.
+    pub fn review(&self) -> &Review {
+        self.review.get().expect("it was reviewed when it was read")
+    }
+
+    /// Its query as this version binds it.
+    pub fn query(&self) -> &Plan {
+        self.review().rebound.as_ref().unwrap_or(&self.plan)
+    }
+
+    pub fn is_of_version_0_2(&self) -> bool {
+        self.declared.is_empty()
     }
 
     /// The capture of this name.
@@ -92,8 +117,8 @@ impl Capture {
     }
 
     /// Its definition, bound again over the tables as they were captured, by a binder that `adjust` has prepared.
-    pub fn bound_again(&self, found: &Found, adjust: for<'b> fn(Binder<'b>) -> Binder<'b>) -> Result<Definition> {
-        let origin = found.entry.origin().expect("it is a capture");
+    pub fn bound_again(&self, entry: &Entry, adjust: for<'b> fn(Binder<'b>) -> Binder<'b>) -> Result<Definition> {
+        let origin = entry.origin().expect("it is a capture");
         let at = origin.captured_at.digits().expect("it is a timestamp") as i64;
         let mut binder = adjust(Binder::new(&self.declaration.tables, &origin.arguments).at_time(at));
         let definition = CreateCapture::parse(&origin.over_tables).and_then(|create| binder.capture(&create));
@@ -101,8 +126,9 @@ impl Capture {
         definition.map_err(|error| Error { position: None, ..error })
     }
 
-    /// The classes that the scenario's text fits, or `WI001`.
+    /// The classes that the scenario's text fits, or `WI001`, which is also what terms that are in doubt give.
     pub fn admission<'a>(&'a self, scenario: &'a Scenario) -> Result<Admission<'a>> {
-        Admission::new(scenario, &self.declaration, &self.variables.content)
+        let admission = Admission::new(scenario, &self.declaration, &self.variables.content)?;
+        self.review().check(scenario).map(|()| admission)
     }
 }

@@ -10,9 +10,11 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use algebra::{Fresh, JoinKind, Plan, SortKey, Source, Sources};
+use algebra::{ColumnStatistics, Fresh, JoinKind, Plan, SortKey, Source, Sources};
 use exact::{Column, Expr, Function, Result, Type};
 use language::{FEEDS_NOTHING, Table};
+
+use crate::twins::Twins;
 
 /// The rows of `table` that fed the plan's, each as often as the table has it. The result is optimised.
 ///
@@ -20,14 +22,24 @@ use language::{FEEDS_NOTHING, Table};
 pub fn lineage(plan: &Plan, table: &Table, edited: impl Fn(Plan) -> Plan, sources: &Sources) -> Result<Plan> {
     let source = Source::Named(table.name.clone());
     let mut fresh = Fresh::after([plan]);
-    let row: Vec<_> = table.columns.iter().map(|column| fresh.column(column.ty)).collect();
+    let mut row: Vec<_> = table.columns.iter().map(|column| fresh.column(column.ty)).collect();
     let mut tracer = Tracer { source: &source, row: &row, fresh };
     if plan.contains(&|node| matches!(node, Plan::Limit { .. }))
         && let Some(rows) = tracer.carried(plan)
     {
         return algebra::optimize(edited(rows.keep(row)), sources);
     }
-    let branches = tracer.traced(plan, &BTreeSet::new());
+    let mut fresh = tracer.fresh;
+    let mut twins = Twins { table, fresh: &mut fresh };
+    let plan = twins.told_apart(plan.clone())?;
+    let mut sizes = sources.clone();
+    if twins.are_read_in(&plan) {
+        row.push(fresh.column(Type::Int8));
+        let twin_numbers = ColumnStatistics { distinct: 1, nullable: false, range: None };
+        sizes.entry(source.clone()).and_modify(|statistics| statistics.columns.push(twin_numbers));
+    }
+    let mut tracer = Tracer { source: &source, row: &row, fresh };
+    let branches = tracer.traced(&plan, &BTreeSet::new());
     let mut fresh = tracer.fresh;
 
     // A row may have fed several, and two rows may be the same. So the traced rows only pick among the table's own.
@@ -35,7 +47,6 @@ pub fn lineage(plan: &Plan, table: &Table, edited: impl Fn(Plan) -> Plan, source
     let fed: Vec<_> = row.iter().map(|column| fresh.column(column.ty)).collect();
     let to_own: HashMap<_, _> = row.iter().copied().zip(own.iter().copied()).collect();
     // What is known of the stored rows need not hold of the edited ones.
-    let mut sizes = sources.clone();
     for column in sizes.values_mut().flat_map(|statistics| &mut statistics.columns) {
         (column.nullable, column.range) = (true, None);
     }
@@ -59,6 +70,7 @@ pub fn lineage(plan: &Plan, table: &Table, edited: impl Fn(Plan) -> Plan, source
         false => Plan::Union { inputs, columns: fed.clone() },
     };
     let rows = rows.filter(vec![Expr::any(narrowing)]).join(JoinKind::Semi, traced, same(&own, &fed));
+    let rows = Twins { table, fresh: &mut fresh }.numbered(rows.keep(own[..table.columns.len()].to_vec()))?;
     algebra::optimize(edited(rows), sources)
 }
 
@@ -93,8 +105,8 @@ struct Tracer<'a> {
 }
 
 impl Tracer<'_> {
-    /// The plan with the table's row beside each of its own, if each comes from just one. Only so can a limit be seen to
-    /// take one of two rows that are alike.
+    /// The plan with the table's row beside each of its own, if each comes from just one. A limit is then seen to take one
+    /// of two rows that are alike, without the cost of numbering them.
     fn carried(&mut self, plan: &Plan) -> Option<Plan> {
         let input = match plan {
             Plan::Scan { .. } => return self.traced(plan, &BTreeSet::new()).pop(),

@@ -19,10 +19,12 @@
 //! | `search` | which sets to try |
 //! | `envelope` | a bound on many relaxed queries at once, which shows the operators of which every explanation has one |
 //! | `evidence` | further columns that tell what each operator held back |
+//! | `outline` | whether relaxed SQL binds to the plan that was searched |
 //! | `report` | the answer's rows, for a person |
 
 mod envelope;
 mod evidence;
+mod outline;
 mod report;
 mod search;
 mod switches;
@@ -34,6 +36,7 @@ use serde::{Deserialize, Serialize};
 
 pub use evidence::Findings;
 use evidence::{Clue, Gathering};
+pub use outline::Outline;
 pub use report::{Report, fields};
 pub use search::{Branch, Search, Set};
 

@@ -19,8 +19,6 @@ pub struct Report<'a> {
     pub relaxations: &'a Relaxations,
     /// Of the query, just bound.
     pub wording: &'a Wording,
-    /// Fails unless relaxed SQL is a query with these fields.
-    pub check: &'a (dyn Fn(&str) -> Result<()> + Sync),
     /// The query's.
     pub fields: &'a [Field],
     pub parameters: &'a [Parameter],
@@ -36,23 +34,33 @@ struct Ends<'a> {
 }
 
 impl Report<'_> {
+    /// The set's operators, each with its number, in the order of the query's text.
+    fn operators(&self, set: Set) -> Vec<(usize, &Operator)> {
+        let mut relaxed: Vec<_> =
+            self.relaxations.operators.iter().enumerate().filter(|(at, _)| set.contains(*at)).collect();
+        relaxed.sort_by_key(|(_, operator)| operator.position);
+        relaxed
+    }
+
+    /// The query with the set relaxed.
+    pub fn relaxed_sql(&self, set: Set) -> Result<String> {
+        let operators: Vec<_> = self.operators(set).into_iter().map(|(_, operator)| operator).collect();
+        self.wording.relaxed(&operators, self.parameters, self.values)
+    }
+
     /// The row for a set whose relaxed query has a matching row. If the set is empty, the row was never missing.
     ///
     /// Under a scenario there are fewer clues, and what the same set shows `before` it fills in.
     pub fn explanation(
         &self,
         set: Set,
+        sql: &str,
         findings: &Findings,
         before: Option<(&Relaxations, Findings)>,
-    ) -> Result<Vec<Value>> {
+    ) -> Vec<Value> {
         let (row, rank) = findings.first.as_ref().expect("the query has a matching row");
-        let mut relaxed: Vec<_> =
-            self.relaxations.operators.iter().enumerate().filter(|(at, _)| set.contains(*at)).collect();
-        relaxed.sort_by_key(|(_, operator)| operator.position);
-        let operators: Vec<&Operator> = relaxed.iter().map(|(_, operator)| *operator).collect();
-        let sql = self.wording.relaxed(&operators, self.parameters, self.values)?;
-        (self.check)(&sql)?;
-        let names: Vec<_> = operators.iter().map(|operator| json_string(&operator.name)).collect();
+        let relaxed = self.operators(set);
+        let names: Vec<_> = relaxed.iter().map(|(_, operator)| json_string(&operator.name)).collect();
         let sentences = relaxed.iter().flat_map(|(at, operator)| match operator.kind {
             OperatorKind::Limit => vec![self.about_limit(operator, *rank)],
             _ => {
@@ -71,7 +79,7 @@ impl Report<'_> {
             Set::EMPTY => ("present", "The row is in the result.".to_owned()),
             _ => ("explained", sentences.collect::<Vec<_>>().join("\n")),
         };
-        Ok([verdict, &format!("[{}]", names.join(", ")), &sql, &self.json(row), &detail].map(text).into())
+        [verdict, &format!("[{}]", names.join(", ")), sql, &self.json(row), &detail].map(text).into()
     }
 
     /// The row for a question that no set explains. For each of its conjuncts, `found` has the text, and whether some

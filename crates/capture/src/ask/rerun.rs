@@ -21,7 +21,8 @@ pub(super) async fn begin(call: &Call, asked: &Asked<'_>, undeclared: &Error, ha
         }
         _ => gone,
     };
-    asked.database.inputs(&asked.capture.plan).await.map_err(is_gone)?;
+    asked.capture.review().check_rerun()?;
+    asked.database.inputs(asked.capture.query()).await.map_err(is_gone)?;
     let hint = undeclared.hint.as_deref().unwrap_or_default();
     call.notice(format!("{}, so \"{}\" is rerun. {hint}", undeclared.message, asked.found.entry.table.name));
     metrics::counter!("whatif_reruns_total").increment(1);
@@ -37,14 +38,16 @@ pub(super) async fn begin(call: &Call, asked: &Asked<'_>, undeclared: &Error, ha
 /// An optimised plan for what is asked, and the tables that it reads.
 pub(super) async fn plan(asked: &Asked<'_>, is_gated: bool) -> Result<(Plan, Inputs)> {
     let Asked { capture, database, .. } = asked;
+    capture.review().check_rerun()?;
     let Some((table, condition)) = &asked.traced else {
-        let query = with_parameters(capture.plan.clone(), asked)?;
+        let query = with_parameters(capture.query().clone(), asked)?;
         let query = if is_gated { query.gated()? } else { query };
         let inputs = database.inputs(&query).await?;
         return Ok((algebra::optimize(database.edited(query), &statistics(&inputs))?, inputs));
     };
-    let query = with_parameters(capture.bound_again(asked.found, |binder| binder.for_tracing())?.query.plan, asked)?;
-    let mut inputs = database.inputs(&capture.plan).await?;
+    let query =
+        with_parameters(capture.bound_again(&asked.found.entry, |binder| binder.for_tracing())?.query.plan, asked)?;
+    let mut inputs = database.inputs(capture.query()).await?;
     inputs.extend(
         database.inputs(&Plan::Scan { source: algebra::Source::Named(table.name.clone()), columns: vec![] }).await?,
     );

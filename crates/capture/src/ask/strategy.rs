@@ -93,10 +93,10 @@ pub(super) async fn answer_keeping(
                 most_aggressive = plainer;
             }
             (Err(error), _) if error.code.may_depend_on_rows() && select.may_need_gates() => {
-                // Terms are computed without gates, so a capture that needs some is rerun, if its tables are there.
+                // The query as it was bound shows best which rows ask for a subquery. So it is rerun, if that can be.
                 for (asked, verdict) in asked.iter().zip(&mut verdicts) {
-                    let needs_rerun = verdict.valuation().is_some() && asked.capture.plan.has_failing_subquery();
-                    if needs_rerun && asked.database.inputs(&asked.capture.plan).await.is_ok() {
+                    let needs_rerun = verdict.valuation().is_some() && asked.capture.query().has_failing_subquery();
+                    if needs_rerun && asked.database.inputs(asked.capture.query()).await.is_ok() {
                         *verdict = Verdict::Rerun(None);
                     }
                 }
@@ -202,7 +202,7 @@ struct BoundSelect<'a> {
 impl BoundSelect<'_> {
     /// Whether an error may be that of a subquery which no row asks for.
     fn may_need_gates(&self) -> bool {
-        let mut plans = self.asked.iter().map(|asked| &asked.capture.plan).chain([self.plan]);
+        let mut plans = self.asked.iter().map(|asked| asked.capture.query()).chain([self.plan]);
         !self.is_gated && plans.any(Plan::has_failing_subquery)
     }
 
@@ -223,7 +223,8 @@ impl BoundSelect<'_> {
             } else {
                 let valuation = verdict.valuation().expect("it is no rerun");
                 let (mut route, declined) = self.route(asked, valuation, most_aggressive)?;
-                let plan = route.plan.take();
+                let needs_gates = self.is_gated && asked.capture.query().has_failing_subquery();
+                let plan = if needs_gates { provenance::gated(route.plan.take())? } else { route.plan.take() };
                 strategy = strategy.max(route.strategy);
                 methods.push(Method::Terms { route: Box::new(route), declined });
                 let inputs = asked.capture.polynomials.inputs(asked.found, plan.sources());

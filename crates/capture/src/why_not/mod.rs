@@ -11,19 +11,23 @@ mod trials;
 mod written;
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
 use algebra::Plan;
 use dataflow::{Batches, Executor, Input, Inputs, statistics};
 use exact::{Code, Error, Expr, Result, Value};
 use futures::TryStreamExt;
+use itertools::Itertools;
 use language::{Binder, Condition, Declaration, Name, Relaxable, WhatIf};
 use provenance::{Polynomials, Route, Valuation};
 use statement::{Call, Rows, Scope};
 use tables::Found;
+use term_executor::Batch;
 use whynot::{Findings, Purpose, Relaxations, Report, Set};
 
 use self::search::Searcher;
+use self::written::Searched;
 use crate::ask::{self, Asked};
 use crate::data_error::unless_about_data;
 use crate::stored::{Artefact, Capture, Kept};
@@ -55,7 +59,7 @@ pub async fn answer(call: &Call, scope: &Scope, name: &Name, what_if: &WhatIf, q
 
 async fn explanations(call: &Call, scope: &Scope, name: &Name, what_if: &WhatIf, question: Question) -> Result<Rows> {
     let (found, capture) = Capture::named(scope, name)?;
-    let Some(relaxable) = capture.bound_again(found, |binder| binder)?.why_not else {
+    let Some(relaxable) = capture.bound_again(&found.entry, |binder| binder)?.why_not else {
         return Err(Error::new(Code::UNDECLARED, format!("capture \"{}\" keeps nothing for WHY NOT", name.text))
             .with_hint("Capture it again with this line in ALLOW: WHY NOT"));
     };
@@ -78,17 +82,26 @@ async fn explanations(call: &Call, scope: &Scope, name: &Name, what_if: &WhatIf,
     let report = Report {
         relaxations,
         wording: &relaxable.source,
-        check: &|sql| written::check(sql, capture),
         fields: &capture.fields,
         parameters: &declaration.parameters,
         values: &values,
+    };
+    let searched = Searched {
+        call,
+        asked: &asked,
+        relaxations,
+        plan: &relaxable.plan,
+        values: &values,
+        question: &question.whole,
     };
 
     // An error of the query as it stands is the scenario's own.
     let findings = inquiry.findings(Set::EMPTY, &question.whole).await?;
     let mut rows = Vec::new();
     if findings.has_row() {
-        rows.push(report.explanation(Set::EMPTY, &findings, None)?);
+        let sql = report.relaxed_sql(Set::EMPTY)?;
+        searched.check(&sql, Set::EMPTY).await?;
+        rows.push(report.explanation(Set::EMPTY, &sql, &findings, None));
     } else {
         let with_switches = relaxations.declare(&capture.declaration);
         let explanations = Searcher::new(&inquiry, &question.whole, &with_switches).await?.run().await?;
@@ -98,7 +111,9 @@ async fn explanations(call: &Call, scope: &Scope, name: &Name, what_if: &WhatIf,
                 let findings = unless_about_data(baseline.findings(*set, &question.whole).await)?;
                 before = findings.map(|findings| (&*baseline.relaxations, findings));
             }
-            rows.push(report.explanation(*set, findings, before)?);
+            let sql = report.relaxed_sql(*set)?;
+            searched.check(&sql, *set).await?;
+            rows.push(report.explanation(*set, &sql, findings, before));
         }
         if let Some(size) = explanations.undecided_from {
             call.notice(report.cut_short(size, &mut rows)?);
@@ -117,6 +132,7 @@ struct Inquiry<'a> {
     reads: Reads<'a>,
     /// With the switches open.
     plan: Plan,
+    has_failing_subquery: bool,
     /// How many terms or rows that reads.
     terms: u64,
     /// The work of the search so far, in terms read.
@@ -145,9 +161,12 @@ impl<'a> Inquiry<'a> {
             };
             let Route { plan, terms, .. } = kept.polynomials.content.direct_route(valuation)?;
             let (relaxations, reads) = (Cow::Borrowed(&kept.relaxations), Reads::Terms(found, &kept.polynomials));
-            Ok(Some(Inquiry { call, relaxations, reads, plan, terms, spent: AtomicU64::new(0) }))
+            let has_failing_subquery = capture.query().has_failing_subquery();
+            Ok(Some(Inquiry { call, relaxations, reads, plan, has_failing_subquery, terms, spent: AtomicU64::new(0) }))
         };
-        let Some(why_not) = &capture.why_not else { return Ok(None) };
+        let Some(why_not) = capture.why_not.as_ref().filter(|_| !capture.review().doubts_why_not) else {
+            return Ok(None);
+        };
         let unchanged = Valuation::baseline(&capture.declaration);
         Ok(match under(&why_not.baseline, &unchanged)? {
             Some(baseline) if *valuation == unchanged => Some((baseline, None)),
@@ -166,7 +185,8 @@ impl<'a> Inquiry<'a> {
         let (relaxations, plan) = Relaxations::new(relaxable, declaration, &statistics(&inputs), Purpose::Baseline);
         let (plan, terms) = (asked.database.edited(plan), inputs.values().map(Input::rows).sum());
         let (relaxations, reads) = (Cow::Owned(relaxations), Reads::Tables(inputs));
-        Ok(Inquiry { call, relaxations, reads, plan, terms, spent: AtomicU64::new(0) })
+        let has_failing_subquery = asked.capture.query().has_failing_subquery();
+        Ok(Inquiry { call, relaxations, reads, plan, has_failing_subquery, terms, spent: AtomicU64::new(0) })
     }
 
     fn spend(&self, terms: u64) {
@@ -193,33 +213,50 @@ impl<'a> Inquiry<'a> {
         Ok(self.call.dataflow.run_or_gather(plan, inputs, executor).await?.batches)
     }
 
-    /// All rows of the query with `set` relaxed, each with its answers to the questions last.
-    async fn judged(&self, set: Set, questions: &[Expr]) -> Result<Batches> {
+    /// What `observe` makes of all rows of the query with `set` relaxed, each with its answers to the questions last.
+    async fn observed<T: Default>(
+        &self,
+        set: Set,
+        questions: &[Expr],
+        observe: impl Fn(&mut T, &Batch) + Sync,
+    ) -> Result<T> {
+        let observing = async |plan: Plan| {
+            let mut batches = self.run(self.relaxations.judged(plan, questions), &Inputs::new()).await?;
+            let mut seen = T::default();
+            while let Some(batch) = batches.try_next().await? {
+                observe(&mut seen, &batch);
+            }
+            Result::<T>::Ok(seen)
+        };
         // A condition that has lost its switch can now keep rows from what might fail on them, as it does in the query.
         let relaxed = ask::push_down(self.relaxations.relax(&self.plan, set)?);
-        self.run(self.relaxations.judged(relaxed, questions), &Inputs::new()).await
+        match observing(relaxed.clone()).await {
+            // It may be the error of a subquery that no row asks for.
+            Err(error) if error.code.may_depend_on_rows() && self.has_failing_subquery => {
+                observing(provenance::gated(relaxed)?).await
+            }
+            outcome => outcome,
+        }
     }
 
     async fn findings(&self, set: Set, question: &Expr) -> Result<Findings> {
-        let (mut batches, mut findings) =
-            (self.judged(set, std::slice::from_ref(question)).await?, Findings::default());
-        while let Some(batch) = batches.try_next().await? {
+        let observe = |findings: &mut Findings, batch: &Batch| {
             (0..batch.rows)
                 .for_each(|row| findings.observe(&self.relaxations, |column| batch.columns[column].value(row)));
-        }
-        Ok(findings)
+        };
+        self.observed(set, std::slice::from_ref(question), observe).await
     }
 
     /// For each part of a question, whether any row meets it when everything is relaxed.
     async fn parts_found(&self, parts: &[(String, Expr)]) -> Result<Vec<(String, bool)>> {
-        let (mut found, questions): (Vec<_>, Vec<_>) =
-            parts.iter().map(|(text, part)| ((text.clone(), false), part.clone())).unzip();
-        let mut batches = self.judged(self.relaxations.all(), &questions).await?;
-        while let Some(batch) = batches.try_next().await? {
-            for ((_, found), answers) in found.iter_mut().zip(&batch.columns[batch.columns.len() - parts.len()..]) {
-                *found |= (0..batch.rows).any(|row| answers.value(row) == Value::Bool(true));
-            }
-        }
-        Ok(found)
+        let questions: Vec<_> = parts.iter().map(|(_, part)| part.clone()).collect();
+        let observe = |found: &mut BTreeSet<usize>, batch: &Batch| {
+            let answers = batch.columns[batch.columns.len() - parts.len()..].iter();
+            found.extend(
+                answers.positions(|answers| (0..batch.rows).any(|row| answers.value(row) == Value::Bool(true))),
+            );
+        };
+        let found = self.observed(self.relaxations.all(), &questions, observe).await?;
+        Ok(parts.iter().enumerate().map(|(place, (text, _))| (text.clone(), found.contains(&place))).collect())
     }
 }

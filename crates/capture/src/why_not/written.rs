@@ -1,11 +1,16 @@
 //! Checking relaxed SQL before it is returned.
 
-use exact::{Error, Result};
+use algebra::Plan;
+use dataflow::{Executor, statistics};
+use exact::{Code, Error, Expr, Result, Value};
+use futures::TryStreamExt;
 use itertools::Itertools;
-use language::{Binder, Command, Field, OperatorKind, Statement};
-use whynot::Relaxations;
+use language::{Binder, Command, Field, OperatorKind, Query, Statement};
+use statement::Call;
+use whynot::{Outline, Relaxations, Set};
 
-use crate::stored::Capture;
+use crate::ask::Asked;
+use crate::data_error::unless_about_data;
 
 /// Whether each limit has a position of its own, as it may not in a capture of version 0.2.
 pub(super) fn tells_limits_apart(relaxations: &Relaxations) -> bool {
@@ -13,21 +18,85 @@ pub(super) fn tells_limits_apart(relaxations: &Relaxations) -> bool {
     limits.map(|limit| limit.position).all_unique()
 }
 
-/// Fails unless relaxed SQL is a query over the capture's tables that has the capture's columns.
-pub(super) fn check(sql: &str, capture: &Capture) -> Result<()> {
-    let fields = Statement::parse(sql).and_then(|statement| match statement.command {
-        Command::Select { select, .. } => Ok(Binder::new(&capture.declaration.tables, &[]).query(&select)?.fields),
-        _ => Err(Error::internal("it is no query")),
-    });
-    let described = |fields: &[Field]| fields.iter().map(|field| (field.name.clone(), field.ty.name())).collect_vec();
-    let fault = match fields {
-        Ok(fields) if described(&fields) == described(&capture.fields) => return Ok(()),
-        Ok(_) => "it has other columns".to_owned(),
-        // Whether a constant is computed depends on the plan, and the search has run one that gives the row.
-        Err(error) if error.code.is_about_data() => return Ok(()),
-        Err(error) if error.code.as_str().starts_with(['0', '4']) => error.message,
-        Err(trouble) => return Err(Error { position: None, ..trouble }),
-    };
-    Err(Error::unsupported("explaining a row whose relaxed query cannot be written")
-        .with_hint(format!("It would be this, but {fault}: {sql}")))
+/// What the relaxed SQL of one question is held to.
+pub(super) struct Searched<'a> {
+    pub call: &'a Call,
+    pub asked: &'a Asked<'a>,
+    pub relaxations: &'a Relaxations,
+    /// The relaxable query, as it is bound.
+    pub plan: &'a Plan,
+    /// The parameters' values in the scenario.
+    pub values: &'a [Value],
+    pub question: &'a Expr,
+}
+
+impl Searched<'_> {
+    /// Fails unless the SQL is a query over the capture's tables that has the capture's columns, and binds to the plan
+    /// with `set` relaxed. Where their outlines leave that in doubt, it is run, and must give a row that was asked for.
+    pub async fn check(&self, sql: &str, set: Set) -> Result<()> {
+        let described = |fields: &[Field]| fields.iter().map(|it| (it.name.clone(), it.ty.name())).collect_vec();
+        let fault = match self.bound(sql) {
+            Ok(Query { fields, .. }) if described(&fields) != described(&self.asked.capture.fields) => {
+                "it has other columns".to_owned()
+            }
+            Ok(Query { plan, .. }) => {
+                let searched = unless_about_data(self.with_values(set))?;
+                if searched.is_none_or(|searched| Outline::of(searched) == Outline::of(plan.clone()))
+                    || self.may_give_the_row(plan).await?
+                {
+                    return Ok(());
+                }
+                "it is not the query that was searched, and lacks the row".to_owned()
+            }
+            // Whether a constant is computed depends on the plan, and the search has run one that gives the row.
+            Err(error) if error.code.is_about_data() => return Ok(()),
+            Err(error) if error.code.as_str().starts_with(['0', '4']) => error.message,
+            Err(trouble) => return Err(Error { position: None, ..trouble }),
+        };
+        Err(Error::unsupported("explaining a row whose relaxed query cannot be written")
+            .with_hint(format!("It would be this, but {fault}: {sql}")))
+    }
+
+    fn bound(&self, sql: &str) -> Result<Query> {
+        match Statement::parse(sql)?.command {
+            Command::Select { select, .. } => Binder::new(&self.asked.capture.declaration.tables, &[]).query(&select),
+            _ => Err(Error::internal("it is no query")),
+        }
+    }
+
+    /// The plan with the set relaxed, and the scenario's values for its parameters.
+    fn with_values(&self, set: Set) -> Result<Plan> {
+        self.relaxations.relax(self.plan, set)?.rewrite(&mut |mut node| {
+            for expr in node.exprs_mut() {
+                expr.replace(&mut |part| match part {
+                    Expr::Parameter(place, ty) => Some(Expr::Literal(self.values[*place].clone(), *ty)),
+                    _ => None,
+                });
+                *expr = expr.clone().simplify()?;
+            }
+            // The binder drops what stands beside a conjunct that is never true.
+            if let Plan::Filter { conditions, .. } = &mut node
+                && conditions.contains(&false.into())
+            {
+                *conditions = vec![false.into()];
+            }
+            Ok(node)
+        })
+    }
+
+    /// Whether the plan has a row that was asked for, or nothing can be told: its tables are gone, or it fails on them.
+    async fn may_give_the_row(&self, plan: Plan) -> Result<bool> {
+        let database = &self.asked.database;
+        let has_row = async {
+            let inputs = database.inputs(&plan).await?;
+            let plan = self.relaxations.matching(plan, self.question, |rows, condition| rows.filter(vec![condition]));
+            let plan = algebra::optimize(database.edited(plan), &statistics(&inputs))?;
+            let batches = self.call.dataflow.run_or_gather(plan, inputs, Executor::Tables).await?.batches;
+            batches.try_any(async |batch| batch.rows > 0).await
+        };
+        match has_row.await {
+            Err(error) if error.code == Code::UNDECLARED || error.code.may_depend_on_rows() => Ok(true),
+            outcome => outcome,
+        }
+    }
 }

@@ -27,6 +27,7 @@ mod declared;
 mod expr;
 mod from;
 mod group;
+mod items;
 mod joined_change;
 mod membership;
 pub(crate) mod naming;

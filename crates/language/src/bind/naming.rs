@@ -77,6 +77,19 @@ pub(crate) fn source_position(source: &ast::TableFactor) -> Option<u32> {
     }
 }
 
+/// The name that an item of `FROM` goes by, without a schema.
+pub(crate) fn item_name(item: &ast::TableFactor) -> Option<&ast::Ident> {
+    use ast::TableFactor::{Derived, Function, NestedJoin, Table};
+    match item {
+        Table { alias: Some(alias), .. }
+        | Function { alias: Some(alias), .. }
+        | Derived { alias: Some(alias), .. }
+        | NestedJoin { alias: Some(alias), .. } => Some(&alias.name),
+        Table { name, .. } | Function { name, .. } => name.0.last()?.as_ident(),
+        _ => None,
+    }
+}
+
 /// The position of a query's `LIMIT`, `FETCH` or `OFFSET`, if it has one.
 pub(crate) fn limit_position(query: &ast::Query) -> Option<u32> {
     let (limit, offset) = match &query.limit_clause {

@@ -61,6 +61,14 @@ impl<'q> OrderAndLimit<'q> {
         }
     }
 
+    /// Whether the order in which these rows come decides what a limit takes, or may decide something further out.
+    pub fn hands_on_order(&self, rows: &Plan) -> bool {
+        match self.limits() {
+            true => self.inherits_order(rows),
+            false => self.order.is_empty() && self.consumer == Consumer::Query && is_sorted(rows),
+        }
+    }
+
     /// Its items, as an order of the columns at the `places` that they name.
     fn items(&self, columns: &[Column], places: &[usize]) -> Vec<OrderItem> {
         self.order.iter().zip(places).map(|(item, place)| directed(columns[*place].into(), item)).collect()

@@ -3,14 +3,21 @@
 //! A window's ties are broken by columns of the plan (see [`crate::build::window`]). Relaxed SQL has to name those, or
 //! PostgreSQL may number the rows otherwise and lack the one that was explained. So while a relaxable `SELECT` is bound,
 //! it is noted how its values are written, and its windows' tie breakers are then looked up among them.
+//!
+//! Two kinds of key have no name in the `SELECT`: those of a sorted subquery that it does not give, and a row's place in
+//! another window. For those, relaxed SQL numbers the rows of the items of `FROM` (see `relaxable/numbering.rs`).
 
-use algebra::{Plan, Window};
+use std::collections::BTreeSet;
+
+use algebra::{Plan, SortKey, Window};
 use exact::{Column, Exclusion, Expr, Fold, FrameBound, FrameUnit, WindowCall, WindowFunction};
 use itertools::Itertools;
 use sqlparser::ast::{self, helpers::attached_token::AttachedToken};
 
+use super::items::Items;
 use super::scope::Scope;
-use crate::relaxable::{ROW_NUMBER, TieBreakers};
+use crate::relaxable::{Notes, TieBreakers};
+use crate::syntax::start;
 use crate::{Name, parse};
 
 /// What has been noted of one `SELECT`.
@@ -19,9 +26,22 @@ pub(super) struct Peers {
     written: Vec<(Expr, ast::Expr)>,
     /// The column that each group key has above the groups.
     keys: Vec<(Column, Expr)>,
+    is_grouped: bool,
     calls: Vec<SortedCall>,
-    /// The sort keys of the first item of `FROM`, if that item can be given a column that numbers its rows.
-    pub inherited: Vec<Column>,
+}
+
+/// A `SELECT` whose windows have been bound.
+pub(super) struct BoundSelect<'a> {
+    pub select: &'a ast::Select,
+    pub plan: &'a Plan,
+    /// That of its `FROM`.
+    pub scope: &'a Scope,
+    /// The keys by which windows take rows in the order that those inherit.
+    pub inherited: &'a BTreeSet<Column>,
+    /// Whether it has to be sorted in that order: for a `DISTINCT ON`, or since a join may lose it.
+    pub picks_inherited: bool,
+    /// Its number of columns.
+    pub width: usize,
 }
 
 /// A call that is computed over sorted rows: one with `OVER`, or an aggregate of ordered values.
@@ -54,6 +74,7 @@ impl Peers {
     }
 
     pub fn note_keys(&mut self, representatives: &[Column], keys: &[Expr]) {
+        self.is_grouped = true;
         self.keys.extend(representatives.iter().copied().zip(keys.iter().cloned()));
     }
 
@@ -102,9 +123,11 @@ impl Peers {
         });
     }
 
-    /// For each call whose result depends on the order of peers, as much of that order as can be written. The plan has
-    /// the `SELECT`'s windows, and the scope is that of its `FROM`.
-    pub fn tie_breakers(mut self, plan: &Plan, scope: &Scope) -> Vec<TieBreakers> {
+    /// Notes, for each call whose result depends on the order of peers, as much of that order as can be written. Tells
+    /// whether that relies on the order in which the rows of `FROM` come.
+    pub fn spell_out(mut self, bound: BoundSelect, notes: &mut Notes) -> bool {
+        let BoundSelect { select, plan, scope, inherited, .. } = bound;
+        let mut items = Items::of(select, scope, notes);
         let calls = std::mem::take(&mut self.calls);
         let windows: Vec<_> = calls.iter().filter_map(|call| Some((call, window_of(call.stand_in, plan)?))).collect();
         for (call, (window, result)) in &windows {
@@ -113,44 +136,83 @@ impl Peers {
             let arguments = own.flat_map(|(_, own)| own.arguments.iter().cloned()).zip(call.arguments.iter().cloned());
             self.written.extend(order.chain(arguments));
         }
-        let spelled = |(call, (window, _)): (&SortedCall, (&Window, _))| {
-            // PostgreSQL keeps an inherited order only as long as it does not sort by a partition.
-            let has_no_name = |key: &Column| self.spelled(&(*key).into(), scope).is_none();
-            let is_numbered = |key: Column| {
-                !window.partition.is_empty() && self.inherited.contains(&key) && self.inherited.iter().any(has_no_name)
-            };
-            let numbers_rows = window.tie_breakers.iter().any(|key| is_numbered(key.column));
-            let keys = window.tie_breakers.iter().map_while(|key| {
-                if is_numbered(key.column) {
-                    let expr = ast::Expr::Identifier(ast::Ident::new(ROW_NUMBER));
-                    return Some(ast::OrderByExpr { expr, options: ast::OrderByOptions::default(), with_fill: None });
+        let results: Vec<_> = windows.iter().flat_map(|(_, (window, _))| &window.calls).map(|(it, _)| *it).collect();
+        let mut relies_on_order = false;
+        for (call, (window, _)) in windows.iter().filter(|(call, _)| call.depends_on_peers) {
+            let is_argument =
+                |key: Column| window.calls.iter().any(|(_, call)| call.arguments.contains(&Expr::from(key)));
+            let mut keys = Vec::new();
+            for key in &window.tie_breakers {
+                if let Some(expr) = self.spelled(&key.column.into(), scope, &mut items) {
+                    keys.push(directed(expr, key));
+                } else if inherited.contains(&key.column)
+                    && let Some(number) = items.number_leading()
+                {
+                    relies_on_order = true;
+                    keys.push(ascending(identifier(number)));
+                } else if !is_argument(key.column) {
+                    // An argument is computed from earlier keys, and breaks no tie that they leave.
+                    break;
                 }
-                let nulls_first = (key.nulls_first != key.descending).then_some(key.nulls_first);
-                let options = ast::OrderByOptions { asc: key.descending.then_some(false), nulls_first };
-                Some(ast::OrderByExpr { expr: self.spelled(&key.column.into(), scope)?, options, with_fill: None })
-            });
-            TieBreakers {
-                position: call.position,
-                keys: keys.dedup().collect(),
-                numbers_rows,
-                over: call.over.clone(),
-                needs_peers: call.needs_peers,
             }
-        };
-        let open = windows.into_iter().filter(|(call, _)| call.depends_on_peers);
-        open.map(spelled).filter(|spelled| !spelled.keys.is_empty()).collect()
+            let SortedCall { position, needs_peers, .. } = **call;
+            notes.tie_breakers.push(TieBreakers { position, keys, over: call.over.clone(), needs_peers });
+        }
+        // One window's keys end with a row's place in another. It is the same to have them all end with its identity.
+        let own = notes.tie_breakers.len() - windows.iter().filter(|(call, _)| call.depends_on_peers).count();
+        let has_several = windows.iter().any(|(call, (window, _))| {
+            call.over.is_some() && window.tie_breakers.iter().any(|key| results.contains(&key.column))
+        });
+        for call in &mut notes.tie_breakers[own..] {
+            if has_several && call.over.is_some() {
+                call.keys.extend(self.identity(scope, &mut items).into_iter().map(ascending));
+            }
+            call.keys = std::mem::take(&mut call.keys).into_iter().unique().collect();
+        }
+        notes.tie_breakers.retain(|call| !call.keys.is_empty());
+        let at = start(select.select_token.0.span);
+        if bound.picks_inherited
+            && let Some(number) = items.number_leading()
+        {
+            relies_on_order = true;
+            notes.numbered_picks.push((at, number));
+            notes.unordered_picks.push((at, bound.width));
+        }
+        items.note(at, notes);
+        relies_on_order
     }
 
-    fn spelled(&self, value: &Expr, scope: &Scope) -> Option<ast::Expr> {
-        let written = |value: &Expr| {
+    /// Values that no two of the rows which the `SELECT`'s windows see have in common.
+    fn identity(&self, scope: &Scope, items: &mut Items) -> Vec<ast::Expr> {
+        match self.is_grouped {
+            true => self.keys.iter().filter_map(|(key, _)| self.spelled(&(*key).into(), scope, items)).collect(),
+            false => items.number_all().into_iter().map(identifier).collect(),
+        }
+    }
+
+    fn spelled(&self, value: &Expr, scope: &Scope, items: &mut Items) -> Option<ast::Expr> {
+        let mut written = |value: &Expr| {
             let noted = self.written.iter().find(|(known, _)| known == value).map(|(_, written)| written.clone());
-            noted.or_else(|| {
-                scope.spelled(value, &mut |_| true).map(|text| ast::Expr::Identifier(ast::Ident::new(text)))
-            })
+            noted.or_else(|| scope.spelled(value, &mut |_| true).or_else(|| items.renamed(value)).map(identifier))
         };
         let key = || self.keys.iter().find(|(column, _)| Expr::from(*column) == *value).map(|(_, key)| key);
         written(value).or_else(|| written(key()?))
     }
+}
+
+/// SQL that is printed as it is.
+fn identifier(sql: String) -> ast::Expr {
+    ast::Expr::Identifier(ast::Ident::new(sql))
+}
+
+fn ascending(expr: ast::Expr) -> ast::OrderByExpr {
+    ast::OrderByExpr { expr, options: ast::OrderByOptions::default(), with_fill: None }
+}
+
+fn directed(expr: ast::Expr, key: &SortKey) -> ast::OrderByExpr {
+    let nulls_first = (key.nulls_first != key.descending).then_some(key.nulls_first);
+    let options = ast::OrderByOptions { asc: key.descending.then_some(false), nulls_first };
+    ast::OrderByExpr { expr, options, with_fill: None }
 }
 
 /// A window's definition with that of the one which it builds on written into it.

@@ -11,8 +11,8 @@ use sqlparser::ast::{self, BinaryOperator};
 
 use super::Binder;
 use super::naming::{position, unparenthesized};
-use super::peers::Peers;
-use super::scope::{Scope, Scopes};
+use super::peers::{BoundSelect, Peers};
+use super::scope::Scopes;
 use crate::build::PlanBuilder;
 use crate::build::decorrelate::Decorrelator;
 use crate::build::expr::{boolean_call, is_null, never_null_in, not};
@@ -32,7 +32,7 @@ struct Relaxing {
     /// What `EXCEPT` lists, and whether the query has it.
     pins: Vec<(Name, bool)>,
     found: Vec<(Operator, OperatorLabel)>,
-    /// The position and width of each branch of a set operation, until some limit is found to inherit an order.
+    /// The position and width of each branch of a set operation, until something is found to inherit an order.
     branches: Vec<(u32, usize)>,
     /// For each `SELECT` that is being bound, the innermost last.
     peers: Vec<Peers>,
@@ -134,7 +134,7 @@ impl Switches {
         }
     }
 
-    /// Notes a limit that inherits its order, so that the ties in the branches so far can show.
+    /// Notes a limit or a window that inherits its order, so that the ties in the branches so far can show.
     pub(super) fn note_inherited_order(&mut self) {
         if let Some(relaxing) = &mut self.0 {
             relaxing.wording.widths.append(&mut relaxing.branches);
@@ -155,13 +155,11 @@ impl Switches {
         self.0.iter_mut().for_each(|relaxing| relaxing.peers.push(Peers::default()));
     }
 
-    /// The plan has the `SELECT`'s windows by now.
-    pub(super) fn leave_select(&mut self, at: u32, plan: &Plan, scope: &Scope) {
-        if let Some(relaxing) = &mut self.0 {
-            let peers = relaxing.peers.pop().expect("the SELECT was entered");
-            let (notes, tie_breakers) = (&mut relaxing.wording.notes, peers.tie_breakers(plan, scope));
-            notes.numbered.extend(tie_breakers.iter().any(|call| call.numbers_rows).then_some(at));
-            notes.tie_breakers.extend(tie_breakers);
+    pub(super) fn leave_select(&mut self, bound: BoundSelect) {
+        let Some(relaxing) = &mut self.0 else { return };
+        let peers = relaxing.peers.pop().expect("the SELECT was entered");
+        if peers.spell_out(bound, &mut relaxing.wording.notes) {
+            self.note_inherited_order();
         }
     }
 

@@ -146,6 +146,16 @@ impl Scope {
         }
     }
 
+    /// The same, where a relation's columns have [names of their own](Relation::distinct_names) and all are in sight.
+    pub fn spelled_apart(&self, value: &Expr) -> Option<String> {
+        self.spelled(value, &mut |_| true).or_else(|| {
+            self.relations.iter().find_map(|relation| {
+                let place = relation.columns.iter().position(|(_, known)| known == value)?;
+                Some(format!("{}.{}", relation.qualifier(), quote(&relation.distinct_names()?[place])))
+            })
+        })
+    }
+
     /// A column's qualified name, if it is one of these.
     pub fn name_of(&self, column: Column) -> Option<String> {
         let is_it = |(_, value): &&(String, Expr)| *value == Expr::Column(column);
@@ -157,6 +167,17 @@ impl Scope {
 }
 
 impl Relation {
+    /// If two of its columns have one name, which no query can then use: a name for each that no other has.
+    pub fn distinct_names(&self) -> Option<Vec<String>> {
+        let is_shared = |name: &String| find(&self.columns, name).is_err();
+        let distinct = |(place, (name, _)): (usize, &(String, Expr))| match is_shared(name) {
+            true => format!("column number {}", place + 1),
+            false => name.clone(),
+        };
+        let has_twins = self.columns.iter().any(|(name, _)| is_shared(name));
+        has_twins.then(|| self.columns.iter().enumerate().map(distinct).collect())
+    }
+
     /// What relaxed SQL writes before its columns.
     fn qualifier(&self) -> String {
         quote(self.stand_in.as_ref().unwrap_or(&self.name.text))

@@ -11,12 +11,13 @@ use super::expr::{blame, negated_number};
 use super::group::AboveGroups;
 use super::naming::{cast_name, column_name, position, star_position, unparenthesized};
 use super::order::OrderAndLimit;
+use super::peers::BoundSelect;
 use super::query::{BoundQuery, Output};
 use super::scope::{Clause, QueryLevel};
 use super::series::series_outside_from;
 use super::typing::{Operand, Untyped};
 use crate::OperatorKind;
-use crate::build::inherit::{inherited_order, is_sorted};
+use crate::build::inherit::{is_listed, is_ordered_through_a_join, is_sorted};
 use crate::build::window::Windows;
 use crate::limits::{MAX_COLUMNS, too_complex};
 use crate::syntax::start;
@@ -85,7 +86,6 @@ impl Binder<'_> {
         let mut targets = self.targets(&select.projection).map_err(here)?;
         let width = targets.len();
         let mut plan = self.filtered_sources(select, items, moved)?;
-        self.note_inherited_keys(select, &plan);
         let mut having = self.having(select.having.as_ref())?;
         let places = self.sort_targets(tail.order.iter().map(|item| &item.expr), &mut targets, width)?;
         let distinct_on = match &select.distinct {
@@ -115,7 +115,21 @@ impl Binder<'_> {
         }
         let mut columns = self.project(&mut plan, windows, series, values)?;
         let at = start(select.select_token.0.span);
-        self.switches.leave_select(at, &plan, &scope);
+        let picks_inherited = is_plain
+            && match &select.distinct {
+                Some(Distinct::On(_)) => picks_in_inherited_order(&plan, &distinct_on, &places),
+                Some(Distinct::Distinct) => false,
+                _ => tail.hands_on_order(&plan) && is_ordered_through_a_join(&plan),
+            };
+        let inherited = &self.builder.inherited_keys;
+        self.switches.leave_select(BoundSelect {
+            select,
+            plan: &plan,
+            scope: &scope,
+            inherited,
+            picks_inherited,
+            width,
+        });
         if let Some(notes) = self.switches.notes() {
             notes
                 .literals
@@ -140,27 +154,6 @@ impl Binder<'_> {
         columns.iter().zip(declared).for_each(|(column, declared)| self.declarations.set(*column, declared));
         let outputs = labels.into_iter().zip(columns).map(|((name, untyped), column)| Output { name, column, untyped });
         Ok(BoundQuery { plan, outputs: outputs.take(width).collect() })
-    }
-
-    /// Notes the order that the rows of `FROM` inherit, if relaxed SQL could number them: if they have it from the first
-    /// item, and every `*` can be written out so as to leave the number out.
-    fn note_inherited_keys(&mut self, select: &ast::Select, rows: &Plan) {
-        use ast::JoinOperator::{Right, RightOuter};
-        let Some((notes, first)) = self.switches.notes().zip(select.from.first()).filter(|_| is_sorted(rows)) else {
-            return;
-        };
-        let is_named = |at: u32| notes.stars.iter().any(|(star, _)| *star == at);
-        if select.projection.iter().filter_map(star_position).all(is_named)
-            && matches!(
-                first.relation,
-                ast::TableFactor::Table { .. } | ast::TableFactor::Derived { alias: Some(_), .. }
-            )
-            && !first.joins.iter().any(|join| matches!(join.join_operator, Right(_) | RightOuter(_)))
-            && let Some(peers) = self.switches.peers()
-        {
-            peers.inherited =
-                inherited_order(&mut rows.clone(), &mut self.builder).iter().map(|key| key.column).collect();
-        }
     }
 
     fn having(&mut self, clause: Option<&ast::Expr>) -> Result<Vec<Expr>> {
@@ -257,7 +250,7 @@ impl Binder<'_> {
         if let Some(notes) = self.switches.notes() {
             let scope = &self.scopes.current().scope;
             let named = |(name, value): &(String, Expr)| {
-                Some(format!("{} AS {}", scope.spelled(value, &mut |_| true)?, crate::quote(name)))
+                Some(format!("{} AS {}", scope.spelled_apart(value)?, crate::quote(name)))
             };
             let list = columns.iter().map(named).collect::<Option<Vec<_>>>().filter(|list| !list.is_empty());
             notes.stars.extend(star_position(star).zip(list.map(|list| list.join(", "))));
@@ -268,6 +261,11 @@ impl Binder<'_> {
             |(name, value)| Target { declared: declared(&self.declarations, &value), ..Target::new(name, value) };
         Ok(columns.into_iter().map(target).collect())
     }
+}
+
+/// Whether a `DISTINCT ON` the targets at these places, sorted by those, leaves its choice to the order of the rows.
+fn picks_in_inherited_order(rows: &Plan, on: &[usize], sorted_by: &[usize]) -> bool {
+    sorted_by.iter().all(|place| on.contains(place)) && (is_sorted(rows) || (sorted_by.is_empty() && is_listed(rows)))
 }
 
 fn series_exprs(series: &mut Option<(Column, Series)>) -> impl Iterator<Item = &mut Expr> {

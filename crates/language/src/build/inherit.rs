@@ -73,6 +73,11 @@ pub fn is_listed(plan: &Plan) -> bool {
     }
 }
 
+/// Whether the plan's rows have their order through a join, which only some of PostgreSQL's methods hand on.
+pub fn is_ordered_through_a_join(plan: &Plan) -> bool {
+    ordering_input(plan).is_some_and(|input| matches!(plan, Plan::Join { .. }) || is_ordered_through_a_join(input))
+}
+
 /// Lets each branch of a `UNION ALL` that has no order of its own stop after any `count` rows.
 pub fn limit_branches(plan: &mut Plan, count: &Expr) {
     match plan {

@@ -41,6 +41,8 @@ pub struct PlanBuilder {
     pub fences: BTreeMap<Column, bool>,
     /// The columns whose values have to be the same in several copies of a plan.
     pub computed_twice: BTreeSet<Column>,
+    /// The keys by which windows take their rows in the order that those inherit.
+    pub inherited_keys: BTreeSet<Column>,
     /// The sources whose rows come sorted.
     sorted_sources: BTreeSet<Source>,
     /// Whether the plan is for tracing lineage: see [`PlanBuilder::feeding_nothing`].

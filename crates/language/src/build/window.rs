@@ -5,8 +5,8 @@
 //!
 //! SQL leaves open which of two peers `row_number()` counts first. We do not, since a capture is evaluated many times
 //! and in many ways, and has to agree with itself. Peers are put in the order of the columns which the query
-//! goes on to read, the results of its other windows among them, so rows that are still tied cannot be told apart. In a window without `ORDER BY`, the order that
-//! the rows inherit comes before those.
+//! goes on to read, and then as its other windows have taken them, so rows that are still tied cannot be told apart. In a
+//! window without `ORDER BY`, the order that the rows inherit comes before those.
 
 use std::collections::HashMap;
 
@@ -134,12 +134,13 @@ impl PlanBuilder {
         let keeps_order = |window: &PendingWindow| window.keys.order.is_empty() && window.depends_on_order_of_peers();
         let inherits = windows.iter().any(keeps_order) && (is_sorted(&plan) || is_listed(&plan));
         let inherited = if inherits { inherited_order(&mut plan, self) } else { Vec::new() };
+        self.inherited_keys.extend(inherited.iter().map(|key| key.column));
         let available = plan.columns();
         let mut rows = Computed { builder: self, plan, columns: HashMap::new() };
         // Once a window has told two rows apart, the next may no longer take either for the other.
         let mut told_apart = Vec::new();
         // As in PostgreSQL, the first window is sorted for last, so its order is the one that rows inherit.
-        for pending in windows.iter().rev() {
+        for (place, pending) in windows.iter().enumerate().rev() {
             let partition =
                 pending.keys.partition.iter().map(|key| rows.column(&canonical(key.clone()))).unique().collect();
             let mut window = Window { partition, order: rows.sort_keys(&pending.keys.order), ..Window::default() };
@@ -156,8 +157,9 @@ impl PlanBuilder {
                 let keys = keys.chain(visible.map(SortKey::ascending)).unique_by(|key| key.column);
                 let used = window.sort_keys();
                 window.tie_breakers = keys.filter(|key| used.iter().all(|used| used.column != key.column)).collect();
-                let telling = window.calls.iter().filter(|(_, call)| call.depends_on_order_of_peers());
-                told_apart.extend(telling.map(|(column, _)| *column));
+                if windows[..place].iter().any(PendingWindow::depends_on_order_of_peers) {
+                    told_apart.extend(rows.places_in(&mut window));
+                }
             }
             rows.plan = rows.plan.take().window(window);
             for (call, result) in pending.calls.iter().zip(results) {
@@ -206,6 +208,17 @@ impl Computed<'_> {
             nulls_first,
         };
         order.iter().map(key).collect()
+    }
+
+    /// Columns that tell apart the rows which the window does, and sort them as it has taken them. Relaxed SQL can name
+    /// that order, as it could not name that of a `lag`'s results. The rows of an ordered set's group need only agree.
+    fn places_in(&mut self, window: &mut Window) -> Vec<Column> {
+        use WindowFunction::{Ntile, OrderedSet, RowNumber};
+        let telling = window.calls.iter().filter(|(_, call)| call.depends_on_order_of_peers());
+        if telling.clone().all(|(_, call)| matches!(call.function, RowNumber | Ntile | OrderedSet(_))) {
+            return telling.map(|(column, _)| *column).collect();
+        }
+        self.add(WindowCall::new(RowNumber, Vec::new(), Type::Int8), window).columns().into_iter().collect()
     }
 
     /// Adds to the window what a call needs, and gives the call's result.

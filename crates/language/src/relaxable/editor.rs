@@ -60,7 +60,6 @@ impl VisitorMut for Editor<'_> {
     }
 
     fn post_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<Error> {
-        self.number_first_item(select);
         self.edit_select(select).map_or_else(ControlFlow::Break, ControlFlow::Continue)
     }
 
@@ -295,7 +294,7 @@ fn selection(item: &ast::TableWithJoins, conjuncts: Vec<Expr>) -> Box<ast::Query
     query.into()
 }
 
-fn has_lateral(item: &ast::TableWithJoins) -> bool {
+pub(super) fn has_lateral(item: &ast::TableWithJoins) -> bool {
     std::iter::once(&item.relation).chain(item.joins.iter().map(|join| &join.relation)).any(|source| match source {
         TableFactor::Derived { lateral, .. } => *lateral,
         TableFactor::Table { args: Some(_), .. } | TableFactor::Function { .. } => true,

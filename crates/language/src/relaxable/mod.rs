@@ -1,7 +1,10 @@
 //! A capture's query with a switch on each operator that `WHY NOT` may relax, and the SQL for a setting of them.
 
 mod editor;
+mod numbering;
 mod ties;
+
+use std::ops::ControlFlow;
 
 use algebra::Plan;
 use exact::{Result, Value};
@@ -9,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use sqlparser::ast::{self, VisitMut};
 
 use self::editor::Editor;
+use self::numbering::Numbering;
 use crate::bind::naming::{limit_position, query_position};
 use crate::{Name, Parameter, parse};
 
@@ -72,11 +76,19 @@ pub(crate) struct Notes {
     pub column_names: Vec<(u32, String)>,
     /// Each `SELECT` with the place of an output column that is an untyped literal. To sort by it would settle its type.
     pub literals: Vec<(u32, usize)>,
-    /// Each `SELECT` whose `DISTINCT ON` has keys that its `ORDER BY` lacks, with its number of columns.
+    /// Each `SELECT` that picks rows by an order which its `ORDER BY` lacks, with its number of columns.
     pub unordered_picks: Vec<(u32, usize)>,
     pub tie_breakers: Vec<TieBreakers>,
-    /// Each `SELECT` whose first item is to have the column [`ROW_NUMBER`].
-    pub numbered: Vec<u32>,
+    /// Those of them that inherit this order, each with the column that numbers its rows.
+    pub numbered_picks: Vec<(u32, String)>,
+    /// Each item of a `FROM` whose rows are to be numbered, by its name, with the column for that.
+    pub numbered: Vec<(u32, String)>,
+    /// What those items are called.
+    pub numbered_names: Vec<String>,
+    /// Each item that has two columns of one name, and is to be given these in their place.
+    pub column_aliases: Vec<(u32, Vec<String>)>,
+    /// Each `SELECT` with such items, where a `*` would have other columns than it had.
+    pub starless: Vec<u32>,
     /// The columns that each `*` stands for, where all can be named.
     pub stars: Vec<(u32, String)>,
 }
@@ -91,12 +103,7 @@ pub(crate) struct TieBreakers {
     pub over: Option<ast::WindowSpec>,
     /// Whether its frame goes by which rows are peers, so that its own `ORDER BY` cannot take the keys.
     pub needs_peers: bool,
-    /// Whether [`ROW_NUMBER`] is among the keys.
-    pub numbers_rows: bool,
 }
-
-/// The column that stands for a sorted subquery's order, where its sort keys have no names outside it.
-pub(crate) const ROW_NUMBER: &str = "\"place in its order\"";
 
 impl Operator {
     /// Whether it is this query's limit. Version 0.2 knew a `FETCH` without a count by the query's first `SELECT`.
@@ -116,7 +123,9 @@ impl Wording {
     pub fn relaxed(&self, relaxed: &[&Operator], parameters: &[Parameter], values: &[Value]) -> Result<String> {
         let mut query = parse::query_to_print(&self.text)?;
         let mut editor = Editor { wording: self, relaxed, parameters, values, depth: 0, ordered: Vec::new() };
-        query.visit(&mut editor).break_value().map_or_else(|| Ok(query.to_string()), Err)
+        query.visit(&mut editor).break_value().map_or(Ok(()), Err)?;
+        let ControlFlow::Continue(()) = query.visit(&mut Numbering(&self.notes));
+        Ok(query.to_string())
     }
 }
 

@@ -1,10 +1,10 @@
 //! Spelling out the order in which we take tied rows, so that PostgreSQL takes the same ones.
 
-use sqlparser::ast::{self, Expr, SetExpr, TableFactor};
+use sqlparser::ast::{self, Expr, SetExpr};
 
+use super::TieBreakers;
 use super::editor::{Editor, noted};
-use super::{ROW_NUMBER, TieBreakers};
-use crate::bind::naming::{star_position, tail_position};
+use crate::bind::naming::tail_position;
 use crate::bind::peers::case_when;
 use crate::syntax::start;
 use crate::{Name, parse};
@@ -51,46 +51,14 @@ impl<'a> Editor<'a> {
         };
         let places = (0..width).filter(|place| at.is_none_or(|at| !notes.literals.contains(&(at, *place))));
         let numbers = places.map(|place| Expr::value(ast::Value::Number((place + 1).to_string(), false)));
-        for expr in picked_by.into_iter().chain(numbers) {
+        let inherited = noted(&notes.numbered_picks, at).map(|number| Expr::Identifier(ast::Ident::new(number)));
+        for expr in picked_by.into_iter().chain(inherited).chain(numbers) {
             if !keys.iter().any(|key| key.expr == expr) {
                 keys.push(ast::OrderByExpr { expr, options: ast::OrderByOptions::default(), with_fill: None });
             }
         }
         query.order_by =
             (!keys.is_empty()).then_some(ast::OrderBy { kind: ast::OrderByKind::Expressions(keys), interpolate: None });
-    }
-
-    /// Puts the first item of `FROM` into a subquery that numbers its rows, if some tie breaker reads that number.
-    pub(super) fn number_first_item(&self, select: &mut ast::Select) {
-        if !self.wording.notes.numbered.contains(&start(select.select_token.0.span)) {
-            return;
-        }
-        let first = &mut select.from[0].relation;
-        let name = match &*first {
-            TableFactor::Table { alias: Some(alias), .. } | TableFactor::Derived { alias: Some(alias), .. } => {
-                &alias.name
-            }
-            TableFactor::Table { name, .. }
-                if let Some(name) = name.0.last().and_then(ast::ObjectNamePart::as_ident) =>
-            {
-                name
-            }
-            _ => return,
-        };
-        let numbered = format!("(SELECT *, row_number() OVER () AS {ROW_NUMBER} FROM {first}) AS {name}");
-        let name = vec![ast::Ident::new(numbered)].into();
-        let SetExpr::Select(mut template) = *parse::query("SELECT * FROM t").expect("it is a query").body else {
-            unreachable!("it is a SELECT")
-        };
-        *first = template.from.remove(0).relation;
-        if let TableFactor::Table { name: verbatim, .. } = first {
-            *verbatim = name;
-        }
-        for item in &mut select.projection {
-            if let Some(columns) = noted(&self.wording.notes.stars, star_position(item)) {
-                *item = ast::SelectItem::UnnamedExpr(Expr::Identifier(ast::Ident::new(columns)));
-            }
-        }
     }
 
     pub(super) fn tie_breakers(&self, call: &ast::Function) -> Option<&'a TieBreakers> {

@@ -251,7 +251,11 @@ fn ignores_numbering_below(window: &algebra::Window, mut below: &Plan) -> bool {
             }
             Plan::Keep { input, .. } => input,
             Plan::Window { input, window: earlier } => {
-                if !numbering(window).is_empty() && numbering(earlier).iter().any(|column| !keys.contains(column)) {
+                let told_apart = numbering(earlier);
+                if !(numbering(window).is_empty()
+                    || told_apart.is_empty()
+                    || told_apart.iter().any(|column| keys.contains(column)))
+                {
                     return true;
                 }
                 input

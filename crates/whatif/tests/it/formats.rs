@@ -85,6 +85,17 @@ fn a_data_folder_of_every_format_opens() -> Result<()> {
     Ok(())
 }
 
+/// Version 0.2 made this folder from `flawed-captures.sql`.
+#[test]
+fn captures_that_0_2_made_wrongly_are_rerun_or_refused() -> Result<()> {
+    let mut service = Service::start(WHATIF, 1)?;
+    service.wipe(0)?;
+    fs::create_dir(service.data(0))?;
+    tar("--extract", &archive(1).with_file_name("flawed-captures.tar.gz"), service.data(0))?;
+    service.restart(0)?;
+    bench::golden::run(&service, &archive(1).with_file_name("flawed-captures.slt"))
+}
+
 #[test]
 fn a_data_folder_of_another_format_is_refused_and_left_alone() -> Result<()> {
     let mut service = Service::start(WHATIF, 1)?;

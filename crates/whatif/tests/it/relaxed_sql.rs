@@ -132,3 +132,53 @@ fn no_tie_is_left_open() {
         ("SELECT DISTINCT ON (customer) id FROM calls WHERE paid UNION ALL SELECT 0", "id > 1"),
     ]);
 }
+
+/// Enough rows that PostgreSQL's sort does not keep the order of ties.
+const ROWS: &str = "id * 100 + i AS id, i % 3 AS customer FROM calls, generate_series(1, 20) i WHERE paid";
+
+/// The same for several rows of each query, since some are numbered alike by chance.
+fn assert_several_hold(queries: &[String], conditions: &[&str]) {
+    let pairs = queries.iter().flat_map(|query| conditions.iter().map(move |condition| (&query[..], *condition)));
+    assert_explanations_hold(&Vec::from_iter(pairs));
+}
+
+#[test]
+fn an_inherited_order_is_named_wherever_it_comes_from() {
+    let sorted = format!("(SELECT {ROWS} ORDER BY (id + i) * 37 % 101) sorted");
+    let twins = format!("(SELECT i % 2 AS x, i % 5 AS x, {ROWS}");
+    let number = "row_number() OVER (PARTITION BY customer) AS n";
+    let queries = [
+        format!("SELECT sorted.id, {number} FROM ({sorted} JOIN areas ON region = 7)"),
+        format!("SELECT j.id, {number} FROM ({sorted} JOIN areas ON region = 7) j"),
+        format!("SELECT *, {number} FROM areas RIGHT JOIN {sorted} ON region = 7"),
+        format!("SELECT id, n FROM (SELECT *, {number} FROM {twins} ORDER BY (id + i) * 37 % 101) sorted) s"),
+        format!("SELECT id, n FROM (SELECT *, {number} FROM {twins}) unsorted) s"),
+        format!("SELECT id, row_number() OVER (ORDER BY customer) AS n, ntile(9) OVER () FROM {sorted}"),
+        format!(
+            "SELECT id, {number} FROM (SELECT 760 - i AS id, i % 3 AS customer FROM generate_series(1, 70) i) s WHERE id < 0"
+        ),
+        format!("SELECT id, {number} FROM (SELECT {ROWS} UNION ALL SELECT 0, 1) s"),
+    ];
+    assert_several_hold(&queries, &["id = 703", "id = 711", "id = 719"]);
+    let picked = [format!("SELECT * FROM (SELECT DISTINCT ON (customer) * FROM {sorted}) s WHERE id < 0")];
+    assert_several_hold(&picked, &["customer = 0", "customer = 1", "customer = 2"]);
+    // PostgreSQL hashes the smaller side, which loses its order.
+    let joined = format!("SELECT sorted.id FROM {sorted} JOIN generate_series(1, 99999) g ON g = sorted.id");
+    assert_several_hold(&[format!("{joined} LIMIT 30")], &["id = 715", "id = 718"]);
+    assert_several_hold(&[format!("SELECT id, row_number() OVER () FROM ({joined}) j")], &["id = 703", "id = 711"]);
+}
+
+#[test]
+fn two_windows_take_alike_rows_in_one_order() {
+    let (first, second) = ("row_number() OVER (ORDER BY customer DESC)", "OVER (PARTITION BY customer)");
+    let queries = [
+        format!("SELECT {first} AS id, row_number() {second} AS n FROM (SELECT {ROWS}) s"),
+        format!("SELECT {first} AS id, sum(-1) OVER (PARTITION BY customer ROWS 99 PRECEDING) FROM (SELECT {ROWS}) s"),
+        format!("SELECT {first} AS id, row_number() {second} FROM (SELECT {ROWS}) s GROUP BY customer, s.id"),
+        format!(
+            "SELECT {first} AS id, row_number() {second} FROM public.calls, generate_series(1, 20 + 0 * id) i
+             WHERE public.calls.paid"
+        ),
+    ];
+    assert_several_hold(&queries, &["id = 31", "id = 47", "id = 70"]);
+}

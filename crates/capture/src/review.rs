@@ -1,0 +1,98 @@
+//! Whether a capture's terms can be trusted, given that another version may have made them.
+//!
+//! A mistake in binding shows when the definition is bound again, and gives another plan than the stored one. That needs
+//! no list of mistakes, nor of versions. Those that version 0.2 made after binding are known by their marks.
+//!
+//! What is in doubt counts as not declared. So it is rerun, or refused where a rerun is not allowed or not possible.
+
+use algebra::{Fresh, Plan};
+use exact::{Code, Error, Result};
+use language::{Definition, Scenario};
+use tables::Entry;
+
+use crate::stored::Capture;
+
+/// What this version makes of a stored capture.
+#[derive(Default)]
+pub(crate) struct Review {
+    /// The query as it is bound now, if that is not the stored plan.
+    pub rebound: Option<Plan>,
+    /// Whether its columns would now have other types, so that not even a rerun can give its rows.
+    has_other_types: bool,
+    /// Whether no answer from its terms can be trusted.
+    is_flawed: bool,
+    /// The tables whose rows its terms may delete wrongly.
+    doubtfully_unique: Vec<String>,
+    /// Whether its terms for `WHY NOT` are in doubt, though its own are not.
+    pub doubts_why_not: bool,
+}
+
+impl Review {
+    pub fn of(capture: &Capture, entry: &Entry) -> Review {
+        // A text that is now refused keeps the meaning that it had.
+        let definition = capture.bound_again(entry, |binder| binder).ok();
+        let mut review = Review::default();
+        if capture.is_of_version_0_2() {
+            let (polynomials, declaration) = (&capture.polynomials.content, &capture.declaration);
+            review.is_flawed = polynomials.may_be_flawed();
+            review.doubtfully_unique = polynomials.doubtfully_unique(&capture.plan, declaration);
+            if let Some((why_not, Definition { why_not: Some(relaxable), .. })) =
+                capture.why_not.as_ref().zip(definition.as_ref())
+            {
+                review.doubts_why_not = why_not.baseline.iter().chain(&why_not.scenarios).any(|kept| {
+                    let relaxed = &kept.polynomials.content;
+                    relaxed.may_be_flawed() || !relaxed.doubtfully_unique(&relaxable.plan, declaration).is_empty()
+                });
+            }
+        }
+        if let Some(Definition { query, .. }) = definition
+            && !is_stored_form(capture, &query.plan)
+        {
+            let types = |plan: &Plan| Vec::from_iter(plan.columns().iter().map(|column| column.ty));
+            review.is_flawed = true;
+            review.has_other_types = types(&query.plan) != types(&capture.plan);
+            review.rebound = (!review.has_other_types).then_some(query.plan);
+        }
+        review
+    }
+
+    /// Fails with `WI001` unless the terms can be trusted with this scenario.
+    pub fn check(&self, scenario: &Scenario) -> Result<()> {
+        if self.is_flawed || provenance::deletes_from(scenario, &self.doubtfully_unique) {
+            Err(doubt())
+        } else {
+            Ok(())
+        }
+    }
+
+    /// The same for all scenarios.
+    pub fn check_all(&self) -> Result<()> {
+        if self.is_flawed || !self.doubtfully_unique.is_empty() { Err(doubt()) } else { Ok(()) }
+    }
+
+    /// Fails unless a rerun gives rows of the capture's types.
+    pub fn check_rerun(&self) -> Result<()> {
+        if self.has_other_types { Err(doubt()) } else { Ok(()) }
+    }
+}
+
+fn doubt() -> Error {
+    Error::new(Code::UNDECLARED, "another version made the capture's terms, and may have made them wrongly")
+        .with_hint("REFRESH CAPTURE makes them again, from the tables of today.")
+}
+
+/// Whether the capture's plan is what it would keep of a query that is `bound` so, but for unused columns and their numbers.
+fn is_stored_form(capture: &Capture, bound: &Plan) -> bool {
+    let plain = |mut plan: Plan| {
+        // Any order of peers is right if it leaves no tie, but that of version 0.2 could.
+        plan.walk_mut(&mut |node| match node {
+            Plan::Window { window, .. } if !capture.is_of_version_0_2() => window.tie_breakers.clear(),
+            _ => {}
+        });
+        algebra::prune(plan).renumbered(&mut Fresh::default())
+    };
+    capture.plan == *bound || {
+        let stored = plain(capture.plan.clone());
+        stored == plain(bound.clone()) || bound.clone().gated().is_ok_and(|gated| stored == plain(gated))
+    }
+}

@@ -1,0 +1,97 @@
+//! What relaxed SQL adds to the items of a `FROM`, so that it can name an order: numbers for their rows, and names for
+//! columns that share one. Either changes what a `*` stands for, so it is done only where each can be written out.
+
+use std::collections::BTreeSet;
+
+use exact::Expr;
+use sqlparser::ast::{self, JoinOperator, TableFactor, TableWithJoins};
+
+use super::naming::{item_name, star_position};
+use super::scope::Scope;
+use crate::relaxable::Notes;
+use crate::syntax::start;
+
+/// The tables and subqueries that one `SELECT` joins.
+pub(super) struct Items<'a> {
+    scope: &'a Scope,
+    /// Where each one's name is, if it has one. The rows come in the order of the first. None, if nothing can be added.
+    names: Vec<Option<u32>>,
+    /// The places in `names` of those that are to be numbered.
+    numbered: BTreeSet<usize>,
+    is_renamed: bool,
+}
+
+impl<'a> Items<'a> {
+    pub fn of(select: &ast::Select, scope: &'a Scope, notes: &Notes) -> Items<'a> {
+        let mut items = Items { scope, names: Vec::new(), numbered: BTreeSet::new(), is_renamed: false };
+        let is_named = |at: u32| notes.stars.iter().any(|(star, _)| *star == at);
+        if select.projection.iter().filter_map(star_position).all(is_named) {
+            select.from.iter().for_each(|item| items.add(item));
+        }
+        items
+    }
+
+    fn add(&mut self, item: &TableWithJoins) {
+        // A right join is a left one with its sides changed over.
+        let mut sources = vec![&item.relation];
+        for join in &item.joins {
+            let leads = matches!(join.join_operator, JoinOperator::Right(_) | JoinOperator::RightOuter(_));
+            sources.insert(if leads { 0 } else { sources.len() }, &join.relation);
+        }
+        for source in sources {
+            match source {
+                TableFactor::NestedJoin { table_with_joins, alias } if !self.names_by_place(alias.as_ref()) => {
+                    self.add(table_with_joins);
+                }
+                _ => self.names.push(item_name(source).map(|name| start(name.span))),
+            }
+        }
+    }
+
+    /// Whether an alias names its columns by their places, which a further column among them would shift.
+    fn names_by_place(&self, alias: Option<&ast::TableAlias>) -> bool {
+        alias.is_some_and(|alias| {
+            let mut own = self.scope.relations.iter().filter(|it| it.name.position == start(alias.name.span));
+            !alias.columns.is_empty() || own.any(|relation| relation.distinct_names().is_some())
+        })
+    }
+
+    /// The column that numbers the rows of the item whose order the `SELECT` inherits.
+    pub fn number_leading(&mut self) -> Option<String> {
+        self.number(0)
+    }
+
+    /// A column for each item that numbers its rows.
+    pub fn number_all(&mut self) -> Vec<String> {
+        (0..self.names.len()).filter_map(|place| self.number(place)).collect()
+    }
+
+    fn number(&mut self, place: usize) -> Option<String> {
+        self.names.get(place)?.as_ref()?;
+        self.numbered.insert(place);
+        Some(number_of(place))
+    }
+
+    /// The SQL for a column that shares its name with another of its item.
+    pub fn renamed(&mut self, value: &Expr) -> Option<String> {
+        self.names.first()?;
+        self.scope.spelled_apart(value).inspect(|_| self.is_renamed = true)
+    }
+
+    /// Notes what has been asked for, of the `SELECT` at this position.
+    pub fn note(self, at: u32, notes: &mut Notes) {
+        if self.numbered.is_empty() && !self.is_renamed {
+            return;
+        }
+        notes.starless.push(at);
+        notes.numbered.extend(self.numbered.iter().filter_map(|place| Some((self.names[*place]?, number_of(*place)))));
+        let relations = self.scope.relations.iter();
+        let numbered = relations.clone().filter(|it| notes.numbered.iter().any(|(at, _)| *at == it.name.position));
+        notes.numbered_names.extend(numbered.map(|it| it.name.text.clone()));
+        notes.column_aliases.extend(relations.filter_map(|it| Some((it.name.position, it.distinct_names()?))));
+    }
+}
+
+fn number_of(place: usize) -> String {
+    format!("\"place in item {}\"", place + 1)
+}

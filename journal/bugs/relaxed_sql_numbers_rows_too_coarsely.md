@@ -1,0 +1,17 @@
+# An explanation may not hold in PostgreSQL where a sorted subquery is joined under an alias that hides it
+
+State: open
+Class: wrong
+
+**How it showed.** A window read `(sorted JOIN shops ON …) j`, where `j` has two columns of one name. We explained a row that PostgreSQL numbers otherwise.
+
+**Cause.** Relaxed SQL has to name the columns of `j` by their places, which a number inside it would shift. So it numbers the rows of
+`j` (`language/src/bind/items.rs`), and PostgreSQL's join may have lost their order by then. From reading, the same holds where the alias has a list of
+columns, and where rows that the inherited order leaves tied are joined to several partners.
+
+**Fix.** None yet. Numbering the whole join was tried, and holds only if PostgreSQL streams the sorted side. The number's place among the
+columns of `j` is not known where the list is written, since the alias has hidden its items by then.
+
+**Test.** `bugs/open/wrong/relaxed_sql_numbers_rows_too_coarsely.py`.
+
+**Cost.** None.
