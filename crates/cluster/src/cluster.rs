@@ -29,7 +29,7 @@ use crate::placement::{losses_survived, voters_for_a_change};
 use crate::transport::latency::{LatencyClass, PingTimeout};
 use crate::transport::message::Health;
 use crate::transport::message::{Reply, Request};
-use crate::{Names, Place, Result, Scratch, Segment, Shard, Staged, WriteId};
+use crate::{Fault, Names, Place, Result, Scratch, Segment, Shard, Staged, WriteId};
 
 const BROADCAST_PING_TIMEOUT: Duration = Duration::from_secs(1);
 /// A stalled disk must not keep a node from stopping.
@@ -42,13 +42,20 @@ pub struct Cluster {
     machine: Arc<Machine>,
     timeout: Option<Duration>,
     ping_timeout: PingTimeout,
+    preferred: Arc<BTreeSet<String>>,
 }
 
 impl Cluster {
     /// Returns when the node is a member and knows the catalog, however long that takes.
     pub async fn open(config: Config) -> Result<Cluster> {
         let (node, machine) = Machine::start(config).await?;
-        Ok(Cluster { node, machine: Arc::new(machine), timeout: None, ping_timeout: PingTimeout::Long })
+        Ok(Cluster {
+            node,
+            machine: Arc::new(machine),
+            timeout: None,
+            ping_timeout: PingTimeout::Long,
+            preferred: Arc::default(),
+        })
     }
 
     /// The same cluster, with another bound on the wait for a shard or the catalog.
@@ -60,6 +67,11 @@ impl Cluster {
     /// [`Cluster::stage`].
     pub fn with_latency_class(&self, latency: LatencyClass) -> Cluster {
         Cluster { ping_timeout: latency.ping_timeout(), ..self.clone() }
+    }
+
+    /// The same cluster, in which [`Cluster::stage`] asks the nodes at these addresses for copies before any others.
+    pub fn preferring(&self, addresses: BTreeSet<String>) -> Cluster {
+        Cluster { preferred: Arc::new(addresses), ..self.clone() }
     }
 
     /// How long a statement waits for what it cannot reach.
@@ -107,6 +119,16 @@ impl Cluster {
     /// Returns when a peer has not answered for so many ping timeouts. It then comes last among the [`Cluster::holders`].
     pub async fn silence(&self, address: &str, ping_timeouts: u32) {
         self.node.peers.silence(address, self.ping_timeout.duration() * ping_timeouts).await;
+    }
+
+    /// Returns, about half a second after it happens, when one of these nodes is silent, has a stalled disk, or cannot reach another.
+    pub async fn faults_among(&self, addresses: &BTreeSet<String>) -> BTreeSet<Fault> {
+        self.node.lookout.faults_among(addresses).await
+    }
+
+    /// Returns when a peer is silent and has lost its lease.
+    pub async fn departure(&self, address: &str) {
+        self.node.peers.departure(address).await;
     }
 
     /// Those of these peers that do not answer a ping.
@@ -273,7 +295,7 @@ impl Cluster {
     /// Syncs a segment on three nodes. Any node may stage for any place.
     pub async fn stage(&self, write: WriteId, place: Place, writer: SegmentWriter) -> Result<Staged> {
         let segment = Segment(blocking(move || Ok(writer.finish(write.0, place.tag())?)).await?);
-        self.timed(self.node.replicator.stage(segment, self.ping_timeout)).await
+        self.timed(self.node.replicator.stage(segment, self.ping_timeout, &self.preferred)).await
     }
 
     /// The same for a segment that is in memory.

@@ -53,6 +53,7 @@ pub use commit::pending::Pending;
 pub use commit::write::Write;
 pub use config::{Config, Peering};
 pub use control::health::NodeStatus;
+pub use control::lookout::Fault;
 pub use control::retirement::has_retired;
 pub use disk::folder::process_using;
 pub use error::{Error, Result};

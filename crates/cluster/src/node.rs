@@ -24,6 +24,7 @@ use crate::commit::committer::Committer;
 use crate::context::{Context, RETRY_AFTER, Settings};
 use crate::control::controller::stand_for_controller;
 use crate::control::health::Monitor;
+use crate::control::lookout::Lookout;
 use crate::control::retirement;
 use crate::control::watchdog::Watchdog;
 use crate::disk::Disk;
@@ -59,6 +60,7 @@ pub(crate) struct Node {
     pub committer: Arc<Committer>,
     pub gatherer: Arc<Gatherer>,
     pub monitor: Monitor,
+    pub lookout: Lookout,
     pub answerers: RwLock<BTreeMap<&'static str, Box<Answerer>>>,
 }
 
@@ -89,6 +91,7 @@ impl Node {
             let committer = Committer::new(&context, &catalog, &manifests, &replicator);
             let gatherer = Gatherer::new(&context, &catalog, &peers, &repair);
             let monitor = Monitor::new(&disk, &catalog, &peers, &manifests, &repair);
+            let lookout = Lookout::new(&peers, &disk);
             Node {
                 context,
                 disk,
@@ -104,6 +107,7 @@ impl Node {
                 committer,
                 gatherer,
                 monitor,
+                lookout,
                 answerers: RwLock::default(),
             }
         })
@@ -175,6 +179,7 @@ impl Node {
             Request::Read { segment, offset } => self.fetcher.read_chunk(segment, offset).await?,
             Request::Holds { segments, map } => Reply::Held(self.surplus.confirm(&segments, map).await),
             Request::ScratchWrites => Reply::ScratchWrites(self.scratch.running()),
+            Request::Watch(others) => Reply::Faults(self.lookout.watch(&others).await),
             Request::Relay { requests, ping_timeout } => {
                 Reply::Relayed(self.peers.ask_each(requests, ping_timeout).await)
             }

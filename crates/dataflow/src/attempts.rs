@@ -76,6 +76,6 @@ impl Drop for Ending {
     }
 }
 
-fn given_up() -> Error {
+pub(crate) fn given_up() -> Error {
     Error::new(Code::UNREACHABLE, "rows could not be moved between nodes: nobody waits for them")
 }

@@ -15,6 +15,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use cluster::{Cluster, LatencyClass, Shard, StatementId};
 use exact::{Code, Error, Result, Type};
+use futures::future::OptionFuture;
 use futures::stream::{BoxStream, FuturesUnordered};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
@@ -27,7 +28,7 @@ use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::transport::Channel;
 
-use crate::attempts::Attempts;
+use crate::attempts::{Attempts, given_up};
 use crate::node::Dataflow;
 use crate::pools::{Priority, Spawned, coordinate};
 
@@ -70,22 +71,22 @@ pub struct Attempt<E: Exchange> {
     pub types: Vec<Type>,
     /// From [`crate::Roll::call`].
     pub holders: Vec<String>,
-    /// Decides how soon a quiet node is given up.
-    pub latency: LatencyClass,
     pub sending: E::Sending,
     pub receiving: E::Receiving,
 }
 
 impl Dataflow {
-    /// Every node's report. It has no time limit, but ends when one of its nodes falls silent. After
+    /// Every node's report. It has no time limit, but ends when one of its nodes seems dead. After
     /// [`Code::UNREACHABLE`], another attempt may do better.
     pub async fn exchange<E: Exchange>(&self, worker: &E::Worker, attempt: Attempt<E>) -> Result<Vec<E::Report>> {
-        let Attempt { types, holders, latency, sending, receiving } = attempt;
-        let cluster = self.cluster.with_latency_class(latency);
+        let Attempt { types, holders, sending, receiving } = attempt;
+        let cluster = self.cluster.with_latency_class(LatencyClass::Batch);
         let mut silences: FuturesUnordered<_> =
-            holders.iter().unique().map(|address| silence(&cluster, address.clone(), latency)).collect();
+            holders.iter().unique().map(|address| silence(&cluster, address.clone())).collect();
         let origin = Some(Origin { statement: StatementId(Account::current().id()), attempt: rand::random() });
-        let order = |request| encode(&Order { kind: E::KIND.into(), request, origin });
+        let coordinator = Some(cluster.address().to_owned());
+        let order =
+            |request| encode(&Order { kind: E::KIND.into(), request, origin, coordinator: coordinator.clone() });
         let shuffle = Shuffle {
             types,
             holders,
@@ -111,9 +112,9 @@ impl Dataflow {
     }
 }
 
-async fn silence(cluster: &Cluster, address: String, latency: LatencyClass) -> Error {
-    // Where no one waits, a node gets a second chance. It may be busy greeting hundreds of others.
-    cluster.silence(&address, if latency == LatencyClass::Batch { 2 } else { 1 }).await;
+async fn silence(cluster: &Cluster, address: String) -> Error {
+    // A node gets a second chance. It may be busy greeting hundreds of others.
+    cluster.silence(&address, 2).await;
     Error::new(Code::UNREACHABLE, format!("node {address} does not answer, and a shuffle needs its shards"))
 }
 
@@ -124,6 +125,8 @@ struct Order {
     request: Bytes,
     /// Version 0.2 sends none.
     origin: Option<Origin>,
+    /// Its address. Older versions send none.
+    coordinator: Option<String>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -190,7 +193,7 @@ struct NodeEnds {
 #[async_trait]
 impl Ends for NodeEnds {
     async fn produce(&self, request: Bytes, shard: Shard) -> Result<Outgoing> {
-        let Order { kind, request, origin } = decode(&request)?;
+        let Order { kind, request, origin, .. } = decode(&request)?;
         let exchange = self.exchanges.get(&kind)?;
         let starting = host(origin, async move { exchange.send(request, shard).await });
         let rows = stream::once(starting).try_flatten().boxed();
@@ -201,9 +204,16 @@ impl Ends for NodeEnds {
     }
 
     async fn consume(&self, request: Bytes, rows: table_executor::Batches) -> Result<Bytes> {
-        let Order { kind, request, origin } = decode(&request)?;
+        let Order { kind, request, origin, coordinator } = decode(&request)?;
         let exchange = self.exchanges.get(&kind)?;
         let receiving = host(origin, async move { exchange.receive(request, rows).await });
+        let departure = OptionFuture::from(coordinator.as_deref().map(|address| self.cluster.departure(address)));
+        let receiving = async {
+            tokio::select! {
+                report = receiving => report,
+                Some(()) = departure => Err(given_up()),
+            }
+        };
         match origin {
             Some(Origin { attempt, .. }) => self.attempts.receive(attempt, receiving).await,
             None => receiving.await,

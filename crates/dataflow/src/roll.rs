@@ -1,14 +1,15 @@
 //! Who takes part in an attempt at an exchange.
 //!
-//! Each shard goes to a node that has just answered. That passes over the silent, but not over a node whose disk is full,
-//! or that cannot reach another. So when an attempt has failed and all its nodes still answer, they are asked what went
-//! wrong, and those at fault are left out of the next. Their shards have other holders.
+//! Each shard goes to a node that has just answered. That passes over the silent, but not over a node whose disk is full
+//! or stalled, or that cannot reach another. Such faults are watched for while an analyst waits. When an attempt has failed for
+//! no known cause and all its nodes still answer, they are asked what went wrong. Those at fault are left out of the next
+//! attempt. Their shards have other holders.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use cluster::{AnyTask, LatencyClass, Shard, WriteId};
+use cluster::{AnyTask, Fault, LatencyClass, Shard, WriteId};
 use exact::{Code, Error, Result};
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -26,54 +27,76 @@ pub struct Roll {
     write: WriteId,
     /// Those of the last attempt.
     present: BTreeSet<String>,
-    left_out: Vec<String>,
+    /// Whether it is known why that attempt has ended.
+    is_explained: bool,
+    /// The oldest first.
+    faults: VecDeque<Fault>,
 }
 
 impl Roll {
     /// For an exchange whose rows are staged by this write.
     pub fn new(write: WriteId) -> Roll {
-        Roll { write, present: BTreeSet::new(), left_out: vec![] }
+        Roll { write, present: BTreeSet::new(), is_explained: true, faults: VecDeque::new() }
     }
 
-    /// For each shard, a node that has all of it and has just answered. A further call means that the attempt has failed.
+    /// For each shard, a node that has all of it and has just answered. Unless the roll has been told why the last attempt
+    /// has ended, a further call means that it has failed.
     pub async fn call(&mut self, dataflow: &Dataflow, latency: LatencyClass) -> Result<Vec<String>> {
         let mut holders = self.holders(dataflow, latency).await?;
-        if !self.present.is_empty() && self.present.iter().all(|node| holders.contains(node)) {
+        if !self.is_explained && self.present.iter().all(|node| holders.contains(node)) {
             let inquiry = Inquiry { write: self.write, present: self.present.clone(), latency };
             // It only advises, and a node of version 0.2 refuses it.
             let findings = JobTask::new(dataflow.clone(), inquiry).spread(&dataflow.cluster, &dataflow.shards()).await;
-            self.left_out.extend(to_blame(findings.into_iter().flatten().flatten().collect()));
-            self.left_out.drain(..self.left_out.len().saturating_sub(LEFT_OUT_MAX));
+            self.explain(findings.into_iter().flatten().flatten().collect());
             holders = self.holders(dataflow, latency).await?;
         }
         self.present = holders.iter().cloned().collect();
+        self.is_explained = false;
         Ok(holders)
+    }
+
+    /// The nodes of the last call.
+    pub(crate) fn present(&self) -> &BTreeSet<String> {
+        &self.present
+    }
+
+    /// Tells the faults that have ended the attempt: none, if it has succeeded. Earlier ones may have been false alarms, and are
+    /// forgotten if there are too many.
+    pub(crate) fn explain(&mut self, faults: BTreeSet<Fault>) {
+        self.is_explained = true;
+        self.faults.extend(faults);
+        while to_blame(&self.faults).is_none() {
+            self.faults.pop_front();
+        }
     }
 
     async fn holders(&mut self, dataflow: &Dataflow, latency: LatencyClass) -> Result<Vec<String>> {
         loop {
-            let call = JobTask::new(dataflow.clone(), RollCall { latency, left_out: self.left_out.clone() });
+            let call = JobTask::new(
+                dataflow.clone(),
+                RollCall { latency, left_out: to_blame(&self.faults).unwrap_or_default() },
+            );
             match call.spread(&dataflow.cluster, &dataflow.shards()).await {
                 // Some shard has no other holder within reach.
-                Err(error) if error.code == Code::IO && !self.left_out.is_empty() => self.left_out.clear(),
+                Err(error) if error.code == Code::IO && !self.faults.is_empty() => self.faults.clear(),
                 present => return Ok(present?.into_iter().sorted().map(|(_, address)| address).collect()),
             }
         }
     }
 }
 
-/// Nodes without which none of these faults is left. Each fault names the nodes that it needs.
-fn to_blame(mut faults: BTreeSet<BTreeSet<String>>) -> Vec<String> {
-    let mut blamed = vec![];
-    let is_alone = |faults: &BTreeSet<_>, node: &String| faults.contains(&BTreeSet::from([node.clone()]));
-    while let Some(node) = (faults.iter().flatten().sorted().dedup_with_count())
-        .max_by_key(|(count, node)| (is_alone(&faults, node), *count))
-        .map(|(_, node)| node.clone())
-    {
-        faults.retain(|fault| !fault.contains(&node));
-        blamed.push(node);
-    }
-    blamed
+/// The fewest nodes without which none of these faults is left, unless that takes too many.
+fn to_blame<'a>(faults: impl IntoIterator<Item = &'a Fault>) -> Option<Vec<String>> {
+    let faults = Vec::from_iter(faults);
+    (0..=LEFT_OUT_MAX).find_map(|count| blame_at_most(count, &faults))
+}
+
+fn blame_at_most(count: usize, faults: &[&Fault]) -> Option<Vec<String>> {
+    let Some(first) = faults.first() else { return Some(vec![]) };
+    first.iter().find_map(|node| {
+        let rest = faults.iter().copied().filter(|fault| !fault.contains(node)).collect_vec();
+        Some([vec![node.clone()], blame_at_most(count.checked_sub(1)?, &rest)?].concat())
+    })
 }
 
 /// The latest writes whose rows this node's disk has refused.
@@ -180,7 +203,7 @@ mod tests {
     use super::*;
 
     fn blamed(faults: &[&str]) -> String {
-        to_blame(faults.iter().map(|nodes| nodes.chars().map(String::from).collect()).collect()).concat()
+        to_blame(&faults.iter().map(|nodes| nodes.chars().map(String::from).collect()).collect_vec()).unwrap().concat()
     }
 
     #[test]
@@ -188,5 +211,11 @@ mod tests {
         assert_eq!(blamed(&["ab", "ac", "ad"]), "a");
         assert_eq!(blamed(&["ab", "ac", "ad", "eb", "ec"]), "ae");
         assert_eq!(blamed(&["ab", "a"]), "a");
+    }
+
+    #[test]
+    fn two_nodes_are_found_whenever_two_will_do() {
+        assert_eq!(blamed(&["ab", "bc", "cd", "de"]), "bd");
+        assert_eq!(blamed(&["ae", "be", "ac", "bd"]), "ab");
     }
 }

@@ -2,53 +2,46 @@
 //!
 //! An [`Exchange`] moves the rows, and each node stages those of its shards as segments of a [`cluster::Scratch`] write,
 //! which needs no catalog. The next stage reads them like any sharded relation, so it keeps its receipts and hedging, and
-//! a node that dies then costs only its shards' work. One that dies during the shuffle costs the whole of it, so a
-//! scenario does not rely on a shuffle alone (see `stand_in`).
+//! a node that dies then costs only its shards' work. One that dies during an attempt costs the whole of it, so a scenario
+//! shuffles in `rounds`, and does not rely on a shuffle alone (see `stand_in`).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use algebra::Distribution;
 use async_trait::async_trait;
 use bytes::Bytes;
 use cluster::{LatencyClass, Place, Shard, WriteId};
 use exact::{Code, Result, Type};
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tables::{Format, Relation, shards_of};
 use term_executor::{Batch, Encoder, Layout, Terms};
 
-use crate::exchange::{Attempt, Exchange, Outgoing};
+use crate::exchange::{Exchange, Outgoing};
 use crate::input::Input;
 use crate::node::Dataflow;
 use crate::pools::Priority;
-use crate::roll::Roll;
+use crate::rounds::Rounds;
 use crate::staging::{Staging, Written};
 use crate::step::{Step, StepRequest};
 use crate::wire::{from_arrow, to_arrow};
 
-/// Attempts go on until the statement's timeout, counted from the first failure. But they may be long, and two nodes may
-/// be lost one after the other, so there are at least this many.
-const ATTEMPTS_MIN: u32 = 5;
-const RETRY_AFTER: Duration = Duration::from_millis(100);
-
-/// One for each of two nodes in trouble, and one without them. Later ones are patient even if an analyst waits, since the
-/// nodes may only be busy.
-const HASTY_ATTEMPTS_MAX: u32 = 3;
-
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Sending {
-    step: StepRequest,
-    key: usize,
+    pub step: StepRequest,
+    pub key: usize,
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Receiving {
-    write: WriteId,
-    types: Vec<Type>,
-    key: usize,
-    latency: LatencyClass,
+    pub write: WriteId,
+    pub types: Vec<Type>,
+    pub key: usize,
+    pub latency: LatencyClass,
+    /// The nodes that take part. Any other may be in trouble, so these keep the copies.
+    #[serde(default)]
+    pub present: BTreeSet<String>,
 }
 
 impl Dataflow {
@@ -62,35 +55,7 @@ impl Dataflow {
         let scratch = Arc::new(self.cluster.begin_scratch().map_err(has_left)?);
         let types = step.types();
 
-        let mut roll = Roll::new(scratch.id());
-        let (mut attempts, mut first_failure) = (1, None);
-        let reports = loop {
-            let latency = if attempts <= HASTY_ATTEMPTS_MAX { step.latency() } else { LatencyClass::Batch };
-            let attempt = Attempt::<Repartition> {
-                types: types.clone(),
-                holders: roll.call(self, latency).await?,
-                latency,
-                sending: Sending { step: step.request()?, key },
-                receiving: Receiving { write: scratch.id(), types: types.clone(), key, latency },
-            };
-            match self.exchange(self, attempt).await {
-                Err(error) if error.code == Code::DISK_FULL && attempts < HASTY_ATTEMPTS_MAX => attempts += 1,
-                Err(error) if error.code == Code::UNREACHABLE => {
-                    let failing_for = first_failure.get_or_insert_with(Instant::now).elapsed();
-                    if attempts >= ATTEMPTS_MIN && failing_for >= self.cluster.timeout() {
-                        return Err(error);
-                    }
-                    tracing::warn!(%error, "a shuffle is tried again");
-                    metrics::counter!("whatif_shuffle_retries_total").increment(1);
-                    tokio::time::sleep(RETRY_AFTER * (attempts - 1)).await;
-                    attempts += 1;
-                }
-                outcome => break outcome?,
-            }
-        };
-        let mut written = Written::default();
-        let nodes = reports.len();
-        reports.into_iter().for_each(|report| written.append(report));
+        let (written, nodes) = Rounds::new(&step, key, scratch.id()).run().await?;
         metrics::counter!("whatif_shuffled_rows_total").increment(written.summary.rows);
         let distribution = Distribution::Sharded { key: Some(key), split: vec![] };
         let relation = Relation::new(types, Format::Terms, distribution, written.files().collect(), &written.summary);
@@ -127,11 +92,39 @@ impl Exchange for Repartition {
     }
 }
 
+/// The same exchange for the rows of only some shards. It is a kind of its own so that an older node refuses it.
+pub(crate) struct Round;
+
+#[async_trait]
+impl Exchange for Round {
+    const KIND: &'static str = "round of a shuffle";
+    const SENDING_MAX: usize = Repartition::SENDING_MAX;
+    const BATCH_ROWS: usize = Repartition::BATCH_ROWS;
+    type Worker = Dataflow;
+    type Sending = (Sending, BTreeSet<Shard>);
+    type Receiving = Receiving;
+    type Report = Written;
+
+    async fn send(dataflow: Dataflow, (sending, shards): Self::Sending, shard: Shard) -> Result<Outgoing> {
+        if shards.contains(&shard) {
+            Repartition::send(dataflow, sending, shard).await
+        } else {
+            Ok(stream::empty().boxed())
+        }
+    }
+
+    async fn receive(dataflow: Dataflow, receiving: Receiving, rows: table_executor::Batches) -> Result<Written> {
+        Repartition::receive(dataflow, receiving, rows).await
+    }
+}
+
 async fn stage(dataflow: Dataflow, receiving: Receiving, mut rows: table_executor::Batches) -> Result<Written> {
-    let Receiving { write, types, key, latency } = receiving;
+    let Receiving { write, types, key, latency, present } = receiving;
     let shards = dataflow.cluster.shard_count();
-    let mut staging =
-        Staging::new(Dataflow { cluster: dataflow.cluster.with_latency_class(latency), ..dataflow }, write);
+    let mut staging = Staging::new(
+        Dataflow { cluster: dataflow.cluster.with_latency_class(latency).preferring(present), ..dataflow },
+        write,
+    );
     let mut push = async |shard, segment: Bytes| {
         let rows = Terms::open(segment.clone())?.rows() as u64;
         staging.push(Place::Shard(shard), &segment, rows).await

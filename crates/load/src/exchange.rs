@@ -58,7 +58,6 @@ pub(crate) async fn load(loader: &Loader, load: &Load, files: &Files) -> Result<
         let holders = roll.call(dataflow, LatencyClass::Batch).await?;
         let attempt = Attempt::<Loading> {
             types: load.types().into_iter().chain([Label::TYPE]).collect(),
-            latency: LatencyClass::Batch,
             sending: Sending {
                 load: load.clone(),
                 files: files.clone(),

@@ -1,8 +1,10 @@
 //! Which nodes there are, and how they are: the `controller` that admits them, notices their loss and places shards,
-//! and the `health` that operators see. A node itself reports its `fitness`.
+//! and the `health` that operators see. A node itself reports its `fitness`. The `lookout` watches those that
+//! a shuffle needs.
 
 pub(crate) mod controller;
 pub(crate) mod fitness;
 pub(crate) mod health;
+pub(crate) mod lookout;
 pub(crate) mod retirement;
 pub(crate) mod watchdog;

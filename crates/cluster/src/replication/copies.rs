@@ -6,7 +6,7 @@
 //! Copies belong with the holders of the segment's shard. If a holder is away or has no room, another node
 //! takes its copy, and repair brings it home later. A commit never has fewer copies for that.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -36,6 +36,7 @@ const OVERDUE_AFTER: Duration = Duration::from_secs(5);
 const OVERDUE_BYTES_A_SECOND: f64 = 200e3;
 /// How often an acknowledgement may find that copies were lost while it made others.
 const LOOKS_MAX: usize = 5;
+static NOBODY: BTreeSet<String> = BTreeSet::new();
 
 /// Gives new segments their copies, and keeps copies for others.
 pub(crate) struct Replicator {
@@ -72,11 +73,16 @@ impl Replicator {
     pub async fn stage_bytes(&self, write: WriteId, place: Place, content: Bytes) -> Result<Staged> {
         let segment = Segment(SegmentId::of(write.0, place.tag(), &content));
         self.store(segment, content).await?;
-        self.stage(segment, PingTimeout::Long).await
+        self.stage(segment, PingTimeout::Long, &NOBODY).await
     }
 
-    /// Gives a segment that is synced here the rest of its copies.
-    pub async fn stage(&self, segment: Segment, ping_timeout: PingTimeout) -> Result<Staged> {
+    /// Gives a segment that is synced here the rest of its copies, on the `preferred` nodes if they will do.
+    pub async fn stage(
+        &self,
+        segment: Segment,
+        ping_timeout: PingTimeout,
+        preferred: &BTreeSet<String>,
+    ) -> Result<Staged> {
         self.scratch.note(&segment);
         let view = self.catalog.view();
         if segment.home(view.map.shard_count()) >= view.map.shard_count() {
@@ -85,7 +91,7 @@ impl Replicator {
         let small = segment.bytes() <= CHUNK_BYTES && view.map.copies() > 1;
         let content = if small { self.disk.read_range(segment, 0, CHUNK_BYTES).await? } else { None };
         let sources = vec![self.context.settings.address.clone()];
-        let copies = self.replicate(segment, Vec::new(), sources, content, ping_timeout).await?;
+        let copies = self.replicate(segment, Vec::new(), sources, content, ping_timeout, preferred).await?;
         if segment.place() != Place::Replicated && view.me.is_none_or(|me| !copies.contains(&me)) {
             let surplus = self.surplus.clone();
             self.context.spawn(async move { drop(surplus.shed(&view, &[segment]).await) });
@@ -104,7 +110,7 @@ impl Replicator {
             let sources = copies.iter().map(|&node| map.address(node)).chain([&*self.context.settings.address]);
             let sources = sources.map(str::to_owned).collect();
             copies.retain(|node| map.members[node].keeps_copies());
-            self.replicate(segment, copies, sources, None, PingTimeout::Long)
+            self.replicate(segment, copies, sources, None, PingTimeout::Long, &NOBODY)
         });
         let mut copying = futures::stream::iter(Vec::from_iter(copying)).buffer_unordered(COPYING_MAX);
         while let Some(copied) = copying.next().await {
@@ -164,14 +170,17 @@ impl Replicator {
         sources: Vec<String>,
         content: Option<Bytes>,
         ping_timeout: PingTimeout,
+        preferred: &BTreeSet<String>,
     ) -> Result<Vec<NodeId>> {
         let request = Request::Keep { segment, sources, content };
         let overdue_after = OVERDUE_AFTER + Duration::from_secs_f64(segment.bytes() as f64 / OVERDUE_BYTES_A_SECOND);
         let mut deadline = None;
         loop {
             let map = self.catalog.view().map;
-            let mut copy_targets = self.peers.likeliest_first(&map, map.copy_targets(&segment));
+            let mut copy_targets = map.copy_targets(&segment);
             copy_targets.retain(|node| !copies.contains(node));
+            copy_targets
+                .sort_by_key(|&node| (self.peers.suspicion(&map, node), !preferred.contains(map.address(node))));
             let keep =
                 async |node| (node, self.peers.ask(map.address(node), request.clone(), ping_timeout.duration()).await);
             let mut copy_targets = copy_targets.into_iter();

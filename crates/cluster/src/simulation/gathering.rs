@@ -192,3 +192,34 @@ async fn relays_that_cannot_reach_their_group_hide_none_of_it() {
     cut_off_relays(&world, &work.node);
     assert_eq!(work.node.monitor.health().await.unwrap().nodes_up, 26);
 }
+
+#[tokio::test(start_paused = true)]
+async fn work_whose_coordinator_is_paused_stops() {
+    let (world, work) = start().await;
+    let node = work.node.clone();
+    let context = node.context.clone();
+    context.spawn(async move { drop(node.gatherer.gather(work, &all_shards(&node), LatencyClass::Interactive).await) });
+    sleep(Duration::from_millis(500)).await;
+    world.pause(0);
+    sleep(Duration::from_secs(20)).await;
+    assert!(
+        RUNS.with_borrow(|runs| runs.iter().all(|(_, node, running)| node == "0" || Arc::strong_count(running) == 1))
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_fault_among_watched_nodes_is_found_within_a_second() {
+    let cut = |world: &World| world.cuts.lock().extend([(3, 4), (4, 3)]);
+    let cases: [(fn(&World), &[&str]); 3] =
+        [(|world| world.pause(3), &["3"]), (|world| world.stall_disk(3), &["3"]), (cut, &["3", "4"])];
+    for (harm, at_fault) in cases {
+        let world = World::found_with(SeedableRng::seed_from_u64(0), 5, false).await;
+        sleep(Duration::from_secs(5)).await;
+        let (node, nodes) = (world.serving(0).unwrap(), (0..5).map(|node| node.to_string()).collect());
+        let mut faults = Box::pin(node.lookout.faults_among(&nodes));
+        assert!(timeout(Duration::from_secs(5), &mut faults).await.is_err());
+        harm(&world);
+        let faults = timeout(Duration::from_secs(1), faults).await.unwrap();
+        assert!(faults.iter().any(|fault| fault.iter().eq(at_fault)), "{faults:?}");
+    }
+}

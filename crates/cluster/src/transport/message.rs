@@ -11,7 +11,7 @@ use super::latency::LatencyClass;
 use crate::catalog::notice::Notice;
 use crate::catalog::record::Revision;
 use crate::statement::StatementId;
-use crate::{Error, NodeId, Result, Segment, Shard, WriteId};
+use crate::{Error, Fault, NodeId, Result, Segment, Shard, WriteId};
 
 #[async_trait]
 pub(crate) trait Network: Send + Sync {
@@ -89,6 +89,8 @@ pub(crate) enum Request {
     },
     /// Tell which of the scratch writes that this node began are still running.
     ScratchWrites,
+    /// Answer with `Faults` as soon as the disk is stalled, or any of these nodes is out of reach.
+    Watch(BTreeSet<String>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -106,6 +108,7 @@ pub(crate) enum Reply {
     Names(Vec<String>),
     Answer(Bytes),
     ScratchWrites(BTreeSet<WriteId>),
+    Faults(BTreeSet<Fault>),
 }
 
 impl Reply {
@@ -131,6 +134,8 @@ pub(crate) struct TaskRequest {
     pub statement: Option<StatementId>,
     /// The nodes that were silent when asked for these shards, so that the next need not find that out again.
     pub suspects: Vec<String>,
+    /// The address of the node that asks. Older versions send none.
+    pub caller: Option<String>,
 }
 
 /// The answer to an [`TaskRequest`]: outputs, with the receipts of the shards that went into them.

@@ -21,6 +21,7 @@ use crate::placement::Map;
 use crate::{Error, NodeId, Result};
 
 const RECHECK_SUSPECT_EVERY: Duration = Duration::from_millis(500);
+const LOOK_AT_MAP_EVERY: Duration = Duration::from_secs(1);
 
 /// Calls other nodes, and remembers which have stopped answering.
 pub(crate) struct Peers {
@@ -61,7 +62,7 @@ impl Peers {
         peers.get(address).cloned().unwrap_or_else(|| peers.entry(address.into()).or_default().clone())
     }
 
-    fn is_suspect(&self, address: &str) -> bool {
+    pub fn is_suspect(&self, address: &str) -> bool {
         self.by_address.lock().get(address).is_some_and(|peer| peer.suspect.load(Relaxed))
     }
 
@@ -123,6 +124,20 @@ impl Peers {
             };
             if !heard() && timeout(ping_timeout, ping).await != Ok(true) && !heard() {
                 return self.suspect(address);
+            }
+        }
+    }
+
+    /// Returns when the peer is silent and has lost its lease. Nobody then waits for the work that it has asked for.
+    pub async fn departure(self: &Arc<Self>, address: &str) {
+        let is_down = || {
+            let map = self.catalog.view().map;
+            map.find(address).is_none_or(|id| !map.members[&id].is_up())
+        };
+        loop {
+            sleep(LOOK_AT_MAP_EVERY).await;
+            if is_down() && self.ask(address, Request::Ping, PingTimeout::Ordinary.duration()).await.is_err() {
+                return;
             }
         }
     }

@@ -1,0 +1,163 @@
+//! The attempts of one shuffle, and what is kept when one fails.
+//!
+//! An attempt needs all its nodes, and counts only as a whole. While an analyst waits, two things bound what a fault costs:
+//!
+//! - The nodes are watched, and an attempt is given up half a second after a fault, not when a connection times out.
+//! - A large shuffle goes in *rounds*, each of which moves the rows that a few shards of every node give. Those then have
+//!   their copies, so a fault costs only the round that it meets.
+//!
+//! ```text
+//! round 1   A {0 1}   B {4 5}   C {8 9}      ✓
+//! round 2   A {2 3}   B {6 7}   C {10 11}    C falls silent
+//! round 2   A {2 3}   B {6 7}                ✓
+//! round 3   A {10}    B {11}                 ✓
+//! ```
+//!
+//! Each shard's rows come from exactly one attempt, since it leaves `unsent` just when that attempt's reports are kept.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use cluster::{Fault, LatencyClass, Shard, WriteId};
+use exact::{Code, Error, Result};
+use itertools::Itertools;
+
+use crate::exchange::Attempt;
+use crate::input::Input;
+use crate::roll::Roll;
+use crate::shuffle::{Receiving, Repartition, Round, Sending};
+use crate::staging::Written;
+use crate::step::Step;
+
+/// Attempts go on until the statement's timeout, counted from a round's first failure. But they may be long, and two nodes may
+/// be lost one after the other, so a round may fail at least this often.
+const FAILURES_MIN: u32 = 5;
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+/// One for each of two nodes.
+const FULL_DISKS_MAX: u32 = 2;
+/// One for each of two nodes in trouble, and two false alarms. After that the attempts are patient even if an analyst waits,
+/// since the nodes may only be busy.
+const HASTY_FAILURES_MAX: u32 = 4;
+/// What a node reads in one round, in about a quarter of a second.
+const ROUND_ROWS: u64 = 500_000;
+/// However far the thresholds shrink. Each round writes a segment for every shard.
+const ROUND_ROWS_MIN: u64 = 10_000;
+
+pub(crate) struct Rounds<'a> {
+    step: &'a Step,
+    key: usize,
+    write: WriteId,
+    roll: Roll,
+    unsent: BTreeSet<Shard>,
+    /// How many of its shards a node sends in one round.
+    shards_a_round: usize,
+    written: Written,
+    /// In all rounds.
+    failures: u32,
+}
+
+impl Rounds<'_> {
+    /// For moving the step's rows to the shards of their values at `key`, where this write stages them.
+    pub fn new(step: &Step, key: usize, write: WriteId) -> Rounds<'_> {
+        let unsent = BTreeSet::from_iter(step.dataflow.shards());
+        let sharded = step.inputs.values().filter(|input| input.relation().is_some_and(|it| !it.is_replicated()));
+        let shard_rows = sharded.map(Input::rows).sum::<u64>() / unsent.len() as u64;
+        let round_rows = step.dataflow.thresholds.shrink(ROUND_ROWS).max(ROUND_ROWS_MIN);
+        let may_lose_a_node = step.dataflow.cluster.node_count() > 1;
+        let shards_a_round = match step.latency() {
+            LatencyClass::Interactive if may_lose_a_node => round_rows.div_ceil(shard_rows.max(1)) as usize,
+            _ => usize::MAX,
+        };
+        let roll = Roll::new(write);
+        Rounds { step, key, write, roll, unsent, shards_a_round, written: Written::default(), failures: 0 }
+    }
+
+    /// All the rows, and the most nodes that a round had.
+    pub async fn run(mut self) -> Result<(Written, usize)> {
+        let mut nodes = 0;
+        while !self.unsent.is_empty() {
+            match self.round().await {
+                // A node of an older version knows only whole shuffles.
+                Err(error) if error.code == Code::UNSUPPORTED && self.shards_a_round < usize::MAX => {
+                    self = Rounds { shards_a_round: usize::MAX, ..Rounds::new(self.step, self.key, self.write) };
+                }
+                outcome => outcome?,
+            }
+            nodes = nodes.max(self.roll.present().len());
+        }
+        Ok((self.written, nodes))
+    }
+
+    async fn round(&mut self) -> Result<()> {
+        let (mut failures, mut full_disks, mut first_failure) = (0, 0, None);
+        loop {
+            let latency = if self.failures < HASTY_FAILURES_MAX { self.step.latency() } else { LatencyClass::Batch };
+            let holders = self.roll.call(&self.step.dataflow, latency).await?;
+            match self.attempt(holders, latency).await {
+                Err(error) if error.code == Code::DISK_FULL && full_disks < FULL_DISKS_MAX => full_disks += 1,
+                Err(error) if error.code == Code::UNREACHABLE => {
+                    failures += 1;
+                    self.failures += 1;
+                    let failing_for = first_failure.get_or_insert_with(Instant::now).elapsed();
+                    if failures >= FAILURES_MIN && failing_for >= self.step.dataflow.cluster.timeout() {
+                        return Err(error);
+                    }
+                    tracing::warn!(%error, "a shuffle is tried again");
+                    metrics::counter!("whatif_shuffle_retries_total").increment(1);
+                    tokio::time::sleep(RETRY_AFTER * failures.saturating_sub(2)).await;
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn attempt(&mut self, holders: Vec<String>, latency: LatencyClass) -> Result<()> {
+        let unsent = self.unsent.iter().copied().into_group_map_by(|shard| &holders[*shard as usize]);
+        let shards =
+            BTreeSet::from_iter(unsent.into_values().flat_map(|own| own.into_iter().take(self.shards_a_round)));
+        let present = self.roll.present();
+        let is_watched = latency == LatencyClass::Interactive && present.len() > 1;
+        let reports = tokio::select! {
+            biased;
+            reports = self.exchange(holders, &shards, latency) => reports?,
+            faults = self.step.dataflow.cluster.faults_among(present), if is_watched => {
+                let error = described(&faults);
+                self.roll.explain(faults);
+                return Err(error);
+            }
+        };
+        self.roll.explain(BTreeSet::new());
+        self.unsent.retain(|shard| !shards.contains(shard));
+        reports.into_iter().for_each(|report| self.written.append(report));
+        Ok(())
+    }
+
+    async fn exchange(
+        &self,
+        holders: Vec<String>,
+        shards: &BTreeSet<Shard>,
+        latency: LatencyClass,
+    ) -> Result<Vec<Written>> {
+        let Rounds { step, key, write, .. } = *self;
+        let dataflow = &step.dataflow;
+        let types = step.types();
+        let sending = Sending { step: step.request()?, key };
+        let receiving = Receiving { write, types: types.clone(), key, latency, present: self.roll.present().clone() };
+        if shards.len() == holders.len() {
+            return dataflow.exchange(dataflow, Attempt::<Repartition> { types, holders, sending, receiving }).await;
+        }
+        let sending = (sending, shards.clone());
+        dataflow.exchange(dataflow, Attempt::<Round> { types, holders, sending, receiving }).await
+    }
+}
+
+fn described(faults: &BTreeSet<Fault>) -> Error {
+    let describe = |fault: &Fault| match fault.iter().exactly_one() {
+        Ok(node) => format!("node {node} or its disk does not answer"),
+        Err(_) => format!("nodes {} cannot reach each other", fault.iter().join(" and ")),
+    };
+    Error::new(
+        Code::UNREACHABLE,
+        format!("rows could not be moved between nodes: {}", faults.iter().map(describe).join("; ")),
+    )
+}
