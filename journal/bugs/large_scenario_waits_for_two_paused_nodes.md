@@ -1,17 +1,26 @@
-# A scenario that is too large to be gathered can wait more than 2 s longer when nodes fall silent or a link is cut
+# A scenario that is too large to be gathered waited for timeouts when nodes fell silent, disks stalled or a link was cut
 
-State: open
+State: mended
 Class: faults
 
-**How it showed.** One that takes under a second took ten, with two nodes paused during it.
+**How it showed.** On five nodes, one that takes about half a second took 14 s with a link cut during its shuffle, and 17 s for each disk that froze.
+With 20 million rows one of 1.2 s took 7 to 9 s when two nodes were paused, and so did the next.
 
-**Cause.** A shuffle begins again from nothing for each lost node, and its third attempt waited 3 s for each silent one.
-A cut link between two other nodes is noticed only when their connection times out.
+**Cause.** The coordinator watched only its own links, and nobody watched disks. The inquiry after a failed attempt was a hedged gather, which passes
+over just those nodes that are waiting for a ping, so it found no cut link until the attempts turned patient. Each node that staged rows
+found out for itself who was silent. And each loss cost all the work done so far.
 
-**Fix.** In part: the third attempt is now as hasty as the first two. Still, each loss costs the work done so far, so a
-shuffle of over a second can pass the bound. That needs attempts that keep what the living nodes have done, and a watch
-on the links while an attempt runs. Neither has been tried.
+**Fix.** While an analyst waits, every node of an attempt watches the others and its own disk (`cluster/src/control/lookout.rs`). The first fault
+ends the attempt, and the next leaves out the fewest nodes that explain all faults so far. Copies of staged rows go to the nodes that take part.
+A large shuffle goes in rounds, whose rows are kept (`dataflow/src/rounds.rs`). The same cases now take 0.5 to 1.5 s longer than with all up.
+A hedge beside the first attempt was considered and not built: the doomed attempt would take cores and memory from the one that can finish.
 
-**Test.** `bugs/open/faults/large_scenario_waits_for_two_paused_nodes.py`, whose pauses often miss the shuffle.
+What is left is the time of the work itself: [long_scenario_redoes_a_lost_nodes_share](long_scenario_redoes_a_lost_nodes_share.md).
 
-**Cost.** None.
+**Test.** `bugs/mended/large_scenario_waits_for_two_paused_nodes.py`, whose faults now go by the bytes that have been shuffled.
+`a_shuffle_leaves_out_two_nodes_whose_disks_are_stalled` and `rounds_give_each_row_once_while_two_nodes_fall_silent` in `whatif/tests/it/shuffle.rs`, and
+`each_fault_among_watched_nodes_is_found_within_a_second` in the simulation.
+
+**Cost.** While such a shuffle runs, each node pings each other about seven times a second, and syncs a small file ten times. Each round writes a segment for every shard.
+A false alarm repeats a round, at most four times a shuffle. Among more than 48 nodes links are not watched, and a cut one still costs timeouts.
+The request `Watch` and the exchange "round of a shuffle" are new. Beside an older node, a shuffle begins again as a single round.

@@ -9,7 +9,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use cluster::{AnyTask, Fault, LatencyClass, Shard, WriteId};
+use cluster::{AnyTask, Cluster, Fault, LatencyClass, Shard, WriteId};
 use exact::{Code, Error, Result};
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -31,12 +31,14 @@ pub struct Roll {
     is_explained: bool,
     /// The oldest first.
     faults: VecDeque<Fault>,
+    /// Nodes that have said that their disks are full. That is no guess, so no other fault displaces it.
+    full: Vec<Fault>,
 }
 
 impl Roll {
     /// For an exchange whose rows are staged by this write.
     pub fn new(write: WriteId) -> Roll {
-        Roll { write, present: BTreeSet::new(), is_explained: true, faults: VecDeque::new() }
+        Roll { write, present: BTreeSet::new(), is_explained: true, faults: VecDeque::new(), full: vec![] }
     }
 
     /// For each shard, a node that has all of it and has just answered. Unless the roll has been told why the last attempt
@@ -65,20 +67,32 @@ impl Roll {
     pub(crate) fn explain(&mut self, faults: BTreeSet<Fault>) {
         self.is_explained = true;
         self.faults.extend(faults);
-        while to_blame(&self.faults).is_none() {
+        while self.left_out().is_none() {
             self.faults.pop_front();
         }
     }
 
+    /// Tells the error that has ended the attempt, in case it has been [`signed`].
+    pub(crate) fn note(&mut self, error: &Error) {
+        if let Some(node) = self.present.iter().find(|node| error.message.ends_with(&signature(node))) {
+            self.full.insert(0, [node.clone()].into());
+            self.full.truncate(LEFT_OUT_MAX);
+            self.explain(BTreeSet::new());
+        }
+    }
+
+    fn left_out(&self) -> Option<Vec<String>> {
+        to_blame(self.full.iter().chain(&self.faults))
+    }
+
     async fn holders(&mut self, dataflow: &Dataflow, latency: LatencyClass) -> Result<Vec<String>> {
         loop {
-            let call = JobTask::new(
-                dataflow.clone(),
-                RollCall { latency, left_out: to_blame(&self.faults).unwrap_or_default() },
-            );
+            let call =
+                JobTask::new(dataflow.clone(), RollCall { latency, left_out: self.left_out().unwrap_or_default() });
             match call.spread(&dataflow.cluster, &dataflow.shards()).await {
                 // Some shard has no other holder within reach.
                 Err(error) if error.code == Code::IO && !self.faults.is_empty() => self.faults.clear(),
+                Err(error) if error.code == Code::IO && !self.full.is_empty() => self.full.clear(),
                 present => return Ok(present?.into_iter().sorted().map(|(_, address)| address).collect()),
             }
         }
@@ -97,6 +111,18 @@ fn blame_at_most(count: usize, faults: &[&Fault]) -> Option<Vec<String>> {
         let rest = faults.iter().copied().filter(|fault| !fault.contains(node)).collect_vec();
         Some([vec![node.clone()], blame_at_most(count.checked_sub(1)?, &rest)?].concat())
     })
+}
+
+/// An error of one end of an exchange. If it is for a full disk, it then names this node.
+pub(crate) fn signed(mut error: Error, cluster: &Cluster) -> Error {
+    if error.code == Code::DISK_FULL {
+        error.message += &signature(cluster.address());
+    }
+    error
+}
+
+fn signature(node: &str) -> String {
+    format!(" (in a shuffle, on node {node})")
 }
 
 /// The latest writes whose rows this node's disk has refused.
@@ -211,6 +237,17 @@ mod tests {
         assert_eq!(blamed(&["ab", "ac", "ad"]), "a");
         assert_eq!(blamed(&["ab", "ac", "ad", "eb", "ec"]), "ae");
         assert_eq!(blamed(&["ab", "a"]), "a");
+    }
+
+    #[test]
+    fn a_false_alarm_does_not_bring_back_a_full_disk() {
+        let mut roll = Roll::new(tables::decode(&tables::encode(&1_u64)).unwrap());
+        roll.present = ["a", "b", "c"].map(String::from).into();
+        for node in ["a", "b"] {
+            roll.note(&Error::new(Code::DISK_FULL, format!("the disk is full{}", signature(node))));
+        }
+        roll.explain([["c".to_owned()].into()].into());
+        assert_eq!(roll.left_out().unwrap(), ["b", "a"]);
     }
 
     #[test]

@@ -33,8 +33,8 @@ use crate::step::Step;
 /// be lost one after the other, so a round may fail at least this often.
 const FAILURES_MIN: u32 = 5;
 const RETRY_AFTER: Duration = Duration::from_millis(100);
-/// One for each of two nodes.
-const FULL_DISKS_MAX: u32 = 2;
+/// One for each of two nodes, and two for older nodes, whose errors do not say whose disk it is.
+const FULL_DISKS_MAX: u32 = 4;
 /// One for each of two nodes in trouble, and two false alarms. After that the attempts are patient even if an analyst waits,
 /// since the nodes may only be busy.
 const HASTY_FAILURES_MAX: u32 = 4;
@@ -94,7 +94,10 @@ impl Rounds<'_> {
             let latency = if self.failures < HASTY_FAILURES_MAX { self.step.latency() } else { LatencyClass::Batch };
             let holders = self.roll.call(&self.step.dataflow, latency).await?;
             match self.attempt(holders, latency).await {
-                Err(error) if error.code == Code::DISK_FULL && full_disks < FULL_DISKS_MAX => full_disks += 1,
+                Err(error) if error.code == Code::DISK_FULL && full_disks < FULL_DISKS_MAX => {
+                    self.roll.note(&error);
+                    full_disks += 1;
+                }
                 Err(error) if error.code == Code::UNREACHABLE => {
                     failures += 1;
                     self.failures += 1;

@@ -22,6 +22,7 @@ use crate::exchange::{Exchange, Outgoing};
 use crate::input::Input;
 use crate::node::Dataflow;
 use crate::pools::Priority;
+use crate::roll::signed;
 use crate::rounds::Rounds;
 use crate::staging::{Staging, Written};
 use crate::step::{Step, StepRequest};
@@ -82,13 +83,16 @@ impl Exchange for Repartition {
         let batches = step.batches(step.start(&[shard], Some(&permit)).await?);
         let shards = dataflow.cluster.shard_count();
         let addressed = batches.map_ok(move |batch| (to_arrow(&batch), shards_of(&batch.columns[key], shards)));
+        let addressed = addressed.map_err(move |error| signed(error, &dataflow.cluster));
         Ok(step.pool().stream(permit, addressed.boxed()))
     }
 
     async fn receive(dataflow: Dataflow, receiving: Receiving, rows: table_executor::Batches) -> Result<Written> {
         let write = receiving.write;
         let written = dataflow.node.pools.of(Priority::Bulk).spawn(stage(dataflow.clone(), receiving, rows)).await;
-        written.inspect_err(|error| dataflow.node.disk_faults.note(write, error))
+        written
+            .inspect_err(|error| dataflow.node.disk_faults.note(write, error))
+            .map_err(|error| signed(error, &dataflow.cluster))
     }
 }
 

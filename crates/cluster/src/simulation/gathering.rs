@@ -210,7 +210,8 @@ async fn work_whose_coordinator_is_paused_stops() {
 #[tokio::test(start_paused = true)]
 async fn each_fault_among_watched_nodes_is_found_within_a_second() {
     let cut = |world: &World| world.cuts.lock().extend([(3, 4), (4, 3)]);
-    let cases: [(fn(&World), &[&str]); 3] =
+    type Harm = fn(&World);
+    let cases: [(Harm, &[&str]); 3] =
         [(|world| world.pause(3), &["3"]), (|world| world.stall_disk(3), &["3"]), (cut, &["3", "4"])];
     for (harm, at_fault) in cases {
         let world = World::found_with(SeedableRng::seed_from_u64(0), 5, false).await;

@@ -141,6 +141,31 @@ fn a_shuffle_leaves_out_two_nodes_whose_disks_are_full() {
     assert_eq!(connect(&service, 0).execute(QUERY).unwrap().golden_rows(), expected(1));
 }
 
+/// Their watchdogs would take over 15 s to give them up.
+#[test]
+fn a_shuffle_leaves_out_two_nodes_whose_disks_are_stalled() {
+    let mut service = start();
+    for node in NODES - 2..NODES {
+        service.restart_with(node, &[("FAILPOINTS", "store::write=pause")]).unwrap();
+    }
+    (NODES - 2..NODES).for_each(|node| service.wait_until_listening(node).unwrap());
+    let answer = connect(&service, 0).execute("SET statement_timeout = '12s'; SELECT count(DISTINCT up) FROM numbers");
+    assert_eq!(answer.unwrap().golden_rows(), [[ROWS.to_string()]]);
+}
+
+#[test]
+fn rounds_give_each_row_once_while_two_nodes_fall_silent() {
+    let service = start();
+    let mut client = connect(&service, 0);
+    client.execute("SET shrink_thresholds = 64").unwrap();
+    for victim in [None, Some(NODES - 1), Some(NODES - 2)] {
+        client.send(&format!("WHAT IF (DELETE FROM numbers WHERE n < 0) {QUERY}")).unwrap();
+        std::thread::sleep(Duration::from_millis(50));
+        victim.into_iter().for_each(|victim| service.pause(victim).unwrap());
+        assert_eq!(client.receive().unwrap().unwrap().unwrap().golden_rows(), expected(1));
+    }
+}
+
 #[test]
 fn without_a_copy_of_every_shard_there_is_no_answer() {
     let mut service = start();

@@ -1,0 +1,18 @@
+# A scenario that takes seconds waits more than 2 s longer when nodes are lost
+
+State: open
+Class: faults
+
+**How it showed.** One that keeps five nodes of one core busy for some seconds takes about twice as long if two are paused near its end.
+
+**Cause.** The shares of the lost nodes are computed again, by those that are left.
+
+**Fix.** None is possible for every length. Take a scenario that keeps n nodes busy for t seconds, and lose two as it begins. The others need
+t × n / (n − 2), even if they notice at once and repeat nothing. On five nodes that is over t + 2 s for any t above 3 s. The bound could only hold if the healthy
+cluster were as slow as the damaged one, as when every share is computed on all three of its holders. What can be bounded is: a fault is noticed in half a second,
+and a shuffle loses one round ([large_scenario_waits_for_two_paused_nodes](large_scenario_waits_for_two_paused_nodes.md)). A gather still loses all that the node had done in
+that stage. Gathering in rounds would lessen that. It has not been tried.
+
+**Test.** `bugs/open/faults/long_scenario_redoes_a_lost_nodes_share.py`.
+
+**Cost.** None.
