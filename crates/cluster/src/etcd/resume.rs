@@ -140,7 +140,10 @@ pub(super) fn may_return(
     secured: Option<Mark>,
 ) -> bool {
     let is_led = |id| reports.values().any(|it| it.state == VoterState::Running { id: Some(id), has_leader: true });
-    secured.is_none_or(|mark| end >= mark.end()) || !could_elect(electorate, membership, |id| !is_led(id))
+    // Among the present voters, the quorum that it waits for is enough, whatever their nodes report just now.
+    let is_present = electorate.len() == membership.voters().count()
+        && membership.voters().all(|voter| electorate.contains(&voter.id));
+    is_present || secured.is_none_or(|mark| end >= mark.end()) || !could_elect(electorate, membership, |id| !is_led(id))
 }
 
 /// Whether former voters, and present ones that may lag, are a quorum of an electorate.
@@ -259,6 +262,7 @@ mod tests {
         };
         assert!(returns(&[0, 1, 2, 3, 4], 90) && returns(&[0, 1, 2, 3, 9], 90) && returns(&[0, 1, 2, 9, 4], 120));
         assert!(!returns(&[0, 1, 2, 9, 4], 90) && !returns(&[0], 90));
+        assert!(may_return(&membership(), &Reports::new(), &[0, 1, 2, 3, 4], LogEnd::default(), Some(mark)));
     }
 
     #[test]
