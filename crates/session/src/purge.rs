@@ -25,7 +25,7 @@ pub(crate) async fn purge(call: &Call, loader: &Loader, scope: &Scope, names: &[
         purged.extend(next.version().map(|version| (version.table, version.number)));
         call.transaction.put(next, vec![]);
     }
-    load::commit(call, loader).await?;
+    load::commit(call, loader).await.map_err(not_committed)?;
     call.interrupt.reword_stops(|reason| not_refreshed("each capture", reason));
     call.interrupt.return_from_commit();
 
@@ -77,9 +77,30 @@ async fn refresh(call: &Call, capture: &str) -> Result<()> {
     build::refresh(call, &scope, &Name { text: capture.to_owned(), position: 1 }).await
 }
 
+/// A commit whose outcome is unknown may yet be made, and then nobody is there to refresh the captures.
+fn not_committed(error: Error) -> Error {
+    if error.code != Code::OUTCOME_UNKNOWN {
+        return error;
+    }
+    Error::new(error.code, format!("the purge is unfinished, and has refreshed no capture: {}", error.message))
+        .with_hint("Purge again, whether or not the table's older versions turn out to be gone.")
+}
+
 fn not_refreshed(what: &str, error: Error) -> Error {
     let message = format!("{what} may still hold deleted rows: {} ({})", error.message, error.code.as_str());
     Error::new(Code::PURGED_IN_PART, message).with_hint(
         "The table's older versions are gone. Mend or drop the captures that whatif.captures has as unpurged, and purge again.",
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_purge_whose_commit_is_in_doubt_asks_to_be_sent_again() {
+        let error = not_committed(from_cluster(cluster::Error::OutcomeUnknown("too few voters".into())));
+        assert_eq!(error.code, Code::OUTCOME_UNKNOWN);
+        assert!(error.hint.is_some_and(|hint| hint.starts_with("Purge again")));
+    }
 }
