@@ -2,6 +2,60 @@
 
 [docs/promises.md](../docs/promises.md) says what the check does, and what holds now. These are its runs, the latest first, failed ones too.
 
+## Twins, an own etcd, relays and the extended protocol
+
+A second reader, who wrote none of the mended code, added these and made the runs. Builds shared the 32 cores. Each episode was dealt once.
+
+### Whether they catch version 0.2
+
+| Episode | Nodes, seed | Load average | What the judge found |
+|---|---|---|---|
+| `suspended_machine` | 7, 20001 | 140 | A replaced capture answered. |
+| `replaced_machine_wakes` | 7, 20001 | 150 | 45 answers lacked acknowledged loads. |
+| `twin_beside_a_living_node` | 7, 20001 | 150 | 138 did. A draft that left the peers' old connections alive found nothing. |
+| `clone_races_its_original` | 7, 20001 | 130 | The clone voted as its original. A draft that started the original last found nothing. |
+| `own_etcd_from_a_backup` | 5, 20002 | 140 | 330 answers lacked acknowledged writes. |
+| `own_etcd_loses_keys` | 5, 20002 | 200 | Never whole again. The run was ended before its verdict. |
+| `own_etcd_without_its_volume` | 5, 20002 | 350 | **Nothing.** Its bug needs the old controller to be first at the empty etcd. |
+| `all_under_other_names` | 7, 20001; 5, 20002 on an own etcd | 120; 330 | **Nothing.** On voters the catalog did not start under the other names. On an own etcd it did, and no file lost a copy. |
+
+`exchange_interrupted`, the relays' episodes, `--large-rows` and the new clients of `bugs/history.py` were not run on 0.2.
+
+### On version 0.2.1 (9ab4a00)
+
+| Nodes | Seed | Episodes | Load average | Failed |
+|---|---|---|---|---|
+| 7 | 20001 | Those of `identities.py`, two as drafts, and `exchange_interrupted` | 10 to 160 | |
+| 5 | 20001 | `clone_races_its_original` and both twins, one as a draft | 180 | |
+| 5 | 20002 | `--own-etcd` | 10 to 160 | |
+| 5 | 20002 | `--own-etcd`, a twin and a draft of `all_under_other_names` | 200 to 1,200 | **Not whole in 120 s.** The draft did not retire the five former names, as docs/operating.md asks, and so many dead nodes are waited for for ten minutes. |
+| 5 | 20002 | `--own-etcd`, `all_under_other_names` | 650 | |
+| 5 | 20003 | `--large-rows 5000000`, with two down, twice | 140 | |
+| 5 | 20004 | `--upgrade-from` 0.2, six episodes | 1,200 to 380 | |
+| 12 | 20012 | Two of the relays' episodes, in one placement group, which has no relays | 400 | |
+| 60 | 20060 | The relays' episodes | 1,400 | **No verdict.** The nodes took 69 GB, and the run was ended in its first episode. Two writes had got `WI002` with nothing broken. `--node-cores` came of this. |
+| 5 | 8001 | `bugs/history.py`, 120 s | 140 | **[`08P01` after DDL](bugs/prepared_statement_breaks_the_protocol_after_ddl.md).** The new client also bound values in a statement in `FROM`, which is refused by name. It no longer does. |
+| 7 | 8002 | `bugs/history.py`, 200 s | 150 | **The same, and [a `PURGE` that stayed half done](bugs/purge_in_doubt_stays_half_done.md).** Also two of `WI004`, which the judge did not know. |
+
+### Two changes to the judge of `bugs/history.py`
+
+Each lets something pass that failed before. Neither has had a second reader yet. All 13 falsifications of the record of seed 8002 are caught.
+
+| After | Now passes | Now fails |
+|---|---|---|
+| `40003` | A read that lacks the write, and began before a system view first said that it is not pending. | A write that stays pending, or is pending again after it was settled. |
+| `WI004` | That code from `PURGE`, during a fault. A capture that is refreshed after all, if the message gives `40003` as the cause. | Any later read that lacks the first half of the purge. |
+
+### The seeds that once failed
+
+- **801.** The list of episodes of the run that failed was not kept. `Disk.fill` and `every_disk_filled_once` take the ballast's room again, as before dc05f6a. So
+  `--seed 801 --seconds 200 --episodes every_disk_filled_once` has the fault, and `--seed 801 --seconds 600 --ruin` the deck.
+- **508** is `--nodes 12 --seed 508`. Its deck is as it was; the clients of 0.2 have been added since.
+- **902** failed on version 0.3, with `--hops 2` and `growth_interrupted`, which need features of that version. It cannot be run unchanged. Its `exchange_interrupted`
+  is back, and with `two_down` in the growth's place the other episodes are dealt in the same order:
+
+      --seed 902 --seconds 200 --episodes exchange_interrupted exchange_interrupted two_faults two_faults two_faults rot every_disk_filled_once limping two_down
+
 ## The runs of the round for correctness
 
 A second reader, who wrote none of the mended code, made these. Each node was its own process. Up to seven runs shared 32 cores with several builds

@@ -47,7 +47,9 @@ def break_a_cluster(options):
     for log in options.record.glob("*.log"):
         log.unlink()
     first_binary = (options.upgrade_from or options.binary).resolve()
-    cluster = Cluster(first_binary, options.nodes, scratch, options.record, options.own_etcd)
+    cluster = Cluster(
+        first_binary, options.nodes, scratch, options.record, options.own_etcd, options.node_cores
+    )
     addresses = [node.address for node in cluster.nodes]
     clients = Clients(addresses, recorder, options.seed, cluster.import_folder, options.large_rows)
     deck = [episodes.BY_NAME[name] for name in options.episodes or []]
@@ -136,6 +138,7 @@ def parse_arguments():
     running.add_argument("--ruin", action="store_true", help="end by destroying 3 or 4 disks")
     once = {"dest": "seconds", "action": "store_const", "const": None, "default": argparse.SUPPRESS}
     running.add_argument("--once", help="deal each episode once, however long that takes", **once)
+    running.add_argument("--node-cores", type=int, default=0, help="for each [default: all]")
     running.add_argument("--own-etcd", action="store_true", help="in place of voters on the nodes")
     running.add_argument("--upgrade-from", type=Path, help="start on this program")
     running.add_argument("--large-rows", type=int, default=0, help="add a table; 5000000 shuffles")

@@ -33,8 +33,10 @@ class Node:
         self._log, self._process = logs / f"node-{index}.log", None
         self._clock = disk.folder.with_suffix(".clock")
         self.set_clock(0)
+        self.usual_cores = ()
 
     def start(self, failpoints="", cores=(), flags=(), environment=None):
+        cores = cores or self.usual_cores
         confinement = ["taskset", "--cpu-list", ",".join(map(str, cores))] if cores else []
         environment = {
             **os.environ,
@@ -154,7 +156,7 @@ class Node:
 
 
 class Cluster:
-    def __init__(self, binary, size, scratch, logs, own_etcd=False):
+    def __init__(self, binary, size, scratch, logs, own_etcd=False, node_cores=0):
         self.network = Network()
         data = scratch / "cluster"
         self.scratch = scratch
@@ -166,7 +168,9 @@ class Cluster:
         listings = self._list_on_own_etcd(disks) if own_etcd else self._found(size, data)
         self.nodes = [Node(n, listings[n], disks[n], logs) for n in range(size)]
         self.network.attach(self.nodes)
+        cores = itertools.cycle(sorted(os.sched_getaffinity(0)))
         for node in self.nodes:
+            node.usual_cores = list(itertools.islice(cores, node_cores))
             node.disk.back_up()
             node.start()
 
@@ -203,6 +207,10 @@ class Cluster:
     def retire(self, node):
         address = f"127.0.0.1:{node.peer_port}"
         run(self._binary, "cluster", "retire", address, "--credentials", self._credentials)
+
+    def retire_dead(self, address):
+        flags = ["--via", self.nodes[0].peer, "--credentials", self._credentials]
+        run(self._binary, "cluster", "retire", address, *flags)
 
     def foreign_folder(self, node):
         """What this node's disk held in an earlier cluster, with the same addresses and credentials."""

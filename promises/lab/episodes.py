@@ -472,7 +472,13 @@ MISHAP_DECK = [*members.DECK, *machines.DECK, *catalogs.DECK]
 IDENTITY_DECK_FROM_SEED = 20_000
 IDENTITY_DECK = [*identities.DECK, relays.exchange_interrupted]
 # A cluster on its operator's own etcd has no voters, so it has a deck of its own.
-OWN_ETCD_DECK = [*own_etcd.DECK, two_faults, two_down, blackout_that_ruins_two_disks]
+OWN_ETCD_DECK = [
+    *own_etcd.DECK,
+    identities.all_under_other_names,
+    two_faults,
+    two_down,
+    blackout_that_ruins_two_disks,
+]
 DECKS = [DECK, CELLS_DECK, LATER_DECK, STRAIN_DECK, MISHAP_DECK, IDENTITY_DECK, OWN_ETCD_DECK]
 BY_NAME = {episode.__name__: episode for deck in [*DECKS, relays.DECK] for episode in deck}
 

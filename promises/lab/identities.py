@@ -7,6 +7,7 @@ import time
 from contextlib import ExitStack, contextmanager
 
 from ..record import ANSWERING, PROMPT, SAFE, now
+from ..session import ask
 from . import faults
 from .network import ELSEWHERE
 from .strain import repeating
@@ -15,7 +16,9 @@ from .strain import repeating
 SUSPENSION_S = 12
 # Long enough to be given up for lost, or to be let in.
 ABSENCE_S = 20
-WAKING_S, HEAD_START_S = 3, 8
+WAKING_S = 3
+# A clone wins about every second race.
+RACES = 5
 
 
 def suspended_machine(stage, rng):
@@ -61,8 +64,9 @@ def twin_beside_a_living_node(stage, rng):
     """A second machine is started from a snapshot of a running one, and the address leads to it."""
     node = _without_a_vote(stage.cluster, rng)
     stage.phase(ANSWERING, [node])
-    with _twin(stage, node, cloned=True), stage.reading_through(node):
-        time.sleep(2 * ABSENCE_S)
+    with _twin(stage, node, cloned=True), stage.cluster.network.strand(node):
+        with stage.reading_through(node):
+            time.sleep(2 * ABSENCE_S)
 
 
 def _without_a_vote(cluster, rng):
@@ -84,36 +88,35 @@ def _twin(stage, node, cloned):
     node.start()
 
 
-def clone_starts_before_its_original(stage, rng):
-    """All restart, one of them on a copy of a voter's disk, and that voter last."""
+def clone_races_its_original(stage, rng):
+    """All restart, several times, and one of them on a copy of the disk with the best log."""
     cluster = stage.cluster
-    original = rng.choice(cluster.voters())
     clone = _without_a_vote(cluster, rng)
-    if clone is original:
-        clone = rng.choice(cluster.others(original))
-    vote = _vote_of(original)
     stage.phase(SAFE, cluster.nodes)
-    stage.note("cloned disk", [clone])
-    with faults.all_down(cluster):
-        clone.disk.replace_with_copy_of(original.disk.folder)
+    for _ in range(RACES):
+        original = next(node for node in cluster.voters() if node is not clone)
+        vote = _vote_of(original)
+        stage.note("cloned disk", [clone])
         for node in cluster.others(original):
-            node.start()
-        deadline = now() + HEAD_START_S
-        while now() < deadline and _vote_of(clone) != vote:
-            time.sleep(0.1)
-        if vote and now() < deadline:
+            node.kill()
+        time.sleep(0.5)
+        with faults.all_down(cluster):
+            clone.disk.replace_with_copy_of(original.disk.folder)
+        votes = set()
+        with repeating(lambda votes=votes: votes.add(_vote_of(clone)), every_s=0.05):
+            is_serving = stage.await_catalog(cluster.others(clone))
+        if vote and vote in votes:
             stage.breach(f"node {clone.index} votes as node {original.index}, whose clone it is")
-    stage.expect_service_without([clone], "beside a clone")
-    with stage.inflict(faults.empty_disk, clone, rng):
-        pass
-    clone.disk.back_up()
+        with stage.inflict(faults.empty_disk, clone, rng):
+            pass
+        if not is_serving or not stage.await_whole(cluster.nodes):
+            return
 
 
 def _vote_of(node):
-    """The number by which the other voters know its voter, if that follows a leader."""
-    page = node.voter_metrics()
-    found = re.search(r'\netcd_server_id\{server_id="(\w+)"', page)
-    return found[1] if found and "\netcd_server_has_leader 1" in page else None
+    """The number by which the other voters know its voter, if it runs one."""
+    found = re.search(r'\netcd_server_id\{server_id="(\w+)"', node.voter_metrics())
+    return found and found[1]
 
 
 def all_under_other_names(stage, rng):
@@ -124,18 +127,26 @@ def all_under_other_names(stage, rng):
     seeds = ",".join(f"localhost:{node.peer_port}" for node in cluster.nodes[:5])
     with ExitStack() as names, faults.all_down(cluster):
         for node in cluster.nodes:
-            names.enter_context(node.configured(peer=f"localhost:{node.peer_port}", seeds=seeds))
+            names.enter_context(node.configured(peer=f"localhost:{node.peer_port}"))
+            if not cluster.own_etcd:
+                names.enter_context(node.configured(seeds=seeds))
     # No disk is lost, so no file may lack a copy at any time.
     with repeating(lambda: stage.count_copies(since=now()), every_s=2):
         time.sleep(ABSENCE_S)
     with faults.all_down(cluster):
         pass
+    # Those that joined under the other names are dead nodes now, which the operator is to retire.
+    if stage.await_catalog(cluster.nodes):
+        listed = ask(cluster.nodes[0].address, "SELECT address FROM whatif.nodes") or []
+        for (address,) in listed:
+            if address.startswith("localhost"):
+                cluster.retire_dead(address)
 
 
 DECK = [
     suspended_machine,
     replaced_machine_wakes,
     twin_beside_a_living_node,
-    clone_starts_before_its_original,
+    clone_races_its_original,
     all_under_other_names,
 ]

@@ -59,6 +59,10 @@ class Network:
         """New connections of the node's peers lead elsewhere. Its clients still reach it."""
         return self._imposed("names", [f"tcp dport {node.peer_port}"], f"dnat to {ELSEWHERE}")
 
+    def strand(self, node):
+        """Beside `redirect`: the connections that its peers already had are dead too."""
+        return self._imposed("input", [f"ip daddr 127.0.0.1 tcp dport {node.peer_port}"], "drop")
+
     def _requests(self, callers, callees):
         return [f"ct direction original ct mark {marks(callers)} tcp dport {ports(callees)}"]
 

@@ -14,6 +14,8 @@ from . import faults
 # Longer than a statement's timeout, and than any connection's.
 OUTAGE_S = 15
 AWAITING_SHUFFLE_S = 15
+# So many nodes are asked how many are up.
+WITNESSES = 12
 
 
 def two_relays_down(stage, rng):
@@ -28,22 +30,22 @@ def two_relays_down(stage, rng):
 def two_relays_cut_off_from_their_group(stage, rng):
     """They still answer those who chose them, and say that nobody else in the group does."""
     relays, group = _neighbours(stage.cluster, rng)
-    _cut(stage, relays, [node for node in group if node not in relays])
+    _cut(stage, rng, relays, [node for node in group if node not in relays])
 
 
 def two_relays_cut_off_from_other_groups(stage, rng):
     """Their own group still reaches them, so they may well stay listed as up."""
     relays, group = _neighbours(stage.cluster, rng)
-    _cut(stage, relays, stage.cluster.others(*group))
+    _cut(stage, rng, relays, stage.cluster.others(*group))
 
 
-def _cut(stage, relays, others):
+def _cut(stage, rng, relays, others):
     cluster = stage.cluster
     stage.phase(ANSWERING, relays)
     stage.note("cut-off relay", relays)
     with cluster.network.cut(relays, others), cluster.network.cut(others, relays):
         time.sleep(OUTAGE_S)
-        for node in cluster.others(*relays):
+        for node in rng.sample(cluster.others(*relays), len(cluster.nodes) - 2)[:WITNESSES]:
             for (up,) in ask(node.address, "SELECT nodes_up FROM whatif.health") or []:
                 if up < len(cluster.nodes) - len(relays):
                     stage.breach(f"node {node.index} counts only {up} nodes as up")

@@ -1,0 +1,40 @@
+"""A PURGE that gets 40003 can take effect in part, for good: the table's older versions go, and its captures keep the deleted rows.
+
+Promise (docs/sql.md, Errors): after `40003` "the system views will tell, once the table is not `pending`". A purge in part is `WI004`.
+
+What happens: two of five nodes are lost while tables are purged. Some statements get 40003. When the two return, their commits take
+effect, and `whatif.tables` shows new versions. No capture is refreshed, and the error said nothing of purging again.
+
+Cause: `purge` (crates/session/src/purge.rs) passes on the error of its first commit as it is, and nothing does the rest later.
+"""
+import signal, threading, time
+import psycopg
+from lab import *
+
+TABLES = [f"t{number}" for number in range(12)]
+
+
+def purge_until_refused(cluster, table, node, errors):
+    with cluster.connect(node) as db:
+        try:
+            while True: db.execute(f"PURGE TABLE {table}")
+        except psycopg.Error as error: errors[table] = error
+
+
+with Cluster(n=5, flags=["--memory-mib", "512", "--unreachable-timeout-s", "4"]) as c:
+    c.whole()
+    for table in TABLES:
+        must(c.connect(), f"CREATE TABLE {table} AS SELECT 1 AS n; CREATE CAPTURE of_{table} AS SELECT sum(n) FROM {table}")
+    for attempt in range(3):  # the nodes must be lost in the milliseconds of some commit
+        errors = {}
+        writers = [threading.Thread(target=purge_until_refused, args=(c, table, n % 3, errors)) for n, table in enumerate(TABLES)]
+        for writer in writers: writer.start()
+        time.sleep(2), c.kill(3, 4, sig=signal.SIGSTOP), c.kill(3, 4)
+        for writer in writers: writer.join()
+        c.start(3, 4), c.wait(3, 4), c.whole(), time.sleep(8)
+        unpurged = [name for name, in must(c.connect(), "SELECT name FROM whatif.captures WHERE unpurged")]
+        unwarned = [table for table, error in errors.items() if error.sqlstate == "40003" and "purge" not in str(error).lower()]
+        half_done = [table for table in unwarned if f"of_{table}" in unpurged]
+        print(f"attempt {attempt + 1}: {len(unwarned)} purges got a plain 40003, and {len(half_done)} of them stay half done")
+        if half_done: break
+verdict(bool(half_done), "a PURGE that got 40003 stays half done, and nothing told its client to purge again")
