@@ -16,7 +16,7 @@ A second reader, who wrote none of the mended code, added these and made the run
 | `clone_races_its_original` | 7, 20001 | 130 | The clone voted as its original. A draft that started the original last found nothing. |
 | `own_etcd_from_a_backup` | 5, 20002 | 140 | 330 answers lacked acknowledged writes. |
 | `own_etcd_loses_keys` | 5, 20002 | 200 | Never whole again. The run was ended before its verdict. |
-| `own_etcd_without_its_volume` | 5, 20002 | 350 | **Nothing.** Its bug needs the old controller to be first at the empty etcd. |
+| `own_etcd_without_its_volume` | 5, 20002 | 350 | 32 checks found what was acknowledged missing. |
 | `all_under_other_names` | 7, 20001; 5, 20002 on an own etcd | 120; 330 | **Nothing.** On voters the catalog did not start under the other names. On an own etcd it did, and no file lost a copy. |
 
 `exchange_interrupted`, the relays' episodes, `--large-rows` and the new clients of `bugs/history.py` were not run on 0.2.
