@@ -27,6 +27,14 @@ has two placement groups, and none has branch relays.
 **What it found** is told in `placement.md`, `gather.md` and `catalog.md`: 1 of the first 100 seeds failed, and about
 10 of the first 2,000. All were refusals, delays or a cluster that did not settle. None was a wrong answer.
 
+**All faults at once** are drawn by `assortment.rs` (`SEEDS=0..3000 cargo test --release -p cluster every_kind`): thirteen kinds
+on two nodes, among them twins and disks that stall or fail, beside joins, cloned disks and retirements, and in a third of the runs
+a false catalog, during which a node restarts or is wiped. The voters are not simulated, so a wiped seed is only a wiped node
+that meets an empty catalog. `deleting.md` tells what it found.
+
+**"The load did nothing"** (seeds 1029, 1671 and 2760 at 9ab4a00) was the test's own luck. Those runs drew three to five pins, and each
+was a removal, found no table yet, or lost its node. The load now goes on until a pin has been read, and the assertion is unchanged.
+
 **Twice the test was wrong.** It subtracted a reader's holding time from reads that had held nothing, and panicked.
 And its last reads could go to a node that finished retiring at that moment (about 1 run in 700); it now first waits
 for retiring nodes to leave, and fails if they do not.

@@ -1,14 +1,17 @@
 # With two nodes in trouble, a read in the simulation took 2.2 s
 
-State: open
+State: mended
 Class: faults
 
-**How it showed.** `SEEDS=3049..3050 cargo test --release -p cluster the_promises`. It is the only such seed from 0 to 3,099. No answer is wrong or refused.
+**How it showed.** `SEEDS=3049..3050 cargo test --release -p cluster the_promises`, at 9ab4a00. No answer was wrong or refused.
 
-**Cause.** Not known. It is not the holding back of pings (`disk/pulse.rs`), nor the watchdog: without them the read takes just as long.
+**Cause.** Two holders of a shard were paused just after its third had been replaced, so the new third had yet to fetch its
+copies, and declined. A relay never insists: it waited once more for each silent holder and gave up, and the coordinator then
+waited for both again.
 
-**Fix.** None yet.
+**Fix.** A holder is not allowed to decline once the other holders are all silent (`Gather::route`). It reads what it lacks from
+whoever has it. With this change alone the seed passes, and the case takes 0.9 s instead of 1.9 s.
 
-**Test.** That seed, for as long as no change of timing moves it.
+**Test.** `a_holder_that_lacks_its_copies_is_asked_anyhow_once_the_other_two_are_silent` in `simulation/reading.rs`.
 
 **Cost.** None.

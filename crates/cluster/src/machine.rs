@@ -22,7 +22,7 @@ use crate::config::{Config, Peering};
 use crate::context::Settings;
 use crate::control::fitness::watch_for_limping;
 use crate::control::retirement::{has_retired, retired};
-use crate::disk::folder::{check_format, claim_folder, claimed_cluster, lock_folder};
+use crate::disk::folder::{STORE_FOLDER, check_format, claim_folder, claimed_cluster, lock_folder, lock_store};
 use crate::disk::tend_space;
 use crate::etcd::catalog::{Endpoints, Etcd};
 use crate::etcd::voter;
@@ -55,7 +55,8 @@ pub(crate) struct Machine {
     embedded: Option<Embedded>,
     voter: Option<Arc<Voter>>,
     stop: CancellationToken,
-    lock: Mutex<Option<File>>,
+    /// On the folder and on its store.
+    locks: Mutex<Vec<File>>,
 }
 
 impl Machine {
@@ -67,7 +68,6 @@ impl Machine {
         let lock = lock_folder(data).await?;
         settings.folder_lock = config.peering.as_ref().map(|_| identify_lock(&lock).unwrap_or(settings.incarnation));
         settings.authority = connections.tls.as_ref().map_or(0, Tls::authority_digest);
-        let lock = Mutex::new(Some(lock));
         check_format(data)?;
         if has_retired(data) {
             return Err(retired());
@@ -80,7 +80,9 @@ impl Machine {
             let problem = "a node cannot change between running alone and in a cluster";
             return Err(Error::Invalid(format!("{problem}: use another folder than {}", data.display())));
         }
-        let store = Store::open(&data.join("store"))?;
+        let store = data.join(STORE_FOLDER);
+        let locks = Mutex::new([lock].into_iter().chain(lock_store(&store).await?).collect());
+        let store = Store::open(&store)?;
         let stop = CancellationToken::new();
         let bulk_connections = connections.for_bulk();
         let mut machine = Machine {
@@ -92,7 +94,7 @@ impl Machine {
             embedded: None,
             voter: None,
             stop,
-            lock,
+            locks,
         };
         let catalog = machine.open_catalog(&config, &settings).await?;
         let disk = Arc::new(machine.store.clone());
@@ -162,7 +164,7 @@ impl Machine {
         if let Some(embedded) = &self.embedded {
             embedded.close();
         }
-        self.lock.lock().take();
+        self.locks.lock().clear();
     }
 }
 

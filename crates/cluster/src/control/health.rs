@@ -116,7 +116,9 @@ impl Monitor {
             Ok::<_, Error>(())
         };
         timeout(AUDIT_FOR, count).await.unwrap_or(Ok(()))?;
-        if audit.missing_copies > 0 {
+        // Whoever asks may have just put a disk back, and only those who have a running write's segments can miss them there.
+        let open = view.state.open_writes()?;
+        if audit.missing_copies > 0 || here.iter().any(|segment| open.contains(&segment.write())) {
             self.repair.wake();
         }
         Ok(audit)

@@ -67,7 +67,7 @@ impl Watchdog {
     }
 
     async fn probe(&self) -> Result<()> {
-        let mut probe = pin!(self.disk.probe());
+        let mut probe = pin!(self.catalog.context.pulse.watch_write(0, self.disk.probe()));
         let mut progress = self.disk.progress();
         let mut idle_ticks = 0;
         while idle_ticks < STALLED_AFTER_TICKS {

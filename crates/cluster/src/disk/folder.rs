@@ -1,4 +1,5 @@
 //! A node's folder belongs to one process at a time, and to one cluster and one format for good.
+//! So does the store in it, which may be a disk of its own, and turn up in another folder.
 //!
 //! What else a node must remember of itself is a small record in a file of its own, which an older folder simply lacks.
 
@@ -17,6 +18,7 @@ use crate::context::RETRY_AFTER;
 use crate::encoding::{decode, encode};
 use crate::{Error, Result};
 
+pub(crate) const STORE_FOLDER: &str = "store";
 const LOCK_FILE: &str = "lock";
 const CLAIM_FILE: &str = "cluster-id";
 /// How long an earlier process may take to die and let go of the folder and the ports.
@@ -83,16 +85,31 @@ pub fn process_using(folder: &Path) -> Result<Option<u32>> {
 }
 
 pub(crate) fn was_claimed(folder: &Path) -> bool {
-    folder.join(CLAIM_FILE).exists()
+    [folder, &folder.join(STORE_FOLDER)].iter().any(|folder| folder.join(CLAIM_FILE).exists())
 }
 
 pub(crate) async fn lock_folder(folder: &Path) -> Result<File> {
-    let mut file = File::options().write(true).create(true).truncate(false).open(folder.join(LOCK_FILE))?;
+    let file = File::options().write(true).create(true).truncate(false).open(folder.join(LOCK_FILE))?;
+    let mut file = lock(file, folder).await?;
+    // Of a fixed width, so that it overwrites the last one and needs no room on a full disk.
+    file.write_all(format!("{:10}\n", std::process::id()).as_bytes())?;
+    Ok(file)
+}
+
+/// The lock is on the store's folder itself, which needs no room. Some network file systems lock only files.
+pub(crate) async fn lock_store(store: &Path) -> Result<Option<File>> {
+    std::fs::create_dir_all(store)?;
+    match lock(File::open(store)?, store).await {
+        Err(Error::Io(_)) => Ok(None),
+        locked => locked.map(Some),
+    }
+}
+
+async fn lock(file: File, folder: &Path) -> Result<File> {
     let deadline = Instant::now() + PREDECESSOR_DIES_WITHIN;
     loop {
         match file.try_lock() {
-            // Of a fixed width, so that it overwrites the last one and needs no room on a full disk.
-            Ok(()) => return Ok(file.write_all(format!("{:10}\n", std::process::id()).as_bytes()).map(|()| file)?),
+            Ok(()) => return Ok(file),
             Err(TryLockError::Error(error)) => return Err(error.into()),
             Err(TryLockError::WouldBlock) if Instant::now() < deadline => sleep(RETRY_AFTER).await,
             Err(_) => return Err(Error::Invalid(format!("another node is using {}", folder.display()))),
@@ -112,13 +129,33 @@ pub(crate) fn check_format(folder: &Path) -> Result<()> {
     Err(Error::Invalid(format!("{} cannot be used: {problem}; {remedy}", folder.display())))
 }
 
-/// The cluster that a folder is tied to, unless its claim is missing or damaged.
+/// The cluster that a folder or its store is tied to, unless both claims are missing or damaged.
 pub(crate) fn claimed_cluster(folder: &Path) -> Result<Option<u64>> {
+    let store = folder.join(STORE_FOLDER);
+    match (claimed_by(folder)?, claimed_by(&store)?) {
+        (Some(ours), Some(its)) if ours != its => Err(Error::Invalid(format!(
+            "{} holds the data of another cluster than the folder around it; put this node's own store back, or an empty one",
+            store.display()
+        ))),
+        (ours, its) => Ok(ours.or(its)),
+    }
+}
+
+fn claimed_by(folder: &Path) -> Result<Option<u64>> {
     Ok(read_claim(folder)?.and_then(|claim| u64::from_str_radix(claim.trim_end().rsplit(' ').next()?, 16).ok()))
 }
 
-/// Ties a folder to its cluster. To any other catalog, all its segments would look like garbage.
+/// Ties a folder and its store to their cluster. To any other catalog, all the segments would look like garbage.
 pub(crate) fn claim_folder(folder: &Path, cluster: u64) -> Result<()> {
+    claim(folder, cluster)?;
+    match claim(&folder.join(STORE_FOLDER), cluster) {
+        // An older store has no claim yet, and its node must start for a drop to make room.
+        Err(Error::DiskFull(_)) => Ok(()),
+        claimed => claimed,
+    }
+}
+
+fn claim(folder: &Path, cluster: u64) -> Result<()> {
     let claim = format!("format {} cluster {cluster:016x}\n", format::VERSION);
     match read_claim(folder)? {
         Some(claimed) if claimed == claim => Ok(()),

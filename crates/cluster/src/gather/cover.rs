@@ -216,9 +216,12 @@ impl Gather<'_> {
                     .chain(neighbour)
                     .min_by_key(|&node| self.peers.suspicion(map, node))
                     .filter(|&node| !self.is_relay || self.peers.suspicion(map, node) == 0);
+                // With the other holders silent, one that has yet to fetch its copies must not decline.
+                let is_silent = |node: &NodeId| self.peers.suspicion(map, *node) > 0;
+                let is_last = holders.iter().filter(|&&other| Some(other) != holder).all(is_silent);
                 let role = match history {
                     History { hedged: true, .. } => Role::Hedged,
-                    _ if history.desperate || holders.len() == 1 => Role::Anyhow,
+                    _ if history.desperate || is_last => Role::Anyhow,
                     _ => Role::IfReady,
                 };
                 requests.entry((holder.ok_or_else(|| self.unreachable(shard))?, role)).or_default().push(shard);

@@ -224,7 +224,7 @@ impl Replicator {
             return Ok(Reply::Declined);
         }
         match content {
-            _ if self.disk.holds(segment).await? => {}
+            _ if self.context.pulse.watch(segment, self.disk.holds(segment)).await? => {}
             Some(content) => self.store(segment, content).await?,
             None => self.fetcher.fetch(segment, sources, self.context.unreachable_timeout()).await?,
         }

@@ -14,7 +14,7 @@ use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use store::{Aligned, SegmentId};
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::catalog::lease::CatalogClient;
 use crate::context::{Context, RETRY_AFTER};
@@ -29,6 +29,9 @@ use crate::{Error, NodeId, Place, Result, Segment};
 const CHUNKS_IN_FLIGHT: usize = 3;
 /// The same for all the large segments of shards together. Whatever an analyst sends queues behind these.
 const BULK_CHUNKS_IN_FLIGHT: usize = 2;
+/// A proxy whose disk has stalled may still answer pings. It gets so long, and the time for the bytes at this rate.
+const PROXY_AWAITED_FOR: Duration = Duration::from_secs(1);
+const PROXY_BYTES_A_SECOND: f64 = 1e6;
 /// How often a reader fetches a copy that is damaged or shed again before it can be read.
 pub(crate) const FETCHES_A_READ_MAX: usize = 3;
 
@@ -105,8 +108,19 @@ impl Fetcher {
         Ok(chunk.map_or(Reply::Declined, Reply::Chunk))
     }
 
-    /// Fetches a segment for a reader. What every node will want enters each group once, through one node.
+    /// Fetches a segment for a reader. Fails like a broken disk once writes are stuck, if memory can hold it instead.
     pub async fn bring(&self, segment: Segment) -> Result<()> {
+        let is_small = segment.place() == Place::Replicated || segment.bytes() < CHUNK_BYTES;
+        let can_borrow = is_small && self.catalog.view().map.members.len() > 1;
+        tokio::select! {
+            biased;
+            () = self.context.pulse.writes_stick(), if can_borrow => Err(Error::Io("the disk takes no writes".into())),
+            fetched = self.fetch_through_proxy(segment) => fetched,
+        }
+    }
+
+    /// What every node will want enters each group once, through one node.
+    async fn fetch_through_proxy(&self, segment: Segment) -> Result<()> {
         let view = self.catalog.view();
         let began = Instant::now();
         let mut sources = Vec::new();
@@ -114,13 +128,15 @@ impl Fetcher {
         let group = view.me.filter(|_| segment.place() == Place::Replicated).map(|me| view.map.members[&me].group);
         if let Some(group) = group.filter(away).filter(|_| !self.context.unreachable_timeout().is_zero()) {
             let proxies = self.peers.likeliest_first(&view.map, view.map.group(group, segment.0.scatter()));
+            let patience = PROXY_AWAITED_FOR + Duration::from_secs_f64(segment.bytes() as f64 / PROXY_BYTES_A_SECOND);
             // After one that was silent the holders are asked, since a reader cannot wait for a second.
             let is_early = |_: &NodeId| began.elapsed() < PingTimeout::Short.duration();
             for proxy in
                 proxies.into_iter().take(CANDIDATES_MAX).take_while(is_early).map(|proxy| view.map.address(proxy))
             {
                 let keep = Request::Keep { segment, sources: Vec::new(), content: None };
-                if let Ok(reply) = self.peers.ask(proxy, keep, PingTimeout::Short.duration()).await {
+                let keeping = timeout(patience, self.peers.ask(proxy, keep, PingTimeout::Short.duration()));
+                if let Ok(Ok(reply)) = keeping.await {
                     sources.extend(matches!(reply, Reply::Done).then(|| proxy.to_owned()));
                     break;
                 }
@@ -136,11 +152,12 @@ impl Fetcher {
         if self.disk.holds(segment).await == Ok(true) {
             return Ok(());
         }
-        let receiver = Some(self.disk.receive().await?);
+        let receiver = Some(self.context.pulse.watch_write(0, self.disk.receive()).await?);
         let mut download =
             Download { segment, offset: 0, receiver, memory: Aligned::with_capacity(0), was_declined: false };
         self.download(&mut download, &hints, deadline).await?;
-        download.receiver.expect("a download keeps its receiver").finish(segment).await
+        let finishing = download.receiver.expect("a download keeps its receiver").finish(segment);
+        self.context.pulse.watch_write(segment.bytes(), finishing).await
     }
 
     /// Reads a segment from other nodes without keeping it.

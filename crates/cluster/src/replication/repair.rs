@@ -4,11 +4,12 @@
 //! Collection cannot race with a commit. A segment carries the number of the write that staged it, which
 //! is the catalog's revision when that write began. A view at that revision or later shows whether the
 //! write still runs, and once it does not, no manifest can ever take up a segment of it that none lists
-//! now (`change`). So what one view finds to be garbage is garbage for ever, however stale the view.
+//! now (`change`). So what one view finds to be garbage is garbage for ever, however stale the view. But a catalog that
+//! forgets gives the same numbers to new writes, so a view judges only files that were here before that can have happened.
 //!
 //! No copy waits for its holder. One that has no room, or whose disk has failed, has substitutes keep its copies.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -25,12 +26,13 @@ use super::fetch::Fetcher;
 use super::manifests::{LiveSet, Manifests};
 use super::surplus::Surplus;
 use crate::catalog::lease::CatalogClient;
+use crate::catalog::record::Revision;
 use crate::catalog::snapshot::Manifest;
 use crate::catalog::view::View;
 use crate::context::UNREACHABLE_TIMEOUT;
 use crate::disk::Disk;
 use crate::encoding::decode;
-use crate::{Error, Place, Result, Segment, Shard, WriteId};
+use crate::{Error, NodeId, Place, Result, Segment, Shard, WriteId};
 
 /// A pass also follows every change in the catalog, but not more often than `PASS_GAP` allows.
 const PASS_EVERY: Duration = Duration::from_secs(30);
@@ -82,6 +84,10 @@ pub(crate) struct Repair {
     whole_shards: Mutex<BTreeSet<Shard>>,
     /// Moves on with each fetch that fails, so that every missing segment comes first in some pass.
     first_fetched: AtomicUsize,
+    /// The same for the copies that other nodes are asked to make.
+    first_copied: AtomicUsize,
+    /// The segments of running writes that were here at the last pass.
+    unnamed: Mutex<BTreeSet<Segment>>,
     /// Set once the node knows which shards it has.
     pub begun: CancellationToken,
     /// Set once this node is retiring, and nothing depends on it any more.
@@ -107,6 +113,8 @@ impl Repair {
             wanted: Notify::new(),
             whole_shards: Mutex::default(),
             first_fetched: AtomicUsize::default(),
+            first_copied: AtomicUsize::default(),
+            unnamed: Mutex::default(),
             begun: CancellationToken::new(),
             drained: CancellationToken::new(),
         })
@@ -123,7 +131,7 @@ impl Repair {
 
     pub async fn keep_copies(self: Arc<Self>) {
         loop {
-            let left = self.pass(self.catalog.view()).await;
+            let left = self.pass().await;
             let pause = match left.inspect_err(|error| tracing::warn!(%error, "repair failed")) {
                 Ok(Left::Work) => continue,
                 Ok(Left::Nothing) => PASS_EVERY,
@@ -139,10 +147,12 @@ impl Repair {
         }
     }
 
-    async fn pass(&self, view: View) -> Result<Left> {
-        let live = self.manifests.live(view.state.pins()).await;
+    async fn pass(&self) -> Result<Left> {
         let mut here = self.disk.list().await?;
         let quarantined = self.disk.list_quarantined().await?;
+        let is_remembered = self.catalog.vouches_until(Revision::MAX).is_some();
+        let view = self.catalog.view();
+        let live = self.manifests.live(view.state.pins()).await;
         let has_read_all = live.unread == 0;
         let live = concerning(&view, live, here.iter().chain(&quarantined));
         let is_owed = |segment: &Segment| view.me.is_some_and(|me| view.map.holders_of(segment).contains(&me));
@@ -154,7 +164,8 @@ impl Repair {
         let open = view.state.open_writes()?;
         let is_open = |write: WriteId| write.0 > view.revision || open.contains(&write);
         let ended = here.iter().chain(&quarantined).copied().filter(|segment| !is_open(segment.write()));
-        let garbage = if has_read_all { self.find_garbage(&view, &live, ended.collect()).await? } else { None };
+        let is_proof = has_read_all && is_remembered;
+        let garbage = if is_proof { self.find_garbage(&view, &live, ended.collect()).await? } else { None };
         if garbage.as_ref().is_some_and(|garbage| !garbage.is_empty()) {
             self.catalog.save_seen().await;
         }
@@ -171,10 +182,8 @@ impl Repair {
             has_read_all && !restoration.is_out_of_time && (restoration.missing.is_empty() || has_substitutes);
         self.catalog.context.standing.lock().whole_by_map = if is_whole { view.map_stamp } else { 0 };
 
-        // No name lists a running write's segments, so their new holders cannot know that they owe them.
-        let has_outlasted_map = |write: WriteId| write.0 < view.map_stamp && open.contains(&write);
-        let unnamed: Vec<_> = here.iter().copied().filter(|it| has_outlasted_map(it.write())).collect();
-        let are_unnamed_secure = self.secure(&view, &unnamed).await;
+        let unnamed = here.iter().copied().filter(|segment| open.contains(&segment.write()));
+        let are_unnamed_secure = self.secure_unnamed(&view, unnamed.collect()).await?;
 
         let is_surplus = |segment: &Segment| {
             live.contains(segment) && owed.binary_search(segment).is_err() && segment.place() != Place::Replicated
@@ -204,23 +213,50 @@ impl Repair {
         Ok(short.is_empty() && (view.me.is_none() || !self.catalog.votes_here()))
     }
 
+    /// No name lists a running write's segments, so a holder that lacks one cannot know that it owes it, and those who have
+    /// it see to that. One that is new here may be being staged, and is left to the next pass unless the map has changed.
+    async fn secure_unnamed(&self, view: &View, unnamed: BTreeSet<Segment>) -> Result<bool> {
+        let before = std::mem::replace(&mut *self.unnamed.lock(), unnamed.clone());
+        let is_due = |segment: &Segment| before.contains(segment) || segment.write().0 < view.map_stamp;
+        let (due, new): (Vec<_>, Vec<_>) = unnamed.into_iter().partition(is_due);
+        let mut short = self.replicator.find_short(view, &due, None).await;
+        if short.is_empty() {
+            return Ok(new.is_empty());
+        }
+        // The write may have ended, and the others have collected theirs.
+        let open = self.catalog.refresh().await?.state.open_writes()?;
+        short.retain(|segment, _| open.contains(&segment.write()));
+        self.have_copied(view, short).await;
+        Ok(false)
+    }
+
     /// Has other nodes make the copies that these segments lack, for a while. Tells whether none was lacking.
     async fn secure(&self, view: &View, segments: &[Segment]) -> bool {
-        let mut short = self.replicator.find_short(view, segments, None).await;
+        let short = self.replicator.find_short(view, segments, None).await;
         let are_secure = short.is_empty();
-        // One that nobody has must not hold up the others. A node that is off the map has not asked itself.
+        self.have_copied(view, short).await;
+        are_secure
+    }
+
+    /// A segment that nobody has, or has room for, must not hold up the others.
+    async fn have_copied(&self, view: &View, mut short: BTreeMap<Segment, Vec<NodeId>>) {
+        // A node that is off the map has not asked itself.
         short.retain(|_, copies| !copies.is_empty() || view.me.is_none());
-        let short = Vec::from_iter(short.into_keys());
+        let mut short = Vec::from_iter(short.into_keys());
+        let first = self.first_copied.load(Ordering::Relaxed) % short.len().max(1);
+        short.rotate_left(first);
         let began = Instant::now();
         for batch in short.chunks(FETCHES_MAX).take_while(|_| began.elapsed() < SLICE) {
             let paced = sleep(time_to_copy(batch.iter().map(Segment::bytes).sum()));
-            if let Err(error) = UNREACHABLE_TIMEOUT.scope(Duration::ZERO, self.replicator.secure(batch)).await {
+            let copying = join_all(batch.chunks(1).map(|segment| self.replicator.secure(segment)));
+            let copied = UNREACHABLE_TIMEOUT.scope(Duration::ZERO, copying).await;
+            if let Some(error) = copied.iter().find_map(|copied| copied.as_ref().err()) {
                 tracing::warn!(%error, "no other node could take a copy yet");
-                return false;
+                self.first_copied.fetch_add(batch.len(), Ordering::Relaxed);
+                return;
             }
             paced.await;
         }
-        are_secure
     }
 
     fn note_whole_shards(&self, view: &View, missing: &[Segment]) {

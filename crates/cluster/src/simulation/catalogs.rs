@@ -18,10 +18,10 @@ use crate::{Error, Segment};
 
 const TABLE: &str = NAMES[0];
 
-type Contents = BTreeMap<String, Stored>;
+pub type Contents = BTreeMap<String, Stored>;
 
 #[derive(Clone, Copy, Debug)]
-enum Mishap {
+pub enum Mishap {
     Emptied,
     KeysDeleted,
     Foreign,
@@ -31,7 +31,7 @@ enum Mishap {
     MapAltered,
 }
 
-const MISHAPS: [Mishap; 7] = {
+pub const MISHAPS: [Mishap; 7] = {
     use Mishap::*;
     [Emptied, KeysDeleted, Foreign, Old, NameMissing, NameAsBefore, MapAltered]
 };
@@ -51,7 +51,7 @@ async fn after_two_appends(seed: u64) -> (Arc<World>, Contents) {
     (world, old)
 }
 
-async fn spoil(mut catalog: Contents, old: &Contents, mishap: Mishap) -> Contents {
+pub async fn spoil(mut catalog: Contents, old: &Contents, mishap: Mishap) -> Contents {
     let name = record::name_key(TABLE);
     match mishap {
         Mishap::Emptied => catalog.clear(),

@@ -151,3 +151,19 @@ async fn a_change_waits_for_voters_while_their_replacement_makes_progress_but_no
         assert_eq!(margin.unwrap().is_ok(), is_made, "{steps} steps of {step_s} s");
     }
 }
+
+/// The catalog gives out again the revisions that it has forgotten, and with them the numbers of writes.
+#[tokio::test(start_paused = true)]
+async fn a_view_that_the_catalog_has_forgotten_is_no_proof_against_later_writes() {
+    let world = World::found_with(SeedableRng::seed_from_u64(0), 5, false).await;
+    let remembered = world.catalog.lock().clone();
+    sleep(Duration::from_secs(60)).await;
+    world.cut_from_catalog(&world.nodes());
+    sleep(FORGETS_AFTER).await;
+    *world.catalog.lock() = remembered;
+    world.harm(WRITER, |machine| machine.is_cut_from_catalog = false);
+    let (_write, staged) = super::keeping::stage(&world.serving(WRITER).unwrap(), TABLE).await;
+    world.nodes().into_iter().for_each(|node| world.serving(node).unwrap().repair.wake());
+    sleep(Duration::from_secs(1)).await;
+    assert!(staged.iter().all(|staged| world.copies_of(&staged.segment) >= crate::placement::COPIES));
+}

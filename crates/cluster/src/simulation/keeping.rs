@@ -21,7 +21,7 @@ use crate::placement::COPIES;
 use crate::transport::message::Reply;
 use crate::{Change, Decision, Place, Segment, Staged, Write};
 
-const MINUTE: Duration = Duration::from_secs(60);
+pub const MINUTE: Duration = Duration::from_secs(60);
 
 /// Unlike in the other runs, the copies must be made while the faults last.
 fn simulate(seed: u64) -> u64 {
@@ -86,18 +86,18 @@ fn copies_are_kept_under_faults_that_last() {
 }
 
 /// A cluster in which `table` has a segment in each shard.
-async fn loaded(nodes: usize) -> Arc<World> {
+pub async fn loaded(nodes: usize) -> Arc<World> {
     let world = World::found_with(SeedableRng::seed_from_u64(0), nodes, false).await;
     load(&node(&world, 0), "table").await;
     sleep(MINUTE).await;
     world
 }
 
-fn node(world: &World, index: usize) -> Arc<Node> {
+pub fn node(world: &World, index: usize) -> Arc<Node> {
     world.serving(index).expect("the node serves")
 }
 
-async fn stage(node: &Node, name: &str) -> (Write, Vec<Staged>) {
+pub async fn stage(node: &Node, name: &str) -> (Write, Vec<Staged>) {
     let write = node.committer.begin(name, Bytes::new()).await.unwrap();
     let staging = all_shards(node)
         .into_iter()
@@ -113,7 +113,7 @@ async fn load(node: &Node, name: &str) -> Vec<Segment> {
 }
 
 /// The holders of the first shard, and a node that is none of them.
-fn rack(world: &World) -> (Vec<usize>, Arc<Node>) {
+pub fn rack(world: &World) -> (Vec<usize>, Arc<Node>) {
     let map = node(world, 0).catalog.view().map;
     let rack = Vec::from_iter(map.holders(0).iter().map(|&holder| machine_at(map.address(holder))));
     let other = world.nodes().into_iter().find(|node| !rack.contains(node)).unwrap();
@@ -389,4 +389,34 @@ async fn all_nodes_share_one_recent_look_at_the_cluster() {
     }
     sleep(Duration::from_secs(6)).await;
     assert!(node(&world, 0).monitor.recent_health().await.unwrap().missing_copies > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_that_stays_open_is_repaired_though_the_map_stays_the_same() {
+    let world = loaded(5).await;
+    let (rack, other) = rack(&world);
+    let (_write, staged) = stage(&other, "temporary").await;
+    sleep(Duration::from_secs(5)).await;
+    for index in rack {
+        world.harm(index, |machine| machine.disk.clear());
+        healthy(&world).await;
+        sleep(Duration::from_secs(5)).await;
+    }
+    assert!(staged.iter().all(|staged| world.copies_of(&staged.segment) >= COPIES));
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_no_node_has_room_for_does_not_keep_the_rest_from_substitutes() {
+    let world = loaded(5).await;
+    let (rack, other) = rack(&world);
+    let write = other.committer.begin("large", Bytes::new()).await.unwrap();
+    let staging = (0..8).map(|it| other.replicator.stage_bytes(write.id(), Place::Shard(0), vec![it; 2000].into()));
+    let large = Vec::from_iter(join_all(staging).await.into_iter().map(Result::unwrap));
+    write.commit(large.clone(), async |_| Ok(Decision::of("large", listing(None, &large)))).await.unwrap();
+    let small = load(&other, "small").await;
+    sleep(MINUTE).await;
+    world.nodes().into_iter().for_each(|index| world.harm(index, |machine| machine.fits_bytes = Some(1000)));
+    world.harm(rack[0], |machine| (machine.disk, machine.is_full) = (Default::default(), true));
+    sleep(2 * MINUTE).await;
+    assert!(small.iter().all(|segment| world.copies_of(segment) >= COPIES));
 }

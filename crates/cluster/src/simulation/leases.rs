@@ -59,7 +59,7 @@ async fn a_lease_runs_out_while_the_machine_is_suspended() {
 }
 
 /// A second process under a node's address, on a machine that no call reaches, and that machine's number.
-fn start_twin(world: &Arc<World>, original: &Node) -> (Arc<Node>, usize) {
+pub fn start_twin(world: &Arc<World>, original: &Node) -> (Arc<Node>, usize) {
     let port = world.unlisted_machine();
     let machine = port.node;
     let settings = Settings {

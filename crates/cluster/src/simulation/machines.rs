@@ -32,9 +32,15 @@ impl Port {
         self.world.upgrade().expect("the world outlives the run")
     }
 
+    async fn writing<T>(&self, work: impl FnOnce(&mut Machine) -> T) -> Result<T> {
+        self.world().wait_while(|machines| machines[self.node].is_paused || machines[self.node].is_stalled).await;
+        self.on_disk(work).await
+    }
+
     async fn on_disk<T>(&self, work: impl FnOnce(&mut Machine) -> T) -> Result<T> {
         let world = self.world();
-        world.wait_while(|machines| machines[self.node].is_paused || machines[self.node].is_stalled).await;
+        let is_held_up = |machine: &Machine| machine.is_paused || (machine.is_stalled && !machine.still_reads);
+        world.wait_while(|machines| is_held_up(&machines[self.node])).await;
         let machine = &mut world.machines.lock()[self.node];
         if machine.has_failed_disk { Err(Error::Io("the disk has failed".into())) } else { Ok(work(machine)) }
     }
@@ -172,7 +178,7 @@ impl Disk for Port {
     }
 
     async fn probe(&self) -> Result<()> {
-        self.on_disk(|_| ()).await
+        self.writing(|_| ()).await
     }
 
     fn progress(&self) -> u64 {
@@ -181,7 +187,10 @@ impl Disk for Port {
 
     async fn remove(&self, segment: Segment) -> Result<()> {
         self.world().pass_time(0..2).await;
-        self.on_disk(|machine| drop(machine.disk.remove(&segment))).await
+        if self.writing(|machine| machine.disk.remove(&segment)).await?.is_some() {
+            self.world().note_removal(segment);
+        }
+        Ok(())
     }
 
     async fn free_bytes(&self) -> Result<u64> {
@@ -197,7 +206,7 @@ impl Folder for Port {
 
     async fn save(&self, file: &str, content: Vec<u8>) -> Result<()> {
         let saved =
-            self.on_disk(|machine| (!machine.is_full).then(|| machine.folder.files.insert(file.into(), content)));
+            self.writing(|machine| (!machine.is_full).then(|| machine.folder.files.insert(file.into(), content)));
         saved.await?.map(drop).ok_or_else(|| Error::DiskFull("the disk is full".into()))
     }
 }
@@ -216,7 +225,8 @@ impl Receiver for (Port, Vec<u8>) {
         port.world().pass_time(0..10).await;
         let began = Instant::now();
         port.world().wait_while(|machines| began.elapsed() < machines[port.node].writes_take).await;
-        let stored = port.on_disk(|machine| (!machine.is_full).then(|| machine.disk.insert(segment, content.into())));
+        let fits = |machine: &Machine| !machine.is_full && machine.fits_bytes.is_none_or(|it| segment.bytes() <= it);
+        let stored = port.writing(|machine| fits(machine).then(|| machine.disk.insert(segment, content.into())));
         stored.await?.map(drop).ok_or_else(|| Error::DiskFull("the disk is full".into()))
     }
 }

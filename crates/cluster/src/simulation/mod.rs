@@ -5,10 +5,12 @@
 //! In a *mild* run two nodes at a time are killed, paused or lose their disks, and no read may be refused
 //! or slow. In a *wild* run the network and the catalog fail too, and reads must only not be wrong. After
 //! either, the disks must come to hold exactly what the catalog names. `transactions` is a second load under the same faults,
-//! and `keeping` has the faults that last: failed disks, crash loops and retirements.
+//! and `keeping` has the faults that last: failed disks, crash loops and retirements. `assortment` draws from all of
+//! these at once, with twins, cloned disks and false catalogs.
 //!
 //! `SEEDS=100..200 cargo test --release -p cluster simulation` chooses the seeds.
 
+mod assortment;
 mod catalogs;
 mod client;
 mod forgetting;
@@ -19,6 +21,7 @@ mod keeping;
 mod leases;
 mod machines;
 mod pending;
+mod reading;
 mod stepping_aside;
 mod transactions;
 mod world;

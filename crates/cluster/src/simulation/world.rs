@@ -21,6 +21,10 @@ use crate::catalog::Stored;
 use crate::context::Settings;
 use crate::control::retirement::{retire, retired};
 use crate::node::Node;
+use crate::placement::COPIES;
+
+/// Longer than any answer that was given before a fault can be on its way.
+const CALM_AFTER: Duration = Duration::from_secs(10);
 
 pub struct World {
     pub is_wild: bool,
@@ -33,6 +37,10 @@ pub struct World {
     /// Nothing gets from the first node to the second.
     pub cuts: Mutex<BTreeSet<(usize, usize)>>,
     pub history: Mutex<History>,
+    /// The segments that a node removed in calm times, though that left fewer than three copies.
+    pub thinned: Mutex<BTreeSet<Segment>>,
+    /// When a fault last began or ended.
+    pub disturbed: Mutex<Instant>,
     founders: usize,
     began: Instant,
     random: Mutex<(StdRng, DefaultHasher)>,
@@ -47,7 +55,11 @@ pub struct Machine {
     /// For how long its monotonic clock has stood still.
     pub slept: Duration,
     pub is_full: bool,
+    /// The longest segment that its disk has room for.
+    pub fits_bytes: Option<u64>,
     pub is_stalled: bool,
+    /// Whether a stall holds up only writes, as that of a frozen file system does.
+    pub still_reads: bool,
     pub has_failed_disk: bool,
     /// Whether its segments are listed, but give errors when they are read.
     pub is_unreadable: bool,
@@ -102,6 +114,8 @@ impl World {
             succession: Mutex::default(),
             cuts: Mutex::default(),
             history: Mutex::default(),
+            thinned: Mutex::default(),
+            disturbed: Mutex::new(Instant::now()),
             founders,
             began: Instant::now(),
             random: Mutex::new((random, DefaultHasher::new())),
@@ -173,6 +187,16 @@ impl World {
         self.start(node);
     }
 
+    /// A new node whose disk is an image of another's.
+    pub fn add_clone(self: &Arc<Self>, original: usize) {
+        let mut machines = self.machines.lock();
+        let (disk, folder) = (machines[original].disk.clone(), machines[original].folder.clone());
+        machines.push(Machine { disk, folder, ..Machine::default() });
+        let node = machines.len() - 1;
+        drop(machines);
+        self.start(node);
+    }
+
     /// A machine that is none of the nodes.
     pub fn unlisted_machine(self: &Arc<Self>) -> Arc<Port> {
         let mut machines = self.machines.lock();
@@ -218,9 +242,15 @@ impl World {
                     world.machines.lock()[index].folder.claim = node.context.cluster();
                     node.gatherer.handler.get_or_init(|| Arc::new(Readers(Arc::downgrade(&node))));
                     world.machines.lock()[index].is_serving = true;
-                    node.retired().await;
+                    tokio::select! {
+                        biased;
+                        () = node.retired() => {}
+                        _ = node.context.failure.wait() => return world.kill(index),
+                    }
                 }
-                Err(_) if node.catalog.refusal().is_some() => return world.kill(index),
+                Err(_) if node.catalog.refusal().is_some() || node.context.failure.initialized() => {
+                    return world.kill(index);
+                }
                 Err(error) => assert_eq!(error, retired()),
             }
             // A retired node's disk is thrown away, which must lose nothing.
@@ -233,6 +263,7 @@ impl World {
     pub fn harm(&self, node: usize, harm: impl FnOnce(&mut Machine)) {
         let machine = &mut self.machines.lock()[node];
         machine.faults += 1;
+        *self.disturbed.lock() = Instant::now();
         harm(machine);
     }
 
@@ -281,7 +312,11 @@ impl World {
     }
 
     pub fn stall_disk(&self, node: usize) {
-        self.harm(node, |machine| machine.is_stalled = true);
+        self.harm(node, |machine| (machine.is_stalled, machine.still_reads) = (true, false));
+    }
+
+    pub fn stall_writes(&self, node: usize) {
+        self.harm(node, |machine| (machine.is_stalled, machine.still_reads) = (true, true));
     }
 
     /// Its disk is emptied, and from then on each process dies as soon as it has joined, if not before.
@@ -311,6 +346,13 @@ impl World {
         self.machines.lock().iter().filter(works).filter(|machine| machine.disk.contains_key(segment)).count()
     }
 
+    pub fn note_removal(&self, segment: Segment) {
+        let left = self.machines.lock().iter().filter(|machine| machine.disk.contains_key(&segment)).count();
+        if left < COPIES && self.disturbed.lock().elapsed() > CALM_AFTER {
+            self.thinned.lock().insert(segment);
+        }
+    }
+
     /// Splits the nodes in two, in one direction or both.
     pub fn partition(&self) {
         let (left, right): (Vec<_>, Vec<_>) = self.nodes().into_iter().partition(|_| self.draw(0..3) == 0);
@@ -327,6 +369,7 @@ impl World {
 
     /// Ends every fault, and takes the backups that a later one may put back.
     pub fn mend(self: &Arc<Self>) {
+        *self.disturbed.lock() = Instant::now();
         self.cuts.lock().clear();
         for node in self.nodes() {
             let is_dead = {

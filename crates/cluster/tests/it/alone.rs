@@ -133,3 +133,35 @@ async fn a_catalog_that_is_damaged_old_or_gone_is_refused_and_no_file_is_deleted
     std::fs::remove_file(&catalog).and_then(|()| std::fs::write(&catalog, &versions[1])).unwrap();
     assert_eq!(sum(&open(folder.path()).await, "second").await, Ok(7));
 }
+
+/// As when `store` is a disk of its own, and the machine around it is replaced or another's.
+#[tokio::test]
+async fn a_store_is_judged_only_by_its_own_catalog() {
+    let [own, empty, other] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    for folder in [&own, &other] {
+        let cluster = open(folder.path()).await;
+        append(&cluster, "numbers", 7).await.unwrap();
+        cluster.close().await;
+    }
+    std::fs::remove_dir_all(other.path().join("store")).unwrap();
+    for folder in [&empty, &other] {
+        std::os::unix::fs::symlink(own.path().join("store"), folder.path().join("store")).unwrap();
+        let refusal = Cluster::open(Config::alone(folder.path())).await.err().expect("it is refused").to_string();
+        assert!(refusal.contains("another cluster"), "{refusal}");
+    }
+    assert_eq!(sum(&open(own.path()).await, "numbers").await, Ok(7));
+}
+
+/// As when a folder is copied whose `store` is a link to a larger disk.
+#[tokio::test]
+async fn two_nodes_never_share_a_store() {
+    let [first, second] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    open(first.path()).await.close().await;
+    for file in ["catalog.redb", "cluster-id"] {
+        std::fs::copy(first.path().join(file), second.path().join(file)).unwrap();
+    }
+    std::os::unix::fs::symlink(first.path().join("store"), second.path().join("store")).unwrap();
+    let _running = open(first.path()).await;
+    let refusal = Cluster::open(Config::alone(second.path())).await.err().expect("it is refused").to_string();
+    assert!(refusal.contains("another node is using"), "{refusal}");
+}

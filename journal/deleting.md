@@ -1,0 +1,32 @@
+# Every place that deletes, and what guards it
+
+A second reader went through each call in the workspace that unlinks, truncates, overwrites or renames, and each place that
+strikes off a member or moves a shard. *Simulated* means `simulation/assortment.rs`, which fails if any removal leaves a named
+segment with under three copies, or health is 0 while one has fewer. *Read* means that no case was run.
+
+| Place | Guard | Tried | Found |
+|---|---|---|---|
+| Garbage (`Repair::pass`) | A believed view, all manifests read, the write ended, nothing superseded or proposed lists it | Simulated, with seven false catalogs; a view older than a forgetting | `forgotten_view_collects_new_writes` |
+| The same, for a store that has moved | The cluster's claim, the lock | A store in a new folder, in another cluster's, in two at once | `store_is_judged_by_another_catalog` |
+| Surplus (`Surplus::shed`) | All holders confirm under one map | Simulated, with joins, clones, twins, retirements, substitutes | |
+| Temporary tables | Their write is open | Simulated; stores emptied in turn | `temporary_files_are_repaired_only_when_the_map_changes` |
+| Scratch (`ScratchWrites`) | Its node denies it, or is silent and down | Read. A stale map can cost a statement one copy, and nothing stored | |
+| Superseded manifests (`release_manifests`) | No lease holder pins it, and all have seen it go | Simulated by `transactions.rs` | |
+| Pins, borrowed files, `PURGE` | They only change names. A commit expects each source to be live | Read | |
+| Quarantine: in, back, trimmed | Same inode; hash; a verified copy is here | Read, also their races with `publish` and `remove`. A good file that loses one is taken back | |
+| `unfinished/`, `checks/`, ballast | The lock. None holds the only copy of anything | Read | |
+| Spills | DataFusion's own folders, under the node's locked folder | Read | |
+| Small files, the lone catalog | Written aside, synced and renamed. A new catalog is not believed by a claimed folder | Read | |
+| Credentials | Refused if the folder has some | Read | |
+| Striking off (`strike_off`) | Retiring, no lease, no shards, and drained or no copy missing | Simulated: the victim itself retires, before or after its fault | |
+| Handing over, substitutes | Three copies on nodes that stay | Simulated; a segment that fits nowhere | `large_file_keeps_small_ones_from_substitutes` |
+| Moving shards (lost, ailing, joining) | Only the map changes. Files go as surplus | Simulated | `simulated_read_takes_over_two_seconds` |
+| The number of shards | Fixed at founding. `--shards` is not looked at again | Read | |
+
+The voters' logs (`etcd/process.rs`, `etcd/log.rs`) are not part of this page.
+
+**One way is left in theory.** Two voters are away, and the other three fail the write of a paused node, whose files are then
+collected. The third voter comes back on an old disk, so that the catalog forgets the failure. If the node's swap was already on its
+way, it then succeeds, on files that are gone, and its client gets `40003`. That takes four faults, and a pause between
+the last look at the margin and the swap. It was not shown. Collection could wait for the margin, at the price that five nodes with
+two down would free no room.
