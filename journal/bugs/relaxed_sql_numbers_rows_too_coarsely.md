@@ -7,7 +7,8 @@ Class: wrong
 
 **Cause.** Relaxed SQL has to name the columns of `j` by their places, which a number inside it would shift. So it numbers the rows of
 `j` (`language/src/bind/items.rs`), and PostgreSQL's join may have lost their order by then. From reading, the same holds where the alias has a list of
-columns, and where rows that the inherited order leaves tied are joined to several partners.
+columns, and where rows that the inherited order leaves tied are joined to several partners. And a window whose frame goes by peers, as `last_value`'s
+does, is sorted by a second window, which PostgreSQL may not compute just before it if a third has the same leading keys.
 
 **Fix.** None yet. Numbering the whole join was tried, and holds only if PostgreSQL streams the sorted side. The number's place among the
 columns of `j` is not known where the list is written, since the alias has hidden its items by then.

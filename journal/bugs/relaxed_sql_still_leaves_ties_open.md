@@ -13,6 +13,7 @@ broken by another window's result.
 columns that share a name. That also serves `DISTINCT ON`, a limit or a subquery that has its order through a join, and the
 order of `VALUES`, a series or `UNION ALL`, which were all left open. Where a `SELECT` has several windows, we now order alike
 rows by their place in the earlier window, not by its result, and relaxed SQL ends each order with the rows' numbers or their group's keys.
+A window without `ORDER BY` gets one, and the whole partition for its frame, since PostgreSQL gives it the order of whichever it sorted for last.
 What is left is in `relaxed_sql_numbers_rows_too_coarsely`.
 
 **Test.** `an_inherited_order_is_named_wherever_it_comes_from` and `two_windows_take_alike_rows_in_one_order` in

@@ -85,14 +85,19 @@ impl Peers {
         call: &WindowCall,
         stand_in: Column,
     ) {
+        // Without `ORDER BY` all rows are peers, and their frame can be written so that it stays the same under one.
+        let is_whole = over.order_by.is_empty()
+            && needs_peers(call)
+            && !matches!(call.frame.exclusion, Exclusion::Group | Exclusion::Ties);
+        let window_frame = if is_whole { Some(whole_partition()) } else { over.window_frame.clone() };
         self.calls.push(SortedCall {
             position: Name::of_relation(&written.name).position,
             stand_in,
-            over: Some(over.clone()),
+            over: Some(ast::WindowSpec { window_frame, ..over.clone() }),
             order: over.order_by.iter().map(|item| item.expr.clone()).collect(),
             arguments: Vec::new(),
             depends_on_peers: call.depends_on_order_of_peers(),
-            needs_peers: needs_peers(call),
+            needs_peers: !is_whole && needs_peers(call),
         });
     }
 
@@ -197,6 +202,15 @@ impl Peers {
         };
         let key = || self.keys.iter().find(|(column, _)| Expr::from(*column) == *value).map(|(_, key)| key);
         written(value).or_else(|| written(key()?))
+    }
+}
+
+fn whole_partition() -> ast::WindowFrame {
+    use ast::WindowFrameBound::{Following, Preceding};
+    ast::WindowFrame {
+        units: ast::WindowFrameUnits::Rows,
+        start_bound: Preceding(None),
+        end_bound: Some(Following(None)),
     }
 }
 

@@ -174,6 +174,12 @@ fn two_windows_take_alike_rows_in_one_order() {
     let queries = [
         format!("SELECT {first} AS id, row_number() {second} AS n FROM (SELECT {ROWS}) s"),
         format!("SELECT {first} AS id, sum(-1) OVER (PARTITION BY customer ROWS 99 PRECEDING) FROM (SELECT {ROWS}) s"),
+        format!(
+            "SELECT {first} AS id, lag(customer) {second}, string_agg(s.id::text, '') OVER () FROM (SELECT {ROWS}) s"
+        ),
+        format!(
+            "SELECT string_agg(s.id::text, '') OVER (), {first} AS id, lag(customer) {second} FROM (SELECT {ROWS}) s"
+        ),
         format!("SELECT {first} AS id, row_number() {second} FROM (SELECT {ROWS}) s GROUP BY customer, s.id"),
         format!(
             "SELECT {first} AS id, row_number() {second} FROM public.calls, generate_series(1, 20 + 0 * id) i
