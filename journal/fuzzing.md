@@ -155,7 +155,7 @@ that option every seed draws the case that it drew before.
 
 | Where | What is drawn |
 |---|---|
-| Tables | `real`, `float8`, `timestamptz` and plain `numeric` columns; more empty tables; duplicate rows; tables of one name in several schemas, called by their whole names |
+| Tables | `real`, `float8`, `timestamptz` and plain `numeric` columns; more empty tables; duplicate rows; outliers, which statements single out; tables of one name in several schemas, called by their whole names |
 | Queries | `LATERAL`; joins and windows that read an outer row; several windows; chains of left joins with a class on each table; views; `now()` |
 | Over a capture | filters, totals of few rows or none, subqueries, and limits and windows that rely on its order, in 45 of 100 scenarios |
 | Statements | subqueries with correlated aggregates in `UPDATE`, `DELETE` and `INSERT … SELECT`, supposed and (`--with-changes`) real |
@@ -178,6 +178,17 @@ find `two_windows_break_ties_apart`, where PostgreSQL may give either answer.
 | 6000024, 6000176 | `parameter_has_a_type_for_each_use` |
 | 6000060 | `substr_takes_a_number_for_a_pattern` |
 | 6000018 | `floats_are_printed_with_other_digits` |
+| 6000003 | `create_table_as_guesses_the_scale` |
+| 6000013 | `alter_using_reads_altered_columns` |
 | 6000087 | `schema_of_a_column_is_ignored` |
 | 6000091 | `aggregate_in_a_change_hides_columns`, which ends the node |
 | 6000173 | `window_keyed_by_outer_column_kills_every_node` |
+
+Those 400 cases did not show the bugs of the quick paths: `where_hides_a_doubtful_correction`, `total_over_no_rows_has_no_row`,
+`left_join_takes_another_tables_uniqueness` and `float_parameter_range_is_clamped_wrongly`. Their shapes are drawn, but a case is shrunk only for its
+first difference, and about half had one of those above. The outliers were added for the first of them, and are not yet known to find it.
+
+### The three seeds of `--outer-percent 100`
+
+Seeds 700036, 700177 and 700279 differ in trailing zeros. In each, a `GROUP BY` over the capture keeps another of two equal numbers, such as
+3 and 3.00, which the README allows. The capture is sorted or is a `UNION ALL` in a `WITH`, and none of the judge's other plans changed PostgreSQL's choice. They stay false alarms.

@@ -59,6 +59,9 @@ impl Random {
                 let rows = if place == 0 && largest > 0 { largest } else { self.between(usual) };
                 let rows = if self.widely(4) { 0 } else { rows };
                 let mut table = self.table(format!("{}_{}{suffix}", char::from(b'a' + place), self.seed), rows);
+                if self.wide && self.tariff && place == 0 {
+                    make_outliers(&mut table);
+                }
                 if self.widely(20) {
                     table.rows.extend(self.subset(&table.rows, 1..=20));
                 }
@@ -218,5 +221,32 @@ impl Random {
 
     fn digits(&mut self, count: usize) -> String {
         (0..count).map(|_| self.rng.random_range('0'..='9')).collect()
+    }
+}
+
+/// Each column of numbers that is no key, with the row that has its greatest value.
+pub(super) fn outliers(table: &Table) -> Vec<(usize, usize)> {
+    let greatest = |place: usize| {
+        let numbers = table.rows.iter().enumerate().filter_map(|(row, cells)| Some((row, cells[place].parse().ok()?)));
+        Some((place, numbers.max_by(|(_, a), (_, b)| f64::total_cmp(a, b))?.0))
+    };
+    (0..table.columns.len())
+        .filter(|place| !KEY_NAMES.contains(&&*table.columns[*place].name))
+        .filter_map(greatest)
+        .collect()
+}
+
+/// Leaves each greatest value in one row, and makes it a sample. A stored `max` cannot do without such a row.
+fn make_outliers(table: &mut Table) {
+    for (place, row) in outliers(table) {
+        let greatest = table.rows[row][place].clone();
+        let samples = &mut table.columns[place].samples;
+        let Some(other) = samples.iter().position(|sample| *sample != greatest) else { continue };
+        for cells in table.rows[..row].iter_mut().filter(|cells| cells[place] == greatest) {
+            cells[place].clone_from(&samples[other]);
+        }
+        if !samples.contains(&greatest) {
+            samples[other] = greatest;
+        }
     }
 }

@@ -3,6 +3,7 @@
 use itertools::Itertools;
 
 use super::Random;
+use super::data::outliers;
 use super::expr::Operand;
 use crate::sql::{Action, Capture, Class, Column, Expr, Form, Kind, Query, Statement, Table};
 
@@ -126,12 +127,18 @@ impl Random {
         Statement::Update { table: table.name.clone(), set: set.collect(), joined: None, filter }
     }
 
-    /// A condition that names one or two rows by their first column.
+    /// A condition that names one or two rows by their first column. In a wide case they are often outliers.
     fn few_rows(&mut self, table: &Table) -> Expr {
+        let outliers = if self.wide { outliers(table) } else { Vec::new() };
         let template = *self.pick(&["({x} = {x})", "({x} IN ({x}, {x}))"]);
         let mut arguments = vec![table.columns[0].unqualified()];
         for _ in 1..template.matches('{').count() {
-            arguments.push(Expr::literal(Kind::Integer, self.between(1..=table.rows.len() + 1).to_string()));
+            let number = self.between(1..=table.rows.len() + 1);
+            let id = match &outliers[..] {
+                [_, ..] if number.is_multiple_of(2) => table.rows[outliers[number / 2 % outliers.len()].1][0].clone(),
+                _ => number.to_string(),
+            };
+            arguments.push(Expr::literal(Kind::Integer, id));
         }
         Expr::call(Kind::Boolean, template, arguments)
     }
