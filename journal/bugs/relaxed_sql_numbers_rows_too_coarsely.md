@@ -3,7 +3,8 @@
 State: open
 Class: wrong
 
-**How it showed.** A window read `(sorted JOIN shops ON …) j`, where `j` has two columns of one name. We explained a row that PostgreSQL numbers otherwise.
+**How it showed.** A window read `(sorted JOIN shops ON …) j`, where `j` has two columns of one name. We explained a row that PostgreSQL numbers otherwise. It showed too
+where a window reads a subquery that joins a `UNION ALL`: only a sorted one's order is written out inside the subquery.
 
 **Cause.** Relaxed SQL has to name the columns of `j` by their places, which a number inside it would shift. So it numbers the rows of
 `j` (`language/src/bind/items.rs`), and PostgreSQL's join may have lost their order by then. From reading, the same holds where the alias has a list of
