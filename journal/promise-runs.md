@@ -34,6 +34,8 @@ A second reader, who wrote none of the mended code, added these and made the run
 | 5 | 20004 | `--upgrade-from` 0.2, six episodes | 1,200 to 380 | |
 | 12 | 20012 | Two of the relays' episodes, in one placement group, which has no relays | 400 | |
 | 60 | 20060 | The relays' episodes | 1,400 | **No verdict.** The nodes took 69 GB, and the run was ended in its first episode. Two writes had got `WI002` with nothing broken. `--node-cores` came of this. |
+| 7 | 1 | `make promises` | 300 | |
+| 5 | 7004 | `bugs/history.py`, 40 s | 300 | |
 | 5 | 8001 | `bugs/history.py`, 120 s | 140 | **[`08P01` after DDL](bugs/prepared_statement_breaks_the_protocol_after_ddl.md).** The new client also bound values in a statement in `FROM`, which is refused by name. It no longer does. |
 | 7 | 8002 | `bugs/history.py`, 200 s | 150 | **The same, and [a `PURGE` that stayed half done](bugs/purge_in_doubt_stays_half_done.md).** Also two of `WI004`, which the judge did not know. |
 
