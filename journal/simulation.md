@@ -30,7 +30,9 @@ has two placement groups, and none has branch relays.
 **All faults at once** are drawn by `assortment.rs` (`SEEDS=0..3000 cargo test --release -p cluster every_kind`): thirteen kinds
 on two nodes, among them twins and disks that stall or fail, beside joins, cloned disks and retirements, and in a third of the runs
 a false catalog, during which a node restarts or is wiped. The voters are not simulated, so a wiped seed is only a wiped node
-that meets an empty catalog. `deleting.md` tells what it found.
+that meets an empty catalog. `deleting.md` tells what it found. Shedding on two confirmations, when planted, fails 86 of its first
+100 seeds, and health that is content with two copies 17. Two of some 8,000 seeds failed by the test's own fault: it held removals
+to names that a paused node had read earlier (21561), and put a catalog back over one that a commit had mended (20001).
 
 **"The load did nothing"** (seeds 1029, 1671 and 2760 at 9ab4a00) was the test's own luck. Those runs drew three to five pins, and each
 was a removal, found no table yet, or lost its node. The load now goes on until a pin has been read, and the assertion is unchanged.

@@ -70,8 +70,11 @@ fn simulate(seed: u64) -> u64 {
     })
 }
 
+fn version(catalog: &Contents) -> Option<record::Revision> {
+    catalog.get(&record::name_key(NAMES[0])).map(|stored| stored.stamp)
+}
+
 async fn catalog_between_two_appends(world: &Arc<World>) -> Contents {
-    let version = |catalog: &Contents| catalog.get(&record::name_key(NAMES[0])).map(|stored| stored.stamp);
     let append = async || {
         let before = version(&world.catalog.lock());
         while version(&world.catalog.lock()) == before {
@@ -151,6 +154,7 @@ async fn falsify_catalog(world: &Arc<World>, old: &Contents) {
     println!("{:?}: the catalog is {mishap:?}", world.age());
     let spoilt = world.catalog.lock().clone();
     let false_one = spoil(spoilt, old, mishap).await;
+    let false_version = version(&false_one);
     let true_one = std::mem::replace(&mut *world.catalog.lock(), false_one);
     world.pass_time(0..10_000).await;
     match mishap {
@@ -159,7 +163,12 @@ async fn falsify_catalog(world: &Arc<World>, old: &Contents) {
     }
     world.mend();
     world.pass_time(0..30_000).await;
-    *world.catalog.lock() = true_one;
+    // An enactment that was on its way may have put the damaged name right. The other catalog is then an old one.
+    let is_put_right =
+        matches!(mishap, Mishap::NameMissing | Mishap::NameAsBefore) && version(&world.catalog.lock()) != false_version;
+    if !is_put_right {
+        *world.catalog.lock() = true_one;
+    }
     sleep(Duration::from_secs(5)).await;
 }
 
@@ -182,8 +191,10 @@ async fn watch(world: &World) {
     };
     let copies = |segment| world.machines.lock().iter().filter(|it| it.disk.contains_key(&segment)).count();
     let look = async |node: &Node| {
+        // Before the names are read, since a paused node gives those late.
+        let thinned = world.thinned.lock().clone();
         let (began, before) = (Instant::now(), named(node).await?);
-        let thinned = world.thinned.lock().intersection(&before).next().copied();
+        let thinned = thinned.intersection(&before).next();
         assert!(thinned.is_none(), "a node removed one of the last copies of {thinned:?}");
         let health = node.monitor.health().await.ok()?;
         let short = BTreeSet::from_iter(before.into_iter().filter(|&segment| copies(segment) < COPIES));
