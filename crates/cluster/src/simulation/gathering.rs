@@ -198,7 +198,9 @@ async fn work_whose_coordinator_is_paused_stops() {
     let (world, work) = start().await;
     let node = work.node.clone();
     let context = node.context.clone();
-    context.spawn(async move { drop(node.gatherer.gather(work, &all_shards(&node), LatencyClass::Interactive).await) });
+    let gather = async move { drop(node.gatherer.gather(work, &all_shards(&node), LatencyClass::Interactive).await) };
+    // A simulated pause stops no timers, and the coordinator must not give up by itself.
+    context.spawn(crate::context::UNREACHABLE_TIMEOUT.scope(Duration::from_secs(600), gather));
     sleep(Duration::from_millis(500)).await;
     world.pause(0);
     sleep(Duration::from_secs(20)).await;
