@@ -9,7 +9,8 @@ pending, and its capture still held the deleted row two minutes later. Only `unp
 **Cause.** The error of the first commit is passed on as it is (`session/src/purge.rs`). If that commit then takes effect, nothing
 refreshes the captures.
 
-**Fix.** None has been tried.
+**Fix.** In part: the error now says that the purge is unfinished and is to be sent again, as `WI004` does. Nothing
+finishes it by itself, and that has not been tried.
 
 **Test.** `bugs/open/security/purge_in_doubt_stays_half_done.py`.
 

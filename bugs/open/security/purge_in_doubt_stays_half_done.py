@@ -3,9 +3,9 @@
 Promise (docs/sql.md, Errors): after `40003` "the system views will tell, once the table is not `pending`". A purge in part is `WI004`.
 
 What happens: two of five nodes are lost while tables are purged. Some statements get 40003. When the two return, their commits take
-effect, and `whatif.tables` shows new versions. No capture is refreshed, and the error said nothing of purging again.
+effect, and `whatif.tables` shows new versions. No capture is refreshed until the client purges again, as the error asks.
 
-Cause: `purge` (crates/session/src/purge.rs) passes on the error of its first commit as it is, and nothing does the rest later.
+Cause: `purge` (crates/session/src/purge.rs) ends with the error of its first commit, and nothing does the rest later.
 """
 import signal, threading, time
 import psycopg
@@ -33,8 +33,8 @@ with Cluster(n=5, flags=["--memory-mib", "512", "--unreachable-timeout-s", "4"])
         for writer in writers: writer.join()
         c.start(3, 4), c.wait(3, 4), c.whole(), time.sleep(8)
         unpurged = [name for name, in must(c.connect(), "SELECT name FROM whatif.captures WHERE unpurged")]
-        unwarned = [table for table, error in errors.items() if error.sqlstate == "40003" and "purge" not in str(error).lower()]
-        half_done = [table for table in unwarned if f"of_{table}" in unpurged]
-        print(f"attempt {attempt + 1}: {len(unwarned)} purges got a plain 40003, and {len(half_done)} of them stay half done")
+        doubted = [table for table, error in errors.items() if error.sqlstate == "40003"]
+        half_done = [table for table in doubted if f"of_{table}" in unpurged]
+        print(f"attempt {attempt + 1}: {len(doubted)} purges got 40003, and {len(half_done)} of them stay half done")
         if half_done: break
-verdict(bool(half_done), "a PURGE that got 40003 stays half done, and nothing told its client to purge again")
+verdict(bool(half_done), "a PURGE that got 40003 stays half done")
