@@ -11,4 +11,4 @@ Class: wrong
 
 **Test.** `dialect/scalars.sql`, and `golden/texts_that_are_easily_misread.slt`.
 
-**Cost.** A view that 0.2 stored with a text such as `10k`, which PostgreSQL refuses, now gets `42601` and has to be made again. Such a capture still answers, but cannot be refreshed or traced.
+**Cost.** What 0.2 stored with a text such as `10k` has to be respelled: see `stored_text_of_0_2_is_refused`.

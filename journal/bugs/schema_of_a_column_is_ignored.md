@@ -11,4 +11,4 @@ Class: lost
 
 **Test.** `golden/schema_before_a_column.slt`, and `dialect/relations.sql`.
 
-**Cost.** A wrong schema, or one before an alias, is now `42P01` as in PostgreSQL, also in a view or a capture that 0.2 stored, which has to be made again. A capture of 0.2 that writes `schema.view.column` needs a `REFRESH` before an `ALTER`.
+**Cost.** A wrong schema, or one before an alias, is now `42P01` as in PostgreSQL. For what 0.2 stored, see `stored_text_of_0_2_is_refused`.

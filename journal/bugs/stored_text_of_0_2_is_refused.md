@@ -1,15 +1,14 @@
-# A view or capture that version 0.2 stored fails if its text is now refused
+# A view, capture or scenario that version 0.2 stored failed if its text was now refused
 
-State: open
+State: mended
 Class: refused
 
-**How it showed.** 0.2 stored a view and a capture with `SELECT 10k`. Reading the view now gets `42601`, as does `REFRESH`
-of the capture, whose rows can still be read.
+**How it showed.** 0.2 stored a view and a capture with `SELECT 10k`. Reading the view got `42601`, as did `REFRESH`. Worse, a view of `day + INTERVAL '3' days` silently added three seconds.
 
 **Cause.** Definitions are stored as text, and read again by a parser that now refuses what PostgreSQL does.
 
-**Fix.** None yet. The definition has to be made again, with `10 AS k`.
+**Fix.** When a manifest is decoded, the spellings that only 0.2 can have stored are written as what they meant to it (`parse/stored.rs`). A text does not tell its version, so one that PostgreSQL takes too, such as `(… LIMIT 2) ORDER BY day`, has PostgreSQL's meaning. Not respelled, and so still refused, are a negative constant in `ORDER BY`, `substr` with a pattern, a time after a hyphen, and a wrong schema before a column in a named scenario.
 
-**Test.** None: it needs a data folder that 0.2 wrote.
+**Test.** `formats::texts_that_version_0_2_stored_keep_their_meaning`, on a folder that 0.2 wrote.
 
-**Cost.** None.
+**Cost.** Each stored text is tokenised once more on each node. `whatif.captures` shows the new spelling.

@@ -1,16 +1,14 @@
-# A change whose `WHERE` widens an integer can succeed where PostgreSQL fails
+# A change whose `WHERE` widens an integer could succeed where PostgreSQL fails
 
-State: open
+State: mended
 Class: wrong
 
-**How it showed.** `DELETE … WHERE 10 / z > 1 AND id::bigint > b` raised no division by zero, since the second conjunct
-had dropped that row.
+**How it showed.** `DELETE … WHERE 10 / z > 1 AND id::bigint > b` raised no division by zero, since the second conjunct had dropped that row.
 
-**Cause.** Every widening is counted as free, and PostgreSQL counts one that is written out or that a function needs.
+**Cause.** Every widening was counted as free, and PostgreSQL counts one that is written out or that a function needs.
 
-**Fix.** Other casts are now counted rightly. For these the bound expression does not tell a written cast from an
-implied one, so the binder would have to note the cost.
+**Fix.** The binder notes the casts that are written, and `bind/qualify.rs` knows where PostgreSQL has an operator for mixed types. Some 95 forms were held to PostgreSQL. What remains is in `rewritten_conjunct_has_another_cost`.
 
-**Test.** `bugs/open/wrong/widened_conjunct_is_tested_too_early.py`.
+**Test.** `golden/cost_of_conjuncts.slt`.
 
 **Cost.** None.

@@ -1,14 +1,14 @@
-# A parameter without a type gets it from a window's keys, and in PostgreSQL from the select list
+# A parameter without a type got it from a window's keys, and in PostgreSQL from the select list
 
-State: open
+State: mended
 Class: wrong
 
-**How it showed.** `SELECT x * $1, sum(id) OVER w … WINDOW w AS (ORDER BY id + $1)` with 1.5 gets `22P02`. It is what remains of `parameter_has_a_type_for_each_use`, and a second reader found it.
+**How it showed.** `SELECT x * $1, sum(id) OVER w … WINDOW w AS (ORDER BY id + $1)` with 1.5 got `22P02`. With 2, `id / $1 IN (SELECT … WHERE price > $1)` divided integers and gave other rows. `VALUES`, `DISTINCT ON` and the `FILTER` of `string_agg` were out of order too, and beside an interval a parameter became a numeric and not a double.
 
-**Cause.** A call needs its window when it is bound. PostgreSQL binds windows last.
+**Cause.** A call needs its window when it is bound, and operators are numbered as they are written. PostgreSQL binds windows last, and the subquery of `IN` first.
 
-**Fix.** None yet, and none tried. Calls would have to keep their windows unbound until the end of the `SELECT`.
+**Fix.** A statement that repeats an untyped parameter is first bound in PostgreSQL's order, only for the types (`bind/rehearsal.rs`). `VALUES` is bound row by row.
 
-**Test.** `bugs/open/wrong/window_settles_a_parameter_too_early.py`.
+**Test.** `protocol::a_parameter_keeps_the_type_of_its_first_use`.
 
-**Cost.** None.
+**Cost.** Such a query, and a change with an untyped parameter that reads other tables, is bound twice.

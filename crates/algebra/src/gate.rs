@@ -6,8 +6,15 @@
 //!
 //! A gate reads the outer rows a second time. So unless `CASE` or the like shows that a subquery is not always meant to
 //! run, a plan first runs without any, and only if it fails on its data is it run again [with gates](Plan::gated).
+//!
+//! PostgreSQL also runs a correlated subquery only on the rows that match an outer one, so this never casts the value of
+//! another key. That second try therefore has *sieves* too, which are semi joins to the outer rows:
+//!
+//! ```sql
+//! SELECT (SELECT count(*) FROM attributes a WHERE a.key = n.key AND a.value::integer > 0) FROM numeric_keys n
+//! ```
 
-use exact::{Aggregate, Expr, Function, OrderedSet, Result, Type, WindowFunction};
+use exact::{Aggregate, Column, Expr, Function, OrderedSet, Result, Type, Value, WindowFunction};
 
 use crate::{Fresh, JoinKind, Plan, prune};
 
@@ -24,13 +31,23 @@ impl Plan {
     pub fn gated(self) -> Result<Plan> {
         let mut fresh = Fresh::after([&self]);
         self.rewrite(&mut |mut node| {
+            if let Plan::Limit { count: Expr::Literal(Value::Int(0), _), .. } = node {
+                return Ok(Plan::Values { columns: node.columns(), rows: vec![] });
+            }
             let fails_in_join = node.failing_subquery();
-            if let (Some(fails_in_join), Plan::Join { left, right, .. }) = (fails_in_join, &mut node) {
+            if let (Some(fails_in_join), Plan::Join { left, right, on, .. }) = (fails_in_join, &mut node) {
                 let rows = fresh.column(Type::Int8);
                 let counted = left.as_ref().clone().aggregate(vec![], vec![(rows, Aggregate::count_rows())]);
                 let is_none = Expr::call(Function::Equal, vec![rows.into(), Expr::integer(0)])?;
                 let if_unasked = prune(counted.filter(vec![is_none]).keep(vec![]));
                 if if_unasked.may_be_a_gate() {
+                    right.walk_mut(&mut guard_failing_conditions);
+                    let columns = left.columns();
+                    let steady = on.iter().filter(|condition| is_steady(condition, &columns)).cloned();
+                    let (guards, matches) =
+                        steady.partition(|it| it.columns().iter().all(|read| columns.contains(read)));
+                    let outer = left.as_ref().clone().filter(guards);
+                    Sieve { outer: &outer, fresh: &mut fresh }.put_into(right, matches, fails_in_join);
                     right.put_gates(fails_in_join, &Expr::can_fail, &mut || Ok(if_unasked.renumbered(&mut fresh)))?;
                 }
             }
@@ -97,5 +114,78 @@ impl Plan {
             *self = self.take().join(JoinKind::Anti, if_unasked()?, vec![]);
         }
         Ok(is_gated || is_needed)
+    }
+}
+
+/// Whether a condition can fail only on the `outer` row, and is sure to go the same way on a second copy of its rows.
+fn is_steady(condition: &Expr, outer: &[Column]) -> bool {
+    let fails_within = |part: &Expr| part.call_can_fail() && part.columns().iter().any(|read| !outer.contains(read));
+    !condition.contains(&fails_within) && !condition.columns().iter().any(|column| column.ty.is_float())
+}
+
+/// Has a filter test what can fail only on rows that pass the rest, wherever the optimiser moves it. An equality of two
+/// columns' values is left to be a join's key.
+fn guard_failing_conditions(plan: &mut Plan) {
+    let Plan::Filter { conditions, .. } = plan else { return };
+    let safe: Vec<_> = conditions.iter().filter(|condition| !condition.can_fail()).cloned().collect();
+    for condition in conditions.iter_mut().filter(|condition| condition.can_fail() && !safe.is_empty()) {
+        let may_be_a_key = matches!(condition, Expr::Call { function: Function::Equal, args, .. }
+            if args.iter().all(|side| !side.columns().is_empty()));
+        if !may_be_a_key {
+            let args = vec![Expr::all(safe.clone()), condition.clone(), false.into()];
+            *condition = Expr::Call { function: Function::Case, args, ty: Type::Bool };
+        }
+    }
+}
+
+/// Keeps from what can fail in a subquery the rows that match no outer one.
+struct Sieve<'a> {
+    outer: &'a Plan,
+    fresh: &'a mut Fresh,
+}
+
+impl Sieve<'_> {
+    /// Tests `matches` as far down in the plan as they can go, if something can fail on the way or `fails_above`.
+    fn put_into(&mut self, plan: &mut Plan, mut matches: Vec<Expr>, fails_above: bool) {
+        let (outer, own) = (self.outer.columns(), plan.columns());
+        let is_within = |condition: &Expr, columns: &[Column]| {
+            let read: Vec<_> = condition.columns().into_iter().filter(|column| !outer.contains(column)).collect();
+            !read.is_empty() && read.iter().all(|column| columns.contains(column))
+        };
+        matches.retain(|condition| is_within(condition, &own));
+        let fails = fails_above || plan.rejects_some_arguments() || plan.exprs().into_iter().any(Expr::can_fail);
+        let passable = match plan {
+            Plan::Extend { column, value, .. } => {
+                let mut defined =
+                    |part: &Expr| (*part == Expr::Column(*column) && is_steady(value, &outer)).then(|| value.clone());
+                matches.iter_mut().for_each(|condition| condition.replace(&mut defined));
+                1
+            }
+            Plan::Join { kind: JoinKind::Full, .. } => 0,
+            Plan::Join { kind: JoinKind::Inner, .. } => 2,
+            Plan::Join { .. } | Plan::Filter { .. } | Plan::Keep { .. } | Plan::Sort { .. } | Plan::Series { .. } => 1,
+            Plan::Aggregate { keys, .. } => usize::from(!keys.is_empty()),
+            _ => 0,
+        };
+        for input in plan.inputs_mut().into_iter().take(passable) {
+            let columns = input.columns();
+            let passed: Vec<_> = matches.extract_if(.., |condition| is_within(condition, &columns)).collect();
+            if !passed.is_empty() {
+                self.put_into(input, passed, fails);
+            }
+        }
+        if !fails_above || matches.is_empty() {
+            return;
+        }
+        let read = outer.iter().copied().filter(|column| matches.iter().any(|it| it.columns().contains(column)));
+        let values = prune(self.outer.clone().keep(read.collect()));
+        let copy = values.renumbered(self.fresh);
+        let copies: Vec<_> = values.columns().into_iter().zip(copy.columns()).collect();
+        let mut copied =
+            |part: &Expr| copies.iter().find(|(old, _)| *part == Expr::Column(*old)).map(|(_, new)| (*new).into());
+        matches.iter_mut().for_each(|condition| condition.replace(&mut copied));
+        // Nothing moves through `OFFSET 0`.
+        let input = Box::new(plan.take().join(JoinKind::Semi, copy, matches));
+        *plan = Plan::Limit { input, offset: Expr::Literal(Value::Int(0), Type::Int8), count: Expr::null(Type::Int8) };
     }
 }

@@ -29,9 +29,17 @@ pub trait Reader: Sync {
 pub async fn inline(joined: JoinedChange, reader: &impl Reader) -> Result<Change> {
     let edit = match &joined.effect {
         Effect::Insert => Edit::Insert { rows: bounded(joined.rows.clone(), reader).await?.ok_or_else(too_many)? },
-        _ => match by_keys(&joined, reader).await? {
-            Some(edit) => edit,
-            None => by_distinct_rows(&joined, reader).await?,
+        _ => match by_keys(&joined, reader).await {
+            Ok(Some(edit)) => edit,
+            Ok(None) => by_distinct_rows(&joined, reader).await?,
+            // Read by itself, a join's other side may fail on rows that none of the table's asks for.
+            Err(first) if first.code.is_about_data() => {
+                let is_no_answer = |error: &Error| [Code::LIMIT_EXCEEDED, Code::UNDECLARED].contains(&error.code);
+                by_distinct_rows(&joined, reader)
+                    .await
+                    .map_err(|error| if is_no_answer(&error) { first } else { error })?
+            }
+            Err(error) => return Err(error),
         },
     };
     Ok(Change { table: joined.table, edit, reads: joined.reads, position: joined.position })

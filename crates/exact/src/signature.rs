@@ -71,7 +71,7 @@ impl Function {
                 Type::Text
             }
             (Add, Some(Type::Timestamp | Type::Timestamptz)) => Type::Interval,
-            (Multiply | Divide, Some(Type::Interval)) => Type::Numeric,
+            (Multiply | Divide, Some(Type::Interval)) => Type::Float8,
             _ => peer.unwrap_or(Type::Text),
         }
     }

@@ -83,7 +83,8 @@ impl TableColumn {
     pub fn set_default(&mut self, written: Option<&Written>) -> Result<()> {
         self.default = written.map_or(Ok(Value::Null), |written| bind::column_default(&written.0, self))?;
         let unlimited = TableColumn::new(self.name.clone(), Type::Numeric);
-        let number = written.filter(|_| self.ty.is_integer() || self.ty.is_numeric());
+        // A quoted literal or a cast is a float from the start.
+        let number = written.filter(|written| self.ty.is_number() || (self.ty.is_float() && is_a_number(&written.0)));
         self.unrounded_default = number.and_then(|number| bind::column_default(&number.0, &unlimited).ok());
         Ok(())
     }
@@ -163,5 +164,14 @@ impl Table {
             }
         }
         Ok(table)
+    }
+}
+
+/// Whether it is digits, with or without a sign.
+fn is_a_number(written: &ast::Expr) -> bool {
+    match written {
+        ast::Expr::Value(literal) => matches!(literal.value, ast::Value::Number(..)),
+        ast::Expr::Nested(expr) | ast::Expr::UnaryOp { expr, .. } => is_a_number(expr),
+        _ => false,
     }
 }

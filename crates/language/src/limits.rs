@@ -28,6 +28,8 @@ pub const MAX_SCENARIO_PARTS: usize = 2_000;
 /// Operators and expression nodes that are made by copying, as each use of a `WITH` query does. Copies of copies grow
 /// exponentially.
 pub const MAX_COPIED_PARTS: usize = 200_000;
+/// Past so many, no more are made only to spare some rows an error, since they swell the copies that have to be made.
+pub const MAX_OPTIONAL_COPIED_PARTS: usize = 5_000;
 /// Operators that `WHY NOT` may relax. A set of them is held in 128 bits.
 pub const MAX_OPERATORS: usize = 128;
 /// The highest `$n`, which the protocol counts in 16 bits.

@@ -30,6 +30,10 @@ const AMOUNTS_DICTIONARY_BYTES: usize = 4 << 10;
 /// Lets go of each row group as it is written. There must be a batch. The rows keep their order, which
 /// [`tables::Entry::appended_since`] relies on.
 pub(crate) fn encode(batches: Vec<Batch>, thresholds: Thresholds) -> Result<Vec<u8>> {
+    // Parquet counts a file's rows by its columns' values.
+    if batches[0].columns.is_empty() {
+        return Err(Error::unsupported("storing rows without columns").with_hint("Give the table a column."));
+    }
     let schema = table_executor::schema(batches[0].columns.iter().map(|column| column.ty));
     let rows: usize = batches.iter().map(|batch| batch.rows).sum();
     let group_rows_min = ROW_GROUP_ROWS_MIN.max(rows / ROW_GROUPS_MAX);

@@ -53,7 +53,25 @@ impl Entry {
     pub fn of(snapshot: &Snapshot) -> Result<Arc<Entry>> {
         let hint =
             "whatif.unreadable lists it. Use the version of whatif that wrote it, or have an administrator drop it.";
-        snapshot.parsed(|snapshot| decode(snapshot.body()).map_err(|error| error.with_hint(hint)))
+        snapshot.parsed(|snapshot| decode(snapshot.body()).map(Entry::respelled).map_err(|error| error.with_hint(hint)))
+    }
+
+    /// With its texts as they have to be written now, if an earlier version took them otherwise.
+    fn respelled(mut self) -> Entry {
+        let (texts, columns) = match &mut self.body {
+            Body::View(view) => (vec![&mut view.query], &self.table.columns[..]),
+            Body::Capture(origin, _) => {
+                (vec![&mut origin.definition, &mut origin.over_tables], &self.table.columns[..])
+            }
+            Body::Scenario(text) => (vec![text], &[][..]),
+            Body::Table(_) | Body::Schema => return self,
+        };
+        for text in texts {
+            if let Some(respelled) = language::respelled(text, columns) {
+                *text = respelled;
+            }
+        }
+        self
     }
 
     /// A manifest for it. Its files must be staged for the commit, or be listed by `sources`.

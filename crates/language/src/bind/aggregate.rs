@@ -211,6 +211,10 @@ impl Binder<'_> {
                 &arguments.iter().map(|argument| argument.ty().name()).join(", "),
             ));
         }
+        if self.is_rehearsal {
+            // PostgreSQL binds the filter before the order.
+            self.aggregate_filter(call)?;
+        }
         let mut order = match clauses {
             [] => Vec::new(),
             [FunctionArgumentClause::OrderBy(items)] => {

@@ -65,7 +65,7 @@ impl Binder<'_> {
             && let [argument] = plain_arguments(name, call)?[..]
         {
             let operand = self.operand(argument)?;
-            return self.typing.cast(operand, (ty, None));
+            return self.written_cast(operand, (ty, None));
         }
         self.call(Function::named(name)?, plain_arguments(name, call)?)
     }

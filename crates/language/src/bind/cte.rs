@@ -3,6 +3,8 @@
 //! PostgreSQL computes one that it *materialises* once and by itself. So its copies must all give the same rows
 //! ([`crate::build::repeatable`]), and no condition from outside may fail on a row that it drops ([`crate::build::fence`]).
 
+use std::ops::ControlFlow;
+
 use exact::{Code, Column, Error, Result};
 use sqlparser::ast;
 
@@ -67,8 +69,8 @@ impl Binder<'_> {
         Ok(Some(BoundQuery::named(copy, cte.rows.outputs.iter().map(|output| output.name.clone()))))
     }
 
-    /// Brings the queries of a `WITH` into sight.
-    pub(super) fn with(&mut self, with: &ast::With) -> Result<()> {
+    /// Brings the queries of a `WITH` into sight. It is that of `query`.
+    pub(super) fn with(&mut self, with: &ast::With, query: &ast::Query) -> Result<()> {
         if with.recursive {
             return Err(Error::unsupported("WITH RECURSIVE").at(start(with.with_token.0.span)));
         }
@@ -83,8 +85,24 @@ impl Binder<'_> {
             let mut rows = self.rows(&cte.query, Consumer::Query)?;
             rename(rows.outputs.iter_mut().map(|output| &mut output.name), &cte.alias)?;
             let materialized = cte.materialized.map(|said| said == ast::CteAsMaterialized::Materialized);
+            let columns = rows.plan.columns();
+            if self.builder.recipes_of(columns.iter().copied()).next().is_some()
+                && materialized.unwrap_or_else(|| is_named_twice(name, query))
+            {
+                self.builder.forget_recipes(&columns);
+            }
             self.ctes.0.push(Cte { name: name.value.clone(), rows, materialized, uses: Vec::new() });
         }
         Ok(())
     }
+}
+
+fn is_named_twice(name: &ast::Ident, query: &ast::Query) -> bool {
+    let mut uses = 0;
+    let found = ast::visit_relations(query, |relation| {
+        uses +=
+            usize::from(matches!(&relation.0[..], [only] if only.as_ident().is_some_and(|it| it.value == name.value)));
+        if uses > 1 { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    });
+    found.is_break()
 }

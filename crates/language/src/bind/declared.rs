@@ -100,7 +100,10 @@ impl Binder<'_> {
             }
             ast::Expr::Function(call) => match &*Name::of_relation(&call.name).text {
                 name @ ("coalesce" | "greatest" | "least") => common(plain_arguments(name, call).ok()?),
-                name @ "nullif" => self.declared_type(plain_arguments(name, call).ok()?.first()?),
+                // It gives its first argument as `=` takes it, which for a `varchar` is as text.
+                name @ "nullif" => {
+                    self.declared_type(plain_arguments(name, call).ok()?.first()?).filter(|it| it.ty != Type::Text)
+                }
                 _ => None,
             },
             _ => None,

@@ -5,6 +5,7 @@ use sqlparser::ast::{self, BinaryOperator, UnaryOperator};
 
 use super::Binder;
 use super::naming::{operands_of, position, unparenthesized};
+use super::scope::Clause;
 use super::types::declared;
 use super::typing::{Operand, Untyped};
 use crate::build::expr::{boolean_call, is_null, not};
@@ -125,7 +126,7 @@ impl Binder<'_> {
                 kind: ast::CastKind::Cast | ast::CastKind::DoubleColon, expr, data_type, format: None, ..
             } => {
                 let operand = self.operand(expr)?;
-                self.typing.cast(operand, declared(data_type)?)
+                self.written_cast(operand, declared(data_type)?)
             }
             Ast::TypedString(typed) => {
                 let operand = self.literal(&typed.value)?;
@@ -135,6 +136,16 @@ impl Binder<'_> {
             Ast::Function(function) => self.function(function),
             other => self.worded_function(other),
         }
+    }
+
+    /// A cast that the statement writes out. Its cost matters only to the conditions of a change.
+    pub(super) fn written_cast(&mut self, operand: Operand, to: (Type, Option<u32>)) -> Result<Expr> {
+        let is_idle = operand.ty() == Some(to.0);
+        let cast = self.typing.cast(operand, to)?;
+        if self.scopes.current().clause == Clause::Scenario && !is_idle {
+            self.written_casts.note(&cast, to.0);
+        }
+        Ok(cast)
     }
 
     fn literal(&mut self, literal: &ast::ValueWithSpan) -> Result<Operand> {
@@ -157,6 +168,10 @@ impl Binder<'_> {
     fn binary(&mut self, left: &ast::Expr, op: &BinaryOperator, right: &ast::Expr) -> Result<Expr> {
         if let Some(comparison) = comparison(op) {
             return self.compare(left, comparison, right);
+        }
+        // The parser ends `LIKE` at the first string after `ESCAPE`.
+        if let ast::Expr::Like { escape_char: Some(_), .. } | ast::Expr::ILike { escape_char: Some(_), .. } = left {
+            return Err(Error::unsupported("an expression after ESCAPE"));
         }
         let function = match op {
             BinaryOperator::Plus => Function::Add,

@@ -65,7 +65,8 @@ impl Binder<'_> {
             )?;
         }
         conditions.extend(self.switches.droppable(conjuncts, OperatorKind::Where));
-        self.subqueries.filter(&mut self.builder, plan, conditions)
+        let plan = self.subqueries.filter(&mut self.builder, plan, conditions)?;
+        self.subqueries.recompute_for_kept_rows(&mut self.builder, plan)
     }
 
     /// The items that commas part in a `FROM`, and their names. Conjuncts that move to `WHERE` join the `conditions`.

@@ -166,6 +166,8 @@ impl Binder<'_> {
         let mut regroup = |expr: &mut Expr| {
             expr.replace(&mut |part| match (key_of(part), part) {
                 _ if is_constant(part) => None,
+                // PostgreSQL has computed it before it looks for the keys, so no set makes it NULL.
+                (Some(_), _) if has_several_sets && part.columns().is_empty() => None,
                 (Some(key), _) => Some(representatives[key].into()),
                 (None, Expr::Column(column)) if ungrouped.contains(column) => {
                     stray.get_or_insert(*column);

@@ -19,6 +19,7 @@ use crate::{Declaration, Effect, Insert, JoinedChange, Table};
 impl Binder<'_> {
     pub(super) fn joined_change(&mut self, step: &Step, table: &Table) -> Result<JoinedChange> {
         self.start_plan();
+        self.rehearse(|binder| binder.joined_change(step, table));
         self.scopes.mentions.clear();
         let mut row: Vec<_> = table.columns.iter().map(|column| self.builder.column(column.ty)).collect();
         let (rows, effect) = match &step.verb {
@@ -82,7 +83,7 @@ impl Binder<'_> {
         let (own, on): (Vec<_>, Vec<_>) = conditions.into_iter().partition(reads_only_row);
         let columns = row.iter().copied().enumerate().collect();
         let mut rows = Plan::Scan { source: Source::Named(table.name.clone()), columns };
-        rows = rows.filter(vec![in_order_of_cost(self.typing.simplified(Expr::all(own))?)]);
+        rows = rows.filter(vec![in_order_of_cost(self.typing.simplified(Expr::all(own))?, &self.written_casts)]);
         let mut items = items.into_iter();
         if let Some(first) = items.next() {
             let mut decorrelator = Decorrelator::new(&mut self.builder);

@@ -35,6 +35,7 @@ mod order;
 pub(crate) mod peers;
 mod qualify;
 mod query;
+mod rehearsal;
 mod relax;
 mod scope;
 mod select;
@@ -55,6 +56,7 @@ use self::cte::Ctes;
 use self::declared::Declarations;
 pub use self::declared::Declared;
 use self::order::Consumer;
+use self::qualify::WrittenCasts;
 use self::query::{BoundQuery, Output};
 use self::relax::Switches;
 use self::scope::{Clause, Scope, Scopes};
@@ -110,7 +112,10 @@ pub struct Binder<'a> {
     declarations: Declarations,
     /// Each scalar subquery's column, by its position.
     scalars: BTreeMap<u32, Output>,
+    written_casts: WrittenCasts,
     complexity: Complexity,
+    /// Whether it binds only to learn the types of placeholders: see [`rehearsal`].
+    is_rehearsal: bool,
 }
 
 /// What counts against [`crate::limits`].
@@ -133,7 +138,9 @@ impl<'a> Binder<'a> {
             builder: PlanBuilder::default(),
             declarations: Declarations::default(),
             scalars: BTreeMap::new(),
+            written_casts: WrittenCasts::default(),
             complexity: Complexity::default(),
+            is_rehearsal: false,
         }
     }
 
@@ -173,6 +180,9 @@ impl<'a> Binder<'a> {
             Form::Bare(name) => return self.whole_relation(name),
             Form::Tree(tree) => tree,
         };
+        if self.typing.has_untyped_arguments() && rehearsal::repeats_a_placeholder(tree) {
+            self.rehearse(|binder| binder.rows(tree, Consumer::Query));
+        }
         let consumer = if self.typing.parameters.is_some() { Consumer::Capture } else { Consumer::Client };
         let BoundQuery { plan, outputs } = self.rows(tree, consumer)?;
         let plan = self.finish_plan(plan)?;
@@ -190,12 +200,19 @@ impl<'a> Binder<'a> {
     fn start_plan(&mut self) {
         self.complexity = Complexity::default();
         self.builder.start_query();
+        self.written_casts = WrittenCasts::default();
         self.typing.start_statement();
     }
 
     fn finish_plan(&mut self, plan: Plan) -> Result<Plan> {
         let is_captured = self.typing.parameters.is_some();
-        if self.typing.describing { Ok(plan) } else { self.builder.finished(plan, is_captured) }
+        if self.typing.describing {
+            return Ok(plan);
+        }
+        let plan = self.builder.finished(plan, is_captured)?;
+        // A capture stores its plan. One that is traced or relaxed may be asked for columns that nothing reads.
+        let is_stored_as_it_is = is_captured && !self.switches.is_relaxing() && !self.builder.is_for_tracing;
+        Ok(if is_stored_as_it_is && self.builder.has_followed_a_recipe { algebra::prune(plan) } else { plan })
     }
 
     fn whole_relation(&mut self, name: &Name) -> Result<Query> {

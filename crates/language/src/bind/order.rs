@@ -37,7 +37,7 @@ pub(super) struct OrderAndLimit<'q> {
     count: Option<Option<&'q ast::Expr>>,
     /// Whether the rows that are tied with the last one are taken too.
     with_ties: bool,
-    consumer: Consumer,
+    pub consumer: Consumer,
     /// Where [`Wording`](crate::Wording) finds the clause again.
     position: Option<u32>,
     limit_position: Option<u32>,
@@ -265,7 +265,7 @@ impl Binder<'_> {
     }
 
     /// NULL for one that is absent.
-    fn offset_and_count(&mut self, tail: &OrderAndLimit) -> Result<[Expr; 2]> {
+    pub(super) fn offset_and_count(&mut self, tail: &OrderAndLimit) -> Result<[Expr; 2]> {
         let offset = self.row_count(tail.offset, "OFFSET")?;
         let count = match tail.count {
             None => return Ok([offset, Expr::null(Type::Int8)]),

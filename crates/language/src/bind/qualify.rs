@@ -3,6 +3,8 @@
 //! It tests the cheapest first, and stops at one that is not true. So `WHERE a / b > 1 AND b <> 0` never divides by
 //! zero there, under any plan, and a scenario with that condition must not either.
 
+use std::collections::HashMap;
+
 use exact::{Expr, Function, Type, Value};
 
 use crate::build::expr::{boolean_call, not, split_conjuncts};
@@ -10,13 +12,13 @@ use crate::build::expr::{boolean_call, not, split_conjuncts};
 /// A list this long is hashed, for the price of two calls.
 const MIN_HASHED_MEMBERS: usize = 9;
 
-pub(super) fn in_order_of_cost(condition: Expr) -> Expr {
+pub(super) fn in_order_of_cost(condition: Expr, written: &WrittenCasts) -> Expr {
     let mut conjuncts = Vec::new();
     split_conjuncts(with_denials_apart(condition), &mut conjuncts);
     let is_equality = |conjunct: &Expr| matches!(conjunct, Expr::Call { function: Function::Equal, .. });
     if conjuncts.iter().any(Expr::can_fail) {
         // The planner sets equalities aside to reason about them, and puts them back last.
-        conjuncts.sort_by_cached_key(|conjunct| (cost(conjunct), is_equality(conjunct)));
+        conjuncts.sort_by_cached_key(|conjunct| (cost(conjunct, written), is_equality(conjunct)));
     }
     // `AND` goes on after a NULL, so each guard is made false instead.
     let guards = conjuncts.iter().rposition(Expr::can_fail).unwrap_or(0);
@@ -46,8 +48,30 @@ fn is_list_with_null(alternatives: &[Expr]) -> bool {
         && alternatives.iter().any(|alternative| alternative.literal() == Some(&Value::Null))
 }
 
+/// The casts that a statement writes out, each with the calls that PostgreSQL makes for it. One that is only implied
+/// looks the same once it is bound, and may cost less.
+#[derive(Default)]
+pub(super) struct WrittenCasts(HashMap<Expr, usize>);
+
+impl WrittenCasts {
+    /// Notes a bound cast, if it is one, and the type that it was written with.
+    pub(super) fn note(&mut self, cast: &Expr, to: Type) {
+        let Expr::Call { function: Function::Cast, args, .. } = cast else { return };
+        // A numeric is limited once it has been made, unless it is a column's that only gains whole digits.
+        let from = args[0].ty();
+        let only_widens = matches!((&args[0], from, to), (Expr::Column(_), Type::Decimal { .. }, Type::Decimal { .. }))
+            && from.common(to) == Some(to);
+        let is_limited = matches!(to, Type::Decimal { .. }) && !only_widens;
+        if !args[0].columns().is_empty()
+            && let Ok(cast) = cast.clone().simplify()
+        {
+            self.0.entry(cast).or_insert(calls_in_cast(from, to) + usize::from(is_limited));
+        }
+    }
+}
+
 /// In halves of a function call, which is what each member of an `IN` list counts for.
-fn cost(expr: &Expr) -> usize {
+fn cost(expr: &Expr, written: &WrittenCasts) -> usize {
     let Expr::Call { function, args, ty } = expr else { return 0 };
     let own = match function {
         Function::Or if is_list_with_null(args) => 1,
@@ -60,33 +84,51 @@ fn cost(expr: &Expr) -> usize {
                 4
             }
         }
-        // PostgreSQL has operators for mixed widths of integer, and one type for all numerics.
-        Function::Cast if is_widening(args[0].ty(), *ty) => 0,
-        Function::Cast => 2 * calls_in_cast(args[0].ty(), *ty),
+        Function::Cast => 2 * written.0.get(expr).copied().unwrap_or_else(|| calls_in_cast(args[0].ty(), *ty)),
         _ => 2,
     };
-    // Our kernels take an integer beside a numeric as it is, where PostgreSQL calls a cast.
-    let is_cast = |arg: &&Expr| arg.ty().is_integer() && arg.literal().is_none();
-    let is_mixed =
-        !matches!(function, Function::Round | Function::Truncate) && args.iter().any(|arg| arg.ty().is_numeric());
-    let casts = if is_mixed { args.iter().filter(is_cast).count() } else { 0 };
-    // And we widen a real beside a double, where PostgreSQL has an operator for the two.
-    let is_widened = |arg: &&Expr| match arg {
-        Expr::Call { function: Function::Cast, args, ty: Type::Float8 } => args[0].ty() == Type::Float4,
-        _ => false,
-    };
-    let spared = if function.operator().is_some() { args.iter().filter(is_widened).count() } else { 0 };
-    own + 2 * casts + args.iter().map(cost).sum::<usize>() - 2 * spared
+    let needs_cast = |arg: &&Expr| arg.literal().is_none() && is_cast_only_there(function, args, arg.ty());
+    let is_spared = |arg: &&Expr| is_cast_only_here(expr, arg) && !written.0.contains_key(arg);
+    let of_arguments: usize = args.iter().map(|arg| cost(arg, written)).sum();
+    own + of_arguments + 2 * args.iter().filter(needs_cast).count() - 2 * args.iter().filter(is_spared).count()
 }
 
-/// PostgreSQL casts from and to text by an output and an input function, and limits a numeric once it has made it.
+/// Whether PostgreSQL casts an argument of this type that our kernels take as it is.
+fn is_cast_only_there(function: &Function, args: &[Expr], ty: Type) -> bool {
+    let has = |test: &dyn Fn(Type) -> bool| args.iter().any(|arg| test(arg.ty()));
+    if matches!(function, Function::Multiply | Function::Divide) && has(&|other| other == Type::Interval) {
+        return ty != Type::Interval && ty != Type::Float8;
+    }
+    ty.is_integer()
+        && match function {
+            Function::Cast | Function::Concat | Function::ConcatWith => false,
+            // The places stay an `integer`.
+            Function::Round | Function::Truncate => ty == Type::Int2 || !has(&|other| other.is_numeric()),
+            Function::WidthBucket => ty == Type::Int2,
+            Function::Quotient => true,
+            Function::Add | Function::Subtract if has(&|other| other == Type::Date) => ty == Type::Int2,
+            Function::Modulo => has(&|other| other.is_numeric() || other > ty),
+            _ => has(&|other| other.is_numeric()),
+        }
+}
+
+/// Whether the argument is a cast that PostgreSQL does without, since it has operators for mixed widths and for dates.
+fn is_cast_only_here(call: &Expr, arg: &Expr) -> bool {
+    let Expr::Call { function, .. } = call else { return false };
+    let Expr::Call { function: Function::Cast, args, ty } = arg else { return false };
+    match function {
+        Function::In(_) => {
+            (args[0].ty().is_integer() && ty.is_integer()) || (args[0].ty().is_moment() && ty.is_moment())
+        }
+        Function::Add | Function::Subtract if args[0].ty() == Type::Date => {
+            *ty == Type::Timestamp && call.ty() != Type::Interval
+        }
+        _ => function.operator().is_some() && (args[0].ty(), *ty) == (Type::Float4, Type::Float8),
+    }
+}
+
+/// PostgreSQL has one type for all numerics, and casts from and to text by an output and an input function.
 fn calls_in_cast(from: Type, to: Type) -> usize {
     let is_through_text = (from == Type::Text) != (to == Type::Text) && from != Type::Bool;
-    let is_limited = !from.is_numeric() && matches!(to, Type::Decimal { precision: Some(_), .. });
-    1 + usize::from(is_through_text) + usize::from(is_limited)
-}
-
-fn is_widening(from: Type, to: Type) -> bool {
-    let unbounded = matches!(to, Type::Numeric | Type::Decimal { precision: None, .. });
-    (from.is_integer() && to.is_integer() && from < to) || (from.is_numeric() && unbounded)
+    usize::from(!(from.is_numeric() && to.is_numeric())) + usize::from(is_through_text)
 }

@@ -47,7 +47,7 @@ impl Binder<'_> {
         }
         let in_sight = self.ctes.len();
         if let Some(with) = &query.with {
-            self.with(with)?;
+            self.with(with, query)?;
         }
         let tail = OrderAndLimit::of(query, consumer)?;
         let rows = match &*query.body {
@@ -147,10 +147,14 @@ impl Binder<'_> {
             return Err(too_complex("columns", MAX_COLUMNS));
         }
         let (mut columns, mut rows) = (Vec::new(), vec![Vec::with_capacity(width); values.rows.len()]);
-        for at in 0..width {
-            let operands = self.within(Scope::default(), Clause::Plain("VALUES"), |binder| {
-                values.rows.iter().map(|row| binder.operand(&row.content[at])).collect()
-            })?;
+        // Row by row, since a placeholder gets its type from its first use.
+        let mut by_column = vec![Vec::with_capacity(values.rows.len()); width];
+        for row in &values.rows {
+            for (operands, value) in by_column.iter_mut().zip(&row.content) {
+                operands.push(self.within(Scope::default(), Clause::Plain("VALUES"), |binder| binder.operand(value))?);
+            }
+        }
+        for (at, operands) in by_column.into_iter().enumerate() {
             let column = self.typing.unify(operands, "VALUES")?;
             columns.push(self.builder.column(column[0].ty()));
             let declared = Declared::common(values.rows.iter().map(|row| self.declared_type(&row.content[at])));

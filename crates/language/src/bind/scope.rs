@@ -56,6 +56,8 @@ pub(super) struct QueryLevel {
     pub series: Option<(Column, Series)>,
     /// What its `WINDOW` clause defines.
     pub named_windows: BTreeMap<String, WindowDefinition>,
+    /// In a rehearsal, the windows that are yet to be bound, with their names.
+    pub postponed_windows: Vec<(Option<String>, ast::WindowSpec)>,
 }
 
 /// The kind of place that an expression stands in, which decides what it may hold.
@@ -235,6 +237,7 @@ impl Scopes {
             windows: Windows::default(),
             series: None,
             named_windows: BTreeMap::new(),
+            postponed_windows: Vec::new(),
         });
     }
 

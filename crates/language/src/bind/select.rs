@@ -10,7 +10,7 @@ use super::declared::{Declarations, Declared};
 use super::expr::{blame, negated_number};
 use super::group::AboveGroups;
 use super::naming::{cast_name, column_name, position, star_position, unparenthesized};
-use super::order::OrderAndLimit;
+use super::order::{Consumer, OrderAndLimit};
 use super::peers::BoundSelect;
 use super::query::{BoundQuery, Output};
 use super::scope::{Clause, QueryLevel};
@@ -88,6 +88,10 @@ impl Binder<'_> {
         let mut plan = self.filtered_sources(select, items, moved)?;
         let mut having = self.having(select.having.as_ref())?;
         let places = self.sort_targets(tail.order.iter().map(|item| &item.expr), &mut targets, width)?;
+        if self.is_rehearsal && matches!(select.distinct, Some(Distinct::On(_))) {
+            // PostgreSQL binds `GROUP BY` before `DISTINCT ON`.
+            self.grouping_sets(group_by, &targets[..width])?;
+        }
         let distinct_on = match &select.distinct {
             Some(Distinct::On(keys)) => self.sort_targets(keys, &mut targets, width)?,
             _ => Vec::new(),
@@ -96,6 +100,10 @@ impl Binder<'_> {
         for output in grouping.outputs.iter().flatten().filter(|_| grouping.sets.len() > 1) {
             // It is no longer a literal, since some sets make it NULL.
             targets[*output].untyped = None;
+        }
+        if self.is_rehearsal {
+            self.offset_and_count(tail)?;
+            self.bind_postponed_windows()?;
         }
         let declared: Vec<_> = targets[..width].iter().map(|target| target.declared).collect();
         let QueryLevel { scope, aggregates, mut windows, mut series, .. } = self.scopes.leave();
@@ -113,6 +121,11 @@ impl Binder<'_> {
         if series.is_some() && !distinct_on.is_empty() {
             return Err(here(series_outside_from("the select list of DISTINCT ON")));
         }
+        let is_pulled_up =
+            is_plain && tail.is_empty() && !matches!(select.distinct, Some(Distinct::Distinct | Distinct::On(_)));
+        let has_reader = is_pulled_up && tail.consumer == Consumer::Query;
+        let recipes: Vec<_> =
+            values.iter().map(|value| has_reader.then(|| self.subqueries.recipe(&self.builder, value))?).collect();
         let mut columns = self.project(&mut plan, windows, series, values)?;
         let at = start(select.select_token.0.span);
         let picks_inherited = is_plain
@@ -147,7 +160,14 @@ impl Binder<'_> {
                 }
                 (plan, columns) = self.builder.group_by_value(plan, &columns, Vec::new());
             }
-            _ if is_plain && tail.is_empty() => self.builder.pullable.extend(&columns),
+            _ if is_pulled_up => {
+                for (column, recipe) in columns.iter_mut().zip(recipes) {
+                    if let Some(recipe) = recipe {
+                        *column = self.builder.keep_recipe(&mut plan, *column, recipe);
+                    }
+                }
+                self.builder.pullable.extend(&columns);
+            }
             _ => {}
         }
         let plan = self.finish(plan, &columns, width, &places, tail)?;

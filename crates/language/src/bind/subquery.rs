@@ -36,8 +36,10 @@ impl Binder<'_> {
 
     pub(super) fn any_row(&mut self, value: &ast::Expr, comparison: Function, query: &ast::Query) -> Result<Expr> {
         let operators = self.switches.operator_count();
+        // PostgreSQL binds the subquery first.
+        let early = self.is_rehearsal.then(|| self.subquery(query)).transpose()?;
         let row = self.row(value)?;
-        let rows = self.subquery(query)?;
+        let rows = early.map_or_else(|| self.subquery(query), Ok)?;
         if rows.outputs.len() != row.len() {
             let how = if rows.outputs.len() > row.len() { "many" } else { "few" };
             return Err(Error::new(Code::SYNTAX, format!("subquery has too {how} columns")));

@@ -39,6 +39,7 @@ impl From<Expr> for Operand {
 }
 
 /// Gives literals and placeholders their types and values.
+#[derive(Clone)]
 pub(super) struct Typing<'a> {
     pub arguments: &'a [Argument],
     /// The type that each argument's first use gave it.
@@ -77,6 +78,16 @@ impl<'a> Typing<'a> {
     /// Lets the next statement give the arguments their types as if it stood alone.
     pub(super) fn start_statement(&mut self) {
         self.settled.fill(None);
+    }
+
+    /// Whether the place of some placeholder may decide its type.
+    pub(super) fn has_untyped_arguments(&self) -> bool {
+        self.arguments.iter().any(|argument| matches!(argument, Argument::Untyped(_) | Argument::Pending(None)))
+    }
+
+    /// Gives the arguments the types that they got when the same statement was bound before.
+    pub(super) fn settle_as(&mut self, earlier: Typing) {
+        self.settled = earlier.settled;
     }
 
     /// Each argument as SQL that means what it has meant in the statement at hand.

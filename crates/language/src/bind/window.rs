@@ -61,7 +61,7 @@ impl Binder<'_> {
                     windowing_error(format!("window \"{}\" is already defined", name.value)).at(start(name.span))
                 );
             }
-            let definition = self.window_definition(spec)?;
+            let definition = self.window_definition(Some(&name.value), spec)?;
             self.scopes.current().named_windows.insert(name.value.clone(), definition);
         }
         Ok(())
@@ -86,7 +86,7 @@ impl Binder<'_> {
         }
         let window = match over {
             ast::WindowType::NamedWindow(name) => self.named_window(name)?,
-            ast::WindowType::WindowSpec(spec) => self.window_definition(spec)?,
+            ast::WindowType::WindowSpec(spec) => self.window_definition(None, spec)?,
         };
         let written = call;
         let (call, default) = if let Some(function) = AggregateFunction::named(name) {
@@ -194,7 +194,11 @@ impl Binder<'_> {
         })
     }
 
-    fn window_definition(&mut self, spec: &ast::WindowSpec) -> Result<WindowDefinition> {
+    fn window_definition(&mut self, name: Option<&str>, spec: &ast::WindowSpec) -> Result<WindowDefinition> {
+        if self.postpones(name, spec) { Ok(WindowDefinition::default()) } else { self.bound_window(spec) }
+    }
+
+    pub(super) fn bound_window(&mut self, spec: &ast::WindowSpec) -> Result<WindowDefinition> {
         let (base, exclusion) = parse::base_and_exclusion(spec);
         let mut keys = WindowKeys::default();
         let mut base_in_full = None;

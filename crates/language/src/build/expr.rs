@@ -63,6 +63,12 @@ pub fn never_null_in(expr: &Expr, columns: &[Column]) -> Option<Column> {
     }
 }
 
+/// Whether the expression is NULL, and raises no error, on a row in which these columns are padded with NULLs.
+pub fn is_null_when_padded(expr: &Expr, padded: &[Column]) -> bool {
+    let fails_there = |part: &Expr| part.call_can_fail() && never_null_in(part, padded).is_none();
+    never_null_in(expr, padded).is_some() && !expr.contains(&fails_there)
+}
+
 /// Whether an error may depend on which rows it is evaluated for. That of a constant, not yet computed here, does not.
 pub fn fails_on_rows(expr: &Expr) -> bool {
     expr.contains(&|part| part.call_can_fail() && !part.columns().is_empty())

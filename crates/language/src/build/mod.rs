@@ -10,6 +10,7 @@
 //! | `fence` | no failing condition inside a query that PostgreSQL would materialise |
 //! | `repeatable` | the same rows from each copy of a part that is computed twice |
 //! | `pull_up` | a subquery's column computed only where PostgreSQL would compute it |
+//! | `recipe` | the same for a column that has a subquery of its own |
 
 pub mod aggregate;
 pub mod decorrelate;
@@ -18,18 +19,20 @@ pub mod fence;
 pub mod grouping;
 pub mod inherit;
 mod pull_up;
+mod recipe;
 pub mod repeatable;
 pub mod set;
 pub mod subqueries;
 pub mod window;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use algebra::{Fresh, Plan, Source};
 use exact::{Aggregate, Column, Expr, Result, Type};
 
 use self::expr::{any_value, canonical, size, split_conjuncts};
-use crate::limits::{MAX_COPIED_PARTS, too_complex};
+use self::recipe::Recipe;
+use crate::limits::{MAX_COPIED_PARTS, MAX_OPTIONAL_COPIED_PARTS, too_complex};
 
 /// Numbers the columns of one statement's plans, and bounds how much of them is made by copying.
 #[derive(Default)]
@@ -37,6 +40,10 @@ pub struct PlanBuilder {
     fresh: Fresh,
     /// The output columns of the subqueries that PostgreSQL would pull up.
     pub pullable: BTreeSet<Column>,
+    /// For those of them that can fail, how they are computed.
+    recipes: BTreeMap<Column, Recipe>,
+    /// If so, the plan may still have a computation that has given way to a later one.
+    pub has_followed_a_recipe: bool,
     /// The marks on the uses of materialised queries, each with whether its `WITH` says `MATERIALIZED`.
     pub fences: BTreeMap<Column, bool>,
     /// The columns whose values have to be the same in several copies of a plan.
@@ -121,7 +128,12 @@ impl PlanBuilder {
         plan.walk(&mut |node| parts += 1 + node.defines().len() + node.exprs().into_iter().map(size).sum::<usize>());
         self.count_copied(parts)?;
         let copy = plan.renumbered(&mut self.fresh);
-        for (original, copied) in defined_in(plan).into_iter().zip(defined_in(&copy)) {
+        let renamed: HashMap<_, _> = defined_in(plan).into_iter().zip(defined_in(&copy)).collect();
+        for (&original, &copied) in &renamed {
+            if let Some(mut recipe) = self.recipes.get(&original).cloned() {
+                recipe.rename(&renamed);
+                self.recipes.insert(copied, recipe);
+            }
             if self.pullable.contains(&original) {
                 self.pullable.insert(copied);
             }
@@ -141,6 +153,11 @@ impl PlanBuilder {
             return Err(too_complex("parts, once the repeated ones are written out", MAX_COPIED_PARTS));
         }
         Ok(())
+    }
+
+    /// Whether a copy that is not strictly needed may be made.
+    fn has_copies_to_spare(&self) -> bool {
+        self.copied_parts < MAX_OPTIONAL_COPIED_PARTS
     }
 
     /// Gives the next query the whole allowance of copies.

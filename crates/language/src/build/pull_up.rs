@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use algebra::{JoinKind, Plan};
 use exact::{Column, Expr, Function, Result};
 
-use super::expr::{never_null_in, size, substitute};
+use super::expr::{is_null_when_padded, size, substitute};
 
 /// The most nodes that are written out for one use of a column.
 const MAX_PULLED_NODES: usize = 200;
@@ -40,7 +40,7 @@ pub(super) fn behind_guards(plan: Plan, pullable: &BTreeSet<Column>) -> Result<P
 }
 
 /// Finds the columns that the expression may leave unread.
-fn find_guarded(expr: &Expr, guarded: &mut BTreeSet<Column>) {
+pub(super) fn find_guarded(expr: &Expr, guarded: &mut BTreeSet<Column>) {
     expr.walk(&mut |part| {
         if let Expr::Call {
             function: Function::Case | Function::Coalesce | Function::And | Function::Or, args, ..
@@ -81,7 +81,7 @@ impl Puller<'_> {
                     false => (right, *kind != JoinKind::Inner),
                 };
                 // On a padded row the column is NULL, so the expression has to be too.
-                self.value(side, column).filter(|value| !padded || never_null_in(value, &side.columns()).is_some())
+                self.value(side, column).filter(|value| !padded || is_null_when_padded(value, &side.columns()))
             }
             _ => None,
         }

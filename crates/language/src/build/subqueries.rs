@@ -11,14 +11,17 @@
 //! is `coalesce(n, 0) + 1` after a left join to the counts `n` by customer. The arithmetic stays in the expression, so
 //! that it sees the count of an empty group, and raises no error in a `CASE` branch that is not taken.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use algebra::Plan;
 use exact::{Column, Expr, Function, Result, Value};
+use itertools::Itertools;
 
 use super::PlanBuilder;
 use super::decorrelate::{Decorrelator, SubqueryKind, depends, find_guards, guard_from_further_out};
 use super::expr::{boolean_call, fails_on_rows, size, substitute};
+use super::pull_up::find_guarded;
+use super::recipe::{Recipe, Use};
 
 /// The most conditions of one subquery for which it is planned both ways. Each doubles it.
 const MAX_SPLITS: usize = 3;
@@ -125,6 +128,78 @@ impl Subqueries {
         }
     }
 
+    /// How to compute a value of a select list again, if it can fail or is made from one that can.
+    pub fn recipe(&self, builder: &PlanBuilder, value: &Expr) -> Option<Recipe> {
+        let mut subqueries = Vec::new();
+        for stand_in in self.columns_read(value).into_iter().unique() {
+            if let Some(Subquery::Pending { plan, kind }) = self.by_stand_in.get(&stand_in) {
+                subqueries.push((stand_in, plan.clone(), kind.clone()));
+            }
+        }
+        let read = self.columns_read(value);
+        let is_plain = !subqueries.iter_mut().any(|(_, rows, kind)| can_fail(rows, kind))
+            && builder.recipes_of(read.clone()).all(|recipe| recipe.is_plain);
+        let may_have_two_rows = |(_, rows, kind): &(Column, Plan, SubqueryKind)| {
+            matches!(kind, SubqueryKind::Scalar(_))
+                && !matches!(without_projection(rows.clone()), Plan::Aggregate { keys, .. } if keys.is_empty())
+        };
+        let is_needed = !is_plain
+            || builder.recipes_of(read).next().is_some()
+            || fails_on_rows(value)
+            || subqueries.iter().any(may_have_two_rows);
+        is_needed.then(|| Recipe { value: value.clone(), subqueries, is_plain })
+    }
+
+    /// Writes their recipes for the columns of `plan` that the expression reads, where that could spare some rows.
+    fn follow_recipes(
+        &mut self,
+        builder: &mut PlanBuilder,
+        plan: &mut Plan,
+        expr: &mut Expr,
+        usage: Use,
+    ) -> Result<()> {
+        let mut pending = expr.columns();
+        while let Some(column) = pending.pop_last() {
+            if builder.recipes_of([column]).next().is_none() {
+                continue;
+            }
+            let mut guarded = BTreeSet::new();
+            find_guarded(expr, &mut guarded);
+            let usage = if usage == Use::EveryRow && guarded.contains(&column) { Use::Guarded } else { usage };
+            if let Some(value) = self.follow(builder, plan, column, usage)? {
+                pending.extend(value.columns());
+                substitute(expr, &BTreeMap::from([(column, value)]));
+                builder.count_copy_of(expr)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The column's value by its recipe, with subqueries that are yet to be attached.
+    fn follow(
+        &mut self,
+        builder: &mut PlanBuilder,
+        plan: &mut Plan,
+        column: Column,
+        usage: Use,
+    ) -> Result<Option<Expr>> {
+        let Some(Recipe { value, subqueries, .. }) = builder.recipe_for(plan, column, usage)? else { return Ok(None) };
+        subqueries.into_iter().for_each(|(stand_in, rows, kind)| self.add(stand_in, rows, kind));
+        Ok(Some(value))
+    }
+
+    /// Computes each column that has a recipe anew, if the plan has dropped rows since it did.
+    pub fn recompute_for_kept_rows(&mut self, builder: &mut PlanBuilder, mut plan: Plan) -> Result<Plan> {
+        for column in plan.columns() {
+            let Some(mut value) = self.follow(builder, &mut plan, column, Use::EveryRow)? else { continue };
+            // The names in scope go on meaning `column`, so it is the first computation that gives way.
+            plan.rename(&HashMap::from([(column, builder.column(column.ty))]));
+            plan = self.attach(builder, plan, [&mut value])?;
+            plan = plan.extend(column, value);
+        }
+        Ok(plan)
+    }
+
     /// Joins the subqueries of these expressions to `plan`, and makes the expressions read the result.
     pub fn attach<'e>(
         &mut self,
@@ -133,6 +208,7 @@ impl Subqueries {
         exprs: impl IntoIterator<Item = &'e mut Expr>,
     ) -> Result<Plan> {
         for expr in exprs {
+            self.follow_recipes(builder, &mut plan, expr, Use::EveryRow)?;
             for column in self.stand_ins(expr) {
                 self.attach_one(builder, &mut plan, column, expr, &[])?;
             }
@@ -157,6 +233,7 @@ impl Subqueries {
                 }
                 let mut guards = around.to_vec();
                 find_guards(expr, stand_in, &mut guards);
+                self.guard_what_is_read(builder, plan, &mut rows, &mut kind, &guards)?;
                 if let Some(asked) = kind.expr_mut() {
                     for inner in self.stand_ins(asked) {
                         self.attach_one(builder, plan, inner, asked, &guards)?;
@@ -164,11 +241,8 @@ impl Subqueries {
                 }
                 guard_from_further_out(&mut rows, plan, &guards);
                 let switches = self.correlation_switches(plan, &rows);
-                let can_fail = kind.expr_mut().is_some_and(|asked| fails_on_rows(asked))
-                    || rows
-                        .contains(&|node| node.rejects_some_arguments() || node.exprs().into_iter().any(fails_on_rows));
                 let is_traced = builder.is_for_tracing && matches!(kind, SubqueryKind::Scalar(_));
-                let mut decorrelator = match can_fail || is_traced {
+                let mut decorrelator = match can_fail(&rows, &mut kind) || is_traced {
                     true => Decorrelator::guarded_by(builder, plan, guards, self.first_switch),
                     false => Decorrelator::new(builder),
                 };
@@ -177,6 +251,32 @@ impl Subqueries {
         };
         substitute(expr, &BTreeMap::from([(stand_in, builder.copy_expr(&value)?)]));
         self.by_stand_in.insert(stand_in, Subquery::Attached(value));
+        Ok(())
+    }
+
+    /// Has a guarded subquery read, for each column of `plan` with a recipe, one that is computed only behind the guards.
+    fn guard_what_is_read(
+        &mut self,
+        builder: &mut PlanBuilder,
+        plan: &mut Plan,
+        rows: &mut Plan,
+        kind: &mut SubqueryKind,
+        guards: &[Expr],
+    ) -> Result<()> {
+        if guards.is_empty() {
+            return Ok(());
+        }
+        let mut read = kind.expr_mut().map(|asked| asked.columns()).unwrap_or_default();
+        rows.walk(&mut |node| read.extend(node.exprs().into_iter().flat_map(Expr::columns)));
+        for column in plan.columns().into_iter().filter(|column| read.contains(column)) {
+            let Some(value) = self.follow(builder, plan, column, Use::InGuardedSubquery)? else { continue };
+            let decorrelator = Decorrelator::guarded_by(builder, plan, guards.to_vec(), self.first_switch);
+            let mut value = decorrelator.only_if_guarded(value);
+            *plan = self.attach(builder, plan.take(), [&mut value])?;
+            let guarded = BTreeMap::from([(column, builder.compute(plan, value).into())]);
+            rows.walk_mut(&mut |node| node.exprs_mut().into_iter().for_each(|expr| substitute(expr, &guarded)));
+            kind.expr_mut().into_iter().for_each(|asked| substitute(asked, &guarded));
+        }
         Ok(())
     }
 
@@ -206,7 +306,11 @@ impl Subqueries {
     }
 
     /// The rows that meet all conditions. Those without a subquery are tested first.
-    pub fn filter(&mut self, builder: &mut PlanBuilder, plan: Plan, mut conditions: Vec<Expr>) -> Result<Plan> {
+    pub fn filter(&mut self, builder: &mut PlanBuilder, mut plan: Plan, mut conditions: Vec<Expr>) -> Result<Plan> {
+        let usage = if conditions.len() > 1 { Use::Guarded } else { Use::EveryRow };
+        for condition in &mut conditions {
+            self.follow_recipes(builder, &mut plan, condition, usage)?;
+        }
         let later: Vec<_> = conditions.extract_if(.., |condition| self.has_subquery(condition)).collect();
         let mut plan = plan.filter(conditions);
         for mut condition in later {
@@ -270,6 +374,12 @@ impl Subqueries {
         switches.truncate(if can_fail || !depends(rows, &outer) { 0 } else { MAX_SPLITS });
         switches
     }
+}
+
+/// Whether a subquery may raise an error for one outer row and not for another.
+fn can_fail(rows: &Plan, kind: &mut SubqueryKind) -> bool {
+    kind.expr_mut().is_some_and(|asked| fails_on_rows(asked))
+        || rows.contains(&|node| node.rejects_some_arguments() || node.exprs().into_iter().any(fails_on_rows))
 }
 
 /// Whether the expression reads the column anywhere under an even number of `NOT`s, if it stands under one that `is_even`.

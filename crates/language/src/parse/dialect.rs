@@ -181,7 +181,9 @@ fn interval(parser: &mut Parser) -> Option<Result<Expr, ParserError>> {
     let is_field = |token: &Token| matches!(token, Token::Word(word) if [YEAR, MONTH, DAY, HOUR, MINUTE, SECOND].contains(&word.keyword));
     let [_, second, third] = parser.peek_tokens_ref().map(|next| &next.token);
     match second {
-        Token::SingleQuotedString(_) if !is_field(third) => {
+        Token::SingleQuotedString(_) | Token::EscapedStringLiteral(_) | Token::DollarQuotedString(_)
+            if !is_field(third) =>
+        {
             parser.advance_token();
             Some(parser.parse_value().map(|value| {
                 Expr::Interval(ast::Interval {

@@ -11,7 +11,8 @@ use crate::syntax::{is_reserved, start};
 /// Stands for the word `ALLOW` in `CREATE CAPTURE`, so that the query before it cannot take it for an alias.
 pub const ALLOW: Token = Token::Char('A');
 
-pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
+/// The tokens just as they are written, white space too.
+pub fn raw_tokens(text: &str) -> Result<Vec<TokenWithSpan>> {
     let mut line_starts = vec![0];
     if text.contains('\n') {
         line_starts.extend(text.chars().zip(1..).filter(|(c, _)| *c == '\n').map(|(_, after)| after));
@@ -26,6 +27,11 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
     for token in &mut tokens {
         (token.span.start, token.span.end) = (flatten(token.span.start), flatten(token.span.end));
     }
+    Ok(tokens)
+}
+
+pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
+    let mut tokens = raw_tokens(text)?;
     check_ends_of_numbers(&tokens)?;
     join_continued_strings(&mut tokens)?;
     tokens.retain_mut(|token| {
@@ -145,7 +151,7 @@ fn respell(tokens: &mut Vec<TokenWithSpan>) -> Result<()> {
         let [before, next] = [at.wrapping_sub(1), at + 1].map(|at| tokens.get(at).map_or(&Token::EOF, |it| &it.token));
         match word.value.as_str() {
             _ if word.quote_style.is_some() => false,
-            "isnull" | "symmetric" => !is_word(before, "as"),
+            "isnull" | "symmetric" => !is_word(before, "as") && *before != Token::Period,
             // `TABLE name` is a query. A view's name may have given way to a subquery.
             "table" => {
                 let is_name =
@@ -154,10 +160,10 @@ fn respell(tokens: &mut Vec<TokenWithSpan>) -> Result<()> {
                     && *before != Token::Period
                     && !BEFORE_KINDS.split(' ').any(|word| is_word(before, word))
             }
-            // No table has children, so `ONLY` says nothing.
+            // No table has children, so `ONLY` says nothing. It too may stand before a view that is written out.
             "only" => {
                 let starts_table = *before == Token::Comma || BEFORE_TABLES.iter().any(|word| is_word(before, word));
-                starts_table && matches!(next, Token::Word(_))
+                starts_table && matches!(next, Token::Word(_) | Token::LParen)
             }
             _ => false,
         }

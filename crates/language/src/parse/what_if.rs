@@ -100,15 +100,25 @@ impl Reader<'_> {
 
     pub(super) fn insert(&mut self) -> Result<Insert> {
         let table = self.relation()?;
-        let opens_query = |word: &&str| super::is_word(&self.parser.peek_nth_token_ref(1).token, word);
-        let listed = *self.peek() == Token::LParen && !["select", "with"].iter().any(opens_query);
+        let [_, second, third] = self.parser.peek_tokens_ref().map(|next| &next.token);
+        let opens_query = ["select", "with"].iter().any(|word| super::is_word(second, word))
+            || *second == Token::LParen
+            || (super::is_word(second, "values") && *third == Token::LParen);
+        let listed = *self.peek() == Token::LParen && !opens_query;
         let columns = if listed { self.enclosed(Self::name)? } else { Vec::new() };
         let rows = if self.words(&["default", "values"]) {
             Inserted::Values(Arc::new(vec![Vec::new()]))
         } else if self.word("values") {
             Inserted::Values(Arc::new(self.list(|reader| reader.enclosed(Self::value))?))
         } else if self.at_query() {
-            Inserted::Query(self.tree()?.into())
+            let query = self.tree()?;
+            // Each value of a bare list is cast by itself, and not to a type that it shares with the others.
+            match bare_values(&query) {
+                Some(values) if super::is_shallow(values) => Inserted::Values(Arc::new(
+                    values.rows.iter().map(|row| row.content.iter().cloned().map(Some).collect()).collect(),
+                )),
+                _ => Inserted::Query(query.into()),
+            }
         } else {
             return Err(self.unexpected("VALUES or SELECT"));
         };
@@ -126,5 +136,17 @@ impl Reader<'_> {
             Step { verb: Verb::Insert(insert), is_joined: false, .. } => Command::Insert(insert),
             step => Command::Change(Arc::new(step)),
         })
+    }
+}
+
+/// The list, if the query is only `VALUES` in parentheses.
+fn bare_values(query: &ast::Query) -> Option<&ast::Values> {
+    let has_clauses =
+        query.with.is_some() || query.order_by.is_some() || query.limit_clause.is_some() || query.fetch.is_some();
+    match &*query.body {
+        _ if has_clauses || !query.locks.is_empty() => None,
+        ast::SetExpr::Query(inner) => bare_values(inner),
+        ast::SetExpr::Values(values) => Some(values),
+        _ => None,
     }
 }

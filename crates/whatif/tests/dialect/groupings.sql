@@ -47,3 +47,4 @@ SELECT k AS p, k AS q, count(*) FROM a GROUP BY GROUPING SETS (p, q)
 SELECT k + 1 AS p, k + 1 AS q, k + 1 AS r, grouping(k + 1), count(*) FROM a GROUP BY ROLLUP (1, 2)
 SELECT 'x' AS p, 'x' AS q, count(*) FROM a GROUP BY CUBE (p, q)
 SELECT 'all' AS source, count(*) FROM a GROUP BY ROLLUP (source) UNION ALL SELECT 'none', 0
+SELECT 1 + 1 AS two, (1 + 1) * 2 AS four, count(*) FROM a GROUP BY ROLLUP (1)

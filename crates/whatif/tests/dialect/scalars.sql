@@ -65,3 +65,5 @@ SELECT INTERVAL '3' days, INTERVAL '3' day AS one
 SELECT 33554448::real::text AS r, 2e23::float8::text AS d, 2097152.25::real::text AS tie, 0.00012::float8::text AS small, (-1e15)::float8::text AS large
 SELECT s ~ 'o' || 'n', s ~~ 'o' || '%', s::text COLLATE "C" < 'p' FROM a
 SELECT TIMESTAMPTZ '2026-03-01 10:30 +05:99'
+SELECT INTERVAL $$3$$ days, INTERVAL E'3' hours
+SELECT s.isnull FROM (SELECT 1 AS isnull) s

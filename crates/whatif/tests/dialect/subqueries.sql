@@ -77,3 +77,22 @@ SELECT c.k, a.id FROM c LEFT JOIN a ON z <> 0 AND a.id > (SELECT min(id / z) FRO
 SELECT c.k, l.n FROM c, LATERAL (SELECT CASE WHEN z <> 0 THEN (SELECT max(30 / z + b.id) FROM b WHERE b.k = a.k) END AS n FROM a) l
 SELECT k, (SELECT count(*) FROM a WHERE z = 0 OR EXISTS (SELECT FROM b WHERE b.id = 30 / z)) FROM c
 SELECT id, id > ALL ((SELECT k FROM b WHERE b.id < 3) UNION (SELECT 2)) AS above, id = ANY ((SELECT k FROM c) ORDER BY 1 LIMIT 1) AS least FROM a
+
+-- A column of a subquery in FROM is computed only for the rows that it is read for.
+SELECT k, CASE WHEN z <> 0 THEN q END FROM (SELECT k, z, (SELECT sum(id / z) FROM a WHERE a.k = c.k) AS q FROM c) s
+SELECT k, CASE WHEN z <> 0 THEN q END FROM (SELECT k, z, (SELECT max(id) FROM a WHERE id = 30 / z) AS q FROM c) s
+SELECT k, q, rank() OVER (ORDER BY q) FROM (SELECT k, z, (SELECT sum(id / z) FROM a WHERE a.k = c.k) AS q FROM c) s WHERE z <> 0
+SELECT k FROM (SELECT k, z, (SELECT sum(id / z) FROM a WHERE a.k = c.k) AS q FROM c) s WHERE z = 0 OR q > 0
+WITH w AS (SELECT k, z, q + 1 AS r FROM (SELECT k, z, (SELECT sum(id / z) FROM a WHERE a.k = c.k) AS q FROM c) s) SELECT sum(r) FILTER (WHERE z > 0) FROM w
+SELECT k, CASE WHEN z <> 0 THEN (SELECT count(*) FROM b WHERE b.id > q) END FROM (SELECT k, z, (SELECT sum(id / z) FROM a WHERE a.k = c.k) AS q FROM c) s
+SELECT k, CASE WHEN z <> 0 THEN q IN (SELECT id FROM b) END FROM (SELECT k, z, 30 / z AS q FROM c) s
+SELECT q FROM (SELECT k, 30 / z AS q FROM c) s WHERE k IN (SELECT id FROM b WHERE id <> 2)
+SELECT id, q FROM (SELECT id FROM b WHERE id <> 2) b LEFT JOIN (SELECT k, 30 / z AS q FROM c) s ON k = id
+SELECT id, CASE WHEN id > 0 THEN q END FROM b LEFT JOIN (SELECT id, k + 30 / coalesce(id, 0) AS q FROM a) s USING (id)
+
+-- A correlated subquery sees only the rows that match an outer one.
+SELECT id, (SELECT count(*) FROM c WHERE c.k = b.id AND 30 / z > 1) FROM b WHERE id <> 2
+SELECT id, CASE WHEN id <> 2 THEN (SELECT count(*) FROM c WHERE c.k = b.id AND 30 / z > 1) END FROM b
+SELECT id, (SELECT count(*) FROM c WHERE c.z > b.id AND 30 / z > 1) FROM b
+SELECT id FROM b WHERE id <> 2 AND 3 IN (SELECT 30 / z FROM c WHERE c.k = b.id)
+SELECT (SELECT sum(1 / z) FROM c) FROM a LIMIT 0

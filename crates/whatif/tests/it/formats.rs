@@ -96,6 +96,40 @@ fn captures_that_0_2_made_wrongly_are_rerun_or_refused() -> Result<()> {
     bench::golden::run(&service, &archive(1).with_file_name("flawed-captures.slt"))
 }
 
+/// Version 0.2 wrote the folder. Its views, its capture and its scenario have spellings that PostgreSQL refuses, which
+/// the comments give, and the answers are those that it gave.
+#[test]
+fn texts_that_version_0_2_stored_keep_their_meaning() -> Result<()> {
+    let mut service = Service::start(WHATIF, 1)?;
+    service.wipe(0)?;
+    fs::create_dir(service.data(0))?;
+    tar("--extract", &archive(1).with_file_name("texts-of-0.2.tar.gz"), service.data(0))?;
+    service.restart(0)?;
+    let mut client = service.connect(0)?;
+    // SELECT id, 10k FROM t WHERE day + INTERVAL '3' days > '2026-01-04'
+    client.execute("REFRESH CAPTURE late")?;
+    for (question, expected) in [
+        ("SELECT id, k FROM late ORDER BY 1", "2|10 3|10"),
+        ("WHY NOT late WHERE id = 1", r#"explained|["day + INTERVAL '3 days' > '2026-01-04'"]"#),
+        // SELECT 10k, N'a ' AS 'Name'
+        ("SELECT k, \"Name\" FROM junk", "10|a "),
+        // SELECT id, day + INTERVAL '3' days FROM t
+        ("SELECT * FROM due WHERE id = 1", "1|2026-01-04 00:00:00"),
+        // (SELECT id FROM t ORDER BY id DESC LIMIT 2) ORDER BY id LIMIT 1
+        ("SELECT * FROM second", "2"),
+        // SELECT public.x.id FROM t x WHERE other.x.id = 3
+        ("SELECT * FROM misplaced", "3"),
+        // DELETE FROM t WHERE day + INTERVAL '1' weeks < '2026-01-10'
+        ("WHAT IF (SCENARIO early) SELECT id FROM t", "3"),
+    ] {
+        assert_eq!(answer(&mut client, question)?, expected, "{question}");
+    }
+    // What is stored today is read as PostgreSQL reads it.
+    client.execute("CREATE VIEW seconds AS SELECT INTERVAL '3' days, (SELECT INTERVAL '4' days) AS inner_alias")?;
+    assert_eq!(answer(&mut client, "SELECT * FROM seconds")?, "00:00:03|00:00:04");
+    Ok(())
+}
+
 #[test]
 fn a_data_folder_of_another_format_is_refused_and_left_alone() -> Result<()> {
     let mut service = Service::start(WHATIF, 1)?;

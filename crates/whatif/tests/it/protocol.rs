@@ -77,6 +77,11 @@ fn a_parameter_keeps_the_type_of_its_first_use() {
         (&ask("SELECT 90 / $1 WHERE 1.5 < $1", &["60"]), b'Z'),
         (&ask("SELECT $1 UNION SELECT 1", &["01"]), b'Z'),
         (&ask("SELECT substr('+4420794', $1)", &["3"]), b'Z'),
+        (&ask("SELECT 2.0 * $1, count(*) OVER w FROM (SELECT 1) t WINDOW w AS (ORDER BY 1 + $1)", &["1.5"]), b'Z'),
+        (&ask("SELECT count(*) OVER (ORDER BY 1 + $1), 2.0 * $1", &["1.5"]), b'Z'),
+        (&ask("SELECT 7 / $1 IN (SELECT 3 WHERE 2.5 > $1)", &["2"]), b'Z'),
+        (&ask("VALUES (1, 1.0 * $1), (7 / $1, 2)", &["2"]), b'Z'),
+        (&ask("SELECT $1 * INTERVAL '1 day', $1 / 3", &["2"]), b'Z'),
     ]);
 }
 

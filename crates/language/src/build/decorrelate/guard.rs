@@ -87,14 +87,14 @@ pub fn find_guards(expr: &Expr, column: Column, guards: &mut Vec<Expr>) {
 
 impl Decorrelator<'_> {
     /// The value, but NULL and not computed for an outer row that fails a guard.
-    pub(super) fn only_if_guarded(&self, value: Expr) -> Expr {
+    pub fn only_if_guarded(&self, value: Expr) -> Expr {
         self.guards.iter().rfold(value, |value, guard| only_if(guard, value))
     }
 
     /// The conditions of a join to the rows with the columns `outer`, made so that they cannot fail on one that the
-    /// guards turn away.
+    /// guards turn away. They begin with the guards, by which a second try can tell the rows that ask.
     pub(super) fn guarded(&self, mut on: Vec<Expr>, outer: &[Column]) -> Vec<Expr> {
-        if self.guards.is_empty() || !on.iter().any(fails_on_rows) {
+        if self.guards.is_empty() || on.is_empty() {
             return on;
         }
         // A join's keys are computed for every row, before any of its other conditions is tested.
