@@ -192,3 +192,19 @@ first difference, and about half had one of those above. The outliers were added
 
 Seeds 700036, 700177 and 700279 differ in trailing zeros. In each, a `GROUP BY` over the capture keeps another of two equal numbers, such as
 3 and 3.00, which the README allows. The capture is sorted or is a `UNION ALL` in a `WITH`, and none of the judge's other plans changed PostgreSQL's choice. They stay false alarms.
+
+### On the mended code
+
+These ran on a machine with a load of 100 to 500, and fall well short of 100,000 scenarios. All but the last two came before the outliers.
+
+| `fuzz --wide` with | Scenarios | Differences |
+|---|--:|---|
+| `--seed 5001000 --cases 600`, at 9ab4a00 | 11,921 | `failing_statement_after_a_swap_is_refused` |
+| `--seed 5100000 --cases 400 --with-changes` | 13,472 | `window_settles_a_parameter_too_early`, at seed 5100258 |
+| `--seed 5200000 --cases 1200` | 23,751 | none |
+| `--seed 5300000 --nodes 5`, stopped after some 200 cases | | Seed 5300018 got no answer in 60 s, at a load of over 400. Run again, it agreed. It has three `UPDATE`s with correlated subqueries, and is slow on one node too. |
+| `--seed 5400000 --cases 250` | 4,938 | none |
+| `--seed 5500000 --cases 40 --nodes 5` | 779 | none |
+
+The nested queries of `crates/whatif/tests/it/nested.rs` ran from 5,000 seeds after each of 3000000, 4000000 and 5000000. Their 42,369
+statements had no difference, no exit and no `XX000`.
