@@ -16,8 +16,9 @@ with Cluster(n=5, flags=["--memory-mib", "512"]) as c:
     assert c.whole() is not None and not failed(c.sql(0, "CREATE TABLE t AS SELECT 1 AS id"))
     c.kill(0, 1), time.sleep(4), c.kill(2), time.sleep(3)  # so that the recovered log is among the best three
     subprocess.run([WHATIF, "cluster", "recover", "--via", c.peer(3), "--credentials", f"{c.dir}/credentials"], timeout=200)
-    time.sleep(1)
+    end = time.time() + 30
+    while c.alive(3) and c.alive(4) and time.time() < end: time.sleep(0.1)
     assert len(dead := [i for i in range(5) if not c.alive(i)]) == 4, dead
-    c.start(*dead), c.whole()
+    c.start(*dead), c.whole(), c.wait(3)
     print("we give", got := c.sql(3, "SELECT * FROM t"), "\nright   [(1,)]")
     verdict(got != [(1,)], "an interrupted recovery stops the sound voters")

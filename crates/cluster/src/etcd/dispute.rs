@@ -103,6 +103,16 @@ impl Known {
         ))
     }
 
+    /// To be called when this side's voters have a leader. If they have one in a dispute, the other side does not reach them, and
+    /// no recovery may begin beside a catalog that goes on acknowledging.
+    pub(super) fn check_for_dispute_beside_leader(&self) -> Result<()> {
+        let Some((address, _)) = self.opponents().next() else { return Ok(()) };
+        Err(Error::Invalid(format!(
+            "this node and {address} have two catalogs, and this node's goes on, since {address} does not reach its \
+             voters. To keep this node's, stop {address}. To keep the other, run the command `--via {address}`"
+        )))
+    }
+
     /// The node that a recovery is passed on to, since only its side has something to lose. `given_up` is a node of the side
     /// that the operator does not want.
     pub(super) fn side_to_keep(&self, given_up: Option<&str>) -> Result<Option<String>> {
@@ -175,6 +185,14 @@ mod tests {
         known.hear("witness", None, membership(0, &[]), mark(0, 2, 91), false);
         assert_eq!(known.hear("other", None, membership(8, &[(0, 91)]), None, true), Verdict::Ours);
         assert!(known.dispute().is_none());
+    }
+
+    #[test]
+    fn a_node_in_dispute_does_not_say_that_all_is_well_because_its_voters_have_a_leader() {
+        let mut known = knowing(membership(7, &[(0, 90)]), None);
+        assert_eq!(known.check_for_dispute_beside_leader(), Ok(()));
+        known.hear("witness", None, membership(0, &[]), mark(0, 2, 91), false);
+        assert!(known.check_for_dispute_beside_leader().unwrap_err().to_string().contains("stop witness"));
     }
 
     #[test]

@@ -9,6 +9,7 @@
 //! (`dispute`). A catalog that runs, but was restored, needs only an `acceptance`.
 
 use std::collections::BTreeMap;
+use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,7 +22,7 @@ use super::dispute::Extents;
 use super::history::{History, Mark};
 use super::log::{LogEnd, MemberId};
 use super::membership::{Membership, VoterState};
-use super::process::Start;
+use super::process::{Process, Start};
 use super::voter::{REPORT_WITHIN, Voter};
 use super::witness::OwnLog;
 use super::{log, process, resume};
@@ -38,6 +39,8 @@ const REFOUND_METHOD: &str = "/whatif.Peer/Refound";
 /// For reading a log, or starting from it.
 const STEP_WITHIN: Duration = Duration::from_secs(60);
 const SURVEY_EVERY: Duration = Duration::from_secs(1);
+const EPOCH_RANDOM_BITS: u32 = 20;
+const DOES_NOT_START: &str = "does not start (see its voter/etcd.log)";
 
 /// What a recovery has done.
 #[derive(Debug, Serialize, Deserialize)]
@@ -84,6 +87,9 @@ pub(super) struct Recovery {
     follows: u64,
     pub epoch: u64,
     pub settled: Extents,
+    /// Whether there is another log to go on from, should this one's database be damaged.
+    #[serde(default)]
+    has_fallback: bool,
 }
 
 #[derive(Debug, PartialEq)]
@@ -91,6 +97,13 @@ struct Plan {
     from: String,
     lost_voters: Vec<String>,
     changes: Changes,
+    has_fallback: bool,
+}
+
+/// It ends at random. Two recoveries that know nothing of each other may begin in one second, and would otherwise pass for one.
+fn new_epoch(latest: u64) -> u64 {
+    let random = RandomState::new().hash_one(latest) >> (u64::BITS - EPOCH_RANDOM_BITS);
+    epoch_after(latest >> EPOCH_RANDOM_BITS) << EPOCH_RANDOM_BITS | random
 }
 
 /// `logs` are by address, and `secured` is the latest mark that any node has told of.
@@ -108,7 +121,7 @@ fn plan(membership: &Membership, logs: &BTreeMap<String, Survivor>, secured: Opt
         _ => Changes::NoneKnownLost,
     };
     let lost_voters = voters.into_iter().filter(|address| !is_left(address) && address != from).collect();
-    Some(Plan { from: from.clone(), lost_voters, changes })
+    Some(Plan { from: from.clone(), lost_voters, changes, has_fallback: usable.count() > 1 })
 }
 
 impl Voter {
@@ -139,6 +152,7 @@ impl Voter {
             if let Some((address, _)) = reports.iter().find(|(_, report)| report.has_leader()) {
                 // A voter goes on believing in a lost leader for a moment.
                 if let Ok(acceptance) = self.with_etcd_of(address, REPORT_WITHIN, Acceptance::read).await {
+                    self.known.lock().check_for_dispute_beside_leader()?;
                     let acceptance = acceptance?;
                     if !acceptance.is_needed {
                         return Ok(Recovered::ByItself);
@@ -173,9 +187,12 @@ impl Voter {
             Some((address, log))
         });
         let logs = join_all(logs).await.into_iter().flatten().collect();
-        let Plan { from, lost_voters, mut changes } = plan(&membership, &logs, secured).ok_or_else(|| {
-            Error::Invalid("no voter answers that has a log: start one on its own disk, or on a backup of that".into())
-        })?;
+        let Plan { from, lost_voters, mut changes, has_fallback } =
+            plan(&membership, &logs, secured).ok_or_else(|| {
+                Error::Invalid(
+                    "no voter answers that has a log: start one on its own disk, or on a backup of that".into(),
+                )
+            })?;
         let recovery = {
             let known = self.known.lock();
             let follows = membership.history.epoch;
@@ -191,7 +208,7 @@ impl Voter {
             if !settled.cover_all(&told) {
                 changes = Changes::SomeLost;
             }
-            Recovery { follows, epoch: epoch_after(latest), settled: settled.with(&told) }
+            Recovery { follows, epoch: new_epoch(latest), settled: settled.with(&told), has_fallback }
         };
         self.connections.invoke::<_, Result<()>>(&from, REFOUND_METHOD, recovery).await??;
         self.recheck_membership();
@@ -212,7 +229,9 @@ impl Voter {
         {
             let mut process = self.process.lock().await;
             if self.known.lock().recovery.is_some() || self.epoch() > recovery.follows {
-                return Err(Error::Invalid("another recovery has come between".into()));
+                return Err(Error::Invalid(
+                    "another recovery has come between; let it end, and then run this again".into(),
+                ));
             }
             if self.look_at_disk().await?.cannot_resume {
                 let problem = "has the best log, but its disk is full or it cannot run etcd; mend that first";
@@ -228,6 +247,15 @@ impl Voter {
             let folder = process::log_folder(&self.folder);
             let id = blocking(move || Ok(log::commit_all(&folder)?)).await?;
             self.start(&mut process, Start::Refound, Some(id))?;
+            // While the process is held, this node neither notes the epoch nor adds a member.
+            if recovery.has_fallback
+                && let Err(problem) = self.examine_database(&process).await
+            {
+                let state = self.halt(&mut process).await?;
+                let mut known = self.known.lock();
+                (known.state, known.has_failed) = (state, true);
+                return Err(self.unfit(problem));
+            }
             self.known.lock().recovery = Some(recovery);
         }
         self.doubted.notify_one();
@@ -242,11 +270,28 @@ impl Voter {
             }
         };
         if timeout(STEP_WITHIN, leads).await != Ok(true) {
-            let advice = "see its voter/etcd.log, and recover again to go on from another";
-            return Err(Error::Unreachable(format!("the voter of {} does not start: {advice}", self.address)));
+            return Err(self.unfit(DOES_NOT_START));
         }
         let acceptance = self.with_own_etcd(STEP_WITHIN, Acceptance::read).await??;
         self.with_own_etcd(STEP_WITHIN, |etcd| acceptance.write(etcd)).await
+    }
+
+    /// Tells what is wrong with the etcd that has just been started, if anything. Every later voter would get its database.
+    async fn examine_database(&self, process: &Option<Process>) -> Result<(), &'static str> {
+        let examining = async {
+            while !process.as_ref().is_none_or(Process::has_exited) {
+                if let Ok(acceptance) = self.with_own_etcd(STEP_WITHIN, Acceptance::read).await {
+                    return acceptance.map(drop).map_err(|_| "has a damaged database");
+                }
+                sleep(RETRY_AFTER).await;
+            }
+            Err(DOES_NOT_START)
+        };
+        timeout(STEP_WITHIN, examining).await.unwrap_or(Err(DOES_NOT_START))
+    }
+
+    fn unfit(&self, problem: &str) -> Error {
+        Error::Unreachable(format!("the voter of {} {problem}; recover again to go on from another", self.address))
     }
 
     /// Fails while a recovery is under way that this node's etcd has yet to note in its history. So the others hear of an epoch
@@ -294,6 +339,14 @@ mod tests {
         assert_eq!(planned(&[9], 9, |_| ()), Some(("voter-0".into(), Changes::NoneKnownLost)));
         assert_eq!(planned(&[8, 7], 9, |_| ()), Some(("voter-0".into(), Changes::SomeLost)));
         assert_eq!(planned(&[], 9, |_| ()), None);
+    }
+
+    #[test]
+    fn recoveries_in_one_second_have_different_epochs() {
+        for latest in [0, 1 << 60] {
+            let epochs = [(); 3].map(|()| new_epoch(latest));
+            assert!(epochs.iter().all(|epoch| *epoch > latest) && epochs.iter().any(|epoch| *epoch != epochs[0]));
+        }
     }
 
     #[test]

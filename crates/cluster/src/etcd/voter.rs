@@ -281,7 +281,7 @@ impl Voter {
         let aside = {
             let known = self.known.lock();
             match state {
-                _ if known.memory.log.is_refuted => Some(Aside::Refuted),
+                _ if known.memory.log.is_refuted || known.memory.log.is_refounding => Some(Aside::Refuted),
                 _ if known.memory.log.is_learning => None,
                 VoterState::Stopped(_, end) if known.memory.log.is_within(end, &known.membership.history) => None,
                 _ => Some(Aside::Unproven),
