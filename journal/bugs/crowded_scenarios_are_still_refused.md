@@ -1,17 +1,21 @@
-# On small nodes under far too many scenarios, a few are refused for memory and not delayed
+# On small nodes under far too many scenarios, a few were refused for memory and not delayed
 
-State: open
+State: mended
 Class: refused
 
 **How it showed.** With 120 analysts on 16 one-core nodes of 256 MiB, 12 scenarios of 711 got `53200`.
 
-**Cause.** Three were crowded out, probably until their 40 s of starting again were over. Nine had a window of 400,000 rows, which
-with its own sort nearly fills the operators' pool, so that it is sometimes refused with no rival.
+**Cause.** A query that was crowded out started again for only 40 s, however long the line before it, lost its place every 20 s, and
+met new rivals each time. And a window that fitted the operators' pool was refused for the rows that its own sort had yet to hand it.
 
-**Fix.** Not mended. Starting again in turn brought 141 of 1,093 down to 24 of 799, and letting the node's largest statement start
-again to the figure above. Left to try: a pool that lets a lone statement overdraw, and a sort that spills for the window above
-it.
+**Fix.** A query keeps its place, and gives up only after 24 attempts in its own turn or 200 in all. On each node, the statement that
+was crowded out first is judged as if it were alone (`scheduler/src/precedence.rs`), and near the node's limit its rivals start again in its
+place. Beside rivals, a statement of up to half the limit starts again, where one of over a third failed. A lone statement's windows are
+judged apart from its other operators.
 
-**Test.** `bugs/open/refused/crowded_scenarios_are_still_refused.py`, which rests on a race.
+**Test.** `a_statement_that_was_crowded_out_goes_before_newcomers_but_lets_small_ones_by` in `dataflow` and in `table_executor`,
+`a_query_waits_for_as_long_as_those_before_it_take`, `a_window_that_fits_is_not_refused_for_its_own_sorts`, and
+`the_largest_starts_again_beside_rivals_unless_it_is_first_in_line_and_fails_alone`.
 
-**Cost.** None.
+**Cost.** Under such a load a query may wait for minutes with no reply, where it was refused within one. The operators' pool and the
+budget for rows in transit can be overdrawn by that one statement, so the node's own limit is reached more often.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use exact::{Code, Error, Result};
 use parking_lot::Mutex;
-use scheduler::Account;
+use scheduler::{Account, first_in_line};
 use term_executor::{Batch, Part, Terms};
 
 /// What a statement may hold and still be small, as an everyday scenario is.
@@ -45,7 +45,8 @@ impl Budget {
         Held { batches: vec![], segments: vec![], claim: Some(claim) }
     }
 
-    /// Whether the statement may keep what it holds. Others that their clients hold up do not count.
+    /// Whether the statement may keep what it holds. Others that their clients hold up do not count. The one that is
+    /// [first in line](first_in_line) has no rivals, and does not count against small ones.
     fn check(&self, account: &Account) -> Result<()> {
         let eighths = |count: usize| self.limit_bytes / 8 * count;
         let state = self.state.lock();
@@ -53,8 +54,12 @@ impl Budget {
             return Ok(());
         }
         let own_bytes = state.holders.get(&account.id()).map_or(0, |holder| holder.bytes);
-        let is_rival = |holder: &&Holder| holder.account.id() != account.id() && !holder.account.is_held_up_by_client();
-        let rivals: Vec<_> = state.holders.values().filter(is_rival).map(|holder| holder.bytes).collect();
+        let working = || state.holders.iter().filter(|(_, holder)| !holder.account.is_held_up_by_client());
+        let first = first_in_line(working().map(|(id, _)| *id));
+        let is_rival = |id: u64| {
+            id != account.id() && first != Some(account.id()) && (first != Some(id) || own_bytes > SMALL_BYTES)
+        };
+        let rivals: Vec<_> = working().filter(|(id, _)| is_rival(**id)).map(|(_, holder)| holder.bytes).collect();
         let rivals_bytes: usize = rivals.iter().sum();
         let ceiling_bytes = match own_bytes {
             ..=SMALL_BYTES => eighths(10),
@@ -65,6 +70,7 @@ impl Budget {
             return Ok(());
         }
         if own_bytes <= eighths(7) && rivals_bytes > SMALL_BYTES {
+            account.note_crowded_out();
             return Err(Error::crowded_out());
         }
         let message = format!("out of memory: intermediate results pass {} MiB", self.limit_bytes >> 20);
@@ -187,5 +193,20 @@ mod tests {
         assert!(!large.count(10 << 20).unwrap_err().is_crowded_out());
         drop(large);
         smaller.count(60 << 20).unwrap();
+    }
+
+    #[test]
+    fn a_statement_that_was_crowded_out_goes_before_newcomers_but_lets_small_ones_by() {
+        let budget = Budget::new(80 << 20);
+        let mut oldest = budget.hold();
+        let mut newcomer = budget.hold();
+        newcomer.count(40 << 20).unwrap();
+        assert!(oldest.count(50 << 20).unwrap_err().is_crowded_out());
+        oldest.count(15 << 20).unwrap();
+        for _ in 0..2 {
+            assert!(newcomer.count(1).unwrap_err().is_crowded_out());
+        }
+        budget.hold().count(SMALL_BYTES).unwrap();
+        assert!(!oldest.count(10 << 20).unwrap_err().is_crowded_out());
     }
 }

@@ -2,23 +2,28 @@
 //!
 //! It cannot wait for memory in the midst of its work: statements that each hold a part and wait for more would wait for
 //! ever. So it lets go of everything, and starts again. Those that have had to do so on one node take turns, so that they do not
-//! crowd each other out once more.
+//! crowd each other out once more, and the one that has waited longest [goes before newcomers](scheduler::first_in_line).
 
-use std::time::{Duration, Instant};
+use std::pin::pin;
+use std::time::Duration;
 
-use exact::Result;
+use exact::{Error, Result};
+use futures::future::maybe_done;
 use futures::{StreamExt, TryStreamExt, stream};
-use scheduler::Restartable;
+use scheduler::{Account, Restartable};
+use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 
 use crate::node::{Batches, Dataflow};
 
 const PAUSE_FIRST: Duration = Duration::from_millis(50);
 const PAUSE_MAX: Duration = Duration::from_secs(3);
-/// The one whose turn it is may run for ever.
+/// The one whose turn it is may run for ever. So the others try out of turn this often, and keep their places.
 const TURN_WAIT_MAX: Duration = Duration::from_secs(20);
-/// A client has some reply within a minute of being crowded out.
-const PATIENCE: Duration = Duration::from_secs(40);
+/// A query that fails this often in its own turn is kept out by something that does not end. Their pauses take half a minute.
+const ATTEMPTS_IN_TURN_MAX: usize = 24;
+/// In turn or not. Out of turn they take over an hour.
+const ATTEMPTS_MAX: usize = 200;
 
 impl Dataflow {
     /// Starts a query, and again while it is [crowded out](exact::Error::is_crowded_out) before its first row. It must write nothing.
@@ -26,29 +31,33 @@ impl Dataflow {
     where
         F: Future<Output = Result<(T, Batches)>>,
     {
-        let mut crowded_since = None;
-        let mut pause = PAUSE_FIRST;
-        let mut turn = None;
-        let restartable = Restartable::current();
-        loop {
-            let attempt = async {
-                let (head, batches) = start().await?;
-                Result::<_>::Ok((head, with_first_batch(batches).await?))
-            };
-            match restartable.attempt(attempt).await {
-                Err(error)
-                    if error.is_crowded_out()
-                        && crowded_since.get_or_insert_with(Instant::now).elapsed() < PATIENCE => {}
-                outcome => return outcome,
-            }
-            metrics::counter!("whatif_crowded_out_total").increment(1);
-            if turn.is_none() {
-                turn = timeout(TURN_WAIT_MAX, self.node.crowded_out.lock()).await.ok();
-            }
-            sleep(pause.mul_f64(rand::random())).await;
-            pause = PAUSE_MAX.min(pause * 2);
-        }
+        let attempt = || async {
+            let (head, batches) = start().await?;
+            Ok((head, with_first_batch(batches).await?))
+        };
+        in_turn(&self.node.crowded_out, attempt).await
     }
+}
+
+/// The outcome of the first attempt that is not crowded out.
+async fn in_turn<T, F: Future<Output = Result<T>>>(turns: &Mutex<()>, attempt: impl Fn() -> F) -> Result<T> {
+    let mut turn = pin!(maybe_done(turns.lock()));
+    let mut attempts_in_turn = 0;
+    let mut pause = PAUSE_FIRST;
+    let restartable = Restartable::current();
+    for _ in 0..ATTEMPTS_MAX {
+        match restartable.attempt(attempt()).await {
+            Err(error) if error.is_crowded_out() && attempts_in_turn < ATTEMPTS_IN_TURN_MAX => {}
+            outcome => return outcome,
+        }
+        metrics::counter!("whatif_crowded_out_total").increment(1);
+        let has_turn = timeout(TURN_WAIT_MAX, turn.as_mut()).await.is_ok();
+        attempts_in_turn += usize::from(has_turn);
+        sleep(pause.mul_f64(rand::random())).await;
+        pause = PAUSE_MAX.min(pause * 2);
+        Account::current().note_crowded_out();
+    }
+    Err(Error::crowded_out())
 }
 
 /// The same rows, once the first are there. A last stage may do nothing until it is read.
@@ -56,4 +65,37 @@ pub(crate) async fn with_first_batch(batches: Batches) -> Result<Batches> {
     let mut batches = batches.fuse();
     let first = batches.try_next().await?;
     Ok(stream::iter(first.map(Ok)).chain(batches).boxed())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use futures::future::join_all;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_query_waits_for_as_long_as_those_before_it_take() {
+        let turns = Mutex::new(());
+        let room = Mutex::new(());
+        let attempt = || async {
+            let _room = room.try_lock().map_err(|_| Error::crowded_out())?;
+            sleep(Duration::from_secs(15)).await;
+            Ok(())
+        };
+        let outcomes = join_all((0..40).map(|_| in_turn(&turns, attempt))).await;
+        assert_eq!(outcomes, vec![Ok(()); 40]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_query_that_finds_no_room_in_its_own_turn_is_refused() {
+        let attempts = Cell::new(0);
+        let attempt = || async {
+            attempts.set(attempts.get() + 1);
+            Err::<(), _>(Error::crowded_out())
+        };
+        assert!(in_turn(&Mutex::new(()), attempt).await.unwrap_err().is_crowded_out());
+        assert_eq!(attempts.get(), 1 + ATTEMPTS_IN_TURN_MAX);
+    }
 }

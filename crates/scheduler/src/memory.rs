@@ -18,7 +18,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use exact::{Code, Error};
 use parking_lot::Mutex;
 
-use crate::{Account, resident};
+use crate::{Account, first_in_line, resident};
 
 /// The part of the limit that is left for stacks, and for the free space between the allocator's blocks.
 const MARGIN_ONE_IN: usize = 8;
@@ -26,6 +26,10 @@ const MARGIN_ONE_IN: usize = 8;
 const STEP_ONE_IN: usize = 32;
 /// Stopping a statement that holds less than this part of the limit would not help, unless there are very many such.
 const VICTIM_ONE_IN_MIN: usize = 128;
+/// A statement that holds no more than this part of the limit is not to blame for a shortage.
+const MODEST_ONE_IN_MIN: usize = 3;
+/// The same, while other statements hold much too.
+const CROWDED_ONE_IN_MIN: usize = 2;
 /// Under this limit a process is always frugal: its idle threads' huge pages alone could fill half of it.
 const LAVISH_LIMIT_BYTES_MIN: usize = 1 << 30;
 
@@ -81,7 +85,8 @@ fn stop_the_largest(excess_bytes: usize, limit_bytes: usize) {
     let mut held_up = Holders::default();
     let mut working = Holders::default();
     for account in Account::all() {
-        if account.stop_reason().is_some() || (account.restarts.is_letting_go() && is_modest(&account, limit_bytes)) {
+        let is_letting_go = account.restarts.is_letting_go() && account.bytes() <= limit_bytes / CROWDED_ONE_IN_MIN;
+        if account.stop_reason().is_some() || is_letting_go {
             leaving_bytes += account.bytes();
         } else if !account.is_committing() {
             if account.is_held_up_by_client() { &mut held_up } else { &mut working }.push(account);
@@ -98,13 +103,20 @@ fn stop_the_largest(excess_bytes: usize, limit_bytes: usize) {
             leaving_bytes += bytes;
         } else if working.largest_bytes() >= victim_bytes_min || working.bytes >= limit_bytes / MARGIN_ONE_IN {
             let (bytes, account) = working.pop();
-            if !is_modest(&account, limit_bytes) {
+            if !may_fit_alone(bytes, working.bytes, limit_bytes) {
                 stop(
                     &account,
                     near_the_limit("this statement is its largest, with", bytes, "Ask for fewer or shorter values."),
                 );
-            } else if !account.restarts.order() {
-                stop(&account, Error::crowded_out());
+            } else if let Some(yielded_bytes) = working.yield_to(&account, victim_bytes_min) {
+                leaving_bytes += yielded_bytes;
+                working.push(account);
+                continue;
+            } else {
+                account.note_crowded_out();
+                if !account.restarts.order() {
+                    stop(&account, Error::crowded_out());
+                }
             }
             leaving_bytes += bytes;
         } else {
@@ -137,6 +149,17 @@ impl Holders {
         self.bytes -= bytes;
         (bytes, account)
     }
+
+    /// If that statement is first in line, has the largest of these that can start again do so, and tells what it held.
+    fn yield_to(&mut self, account: &Account, victim_bytes_min: usize) -> Option<usize> {
+        let ids = self.by_bytes.range((victim_bytes_min, 0)..).map(|((_, id), _)| *id);
+        first_in_line(ids.chain([account.id()])).filter(|id| *id == account.id())?;
+        let mut largest_first = self.by_bytes.range((victim_bytes_min, 0)..).rev();
+        let (&(bytes, id), _) = largest_first.find(|(_, rival)| rival.restarts.order())?;
+        self.by_bytes.remove(&(bytes, id));
+        self.bytes -= bytes;
+        Some(bytes)
+    }
 }
 
 fn stop(account: &Account, error: Error) {
@@ -150,7 +173,47 @@ fn near_the_limit(blame: &str, bytes: usize, hint: &str) -> Error {
         .with_hint(format!("Nothing was changed. {hint}"))
 }
 
-/// Whether it is sure to fit beside what the node keeps for itself, if it had no rivals.
-fn is_modest(account: &Account, limit_bytes: usize) -> bool {
-    account.bytes() <= limit_bytes / 3
+/// Whether a statement of this size is likely to fit beside what the node keeps for itself, once its rivals have gone.
+fn may_fit_alone(bytes: usize, rivals_bytes: usize, limit_bytes: usize) -> bool {
+    let has_rivals = rivals_bytes >= limit_bytes / MARGIN_ONE_IN;
+    bytes <= limit_bytes / if has_rivals { CROWDED_ONE_IN_MIN } else { MODEST_ONE_IN_MIN }
+}
+
+#[cfg(test)]
+mod tests {
+    use governor::{Counting, Scope};
+
+    use super::*;
+    use crate::restart::Restartable;
+
+    #[global_allocator]
+    static ALLOCATOR: Counting<std::alloc::System> = Counting(std::alloc::System);
+
+    const LIMIT_MIB: usize = 120;
+
+    async fn query_holding(mib: usize) -> (Arc<Account>, Restartable, Vec<u8>) {
+        let account = Account::current();
+        let restartable = account.govern(async { exact::Result::<_>::Ok(Restartable::current()) }).await.unwrap();
+        let rows = Scope::new(account.meter.clone()).run(|| std::hint::black_box(vec![0; mib << 20])).unwrap();
+        (account, restartable, rows)
+    }
+
+    /// One test, since every look sees all the accounts of the process.
+    #[tokio::test]
+    async fn the_largest_starts_again_beside_rivals_unless_it_is_first_in_line_and_fails_alone() {
+        for is_first_in_line in [false, true] {
+            let largest = query_holding(50).await;
+            let newcomer = query_holding(30).await;
+            if is_first_in_line {
+                largest.0.note_crowded_out();
+            }
+            stop_the_largest(1, LIMIT_MIB << 20);
+            assert_eq!(largest.0.stop_reason(), None);
+            assert_eq!(largest.0.restarts.was_ordered(), !is_first_in_line);
+            assert_eq!(newcomer.0.restarts.was_ordered(), is_first_in_line);
+        }
+        let lone = query_holding(50).await;
+        stop_the_largest(1, LIMIT_MIB << 20);
+        assert!(!lone.0.stop_reason().unwrap().is_crowded_out());
+    }
 }

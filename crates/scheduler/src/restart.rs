@@ -31,6 +31,11 @@ impl Restarts {
         is_restartable
     }
 
+    #[cfg(test)]
+    pub fn was_ordered(&self) -> bool {
+        self.ordered_at.lock().is_some()
+    }
+
     pub fn is_letting_go(&self) -> bool {
         self.ordered_at.lock().is_some_and(|at| at.elapsed() < LETTING_GO)
     }

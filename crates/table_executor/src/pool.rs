@@ -3,6 +3,10 @@
 //! Operators that can spill get equal parts of what the others leave, as in DataFusion's `FairSpillPool`. But this pool
 //! knows whose each operator is. A statement that its client holds up takes nothing from the others, and a refusal tells
 //! whether the statement would have fitted alone.
+//!
+//! The pool can be overdrawn by a statement that has no rivals or is [first in line](first_in_line), and then only the node's
+//! limit bounds the sum. Such a statement is judged by its own operators. Its windows are judged apart from the rest, since a
+//! sort that has begun to hand its rows to a window can no longer spill to make room for them.
 
 use std::collections::HashMap;
 use std::fmt;
@@ -11,12 +15,16 @@ use std::sync::Arc;
 use datafusion::error::{DataFusionError, Result};
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryLimit, MemoryPool, MemoryReservation};
 use parking_lot::Mutex;
-use scheduler::Account;
+use scheduler::{Account, first_in_line};
 
 /// The text of a refusal that is other statements' doing.
 pub(crate) const CROWDED_OUT: &str = "other statements hold the memory";
 /// Other statements that hold less of the pool than this part are not to blame.
 const RIVALS_ONE_IN_MIN: usize = 16;
+/// The name under which a window reserves memory.
+pub(crate) const WINDOW: &str = "window";
+/// A lone statement's windows leave this part of the pool to its operators that can spill.
+const BESIDE_WINDOWS_ONE_IN: usize = 4;
 
 pub(crate) struct Pool {
     limit_bytes: usize,
@@ -33,6 +41,7 @@ struct State {
 struct Claim {
     account: Arc<Account>,
     can_spill: bool,
+    is_window: bool,
     bytes: usize,
 }
 
@@ -55,9 +64,9 @@ impl Usage {
 }
 
 impl State {
-    fn usage_of(&self, counts: impl Fn(&Arc<Account>) -> bool) -> Usage {
+    fn usage_of(&self, counts: impl Fn(&Claim) -> bool) -> Usage {
         let mut usage = Usage::default();
-        for claim in self.claims.values().filter(|claim| counts(&claim.account)) {
+        for claim in self.claims.values().filter(|claim| counts(claim)) {
             usage.spillers += usize::from(claim.can_spill);
             *usage.bytes(claim.can_spill) += claim.bytes;
         }
@@ -82,6 +91,39 @@ impl Pool {
             false => bytes <= left_bytes.saturating_sub(usage.spillable_bytes),
         }
     }
+
+    /// Whether there is room if no other statement counts.
+    fn has_room_alone(&self, state: &State, reservation: &MemoryReservation, bytes: usize) -> bool {
+        let asking = &state.claims[&reservation.consumer().id()];
+        let is_own = |claim: &Claim| claim.account.id() == asking.account.id();
+        let mut usage = state.usage_of(|claim| is_own(claim) && claim.is_window == asking.is_window);
+        if asking.can_spill {
+            let with_windows_bytes = state.usage_of(is_own).fixed_bytes;
+            let fixed_bytes_max = self.limit_bytes - self.limit_bytes / BESIDE_WINDOWS_ONE_IN;
+            usage.fixed_bytes = usage.fixed_bytes.max(with_windows_bytes.min(fixed_bytes_max));
+        }
+        self.has_room(&usage, reservation, bytes)
+    }
+
+    /// For a reservation that does not fit beside all others: why it is refused, unless it may overdraw.
+    fn refusal(&self, state: &State, reservation: &MemoryReservation, bytes: usize) -> Option<&'static str> {
+        let own = state.claims[&reservation.consumer().id()].account.id();
+        let is_working = |claim: &Claim| claim.account.id() == own || !claim.account.is_held_up_by_client();
+        let first = first_in_line(state.claims.values().filter(|it| is_working(it)).map(|it| it.account.id()));
+        let own_bytes = state.usage_of(|claim| claim.account.id() == own).total_bytes();
+        let little_bytes = self.limit_bytes / RIVALS_ONE_IN_MIN;
+        // A small statement does not wait for one that has overdrawn.
+        let ignored = first.filter(|first| *first != own && own_bytes + bytes <= little_bytes);
+        let working = state.usage_of(|claim| is_working(claim) && Some(claim.account.id()) != ignored);
+        if self.has_room(&working, reservation, bytes) {
+            return None;
+        }
+        // A sort that had little room at first needs more to merge its many runs, so beside rivals a refusal does not tell all.
+        if first != Some(own) && working.total_bytes() > own_bytes + little_bytes {
+            return Some(CROWDED_OUT);
+        }
+        (!self.has_room_alone(state, reservation, bytes)).then_some("the statement is too large")
+    }
 }
 
 impl MemoryPool for Pool {
@@ -90,7 +132,12 @@ impl MemoryPool for Pool {
     }
 
     fn register(&self, consumer: &MemoryConsumer) {
-        let claim = Claim { account: Account::current(), can_spill: consumer.can_spill(), bytes: 0 };
+        let claim = Claim {
+            account: Account::current(),
+            can_spill: consumer.can_spill(),
+            is_window: consumer.name() == WINDOW,
+            bytes: 0,
+        };
         let mut state = self.state.lock();
         state.all.spillers += usize::from(claim.can_spill);
         state.claims.insert(consumer.id(), claim);
@@ -112,17 +159,10 @@ impl MemoryPool for Pool {
 
     fn try_grow(&self, reservation: &MemoryReservation, bytes: usize) -> Result<()> {
         let mut state = self.state.lock();
-        if !self.has_room(&state.all, reservation, bytes) {
-            let own = &state.claims[&reservation.consumer().id()].account;
-            let working = state.usage_of(|account| Arc::ptr_eq(account, own) || !account.is_held_up_by_client());
-            if !self.has_room(&working, reservation, bytes) {
-                let alone = state.usage_of(|account| Arc::ptr_eq(account, own));
-                // A sort that had little room at first needs more to merge its many runs, so one refusal does not tell all.
-                let has_rivals = working.total_bytes() > alone.total_bytes() + self.limit_bytes / RIVALS_ONE_IN_MIN;
-                let is_crowded_out = has_rivals || self.has_room(&alone, reservation, bytes);
-                let why = if is_crowded_out { CROWDED_OUT } else { "the statement is too large" };
-                return Err(DataFusionError::ResourcesExhausted(why.to_owned()));
-            }
+        if !self.has_room(&state.all, reservation, bytes)
+            && let Some(why) = self.refusal(&state, reservation, bytes)
+        {
+            return Err(DataFusionError::ResourcesExhausted(why.to_owned()));
         }
         state.change(reservation.consumer(), |held| *held += bytes);
         Ok(())
@@ -146,5 +186,27 @@ impl fmt::Debug for Pool {
 impl fmt::Display for Pool {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         fmt::Debug::fmt(self, f)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_statement_that_was_crowded_out_goes_before_newcomers_but_lets_small_ones_by() {
+        let pool: Arc<dyn MemoryPool> = Arc::new(Pool::new(1600));
+        let join = || MemoryConsumer::new("a join's side").register(&pool);
+        let is_crowded_out = |outcome: Result<()>| outcome.unwrap_err().to_string().contains(CROWDED_OUT);
+        let account = Account::of(1);
+        let oldest = account.govern(async { exact::Result::<_>::Ok(join()) }).await.unwrap();
+        let newcomer = join();
+        newcomer.try_grow(1000).unwrap();
+        assert!(is_crowded_out(oldest.try_grow(1000)));
+        account.note_crowded_out();
+        oldest.try_grow(1000).unwrap();
+        assert!(is_crowded_out(newcomer.try_grow(1)));
+        join().try_grow(100).unwrap();
+        assert!(!is_crowded_out(oldest.try_grow(1000)));
     }
 }

@@ -18,6 +18,7 @@ use crate::failure::ours;
 use crate::frame::Frame;
 use crate::input::slices;
 use crate::lower::{Demand, Lowering, Rows, Wanted, among};
+use crate::pool::WINDOW;
 use crate::step::{Step, StepExec};
 use crate::{BATCH_ROWS, Batches, batch, schema};
 
@@ -102,7 +103,7 @@ impl WindowStep {
 
 impl Step for WindowStep {
     fn start(self: Arc<Self>, mut inputs: Vec<Batches>, context: Arc<TaskContext>) -> Result<Batches> {
-        let memory = MemoryConsumer::new("window").register(context.memory_pool());
+        let memory = MemoryConsumer::new(WINDOW).register(context.memory_pool());
         let partitions = Partitions { sorted: inputs.remove(0).fuse(), unfinished: Vec::new(), memory };
         let results = stream::try_unfold((self, partitions), |(step, mut partitions)| async move {
             let rows = step.next(&mut partitions).await?;

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use algebra::{Fresh, JoinKind, Plan, SortKey, Source};
 use exact::{Aggregate, Code, Expr, Fold, Function, Numeric, Type, Value};
-use futures::StreamExt;
+use futures::{StreamExt, TryStreamExt};
 use proptest::prelude::*;
 use table_executor::Inputs;
 
@@ -171,6 +171,22 @@ fn distinct_values_that_outgrow_memory_spill() {
     let counts = distinct.chain([Aggregate::count_rows()]).map(|count| (fresh.column(Type::Int8), count)).collect();
     let rows = run(&executor, &scan.aggregate(vec![], counts), &inputs, 1);
     assert_eq!(rows, Ok(vec![[MANY, MANY, 2 * MANY].map(Value::Int).into()]));
+}
+
+#[test]
+fn a_window_that_fits_is_not_refused_for_its_own_sorts() {
+    let mut fresh = Fresh::default();
+    let row = |n: i64| vec![Value::Int(n * 7919 % MANY), Value::Int(n)];
+    let (scan, inputs) = table(&[Type::Int8; 2], &(0..MANY).map(row).collect(), 4096, &mut fresh);
+    let by = |place: usize| vec![SortKey { column: scan.columns()[place], descending: false, nulls_first: false }];
+    let window = algebra::Window { partition: vec![], order: by(0), tie_breakers: vec![], calls: vec![] };
+    let plan = Plan::Sort { keys: by(1), input: Box::new(Plan::Window { input: Box::new(scan.clone()), window }) };
+    // The window alone counts 27.5 MiB.
+    let (executor, _dir) = executor(28 << 20);
+    let statement = scheduler::Account::current();
+    let counting = executor.run(plan.into(), inputs, Default::default()).map_ok(|rows| rows.num_rows());
+    let counts: Vec<_> = RUNTIME.block_on(statement.govern(counting.try_collect())).unwrap();
+    assert_eq!(counts.iter().sum::<usize>(), MANY as usize);
 }
 
 #[test]
