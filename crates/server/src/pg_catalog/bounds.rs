@@ -32,6 +32,8 @@ const VALUE_BYTES_MAX: usize = 128 << 10;
 const CALL_BYTES_MAX: usize = 64 << 20;
 /// Each use of a `WITH` query is a copy, so a short text can have an enormous plan.
 const OPERATORS_MAX: usize = 5000;
+/// Joins, windows and subqueries, one on top of another. Planning them takes a time that grows with the cube of this.
+const HEIGHT_MAX: usize = 48;
 /// The function that gives back its argument, unless that is too long.
 const CHECKED: &str = "checked";
 
@@ -45,7 +47,28 @@ pub fn check_size(plan: &LogicalPlan) -> Result<()> {
         }
         Ok(TreeNodeRecursion::Continue)
     };
-    plan.apply_with_subqueries(count).map(drop)
+    plan.apply_with_subqueries(count)?;
+    if height(plan)? > HEIGHT_MAX {
+        return resources_err!("it has more than {HEIGHT_MAX} joins, windows and subqueries on top of each other");
+    }
+    Ok(())
+}
+
+/// Subqueries count, since the planner makes a join of each.
+fn height(plan: &LogicalPlan) -> Result<usize> {
+    let mut own = usize::from(matches!(plan, LogicalPlan::Join(_) | LogicalPlan::Window(_)));
+    let mut below = 0;
+    plan.apply_subqueries(|subquery| {
+        own += 1;
+        if let LogicalPlan::Subquery(subquery) = subquery {
+            below = below.max(height(&subquery.subquery)?);
+        }
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    for input in plan.inputs() {
+        below = below.max(height(input)?);
+    }
+    Ok(own + below)
 }
 
 /// Wraps all the session's functions.

@@ -9,6 +9,7 @@ use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::catalog::{CatalogProvider, MemTable, MemorySchemaProvider, SchemaProvider};
 use datafusion::common::Result;
 use datafusion::config::Dialect;
+use datafusion::execution::FunctionRegistry;
 use datafusion::execution::context::SQLOptions;
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
@@ -23,6 +24,7 @@ use futures::TryStreamExt;
 use language::TableColumn;
 use session::{Kind, Listed, Role, User};
 
+use super::patterns::StoppablePatterns;
 use super::results::texts;
 use super::rewrite::rewrite;
 use super::sessions::{self, Signals};
@@ -142,9 +144,10 @@ impl Context {
         let runtime = RuntimeEnvBuilder::new()
             .with_memory_limit(MEMORY_BYTES_MAX, 1.0)
             .with_disk_manager_builder(DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled));
-        let session = SessionContext::new_with_config_rt(config, runtime.build_arc()?);
+        let mut session = SessionContext::new_with_config_rt(config, runtime.build_arc()?);
         setup_pg_catalog(&session, DATABASE, EmptyContextProvider).map_err(|error| *error)?;
         bounds::guard_functions(&session);
+        session.register_function_rewrite(Arc::new(StoppablePatterns))?;
         let catalog = session.catalog(DATABASE).expect("it is the default catalog");
         let library = catalog.schema("pg_catalog").expect("it was just set up");
         let parser = PostgresCompatibilityParser::new();

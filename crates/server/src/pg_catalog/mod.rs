@@ -12,6 +12,7 @@ mod bounds;
 mod calls;
 mod context;
 mod functions;
+mod patterns;
 mod results;
 mod rewrite;
 mod sessions;

@@ -271,6 +271,10 @@ fn the_catalogs_engine_is_given_only_what_it_computes_rightly_and_within_bounds(
     let nested = format!("SELECT {}oid{} FROM pg_class", "coalesce(".repeat(30), ", 0)".repeat(30));
     let doubling: String = (1..30).map(|n| format!(", q{n} AS (SELECT 1 FROM q{0} a, q{0} b)", n - 1)).collect();
     let doubling = format!("WITH q0 AS (SELECT 1 FROM pg_class){doubling} SELECT 1 FROM q29");
+    let joins: String = (1..60).map(|n| format!(" JOIN pg_type t{n} ON t{n}.oid = t{}.oid", n - 1)).collect();
+    let joins = format!("SELECT count(*) FROM pg_type t0{joins}");
+    let windows: String = (1..60).map(|n| format!(", rank() OVER (ORDER BY oid + {n}) AS r{n}")).collect();
+    let windows = format!("SELECT oid{windows} FROM pg_class");
     for (sql, code) in [
         ("SELECT 2147483647 + 1 AS version", "22003"),
         ("SELECT 'pg_x', no_such_function(1)", "42883"),
@@ -282,9 +286,25 @@ fn the_catalogs_engine_is_given_only_what_it_computes_rightly_and_within_bounds(
         ("SELECT 1 FROM pg_class GROUP BY CUBE (oid, relname)", "0A000"),
         (&nested, "53200"),
         (&doubling, "53200"),
+        (&joins, "53200"),
+        (&windows, "53200"),
     ] {
         assert_eq!(connection.run(sql).unwrap().unwrap_err().code, code, "{sql}");
     }
+}
+
+#[test]
+fn a_timeout_stops_a_pattern_on_the_catalog() {
+    let service = Service::start(WHATIF, 1).unwrap();
+    let mut connection = service.connect(0).unwrap();
+    connection.execute("SELECT 1 FROM pg_type WHERE typname LIKE 'int_'").unwrap();
+    connection.execute("SET statement_timeout = 300").unwrap();
+    let text = format!("'{}' || a.typname || b.typname", "a".repeat(20_000));
+    let sql = format!("SELECT count(*) FROM pg_type a, pg_type b WHERE {text} LIKE '%{}b%'", "a_".repeat(5000));
+    let began = std::time::Instant::now();
+    assert_eq!(connection.run(&sql).unwrap().unwrap_err().code, "57014");
+    // One batch takes minutes.
+    assert!(began.elapsed().as_secs() < 20);
 }
 
 #[test]
