@@ -14,4 +14,4 @@ texts of 20 KB were still computing after 7 s.
 
 **Test.** `the_catalogs_engine_is_given_only_what_it_computes_rightly_and_within_bounds` and `a_timeout_stops_a_pattern_on_the_catalog`.
 
-**Cost.** A higher plan gets `53200`.
+**Cost.** A higher plan gets `53200`. A pattern with an embedded option such as `(?i)` gets `0A000`, as it does on tables.
