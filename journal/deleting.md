@@ -6,12 +6,12 @@ segment with under three copies, or health is 0 while one has fewer. *Read* mean
 
 | Place | Guard | Tried | Found |
 |---|---|---|---|
-| Garbage (`Repair::pass`) | A believed view, all manifests read, the write ended, nothing superseded or proposed lists it | Simulated, with seven false catalogs; a view older than a forgetting | `forgotten_view_collects_new_writes` |
+| Garbage (`Repair::pass`) | A believed view, all manifests read, the write ended, nothing superseded or proposed lists it | Simulated, with seven false catalogs; a view older than a forgetting | `forgotten_view_collects_new_writes`, `late_swap_names_collected_files` |
 | The same, for a store that has moved | The cluster's claim, the lock | A store in a new folder, in another cluster's, in two at once | `store_is_judged_by_another_catalog` |
 | Surplus (`Surplus::shed`) | All holders confirm under one map | Simulated, with joins, clones, twins, retirements, substitutes | |
 | Temporary tables | Their write is open | Simulated; stores emptied in turn | `temporary_files_are_repaired_only_when_the_map_changes` |
 | Scratch (`ScratchWrites`) | Its node denies it, or is silent and down | Read. A stale map can cost a statement one copy, and nothing stored | |
-| Superseded manifests (`release_manifests`) | No lease holder pins it, and all have seen it go | Simulated by `transactions.rs` | |
+| Superseded manifests (`unread_manifests`) | No lease holder pins it, and all have seen it go | Simulated by `transactions.rs` | |
 | Pins, borrowed files, `PURGE` | They only change names. A commit expects each source to be live | Read | |
 | Quarantine: in, back, trimmed | Same inode; hash; a verified copy is here | Read, also their races with `publish` and `remove`. A good file that loses one is taken back | |
 | `unfinished/`, `checks/`, ballast | The lock. None holds the only copy of anything | Read | |
@@ -25,8 +25,9 @@ segment with under three copies, or health is 0 while one has fewer. *Read* mean
 
 The voters' logs (`etcd/process.rs`, `etcd/log.rs`) are not part of this page.
 
-**One way is left in theory.** Two voters are away, and the other three fail the write of a paused node, whose files are then
-collected. The third voter comes back on an old disk, so that the catalog forgets the failure. If the node's swap was already on its
-way, it then succeeds, on files that are gone, and its client gets `40003`. That takes four faults, and a pause between
-the last look at the margin and the swap. It was not shown. Collection could wait for the margin, at the price that five nodes with
-two down would free no room.
+**A forgotten failure** was first left as a way in theory. It has since been shown and mended: `late_swap_names_collected_files`.
+
+**A third reader** started folders of 0.2 and 0.2.1 whose store was on a disk of its own: full, with half a claim, with a damaged one,
+moved behind a link, after `recover`, and under the old program again. All served. Six sessions ran some 3,000 random statements on
+temporary tables, with blocks, savepoints, renames, failures, timeouts and `PURGE`, and with pauses for collection. No row was lost,
+and no file was left. Both were on a lone node.

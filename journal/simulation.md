@@ -37,6 +37,12 @@ to names that a paused node had read earlier (21561), and put a catalog back ove
 **"The load did nothing"** (seeds 1029, 1671 and 2760 at 9ab4a00) was the test's own luck. Those runs drew three to five pins, and each
 was a removal, found no table yet, or lost its node. The load now goes on until a pin has been read, and the assertion is unchanged.
 
+**A second reader holds these three changes to be as strict as before.** The longer load only adds commits to those that are checked,
+and still fails if no pin is ever read. Removals are now noted before the names are read, and never forgotten, so one is judged a look
+later; what was garbage when it went cannot be named afterwards, so no verdict is false. And where a commit has changed the damaged name,
+the run keeps that catalog: had a node built on the damage, the history's check would miss the acknowledged append. As before, removals
+within ten seconds of a fault are not judged, nor are those of a segment that loses its name before the next look.
+
 **Twice the test was wrong.** It subtracted a reader's holding time from reads that had held nothing, and panicked.
 And its last reads could go to a node that finished retiring at that moment (about 1 run in 700); it now first waits
 for retiring nodes to leave, and fails if they do not.

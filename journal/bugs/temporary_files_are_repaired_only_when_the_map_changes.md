@@ -10,7 +10,7 @@ each after health had returned to 0, took all copies.
 copies only if the map had changed since the write began, which damage or a quick restart does not do.
 
 **Fix.** Every pass looks for the copies of those that were there at the pass before (`Repair::secure_unnamed`), and asking for
-health starts a pass. Health still counts only what is committed, since a load that is under way always lacks some copies.
+health starts a pass. See also `health_overlooks_temporary_tables`.
 
 **Test.** `a_write_that_stays_open_is_repaired_though_the_map_stays_the_same` in `simulation/keeping.rs`, and
 `simulation/assortment.rs`.

@@ -90,7 +90,7 @@ impl Node {
             let watchdog = Watchdog::new(&disk, &catalog, &repair);
             let committer = Committer::new(&context, &catalog, &manifests, &replicator);
             let gatherer = Gatherer::new(&context, &catalog, &peers, &repair);
-            let monitor = Monitor::new(&disk, &catalog, &peers, &manifests, &repair);
+            let monitor = Monitor::new(&disk, &catalog, &peers, &manifests, &repair, &replicator);
             let lookout = Lookout::new(&peers, &disk);
             Node {
                 context,

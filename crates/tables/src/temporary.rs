@@ -6,11 +6,11 @@
 //!
 //! A node that is out of touch for a whole lease cannot be told from a dead one, so then the session has to end.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 
-use cluster::{Cluster, Write, WriteId};
+use cluster::{Cluster, Segment, Write, WriteId};
 use exact::Result;
 use futures::future::join_all;
 use language::{Kind, is_temporary};
@@ -112,11 +112,16 @@ impl Temporary {
 
     /// Only while no transaction has temporary files of its own. Gives what the tables have of each write that is left.
     async fn end_unused_writes(&self) -> BTreeMap<WriteId, u64> {
+        let mut used = BTreeMap::<WriteId, BTreeSet<Segment>>::new();
         let mut used_bytes = BTreeMap::new();
         for relation in self.entries.lock().values().flat_map(|entry| &entry.relations) {
             for file in relation.files() {
+                used.entry(file.segment.write()).or_default().insert(file.segment);
                 *used_bytes.entry(file.segment.write()).or_default() += file.segment.bytes();
             }
+        }
+        for Charged { write, .. } in self.writes.lock().iter() {
+            write.set_in_use(used.remove(&write.id()).unwrap_or_default());
         }
         let is_unused = |charged: &mut Charged| !used_bytes.contains_key(&charged.write.id());
         let unused: Vec<_> = self.writes.lock().extract_if(.., is_unused).map(|charged| self.refund(charged)).collect();

@@ -47,6 +47,8 @@ use crate::{Error, Result};
 const SUSPEND_AFTER: Duration = Duration::from_millis(500);
 /// Longer than a voter may take to answer, so that one that is only slow does not have a proposal suspended for ever.
 const SUSPEND_AGAIN_AFTER: Duration = Duration::from_millis(2500);
+/// How long tidying waits for the margin, before it leaves its work to the next round.
+const MARGIN_SHOWS_WITHIN: Duration = Duration::from_secs(1);
 /// After this long, the proposals of the latest heartbeat are taken up instead.
 const TEND_FOR: Duration = Duration::from_secs(3);
 /// What the voters' leader may take for one step, such as to give a voter up, or to let a learner catch up.
@@ -223,6 +225,11 @@ impl CatalogClient {
             () = self.backend.with_margin() => Ok(()),
             reason = self.margin_is_hopeless() => Err(Error::Unreachable(reason)),
         }
+    }
+
+    /// The same for what can as well be done later. Tells whether it is so.
+    pub async fn has_margin(&self) -> bool {
+        timeout(MARGIN_SHOWS_WITHIN, self.backend.with_margin()).await.is_ok()
     }
 
     async fn margin_is_hopeless(&self) -> String {

@@ -190,7 +190,15 @@ impl WriteRecord {
         let named = Some(&self.name).filter(|name| !name.is_empty()).map(|name| name_key(name));
         named.into_iter().chain(self.other_keys.iter().cloned()).filter(|_| self.state == WriteState::Running)
     }
+
+    /// Whether it was failed while its swap may have been on its way. That would yet win, if the catalog forgot the failure.
+    pub fn was_interrupted(&self) -> bool {
+        matches!(&self.state, WriteState::Failed(reason) if reason.starts_with(INTERRUPTED))
+    }
 }
+
+/// How the reason begins for a write that [`WriteRecord::was_interrupted`].
+pub(crate) const INTERRUPTED: &str = "it was interrupted on its coordinator";
 
 /// A write leaves `Running` once, by a compare-and-swap, to fail or be proposed. What is proposed will be committed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

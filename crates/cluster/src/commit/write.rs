@@ -13,7 +13,7 @@ use tokio::time::{sleep, timeout};
 use super::change::Swap;
 use super::committer::{Committer, SWAPS_MAX, check_size, contended, step, unknown};
 use crate::catalog::notice::{Notice, names_digest};
-use crate::catalog::record::{Revision, WriteRecord, WriteState};
+use crate::catalog::record::{INTERRUPTED, Revision, WriteRecord, WriteState};
 use crate::catalog::{Outcome, Read, Transaction, record};
 use crate::context::UNREACHABLE_TIMEOUT;
 use crate::{Change, Decision, Error, Names, Result, Segment, Snapshot, Staged, WriteId};
@@ -33,6 +33,8 @@ pub struct Write {
     /// That of the record, when it was last seen running.
     stamp: Revision,
     timeout: Duration,
+    /// Whether the catalog has not answered its last swap, which may then still be on its way.
+    is_swap_unanswered: bool,
 }
 
 /// The last swap that was sent.
@@ -58,6 +60,11 @@ impl Write {
         let view = self.committer.catalog.view();
         let is_running = view.state.writes.get(&self.key).is_some_and(|it| it.record.state == WriteState::Running);
         view.revision >= self.id.0 && !is_running
+    }
+
+    /// Has the cluster's health count the copies of these segments, which are in use though no name lists them.
+    pub fn set_in_use(&self, segments: BTreeSet<Segment>) {
+        self.committer.replicator.in_use.lock().insert(self.id, segments);
     }
 
     /// Gives the write up, and lists it as failed for this reason.
@@ -93,11 +100,17 @@ impl Write {
                 return Err(error);
             }
             Err(error) => {
-                let outcome =
-                    self.committer.catalog.transact(&self.fence(&error.to_string())).await.map_err(unknown)?;
+                let reason =
+                    if self.is_swap_unanswered { format!("{INTERRUPTED}: {error}") } else { error.to_string() };
+                let outcome = self.committer.catalog.transact(&self.fence(&reason)).await.map_err(unknown)?;
                 match self.record_in(&outcome).map_err(unknown)?.state {
                     WriteState::Committed => outcome,
                     WriteState::Proposed => return Err(unknown(error)),
+                    // The swap is sure to lose only once the catalog cannot forget the failure.
+                    _ if self.is_swap_unanswered => {
+                        let margin = UNREACHABLE_TIMEOUT.scope(self.timeout, self.committer.catalog.await_margin());
+                        return Err(Box::pin(margin).await.map_or_else(unknown, |()| error));
+                    }
                     _ => return Err(error),
                 }
             }
@@ -186,7 +199,9 @@ impl Write {
 
     /// Gives a transaction that found the write committed, or nothing if it has lost to another, as so many swaps did before.
     pub(super) async fn swap(&mut self, swap: Transaction, swaps_lost: u32) -> Result<Option<Outcome>> {
-        let outcome = self.committer.catalog.swap(swap, self.leave_running(WriteState::Proposed)).await?;
+        let outcome = self.committer.catalog.swap(swap, self.leave_running(WriteState::Proposed)).await;
+        self.is_swap_unanswered = matches!(outcome, Err(Error::Unreachable(_)));
+        let outcome = outcome?;
         match self.follow(&outcome)? {
             WriteState::Committed => Ok(Some(outcome)),
             WriteState::Failed(reason) => Err(Error::Aborted(reason)),
@@ -243,6 +258,7 @@ impl Write {
 impl Drop for Write {
     fn drop(&mut self) {
         self.committer.catalog.running_writes.lock().remove(&self.key);
+        self.committer.replicator.in_use.lock().remove(&self.id);
     }
 }
 
@@ -260,7 +276,15 @@ impl Committer {
         let begin = Transaction::default().expect(&key, 0).put(&key, &record).read(Read::Stamp, &key);
         // Heartbeats name the write before the catalog knows it, so the controller never takes it for abandoned.
         let timeout = self.context.unreachable_timeout();
-        let mut write = Write { committer: self.clone(), key, id: WriteId(0), record, stamp: 0, timeout };
+        let mut write = Write {
+            committer: self.clone(),
+            key,
+            id: WriteId(0),
+            record,
+            stamp: 0,
+            timeout,
+            is_swap_unanswered: false,
+        };
         write.set_progress(0.0);
         let outcome = self.catalog.transact(&begin).await?;
         write.id = WriteId(outcome.found.get(&write.key).ok_or_else(|| contended(name))?.created);

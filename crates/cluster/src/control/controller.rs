@@ -13,7 +13,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
 use crate::catalog::lease::{CatalogClient, ControllerSeen};
-use crate::catalog::record::{Fitness, Heartbeat, Revision, Standing, WriteRecord, WriteState};
+use crate::catalog::record::{Fitness, Heartbeat, INTERRUPTED, Revision, Standing, WriteRecord, WriteState};
 use crate::catalog::view::{KnownWrite, View};
 use crate::catalog::{Read, Transaction, record};
 use crate::context::{Context, RETRY_AFTER, Settings};
@@ -34,7 +34,6 @@ const LEVEL_AFTER_HEARTBEATS: u32 = 8;
 /// How many failed writes are listed of one sort, and in all.
 const FAILURES_KEPT: usize = 64;
 const FAILURES_KEPT_IN_ALL: usize = 512;
-const INTERRUPTED: &str = "it was interrupted on its coordinator";
 /// Keeps a transaction under etcd's limit of 128 operations.
 const BATCH_MAX: usize = 100;
 /// The same for the nodes that are struck off at once, which take two each.
@@ -49,6 +48,8 @@ struct Controller<'a> {
     heartbeats: BTreeMap<String, Heard>,
     /// Since when each member's heartbeats have said that it is unsteady.
     unsteady: BTreeMap<NodeId, Instant>,
+    /// The stamp of the latest interrupted write whose failure the catalog cannot forget.
+    secured_interruption: Option<Revision>,
 }
 
 struct Heard {
@@ -81,6 +82,7 @@ pub(crate) async fn stand_for_controller(context: Arc<Context>, catalog: Arc<Cat
                 last_round: Instant::now(),
                 heartbeats: BTreeMap::new(),
                 unsteady: BTreeMap::new(),
+                secured_interruption: None,
             }
             .serve()
             .await;
@@ -152,8 +154,11 @@ impl Controller<'_> {
         }
         // The heartbeats must be newer than the map: a node that came up in between has no heartbeat among them.
         if view.map_stamp == outcome.stamp(record::MAP) {
-            self.settle_writes(&view).await?;
-            self.release_manifests(&view).await?;
+            let has_interrupted = self.interrupt_abandoned_writes(&view).await?;
+            let unneeded = [self.settled_writes(&view), self.unread_manifests(&view)].concat();
+            if !unneeded.is_empty() && self.are_interruptions_secure(&view, has_interrupted).await {
+                self.forget(&unneeded).await?;
+            }
             self.redraw_map(&view).await?;
             self.tidy_ledger(&view).await?;
         }
@@ -349,37 +354,55 @@ impl Controller<'_> {
         self.live_heartbeats(view).map(|(_, heartbeat)| heartbeat.seen).min().unwrap_or(0)
     }
 
-    async fn settle_writes(&self, view: &View) -> Result<()> {
+    /// The writes that their coordinators no longer run.
+    fn abandoned_writes<'a>(&self, view: &'a View) -> Vec<(&'a String, &'a KnownWrite)> {
         let live: BTreeMap<_, _> = self.live_heartbeats(view).collect();
-        let seen_by_all = self.seen_by_all(view);
-        let (mut forgotten, mut failures) = (Vec::new(), Vec::new());
-        for (key, write) in &view.state.writes {
-            let coordinator = &write.record.coordinator;
-            let abandoned = match live.get(coordinator.as_str()) {
-                Some(heartbeat) => {
-                    heartbeat.seen >= write.id.0 && heartbeat.writes.iter().all(|(running, _)| running != key)
-                }
-                None => true,
-            };
-            match write.record.state {
-                WriteState::Running if abandoned => {
-                    let state = WriteState::Failed(format!("{INTERRUPTED}, node {coordinator}"));
-                    let fence = Transaction::default().expect(key, write.stamp);
-                    let failed = WriteRecord { state, other_keys: Vec::new(), ..write.record.clone() };
-                    self.catalog.transact(&fence.put(key, &failed)).await?;
-                }
-                WriteState::Committed if abandoned && seen_by_all >= write.stamp => forgotten.push(key),
-                WriteState::Failed(_) => failures.push((key, write)),
-                _ => {}
-            }
-        }
-        forgotten.extend(surplus_failures(failures));
-        self.forget(&forgotten).await
+        let is_abandoned = |(key, write): &(&String, &KnownWrite)| {
+            live.get(write.record.coordinator.as_str()).is_none_or(|heartbeat| {
+                heartbeat.seen >= write.id.0 && heartbeat.writes.iter().all(|(running, _)| running != *key)
+            })
+        };
+        view.state.writes.iter().filter(is_abandoned).collect()
     }
 
+    /// Tells whether there were any.
+    async fn interrupt_abandoned_writes(&self, view: &View) -> Result<bool> {
+        let mut running = self.abandoned_writes(view);
+        running.retain(|(_, write)| write.record.state == WriteState::Running);
+        for (key, write) in &running {
+            let state = WriteState::Failed(format!("{INTERRUPTED}, node {}", write.record.coordinator));
+            let fence = Transaction::default().expect(key, write.stamp);
+            let failed = WriteRecord { state, other_keys: Vec::new(), ..write.record.clone() };
+            self.catalog.transact(&fence.put(key, &failed)).await?;
+        }
+        Ok(!running.is_empty())
+    }
+
+    /// Whether no interrupted write's swap can win any more. Until then its record stays, and so does each manifest that it
+    /// may take up.
+    async fn are_interruptions_secure(&mut self, view: &View, has_interrupted_more: bool) -> bool {
+        let interrupted = view.state.writes.values().filter(|write| write.record.was_interrupted());
+        let latest = interrupted.map(|write| write.stamp).max();
+        let is_known = !has_interrupted_more && (latest.is_none() || latest == self.secured_interruption);
+        let are_secure = is_known || self.catalog.has_margin().await;
+        self.secured_interruption = latest.filter(|_| are_secure);
+        are_secure
+    }
+
+    /// The keys of the writes that have ended, and need not be listed any more.
+    fn settled_writes<'a>(&self, view: &'a View) -> Vec<&'a String> {
+        let seen_by_all = self.seen_by_all(view);
+        let mut committed = self.abandoned_writes(view);
+        committed.retain(|(_, write)| write.record.state == WriteState::Committed && seen_by_all >= write.stamp);
+        let failures = view.state.writes.iter().filter(|(_, it)| matches!(it.record.state, WriteState::Failed(_)));
+        committed.into_iter().map(|(key, _)| key).chain(surplus_failures(failures.collect())).collect()
+    }
+
+    /// The keys of the superseded manifests that can be released.
+    ///
     /// A manifest that is `carried` has its segments kept by later ones of its name. So while it is read, the first of
     /// those that is not carried stays too.
-    async fn release_manifests(&self, view: &View) -> Result<()> {
+    fn unread_manifests<'a>(&self, view: &'a View) -> Vec<&'a String> {
         let mut pinned: BTreeSet<_> = self.live_heartbeats(view).flat_map(|(_, heartbeat)| &heartbeat.pinned).collect();
         // One that has another name is safe, and will be listed as superseded again when it loses that.
         for pin in view.state.pins() {
@@ -397,7 +420,7 @@ impl Controller<'_> {
                 released.push(key);
             }
         }
-        self.forget(&released).await
+        released
     }
 
     async fn forget(&self, keys: &[&String]) -> Result<()> {
@@ -417,8 +440,7 @@ fn surplus_failures<'a>(mut failures: Vec<(&'a String, &KnownWrite)>) -> Vec<&'a
     let mut counts = BTreeMap::<_, usize>::new();
     let mut ranked = Vec::new();
     for (key, KnownWrite { record, .. }) in failures {
-        let was_interrupted = matches!(&record.state, WriteState::Failed(reason) if reason.starts_with(INTERRUPTED));
-        let later = counts.entry((&record.note, was_interrupted)).or_default();
+        let later = counts.entry((&record.note, record.was_interrupted())).or_default();
         ranked.push((*later, key));
         *later += 1;
     }

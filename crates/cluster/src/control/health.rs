@@ -16,6 +16,7 @@ use crate::catalog::record::Revision;
 use crate::catalog::view::View;
 use crate::disk::Disk;
 use crate::placement::{Liveness, voters_wanted};
+use crate::replication::copies::Replicator;
 use crate::replication::manifests::Manifests;
 use crate::replication::repair::Repair;
 use crate::transport::latency::PingTimeout;
@@ -53,7 +54,7 @@ pub struct NodeStatus {
     pub stored_bytes: u64,
     /// What segments may still take of its disk.
     pub free_bytes: u64,
-    /// How many of the copies that it should hold are nowhere.
+    /// How many of the copies that it should hold, or that its sessions' temporary tables should have, are nowhere.
     pub missing_copies: u64,
 }
 
@@ -64,6 +65,7 @@ pub(crate) struct Monitor {
     peers: Arc<Peers>,
     manifests: Arc<Manifests>,
     repair: Arc<Repair>,
+    replicator: Arc<Replicator>,
     /// The last answer to [`Monitor::shared_health`], with when it was found and by which map.
     shared: tokio::sync::Mutex<Option<(Instant, Revision, Health)>>,
 }
@@ -75,6 +77,7 @@ impl Monitor {
         peers: &Arc<Peers>,
         manifests: &Arc<Manifests>,
         repair: &Arc<Repair>,
+        replicator: &Arc<Replicator>,
     ) -> Monitor {
         Monitor {
             disk: disk.clone(),
@@ -82,6 +85,7 @@ impl Monitor {
             peers: peers.clone(),
             manifests: manifests.clone(),
             repair: repair.clone(),
+            replicator: replicator.clone(),
             shared: tokio::sync::Mutex::default(),
         }
     }
@@ -115,13 +119,23 @@ impl Monitor {
             }
             Ok::<_, Error>(())
         };
-        timeout(AUDIT_FOR, count).await.unwrap_or(Ok(()))?;
+        let (counted, of_unnamed) = tokio::join!(biased; timeout(AUDIT_FOR, count), self.missing_of_unnamed(&view));
+        counted.unwrap_or(Ok(()))?;
+        audit.missing_copies += of_unnamed;
         // Whoever asks may have just put a disk back, and only those who have a running write's segments can miss them there.
         let open = view.state.open_writes()?;
         if audit.missing_copies > 0 || here.iter().any(|segment| open.contains(&segment.write())) {
             self.repair.wake();
         }
         Ok(audit)
+    }
+
+    /// How many copies are missing of the segments that this node's running writes have in use. Their holders cannot tell.
+    async fn missing_of_unnamed(&self, view: &View) -> u64 {
+        let segments = Vec::from_iter(self.replicator.in_use.lock().values().flatten().copied());
+        let Ok(short) = timeout(AUDIT_FOR, self.replicator.find_short(view, &segments, None)).await else { return 1 };
+        // A node that retires may have the copy that others lack.
+        short.values().map(|copies| view.map.copies().saturating_sub(copies.len()).max(1) as u64).sum()
     }
 
     async fn ask_all(&self, view: &View, request: Request) -> BTreeMap<NodeId, Reply> {

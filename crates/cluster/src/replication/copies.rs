@@ -13,6 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
 use store::SegmentId;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -47,6 +48,8 @@ pub(crate) struct Replicator {
     fetcher: Arc<Fetcher>,
     surplus: Arc<Surplus>,
     scratch: Arc<ScratchWrites>,
+    /// See [`crate::Write::set_in_use`].
+    pub in_use: Mutex<BTreeMap<WriteId, BTreeSet<Segment>>>,
 }
 
 impl Replicator {
@@ -67,6 +70,7 @@ impl Replicator {
             fetcher: fetcher.clone(),
             surplus: surplus.clone(),
             scratch: scratch.clone(),
+            in_use: Mutex::default(),
         })
     }
 

@@ -6,6 +6,7 @@
 //! write still runs, and once it does not, no manifest can ever take up a segment of it that none lists
 //! now (`change`). So what one view finds to be garbage is garbage for ever, however stale the view. But a catalog that
 //! forgets gives the same numbers to new writes, so a view judges only files that were here before that can have happened.
+//! It may also forget that a write has ended, so the files of one whose swap may yet arrive wait until it cannot.
 //!
 //! No copy waits for its holder. One that has no room, or whose disk has failed, has substitutes keep its copies.
 
@@ -150,7 +151,7 @@ impl Repair {
     async fn pass(&self) -> Result<Left> {
         let mut here = self.disk.list().await?;
         let quarantined = self.disk.list_quarantined().await?;
-        let is_remembered = self.catalog.vouches_until(Revision::MAX).is_some();
+        let remembered_until = self.catalog.vouches_until(Revision::MAX);
         let view = self.catalog.view();
         let live = self.manifests.live(view.state.pins()).await;
         let has_read_all = live.unread == 0;
@@ -164,8 +165,12 @@ impl Repair {
         let open = view.state.open_writes()?;
         let is_open = |write: WriteId| write.0 > view.revision || open.contains(&write);
         let ended = here.iter().chain(&quarantined).copied().filter(|segment| !is_open(segment.write()));
-        let is_proof = has_read_all && is_remembered;
-        let garbage = if is_proof { self.find_garbage(&view, &live, ended.collect()).await? } else { None };
+        let is_proof = has_read_all && remembered_until.is_some();
+        let mut garbage = if is_proof { self.find_garbage(&view, &live, ended.collect()).await? } else { None };
+        let has_spared = match (&mut garbage, remembered_until) {
+            (Some(garbage), Some(until)) => self.spare_interrupted(&view, until, garbage).await,
+            _ => false,
+        };
         if garbage.as_ref().is_some_and(|garbage| !garbage.is_empty()) {
             self.catalog.save_seen().await;
         }
@@ -194,7 +199,8 @@ impl Repair {
         if is_leaving && self.hand_over(&view, &live).await? {
             self.drained.cancel();
         }
-        let is_done = garbage.is_some() && restoration.missing.is_empty() && are_unnamed_secure && is_shed;
+        let is_collected = garbage.is_some() && !has_spared;
+        let is_done = is_collected && restoration.missing.is_empty() && are_unnamed_secure && is_shed;
         Ok(if restoration.is_out_of_time { Left::Work } else { Left::waiting_if(!is_done || is_leaving) })
     }
 
@@ -290,6 +296,20 @@ impl Repair {
             }
         }
         Ok(Some(garbage))
+    }
+
+    /// Takes the segments of interrupted writes out of the garbage, if the catalog could yet forget that those failed. Tells
+    /// whether it took any.
+    async fn spare_interrupted(&self, view: &View, remembered_until: Instant, garbage: &mut BTreeSet<Segment>) -> bool {
+        let interrupted = view.state.writes.values().filter(|write| write.record.was_interrupted());
+        let interrupted = BTreeSet::from_iter(interrupted.map(|write| write.id));
+        let is_interrupted = |segment: &Segment| interrupted.contains(&segment.write());
+        if !garbage.iter().any(is_interrupted) || (self.catalog.has_margin().await && Instant::now() < remembered_until)
+        {
+            return false;
+        }
+        garbage.retain(|segment| !is_interrupted(segment));
+        true
     }
 
     /// Fetches what is absent or damaged of the segments that this node owes.

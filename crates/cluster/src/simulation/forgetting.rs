@@ -6,10 +6,14 @@ use std::time::Duration;
 use rand::SeedableRng;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::client::{NAMES, read, write};
+use super::client::{NAMES, listing, read, write};
+use super::keeping::{MINUTE, load, loaded, node, stage};
 use super::world::World;
 use super::{HEALS_WITHIN, healthy, paused_runtime};
 use crate::catalog::{FORGETS_AFTER, record};
+use crate::context::UNREACHABLE_TIMEOUT;
+use crate::placement::COPIES;
+use crate::{Change, Decision, Error};
 
 const TABLE: &str = NAMES[0];
 const WRITER: usize = 0;
@@ -87,7 +91,7 @@ fn a_name_in_doubt_is_waited_for_even_by_a_reader_that_did_not_ask_for_it_at_fir
         world.mend();
         let Ok(names) = world.serving(WRITER + 1).unwrap().manifests.names(|_| false).await else { return false };
         let began = Instant::now();
-        let is_refused = matches!(names.get(TABLE).await, Err(crate::Error::Unreachable(_)));
+        let is_refused = matches!(names.get(TABLE).await, Err(Error::Unreachable(_)));
         assert!(!is_refused || began.elapsed() >= Duration::from_secs(10), "seed {seed}: refused at once");
         is_refused
     };
@@ -162,8 +166,77 @@ async fn a_view_that_the_catalog_has_forgotten_is_no_proof_against_later_writes(
     sleep(FORGETS_AFTER).await;
     *world.catalog.lock() = remembered;
     world.harm(WRITER, |machine| machine.is_cut_from_catalog = false);
-    let (_write, staged) = super::keeping::stage(&world.serving(WRITER).unwrap(), TABLE).await;
+    let (_write, staged) = stage(&world.serving(WRITER).unwrap(), TABLE).await;
     world.nodes().into_iter().for_each(|node| world.serving(node).unwrap().repair.wake());
     sleep(Duration::from_secs(1)).await;
-    assert!(staged.iter().all(|staged| world.copies_of(&staged.segment) >= crate::placement::COPIES));
+    assert!(staged.iter().all(|staged| world.copies_of(&staged.segment) >= COPIES));
+}
+
+/// Three voters fail the write of a node that is cut off, and forget that before its swap arrives.
+#[tokio::test(start_paused = true)]
+async fn a_swap_that_outlives_the_failure_of_its_write_finds_its_files() {
+    for takes_up_a_replaced_version in [true, false] {
+        let world = loaded(5).await;
+        let writer = node(&world, 4);
+        let version = writer.manifests.lookup("table").await.unwrap().unwrap();
+        load(&node(&world, 0), "table").await;
+        let (write, staged) = UNREACHABLE_TIMEOUT.scope(10 * MINUTE, stage(&writer, "late")).await;
+        let change = if takes_up_a_replaced_version { Change::Alias(version) } else { listing(None, &staged) };
+        let remembered = world.catalog.lock().clone();
+        *world.laggards.lock() = Some(remembered.clone());
+        let faults = async {
+            sleep(Duration::from_secs(1)).await;
+            world.pause(4);
+            sleep(MINUTE).await;
+            world.cut_from_catalog(&world.nodes());
+            sleep(FORGETS_AFTER).await;
+            *world.catalog.lock() = remembered;
+            *world.laggards.lock() = None;
+            world.harm(4, |machine| (machine.is_paused, machine.is_cut_from_catalog) = (false, false));
+            sleep(Duration::from_secs(2)).await;
+            world.mend();
+        };
+        let committing = timeout(3 * MINUTE, write.commit(staged, async |_| Ok(Decision::of("late", change.clone()))));
+        let (committed, ()) = tokio::join!(biased; committing, faults);
+        assert!(world.catalog.lock().contains_key(&record::name_key("late")), "the swap lost: {committed:?}");
+        assert!(timeout(HEALS_WITHIN, healthy(&world)).await.is_ok(), "files are gone ({takes_up_a_replaced_version})");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn while_voters_lack_only_the_files_of_interrupted_writes_wait_for_them() {
+    let world = loaded(5).await;
+    let (refused, of_refused) = stage(&node(&world, 0), "refused").await;
+    let (interrupted, of_interrupted) = stage(&node(&world, 0), "interrupted").await;
+    *world.laggards.lock() = Some(world.catalog.lock().clone());
+    refused.fail("too few voters").await;
+    drop(interrupted);
+    sleep(MINUTE).await;
+    assert!(of_refused.iter().all(|staged| world.copies_of(&staged.segment) == 0));
+    assert!(of_interrupted.iter().all(|staged| world.copies_of(&staged.segment) >= COPIES));
+    *world.laggards.lock() = None;
+    sleep(Duration::from_secs(10)).await;
+    assert!(of_interrupted.iter().all(|staged| world.copies_of(&staged.segment) == 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_swap_without_an_answer_is_not_said_to_have_failed_while_the_catalog_could_forget_that() {
+    for is_margin_lost in [false, true] {
+        let world = loaded(5).await;
+        let (write, staged) = stage(&node(&world, 4), "late").await;
+        let lose_margin = || *world.laggards.lock() = Some(world.catalog.lock().clone());
+        lose_margin();
+        let faults = async {
+            sleep(Duration::from_secs(1)).await;
+            world.cut_from_catalog(&[4]);
+            *world.laggards.lock() = None;
+            sleep(Duration::from_secs(1)).await;
+            is_margin_lost.then(lose_margin);
+            sleep(Duration::from_secs(12)).await;
+            world.mend();
+        };
+        let committing = write.commit(staged.clone(), async |_| Ok(Decision::of("late", listing(None, &staged))));
+        let error = tokio::join!(biased; committing, faults).0.unwrap_err();
+        assert_eq!(matches!(error, Error::OutcomeUnknown(_)), is_margin_lost, "{error}");
+    }
 }

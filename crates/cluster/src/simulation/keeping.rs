@@ -106,7 +106,7 @@ pub async fn stage(node: &Node, name: &str) -> (Write, Vec<Staged>) {
     (write, staged)
 }
 
-async fn load(node: &Node, name: &str) -> Vec<Segment> {
+pub async fn load(node: &Node, name: &str) -> Vec<Segment> {
     let (write, staged) = stage(node, name).await;
     write.commit(staged.clone(), async |_| Ok(Decision::of(name, listing(None, &staged)))).await.unwrap();
     staged.iter().map(Staged::segment).collect()
@@ -419,4 +419,25 @@ async fn what_no_node_has_room_for_does_not_keep_the_rest_from_substitutes() {
     world.harm(rack[0], |machine| (machine.disk, machine.is_full) = (Default::default(), true));
     sleep(2 * MINUTE).await;
     assert!(small.iter().all(|segment| world.copies_of(segment) >= COPIES));
+}
+
+#[tokio::test(start_paused = true)]
+async fn health_counts_the_copies_of_what_an_open_write_has_in_use() {
+    let world = loaded(5).await;
+    let (rack, other) = rack(&world);
+    let (write, staged) = stage(&other, "temporary").await;
+    let segment = staged[0].segment;
+    write.set_in_use([segment].into());
+    let missing = async || node(&world, rack[0]).monitor.health().await.unwrap().under_replicated;
+    assert_eq!(missing().await, 0);
+    sleep(Duration::from_secs(5)).await;
+    world.harm(rack[1], |machine| drop(machine.disk.remove(&segment)));
+    assert_eq!(missing().await, 1);
+    healthy(&world).await;
+    assert!(world.copies_of(&segment) >= COPIES);
+
+    world.nodes().into_iter().for_each(|index| world.harm(index, |machine| drop(machine.disk.remove(&segment))));
+    assert_eq!(missing().await, COPIES as u64);
+    write.discard().await;
+    assert_eq!(missing().await, 0);
 }

@@ -188,7 +188,7 @@ pub struct Health {
     pub nodes: u64,
     /// How many of them answered.
     pub nodes_up: u64,
-    /// Copies of committed segments that no node which answered could vouch for.
+    /// Copies of committed segments, or of temporary tables', that no node which answered could vouch for.
     pub missing_copies: u64,
     /// How many voters the catalog lacks.
     pub missing_voters: u64,

@@ -81,6 +81,18 @@ fn voters(service: &Service, node: usize) -> Result<Vec<usize>> {
     Ok((0..addresses.len()).filter(|&node| rows.contains(&vec![Some(addresses[node].clone())])).collect())
 }
 
+/// The same from a look at which all five were heard, since one that is late to answer is not listed as a voter.
+fn five_voters(service: &Service) -> Result<Vec<usize>> {
+    let began = Instant::now();
+    loop {
+        match voters(service, 0) {
+            Ok(voters) if voters.len() == 5 => return Ok(voters),
+            other => ensure!(began.elapsed() < GIVE_UP_AFTER, "the voters stay {other:?}\n{}", service.log_tail()),
+        }
+        std::thread::sleep(Duration::from_millis(200));
+    }
+}
+
 fn peer_address(service: &Service, node: usize) -> Result<String> {
     let query = format!("SELECT address FROM whatif.nodes WHERE sql = '{}'", service.addresses()[node]);
     Ok(service.connect(node)?.execute(&query)?.scalar().context("no such node")?.to_owned())
@@ -186,11 +198,14 @@ fn a_paused_node_never_answers_from_a_capture_that_was_replaced_or_dropped() -> 
 #[test]
 fn a_scenario_is_refused_while_all_copies_of_a_shard_are_away() -> Result<()> {
     let mut service = start(WHATIF, NODES)?;
-    let away: Vec<_> = (0..NODES).filter(|node| !voters(&service, 0).unwrap().contains(node)).collect();
+    let staying = five_voters(&service)?;
+    let away: Vec<_> = (0..NODES).filter(|node| !staying.contains(node)).collect();
     away.iter().try_for_each(|&node| service.kill(node))?;
-    let refusal = service.connect(0)?.run(&scenario("total", 1))?.unwrap_err();
+    let refusal = service.connect(staying[0])?.run(&scenario("total", 1))?.unwrap_err();
     assert_eq!(refusal.code, "WI002", "{refusal:?}");
     away.iter().try_for_each(|&node| service.restart(node))?;
+    // A shard's copies are away until one of its nodes has started, which may be long after the first of all has.
+    away.iter().try_for_each(|&node| service.connect(node).map(drop))?;
     assert_eq!(factors(&service, away, "total")?, [Some(1)]);
     Ok(())
 }
@@ -509,6 +524,18 @@ fn a_node_retires_beside_temporary_tables_and_stays_away_at_its_next_start() -> 
     service.restart(3)?;
     assert!(service.wait_for_exit(3)?.success());
     await_answer(&service, 0, "SELECT count(*) FROM whatif.nodes", "3")
+}
+
+#[test]
+fn health_misses_the_files_of_a_temporary_table_for_as_long_as_it_has_them() -> Result<()> {
+    let service = Service::start(WHATIF, 1)?;
+    let mut session = service.connect(0)?;
+    session.execute("CREATE TEMP TABLE list AS SELECT 1 AS id")?;
+    await_health(&service, 0)?;
+    fs::read_dir(service.data(0).join("store/segments"))?.try_for_each(|file| fs::remove_file(file?.path()))?;
+    assert_ne!(session.execute("SELECT under_replicated FROM whatif.health")?.scalar(), Some("0"));
+    session.execute("TRUNCATE list")?;
+    await_health(&service, 0)
 }
 
 #[test]
