@@ -41,7 +41,8 @@ was a removal, found no table yet, or lost its node. The load now goes on until 
 and still fails if no pin is ever read. Removals are now noted before the names are read, and never forgotten, so one is judged a look
 later; what was garbage when it went cannot be named afterwards, so no verdict is false. And where a commit has changed the damaged name,
 the run keeps that catalog: had a node built on the damage, the history's check would miss the acknowledged append. As before, removals
-within ten seconds of a fault are not judged, nor are those of a segment that loses its name before the next look.
+within ten seconds of a fault are not judged, nor are those of a segment that loses its name before the next look. Two
+processes drew the same faults at the same instants in all of the first 100 seeds.
 
 **Twice the test was wrong.** It subtracted a reader's holding time from reads that had held nothing, and panicked.
 And its last reads could go to a node that finished retiring at that moment (about 1 run in 700); it now first waits

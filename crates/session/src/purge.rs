@@ -9,7 +9,7 @@ use std::sync::Arc;
 use algebra::Distribution;
 use capture::build;
 use exact::{Code, Error, Expr, Function, Result, Value};
-use language::Name;
+use language::{Name, is_temporary};
 use load::Loader;
 use statement::{Call, Scope};
 use tables::{Entry, Kind, Transaction, from_cluster};
@@ -49,6 +49,10 @@ pub(crate) async fn purge(call: &Call, loader: &Loader, scope: &Scope, names: &[
                 Ok(()) => {}
             }
         }
+    }
+    if names.iter().any(|name| is_temporary(&name.text)) && call.transaction.temporary.has_unused_files() {
+        let error = Error::new(Code::PURGED_IN_PART, "this session's temporary files may still hold deleted rows");
+        first_failure.get_or_insert(error.with_hint("DISCARD TEMP removes them, with all of its temporary tables."));
     }
     first_failure.map_or(Ok(Outcome::Done("PURGE TABLE".into())), Err)
 }

@@ -6,7 +6,7 @@
 //!
 //! A node that is out of touch for a whole lease cannot be told from a dead one, so then the session has to end.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 
@@ -37,6 +37,14 @@ struct Charged {
     write: Write,
     /// All that has been staged under it, whether or not a table still has it.
     bytes: u64,
+    /// What the tables had of that at the last look.
+    used_bytes: u64,
+}
+
+impl Charged {
+    fn has_unused_files(&self) -> bool {
+        self.used_bytes < self.bytes
+    }
 }
 
 /// What the temporary files of all of one user's sessions on this node take.
@@ -81,21 +89,25 @@ impl Temporary {
         self.writes.lock().iter().any(|charged| charged.write.is_lost())
     }
 
+    /// After a commit: whether the disks keep a file that no table has, because a table has another of the same write.
+    pub fn has_unused_files(&self) -> bool {
+        self.writes.lock().iter().any(Charged::has_unused_files)
+    }
+
     /// The write for a transaction that has staged no temporary file yet.
     pub(crate) async fn next_write(&self, cluster: &Cluster, table: &str, user: &str) -> Result<WriteId> {
-        let used_bytes = self.end_unused_writes().await;
+        self.end_unused_writes().await;
         {
             let writes = self.writes.lock();
-            if let Some(Charged { write, bytes }) = writes.last() {
-                let has_unused_files = used_bytes.get(&write.id()).is_some_and(|used| used < bytes);
-                if writes.len() >= if has_unused_files { WRITES_MAX } else { WRITES_MAX / 2 } {
-                    return Ok(write.id());
-                }
+            if let Some(last) = writes.last()
+                && writes.len() >= if last.has_unused_files() { WRITES_MAX } else { WRITES_MAX / 2 }
+            {
+                return Ok(last.write.id());
             }
         }
         let write = begin(cluster, Kind::Table, table, user).await?;
         let id = write.id();
-        self.writes.lock().push(Charged { write, bytes: 0 });
+        self.writes.lock().push(Charged { write, bytes: 0, used_bytes: 0 });
         Ok(id)
     }
 
@@ -110,23 +122,22 @@ impl Temporary {
         self.end_unused_writes().await;
     }
 
-    /// Only while no transaction has temporary files of its own. Gives what the tables have of each write that is left.
-    async fn end_unused_writes(&self) -> BTreeMap<WriteId, u64> {
-        let mut used = BTreeMap::<WriteId, BTreeSet<Segment>>::new();
-        let mut used_bytes = BTreeMap::new();
+    /// Only while no transaction has temporary files of its own.
+    async fn end_unused_writes(&self) {
+        let mut used = BTreeMap::<WriteId, Vec<Segment>>::new();
         for relation in self.entries.lock().values().flat_map(|entry| &entry.relations) {
             for file in relation.files() {
-                used.entry(file.segment.write()).or_default().insert(file.segment);
-                *used_bytes.entry(file.segment.write()).or_default() += file.segment.bytes();
+                used.entry(file.segment.write()).or_default().push(file.segment);
             }
         }
-        for Charged { write, .. } in self.writes.lock().iter() {
-            write.set_in_use(used.remove(&write.id()).unwrap_or_default());
-        }
-        let is_unused = |charged: &mut Charged| !used_bytes.contains_key(&charged.write.id());
+        let is_unused = |charged: &mut Charged| {
+            let Some(segments) = used.remove(&charged.write.id()) else { return true };
+            charged.used_bytes = segments.iter().map(Segment::bytes).sum();
+            charged.write.set_in_use(segments.into_iter().collect());
+            false
+        };
         let unused: Vec<_> = self.writes.lock().extract_if(.., is_unused).map(|charged| self.refund(charged)).collect();
         join_all(unused.into_iter().map(Write::discard)).await;
-        used_bytes
     }
 
     fn refund(&self, charged: Charged) -> Write {

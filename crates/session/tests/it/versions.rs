@@ -178,6 +178,18 @@ async fn a_purge_that_is_done_in_part_says_so_and_shows_what_is_left() {
 }
 
 #[tokio::test]
+async fn a_purge_of_a_temporary_table_succeeds_only_if_its_older_files_go() {
+    let node = Node::start().await;
+    let mut client = node.client();
+    let make = "CREATE TEMP TABLE t AS SELECT 1 AS id, n FROM generate_series(1, 2) n";
+    for statement in [make, "DELETE FROM t WHERE n = 1", "PURGE TABLE t", "DROP TABLE t"] {
+        client.run(statement).await;
+    }
+    client.run(&format!("BEGIN; {make}; DELETE FROM t WHERE n = 1; COMMIT")).await;
+    assert_eq!(client.code("PURGE TABLE t").await, "WI004");
+}
+
+#[tokio::test]
 async fn neither_a_bound_nor_a_failure_keeps_a_value_that_was_erased() {
     const PHONE: i64 = 447700900123;
     let node = Node::start().await;
