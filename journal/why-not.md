@@ -93,3 +93,6 @@ their pass and their segments, and it adds 1.6 and 1.9 times (`capture.md`).
 `whatif-bench why-not --seed 0 --cases 2000`, on 018d05b before it was rebased, asked 24,069 questions, 17,298 of them under a
 scenario, and every set of explanations was that of brute force on PostgreSQL. Another 380 were not judged, because the
 scenario or the query itself fails or is too slow there. A case has at most six operators that are not pinned.
+
+Seed 7200017 fails through a mistake of PostgreSQL 15's. Over `r1.k = r2.id … GROUP BY ROLLUP (r1.k, r2.id, r2.j)`, it takes the two columns for equal above the
+groups too, and sorts by `r1.k` where the query says `r2.id`. So its rows are out of order. With the sort in an outer query, it gives ours.

@@ -1,18 +1,19 @@
-# An explanation may not hold in PostgreSQL where a sorted subquery is joined under an alias that hides it
+# An explanation may not hold in PostgreSQL where tied rows of a sorted subquery are joined to several partners
 
 State: open
 Class: wrong
 
-**How it showed.** A window read `(sorted JOIN shops ON …) j`, where `j` has two columns of one name. We explained a row that PostgreSQL numbers otherwise. It showed too
-where a window reads a subquery that joins a `UNION ALL`: only a sorted one's order is written out inside the subquery.
+**How it showed.** `row_number() OVER ()` read a subquery that is sorted by a column which it does not give, has two equal rows, and is joined to two
+shops. We number the pairs shop by shop, and relaxed SQL numbers them row by row.
 
-**Cause.** Relaxed SQL has to name the columns of `j` by their places, which a number inside it would shift. So it numbers the rows of
-`j` (`language/src/bind/items.rs`), and PostgreSQL's join may have lost their order by then. From reading, the same holds where the alias has a list of
-columns, and where rows that the inherited order leaves tied are joined to several partners. And a window whose frame goes by peers, as `last_value`'s
-does, is sorted by a second window, which PostgreSQL may not compute just before it if a third has the same leading keys.
+**Cause.** Relaxed SQL names the subquery's hidden keys by numbering its rows (`language/src/relaxable/numbering.rs`), which also parts those that the keys leave tied.
+From reading, an order is also left open in three other places. Two windows may take alike rows in different orders where `FROM` cannot be numbered
+(`numbering_rows_spoils_relaxed_sql`). A subquery that joins ordered rows sorts a row's partners by all its columns, and we by those that the outer window reads.
+And a window whose frame goes by peers, as `last_value`'s does, is sorted by a second window, which PostgreSQL may not compute just before it if a third has the same leading keys.
 
-**Fix.** None yet. Numbering the whole join was tried, and holds only if PostgreSQL streams the sorted side. The number's place among the
-columns of `j` is not known where the list is written, since the alias has hidden its items by then.
+**Fix.** None yet. Numbering inside the join was tried, and mends only `relaxed_sql_numbers_a_whole_join`. No rank can be had from outside the subquery, since neighbouring rows
+that look alike may or may not differ in a hidden key. Two ways are left, and neither has been tried. Relaxed SQL could make the subquery give its keys, also through `WITH`, `DISTINCT` and set operations.
+Or our own plan could number the ordered side before the join (`expose_order` in `language/src/build/inherit.rs`), which sorts it on one node and puts the stored captures of such queries in doubt.
 
 **Test.** `bugs/open/wrong/relaxed_sql_numbers_rows_too_coarsely.py`.
 

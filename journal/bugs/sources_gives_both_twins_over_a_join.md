@@ -13,4 +13,4 @@ a test of `row_number()`, and rows that differ only in columns which the query d
 
 **Test.** `crates/whatif/tests/golden/sources_tell_twins_apart.slt`.
 
-**Cost.** For such a query, `sources()` sorts the traced table by all its columns, once for each time that it reads it.
+**Cost.** For such a query, if there are twins, `sources()` sorts the traced table by all its columns, once for each time that it reads it.

@@ -13,6 +13,9 @@
 //! ```sql
 //! SELECT (SELECT count(*) FROM attributes a WHERE a.key = n.key AND a.value::integer > 0) FROM numeric_keys n
 //! ```
+//!
+//! A conjunct that reads no column, such as an `EXISTS` without correlation, is a *one-time test*: PostgreSQL makes it
+//! before it reads any row. So its subquery is asked for whenever the tests before it pass, rows or no rows.
 
 use exact::{Aggregate, Column, Expr, Function, OrderedSet, Result, Type, Value, WindowFunction};
 
@@ -21,45 +24,140 @@ use crate::{Fresh, JoinKind, Plan, prune};
 /// A gate is a copy of the outer rows, with the gates of earlier subqueries, so their size can double with each.
 const GATE_OPERATORS_MAX: usize = 400;
 
+/// A conjunct that reads one subquery and nothing else.
+#[derive(Clone, Copy)]
+struct OneTimeTest<'p> {
+    /// The subquery's.
+    join: &'p Plan,
+    /// What is asked of its value, unless the join itself drops the rows.
+    conditions: &'p [Expr],
+}
+
+impl<'p> OneTimeTest<'p> {
+    fn at(node: &'p Plan) -> Option<OneTimeTest<'p>> {
+        let (join, conditions) = match node {
+            Plan::Join { kind: JoinKind::Semi | JoinKind::Anti, .. } => (node, &[][..]),
+            Plan::Filter { input, conditions } if is_joined_to_a_total(input) => (&**input, &conditions[..]),
+            _ => return None,
+        };
+        let Plan::Join { right, on, .. } = join else { return None };
+        let own = right.columns();
+        let reads_only_own = |condition: &Expr| condition.columns().iter().all(|read| own.contains(read));
+        let is_test = !own.is_empty() && on.iter().chain(conditions).all(reads_only_own);
+        is_test.then_some(OneTimeTest { join, conditions })
+    }
+}
+
+fn is_joined_to_a_total(plan: &Plan) -> bool {
+    matches!(plan, Plan::Join { kind: JoinKind::Inner | JoinKind::Left, right, .. }
+        if matches!(&**right, Plan::Aggregate { keys, .. } if keys.is_empty()))
+}
+
+fn gives_groups(plan: &Plan) -> bool {
+    match plan {
+        Plan::Keep { input, .. } | Plan::Extend { input, .. } | Plan::Filter { input, .. } => gives_groups(input),
+        Plan::Union { inputs, .. } => inputs.iter().any(gives_groups),
+        _ => matches!(plan, Plan::Aggregate { .. }),
+    }
+}
+
+/// Whether the right side of such a join stands for a subquery.
+fn is_subquery(kind: JoinKind, right: &Plan) -> bool {
+    kind.is_existence_test() || (kind != JoinKind::Full && matches!(right, Plan::Aggregate { .. }))
+}
+
 impl Plan {
-    /// Whether, as it was bound, it has a subquery that can fail on its own rows.
+    /// Whether, as it was bound, it has a subquery that can fail on its own rows, and that may not be asked for.
     pub fn has_failing_subquery(&self) -> bool {
-        self.contains(&|node| node.failing_subquery().is_some())
+        let first = self.one_time_tests().pop();
+        let is_first = |node: &Plan| first.is_some_and(|first| std::ptr::eq(first.join, node));
+        self.contains(&|node| node.failing_subquery().is_some() && !is_first(node))
     }
 
     /// The same rows, with a gate in each such subquery.
     pub fn gated(self) -> Result<Plan> {
         let mut fresh = Fresh::after([&self]);
+        // Each is known again by its subquery's columns.
+        let known = |test: OneTimeTest| (test.join.inputs()[1].columns(), test.conditions.to_vec());
+        let mut tests: Vec<_> = self.one_time_tests().into_iter().map(known).collect();
+        // It has a row if the one-time tests so far pass.
+        let mut passed = Plan::unit();
         self.rewrite(&mut |mut node| {
             if let Plan::Limit { count: Expr::Literal(Value::Int(0), _), .. } = node {
                 return Ok(Plan::Values { columns: node.columns(), rows: vec![] });
             }
+            let test = tests.pop_if(|(own, _)| matches!(&node, Plan::Join { right, .. } if right.columns() == *own));
             let fails_in_join = node.failing_subquery();
             if let (Some(fails_in_join), Plan::Join { left, right, on, .. }) = (fails_in_join, &mut node) {
                 let rows = fresh.column(Type::Int8);
-                let counted = left.as_ref().clone().aggregate(vec![], vec![(rows, Aggregate::count_rows())]);
+                let asking = if test.is_some() { &passed } else { &**left };
+                let counted = asking.clone().aggregate(vec![], vec![(rows, Aggregate::count_rows())]);
                 let is_none = Expr::call(Function::Equal, vec![rows.into(), Expr::integer(0)])?;
                 let if_unasked = prune(counted.filter(vec![is_none]).keep(vec![]));
                 if if_unasked.may_be_a_gate() {
                     right.walk_mut(&mut guard_failing_conditions);
-                    let columns = left.columns();
+                    let columns = asking.columns();
                     let steady = on.iter().filter(|condition| is_steady(condition, &columns)).cloned();
                     let (guards, matches) =
                         steady.partition(|it| it.columns().iter().all(|read| columns.contains(read)));
-                    let outer = left.as_ref().clone().filter(guards);
+                    let outer = asking.clone().filter(guards);
                     Sieve { outer: &outer, fresh: &mut fresh }.put_into(right, matches, fails_in_join);
                     right.put_gates(fails_in_join, &Expr::can_fail, &mut || Ok(if_unasked.renumbered(&mut fresh)))?;
                 }
+            }
+            if let (Some((_, conditions)), Plan::Join { kind, right, on, .. }) = (test, &node) {
+                passed = passed.take().join(*kind, right.as_ref().clone(), on.clone()).filter(conditions);
             }
             Ok(node)
         })
     }
 
+    /// The plan without its gates, which decide only whether it fails.
+    pub fn without_gates(mut self) -> Plan {
+        self.walk_mut(&mut |node| {
+            while let Plan::Join { kind: JoinKind::Anti, left, right, on } = node
+                && on.is_empty()
+                && right.columns().is_empty()
+                && gives_groups(right)
+            {
+                *node = left.take();
+            }
+        });
+        self
+    }
+
+    /// The one-time tests of the outermost query that has any, if that query is sure to be run. The last comes first.
+    fn one_time_tests(&self) -> Vec<OneTimeTest<'_>> {
+        let (mut tests, mut node) = (Vec::new(), self);
+        loop {
+            if let Some(test) = OneTimeTest::at(node) {
+                tests.push(test);
+                node = test.join.inputs()[0];
+                continue;
+            }
+            node = match node {
+                Plan::Filter { conditions, .. } if conditions.iter().any(|it| it.columns().is_empty()) => return vec![],
+                Plan::Filter { input, .. } => input,
+                Plan::Join { kind, left, right, .. } if is_subquery(*kind, right) => left,
+                // In `HAVING`, PostgreSQL may make the test for each group.
+                _ if !tests.is_empty() => return if gives_groups(node) { vec![] } else { tests },
+                Plan::Limit { input, count, .. } if matches!(count.literal(), Some(Value::Null | Value::Int(1..))) => {
+                    input
+                }
+                Plan::Keep { .. }
+                | Plan::Extend { .. }
+                | Plan::Sort { .. }
+                | Plan::Aggregate { .. }
+                | Plan::Window { .. } => node.inputs()[0],
+                _ => return tests,
+            };
+        }
+    }
+
     /// If it joins a subquery that can fail: whether it can in the join's own conditions.
     fn failing_subquery(&self) -> Option<bool> {
         let Plan::Join { kind, right, on, .. } = self else { return None };
-        let is_scalar = *kind != JoinKind::Full && matches!(**right, Plan::Aggregate { .. });
-        if !is_scalar && !kind.is_existence_test() {
+        if !is_subquery(*kind, right) {
             return None;
         }
         let own = right.columns();

@@ -93,6 +93,10 @@ fn is_stored_form(capture: &Capture, bound: &Plan) -> bool {
     };
     capture.plan == *bound || {
         let stored = plain(capture.plan.clone());
-        stored == plain(bound.clone()) || bound.clone().gated().is_ok_and(|gated| stored == plain(gated))
+        // Where a version puts its gates changes no row. Version 0.2 had none, and may fail for lack of them.
+        let ungated = |plan: &Plan| plain(plan.clone().without_gates());
+        stored == plain(bound.clone())
+            || bound.clone().gated().is_ok_and(|gated| stored == plain(gated))
+            || (!capture.is_of_version_0_2() && ungated(&capture.plan) == ungated(bound))
     }
 }

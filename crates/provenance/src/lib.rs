@@ -56,7 +56,7 @@ pub use flaws::deletes_from;
 pub use footprint::Footprint;
 pub use gates::gated;
 pub use levels::{Draft, Polynomials, Size, Subject};
-pub use lineage::lineage;
+pub use lineage::{lineage, test_for_twins};
 pub use route::{Declined, Route, Strategy};
 pub use sink::{CostContext, TermQuery, TermSink};
 pub use specialise::Specialised;

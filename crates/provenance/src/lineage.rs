@@ -19,14 +19,19 @@ use crate::twins::Twins;
 /// The rows of `table` that fed the plan's, each as often as the table has it. The result is optimised.
 ///
 /// The plan has been bound for tracing. `edited` turns a plan over the stored tables into one over the tables that are meant.
-pub fn lineage(plan: &Plan, table: &Table, edited: impl Fn(Plan) -> Plan, sources: &Sources) -> Result<Plan> {
+/// It `may_have_twins` unless [`test_for_twins`] has found none.
+pub fn lineage(
+    plan: &Plan,
+    table: &Table,
+    may_have_twins: bool,
+    edited: impl Fn(Plan) -> Plan,
+    sources: &Sources,
+) -> Result<Plan> {
     let source = Source::Named(table.name.clone());
     let mut fresh = Fresh::after([plan]);
     let mut row: Vec<_> = table.columns.iter().map(|column| fresh.column(column.ty)).collect();
     let mut tracer = Tracer { source: &source, row: &row, fresh };
-    if plan.contains(&|node| matches!(node, Plan::Limit { .. }))
-        && let Some(rows) = tracer.carried(plan)
-    {
+    if let Some(rows) = tracer.carried_through_a_limit(plan) {
         return algebra::optimize(edited(rows.keep(row)), sources);
     }
     let mut fresh = tracer.fresh;
@@ -70,8 +75,23 @@ pub fn lineage(plan: &Plan, table: &Table, edited: impl Fn(Plan) -> Plan, source
         false => Plan::Union { inputs, columns: fed.clone() },
     };
     let rows = rows.filter(vec![Expr::any(narrowing)]).join(JoinKind::Semi, traced, same(&own, &fed));
-    let rows = Twins { table, fresh: &mut fresh }.numbered(rows.keep(own[..table.columns.len()].to_vec()))?;
+    let rows =
+        Twins { table, fresh: &mut fresh }.numbered(rows.keep(own[..table.columns.len()].to_vec()), may_have_twins)?;
     algebra::optimize(edited(rows), sources)
+}
+
+/// If [`lineage`] would number the table's twins, which takes a sort for each scan: a plan that has a row if there are any.
+pub fn test_for_twins(plan: &Plan, table: &Table) -> Result<Option<Plan>> {
+    let source = Source::Named(table.name.clone());
+    let mut fresh = Fresh::after([plan]);
+    let row: Vec<_> = table.columns.iter().map(|column| fresh.column(column.ty)).collect();
+    let mut tracer = Tracer { source: &source, row: &row, fresh };
+    if tracer.carried_through_a_limit(plan).is_some() {
+        return Ok(None);
+    }
+    let mut twins = Twins { table, fresh: &mut tracer.fresh };
+    let told_apart = twins.told_apart(plan.clone())?;
+    twins.are_read_in(&told_apart).then(|| twins.any()).transpose()
 }
 
 /// A filter with those conditions of the plan that come straight after the scan of `row`, and cannot fail.
@@ -105,6 +125,10 @@ struct Tracer<'a> {
 }
 
 impl Tracer<'_> {
+    fn carried_through_a_limit(&mut self, plan: &Plan) -> Option<Plan> {
+        plan.contains(&|node| matches!(node, Plan::Limit { .. })).then(|| self.carried(plan))?
+    }
+
     /// The plan with the table's row beside each of its own, if each comes from just one. A limit is then seen to take one
     /// of two rows that are alike, without the cost of numbering them.
     fn carried(&mut self, plan: &Plan) -> Option<Plan> {

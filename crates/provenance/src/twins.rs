@@ -6,7 +6,7 @@
 //! the rows that its input comes from, so that it takes the same ones each time that it is computed.
 
 use algebra::{Fresh, JoinKind, Plan, SortKey, Source, Window};
-use exact::{Column, Expr, Function, Result, Type, WindowCall, WindowFunction};
+use exact::{Aggregate, Column, Expr, Function, Result, Type, WindowCall, WindowFunction};
 use itertools::Itertools;
 use language::Table;
 
@@ -52,8 +52,20 @@ impl Twins<'_> {
         plan.contains(&|node| self.number_in(node).is_some())
     }
 
+    /// A plan that has a row if two rows of the table may be equal. It need not compare all their columns for that.
+    pub fn any(&mut self) -> Result<Plan> {
+        let compared = self.table.columns.iter().enumerate().filter(|(_, column)| !column.ty.has_synonyms());
+        let columns: Vec<_> = compared.map(|(position, column)| (position, self.fresh.column(column.ty))).collect();
+        let keys = columns.iter().map(|(_, column)| *column).collect();
+        let alike = self.fresh.column(Type::Int8);
+        let rows = Plan::Scan { source: Source::Named(self.table.name.clone()), columns };
+        let are_several = Expr::call(Function::Greater, vec![alike.into(), Expr::integer(1)])?;
+        let groups = rows.aggregate(keys, vec![(alike, Aggregate::count_rows())]).filter(vec![are_several]);
+        Ok(groups.keep(vec![alike]))
+    }
+
     /// The plan over the table as it is, with each twin number that a scan reads computed.
-    pub fn numbered(&mut self, plan: Plan) -> Result<Plan> {
+    pub fn numbered(&mut self, plan: Plan, may_have_twins: bool) -> Result<Plan> {
         plan.rewrite(&mut |node| {
             let (Some(number), Plan::Scan { source, columns }) = (self.number_in(&node), &node) else {
                 return Ok(node);
@@ -64,6 +76,9 @@ impl Twins<'_> {
             };
             let row: Vec<_> = self.table.columns.iter().enumerate().map(own).collect();
             let mut rows = Plan::Scan { source: source.clone(), columns: row.clone() };
+            if !may_have_twins {
+                return Ok(rows.extend(number, Expr::integer(1).cast(Type::Int8)?).keep(node.columns()));
+            }
             let mut window = Window::default();
             for (_, column) in row {
                 window.partition.push(self.sortable(&mut rows, column)?);

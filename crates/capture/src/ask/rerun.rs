@@ -1,9 +1,9 @@
 //! Answering from the tables that a capture pinned: scenarios that it does not declare, and `sources()`.
 
 use algebra::Plan;
-use dataflow::{Inputs, statistics};
+use dataflow::{Executor, Inputs, statistics};
 use exact::{Code, Error, Expr, Result};
-use futures::FutureExt;
+use futures::{FutureExt, TryStreamExt};
 use statement::{Call, MissingLine};
 
 use super::question::Asked;
@@ -36,7 +36,7 @@ pub(super) async fn begin(call: &Call, asked: &Asked<'_>, undeclared: &Error, ha
 }
 
 /// An optimised plan for what is asked, and the tables that it reads.
-pub(super) async fn plan(asked: &Asked<'_>, is_gated: bool) -> Result<(Plan, Inputs)> {
+pub(super) async fn plan(call: &Call, asked: &Asked<'_>, is_gated: bool) -> Result<(Plan, Inputs)> {
     let Asked { capture, database, .. } = asked;
     capture.review().check_rerun()?;
     let Some((table, condition)) = &asked.traced else {
@@ -56,8 +56,16 @@ pub(super) async fn plan(asked: &Asked<'_>, is_gated: bool) -> Result<(Plan, Inp
     condition.replace(&mut |part| {
         if let Expr::Column(field) = part { Some(columns[field.id as usize].into()) } else { None }
     });
-    let plan =
-        provenance::lineage(&query.filter(vec![condition]), table, |plan| database.edited(plan), &statistics(&inputs))?;
+    let (query, sizes) = (query.filter(vec![condition]), statistics(&inputs));
+    let may_have_twins = match provenance::test_for_twins(&query, table)? {
+        Some(test) => {
+            let test = algebra::optimize(database.edited(test), &sizes)?;
+            let twins = call.dataflow.run_or_gather(test, inputs.clone(), Executor::Tables).await?.batches;
+            twins.try_any(async |batch| batch.rows > 0).await?
+        }
+        None => false,
+    };
+    let plan = provenance::lineage(&query, table, may_have_twins, |plan| database.edited(plan), &sizes)?;
     Ok((plan, inputs))
 }
 

@@ -219,7 +219,7 @@ impl BoundSelect<'_> {
         for (asked, verdict) in self.asked.iter().zip(verdicts) {
             let (plan, inputs) = if let Verdict::Rerun(reason) = verdict {
                 methods.push(Method::Rerun(reason.clone()));
-                rerun::plan(asked, self.is_gated).boxed().await?
+                rerun::plan(self.call, asked, self.is_gated).boxed().await?
             } else {
                 let valuation = verdict.valuation().expect("it is no rerun");
                 let (mut route, declined) = self.route(asked, valuation, most_aggressive)?;

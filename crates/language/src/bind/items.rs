@@ -2,11 +2,12 @@
 //! columns that share one. Either changes what a `*` stands for, so it is done only where each can be written out.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use exact::Expr;
 use sqlparser::ast::{self, JoinOperator, TableFactor, TableWithJoins};
 
-use super::naming::{item_name, star_position};
+use super::naming::{item_position, star_position};
 use super::scope::Scope;
 use crate::relaxable::Notes;
 use crate::syntax::start;
@@ -16,6 +17,8 @@ pub(super) struct Items<'a> {
     scope: &'a Scope,
     /// Where each one's name is, if it has one. The rows come in the order of the first. None, if nothing can be added.
     names: Vec<Option<u32>>,
+    /// Where each alias is that names its columns by place, with the places in `names` of the items that it hides.
+    aliases: Vec<(u32, Range<usize>)>,
     /// The places in `names` of those that are to be numbered.
     numbered: BTreeSet<usize>,
     is_renamed: bool,
@@ -23,10 +26,15 @@ pub(super) struct Items<'a> {
 
 impl<'a> Items<'a> {
     pub fn of(select: &ast::Select, scope: &'a Scope, notes: &Notes) -> Items<'a> {
-        let mut items = Items { scope, names: Vec::new(), numbered: BTreeSet::new(), is_renamed: false };
+        let mut items =
+            Items { scope, names: Vec::new(), aliases: Vec::new(), numbered: BTreeSet::new(), is_renamed: false };
         let is_named = |at: u32| notes.stars.iter().any(|(star, _)| *star == at);
         if select.projection.iter().filter_map(star_position).all(is_named) {
             select.from.iter().for_each(|item| items.add(item));
+        }
+        // A table that is numbered loses its schema.
+        for name in &mut items.names {
+            name.take_if(|at| notes.namesakes.contains(at) || scope.has_namesake(*at));
         }
         items
     }
@@ -40,20 +48,22 @@ impl<'a> Items<'a> {
         }
         for source in sources {
             match source {
-                TableFactor::NestedJoin { table_with_joins, alias } if !self.names_by_place(alias.as_ref()) => {
+                TableFactor::NestedJoin { table_with_joins, alias } => {
+                    let first = self.names.len();
                     self.add(table_with_joins);
+                    if let Some(alias) = alias.as_ref().filter(|alias| self.names_by_place(alias)) {
+                        self.aliases.push((start(alias.name.span), first..self.names.len()));
+                    }
                 }
-                _ => self.names.push(item_name(source).map(|name| start(name.span))),
+                _ => self.names.push(item_position(source)),
             }
         }
     }
 
     /// Whether an alias names its columns by their places, which a further column among them would shift.
-    fn names_by_place(&self, alias: Option<&ast::TableAlias>) -> bool {
-        alias.is_some_and(|alias| {
-            let mut own = self.scope.relations.iter().filter(|it| it.name.position == start(alias.name.span));
-            !alias.columns.is_empty() || own.any(|relation| relation.distinct_names().is_some())
-        })
+    fn names_by_place(&self, alias: &ast::TableAlias) -> bool {
+        let mut own = self.scope.relations.iter().filter(|it| it.name.position == start(alias.name.span));
+        !alias.columns.is_empty() || own.any(|relation| relation.distinct_names().is_some())
     }
 
     /// The column that numbers the rows of the item whose order the `SELECT` inherits.
@@ -85,9 +95,11 @@ impl<'a> Items<'a> {
         }
         notes.starless.push(at);
         notes.numbered.extend(self.numbered.iter().filter_map(|place| Some((self.names[*place]?, number_of(*place)))));
+        for (alias, hidden) in self.aliases {
+            let numbers: Vec<_> = self.numbered.range(hidden).copied().map(number_of).collect();
+            notes.leading_numbers.extend((!numbers.is_empty()).then_some((alias, numbers)));
+        }
         let relations = self.scope.relations.iter();
-        let numbered = relations.clone().filter(|it| notes.numbered.iter().any(|(at, _)| *at == it.name.position));
-        notes.numbered_names.extend(numbered.map(|it| it.name.text.clone()));
         notes.column_aliases.extend(relations.filter_map(|it| Some((it.name.position, it.distinct_names()?))));
     }
 }

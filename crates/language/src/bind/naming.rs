@@ -90,6 +90,14 @@ pub(crate) fn item_name(item: &ast::TableFactor) -> Option<&ast::Ident> {
     }
 }
 
+/// Where the name of an item of `FROM` is, as its relation has it.
+pub(crate) fn item_position(item: &ast::TableFactor) -> Option<u32> {
+    match item {
+        ast::TableFactor::Table { name, alias: None, args: None, .. } => Some(Name::of_relation(name).position),
+        _ => item_name(item).map(|name| start(name.span)),
+    }
+}
+
 /// The position of a query's `LIMIT`, `FETCH` or `OFFSET`, if it has one.
 pub(crate) fn limit_position(query: &ast::Query) -> Option<u32> {
     let (limit, offset) = match &query.limit_clause {

@@ -69,6 +69,11 @@ impl<'q> OrderAndLimit<'q> {
         }
     }
 
+    /// Whether a query further out may take these rows in the order in which they are listed.
+    pub fn hands_on_list(&self, rows: &Plan) -> bool {
+        self.is_empty() && self.consumer == Consumer::Query && is_listed(rows) && !is_sorted(rows)
+    }
+
     /// Its items, as an order of the columns at the `places` that they name.
     fn items(&self, columns: &[Column], places: &[usize]) -> Vec<OrderItem> {
         self.order.iter().zip(places).map(|(item, place)| directed(columns[*place].into(), item)).collect()

@@ -38,8 +38,12 @@ pub(super) struct BoundSelect<'a> {
     pub scope: &'a Scope,
     /// The keys by which windows take rows in the order that those inherit.
     pub inherited: &'a BTreeSet<Column>,
+    /// The output columns of the subqueries that PostgreSQL pulls up.
+    pub pullable: &'a BTreeSet<Column>,
     /// Whether it has to be sorted in that order: for a `DISTINCT ON`, or since a join may lose it.
     pub picks_inherited: bool,
+    /// Whether it has to be if a query further out turns out to inherit an order.
+    pub may_pick_inherited: bool,
     /// Its number of columns.
     pub width: usize,
 }
@@ -129,8 +133,8 @@ impl Peers {
     }
 
     /// Notes, for each call whose result depends on the order of peers, as much of that order as can be written. Tells
-    /// whether that relies on the order in which the rows of `FROM` come.
-    pub fn spell_out(mut self, bound: BoundSelect, notes: &mut Notes) -> bool {
+    /// whether that relies on the order in which the rows of `FROM` come. What only an outer query may need goes to `spare`.
+    pub fn spell_out(mut self, bound: BoundSelect, notes: &mut Notes, spare: &mut Notes) -> bool {
         let BoundSelect { select, plan, scope, inherited, .. } = bound;
         let mut items = Items::of(select, scope, notes);
         let calls = std::mem::take(&mut self.calls);
@@ -169,17 +173,18 @@ impl Peers {
             call.over.is_some() && window.tie_breakers.iter().any(|key| results.contains(&key.column))
         });
         for call in &mut notes.tie_breakers[own..] {
-            if has_several && call.over.is_some() {
+            if has_several && call.over.is_some() && (self.is_grouped || !may_rely_on_a_guard(&bound)) {
                 call.keys.extend(self.identity(scope, &mut items).into_iter().map(ascending));
             }
             call.keys = std::mem::take(&mut call.keys).into_iter().unique().collect();
         }
         notes.tie_breakers.retain(|call| !call.keys.is_empty());
         let at = start(select.select_token.0.span);
-        if bound.picks_inherited
+        let notes = if bound.may_pick_inherited { spare } else { notes };
+        if (bound.picks_inherited || bound.may_pick_inherited)
             && let Some(number) = items.number_leading()
         {
-            relies_on_order = true;
+            relies_on_order |= bound.picks_inherited;
             notes.numbered_picks.push((at, number));
             notes.unordered_picks.push((at, bound.width));
         }
@@ -203,6 +208,19 @@ impl Peers {
         let key = || self.keys.iter().find(|(column, _)| Expr::from(*column) == *value).map(|(_, key)| key);
         written(value).or_else(|| written(key()?))
     }
+}
+
+/// Whether a subquery in `FROM` computes a quotient or the like, which PostgreSQL does only for the rows that get past the
+/// `SELECT`'s own conditions. Numbering its rows would make that fail on the others.
+fn may_rely_on_a_guard(bound: &BoundSelect) -> bool {
+    use exact::Function::{Add, Multiply, Negate, Subtract};
+    let fails_on_small_values = |part: &Expr| {
+        part.call_can_fail() && !matches!(part, Expr::Call { function: Add | Subtract | Multiply | Negate, .. })
+    };
+    bound.plan.contains(&|node| {
+        matches!(node, Plan::Extend { column, value, .. }
+            if bound.pullable.contains(column) && value.contains(&fails_on_small_values))
+    })
 }
 
 fn whole_partition() -> ast::WindowFrame {

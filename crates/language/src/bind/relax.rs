@@ -34,6 +34,8 @@ struct Relaxing {
     found: Vec<(Operator, OperatorLabel)>,
     /// The position and width of each branch of a set operation, until something is found to inherit an order.
     branches: Vec<(u32, usize)>,
+    /// Likewise, what sorts each subquery that has joined listed rows.
+    joined_lists: Notes,
     /// For each `SELECT` that is being bound, the innermost last.
     peers: Vec<Peers>,
     wording: Wording,
@@ -92,6 +94,7 @@ impl Binder<'_> {
             pins: pins.iter().map(|pin| (pin.clone(), false)).collect(),
             found: Vec::new(),
             branches: Vec::new(),
+            joined_lists: Notes::default(),
             peers: Vec::new(),
             wording: Wording { text: text.to_owned(), arguments, now: self.typing.now, ..Wording::default() },
         });
@@ -138,6 +141,7 @@ impl Switches {
     pub(super) fn note_inherited_order(&mut self) {
         if let Some(relaxing) = &mut self.0 {
             relaxing.wording.widths.append(&mut relaxing.branches);
+            relaxing.wording.notes.append_picks(std::mem::take(&mut relaxing.joined_lists));
         }
     }
 
@@ -158,17 +162,20 @@ impl Switches {
     pub(super) fn leave_select(&mut self, bound: BoundSelect) {
         let Some(relaxing) = &mut self.0 else { return };
         let peers = relaxing.peers.pop().expect("the SELECT was entered");
-        if peers.spell_out(bound, &mut relaxing.wording.notes) {
+        if peers.spell_out(bound, &mut relaxing.wording.notes, &mut relaxing.joined_lists) {
             self.note_inherited_order();
         }
     }
 
-    /// Notes the alias that has to be written for the relation before a column or a `*`, if that is a view's stand-in.
+    /// Notes what may have to be written otherwise in the relation before a column or a `*`: a view's name, or a schema.
     pub(super) fn note_relation(&mut self, path: &[ast::Ident], scopes: &Scopes) {
-        if let (Some(Relaxing { wording, .. }), [first, ..]) = (&mut self.0, path)
-            && let Some(alias) = scopes.relation(path).ok().and_then(|relation| relation.stand_in.as_ref())
-        {
-            wording.notes.stand_ins.push((start(first.span), crate::quote(alias)));
+        let (Some(notes), [first, rest @ ..]) = (self.notes(), path) else { return };
+        let Ok(relation) = scopes.relation(path) else { return };
+        if let Some(alias) = &relation.stand_in {
+            notes.stand_ins.push((start(first.span), crate::quote(alias)));
+        } else if !rest.is_empty() {
+            notes.schemas.push((start(first.span), relation.name.position));
+            notes.namesakes.extend((!scopes.is_in_sight(&relation.name)).then_some(relation.name.position));
         }
     }
 

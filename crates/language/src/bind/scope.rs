@@ -158,6 +158,12 @@ impl Scope {
         })
     }
 
+    /// Whether only its schema tells the table at this position from another of these relations.
+    pub fn has_namesake(&self, at: u32) -> bool {
+        let (own, others): (Vec<_>, Vec<_>) = self.relations.iter().partition(|it| it.name.position == at);
+        own.iter().any(|own| others.iter().any(|other| other.qualifier() == own.qualifier()))
+    }
+
     /// A column's qualified name, if it is one of these.
     pub fn name_of(&self, column: Column) -> Option<String> {
         let is_it = |(_, value): &&(String, Expr)| *value == Expr::Column(column);

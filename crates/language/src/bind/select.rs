@@ -134,13 +134,19 @@ impl Binder<'_> {
                 Some(Distinct::Distinct) => false,
                 _ => tail.hands_on_order(&plan) && is_ordered_through_a_join(&plan),
             };
+        let may_pick_inherited = is_plain
+            && !matches!(select.distinct, Some(Distinct::On(_) | Distinct::Distinct))
+            && tail.hands_on_list(&plan)
+            && is_ordered_through_a_join(&plan);
         let inherited = &self.builder.inherited_keys;
         self.switches.leave_select(BoundSelect {
             select,
             plan: &plan,
             scope: &scope,
             inherited,
+            pullable: &self.builder.pullable,
             picks_inherited,
+            may_pick_inherited,
             width,
         });
         if let Some(notes) = self.switches.notes() {

@@ -83,8 +83,12 @@ pub(crate) struct Notes {
     pub numbered_picks: Vec<(u32, String)>,
     /// Each item of a `FROM` whose rows are to be numbered, by its name, with the column for that.
     pub numbered: Vec<(u32, String)>,
-    /// What those items are called.
-    pub numbered_names: Vec<String>,
+    /// Each schema that is written before a relation and a column or a `*`, with where that relation is in `FROM`.
+    pub schemas: Vec<(u32, u32)>,
+    /// The tables that somewhere need their schema to be told from another.
+    pub namesakes: Vec<u32>,
+    /// Each alias that names its columns by place, with the numbers among them, which are to come first.
+    pub leading_numbers: Vec<(u32, Vec<String>)>,
     /// Each item that has two columns of one name, and is to be given these in their place.
     pub column_aliases: Vec<(u32, Vec<String>)>,
     /// Each `SELECT` with such items, where a `*` would have other columns than it had.
@@ -103,6 +107,18 @@ pub(crate) struct TieBreakers {
     pub over: Option<ast::WindowSpec>,
     /// Whether its frame goes by which rows are peers, so that its own `ORDER BY` cannot take the keys.
     pub needs_peers: bool,
+}
+
+impl Notes {
+    /// Takes over what has been noted of the `SELECT`s that are sorted by the numbers of their rows.
+    pub fn append_picks(&mut self, other: Notes) {
+        self.unordered_picks.extend(other.unordered_picks);
+        self.numbered_picks.extend(other.numbered_picks);
+        self.numbered.extend(other.numbered);
+        self.leading_numbers.extend(other.leading_numbers);
+        self.column_aliases.extend(other.column_aliases);
+        self.starless.extend(other.starless);
+    }
 }
 
 impl Operator {

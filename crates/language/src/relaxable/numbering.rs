@@ -8,16 +8,25 @@
 use std::convert::Infallible;
 use std::ops::ControlFlow;
 
+use itertools::Itertools;
+use sqlparser::ast::SelectItemQualifiedWildcardKind::ObjectName;
 use sqlparser::ast::{self, SetExpr, TableFactor, VisitorMut};
 
 use super::Notes;
 use super::editor::noted;
-use crate::bind::naming::{item_name, star_position};
+use crate::bind::naming::{item_name, item_position, star_position};
 use crate::syntax::start;
-use crate::{parse, quote};
+use crate::{Name, parse, quote};
 
 /// Runs over a query that has been relaxed already.
 pub(super) struct Numbering<'a>(pub &'a Notes);
+
+impl Numbering<'_> {
+    /// Whether the schema of a numbered table is written here. As a subquery it has none.
+    fn is_lost_schema(&self, at: u32) -> bool {
+        noted(&self.0.schemas, Some(at)).is_some_and(|table| noted(&self.0.numbered, Some(*table)).is_some())
+    }
+}
 
 impl VisitorMut for Numbering<'_> {
     type Break = Infallible;
@@ -30,14 +39,19 @@ impl VisitorMut for Numbering<'_> {
                 }
             }
         }
+        for item in &mut select.projection {
+            if let ast::SelectItem::QualifiedWildcard(ObjectName(name), _) = item
+                && self.is_lost_schema(Name::of_relation(name).position)
+            {
+                name.0.drain(..name.0.len() - 1);
+            }
+        }
         ControlFlow::Continue(())
     }
 
-    /// A table that has become a subquery has no schema.
     fn post_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<Infallible> {
         if let ast::Expr::CompoundIdentifier(path) = expr
-            && let [.., _, table, _] = &path[..]
-            && self.0.numbered_names.contains(&table.value)
+            && self.is_lost_schema(start(path[0].span))
         {
             path.drain(..path.len() - 2);
         }
@@ -46,15 +60,15 @@ impl VisitorMut for Numbering<'_> {
 
     fn post_visit_table_factor(&mut self, item: &mut TableFactor) -> ControlFlow<Infallible> {
         let Some(name) = item_name(item).cloned() else { return ControlFlow::Continue(()) };
-        let at = Some(start(name.span));
+        let at = item_position(item);
         let alias = |columns| Some(ast::TableAlias { explicit: true, name: name.clone(), columns, at: None });
         if let Some(names) = noted(&self.0.column_aliases, at)
-            && let TableFactor::Table { alias: own, .. }
-            | TableFactor::Function { alias: own, .. }
-            | TableFactor::Derived { alias: own, .. }
-            | TableFactor::NestedJoin { alias: own, .. } = item
+            && let Some(own) = alias_of(item)
         {
             *own = alias(names.iter().map(|name| ast::TableAliasColumnDef::from_name(quote(name))).collect());
+        }
+        if let Some(numbers) = noted(&self.0.leading_numbers, at) {
+            lead_with(numbers, item);
         }
         if let Some(number) = noted(&self.0.numbered, at) {
             let mut numbered =
@@ -66,4 +80,27 @@ impl VisitorMut for Numbering<'_> {
         }
         ControlFlow::Continue(())
     }
+}
+
+fn alias_of(item: &mut TableFactor) -> Option<&mut Option<ast::TableAlias>> {
+    use TableFactor::{Derived, Function, NestedJoin, Table};
+    match item {
+        Table { alias, .. } | Function { alias, .. } | Derived { alias, .. } | NestedJoin { alias, .. } => Some(alias),
+        _ => None,
+    }
+}
+
+/// Moves the `numbers` from among the columns of a parenthesis to their front, where its alias can name them without
+/// knowing their places. `USING` does that, and a left join to a row of NULLs does nothing else.
+fn lead_with(numbers: &[String], item: &mut TableFactor) {
+    let own = alias_of(item).and_then(Option::as_mut).expect("it has an alias");
+    let columns = numbers.iter().map(ast::TableAliasColumnDef::from_name).chain(own.columns.drain(..)).collect();
+    let alias = Some(ast::TableAlias { columns, ..own.clone() });
+    let nulls = numbers.iter().map(|number| format!("CAST(NULL AS bigint) AS {number}")).join(", ");
+    let text = format!("SELECT * FROM t LEFT JOIN (SELECT {nulls}) \"no places\" USING ({})", numbers.join(", "));
+    let SetExpr::Select(mut select) = *parse::query(&text).expect("it is a query").body else {
+        unreachable!("it is a SELECT")
+    };
+    let joined = ast::TableWithJoins { relation: item.clone(), ..select.from.remove(0) };
+    *item = TableFactor::NestedJoin { table_with_joins: Box::new(joined), alias };
 }

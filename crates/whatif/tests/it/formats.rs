@@ -96,6 +96,19 @@ fn captures_that_0_2_made_wrongly_are_rerun_or_refused() -> Result<()> {
     bench::golden::run(&service, &archive(1).with_file_name("flawed-captures.slt"))
 }
 
+/// Version 0.2.1 made the capture, with a gate by outer rows where this one has none, and dropped its tables. Its query is
+/// `SELECT id FROM orders WHERE NOT EXISTS (SELECT FROM parts WHERE z = 0) AND EXISTS (SELECT FROM parts WHERE 10 / z > 1)`.
+#[test]
+fn a_capture_with_other_gates_is_trusted() -> Result<()> {
+    let mut service = Service::start(WHATIF, 1)?;
+    service.wipe(0)?;
+    fs::create_dir(service.data(0))?;
+    tar("--extract", &archive(1).with_file_name("gated-capture.tar.gz"), service.data(0))?;
+    service.restart(0)?;
+    assert!(service.connect(0)?.execute("SELECT * FROM gated")?.rows.is_empty());
+    Ok(())
+}
+
 /// Version 0.2 wrote the folder. Its views, its capture and its scenario have spellings that PostgreSQL refuses, which
 /// the comments give, and the answers are those that it gave.
 #[test]

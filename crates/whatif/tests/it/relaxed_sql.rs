@@ -15,6 +15,7 @@ const TABLES: &str = "
     CREATE TABLE sales (sale integer, product integer, area integer); INSERT INTO sales VALUES (1, 5, 7);
     CREATE TABLE products (product integer);
     CREATE TABLE depots (sale integer, region integer); INSERT INTO depots VALUES (1, 0);
+    CREATE SCHEMA old; CREATE TABLE old.calls (x integer); INSERT INTO old.calls VALUES (1);
     CREATE SCHEMA shown; CREATE VIEW shown.calls AS SELECT id, paid AS settled FROM public.calls";
 
 /// Captures each query, and reruns every explanation of the row that its condition asks for.
@@ -187,4 +188,33 @@ fn two_windows_take_alike_rows_in_one_order() {
         ),
     ];
     assert_several_hold(&queries, &["id = 31", "id = 47", "id = 70"]);
+}
+
+#[test]
+fn an_order_is_named_inside_the_join_that_would_lose_it() {
+    let sorted = format!("(SELECT {ROWS} ORDER BY (id + i) * 37 % 101) sorted");
+    let listed = format!("(SELECT {ROWS} UNION ALL SELECT 1, 1) listed");
+    let (number, series) = ("row_number() OVER () AS n", "generate_series(1, 99999)");
+    let twins = format!("(SELECT g, 0 AS customer FROM {series} g) g");
+    let queries = [
+        format!("SELECT id, {number} FROM ({sorted} JOIN {twins} ON g = id) j"),
+        format!("SELECT b AS id, {number} FROM ({series} g RIGHT JOIN {sorted} ON g = id) j(a, b)"),
+        format!("SELECT a AS id, {number} FROM (({sorted} JOIN {series} g(id) USING (id)) i(b) CROSS JOIN areas) j(a)"),
+        format!("SELECT id, {number} FROM (SELECT id FROM {listed} JOIN {series} g ON g = -id + 1000) s"),
+    ];
+    assert_several_hold(&queries, &["id = 703", "id = 715"]);
+}
+
+#[test]
+fn numbering_rows_loses_no_schema_and_no_guard() {
+    let windows = "row_number() OVER (ORDER BY customer) AS m, row_number() OVER (ORDER BY paid) AS n";
+    let queries = [
+        format!("SELECT id, {windows} FROM calls, old.calls WHERE paid"),
+        format!("SELECT id, {windows}, (SELECT max(x) FROM old.calls WHERE x < public.calls.id) FROM calls WHERE paid"),
+        format!("SELECT id, {windows} FROM (calls JOIN old.calls o ON x < public.calls.id) j WHERE paid"),
+        format!("SELECT x + 6 AS id, {windows} FROM (old.calls JOIN calls c ON old.calls.x < id) j WHERE x > 1"),
+        format!("SELECT id, {windows} FROM calls, old.calls o WHERE paid AND EXISTS (SELECT public.calls.*)"),
+        format!("SELECT id, {windows}, q FROM (SELECT *, 10 / (id - 8) AS q FROM calls) s WHERE paid AND id <> 8"),
+    ];
+    assert_several_hold(&queries, &["id = 7"]);
 }

@@ -96,3 +96,18 @@ mod many_operators {
         assert!(answer.rows[0][4].as_deref().unwrap().contains("further explanations"));
     }
 }
+
+/// Numbering them sorts the whole table for each scan, which a node that is short of memory cannot do.
+#[test]
+fn sources_numbers_twins_only_if_there_are_any() {
+    let service = Service::start(WHATIF, 1).unwrap();
+    let mut connection = service.connect(0).unwrap();
+    connection.execute("CREATE TABLE t AS SELECT i AS id, i % 3 AS k FROM generate_series(1, 9) i").unwrap();
+    connection.execute("CREATE CAPTURE c AS SELECT sum(k) FROM (SELECT k FROM t ORDER BY k LIMIT 2) s").unwrap();
+    for (statements, has_twins) in [("", false), ("UPDATE t SET id = 1", true)] {
+        let sources = format!("SELECT * FROM sources('c', 't', 'true', '{statements}')");
+        assert_eq!(connection.execute(&sources).unwrap().rows.len(), 2);
+        let plan = connection.execute(&format!("EXPLAIN {sources}")).unwrap().rows;
+        assert_eq!(plan.iter().flatten().flatten().any(|line| line.contains("row_number")), has_twins);
+    }
+}
