@@ -11,4 +11,4 @@ Class: wrong
 
 **Test.** `golden/change_with_a_row_that_nothing_asks_for.slt`.
 
-**Cost.** A change that truly fails in that way runs twice.
+**Cost.** A change that truly fails in that way runs twice. One with `EXISTS` or `IN` may now succeed where PostgreSQL's plan, a semi join, meets the row that nothing asks for.

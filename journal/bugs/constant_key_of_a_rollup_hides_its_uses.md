@@ -7,7 +7,7 @@ Class: wrong
 
 **Cause.** Only a literal counted as a constant.
 
-**Fix.** Under grouping sets, whatever reads no column does.
+**Fix.** Under grouping sets, whatever reads no column does, unless it has to do with time or calls `concat` or `to_char`. PostgreSQL does not compute those when it plans, and a second reader found that the first fix had lost the `'all'` of `coalesce(to_char(now(), 'YYYY'), 'all')`. What remains is in `constant_date_in_a_rollup`.
 
 **Test.** `dialect/groupings.sql`.
 

@@ -11,4 +11,4 @@ Class: wrong
 
 **Test.** `dialect/subqueries.sql`.
 
-**Cost.** Such a subquery is planned once for each guarded use. Recipes are no longer followed once a statement has copied 5,000 parts. The plan that a capture with `WHY NOT` stores is larger.
+**Cost.** Such a subquery is planned once for each guarded use. Recipes are no longer followed once a statement has copied 5,000 parts. The plan that a capture with `WHY NOT` stores is larger. See also `recipes_make_a_plan_too_large`.

@@ -3,7 +3,7 @@
 State: mended
 Class: lost
 
-**How it showed.** `CREATE TABLE z AS SELECT FROM t` left `z` empty, and dropping a table's last column lost its count of rows.
+**How it showed.** `CREATE TABLE z AS SELECT FROM t` left `z` empty.
 
 **Cause.** Parquet counts a file's rows by its columns' values.
 
@@ -11,4 +11,4 @@ Class: lost
 
 **Test.** `golden/what_a_write_stores.slt`.
 
-**Cost.** The last column of a table that has rows cannot be dropped.
+**Cost.** None. Version 0.2 already refused to drop a table's last column.

@@ -31,7 +31,7 @@ pub async fn create(call: &Call, create: &CreateScenario) -> Result<()> {
     write_out(&call.transaction, create.what_if.clone(), Some(create)).await?;
 
     let (owner, table) = (call.user.name.clone(), language::Table::of_fields(name, &[]));
-    let entry = Entry { owner, table, relations: vec![], body: Body::Scenario(create.text.clone()) };
+    let entry = Entry::new(owner, table, vec![], Body::Scenario(create.text.clone()));
     let may_replace = |current: Option<&Found>| match current {
         Some(found) if !create.or_replace => Err(found.entry.already_exists()),
         Some(found) => call.user.check_may_remove(&found.entry, Kind::Scenario),

@@ -86,6 +86,10 @@ impl TableColumn {
         // A quoted literal or a cast is a float from the start.
         let number = written.filter(|written| self.ty.is_number() || (self.ty.is_float() && is_a_number(&written.0)));
         self.unrounded_default = number.and_then(|number| bind::column_default(&number.0, &unlimited).ok());
+        self.uncast_default = written.and_then(|written| match bind::free_constant(&written.0) {
+            Ok((value, Some(ty))) if ty.is_moment() && ty != self.ty => Some((value, ty)),
+            _ => None,
+        });
         Ok(())
     }
 
@@ -94,11 +98,16 @@ impl TableColumn {
         if old.default.is_null() {
             return Ok(());
         }
-        let (value, ty) = old.unrounded_default.as_ref().map_or((&old.default, old.ty), |it| (it, Type::Numeric));
+        let (value, ty) = match (&old.unrounded_default, &old.uncast_default) {
+            (Some(number), _) => (number, Type::Numeric),
+            (None, Some((moment, ty))) => (moment, *ty),
+            (None, None) => (&old.default, old.ty),
+        };
         let table = Table { name: String::new(), columns: vec![TableColumn::new(old.name.clone(), ty)] };
         let column = Written::column(&Name { text: old.name.clone(), position: 1 });
         self.default = column.assigned_to(self, &table)?.evaluate_row(&|_| value.clone())?;
         self.unrounded_default.clone_from(&old.unrounded_default);
+        self.uncast_default = (ty.is_moment() && ty != self.ty).then(|| (value.clone(), ty));
         Ok(())
     }
 }

@@ -35,7 +35,9 @@ pub const MAX_OPERATORS: usize = 128;
 /// The highest `$n`, which the protocol counts in 16 bits.
 pub const MAX_PLACEHOLDERS: usize = 65_535;
 
+pub const TOO_COMPLEX: Code = Code::new(b"54001");
+
 pub fn too_complex(what: &str, limit: usize) -> Error {
-    Error::new(Code::new(b"54001"), format!("the statement is too complex: it has more than {limit} {what}"))
+    Error::new(TOO_COMPLEX, format!("the statement is too complex: it has more than {limit} {what}"))
         .with_hint("Write it more simply, or as several statements.")
 }

@@ -22,6 +22,8 @@ pub struct TableColumn {
     pub default: Value,
     /// A number that is the default, with the digits that it was written with. Another type rounds it anew.
     pub unrounded_default: Option<Value>,
+    /// A date or a time that is the default, with the type that it was written in. Another type casts it anew.
+    pub uncast_default: Option<(Value, Type)>,
 }
 
 impl Table {
@@ -73,7 +75,15 @@ impl Table {
 impl TableColumn {
     /// A column without a length, a constraint or a default.
     pub fn new(name: String, ty: Type) -> TableColumn {
-        TableColumn { name, ty, max_chars: None, not_null: false, default: Value::Null, unrounded_default: None }
+        TableColumn {
+            name,
+            ty,
+            max_chars: None,
+            not_null: false,
+            default: Value::Null,
+            unrounded_default: None,
+            uncast_default: None,
+        }
     }
 }
 

@@ -93,7 +93,7 @@ pub(crate) async fn create_view(call: &Call, fields: &[Field], create: &CreateVi
     if !is_temporary(name) && view.inputs.iter().any(|input| is_temporary(&input.name)) {
         return Err(Error::unsupported("a lasting view over a temporary table").with_hint("Use CREATE TEMPORARY VIEW."));
     }
-    call.transaction.put(Entry { owner, table, relations: vec![], body: Body::View(view) }, vec![]);
+    call.transaction.put(Entry::new(owner, table, vec![], Body::View(view)), vec![]);
     Ok(Outcome::Done("CREATE VIEW".into()))
 }
 

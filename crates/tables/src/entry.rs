@@ -27,6 +27,9 @@ pub struct Entry {
     /// A table has one. A capture's are its `Source::Terms`, by number.
     pub relations: Vec<Arc<Relation>>,
     pub body: Body,
+    /// Whether its texts are known to mean what they say to this version's parser. Those of 0.2 may not.
+    #[serde(default)]
+    pub(crate) is_spelled_anew: bool,
 }
 
 /// What only one kind of entry has.
@@ -49,6 +52,10 @@ pub struct Note {
 }
 
 impl Entry {
+    pub fn new(owner: String, table: Table, relations: Vec<Arc<Relation>>, body: Body) -> Entry {
+        Entry { owner, table, relations, body, is_spelled_anew: true }
+    }
+
     /// Decoded once for each manifest.
     pub fn of(snapshot: &Snapshot) -> Result<Arc<Entry>> {
         let hint =
@@ -58,6 +65,9 @@ impl Entry {
 
     /// With its texts as they have to be written now, if an earlier version took them otherwise.
     fn respelled(mut self) -> Entry {
+        if std::mem::replace(&mut self.is_spelled_anew, true) {
+            return self;
+        }
         let (texts, columns) = match &mut self.body {
             Body::View(view) => (vec![&mut view.query], &self.table.columns[..]),
             Body::Capture(origin, _) => {

@@ -31,7 +31,7 @@ fn is_reserved(schema: &str) -> bool {
 impl Entry {
     /// A schema's entry.
     pub fn new_schema(owner: String, schema: &str) -> Entry {
-        Entry { owner, table: Table::of_fields(&schema_entry(schema), &[]), relations: vec![], body: Body::Schema }
+        Entry::new(owner, Table::of_fields(&schema_entry(schema), &[]), vec![], Body::Schema)
     }
 }
 

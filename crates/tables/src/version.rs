@@ -70,7 +70,7 @@ impl Entry {
             partition_by,
             summary,
         };
-        Entry { owner, table, relations: vec![Arc::new(relation)], body: Body::Table(version) }
+        Entry::new(owner, table, vec![Arc::new(relation)], Body::Table(version))
     }
 
     /// The next version, with more files.
@@ -196,7 +196,7 @@ impl Entry {
         version.summary.rows = files.iter().map(|file| file.rows).sum();
         let relation = Relation::new(old.types.clone(), Format::Parquet, distribution, files, &version.summary);
         let relations = vec![Arc::new(relation)];
-        Entry { owner: self.owner.clone(), table: self.table.clone(), relations, body: Body::Table(version) }
+        Entry::new(self.owner.clone(), self.table.clone(), relations, Body::Table(version))
     }
 }
 

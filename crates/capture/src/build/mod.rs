@@ -144,7 +144,7 @@ async fn make(
         captured_at: made.at,
         tables,
     };
-    let entry = Entry { owner: made.by, table, relations, body: Body::Capture(origin, Encoded::new(&capture)) };
+    let entry = Entry::new(made.by, table, relations, Body::Capture(origin, Encoded::new(&capture)));
     call.publish(write, &entry, staged.concat(), &versions, may_replace).await?;
     call.notice(match call.dataflow.cluster.losses_survived() {
         0 => "committed and synced; with so few nodes it does not survive the loss of one".to_owned(),

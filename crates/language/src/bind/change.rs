@@ -70,7 +70,7 @@ impl Binder<'_> {
     /// What an `UPDATE`, a `DELETE` or an `INSERT` does to this table.
     pub fn change(&mut self, step: &Step, table: &Table) -> Result<BoundChange> {
         let bound = match step.is_joined {
-            true => self.joined_change(step, table).map(BoundChange::Joined),
+            true => self.with_recipes_if_they_fit(|binder| binder.joined_change(step, table)).map(BoundChange::Joined),
             false => self.plain_change(step, table).map(BoundChange::Plain),
         };
         bound.map_err(|error| step.blame(error))

@@ -99,7 +99,11 @@ impl Binder<'_> {
                 common(conditions.iter().map(|branch| &branch.result).chain([&**otherwise]).collect())
             }
             ast::Expr::Function(call) => match &*Name::of_relation(&call.name).text {
-                name @ ("coalesce" | "greatest" | "least") => common(plain_arguments(name, call).ok()?),
+                // PostgreSQL has dropped its NULLs by the time that it makes the table.
+                name @ "coalesce" => {
+                    common(plain_arguments(name, call).ok()?.into_iter().filter(|it| !is_null(it)).collect())
+                }
+                name @ ("greatest" | "least") => common(plain_arguments(name, call).ok()?),
                 // It gives its first argument as `=` takes it, which for a `varchar` is as text.
                 name @ "nullif" => {
                     self.declared_type(plain_arguments(name, call).ok()?.first()?).filter(|it| it.ty != Type::Text)
@@ -108,5 +112,13 @@ impl Binder<'_> {
             },
             _ => None,
         }
+    }
+}
+
+fn is_null(expr: &ast::Expr) -> bool {
+    match unparenthesized(expr) {
+        ast::Expr::Value(literal) => literal.value == ast::Value::Null,
+        ast::Expr::Cast { expr, .. } => is_null(expr),
+        _ => false,
     }
 }

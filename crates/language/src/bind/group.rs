@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use algebra::Plan;
-use exact::{Code, Error, Expr, Result};
+use exact::{Code, Error, Expr, Function, Result, Type};
 use itertools::Itertools;
 use sqlparser::ast;
 
@@ -167,7 +167,7 @@ impl Binder<'_> {
             expr.replace(&mut |part| match (key_of(part), part) {
                 _ if is_constant(part) => None,
                 // PostgreSQL has computed it before it looks for the keys, so no set makes it NULL.
-                (Some(_), _) if has_several_sets && part.columns().is_empty() => None,
+                (Some(_), _) if has_several_sets && is_computed_when_planned(part) => None,
                 (Some(key), _) => Some(representatives[key].into()),
                 (None, Expr::Column(column)) if ungrouped.contains(column) => {
                     stray.get_or_insert(*column);
@@ -205,4 +205,15 @@ impl Binder<'_> {
             Error { position, ..Error::new(Code::GROUPING, message) }
         }
     }
+}
+
+/// Whether PostgreSQL is sure to have made a constant of it. It does not if the value may depend on the clock or on a
+/// setting, as those of `concat`, of `to_char` and of most that has to do with time may.
+fn is_computed_when_planned(expr: &Expr) -> bool {
+    !expr.contains(&|part| match part {
+        Expr::Column(_) | Expr::Call { function: Function::Concat | Function::ConcatWith | Function::ToChar, .. } => {
+            true
+        }
+        _ => part.ty().is_moment() || part.ty() == Type::Interval,
+    })
 }

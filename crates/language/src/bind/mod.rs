@@ -175,6 +175,28 @@ impl<'a> Binder<'a> {
 
     /// The plan and the fields of a `SELECT`.
     pub fn query(&mut self, select: &Select) -> Result<Query> {
+        self.with_recipes_if_they_fit(|binder| binder.whole_query(select))
+    }
+
+    /// Binds a whole plan. Recipes only spare some rows an error, so one that they make too large is bound again without.
+    fn with_recipes_if_they_fit<T>(&mut self, bind: impl Fn(&mut Self) -> Result<T>) -> Result<T> {
+        let (typing, first_switch) = (self.typing.clone(), self.subqueries.first_switch);
+        match bind(self) {
+            Err(error) if error.code == crate::limits::TOO_COMPLEX && self.builder.has_followed_a_recipe => {
+                (self.typing, self.scopes, self.ctes) = (typing, Scopes::default(), Ctes::default());
+                self.subqueries = Subqueries::default();
+                self.subqueries.first_switch = first_switch;
+                self.switches.start_again();
+                self.builder.ignores_recipes = true;
+                let bound = bind(self);
+                self.builder.ignores_recipes = false;
+                bound
+            }
+            bound => bound,
+        }
+    }
+
+    fn whole_query(&mut self, select: &Select) -> Result<Query> {
         self.start_plan();
         let tree = match &select.0 {
             Form::Bare(name) => return self.whole_relation(name),

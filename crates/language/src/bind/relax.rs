@@ -123,6 +123,15 @@ impl Switches {
         self.0.is_some()
     }
 
+    /// Forgets all that has been found in the query.
+    pub(super) fn start_again(&mut self) {
+        let Some(Relaxing { pins, found, branches, peers, wording, .. }) = &mut self.0 else { return };
+        pins.iter_mut().for_each(|(_, is_found)| *is_found = false);
+        (*found, *branches, *peers) = Default::default();
+        let Wording { text, arguments, now, .. } = std::mem::take(wording);
+        *wording = Wording { text, arguments, now, ..Wording::default() };
+    }
+
     /// Notes the number of columns at an `ORDER BY` or a limit whose ties can show.
     pub(super) fn note_ties(&mut self, position: Option<u32>, width: usize) {
         if let (Some(relaxing), Some(position)) = (&mut self.0, position) {

@@ -44,6 +44,8 @@ pub struct PlanBuilder {
     recipes: BTreeMap<Column, Recipe>,
     /// If so, the plan may still have a computation that has given way to a later one.
     pub has_followed_a_recipe: bool,
+    /// Whether recipes are ignored, since following them has made the plan too large.
+    pub ignores_recipes: bool,
     /// The marks on the uses of materialised queries, each with whether its `WITH` says `MATERIALIZED`.
     pub fences: BTreeMap<Column, bool>,
     /// The columns whose values have to be the same in several copies of a plan.
@@ -157,7 +159,7 @@ impl PlanBuilder {
 
     /// Whether a copy that is not strictly needed may be made.
     fn has_copies_to_spare(&self) -> bool {
-        self.copied_parts < MAX_OPTIONAL_COPIED_PARTS
+        !self.ignores_recipes && self.copied_parts < MAX_OPTIONAL_COPIED_PARTS
     }
 
     /// Gives the next query the whole allowance of copies.

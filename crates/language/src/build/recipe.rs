@@ -46,6 +46,8 @@ pub(super) enum Use {
 struct Since {
     drops_rows: bool,
     tests_existence: bool,
+    /// Whether a filter reads the column, so that its first computation stays in any case.
+    filters_by_it: bool,
     /// Whether the column is on the side of a left join that is padded.
     pads: bool,
 }
@@ -114,7 +116,7 @@ impl PlanBuilder {
             // On a padded row the column is NULL, so the value has to be too.
             _ if since.pads => recipe.is_plain && recipe.is_strict(plan, column),
             true => usage == Use::InGuardedSubquery || (since.drops_rows && since.tests_existence),
-            false => usage != Use::EveryRow || since.drops_rows,
+            false => !since.filters_by_it && (usage != Use::EveryRow || since.drops_rows),
         });
         if !spares_rows || !self.has_copies_to_spare() {
             return Ok(None);
@@ -149,7 +151,11 @@ fn hand_on(plan: &mut Plan, column: Column, read: &BTreeSet<Column>) -> Option<S
     match plan {
         Plan::Extend { column: defined, .. } if *defined == column => Some(Since::default()),
         Plan::Extend { input, .. } => hand_on(input, column, read),
-        Plan::Filter { input, .. } => hand_on(input, column, read).map(dropping),
+        Plan::Filter { input, conditions } => {
+            let since = dropping(hand_on(input, column, read)?);
+            let reads_it = conditions.iter().any(|condition| condition.columns().contains(&column));
+            Some(Since { filters_by_it: since.filters_by_it || reads_it, ..since })
+        }
         Plan::Keep { input, .. } if read.is_empty() => hand_on(input, column, read),
         Plan::Keep { input, columns } => {
             let since = hand_on(input, column, read)?;
@@ -161,9 +167,9 @@ fn hand_on(plan: &mut Plan, column: Column, read: &BTreeSet<Column>) -> Option<S
         Plan::Join { kind, left, .. } if left.columns().contains(&column) => {
             let since = hand_on(left, column, read)?;
             Some(Since {
-                pads: since.pads,
                 drops_rows: since.drops_rows || !matches!(kind, JoinKind::Left | JoinKind::Mark(_)),
                 tests_existence: since.tests_existence || kind.is_existence_test(),
+                ..since
             })
         }
         Plan::Join { kind: JoinKind::Inner, right, .. } => hand_on(right, column, read).map(dropping),

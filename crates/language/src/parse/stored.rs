@@ -12,8 +12,9 @@
 //! | `(… ORDER BY a LIMIT 5) ORDER BY b` | `SELECT * FROM (… ORDER BY a LIMIT 5) ORDER BY b` |
 //! | `wrong.calls.id` | `calls.id` |
 //!
-//! A text does not tell which version stored it, so no rule may touch one that could be stored today. The rules go by
-//! tokens, since a manifest is read on threads whose stacks are too small for the parser.
+//! What is stored today is marked, and never comes here. But 0.2.1 did not mark its texts, so no rule may touch one that
+//! it could have stored. The rules go by tokens, since a manifest is read on threads whose stacks are too small for the
+//! parser.
 
 use std::collections::HashSet;
 
@@ -39,7 +40,9 @@ pub fn respelled(text: &str, columns: &[TableColumn]) -> Option<String> {
     let mut stored = Stored { tokens, columns, ..Stored::default() };
     stored.clauses = stored.find_clauses();
     let first_select = stored.onward(0).find(|at| stored.is_among(*at, "select"));
-    stored.first_select = first_select;
+    // One that follows a set operator is not the first: that one is in parentheses.
+    stored.first_select =
+        first_select.filter(|at| !stored.is_among(at.wrapping_sub(1), "union intersect except all distinct"));
     stored.whole_names = (0..stored.tokens.len()).filter_map(|at| stored.whole_name_at(at)).collect();
     let edits: Vec<_> = (0..stored.tokens.len()).filter_map(|at| stored.edit_at(at)).collect();
     if edits.is_empty() {
@@ -195,8 +198,9 @@ impl Stored<'_> {
     /// Whether a whole query is in the parentheses that open here, and is followed by a clause that it has itself.
     fn has_a_clause_twice(&self, open: usize) -> bool {
         let before = open.wrapping_sub(1);
+        let follows_with = *self.token(before) == Token::RParen && self.clauses[before].is_none();
         let starts_query =
-            open == 0 || matches!(self.token(before), Token::LParen | Token::RParen) || self.is_among(before, "as");
+            open == 0 || follows_with || *self.token(before) == Token::LParen || self.is_among(before, "as");
         if !starts_query
             || !(self.is_among(open + 1, "select with values table") || *self.token(open + 1) == Token::LParen)
         {

@@ -48,3 +48,5 @@ SELECT k + 1 AS p, k + 1 AS q, k + 1 AS r, grouping(k + 1), count(*) FROM a GROU
 SELECT 'x' AS p, 'x' AS q, count(*) FROM a GROUP BY CUBE (p, q)
 SELECT 'all' AS source, count(*) FROM a GROUP BY ROLLUP (source) UNION ALL SELECT 'none', 0
 SELECT 1 + 1 AS two, (1 + 1) * 2 AS four, count(*) FROM a GROUP BY ROLLUP (1)
+SELECT coalesce(to_char(DATE '2026-01-01', 'YYYY'), 'all') AS year, count(*) FROM a GROUP BY ROLLUP (to_char(DATE '2026-01-01', 'YYYY'))
+SELECT coalesce(concat('a', 'b'), 'all') AS source, count(*) FROM a GROUP BY ROLLUP (concat('a', 'b'))
