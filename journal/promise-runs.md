@@ -41,12 +41,26 @@ A second reader, who wrote none of the mended code, added these and made the run
 
 ### Two changes to the judge of `bugs/history.py`
 
-Each lets something pass that failed before. Neither has had a second reader yet. All 13 falsifications of the record of seed 8002 are caught.
+Each lets something pass that failed before. All 13 falsifications of the record of seed 8002 are caught.
 
 | After | Now passes | Now fails |
 |---|---|---|
 | `40003` | A read that lacks the write, and began before a system view first said that it is not pending. | A write that stays pending, or is pending again after it was settled. |
 | `WI004` | That code from `PURGE`, during a fault. A capture that is refreshed after all, if the message gives `40003` as the cause. | Any later read that lacks the first half of the purge. |
+
+### A second reader's rulings on changed tests
+
+| Change | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| The judge after `40003` | Yes. P27 promises that the system views tell, and docs/sql.md at 9ab4a00 adds "once the table is not `pending`". The old judge asked no view, and took the first read for the outcome. | **It was not.** A write could stay pending until the run's last look, which excused every read. Now it may not be pending, with nothing broken, 30 s after its error. A 14th falsification shows that: it is missed without the rule. |
+| The judge after `WI004` | Yes. P63 asks for a documented code. Its list is that of 0.2, and docs/sql.md has had `WI004` since 9ab4a00. E20 admits the half that is done, and the old judge allowed that state too. | Yes. The code passes only from `PURGE`, P45 still fails it with nothing broken, and the first half must now show. A purge in part remains an exception to P26 (E20), and is not mended by having a code. |
+| Lines removed from `promises/` | None was a limit, a timing, a workload or a seed. E25 had been reworded, and is back as it was saved. | Yes. Seeds below 20,000 deal the same episodes, and new options are off by default. The planted bugs are the same five behind a variable. Their patches apply; this reader did not run them. |
+| `large_scenario_waits_for_two_paused_nodes.py` | Only in that its pauses could miss the shuffle. | **It was not:** 7 s for 3 s, and a cut link for the second pause. The script of 9ab4a00 is back in `bugs/timed/`, with a new description. The newer one is beside it, with 3 s. |
+| `a_shuffle_leaves_out_two_nodes_whose_disks_are_stalled` | Its 12 s could be missed by chance, and [one false alarm](bugs/false_alarm_brings_back_a_stalled_disk.md) was enough. | It now asks what ended the first attempt, which no load changes. The 12 s are kept by `bugs/timed/shuffle_waits_for_two_stalled_disks.py`. |
+
+Each timed script was run once, at a load average of about 300, and passed. Two pauses: 1.3, 1.1 and 3.0 s, against 1.2, 0.7 and 0.8 s with all up.
+By the bytes shuffled, a pause and a cut link: 1.8 against 0.6 s; two pauses: 3.0 against 1.4 s. Two stalled disks: 1.0 s. The third of these is 2.2 s longer: within the
+script's bound, but past the promise's, on a machine that was overloaded. `long_scenario_redoes_a_lost_nodes_share.py` still shows: 8.6 against 3.6 s.
 
 ### The seeds that once failed
 

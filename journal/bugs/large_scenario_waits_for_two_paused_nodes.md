@@ -17,7 +17,7 @@ A hedge beside the first attempt was considered and not built: the doomed attemp
 
 What is left is the time of the work itself: [long_scenario_redoes_a_lost_nodes_share](long_scenario_redoes_a_lost_nodes_share.md).
 
-**Test.** `bugs/mended/large_scenario_waits_for_two_paused_nodes.py`, whose faults now go by the bytes that have been shuffled.
+**Test.** By the clock, the three scripts of `bugs/timed/`, which `make test` does not run. Without a clock,
 `a_shuffle_leaves_out_two_nodes_whose_disks_are_stalled` and `rounds_give_each_row_once_while_two_nodes_fall_silent` in `whatif/tests/it/shuffle.rs`, and
 `each_fault_among_watched_nodes_is_found_within_a_second` in the simulation.
 

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use cluster::{AnyTask, Cluster, Fault, LatencyClass, Shard, WriteId};
 use exact::{Code, Error, Result};
+use futures::future::join_all;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -29,7 +30,7 @@ pub struct Roll {
     present: BTreeSet<String>,
     /// Whether it is known why that attempt has ended.
     is_explained: bool,
-    /// The oldest first.
+    /// The first to be forgotten first.
     faults: VecDeque<Fault>,
     /// Nodes that have said that their disks are full. That is no guess, so no other fault displaces it.
     full: Vec<Fault>,
@@ -70,6 +71,20 @@ impl Roll {
         while self.left_out().is_none() {
             self.faults.pop_front();
         }
+    }
+
+    /// The same for faults that a watch has found. If there are then too many, those that do not `last` are forgotten first.
+    pub(crate) async fn explain_alarm<F>(&mut self, faults: BTreeSet<Fault>, lasts: impl Fn(Fault) -> F)
+    where
+        F: Future<Output = bool>,
+    {
+        self.faults.extend(faults);
+        if self.left_out().is_none() {
+            let lasting = join_all(self.faults.iter().cloned().map(lasts)).await;
+            let faults = lasting.into_iter().zip(self.faults.drain(..)).sorted_by_key(|(lasts, _)| *lasts);
+            self.faults = faults.map(|(_, fault)| fault).collect();
+        }
+        self.explain(BTreeSet::new());
     }
 
     /// Tells the error that has ended the attempt, in case it has been [`signed`].
@@ -226,6 +241,8 @@ impl Job for Inquiry {
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
+
     use super::*;
 
     fn blamed(faults: &[&str]) -> String {
@@ -248,6 +265,18 @@ mod tests {
         }
         roll.explain([["c".to_owned()].into()].into());
         assert_eq!(roll.left_out().unwrap(), ["b", "a"]);
+    }
+
+    #[test]
+    fn a_false_alarm_does_not_bring_back_a_stalled_disk() {
+        for alarms in ["a", "b", "c", "d"].into_iter().permutations(4) {
+            let mut roll = Roll::new(tables::decode(&tables::encode(&1_u64)).unwrap());
+            let lasts = |fault: Fault| std::future::ready(fault.contains("a") || fault.contains("b"));
+            for node in &alarms {
+                roll.explain_alarm([[node.to_string()].into()].into(), lasts).now_or_never().unwrap();
+            }
+            assert_eq!(roll.left_out().unwrap().into_iter().sorted().join(""), "ab", "after {alarms:?}");
+        }
     }
 
     #[test]

@@ -21,6 +21,7 @@ use std::time::{Duration, Instant};
 use cluster::{Fault, LatencyClass, Shard, WriteId};
 use exact::{Code, Error, Result};
 use itertools::Itertools;
+use tokio::time::timeout;
 
 use crate::exchange::Attempt;
 use crate::input::Input;
@@ -32,12 +33,16 @@ use crate::step::Step;
 /// Attempts go on until the statement's timeout, counted from a round's first failure. But they may be long, and two nodes may
 /// be lost one after the other, so a round may fail at least this often.
 const FAILURES_MIN: u32 = 5;
+/// So many of them are owed beside the watch's alarms, which may all be false: one for each of two nodes, and the last.
+const REAL_FAILURES_MIN: u32 = 3;
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// One for each of two nodes, and two for older nodes, whose errors do not say whose disk it is.
 const FULL_DISKS_MAX: u32 = 4;
 /// One for each of two nodes in trouble, and two false alarms. After that the attempts are patient even if an analyst waits,
 /// since the nodes may only be busy.
 const HASTY_FAILURES_MAX: u32 = 4;
+/// A disk or a link that is still at fault is reported again within this time.
+const CONFIRMED_WITHIN: Duration = Duration::from_millis(200);
 /// What a node reads in one round, in about a quarter of a second.
 const ROUND_ROWS: u64 = 500_000;
 /// However far the thresholds shrink. Each round writes a segment for every shard.
@@ -89,43 +94,44 @@ impl Rounds<'_> {
     }
 
     async fn round(&mut self) -> Result<()> {
-        let (mut failures, mut full_disks, mut first_failure) = (0, 0, None);
+        let (mut failures, mut full_disks) = (Failures::default(), 0);
         loop {
             let latency = if self.failures < HASTY_FAILURES_MAX { self.step.latency() } else { LatencyClass::Batch };
             let holders = self.roll.call(&self.step.dataflow, latency).await?;
-            match self.attempt(holders, latency).await {
+            match self.attempt(holders, latency, &mut failures).await {
                 Err(error) if error.code == Code::DISK_FULL && full_disks < FULL_DISKS_MAX => {
                     self.roll.note(&error);
                     full_disks += 1;
                 }
                 Err(error) if error.code == Code::UNREACHABLE => {
-                    failures += 1;
+                    failures.add();
                     self.failures += 1;
-                    let failing_for = first_failure.get_or_insert_with(Instant::now).elapsed();
-                    if failures >= FAILURES_MIN && failing_for >= self.step.dataflow.cluster.timeout() {
+                    if failures.are_too_many(self.step.dataflow.cluster.timeout()) {
                         return Err(error);
                     }
                     tracing::warn!(%error, "a shuffle is tried again");
                     metrics::counter!("whatif_shuffle_retries_total").increment(1);
-                    tokio::time::sleep(RETRY_AFTER * failures.saturating_sub(2)).await;
+                    tokio::time::sleep(RETRY_AFTER * failures.all.saturating_sub(2)).await;
                 }
                 outcome => return outcome,
             }
         }
     }
 
-    async fn attempt(&mut self, holders: Vec<String>, latency: LatencyClass) -> Result<()> {
+    async fn attempt(&mut self, holders: Vec<String>, latency: LatencyClass, failures: &mut Failures) -> Result<()> {
         let unsent = self.unsent.iter().copied().into_group_map_by(|shard| &holders[*shard as usize]);
         let shards =
             BTreeSet::from_iter(unsent.into_values().flat_map(|own| own.into_iter().take(self.shards_a_round)));
-        let present = self.roll.present();
+        let (cluster, present) = (&self.step.dataflow.cluster, self.roll.present());
         let is_watched = latency == LatencyClass::Interactive && present.len() > 1;
         let reports = tokio::select! {
             biased;
             reports = self.exchange(holders, &shards, latency) => reports?,
-            faults = self.step.dataflow.cluster.faults_among(present), if is_watched => {
+            faults = cluster.faults_among(present), if is_watched => {
+                failures.alarms += 1;
                 let error = described(&faults);
-                self.roll.explain(faults);
+                let lasts = |fault| async move { timeout(CONFIRMED_WITHIN, cluster.faults_among(&fault)).await.is_ok() };
+                self.roll.explain_alarm(faults, lasts).await;
                 return Err(error);
             }
         };
@@ -154,6 +160,27 @@ impl Rounds<'_> {
     }
 }
 
+/// The failed attempts of one round.
+#[derive(Default)]
+struct Failures {
+    all: u32,
+    /// Those among them that the watch has ended.
+    alarms: u32,
+    first_at: Option<Instant>,
+}
+
+impl Failures {
+    fn add(&mut self) {
+        self.all += 1;
+        self.first_at.get_or_insert_with(Instant::now);
+    }
+
+    fn are_too_many(&self, timeout: Duration) -> bool {
+        let is_overdue = self.first_at.is_some_and(|at| at.elapsed() >= timeout);
+        is_overdue && self.all >= FAILURES_MIN.max(self.alarms + REAL_FAILURES_MIN)
+    }
+}
+
 fn described(faults: &BTreeSet<Fault>) -> Error {
     let describe = |fault: &Fault| match fault.iter().exactly_one() {
         Ok(node) => format!("node {node} or its disk does not answer"),
@@ -163,4 +190,24 @@ fn described(faults: &BTreeSet<Fault>) -> Error {
         Code::UNREACHABLE,
         format!("rows could not be moved between nodes: {}", faults.iter().map(describe).join("; ")),
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many more failures it takes to be refused.
+    fn owed_after(alarms: u32) -> usize {
+        let mut failures = Failures { all: alarms, alarms, first_at: None };
+        let is_refused = |_: &usize| {
+            failures.add();
+            failures.are_too_many(Duration::ZERO)
+        };
+        (1..100).find(is_refused).unwrap()
+    }
+
+    #[test]
+    fn two_nodes_may_be_lost_after_false_alarms() {
+        assert_eq!([0, HASTY_FAILURES_MAX].map(owed_after), [5, 3]);
+    }
 }

@@ -5,9 +5,10 @@
 
 use std::cmp::Reverse;
 
-use exact::{Column, Expr, Fold, Function, Result, Type, Value};
+use exact::{Column, Expr, Function, Result, Type, Value};
 
 use super::aggregate::grouped;
+use super::copies::copies_agree;
 use super::part::{Key, Part, heavy_and_light, merged, same_value_as};
 use super::{Planner, Wanted, reads_a_stage};
 use crate::estimate::Estimate;
@@ -87,11 +88,6 @@ impl Join<'_> {
 /// Whether equal values of these types are the same kind of [`Value`], and so hash to the same shard.
 fn are_alike(a: Type, b: Type) -> bool {
     a == b || (a.is_integer() && b.is_integer()) || (a.is_numeric() && b.is_numeric())
-}
-
-fn adds_floats(plan: &Plan) -> bool {
-    matches!(plan, Plan::Aggregate { aggregates, .. }
-        if aggregates.iter().any(|(_, fold)| fold.fold == Fold::Sum && fold.ty.is_float()))
 }
 
 impl Planner<'_> {
@@ -240,7 +236,7 @@ impl Planner<'_> {
     /// left row has no match, so the values that do match are gathered.
     fn replicated_left(&mut self, join: Join, left: Part, right: Part) -> Part {
         // Both sides are computed twice below, and the copies must agree on which rows match.
-        let may_be_copied = |part: &Part| part.may_be_copied() && !part.plan.contains(&adds_floats);
+        let may_be_copied = |part: &Part| part.may_be_copied() && copies_agree(&part.plan, join.on);
         if self.rows(join.right) <= self.few_rows || !may_be_copied(&left) || !may_be_copied(&right) {
             let right = self.broadcast(join, right);
             return join.local(left, right);

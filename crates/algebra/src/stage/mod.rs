@@ -7,6 +7,7 @@
 //! Where even that is too much, the input is *shuffled*: it becomes a stage whose result is sharded by another key.
 
 mod aggregate;
+mod copies;
 mod join;
 mod part;
 mod window;

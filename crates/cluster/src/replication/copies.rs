@@ -183,8 +183,9 @@ impl Replicator {
             let map = self.catalog.view().map;
             let mut copy_targets = map.copy_targets(&segment);
             copy_targets.retain(|node| !copies.contains(node));
+            // Cached, since a sort may panic if a suspicion changes meanwhile.
             copy_targets
-                .sort_by_key(|&node| (self.peers.suspicion(&map, node), !preferred.contains(map.address(node))));
+                .sort_by_cached_key(|&node| (self.peers.suspicion(&map, node), !preferred.contains(map.address(node))));
             let keep =
                 async |node| (node, self.peers.ask(map.address(node), request.clone(), ping_timeout.duration()).await);
             let mut copy_targets = copy_targets.into_iter();

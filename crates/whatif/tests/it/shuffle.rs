@@ -141,7 +141,8 @@ fn a_shuffle_leaves_out_two_nodes_whose_disks_are_full() {
     assert_eq!(connect(&service, 0).execute(QUERY).unwrap().golden_rows(), expected(1));
 }
 
-/// Their watchdogs would take over 15 s to give them up.
+/// The first attempt must not last until their watchdogs silence them, after 15 s. However busy the machine, the watch is
+/// quicker than the wait for a node that seems dead. `bugs/timed/` holds the same case to the clock.
 #[test]
 fn a_shuffle_leaves_out_two_nodes_whose_disks_are_stalled() {
     let mut service = start();
@@ -149,8 +150,11 @@ fn a_shuffle_leaves_out_two_nodes_whose_disks_are_stalled() {
         service.restart_with(node, &[("FAILPOINTS", "store::write=pause")]).unwrap();
     }
     (NODES - 2..NODES).for_each(|node| service.wait_until_listening(node).unwrap());
-    let answer = connect(&service, 0).execute("SET statement_timeout = '12s'; SELECT count(DISTINCT up) FROM numbers");
+    let answer = connect(&service, 0).execute("SELECT count(DISTINCT up) FROM numbers");
     assert_eq!(answer.unwrap().golden_rows(), [[ROWS.to_string()]]);
+    let log = std::fs::read_to_string(service.data(0).with_extension("log")).unwrap();
+    let first_retry = log.lines().find(|line| line.contains("a shuffle is tried again"));
+    assert!(!first_retry.is_some_and(|line| line.contains("a shuffle needs its shards")), "{first_retry:?}");
 }
 
 #[test]
@@ -163,6 +167,35 @@ fn rounds_give_each_row_once_while_two_nodes_fall_silent() {
         std::thread::sleep(Duration::from_millis(50));
         victim.into_iter().for_each(|victim| service.pause(victim).unwrap());
         assert_eq!(client.receive().unwrap().unwrap().unwrap().golden_rows(), expected(1));
+    }
+}
+
+/// An outer join of a replicated side computes the other twice: for the rows that match, and for those that do not.
+#[test]
+fn a_side_whose_copies_could_disagree_is_computed_once() {
+    let service = Service::start(WHATIF, 1).unwrap();
+    let mut client = service.connect(0).unwrap();
+    let tables = "CREATE TABLE sizes DISTRIBUTED BY (k) AS
+            SELECT k, k * one::numeric AS size FROM generate_series(1, 25000) k, (VALUES ('1.0'), ('1.00')) AS ones (one);
+        CREATE TABLE labels DISTRIBUTED REPLICATED AS SELECT size, size::text AS label FROM sizes WHERE k <= 100";
+    client.execute(tables).unwrap();
+    for (groups, on, is_computed_twice) in [
+        ("SELECT k, min(size) AS size FROM sizes GROUP BY k", "g.size::text = label", false),
+        ("SELECT k, size FROM sizes GROUP BY k, size", "g.size::text = label", false),
+        (
+            "SELECT k, max(size) AS size FROM sizes GROUP BY k HAVING max(size)::text LIKE '%.0'",
+            "g.size = l.size",
+            false,
+        ),
+        ("SELECT k, min(size) AS size FROM sizes GROUP BY k", "g.size = l.size", true),
+        ("SELECT k, min(size) / 3 AS size FROM sizes GROUP BY k", "g.k = l.size", true),
+    ] {
+        let query = format!("SELECT count(DISTINCT label), count(g.size) FROM labels l LEFT JOIN ({groups}) g ON {on}");
+        let query = format!("SET shrink_thresholds = 64; EXPLAIN {query}");
+        let plan = client.execute(&query).unwrap().golden_rows().concat();
+        let scans = plan.iter().filter(|line| line.contains("Scan sizes")).count();
+        assert_eq!(scans > 1, is_computed_twice, "{plan:#?}");
+        assert_eq!(client.execute(&query.replace("EXPLAIN", "")).unwrap().golden_rows()[0][0], "200");
     }
 }
 

@@ -4,7 +4,7 @@ Promise (docs/promises.md): "With two down no declared scenario waits 2 s longer
 
 What happened: five nodes, 5 million rows, and a join key that may change. The scenario takes under a second. One node is paused in
 its shuffle, and the link between two others is cut in the next attempt. It took over ten seconds. The faults go by the bytes that have
-crossed the network, so they cannot miss.
+crossed the network, so they cannot miss. With the argument `pause`, the second fault is another pause.
 
 Cause: the coordinator watched only its own links, and the nodes that staged rows found out for themselves who was silent.
 """
@@ -13,7 +13,7 @@ from lab import *
 
 ROWS = 5_000_000
 ASK = "WHAT IF (UPDATE calls SET follows = follows + 1) SELECT * FROM chains"
-LATER_MAX_S = 7  # looser than the promise, for a busy machine, but below the 8 s after which a connection is given up
+LATER_MAX_S = 3  # looser than the promise, for a busy machine
 
 
 class Nodes(Cluster):
@@ -46,7 +46,7 @@ with Nodes(n=5, flags=["--memory-mib", "768"]) as c, c.connect(0) as db:
     before = traffic()
     calm = [timed(must, db, ASK) for _ in range(3)]
     right, usual, shuffled_bytes = calm[0][0], max(seconds for _, seconds in calm), (traffic() - before) / len(calm)
-    faults = [lambda: c.kill(4, sig=signal.SIGSTOP), lambda: c.cut(2, 3)]
+    faults = [lambda: c.kill(4, sig=signal.SIGSTOP), lambda: c.kill(3, sig=signal.SIGSTOP) if "pause" in sys.argv else c.cut(2, 3)]
     threading.Thread(target=strike, args=(faults, shuffled_bytes / 5), daemon=True).start()
     answer, seconds = timed(run, db, ASK)
 verdict(answer != right or seconds > 2 * usual + LATER_MAX_S, f"all up: at most {usual} s; with two faults: {answer} in {seconds} s")
