@@ -33,7 +33,7 @@ const CALL_BYTES_MAX: usize = 64 << 20;
 /// Each use of a `WITH` query is a copy, so a short text can have an enormous plan.
 const OPERATORS_MAX: usize = 5000;
 /// Joins, windows and subqueries, one on top of another. Planning them takes a time that grows with the cube of this.
-const HEIGHT_MAX: usize = 48;
+pub const HEIGHT_MAX: usize = 48;
 /// The function that gives back its argument, unless that is too long.
 const CHECKED: &str = "checked";
 

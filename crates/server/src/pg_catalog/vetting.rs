@@ -9,13 +9,14 @@ use std::ops::ControlFlow;
 
 use datafusion::common::{Result, not_impl_err, resources_err};
 use sqlparser::ast::{
-    ArrayElemTypeDef, BinaryOperator, DataType, Expr, Function, ObjectName, Query, SetExpr, Statement, TableFactor,
-    Value, Visit, Visitor, visit_expressions,
+    ArrayElemTypeDef, BinaryOperator, DataType, Expr, Function, ObjectName, Query, Select, SetExpr, Statement,
+    TableFactor, Value, Visit, Visitor, visit_expressions,
 };
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::tokenizer::{Token, Tokenizer};
 
 use super::absent::last_part;
+use super::bounds::HEIGHT_MAX;
 use super::is_servers_function;
 
 /// The parser tries some constructs twice at each level.
@@ -188,6 +189,17 @@ impl Visitor for Scales {
             *self.named_weights.entry(name).or_default() += weight;
         }
         ControlFlow::Continue(())
+    }
+
+    /// The plan's height is checked too, but merely to make one that is far too high takes long.
+    fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<()> {
+        let relations: usize = select.from.iter().map(|item| 1 + item.joins.len()).sum();
+        let mut windows = 0;
+        let ControlFlow::<Infallible>::Continue(()) = visit_expressions(select, |expr| {
+            windows += usize::from(matches!(expr, Expr::Function(call) if call.over.is_some()));
+            ControlFlow::Continue(())
+        });
+        if relations + windows > HEIGHT_MAX + 1 { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     }
 
     fn pre_visit_relation(&mut self, name: &ObjectName) -> ControlFlow<()> {

@@ -288,6 +288,8 @@ fn the_catalogs_engine_is_given_only_what_it_computes_rightly_and_within_bounds(
         (&doubling, "53200"),
         (&joins, "53200"),
         (&windows, "53200"),
+        (&joins.replace("count(*)", "never_planned"), "53200"),
+        (&format!("SELECT 1 FROM pg_class WHERE true{}", " AND oid IN (SELECT oid FROM pg_type)".repeat(60)), "53200"),
     ] {
         assert_eq!(connection.run(sql).unwrap().unwrap_err().code, code, "{sql}");
     }
