@@ -118,11 +118,12 @@ pub(super) fn create(folder: &Path, member: MemberId, etcd_cluster: u64) -> io::
     File::open(folder)?.sync_all()
 }
 
-/// Marks all of a stopped etcd's log as committed, which it is about to be if that becomes the only member. Tells whose it is.
+/// Marks all of a stopped etcd's log as committed, which it is about to be if that becomes the only member. Tells whose it is,
+/// and where it ends.
 ///
 /// Otherwise etcd would cut off the entries that it had not yet noted as committed, though its database may have them. The
 /// members that join it replay the log, and would then have another database than it.
-pub(super) fn commit_all(folder: &Path) -> io::Result<MemberId> {
+pub(super) fn commit_all(folder: &Path) -> io::Result<(MemberId, LogEnd)> {
     let unreadable = || io::Error::other("the voter's log cannot be read");
     let path = files(folder, "wal").pop().ok_or_else(unreadable)?;
     let content = fs::read(&path)?;
@@ -145,7 +146,7 @@ pub(super) fn commit_all(folder: &Path) -> io::Result<MemberId> {
     let state = state.map(|(record, _)| HardState::decode(&record.data[..])).transpose()?.unwrap_or_default();
     let data = HardState { term: state.term.max(term), vote: state.vote, commit: index }.encode_to_vec();
     file.write_all_at(&framed(&Record { kind: STATE, checksum: crc32c(last.checksum, &data), data }), *end)?;
-    file.sync_all().map(|()| id)
+    file.sync_all().map(|()| (id, LogEnd { term, index }))
 }
 
 /// Gives back the room that etcd has allocated ahead for a log.
@@ -204,7 +205,7 @@ mod tests {
         let end = records(&fs::read(&path).unwrap()).last().unwrap().1;
         let rest = b"\xff\xff\xff\xff\xff\xff\xff\xff and later entries";
         File::options().write(true).open(&path).unwrap().write_all_at(rest, end).unwrap();
-        assert_eq!(commit_all(folder.path()).unwrap(), 1);
+        assert_eq!(commit_all(folder.path()).unwrap().0, 1);
         assert_eq!(fs::read(path.with_extension(format!("from-{end}"))).unwrap(), rest);
     }
 }

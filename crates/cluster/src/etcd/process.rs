@@ -29,15 +29,15 @@ const EXIT_CHECK_EVERY: Duration = Duration::from_millis(250);
 const DATABASE_AHEAD_BYTES: u64 = 8 << 20;
 /// What a voter needs beside the files of its log.
 const SPARE_BYTES: u64 = 2 << 20;
+const ENTRIES_BETWEEN_SNAPSHOTS: u64 = 10_000;
 const TLS_FILES: [&str; 3] = ["ca.pem", "voter.pem", "voter.key"];
-const FLAGS: [&str; 9] = [
+const FLAGS: [&str; 8] = [
     // A voter that was paused or cut off must not unseat the leader when it returns.
     "--pre-vote=true",
     "--heartbeat-interval=100",
     "--election-timeout=1000",
     // The check refuses every change while a voter is away, which is when we make them. `leader` keeps the quorum.
     "--strict-reconfig-check=false",
-    "--snapshot-count=10000",
     // etcd does this only every five minutes, so `upkeep` does it too.
     "--auto-compaction-mode=revision",
     "--auto-compaction-retention=1000",
@@ -49,8 +49,8 @@ pub(super) enum Start<'a> {
     Found,
     Join(&'a Membership, MemberId),
     Resume,
-    /// From its log, as the only member.
-    Refound,
+    /// From its log, which ends at this index, as the only member.
+    Refound(u64),
 }
 
 /// Why a log is kept that the catalog does not go on from.
@@ -138,11 +138,18 @@ fn command(folder: &Path, address: &Address, connections: &Connections, start: &
             (membership.members.iter().map(|it| Ok(entry(&it.address.parse()?))).collect::<Result<_>>()?, "existing")
         }
         // etcd ignores both when it has a log. Without one, this makes it fail rather than found a catalog.
-        Start::Resume | Start::Refound => (vec![entry(address)], "existing"),
+        Start::Resume | Start::Refound(_) => (vec![entry(address)], "existing"),
+    };
+    let snapshot_count = match start {
+        // A log that was cut short at damage is behind its database, and a member that replayed it would get another. Once
+        // there is a snapshot, new members are sent the database instead.
+        Start::Refound(end) => end.saturating_sub(1).clamp(1, ENTRIES_BETWEEN_SNAPSHOTS),
+        _ => ENTRIES_BETWEEN_SNAPSHOTS,
     };
     let mut command = program();
     command.args(FLAGS).arg("--data-dir").arg(data_folder(folder)).args([
         format!("--name={address}"),
+        format!("--snapshot-count={snapshot_count}"),
         format!("--max-txn-ops={}", crate::catalog::OPERATIONS_MAX),
         format!("--listen-client-urls={}", connections.url(address.catalog().socket())),
         format!("--advertise-client-urls={}", connections.url(address.catalog())),
@@ -153,7 +160,7 @@ fn command(folder: &Path, address: &Address, connections: &Connections, start: &
         // Otherwise two catalogs that were founded at one address would take each other's messages.
         format!("--initial-cluster-token={:x}", RandomState::new().hash_one(0)),
     ]);
-    command.args(matches!(start, Start::Refound).then_some("--force-new-cluster"));
+    command.args(matches!(start, Start::Refound(_)).then_some("--force-new-cluster"));
     if connections.tls.is_some() {
         for side in ["--", "--peer-"] {
             for (flag, file) in ["trusted-ca-file", "cert-file", "key-file"].into_iter().zip(TLS_FILES) {

@@ -245,8 +245,8 @@ impl Voter {
             self.save_memory().await.inspect_err(|_| self.known.lock().memory.log.is_refounding = was_refounding)?;
             self.known.lock().state = VoterState::Idle;
             let folder = process::log_folder(&self.folder);
-            let id = blocking(move || Ok(log::commit_all(&folder)?)).await?;
-            self.start(&mut process, Start::Refound, Some(id))?;
+            let (id, end) = blocking(move || Ok(log::commit_all(&folder)?)).await?;
+            self.start(&mut process, Start::Refound(end.index), Some(id))?;
             // While the process is held, this node neither notes the epoch nor adds a member.
             if recovery.has_fallback
                 && let Err(problem) = self.examine_database(&process).await
