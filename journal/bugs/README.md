@@ -1,36 +1,26 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 206 are mended, and 26 are open. Most were found by reading version 0.2.
+Each has a page: how it showed, its cause, its fix and its test. 271 are mended, and 16 are open. Most were found by reading version 0.2.
 
 ## Open
 
 | Bug | Class |
 |---|---|
-| [Nodes that were off build on a restored etcd, and the others then accept the loss of what they acknowledged](node_that_saw_less_builds_on_an_old_catalog.md) | lost |
 | [The only seed, emptied while all other nodes are off, answers from an empty cluster and acknowledges writes that are then gone](only_seed_founds_anew_while_all_are_off.md) | lost |
-| [`whatif cluster recover` through a minority that is merely cut off takes back what the living majority acknowledged](recover_through_a_cut_off_minority_wins.md) | lost |
-| [A capture that version 0.2 made with wrong terms gives wrong answers until it is refreshed](captures_of_0_2_keep_wrong_terms.md) | wrong |
-| [Just after a voter was replaced, one old disk and two stopped voters let a node answer without an acknowledged write, for a few seconds](former_quorum_answers_the_old_way.md) | wrong |
-| [CASE does not keep a row from a subquery that a subquery in FROM computes](guard_does_not_reach_into_from.md) | wrong |
-| [An explanation does not hold in PostgreSQL where relaxed SQL cannot name the order of a window's ties](relaxed_sql_still_leaves_ties_open.md) | wrong |
-| [`SERIALIZABLE` commits although a system view that it read has changed](serializable_ignores_system_views.md) | wrong |
-| [sources() gives both of two identical rows where a LIMIT is over a join or under an aggregate](sources_gives_both_twins_over_a_join.md) | wrong |
+| [Trailing spaces count when a `varchar` is compared with a `character`](character_compares_with_trailing_spaces.md) | wrong |
+| [Under ROLLUP, an expression over a key that is a constant date differs in the totals](constant_date_in_a_rollup.md) | wrong |
+| [A one-time test over no rows raises no error in a branch of a UNION, or after another once the tables are dropped](inner_one_time_test_raises_no_error.md) | wrong |
+| [A name of over 63 bytes is not truncated](long_names_are_not_truncated.md) | wrong |
+| [A correlated subquery can still fail on a row that matches no outer one](nested_source_fails_on_other_keys.md) | wrong |
+| [An explanation may not hold in PostgreSQL where tied rows of a sorted subquery are joined to several partners](relaxed_sql_numbers_rows_too_coarsely.md) | wrong |
+| [A few conjuncts of a change are still tested in another order than in PostgreSQL](rewritten_conjunct_has_another_cost.md) | wrong |
+| [A subquery inside FROM can still fail on a row that the outer query drops](subquery_in_from_fails_on_a_row_dropped_later.md) | wrong |
 | [Two old images of disks and a laggard answer without an acknowledged load while the other two voters are away](two_old_images_answer_the_old_way.md) | wrong |
-| [Once a capture's tables are dropped, a subquery that no row asks for raises its error under a scenario](unasked_subquery_fails_without_its_tables.md) | wrong |
-| [After `40003` a change to a user, or probably to a view, can take effect though the system views showed no sign of it](users_view_does_not_tell_after_40003.md) | wrong |
-| [A change whose `WHERE` widens an integer can succeed where PostgreSQL fails](widened_conjunct_is_tested_too_early.md) | wrong |
-| [A parameter without a type gets it from a window's keys, and in PostgreSQL from the select list](window_settles_a_parameter_too_early.md) | wrong |
-| [A stream of inserts keeps `ALTER TABLE` and `PURGE` from ever committing](appends_starve_an_alter.md) | crash |
-| [One user's connections can take all the memory that sessions may keep](one_user_fills_what_sessions_may_keep.md) | crash |
-| [An analyst's capture in `public` makes another user's bare table name fail](analysts_capture_makes_a_bare_name_fail.md) | security |
-| [A scenario that is too large to be gathered can wait more than 2 s longer when nodes fall silent or a link is cut](large_scenario_waits_for_two_paused_nodes.md) | faults |
+| [`regexp_replace` and `SIMILAR TO` on `pg_catalog` outlast a timeout](pg_catalog_replacement_cannot_be_stopped.md) | crash |
+| [A `PURGE` that gets `40003` can stay half done](purge_in_doubt_stays_half_done.md) | security |
+| [A scenario that takes seconds waits more than 2 s longer when nodes are lost](long_scenario_redoes_a_lost_nodes_share.md) | faults |
 | [After a power cut that two of five machines do not survive, a name that was being committed cannot be read](name_unreadable_after_power_cut.md) | faults |
-| [With two nodes in trouble, a read in the simulation took 2.2 s](simulated_read_takes_over_two_seconds.md) | faults |
-| [On a starved machine, a write just after the loss of two voters was refused](starved_cluster_refuses_a_write_after_two_losses.md) | faults |
-| [`pg_stat_activity` shows a statement without its leading comment](activity_drops_a_leading_comment.md) | refused |
-| [On small nodes under far too many scenarios, a few are refused for memory and not delayed](crowded_scenarios_are_still_refused.md) | refused |
-| [A view or capture that version 0.2 stored fails if its text is now refused](stored_text_of_0_2_is_refused.md) | refused |
-| [Updating a temporary table again and again uses up its user's quota](updated_temporary_table_fills_its_quota.md) | refused |
+| [A few rare uses of parentheses are syntax errors](rare_parentheses_are_refused.md) | refused |
 | [Some captures cost over ten times their query, and some scenarios are slower than their rerun](costs_pass_their_bounds.md) | slow |
 
 ## Mended: lost data
@@ -50,25 +40,37 @@ Each has a page: how it showed, its cause, its fix and its test. 206 are mended,
 | [A node on a disk from the cluster's early days brings back the old catalog beside the living one](first_node_resumes_alone_from_an_old_disk.md) | After all nodes have stopped, the cluster serves about 5 s later. |
 | [One flipped bit in a lone node's catalog made it forget a table and delete its files](flipped_bit_in_lone_catalog_deletes_table.md) | A start reads the whole file. |
 | [One node on another cluster's folder keeps the others from ever starting their catalog](foreign_folder_stops_the_catalog_for_good.md) | Memberships have new fields, which 0.2 ignores. |
+| [After the catalog had forgotten, a node with an older view deleted the files of new writes](forgotten_view_collects_new_writes.md) | A node that has not reached the catalog for 19 s collects nothing until it does. |
 | [An analyst could fill etcd's quota, and the cluster never answered again](full_etcd_quota_kills_cluster.md) | One more entry a second in the voters' log. |
 | [Two losses while a voter retires or restarts destroy the catalog](healthy_voter_removed_before_its_successor_votes.md) | For a moment there are six voters. We now write three records of etcd's log format, which we only read before. A restart no longer gives a voter a fresh database. |
+| [A swap that outlived the failure of its write named files that had been collected](late_swap_names_collected_files.md) | While fewer than four voters are in touch, the files of dead nodes' writes and the versions that were replaced just before keep their room. Each pass of repair and each round of the controller that would free them then takes a second longer. |
 | [Files that were lost for good stopped the repair of every later file in their shard](lost_files_stop_their_shards_repair.md) |  |
+| [A catalog that had lost one stamp beside its names passed as whole, and every node deleted every file](lost_stamp_turns_the_ledger_off.md) |  |
 | [A catalog that was founded again in an empty etcd got the old cluster's id, and the nodes deleted their files](new_catalog_takes_the_old_clusters_id.md) |  |
 | [Nodes restarted under another spelling of their addresses deleted the last copies of files](node_takes_itself_for_another_holder.md) | A header of some 60 bytes on each request. Nodes of 0.2 neither send nor check it. |
+| [Nodes that were off build on a restored etcd, and the others then accept the loss of what they acknowledged](node_that_saw_less_builds_on_an_old_catalog.md) | One more key in each proposal, and about 64 more in each read of the state. While a member is down, one more for each start of a node that writes. |
 | [Voters on old disks erase an acknowledged load, though running nodes know of it](old_disks_erase_writes_that_running_nodes_know.md) | Each look for the margin asks a voter twice, not once. Every node syncs a small file after a commit, in the background and at most ten times a second. |
 | [An etcd or a `catalog.redb` that was restored from an old backup took the nodes back with it, and they deleted later files](old_etcd_snapshot_takes_nodes_back.md) | Alone or with `--etcd`, two more syncs for each commit. Each node syncs a small file after changes, in the background and before it collects. A restored catalog needs `whatif cluster recover`. |
 | [The present voters throw the true catalog away for one that three former voters have resumed](present_voters_yield_to_three_former_ones.md) | One write to etcd for each election. Up to two logs that were set aside stay in a node's folder. |
 | [A passing read error made a node delete intact files](read_error_deletes_good_files.md) | Quarantine is no longer bounded for files that nothing has replaced. |
+| [`whatif cluster recover` through a minority that is merely cut off takes back what the living majority acknowledged](recover_through_a_cut_off_minority_wins.md) | One node that returns with changes which a recovery has overlooked stops the cluster, until it is stopped or the command is run again. Each transaction has one more condition. A new flag, and a message that earlier versions refuse: upgrade every node before a recovery. |
+| [A recovery destroys all that follows a damaged record in the log that it goes on from](recovery_cuts_off_a_damaged_log.md) |  |
+| [A recovery goes on from a voter with a damaged database, and gives up the sound one](recovery_goes_on_from_a_damaged_database.md) | One more read of the catalog in a recovery. After such damage the command must be run twice. |
 | [A retired node joined again when its machine next booted, and took data with it](retired_node_rejoins_at_its_next_boot.md) | Two small files in the folder. A folder that was retired under 0.2 has neither. |
 | [Retirements that were sent together left fewer than three nodes, and shards without holders](retiring_at_once_wrecks_the_map.md) | One more key in the catalog. |
 | [A retiring node whose reads failed for a time left with the only copies](retiring_node_leaves_with_files_that_it_could_not_read.md) | A node cannot retire while it has an unreadable or damaged file that no other node has, until that table is dropped. |
 | [Retiring nodes that paused were struck off, and exited with the only copies](retiring_nodes_struck_off_before_handing_over.md) | A dead node stays listed until repair is done, and so for as long as any file is lost for good, or any holder runs 0.2. Heartbeats have a new optional field. |
-| [A DELETE of a few rows emptied the table, since `live.orders.id` was read as `staging.orders.id`](schema_of_a_column_is_ignored.md) | A wrong schema, or one before an alias, is now `42P01` as in PostgreSQL, also in a view or a capture that 0.2 stored, which has to be made again. A capture of 0.2 that writes `schema.view.column` needs a `REFRESH` before an `ALTER`. |
+| [Rows without columns were reported as stored, and were not](rows_without_columns_are_dropped.md) | None. Version 0.2 already refused to drop a table's last column. |
+| [A DELETE of a few rows emptied the table, since `live.orders.id` was read as `staging.orders.id`](schema_of_a_column_is_ignored.md) | A wrong schema, or one before an alias, is now `42P01` as in PostgreSQL. For what 0.2 stored, see `stored_text_of_0_2_is_refused`. |
 | [A wiped seed that founds a cluster during a blackout keeps the true one from starting](seed_founds_while_its_cluster_is_off.md) |  |
+| [A log that was set aside with acknowledged changes is deleted when the next is set aside](set_aside_log_is_replaced_by_the_next.md) | Each keeps its room until an operator deletes it. |
 | [A start deleted whatever was in `DATA/scratch`](start_empties_the_scratch_folder.md) |  |
+| [A store that turned up in another folder was emptied, and two nodes could share one](store_is_judged_by_another_catalog.md) | One more small file, `store/cluster-id`. On a file system that cannot lock a folder, the store stays unlocked. |
+| [The files of a temporary table were not repaired unless the map changed](temporary_files_are_repaired_only_when_the_map_changes.md) | While a write is open, each node that has its files asks their holders about them at every pass. |
 | [After a pause of its node, a session's temporary tables lose their rows, and so do later ones](temporary_tables_lost_after_pause.md) | Such a session must connect again. |
 | [Three lost voters lose the whole cluster, with every file intact](three_lost_voters_lose_the_cluster.md) | A new command, and new messages that a node of 0.2 refuses. Every node must have been upgraded before a recovery. |
 | [Two old disks and a laggard forget a load while the two voters that have it are away](two_old_disks_and_two_away.md) | Three voters beside two silent ones wait for a fourth, or for the operator, if two of them stopped long before the third or were moved to other disks. |
+| [Two recoveries that begin in one second pass for one](two_recoveries_share_an_epoch.md) |  |
 | [A statement on users does not commit what came before it in its message](user_statement_loses_earlier_writes_of_its_message.md) |  |
 | [One flipped bit in one voter's database made a table vanish, and its files were deleted](voter_bit_flip_reaches_answers.md) | New keys, and 16 bytes after each record, which 0.2 ignores. A commit reads the whole state where it read the names, and each such read hashes all names. |
 | [A voter whose disk is full is struck from the catalog with no successor](voter_dropped_for_a_full_disk.md) | Reports have new fields, which 0.2 ignores. |
@@ -85,49 +87,65 @@ Each has a page: how it showed, its cause, its fix and its test. 206 are mended,
 | [The declared type of an array parameter is thrown away, so `= ANY($1)` finds the wrong rows](array_parameter_loses_its_type.md) | A capture made with such a parameter has a variant that version 0.2 does not read. |
 | [With a view in the statement, the baseline over HTTP is the scenario itself](baseline_is_the_scenario.md) | The baseline's audit line has the bare query as its text. |
 | [The baseline over HTTP is of a later snapshot, so others' writes show as the scenario's effect](baseline_reads_another_snapshot.md) |  |
+| [A capture that version 0.2 made with wrong terms gave wrong answers until it was refreshed](captures_of_0_2_keep_wrong_terms.md) | One more binding for each capture on each node. A capture in doubt is as slow as its query until it is refreshed, and is refused if its tables are gone, under `undeclared = 'refuse'`, if its columns would now have other types, and by `SHOW POLYNOMIAL`. The doubt may be needless: the new plan may give the same rows, and most floats were printed rightly. Of 33 common shapes of query that 0.2 captured, one was in doubt, with `lag` and `lead` over two windows. Rows that 0.2 read wrongly (`footer_cache_confuses_files`, `resumed_read_doubles_rows`) leave no mark, and a text that no longer binds keeps its stored plan. |
 | [A change with a cast from or to text in its `WHERE` failed where PostgreSQL succeeds, or the reverse](cast_through_text_is_tested_too_early.md) |  |
+| [An UPDATE or DELETE failed on a row of another table that none of its own rows asked for](change_fails_on_a_row_that_nothing_asks_for.md) | A change that truly fails in that way runs twice. One with `EXISTS` or `IN` may now succeed where PostgreSQL's plan, a semi join, meets the row that nothing asks for. |
 | [A real `UPDATE` or `DELETE` missed an error that PostgreSQL raises](change_skips_a_conjunct_that_fails.md) | Conjuncts that are dearer than one that can fail skip no files. |
 | [ORDER BY and LIMIT after a query in parentheses applied to its result](clauses_after_a_parenthesis.md) | A clause that comes twice is now `42601`, as in PostgreSQL. |
 | [`COMMIT AND CHAIN` is not understood](commit_and_chain_is_not_understood.md) |  |
 | [COMPARE took a float column for part of the key](compare_takes_floats_for_keys.md) |  |
+| [A total showed NULL for a constant expression that contains a key](constant_key_of_a_rollup_hides_its_uses.md) |  |
 | [Deleted rows left a remainder in a corrected sum over two windows](correction_over_two_windows_leaves_a_remainder.md) | Further sort keys for each window after the first. |
+| [A correlated subquery failed on rows that match no outer row](correlated_subquery_fails_on_other_keys.md) | The second try reads the outer rows once more. An `EXISTS` may now answer where PostgreSQL's plan, a semi join, fails. |
 | [count_changes gave a notice twice, once for two statements, or not at all](count_changes_repeats_or_omits_notices.md) | With `count_changes` on, a sweep is never in one plan. |
 | [CREATE TABLE AS lost a column's declared scale, so later writes were not rounded](create_table_as_guesses_the_scale.md) | A capture has a new field, `declared`, which is safe to lose. Columns of a capture of 0.2 count as plain numerics until it is refreshed. |
 | [A cursor sees writes that came after it was opened, and gives rows that were rolled back](cursor_reads_the_wrong_moment.md) |  |
 | [Two overlapping DDL statements leave a view that reads the wrong relation, or a table without a schema](ddl_races_break_dependencies.md) | One of the two gets `40001`, or is tried again if it stands alone. |
 | [A default keeps its old rounding after `ALTER … TYPE`](default_keeps_its_old_rounding.md) | An optional field in manifests. |
+| [A default that is a time lost its hours when the column's type changed](default_time_is_cast_twice.md) | A column has a new field, `uncast_default`, which is safe to lose. Defaults that are already stored lack it. |
 | [An explanation did not hold in PostgreSQL where a window had ties, or string_agg no order](explanation_fails_on_rerun_with_tied_window.md) |  |
 | [An explanation did not hold in PostgreSQL where a window with PARTITION BY read a subquery sorted by a column that it does not give](explanation_fails_where_a_window_inherits_a_hidden_order.md) |  |
-| [A float parameter with a large range gave wrong answers, even with no scenario](float_parameter_range_is_clamped_wrongly.md) | Such a capture has a term for each float beyond the range too. A capture that 0.2 made in this way keeps its wrong terms until it is refreshed. |
+| [A float parameter with a large range gave wrong answers, even with no scenario](float_parameter_range_is_clamped_wrongly.md) | Such a capture has a term for each float beyond the range too. For what 0.2 made in this way, see `captures_of_0_2_keep_wrong_terms`. |
 | [Some floats were printed with other digits than PostgreSQL's](floats_are_printed_with_other_digits.md) | A float is formatted twice and read back once. |
 | [`COPY` of `s3://bucket/calls/` loaded the object `calls` in the folder's place](folder_is_taken_for_an_object.md) |  |
 | [A folder such as `month=3` gave NULL if it was a link](folder_values_go_missing.md) | One optional field in the description of a file that nodes send each other. |
 | [Two files whose hashes share 32 bits are read with one footer](footer_cache_confuses_files.md) |  |
-| [Some texts were read otherwise than in PostgreSQL, without an error](grammar_is_not_postgresqls.md) | A view that 0.2 stored with a text such as `10k`, which PostgreSQL refuses, now gets `42601` and has to be made again. Such a capture still answers, but cannot be refreshed or traced. |
+| [Just after a voter was replaced, one old disk and two stopped voters let a node answer without an acknowledged write, for a few seconds](former_quorum_answers_the_old_way.md) | In that case the catalog waits for one more voter with a good log. A voter that has missed the replacement of two others learns anew. A log that last ran under an earlier version has no electorate, and is not held back. |
+| [Some texts were read otherwise than in PostgreSQL, without an error](grammar_is_not_postgresqls.md) | What 0.2 stored with a text such as `10k` has to be respelled: see `stored_text_of_0_2_is_refused`. |
 | [A row of totals kept a key's value where it should have had NULL](grouping_sets_keep_a_key_that_is_rolled_up.md) |  |
 | [CASE and OR did not keep a row from a subquery, which then failed on it](guard_does_not_protect_a_subquery.md) | A gate reads the outer rows a second time. Only a guarded subquery that can fail has one, and it is left out if it would have over 400 operators. |
+| [CASE and WHERE did not keep a row from what a subquery in FROM computes](guard_does_not_reach_into_from.md) | Such a subquery is planned once for each guarded use. Recipes are no longer followed once a statement has copied 5,000 parts. The plan that a capture with `WHY NOT` stores is larger. See also `recipes_make_a_plan_too_large`. |
 | [An `s3://` path with `#` or `?` loaded other objects than it named](hash_or_question_mark_loads_other_files.md) | `%20` in a path is no longer decoded: write the space. |
 | [HTTP answers 503, "nothing happened", after a write of the same request has committed](http_says_nothing_happened_after_a_write.md) | A request of several statements is no longer tried again by the node after a conflict. |
 | [A capture that a crash interrupted was pushed out of `whatif.captures` by other people's conflicts](interrupted_capture_is_not_listed.md) | Nodes cache up to 512 failures. |
 | [A partition of a lake table was loaded with its deleted rows](lake_partition_is_not_refused.md) | Every load of a folder under a narrow grant gets that notice. |
 | [A join inside a LATERAL subquery could not see the tables to the left](lateral_loses_its_left_side.md) |  |
 | [A node went on answering from a catalog that it had found to be old](lease_outlives_a_refused_catalog.md) |  |
-| [A DELETE on a left-joined table left padded rows that a rerun does not have](left_join_takes_another_tables_uniqueness.md) | The query is planned once for each such question. A capture that 0.2 made in this way keeps its wrong terms until it is refreshed. |
+| [A DELETE on a left-joined table left padded rows that a rerun does not have](left_join_takes_another_tables_uniqueness.md) | The query is planned once for each such question. For what 0.2 made in this way, see `captures_of_0_2_keep_wrong_terms`. |
 | [Only the first page of a spoilt S3 listing was loaded](listing_ends_early_in_silence.md) |  |
 | [A point that is an error by itself was answered in a sweep of eight points or more](long_sweep_hides_an_error.md) | A sweep in one plan binds its statements once for each point. |
 | [A condition failed on rows that a MATERIALIZED query had left out](materialized_is_no_fence.md) | No condition is pushed through a fence, and a capture folds no terms through one. |
+| [A view that was made today was respelled as if version 0.2 had stored it](new_view_is_respelled.md) | A manifest has a new field, `is_spelled_anew`, which is safe to lose. |
 | [Nodes loaded their own, different files of one name, size and time](nodes_load_their_own_files_of_one_name.md) | Where every machine has its own equal copy of the files, one node now reads them all. Use a shared volume or S3 for a large load. |
+| [CREATE TABLE AS lost the declared scale of `coalesce(price, NULL)`](null_in_coalesce_loses_the_scale.md) |  |
+| [Numbering the items of FROM made relaxed SQL fail on rerun, or be refused](numbering_rows_spoils_relaxed_sql.md) | There, two windows may again take rows that look alike in different orders in PostgreSQL: see `relaxed_sql_numbers_rows_too_coarsely`. |
+| [A subquery that PostgreSQL runs before it reads any row raised no error if there were none](one_time_test_raises_no_error.md) |  |
+| [An outer join lost rows if it told 1.0 from 1.00 in a minimum or a group's key](outer_join_computes_other_spellings_twice.md) | Such a side is gathered, and has to fit in memory. So is one that aggregates, sorts or limits by such a value again. A comparison by value is planned as before. |
 | [A bound parameter without a type got a new one at each use](parameter_has_a_type_for_each_use.md) |  |
 | [A damaged Parquet file was loaded with wrong values, though its checksums showed the damage](parquet_checksums_are_ignored.md) | A CRC-32 over each page that has one. |
 | [A batch that fails halfway leaves its first half committed](pipeline_half_commits.md) | A batch can get `40001` where its statements were tried again one by one. So can one statement whose `Sync` comes late. |
 | [SHOW POLYNOMIAL failed on a guarded division, and printed baseline numbers for variables](polynomial_is_not_the_captures.md) | A cell with an inner aggregate has a line for each of the inner terms. |
 | [A prepared `SELECT *` goes on answering after its columns have changed places](prepared_statement_swaps_its_columns.md) |  |
+| [PURGE of a temporary table succeeded, and left its deleted rows on the disk](purge_leaves_a_temporary_tables_rows.md) | The error also comes if the unused file was another temporary table's. |
 | [COMPARE over a question in FROM showed the scenario's figures on both sides](question_in_from_is_asked_once.md) | The inner question runs once for each side or point. The same text in two places that have different scenarios gets `0A000`. |
 | [Two FETCH FIRST ROW ONLY were one operator to relaxed_sql, which dropped both](relaxed_sql_drops_two_limits_for_one.md) | A capture of 0.2 with two such limits answers `WHY NOT` by reruns until it is refreshed. |
+| [Relaxed SQL was checked to bind, but not to be the query that was searched](relaxed_sql_is_not_held_to_its_plan.md) | An explanation whose outline differs needlessly costs a run of its query. |
 | [WHY NOT named a condition on now() or current_date, but left it in relaxed_sql](relaxed_sql_keeps_a_condition_on_now.md) | Each `WHY NOT` binds the capture's query again, which also mends captures of 0.2, and binds each relaxed query. |
 | [relaxed_sql dropped a quote from some names and typed strings](relaxed_sql_loses_quotes.md) |  |
+| [An explanation did not hold in PostgreSQL where ordered rows were joined before relaxed SQL numbered them](relaxed_sql_numbers_a_whole_join.md) | Such relaxed SQL is longer. That for an alias has a further join, so it is run on the pinned versions before it is returned. |
 | [When a relaxed join's conjuncts moved to WHERE, a bare name came to mean another column](relaxed_sql_rebinds_a_moved_name.md) |  |
 | [relaxed_sql did not run in PostgreSQL if a sorted branch of a UNION had NULL as a column](relaxed_sql_sorts_by_an_untyped_literal.md) |  |
+| [An explanation did not hold in PostgreSQL where relaxed SQL could not name the order of a window's ties](relaxed_sql_still_leaves_ties_open.md) | Such relaxed SQL is longer. A window with `lag` or the like computes a `row_number` too if another follows. Rows that are alike may be paired otherwise with the results of two windows than before. |
 | [A machine that woke after it had been replaced shared its successor's lease, and missed writes](replaced_machine_answers_the_old_way.md) | A node that returns after a reboot, on another disk or from 0.2, while the map still has it as up, waits up to a lease (7 s) before it serves. |
 | [An object that was overwritten during its load gave rows of both versions](replaced_object_loads_a_mixture.md) | One optional field in the description of a file that nodes send each other. |
 | [A change reported a NULL in a `NOT NULL` column where PostgreSQL reports another value's overflow](rerun_checks_not_null_before_other_values.md) |  |
@@ -138,10 +156,14 @@ Each has a page: how it showed, its cause, its fix and its test. 206 are mended,
 | [After a table was renamed, its captures answered scenarios on it with the baseline](scenario_on_a_renamed_table_is_ignored.md) | A scenario looks up the current entry of each of its capture's tables. A sweep over a capture with renamed tables goes point by point. |
 | [With a search path, a `SELECT` finds its names in one snapshot and reads them in the next](search_path_reads_two_snapshots.md) |  |
 | [SEEK and SWEEP went by whole numbers if the input went into an INSERT or into a table that was asked directly](seek_takes_whole_steps.md) |  |
+| [`SERIALIZABLE` commits although a system view that it read has changed](serializable_ignores_system_views.md) | More `40001` under `SERIALIZABLE`. Other commits wait for the two steps of one that has listed names. Serializable commits that looked up the same schema take turns. A block's snapshot is now also taken by `whatif.captures`. |
 | [`SERIALIZABLE` commits although a view or a named scenario that it read has been replaced](serializable_ignores_views_and_scenarios.md) |  |
 | [After SET scenario, INSERT … SELECT from a capture stored the baseline](set_scenario_is_ignored_by_writes.md) |  |
+| [Some rare spellings were misread or refused](small_misreadings.md) |  |
 | [Several rare spellings were misread or wrongly refused](small_misreadings_of_sql.md) |  |
+| [A snapshot that was taken in doubt found a table, and yet said that there was none](snapshot_in_doubt_contradicts_itself.md) |  |
 | [A LIMIT in a subquery took the wrong rows of a sorted capture](sorted_capture_loses_its_order_in_a_subquery.md) | A `SELECT` that filters or joins a sorted capture now sorts its result, as one over a view does. |
+| [sources() gave both of two identical rows where a LIMIT was over a join or under an aggregate](sources_gives_both_twins_over_a_join.md) | For such a query, if there are twins, `sources()` sorts the traced table by all its columns, once for each time that it reads it. |
 | [sources() gave both of two identical rows under LIMIT 1](sources_gives_both_twins_under_a_limit.md) |  |
 | [With a correlated subquery, sources() returned other rows of the outer table](sources_gives_rows_that_fed_nothing.md) |  |
 | [Under OR, sources() returned every row of an IN's subquery, and rows for a NOT EXISTS](sources_of_a_membership_test.md) |  |
@@ -153,9 +175,14 @@ Each has a page: how it showed, its cause, its fix and its test. 206 are mended,
 | [After `40003` the system views said that a load had not happened, and it took effect later](system_views_do_not_tell_after_40003.md) | A new column. The view takes a heartbeat. |
 | [`20260301-10:30:00` was loaded as midnight](time_after_a_hyphen_is_dropped.md) |  |
 | [A what-if's count or sum over no matching rows gave no row at all](total_over_no_rows_has_no_row.md) |  |
+| [Two processes of one address could both hold its lease](twin_takes_over_within_a_heartbeat.md) |  |
 | [A scenario that changed nothing changed the answer of a query with two windows](two_windows_break_ties_apart.md) | Further sort keys for each window after the first. |
+| [Once a capture's tables were dropped, a subquery that no row asked for raised its error under a scenario](unasked_subquery_fails_without_its_tables.md) | A scenario or a relaxed query that truly fails, in a capture with a subquery that can, runs twice. |
+| [After `40003` a change to a user, or probably to a view, can take effect though the system views showed no sign of it](users_view_does_not_tell_after_40003.md) | A new view, and a new column. One more transaction of the catalog for a commit of several names, and two for a change to a user. A query on `pg_roles` takes a heartbeat, and so is refused without the catalog. |
 | [The merged column of JOIN USING showed 1 where PostgreSQL shows 1.00](using_shows_the_other_sides_digits.md) |  |
 | [A WHERE over a large capture lost rows when the scenario was answered by a correction](where_hides_a_doubtful_correction.md) | One `CASE` for each corrected value of each group. |
+| [A change whose `WHERE` widens an integer could succeed where PostgreSQL fails](widened_conjunct_is_tested_too_early.md) |  |
+| [A parameter without a type got it from a window's keys, and in PostgreSQL from the select list](window_settles_a_parameter_too_early.md) | Such a query, and a change with an untyped parameter that reads other tables, is bound twice. |
 | [The workbench shows differences under "Values of", and a rise from a loss as a negative percentage](workbench_mislabels_figures.md) |  |
 | [One node showed a write, and after that another answered without it](write_vanishes_after_it_was_seen.md) | One more round of messages for each write. A read of a name in the milliseconds of its commit takes a heartbeat, and so waits out an election if the catalog loses its leader just then. A write that meets a dead node takes up to a second longer. |
 
@@ -165,6 +192,7 @@ Each has a page: how it showed, its cause, its fix and its test. 206 are mended,
 |---|---|
 | [A bug in one statement ended its node, or every node](a_panic_in_one_statement_ends_the_node.md) | None. The check under faults now kills a worker in mid-task with `gather::task=return`, since a panic there no longer does. |
 | [While others insert single rows, a transaction that updates the table cannot commit](appends_starve_a_commit.md) | Other writers of those tables wait meanwhile, and for up to 10 s if the reserving node dies. There is a new broadcast, which a node of 0.2 ignores. |
+| [A stream of inserts keeps `ALTER TABLE` and `PURGE` from ever committing](appends_starve_an_alter.md) | Other writers of those names wait for such a statement: for about as long as it runs, or two seconds if its node dies. |
 | [A join's small side was copied for every node, and other statements failed for that memory](broadcast_join_fails_others_for_memory.md) |  |
 | [A statement that was stopped during a shuffle ran on, unseen, on every node](cancelled_shuffle_runs_on.md) | An exchange's request has one more field, which 0.2 ignores. |
 | [A capture that followed a write in its message could not be stopped](capture_after_a_write_cannot_be_stopped.md) |  |
@@ -180,8 +208,10 @@ Each has a page: how it showed, its cause, its fix and its test. 206 are mended,
 | [An aggregate or a window function in the wrong place before IN killed the node](misplaced_call_before_in_kills_the_node.md) |  |
 | [A node whose log is not read stops answering](node_hangs_when_its_log_is_not_read.md) | `kill -9` loses the lines that are queued. |
 | [Many analysts' declared scenarios took nodes past their memory, where the kernel killed them](nodes_die_of_memory_in_a_day_of_scenarios.md) | A node under 1 GiB, or past half of its limit, takes no huge pages. Past three quarters it faults freed pages in again. Processor time against 0.2, as medians of three alternating rounds on one core of a busy machine, with 2 million calls. Other fixes lie between the two programs, and runs of one program differ by up to a half. \| `--memory-mib` \| The plain query \| A large `GROUP BY` \| A capture \| A scenario that scans \| An everyday scenario \| \|---\|---\|---\|---\|---\|---\| \| 768 \| 73 → 85 ms \| 345 → 393 ms \| 378 → 486 ms \| 10.2 → 8.9 ms \| 0.39 → 0.64 ms \| \| 3,072 \| 64 → 83 ms \| 336 → 286 ms \| 301 → 310 ms \| 7.7 → 8.2 ms \| 0.47 → 0.53 ms \| No node dies in that day any more, but 12 scenarios of 711 were still refused with `53200`. Nine of them had a window of 400,000 rows that hardly fits such a node alone. |
+| [One user's connections can take all the memory that sessions may keep](one_user_fills_what_sessions_may_keep.md) | One user's sessions keep at most a sixteenth of a node's memory, where it was an eighth. |
 | [Twenty half-read results stopped every query on their node](open_cursors_stop_every_query.md) | The number of open streams is no longer bounded by itself, only their memory. |
 | [A long statement kept a core busy for minutes, and could not be stopped](parsing_cannot_be_stopped.md) |  |
+| [A query on `pg_catalog` with many joins or windows, or with a long pattern, outlasted its timeout](pg_catalog_joins_and_patterns_cannot_be_stopped.md) | A higher plan gets `53200`. A pattern with an embedded option such as `(?i)` gets `0A000`, as it does on tables. |
 | [A short query on `pg_catalog` is planned for ever, and keeps all others out](pg_catalog_planning_cannot_be_stopped.md) | Such a query gets `53200`. |
 | [A query on `pg_catalog` with a large `LIMIT` ends the node](pg_catalog_query_ends_node.md) | Other functions, `unnest` and grouping sets get `0A000` on `pg_catalog`. |
 | [A regular expression could not be stopped](regular_expression_cannot_be_stopped.md) | Such searches are slower. Groups of a match whose bytes times the pattern's states pass 2²⁸ are refused with `54000`. |
@@ -194,6 +224,7 @@ Each has a page: how it showed, its cause, its fix and its test. 206 are mended,
 | [Two rows for a table of 1,500 columns took 1.7 GiB](wide_insert_passes_memory_limit.md) |  |
 | [A window keyed by a column of the outer query aborted every node](window_keyed_by_outer_column_kills_every_node.md) | Two more walks over each plan. |
 | [`string_agg` as a window function over NULLs could not be stopped](window_string_agg_cannot_be_stopped.md) |  |
+| [Nodes went on computing for half a minute for a coordinator that was paused](work_runs_on_for_a_paused_coordinator.md) | An optional field in a task's request, and one in an exchange's order. |
 
 ## Mended: access, audit and erasure
 
@@ -201,6 +232,7 @@ Each has a page: how it showed, its cause, its fix and its test. 206 are mended,
 |---|---|
 | [One analyst can take every connection, and keep the administrator out](analyst_locks_administrator_out.md) | Analysts have three places fewer. |
 | [An analyst's capture takes the place of a table in an administrator's statement](analyst_shadows_a_table.md) | `42501` in other schemas, and a hidden name has to be written with its schema. |
+| [An analyst's capture in `public` makes another user's bare table name fail](analysts_capture_makes_a_bare_name_fail.md) | To read an analyst's capture that has a table's name, write its schema. A name that only several analysts' captures have still gets `42P09`. |
 | [A table can be read, altered or dropped without its name reaching the audit log](audit_line_does_not_name_the_table.md) |  |
 | [Other users of the machine can read the data folder](data_folder_is_readable_by_all.md) | A backup must run as the folder's owner. |
 | [A demoted administrator can still commit a `DROP TABLE`](demoted_administrator_commits_writes.md) |  |
@@ -224,10 +256,16 @@ Each has a page: how it showed, its cause, its fix and its test. 206 are mended,
 |---|---|
 | [A node that was cloned from another's disk votes as that one](cloned_disk_votes_as_its_original.md) |  |
 | [A relay that could not reach its placement group made the whole group seem down](cut_off_relay_hides_its_whole_group.md) | The first broadcast after a node of another group dies waits for its silence twice. |
+| [One false alarm made a shuffle wait for a stalled disk](false_alarm_brings_back_a_stalled_disk.md) | 200 ms for each fault past the second. |
+| [On slow disks, a shuffle was refused for one lost node](false_alarms_use_up_a_shuffles_attempts.md) | After four alarms, a shuffle that cannot succeed is refused two attempts later. |
 | [A node that nobody had retired exited with success, as if it had been](forgotten_node_exits_as_retired.md) |  |
 | [While the node whose voter leads is frozen, no voter is replaced](frozen_leader_node_stops_writes.md) |  |
+| [Health was 0 while a temporary table's files lacked copies](health_overlooks_temporary_tables.md) | For each look at health, a node whose sessions have temporary files asks their holders about them. |
 | [The node with a failed disk said that no copy was missing](health_says_whole_on_a_failed_disk.md) |  |
+| [A voter whose node stops in the midst of a recovery resumes among the old members, with the new epoch](interrupted_recovery_resumes_as_an_old_member.md) | After such a crash the command must be run again, unless the other voters are a quorum. |
+| [One file for which no node had room kept all later ones from their substitutes](large_file_keeps_small_ones_from_substitutes.md) |  |
 | [A scenario that shuffles was refused while one node's disk was full](large_scenario_refused_for_one_node.md) | A new request between nodes, which a node of 0.2 refuses without harm. Each statement finds the fault out for itself, at the price of one attempt. |
+| [A scenario that is too large to be gathered waited for timeouts when nodes fell silent, disks stalled or a link was cut](large_scenario_waits_for_two_paused_nodes.md) | While such a shuffle runs, each node pings each other about seven times a second, and syncs a small file ten times. Each round writes a segment for every shard. A false alarm repeats a round, at most four times a shuffle. Among more than 48 nodes links are not watched, and a cut one still costs timeouts. The request `Watch` and the exchange "round of a shuffle" are new. Beside an older node, a shuffle begins again as a single round. |
 | [A retirement that reached the catalog late retired the next node at that address](late_retirement_retires_the_replacement.md) |  |
 | [When many nodes retired together, the last exited while they were still listed](many_retired_nodes_exit_while_still_listed.md) |  |
 | [One stalled disk hung every other node's writes](one_stalled_disk_hangs_every_write.md) | A write can wait about 17 s when a disk first stalls. |
@@ -235,11 +273,18 @@ Each has a page: how it showed, its cause, its fix and its test. 206 are mended,
 | [A query that shuffles was refused because two other nodes could not reach each other](query_refused_for_one_cut_link.md) | The answer comes only after the first attempt has timed out, in about 12 s. |
 | [Just after an outage of the catalog, a transaction that only read could get `40001`](read_only_transaction_gets_40001.md) |  |
 | [A relay that could not reach its own placement group had reads refused](read_refused_for_one_cut_off_relay.md) | While a relay is cut off, the coordinator combines that group's outputs itself. Where a task's own input is unreachable, the refusal can take twice the timeout. |
+| [A disk that could read but not write held reads up for 15 s, or had them refused](read_waits_for_a_disk_that_takes_no_writes.md) | While every sync takes over half a second, such segments are fetched for each reader. |
+| [In a cluster of several groups, one stalled disk held reads up for 15 s](read_waits_for_a_stalled_proxy.md) | If that node is merely so slow, its whole group goes to the holders. |
+| [`whatif cluster recover` says that the nodes accept a catalog which they go on refusing](recovery_claims_what_the_nodes_still_refuse.md) |  |
+| [A node in dispute says to recover again, and the command says that nothing is to be done](recovery_overlooks_a_dispute_beside_a_leader.md) |  |
 | [After all nodes' addresses are spelt anew, the catalog never starts](respelt_voters_never_resume.md) |  |
 | [A declared scenario with a subquery waited 8 s for two silent nodes](scenario_with_subquery_waits_for_a_silent_node.md) | A rerun's lagging shards are now hedged too, and on a very busy cluster its shuffle can be begun again up to three times. |
 | [Each scrape of `/metrics` made every node list its segments](scrapes_make_every_node_list_its_segments.md) | Three metrics may be 5 s old. One new request, without which a node asks as before. |
+| [On a busy cluster, a shuffle could be refused for two full disks](shuffle_refused_for_full_disks_on_a_busy_cluster.md) |  |
+| [With two nodes in trouble, a read in the simulation took 2.2 s](simulated_read_takes_over_two_seconds.md) |  |
 | [A voter that needs over 20 s to catch up is begun again for ever](slow_learner_never_votes.md) |  |
 | [A cluster on small disks that it has filled itself never starts again](small_full_disks_never_start_again.md) |  |
+| [On a starved machine, a write just after the loss of two voters was refused](starved_cluster_refuses_a_write_after_two_losses.md) | While learners fail one after another, a write is refused after 50 s and not 28. |
 | [A node that had been struck off gave `WI002` at once, for a shuffle](struck_off_node_refuses_a_shuffle_at_once.md) |  |
 | [A retired node that woke to find itself off the map gave `WI002` at once, and not after the timeout](struck_off_node_refuses_at_once.md) |  |
 | [No node could retire while any session had a temporary table](temporary_table_blocks_retiring.md) |  |
@@ -252,19 +297,29 @@ Each has a page: how it showed, its cause, its fix and its test. 206 are mended,
 
 | Bug | What the fix costs |
 |---|---|
+| [`pg_stat_activity` shows a statement without its comments](activity_drops_a_leading_comment.md) |  |
 | [CREATE CAPTURE failed on a NaN in a row that the query's WHERE drops](capture_fails_on_a_row_that_its_query_drops.md) | A plan that fails so for good is tried once more before its error is given. |
+| [On small nodes under far too many scenarios, a few were refused for memory and not delayed](crowded_scenarios_are_still_refused.md) | Under such a load a query may wait for minutes with no reply, where it was refused within one. The operators' pool and the budget for rows in transit can be overdrawn by that one statement, so the node's own limit is reached more often. |
 | [Once its tables were dropped, a capture refused declared scenarios with a subquery, and all under count_changes](declared_scenario_fails_once_its_table_is_dropped.md) |  |
+| [After two names were swapped, a declared statement that failed was called undeclared](failing_statement_after_a_swap_is_refused.md) |  |
 | [A text file on S3 that took over three minutes could never be loaded](long_read_from_s3_always_fails.md) |  |
 | [One long text in a table kept its captures from being made](long_text_in_table_refuses_capture.md) | Conditions on such a column are not decided by its range. |
 | [A named scenario that read a view was accepted, and failed at every use](named_scenario_cannot_read_a_view.md) |  |
+| [A capture that version 0.2.1 made with gates was doubted, since gates are now put elsewhere](other_gates_put_a_capture_in_doubt.md) |  |
 | [Parquet with a dictionary of decimals or booleans was refused](parquet_dictionaries_are_refused.md) |  |
+| [A prepared statement gets a protocol violation after its table has gained or lost a column](prepared_statement_breaks_the_protocol_after_ddl.md) |  |
+| [Layers of subqueries that can fail were refused as too complex](recipes_make_a_plan_too_large.md) | Such a statement is bound twice, and may fail on a row that it drops. Four to six such layers, with several conditions each, still take up to ten times as long to plan as in 0.2.1. |
 | [A large join was refused for memory under `shrink_thresholds`](shrunk_thresholds_refuse_a_join.md) | Tests that shrink the thresholds over larger tables cross fewer boundaries of batches. |
+| [sources() ran out of memory numbering the twins of a table that has none](sources_sorts_a_table_without_twins.md) | That aggregate. A table that has twins is still sorted. |
+| [A view, capture or scenario that version 0.2 stored failed if its text was now refused](stored_text_of_0_2_is_refused.md) | Each text that is not marked is tokenised once more on each node. `whatif.captures` shows the new spelling. |
 | [The ALLOW line that a rerun suggested did not parse](suggested_allow_line_does_not_work.md) |  |
 | [The line that was suggested for a parameter outside its domain got 42710 from ALTER CAPTURE](suggested_parameter_line_is_refused.md) |  |
 | [A sweep over quoted dates or NULL failed with a type error](sweep_refuses_quoted_values.md) |  |
 | [With `--etcd`, a table with about forty captures could be neither purged nor dropped](table_with_forty_captures_cannot_be_purged.md) | Such a commit is tried again whenever any other change comes between its two steps. |
 | [Three windows over a small table with text were refused for memory](three_windows_over_text_run_out_of_memory.md) | Text that is a small part of its buffers is copied once more before a sort. |
+| [Updating a temporary table again and again uses up its user's quota](updated_temporary_table_fills_its_quota.md) | A transaction that writes to a temporary table usually takes two more round trips to the catalog. A replaced file counts for as long as one of the same write is in use. |
 | [Dropping or retyping a column that a view has never seen breaks the view for good](view_dies_when_later_column_changes.md) |  |
+| [A view whose query has a constant that fails could not be made](view_of_a_failing_constant_is_refused.md) |  |
 | [WHY NOT gave 53400 where only one of many operators could affect the row](why_not_gives_up_on_a_question_that_can_fail.md) |  |
 | [With WHY NOT in ALLOW, a query that runs could not be captured](why_not_makes_the_capture_fail.md) | Such a capture needs its pinned versions for `WHY NOT`. |
 | [WHY NOT under a scenario that is not declared got WI001, though the same WHAT IF was rerun](why_not_refuses_undeclared_scenarios.md) | Each set of operators that such a search tries is a rerun. |
