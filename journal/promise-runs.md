@@ -2,6 +2,32 @@
 
 [docs/promises.md](../docs/promises.md) says what the check does, and what holds now. These are its runs, the latest first, failed ones too.
 
+## The runs at 5e97d3c
+
+A second reader, who wrote none of the mended code, made these, three at a time, and each only once. Builds shared the 32 cores, which loosens the bound on waits.
+
+| Nodes | Seed | Episodes | Load average | Failed |
+|---|---|---|---|---|
+| 7 | 20117 | `wiped_seeds`, `retiring_nodes_paused`, `retired_node_boots_again`, `voters_destroyed_as_one_retires`, `crash_loop`, `damaged_catalog`, `foreign_folder`, `old_catalog_on_three_voters`, once | 90 to 380 | |
+| 12 | 508 | The deck, 300 s, which was seven episodes | 90 to 370 | |
+| 5 | 8105 | `bugs/history.py`, 200 s | 90 to 370 | **Three probes got `WI002`,** as is told below. |
+| 7 | 20107 | `suspended_machine`, `replaced_machine_wakes`, `twin_beside_a_living_node`, `clone_races_its_original`, `all_under_other_names`, once | 260 to 380 | |
+| 5 | 20115 | `--own-etcd`, once | 260 to 380 | |
+| 5 | 20125 | `--large-rows 5000000`: `two_down`, `two_down_under_shuffles`, `two_ailing_under_shuffles`, `cut_link_under_shuffles`, once | 260 to 390 | |
+| 7 | 801 | `every_disk_filled_once`, 200 s | 260 to 390 | |
+| 7 | 20127 | `failed_disk`, `stalled_disk`, `full_disk_beside_a_loss`, `two_short_disks_through_a_restart`, `frozen_machine_is_power_cycled`, `frozen_node_whose_voter_leads`, `cut_link_under_shuffles`, once | 110 to 390 | |
+| 5 | 20135 | `--upgrade-from` 0.2.1: `two_down` and `two_faults` twice, `blackout`, `one_fault` | 200 to 350 | |
+| 7 | 8107 | `bugs/history.py`, 200 s | 110 to 270 | |
+| 7 | 902 | [The nearest to its first run](#the-seeds-that-once-failed), 200 s | 90 to 160 | |
+
+**Seed 8105.** The judge holds every probe to P42, that no read is refused with two nodes down. But one probe is `ALTER TABLE … DROP COLUMN …; SELECT 1 / 0`,
+which is a write, and five nodes with two down refuse writes, as [the manual](../docs/operating.md) says. All three refusals were of that probe, with two of five down or cut off,
+and said so after the timeout. Version 0.2.1 refuses the same statement there. The judge is unchanged, so it can report this again on five nodes.
+
+These were the first runs in which `bugs/history.py` read `whatif.pending`. Four writes that got `40003` were followed through it. Each was settled, stayed so, and was read consistently afterwards.
+
+Not run at this commit: more than 12 nodes, seed 801 with the deck, and the planted bugs.
+
 ## Twins, an own etcd, relays and the extended protocol
 
 A second reader, who wrote none of the mended code, added these and made the runs. Builds shared the 32 cores. Each episode was dealt once.
