@@ -1,17 +1,19 @@
 # A `PURGE` that gets `40003` can stay half done
 
-State: open
+State: mended
 Class: security
 
 **How it showed.** `bugs/history.py`, seed 8002 on seven nodes, at 9ab4a00. The table's older versions were gone, nothing was
 pending, and its capture still held the deleted row two minutes later. Only `unpurged` in `whatif.captures` would have told.
 
-**Cause.** The error of the first commit is passed on as it is (`session/src/purge.rs`). If that commit then takes effect, nothing
-refreshes the captures.
+**Cause.** The error of the first commit was passed on as it was (`session/src/purge.rs`). If that commit then took effect, nothing
+refreshed the captures.
 
-**Fix.** In part: the error now says that the purge is unfinished and is to be sent again, as `WI004` does. Nothing
-finishes it by itself, and that has not been tried.
+**Fix.** The node stays behind until the commit is settled, and refreshes the captures if it was made. They are in
+`whatif.pending` from before the commit until then. A purge that finds a capture refreshed by another meanwhile is content,
+so it can still be sent again at any time. What is left is `purge_in_doubt_dies_with_its_node`.
 
-**Test.** `bugs/open/security/purge_in_doubt_stays_half_done.py`.
+**Test.** `contention::a_purge_that_takes_effect_in_doubt_is_pending_until_its_captures_are_refreshed`.
 
-**Cost.** None.
+**Cost.** Two more transactions of the catalog for each capture of a purged table. A capture can be refreshed after
+the statement has ended.

@@ -321,7 +321,8 @@ impl Session {
             if !(has_lost && call.is_autocommit && may_be_tried_again(&statement.command)) || attempts == MAX_ATTEMPTS {
                 return outcome;
             }
-            if attempts >= ATTEMPTS_BEFORE_PRECEDENCE {
+            // An analyst could make a statement as slow as they like, and keep defeating it.
+            if attempts >= ATTEMPTS_BEFORE_PRECEDENCE && call.user.role == Role::Administrator {
                 let precedence = precedence.get_or_insert_with(|| Precedence::new(&loader));
                 precedence.extend(call.transaction.names_at_stake(), began.elapsed());
             }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::future::{join_all, try_join_all};
+use session::Role;
 
 use crate::node::{Client, Node};
 
@@ -94,4 +95,40 @@ async fn a_name_is_pending_while_a_write_to_it_may_yet_take_effect() {
     assert_eq!(bob.run("SELECT * FROM whatif.pending").await, "relation|t");
     ann.run("COMMIT").await;
     assert_eq!(bob.run("SELECT * FROM whatif.pending").await, "");
+}
+
+#[tokio::test]
+async fn a_purge_that_takes_effect_in_doubt_is_pending_until_its_captures_are_refreshed() {
+    let (_node, mut ann, mut bob) = start().await;
+    ann.run("CREATE TABLE purged_in_doubt AS SELECT a FROM generate_series(1, 3) AS numbers (a)").await;
+    ann.run("CREATE CAPTURE c AS SELECT max(a) FROM purged_in_doubt; DELETE FROM purged_in_doubt WHERE a = 3").await;
+    fail::cfg("purge::committed", "return(purged_in_doubt)").unwrap();
+    assert_eq!(ann.code("PURGE TABLE purged_in_doubt").await, "40003");
+    drop(ann);
+    bob.wait_for("SELECT * FROM whatif.pending", "").await;
+    assert_eq!(bob.run("SELECT * FROM c").await, "2");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_analyst_who_keeps_losing_claims_no_precedence() {
+    let (node, ..) = start().await;
+    let has_claimed = Arc::new(AtomicBool::new(false));
+    let heard = has_claimed.clone();
+    node.engine.cluster().on_broadcast("precedence", move |_| {
+        heard.store(true, Ordering::Relaxed);
+        None
+    });
+    let [mut eve, mut rival] = [(); 2].map(|()| node.client_as("eve", Role::Analyst));
+    let replace = "CREATE OR REPLACE SCENARIO x AS (UPDATE t SET a = 2)";
+    eve.run(&format!("{replace}; SET default_transaction_isolation = serializable")).await;
+    let rival = tokio::spawn(async move {
+        for _ in 0..100 {
+            rival.run(replace).await;
+        }
+    });
+    // With so many names it is slow, and its commit depends on all names.
+    let absent = String::from_iter((0..1000).map(|n| format!(", u{n}")));
+    let _ = eve.try_run(&format!("DROP SCENARIO IF EXISTS x{absent}")).await;
+    rival.await.unwrap();
+    assert!(!has_claimed.load(Ordering::Relaxed));
 }

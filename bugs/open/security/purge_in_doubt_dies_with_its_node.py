@@ -1,11 +1,11 @@
-"""A PURGE that gets 40003 can take effect in part, for good: the table's older versions go, and its captures keep the deleted rows.
+"""A PURGE that gets 40003 takes effect in part if its node is then stopped: its captures keep the deleted rows.
 
 Promise (docs/sql.md, Errors): after `40003` "the system views will tell, once the table is not `pending`". A purge in part is `WI004`.
 
-What happens: two of five nodes are lost while tables are purged. Some statements get 40003. When the two return, their commits take
-effect, and `whatif.tables` shows new versions. No capture is refreshed until the client purges again, as the error asks.
+What happens: two of five nodes are lost while tables are purged. Some statements get 40003, and their node is restarted. When the two
+return, the commits take effect, and `whatif.tables` shows new versions. No capture is refreshed until the client purges again.
 
-Cause: `purge` (crates/session/src/purge.rs) ends with the error of its first commit, and nothing does the rest later.
+Cause: only the process that made the commit knows that it is to do the rest (crates/session/src/purge.rs).
 """
 import signal, threading, time
 import psycopg
@@ -27,14 +27,14 @@ with Cluster(n=5, flags=["--memory-mib", "512", "--unreachable-timeout-s", "4"])
         must(c.connect(), f"CREATE TABLE {table} AS SELECT 1 AS n; CREATE CAPTURE of_{table} AS SELECT sum(n) FROM {table}")
     for attempt in range(3):  # the nodes must be lost in the milliseconds of some commit
         errors = {}
-        writers = [threading.Thread(target=purge_until_refused, args=(c, table, n % 3, errors)) for n, table in enumerate(TABLES)]
+        writers = [threading.Thread(target=purge_until_refused, args=(c, table, 0, errors)) for table in TABLES]
         for writer in writers: writer.start()
         time.sleep(2), c.kill(3, 4, sig=signal.SIGSTOP), c.kill(3, 4)
         for writer in writers: writer.join()
-        c.start(3, 4), c.wait(3, 4), c.whole(), time.sleep(8)
+        c.kill(0), c.start(0, 3, 4), c.wait(0, 3, 4), c.whole(), time.sleep(8)
         unpurged = [name for name, in must(c.connect(), "SELECT name FROM whatif.captures WHERE unpurged")]
         doubted = [table for table, error in errors.items() if error.sqlstate == "40003"]
         half_done = [table for table in doubted if f"of_{table}" in unpurged]
         print(f"attempt {attempt + 1}: {len(doubted)} purges got 40003, and {len(half_done)} of them stay half done")
         if half_done: break
-verdict(bool(half_done), "a PURGE that got 40003 stays half done")
+verdict(bool(half_done), "a PURGE that got 40003 stays half done once its node has been stopped")
