@@ -18,7 +18,9 @@ A second reader, who wrote none of the mended code, made these, three at a time,
 | 7 | 20127 | `failed_disk`, `stalled_disk`, `full_disk_beside_a_loss`, `two_short_disks_through_a_restart`, `frozen_machine_is_power_cycled`, `frozen_node_whose_voter_leads`, `cut_link_under_shuffles`, once | 110 to 390 | |
 | 5 | 20135 | `--upgrade-from` 0.2.1: `two_down` and `two_faults` twice, `blackout`, `one_fault` | 200 to 350 | |
 | 7 | 8107 | `bugs/history.py`, 200 s | 110 to 270 | |
+| 5 | 20105 | The deck, 420 s, which was nine episodes, and ruin | 80 to 230 | |
 | 7 | 902 | [The nearest to its first run](#the-seeds-that-once-failed), 200 s | 90 to 160 | |
+| 12 | 20112 | The deck, 300 s, which was six episodes | 40 to 160 | |
 
 **Seed 8105.** The judge holds every probe to P42, that no read is refused with two nodes down. But one probe is `ALTER TABLE … DROP COLUMN …; SELECT 1 / 0`,
 which is a write, and five nodes with two down refuse writes, as [the manual](../docs/operating.md) says. All three refusals were of that probe, with two of five down or cut off,
