@@ -12,7 +12,7 @@ stored columns, outer joins, limits and outputs. If they differ, the SQL is run 
 gives a row that was asked for. An outline does not tell two scans of one table apart, nor see `AND`, `OR`, `NOT`, `IS NULL` or an order.
 If the outlines differ and the tables are gone, the explanation is given.
 
-**Test.** `only_the_places_of_conjuncts_and_the_order_of_ties_may_differ` in `crates/whynot/src/outline.rs`. No query is known whose
-relaxed SQL is wrong in this way, so none tests the refusal.
+**Test.** `only_the_places_of_conjuncts_and_the_order_of_ties_may_differ` in `crates/whynot/src/outline.rs`. The refusal has
+`sql_that_binds_to_another_plan_and_lacks_the_row_is_refused` in `crates/whatif/tests/it/relaxed_sql.rs`.
 
 **Cost.** An explanation whose outline differs needlessly costs a run of its query.

@@ -49,7 +49,7 @@ impl<'p> OneTimeTest<'p> {
 }
 
 fn is_joined_to_a_total(plan: &Plan) -> bool {
-    matches!(plan, Plan::Join { kind: JoinKind::Inner | JoinKind::Left, right, .. }
+    matches!(plan, Plan::Join { kind: JoinKind::Inner, right, .. }
         if matches!(&**right, Plan::Aggregate { keys, .. } if keys.is_empty()))
 }
 
@@ -64,6 +64,21 @@ fn gives_groups(plan: &Plan) -> bool {
 /// Whether the right side of such a join stands for a subquery.
 fn is_subquery(kind: JoinKind, right: &Plan) -> bool {
     kind.is_existence_test() || (kind != JoinKind::Full && matches!(right, Plan::Aggregate { .. }))
+}
+
+/// Whether the operator may belong to a conjunct that PostgreSQL tests before any row, in whatever form it is written.
+fn may_be_tested_once(node: &Plan) -> bool {
+    let reads_none_of = |on: &[Expr], rows: &Plan| {
+        let columns = rows.columns();
+        on.iter().flat_map(Expr::columns).all(|read| !columns.contains(&read))
+    };
+    match node {
+        Plan::Join { kind, left, right, on } if is_subquery(*kind, right) && reads_none_of(on, left) => true,
+        Plan::Join { on: conditions, .. } | Plan::Filter { conditions, .. } => {
+            conditions.iter().any(|condition| condition.columns().is_empty())
+        }
+        _ => false,
+    }
 }
 
 impl Plan {
@@ -127,6 +142,7 @@ impl Plan {
     }
 
     /// The one-time tests of the outermost query that has any, if that query is sure to be run. The last comes first.
+    /// Those that may come after a test of another form are left out, since only the outer rows tell whether that passed.
     fn one_time_tests(&self) -> Vec<OneTimeTest<'_>> {
         let (mut tests, mut node) = (Vec::new(), self);
         loop {
@@ -138,9 +154,16 @@ impl Plan {
             node = match node {
                 Plan::Filter { conditions, .. } if conditions.iter().any(|it| it.columns().is_empty()) => return vec![],
                 Plan::Filter { input, .. } => input,
-                Plan::Join { kind, left, right, .. } if is_subquery(*kind, right) => left,
+                Plan::Join { kind, left, right, .. } if is_subquery(*kind, right) => {
+                    if may_be_tested_once(node) || right.contains(&may_be_tested_once) {
+                        tests.clear();
+                    }
+                    left
+                }
                 // In `HAVING`, PostgreSQL may make the test for each group.
-                _ if !tests.is_empty() => return if gives_groups(node) { vec![] } else { tests },
+                _ if !tests.is_empty() => {
+                    return if gives_groups(node) || node.contains(&may_be_tested_once) { vec![] } else { tests };
+                }
                 Plan::Limit { input, count, .. } if matches!(count.literal(), Some(Value::Null | Value::Int(1..))) => {
                     input
                 }

@@ -222,9 +222,10 @@ async fn carry_out(
         Command::Drop(drop) => drop::drop(call, drop).await,
         Command::Purge(names) => purge::purge(call, loader, scope, names).boxed().await,
         Command::Truncate(names) => definition::truncate(call, scope, names),
-        Command::RefreshCapture(name) => {
-            build::refresh(call, scope, name).boxed().await.map(|()| Outcome::Done("REFRESH CAPTURE".into()))
-        }
+        Command::RefreshCapture(name) => build::refresh(call, scope, name, build::Occasion::Asked)
+            .boxed()
+            .await
+            .map(|()| Outcome::Done("REFRESH CAPTURE".into())),
         Command::AlterCapture(alter) => {
             build::alter(call, scope, alter).boxed().await.map(|()| Outcome::Done("ALTER CAPTURE".into()))
         }

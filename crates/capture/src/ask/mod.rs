@@ -17,7 +17,7 @@ mod fault;
 pub mod polynomial;
 mod push_down;
 mod question;
-mod renamed;
+pub(crate) mod renamed;
 mod rerun;
 mod strategy;
 mod validate;

@@ -12,8 +12,9 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use exact::Result;
+use exact::{Code, Error, Result};
 use language::{Declaration, Scenario, Table, WhatIf};
 use statement::{Renamed, Scope};
 use tables::{Entry, Found, PinnedTable, Transaction};
@@ -44,6 +45,36 @@ pub(super) fn outline(scope: &Scope, found: &Found, capture: &Capture, what_if: 
         outline.changes.iter_mut().for_each(|change| change.table = renamed.captured_names[&change.table].clone());
     }
     outline
+}
+
+/// Fails if a rename has made the capture's definition mean other tables or columns, now that it reads `tables`.
+pub(crate) async fn check_same_meaning(transaction: &Transaction, found: &Found, tables: &Scope) -> Result<()> {
+    let (Some(origin), Some(capture)) = (found.entry.origin(), Capture::of(&found.entry)?) else { return Ok(()) };
+    let taken = |kind: &str, then: &str, now: &str| {
+        let message =
+            format!("its {kind} \"{then}\" is now called \"{now}\", and only REFRESH CAPTURE may make it read another");
+        Err(Error::new(Code::new(b"55000"), message))
+    };
+    let text = origin.over_tables.to_lowercase();
+    for pinned in &origin.tables {
+        let is_it = |entry: &Arc<Entry>| entry.version().is_some_and(|version| version.table == pinned.id);
+        // A purged table has no pins by which to find its successor.
+        let now = match tables.stored.values().map(|found| found.entry.clone()).find(is_it) {
+            Some(read) if read.table.name == pinned.name || !tables.stored.contains_key(&pinned.name) => read,
+            _ => match transaction.entries().await?.into_iter().find(is_it) {
+                Some(now) if now.table.name != pinned.name => return taken("table", &pinned.name, &now.table.name),
+                _ => continue,
+            },
+        };
+        let Some(captured) = capture.declaration.tables.get(&pinned.name) else { continue };
+        for (old, new) in captured.columns.iter().map(|column| &column.name).zip(names_now(captured, pinned, &now)) {
+            let has_column = |name: &str| now.table.columns.iter().any(|column| column.name == name);
+            if *old != new && has_column(old) && has_column(&new) && text.contains(&old.to_lowercase()) {
+                return taken("column", old, &new);
+            }
+        }
+    }
+    Ok(())
 }
 
 async fn renamed(

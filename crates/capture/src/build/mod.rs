@@ -20,7 +20,7 @@ use self::artefacts::Artefacts;
 use crate::stored::Capture;
 pub use explain::size_fields;
 pub(crate) use refresh::cost_of_allowing;
-pub use refresh::{alter, refresh};
+pub use refresh::{Occasion, alter, refresh};
 pub(crate) use why_not::switches;
 
 /// Makes the capture, or with `EXPLAIN` gives its estimated sizes. `written` is the statement as the user gave it;

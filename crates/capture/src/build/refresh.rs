@@ -11,15 +11,27 @@ use tables::{CONFLICT, Found, Kind, Origin};
 
 use super::artefacts::subject;
 use super::{Made, bind, make, now};
+use crate::ask::renamed::check_same_meaning;
 use crate::stored::Capture;
 
-/// `REFRESH CAPTURE`
-pub async fn refresh(call: &Call, scope: &Scope, name: &Name) -> Result<()> {
+/// Why a capture is refreshed.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Occasion {
+    /// `REFRESH CAPTURE`, which takes each name for what it means today.
+    Asked,
+    /// `PURGE TABLE`, which must not turn the capture to other tables or columns.
+    Purge,
+}
+
+pub async fn refresh(call: &Call, scope: &Scope, name: &Name, occasion: Occasion) -> Result<()> {
     let (old, origin) = own_capture(call, scope, name)?;
     let over_tables = call.transaction.write_out_views(&origin.definition).await.map_err(in_definition)?;
     let create = CreateCapture::parse(&over_tables.text)?;
     let mut tables = Scope::default();
     tables.add(&call.transaction, create.relations()).await?;
+    if occasion == Occasion::Purge {
+        check_same_meaning(&call.transaction, old, &tables).await?;
+    }
     let made = Made { by: old.entry.owner.clone(), at: now(call), definition: origin.definition.clone() };
     make(&with_arguments(call, origin), &tables, &create, made, |current| is_still(old, current))
         .await

@@ -178,6 +178,31 @@ async fn a_purge_that_is_done_in_part_says_so_and_shows_what_is_left() {
 }
 
 #[tokio::test]
+async fn a_purge_turns_no_capture_to_what_has_taken_a_name() {
+    let node = Node::start().await;
+    let mut client = node.client();
+    let swaps = [
+        ("TABLE t RENAME TO x; ALTER TABLE u RENAME TO t; ALTER TABLE x RENAME TO u", "u", "3"),
+        ("TABLE t RENAME a TO x; ALTER TABLE t RENAME b TO a; ALTER TABLE t RENAME x TO b", "t", "2"),
+    ];
+    for (swap, purged, by_name) in swaps {
+        client.run("CREATE TABLE t AS SELECT 1 AS a, 2 AS b; CREATE TABLE u AS SELECT 3 AS a, 4 AS b").await;
+        client.run("CREATE CAPTURE c AS SELECT a FROM t").await;
+        client.run(&format!("ALTER {swap}")).await;
+        assert_eq!(client.code(&format!("PURGE TABLE {purged}")).await, "WI004");
+        assert_eq!(client.run("SELECT * FROM c").await, "1");
+        assert_eq!(client.run("SELECT name FROM whatif.captures WHERE unpurged").await, "c");
+        client.run(&format!("REFRESH CAPTURE c; PURGE TABLE {purged}")).await;
+        assert_eq!(client.run("SELECT * FROM c").await, by_name);
+        client.run("DROP CAPTURE c; DROP TABLE t, u").await;
+    }
+    // A view may stand in for a table under its old name.
+    client.run("CREATE TABLE t AS SELECT 1 AS a; CREATE CAPTURE c AS SELECT a FROM t").await;
+    client.run("ALTER TABLE t RENAME TO u; CREATE VIEW t AS SELECT * FROM u; DELETE FROM u; PURGE TABLE u").await;
+    assert_eq!(client.run("SELECT count(*) FROM c").await, "0");
+}
+
+#[tokio::test]
 async fn a_purge_of_a_temporary_table_succeeds_only_if_its_older_files_go() {
     let node = Node::start().await;
     let mut client = node.client();

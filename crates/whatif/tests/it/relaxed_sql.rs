@@ -218,3 +218,18 @@ fn numbering_rows_loses_no_schema_and_no_guard() {
     ];
     assert_several_hold(&queries, &["id = 7"]);
 }
+
+#[test]
+fn sql_that_binds_to_another_plan_and_lacks_the_row_is_refused() {
+    let service = Service::start(WHATIF, 1).unwrap();
+    let mut ours = service.connect(0).unwrap();
+    ours.execute(TABLES).unwrap();
+    // The column that numbers the sorted rows takes this name from the outer query.
+    let capture = r#"CREATE CAPTURE q AS
+        SELECT (SELECT "place in item 1" FROM (SELECT id FROM shops ORDER BY region) s CROSS JOIN areas LIMIT 1) AS n
+        FROM (SELECT id::bigint AS "place in item 1" FROM calls WHERE paid) c ALLOW (WHY NOT)"#;
+    ours.execute(capture).unwrap();
+    let refusal = ours.run("WHY NOT q WHERE n = 7").unwrap().unwrap_err();
+    assert_eq!(refusal.code, "0A000");
+    assert!(refusal.hint.is_some_and(|hint| hint.contains("it is not the query that was searched")));
+}
