@@ -24,7 +24,8 @@ A second reader, who wrote none of the mended code, made these, three at a time,
 
 **Seed 8105.** The judge holds every probe to P42, that no read is refused with two nodes down. But one probe is `ALTER TABLE … DROP COLUMN …; SELECT 1 / 0`,
 which is a write, and five nodes with two down refuse writes, as [the manual](../docs/operating.md) says. All three refusals were of that probe, with two of five down or cut off,
-and said so after the timeout. Version 0.2.1 refuses the same statement there. The judge is unchanged, so it can report this again on five nodes.
+and said so after the timeout. Version 0.2.1 refuses the same statement there. A second reader agreed that the judge was wrong to take it for a read.
+It now lets that probe alone be refused, for that reason alone, and only while two nodes are in trouble. With that the same record is clean, and all 13 falsifications are still caught.
 
 These were the first runs in which `bugs/history.py` read `whatif.pending`. Four writes that got `40003` were followed through it. Each was settled, stayed so, and was read consistently afterwards.
 

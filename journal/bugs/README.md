@@ -1,12 +1,13 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 272 are mended, and 16 are open. Most were found by reading version 0.2.
+Each has a page: how it showed, its cause, its fix and its test. 276 are mended, and 17 are open. Most were found by reading version 0.2.
 
 ## Open
 
 | Bug | Class |
 |---|---|
 | [The only seed, emptied while all other nodes are off, answers from an empty cluster and acknowledges writes that are then gone](only_seed_founds_anew_while_all_are_off.md) | lost |
+| [A catalog that has lost a name, and one write of the ledger's stamp, is believed](rolled_back_stamp_passes_for_version_0_2.md) | lost |
 | [Trailing spaces count when a `varchar` is compared with a `character`](character_compares_with_trailing_spaces.md) | wrong |
 | [Under ROLLUP, an expression over a key that is a constant date differs in the totals](constant_date_in_a_rollup.md) | wrong |
 | [A one-time test over no rows raises no error in a branch of a UNION, or after another once the tables are dropped](inner_one_time_test_raises_no_error.md) | wrong |
@@ -17,7 +18,7 @@ Each has a page: how it showed, its cause, its fix and its test. 272 are mended,
 | [A subquery inside FROM can still fail on a row that the outer query drops](subquery_in_from_fails_on_a_row_dropped_later.md) | wrong |
 | [Two old images of disks and a laggard answer without an acknowledged load while the other two voters are away](two_old_images_answer_the_old_way.md) | wrong |
 | [`regexp_replace` and `SIMILAR TO` on `pg_catalog` outlast a timeout](pg_catalog_replacement_cannot_be_stopped.md) | crash |
-| [A `PURGE` that gets `40003` can stay half done](purge_in_doubt_stays_half_done.md) | security |
+| [A `PURGE` that gets `40003` stays half done if its node is then stopped](purge_in_doubt_dies_with_its_node.md) | security |
 | [A scenario that takes seconds waits more than 2 s longer when nodes are lost](long_scenario_redoes_a_lost_nodes_share.md) | faults |
 | [After a power cut that two of five machines do not survive, a name that was being committed cannot be read](name_unreadable_after_power_cut.md) | faults |
 | [A few rare uses of parentheses are syntax errors](rare_parentheses_are_refused.md) | refused |
@@ -88,7 +89,7 @@ Each has a page: how it showed, its cause, its fix and its test. 272 are mended,
 | [The declared type of an array parameter is thrown away, so `= ANY($1)` finds the wrong rows](array_parameter_loses_its_type.md) | A capture made with such a parameter has a variant that version 0.2 does not read. |
 | [With a view in the statement, the baseline over HTTP is the scenario itself](baseline_is_the_scenario.md) | The baseline's audit line has the bare query as its text. |
 | [The baseline over HTTP is of a later snapshot, so others' writes show as the scenario's effect](baseline_reads_another_snapshot.md) |  |
-| [A capture that version 0.2 made with wrong terms gave wrong answers until it was refreshed](captures_of_0_2_keep_wrong_terms.md) | One more binding for each capture on each node. A capture in doubt is as slow as its query until it is refreshed, and is refused if its tables are gone, under `undeclared = 'refuse'`, if its columns would now have other types, and by `SHOW POLYNOMIAL`. The doubt may be needless: the new plan may give the same rows, and most floats were printed rightly. Of 33 common shapes of query that 0.2 captured, one was in doubt, with `lag` and `lead` over two windows. Rows that 0.2 read wrongly (`footer_cache_confuses_files`, `resumed_read_doubles_rows`) leave no mark, and a text that no longer binds keeps its stored plan. |
+| [A capture that version 0.2 made with wrong terms gave wrong answers until it was refreshed](captures_of_0_2_keep_wrong_terms.md) | One more binding for each capture on each node. A capture in doubt is as slow as its query until it is refreshed, and is refused if its tables are gone, under `undeclared = 'refuse'`, if its columns would now have other types, and by `SHOW POLYNOMIAL`. The doubt may be needless: the new plan may give the same rows, and most floats were printed rightly. Of 33 common shapes of query that 0.2 captured, one was in doubt, with `lag` and `lead` over two windows. Three more kinds are doubted needlessly: TPC-H Q15, an `IN` behind a guard, and a cast to text. Once their tables are gone they get `WI001`, where 0.2.1 answered. Rows that 0.2 read wrongly (`footer_cache_confuses_files`, `resumed_read_doubles_rows`) leave no mark, and a text that no longer binds keeps its stored plan. |
 | [A change with a cast from or to text in its `WHERE` failed where PostgreSQL succeeds, or the reverse](cast_through_text_is_tested_too_early.md) |  |
 | [An UPDATE or DELETE failed on a row of another table that none of its own rows asked for](change_fails_on_a_row_that_nothing_asks_for.md) | A change that truly fails in that way runs twice. One with `EXISTS` or `IN` may now succeed where PostgreSQL's plan, a semi join, meets the row that nothing asks for. |
 | [A real `UPDATE` or `DELETE` missed an error that PostgreSQL raises](change_skips_a_conjunct_that_fails.md) | Conjuncts that are dearer than one that can fail skip no files. |
@@ -138,6 +139,7 @@ Each has a page: how it showed, its cause, its fix and its test. 272 are mended,
 | [SHOW POLYNOMIAL failed on a guarded division, and printed baseline numbers for variables](polynomial_is_not_the_captures.md) | A cell with an inner aggregate has a line for each of the inner terms. |
 | [A prepared `SELECT *` goes on answering after its columns have changed places](prepared_statement_swaps_its_columns.md) |  |
 | [PURGE of a temporary table succeeded, and left its deleted rows on the disk](purge_leaves_a_temporary_tables_rows.md) | The error also comes if the unused file was another temporary table's. |
+| [PURGE turned a capture to the table or the column that had taken a name](purge_turns_a_capture_to_another_table.md) | Such a capture stays `unpurged` until it is refreshed, replaced or dropped, as one whose table has only been renamed did already. A column counts if its old name occurs anywhere in the definition. |
 | [COMPARE over a question in FROM showed the scenario's figures on both sides](question_in_from_is_asked_once.md) | The inner question runs once for each side or point. The same text in two places that have different scenarios gets `0A000`. |
 | [Two FETCH FIRST ROW ONLY were one operator to relaxed_sql, which dropped both](relaxed_sql_drops_two_limits_for_one.md) | A capture of 0.2 with two such limits answers `WHY NOT` by reruns until it is refreshed. |
 | [Relaxed SQL was checked to bind, but not to be the query that was searched](relaxed_sql_is_not_held_to_its_plan.md) | An explanation whose outline differs needlessly costs a run of its query. |
@@ -231,6 +233,7 @@ Each has a page: how it showed, its cause, its fix and its test. 272 are mended,
 
 | Bug | What the fix costs |
 |---|---|
+| [An analyst can keep every writer from committing](analyst_holds_up_all_writers.md) |  |
 | [One analyst can take every connection, and keep the administrator out](analyst_locks_administrator_out.md) | Analysts have three places fewer. |
 | [An analyst's capture takes the place of a table in an administrator's statement](analyst_shadows_a_table.md) | `42501` in other schemas, and a hidden name has to be written with its schema. |
 | [An analyst's capture in `public` makes another user's bare table name fail](analysts_capture_makes_a_bare_name_fail.md) | To read an analyst's capture that has a table's name, write its schema. A name that only several analysts' captures have still gets `42P09`. |
@@ -242,6 +245,7 @@ Each has a page: how it showed, its cause, its fix and its test. 272 are mended,
 | [A new user with a dropped user's name can drop that user's captures](new_user_owns_a_dropped_users_captures.md) |  |
 | [The peer port had no bound on sockets that had not shaken hands](peer_port_takes_any_number_of_sockets.md) |  |
 | [In a query on `pg_catalog`, a bound parameter can break out of its string](pg_catalog_parameter_is_injected.md) |  |
+| [A `PURGE` that gets `40003` can stay half done](purge_in_doubt_stays_half_done.md) | Two more transactions of the catalog for each capture of a purged table. A capture can be refreshed after the statement has ended. |
 | [A number that was set to NULL survives `PURGE` as a bound in the manifest](purge_keeps_nulled_number_as_bound.md) | `PURGE` reads those columns once. |
 | [An erased value stays in the catalog, in a failed capture's reason](purge_leaves_value_in_failed_capture.md) | The stored reason says less. |
 | [A damaged copy kept purged rows on the disk for ever](purge_skips_quarantine.md) |  |
@@ -306,6 +310,7 @@ Each has a page: how it showed, its cause, its fix and its test. 272 are mended,
 | [A text file on S3 that took over three minutes could never be loaded](long_read_from_s3_always_fails.md) |  |
 | [One long text in a table kept its captures from being made](long_text_in_table_refuses_capture.md) | Conditions on such a column are not decided by its range. |
 | [A named scenario that read a view was accepted, and failed at every use](named_scenario_cannot_read_a_view.md) |  |
+| [A subquery was run though an earlier one-time test had failed](one_time_test_overtakes_its_guard.md) | Over no rows such a test raises no error, as in 0.2.1. That is part of `inner_one_time_test_raises_no_error`. |
 | [A capture that version 0.2.1 made with gates was doubted, since gates are now put elsewhere](other_gates_put_a_capture_in_doubt.md) |  |
 | [Parquet with a dictionary of decimals or booleans was refused](parquet_dictionaries_are_refused.md) |  |
 | [A prepared statement gets a protocol violation after its table has gained or lost a column](prepared_statement_breaks_the_protocol_after_ddl.md) |  |
