@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 276 are mended, and 17 are open. Most were found by reading version 0.2.
+Each has a page: how it showed, its cause, its fix and its test. 278 are mended, and 15 are open. Most were found by reading version 0.2.
 
 ## Open
 
@@ -17,11 +17,9 @@ Each has a page: how it showed, its cause, its fix and its test. 276 are mended,
 | [A few conjuncts of a change are still tested in another order than in PostgreSQL](rewritten_conjunct_has_another_cost.md) | wrong |
 | [A subquery inside FROM can still fail on a row that the outer query drops](subquery_in_from_fails_on_a_row_dropped_later.md) | wrong |
 | [Two old images of disks and a laggard answer without an acknowledged load while the other two voters are away](two_old_images_answer_the_old_way.md) | wrong |
-| [`regexp_replace` and `SIMILAR TO` on `pg_catalog` outlast a timeout](pg_catalog_replacement_cannot_be_stopped.md) | crash |
 | [A `PURGE` that gets `40003` stays half done if its node is then stopped](purge_in_doubt_dies_with_its_node.md) | security |
 | [A scenario that takes seconds waits more than 2 s longer when nodes are lost](long_scenario_redoes_a_lost_nodes_share.md) | faults |
 | [After a power cut that two of five machines do not survive, a name that was being committed cannot be read](name_unreadable_after_power_cut.md) | faults |
-| [A few rare uses of parentheses are syntax errors](rare_parentheses_are_refused.md) | refused |
 | [Some captures cost over ten times their query, and some scenarios are slower than their rerun](costs_pass_their_bounds.md) | slow |
 
 ## Mended: lost data
@@ -217,6 +215,7 @@ Each has a page: how it showed, its cause, its fix and its test. 276 are mended,
 | [A query on `pg_catalog` with many joins or windows, or with a long pattern, outlasted its timeout](pg_catalog_joins_and_patterns_cannot_be_stopped.md) | A higher plan gets `53200`. A pattern with an embedded option such as `(?i)` gets `0A000`, as it does on tables. |
 | [A short query on `pg_catalog` is planned for ever, and keeps all others out](pg_catalog_planning_cannot_be_stopped.md) | Such a query gets `53200`. |
 | [A query on `pg_catalog` with a large `LIMIT` ends the node](pg_catalog_query_ends_node.md) | Other functions, `unnest` and grouping sets get `0A000` on `pg_catalog`. |
+| [`regexp_replace` and `SIMILAR TO` on `pg_catalog` outlast a timeout](pg_catalog_replacement_cannot_be_stopped.md) | On `pg_catalog`, `SIMILAR TO` gets `0A000`, and so do the replacements that are refused on tables, such as those with a quantifier that is not greedy. |
 | [A regular expression could not be stopped](regular_expression_cannot_be_stopped.md) | Such searches are slower. Groups of a match whose bytes times the pattern's states pass 2²⁸ are refused with `54000`. |
 | [A session could make its node hold any amount of memory, a little at a time](session_state_passes_memory_limit.md) | A session keeps at most 1/32 of `--memory-mib` or 8 MiB, and all together an eighth. One user's many connections can fill that eighth, and others then keep only 32 KiB each. |
 | [A file that got shorter during its load made `COPY` spin for ever](shortened_file_hangs_the_load.md) |  |
@@ -314,6 +313,7 @@ Each has a page: how it showed, its cause, its fix and its test. 276 are mended,
 | [A capture that version 0.2.1 made with gates was doubted, since gates are now put elsewhere](other_gates_put_a_capture_in_doubt.md) |  |
 | [Parquet with a dictionary of decimals or booleans was refused](parquet_dictionaries_are_refused.md) |  |
 | [A prepared statement gets a protocol violation after its table has gained or lost a column](prepared_statement_breaks_the_protocol_after_ddl.md) |  |
+| [A few rare uses of parentheses are syntax errors](rare_parentheses_are_refused.md) |  |
 | [Layers of subqueries that can fail were refused as too complex](recipes_make_a_plan_too_large.md) | Such a statement is bound twice, and may fail on a row that it drops. Four to six such layers, with several conditions each, still take up to ten times as long to plan as in 0.2.1. |
 | [A large join was refused for memory under `shrink_thresholds`](shrunk_thresholds_refuse_a_join.md) | Tests that shrink the thresholds over larger tables cross fewer boundaries of batches. |
 | [sources() ran out of memory numbering the twins of a table that has none](sources_sorts_a_table_without_twins.md) | That aggregate. A table that has twins is still sorted. |

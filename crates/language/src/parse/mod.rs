@@ -10,6 +10,7 @@ mod explore;
 mod parenthesis;
 mod printable;
 pub(crate) mod quoted;
+mod regroup;
 mod session;
 mod stored;
 mod table;
@@ -374,7 +375,9 @@ impl<'a> Reader<'a> {
     }
 
     fn end_of_last_token(&self) -> u32 {
-        self.parser.get_current_token().span.end.column as u32
+        let next = self.parser.token_at(self.parser.index());
+        let last = if next.token == regroup::CLOSED { next } else { self.parser.get_current_token() };
+        last.span.end.column as u32
     }
 
     fn placeholders_since(&self, first: usize) -> Result<usize> {

@@ -50,6 +50,8 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
     });
     mark_allow(&mut tokens);
     quote_questions(&mut tokens, text);
+    super::regroup::bare_only(&mut tokens);
+    super::regroup::enclose_keys(&mut tokens);
     respell(&mut tokens)?;
     super::printable::count_fetches(&mut tokens);
     super::exclusion::carry_in_names(&mut tokens);

@@ -108,8 +108,11 @@ impl Reader<'_> {
         let columns = if listed { self.enclosed(Self::name)? } else { Vec::new() };
         let rows = if self.words(&["default", "values"]) {
             Inserted::Values(Arc::new(vec![Vec::new()]))
-        } else if self.word("values") {
-            Inserted::Values(Arc::new(self.list(|reader| reader.enclosed(Self::value))?))
+        } else if let Some(parentheses) = self.parentheses_around_rows() {
+            (0..=parentheses).for_each(|_| self.parser.advance_token());
+            let rows = self.list(|reader| reader.enclosed(Self::value))?;
+            (0..parentheses).try_for_each(|_| self.expect(Token::RParen))?;
+            Inserted::Values(Arc::new(rows))
         } else if self.at_query() {
             let query = self.tree()?;
             // Each value of a bare list is cast by itself, and not to a type that it shares with the others.
@@ -128,6 +131,20 @@ impl Reader<'_> {
             }
         }
         Ok(Insert { table, columns, rows })
+    }
+
+    /// How many parentheses open before `VALUES`, unless what comes is to be read as a query. No query has `DEFAULT`.
+    fn parentheses_around_rows(&self) -> Option<usize> {
+        let ahead = || (self.parser.index()..).map(|at| &self.parser.token_at(at).token);
+        let parentheses = ahead().take_while(|token| **token == Token::LParen).count();
+        let mut rest = ahead().skip(parentheses).take_while(|token| !matches!(token, Token::SemiColon | Token::EOF));
+        rest.next().filter(|token| super::is_word(token, "values"))?;
+        let mut before = &Token::EOF;
+        let mut is_default = |token| {
+            matches!(std::mem::replace(&mut before, token), Token::LParen | Token::Comma)
+                && super::is_word(token, "default")
+        };
+        (parentheses == 0 || rest.any(&mut is_default)).then_some(parentheses)
     }
 
     /// An `UPDATE`, a `DELETE` or an `INSERT` that is meant to be stored.

@@ -79,6 +79,11 @@ pub fn guard_functions(session: &SessionContext) {
     session.register_udf(Checked(Signature::any(1, Volatility::Immutable)).into());
 }
 
+/// The function, with the checks that the session's own have.
+pub fn guarded(function: ScalarUDF) -> ScalarUDF {
+    GuardedFunction(Arc::new(function)).into()
+}
+
 /// Has the result of each construct checked that can make a longer value and is not called by name.
 pub fn guard_operators_in_sql(statements: &mut Vec<ast::Statement>) {
     let ControlFlow::<Infallible>::Continue(()) = ast::visit_expressions_mut(statements, |expr| {

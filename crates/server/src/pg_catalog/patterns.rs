@@ -1,5 +1,5 @@
-//! `LIKE` and `~` in queries on the catalog are `exact`'s. DataFusion's take a whole batch without a checkpoint, in a time
-//! that grows with the text times the pattern.
+//! `LIKE`, `~` and `regexp_replace` in queries on the catalog are `exact`'s. DataFusion's take a whole batch without a
+//! checkpoint, in a time that grows with the text times the pattern.
 
 use arrow::array::Array;
 use arrow::datatypes::DataType;
@@ -13,7 +13,7 @@ use datafusion::logical_expr::{
 };
 use exact::{Column, Function, Type, Vector};
 
-/// Turns each such operator into a call of [`Matches`].
+/// Turns each such operator into a call of [`Search`].
 #[derive(Debug)]
 pub struct StoppablePatterns;
 
@@ -40,23 +40,33 @@ impl FunctionRewrite for StoppablePatterns {
                 (Function::RegexLike, args, matches!(op, RegexNotMatch | RegexNotIMatch))
             }
             Expr::ScalarFunction(call) if call.name() == "regexp_like" => (Function::RegexLike, call.args, false),
+            Expr::ScalarFunction(call) if call.name() == "regexp_replace" => {
+                let replace = super::bounds::guarded(Search::of(Function::RegexReplace, call.args.len()));
+                return Ok(Transformed::yes(replace.call(call.args)));
+            }
             other => return Ok(Transformed::no(other)),
         };
-        let signature = Signature::exact(vec![DataType::Utf8; args.len()], Volatility::Immutable);
-        let matches = ScalarUDF::from(Matches { name: format!("{function:?}"), function, signature }).call(args);
+        let matches = Search::of(function, args.len()).call(args);
         Ok(Transformed::yes(if is_negated { !matches } else { matches }))
     }
 }
 
-/// One of `exact`'s tests of a text against a pattern.
+/// One of `exact`'s functions of a text and a pattern.
 #[derive(Debug, PartialEq, Eq, Hash)]
-struct Matches {
+struct Search {
     name: String,
     function: Function,
     signature: Signature,
 }
 
-impl ScalarUDFImpl for Matches {
+impl Search {
+    fn of(function: Function, arguments: usize) -> ScalarUDF {
+        let signature = Signature::exact(vec![DataType::Utf8; arguments], Volatility::Immutable);
+        Search { name: format!("{function:?}"), function, signature }.into()
+    }
+}
+
+impl ScalarUDFImpl for Search {
     fn name(&self) -> &str {
         &self.name
     }
@@ -66,7 +76,7 @@ impl ScalarUDFImpl for Matches {
     }
 
     fn return_type(&self, _: &[DataType]) -> Result<DataType> {
-        Ok(DataType::Boolean)
+        Ok(if self.function == Function::RegexReplace { DataType::Utf8 } else { DataType::Boolean })
     }
 
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
@@ -79,8 +89,8 @@ impl ScalarUDFImpl for Matches {
         };
         let vectors = call.args.iter().map(vector).collect::<Result<Vec<_>>>()?;
         let columns = (0..vectors.len() as u32).map(|id| Column { id, ty: Type::Text }.into()).collect();
-        let test = exact::Expr::call(self.function.clone(), columns).map_err(theirs)?;
-        let outcomes = test.evaluate(rows, &|column| vectors[column.id as usize].clone()).map_err(theirs)?;
-        Ok(ColumnarValue::Array(outcomes.to_arrow()))
+        let search = exact::Expr::call(self.function.clone(), columns).map_err(theirs)?;
+        let outcomes = search.evaluate(rows, &|column| vectors[column.id as usize].clone()).map_err(theirs)?;
+        Ok(ColumnarValue::Array(arrow::compute::cast(&outcomes.to_arrow(), call.return_field.data_type())?))
     }
 }

@@ -102,6 +102,8 @@ impl Visitor for Constructs {
             {
                 "arithmetic that does not come from the catalog".into()
             }
+            // DataFusion reads its pattern as that of `~`.
+            Expr::SimilarTo { .. } => "SIMILAR TO".into(),
             Expr::Cube(_) | Expr::Rollup(_) | Expr::GroupingSets(_) => "grouping sets".into(),
             _ => return ControlFlow::Continue(()),
         };

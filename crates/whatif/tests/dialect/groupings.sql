@@ -50,3 +50,7 @@ SELECT 'all' AS source, count(*) FROM a GROUP BY ROLLUP (source) UNION ALL SELEC
 SELECT 1 + 1 AS two, (1 + 1) * 2 AS four, count(*) FROM a GROUP BY ROLLUP (1)
 SELECT coalesce(to_char(DATE '2026-01-01', 'YYYY'), 'all') AS year, count(*) FROM a GROUP BY ROLLUP (to_char(DATE '2026-01-01', 'YYYY'))
 SELECT coalesce(concat('a', 'b'), 'all') AS source, count(*) FROM a GROUP BY ROLLUP (concat('a', 'b'))
+SELECT (id + 1) * 2 AS n, count(*) FROM a GROUP BY ROLLUP ((id + 1) * 2)
+SELECT (k) + 1 AS n, id, s, (x)::text AS t, count(*) FROM a GROUP BY k, CUBE ((k) + 1, (id, s), (x)::text)
+SELECT (k) + 1 AS n, (id) * 2 AS m, count(*) FROM a GROUP BY GROUPING SETS ((k) + 1, (), ROLLUP ((id) * 2))
+SELECT count(*) FROM a GROUP BY ROLLUP ((SELECT max(z) FROM c WHERE c.k = a.k))

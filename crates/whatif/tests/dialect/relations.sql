@@ -30,3 +30,4 @@ SELECT public.a.id, public.a.* FROM ONLY a
 SELECT other.a.id FROM a
 SELECT public.z.id FROM a z
 SELECT * FROM (TABLE c) s WHERE k IN (TABLE nothing UNION SELECT 1)
+SELECT a.id, other.t FROM ONLY (a) JOIN ONLY (public.b) other USING (k), ONLY (c)

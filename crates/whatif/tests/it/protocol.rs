@@ -310,6 +310,25 @@ fn a_timeout_stops_a_pattern_on_the_catalog() {
 }
 
 #[test]
+fn a_timeout_stops_a_replacement_on_the_catalog() {
+    let service = Service::start(WHATIF, 1).unwrap();
+    let mut connection = service.connect(0).unwrap();
+    let replaced = "SELECT 1 FROM pg_type WHERE regexp_replace(typname, 'I(n)', '<\\&\\1>', 'gi') = '<inn>t4'";
+    assert_eq!(connection.run(replaced).unwrap().unwrap().rows.len(), 1);
+    let similar = "SELECT 1 FROM pg_type WHERE typname SIMILAR TO 'int_'";
+    assert_eq!(connection.run(similar).unwrap().unwrap_err().code, "0A000");
+    connection.execute("SET statement_timeout = 300").unwrap();
+    // Digits without a period, so that the search meets ever new states.
+    let digits: String = (0..900).map(|number| format!("{number:b}")).collect();
+    let replaced = format!("regexp_replace('{digits}' || a.typname || b.typname, '[01]*1([01]{{200}}){{8}}[XY]', '')");
+    let sql = format!("SELECT count({replaced}) FROM pg_type a, pg_type b");
+    let began = std::time::Instant::now();
+    assert_eq!(connection.run(&sql).unwrap().unwrap_err().code, "57014");
+    // One batch takes longer than that.
+    assert!(began.elapsed().as_secs() < 10);
+}
+
+#[test]
 fn a_prepared_statement_whose_tree_is_too_large_to_keep_still_runs() {
     let long = format!("SELECT length('{}') + $1 AS n", "x".repeat(3 << 19));
     let run = |name| [bind("", name, false, &[Some(b"1")]), execute("", 0), sync()];

@@ -1,0 +1,107 @@
+//! Parentheses that `sqlparser` stumbles over are taken out of the tokens, and those that it needs are put in.
+
+use sqlparser::tokenizer::{Token, TokenWithSpan, Whitespace};
+
+use super::tokens::is_word;
+use crate::syntax::is_reserved;
+
+/// What is left of the parenthesis that closes `ONLY (name)`. The parser passes over it, but a text ends after it.
+pub(super) const CLOSED: Token = Token::Whitespace(Whitespace::Space);
+
+/// Tokens, and where each parenthesis closes.
+struct Paired<'t> {
+    tokens: &'t [TokenWithSpan],
+    closers: Vec<Option<usize>>,
+}
+
+impl<'t> Paired<'t> {
+    /// None, unless one of the words is among the tokens.
+    fn if_any(tokens: &'t [TokenWithSpan], words: &[&str]) -> Option<Paired<'t>> {
+        tokens.iter().find(|token| words.iter().any(|word| is_word(&token.token, word)))?;
+        let (mut closers, mut open) = (vec![None; tokens.len()], Vec::new());
+        for (at, token) in tokens.iter().enumerate() {
+            match token.token {
+                Token::LParen => open.push(at),
+                Token::RParen => open.pop().into_iter().for_each(|opener| closers[opener] = Some(at)),
+                _ => {}
+            }
+        }
+        Some(Paired { tokens, closers })
+    }
+
+    fn token(&self, at: usize) -> &Token {
+        self.tokens.get(at).map_or(&Token::EOF, |token| &token.token)
+    }
+
+    fn is_any(&self, at: usize, words: &[&str]) -> bool {
+        words.iter().any(|word| is_word(self.token(at), word))
+    }
+
+    fn closer(&self, at: usize) -> Option<usize> {
+        self.closers.get(at).copied().flatten()
+    }
+
+    /// Whether the parentheses hold a name, or the `name AS alias` or `(…) AS alias` that writing out a view makes of it.
+    fn holds_a_table(&self, open: usize, close: usize) -> bool {
+        let is_name =
+            |at| matches!(self.token(at), Token::Word(word) if word.quote_style.is_some() || !is_reserved(&word.value));
+        let is_part = |at| matches!(self.token(at), Token::Word(_)) && *self.token(at - 1) == Token::Period;
+        let end = if close > open + 3 && self.is_any(close - 2, &["as"]) { close - 2 } else { close };
+        match self.closer(open + 1) {
+            Some(inner) => end < close && inner + 1 == end,
+            None => is_name(open + 1) && (open + 3..=end).step_by(2).all(is_part),
+        }
+    }
+
+    /// The first and the last place of each item of the list in the parentheses.
+    fn items(&self, open: usize, close: usize) -> Vec<(usize, usize)> {
+        let (mut items, mut first, mut at) = (Vec::new(), open + 1, open + 1);
+        while at <= close {
+            if at == close || *self.token(at) == Token::Comma {
+                items.push((first, at - 1));
+                first = at + 1;
+            }
+            at = self.closer(at).unwrap_or(at) + 1;
+        }
+        items
+    }
+}
+
+/// Turns `ONLY (name)` into `ONLY name`.
+pub(super) fn bare_only(tokens: &mut Vec<TokenWithSpan>) {
+    let Some(paired) = Paired::if_any(tokens, &["only"]) else { return };
+    let opens = (1..tokens.len()).filter(|open| paired.is_any(open - 1, &["only"]));
+    let pairs = opens.filter_map(|open| Some((open, paired.closer(open)?)));
+    let (opens, closes): (Vec<_>, Vec<_>) = pairs.filter(|(open, close)| paired.holds_a_table(*open, *close)).unzip();
+    closes.into_iter().for_each(|close| tokens[close].token = CLOSED);
+    let mut places = 0..;
+    tokens.retain(|_| places.next().is_some_and(|at| opens.binary_search(&at).is_err()));
+}
+
+/// Makes a list of each key of `ROLLUP`, `CUBE` or `GROUPING SETS` that starts with a parenthesis, as `(a + 1) * 2` and a
+/// subquery do, since it would be taken for one.
+pub(super) fn enclose_keys(tokens: &mut Vec<TokenWithSpan>) {
+    let Some(paired) = Paired::if_any(tokens, &["rollup", "cube", "sets"]) else { return };
+    let mut around = vec![[false; 2]; tokens.len()];
+    // Inside `GROUPING SETS`, the other two are read as calls, whose arguments need no help.
+    let mut starts_item = vec![false; tokens.len()];
+    for word in 1..tokens.len() {
+        let is_sets = paired.is_any(word, &["sets"]) && paired.is_any(word - 1, &["grouping"]);
+        let is_subsets = paired.is_any(word, &["rollup", "cube"])
+            && (*paired.token(word - 1) == Token::Comma || paired.is_any(word - 1, &["by"]))
+            && !starts_item[word];
+        let Some(close) = paired.closer(word + 1).filter(|_| is_sets || is_subsets) else { continue };
+        for (first, last) in paired.items(word + 1, close) {
+            starts_item[first] = true;
+            if paired.closer(first).is_some_and(|end| end < last || paired.is_any(first + 1, &["select", "with"])) {
+                (around[first][0], around[last][1]) = (true, true);
+            }
+        }
+    }
+    for (token, [opens, closes]) in std::mem::take(tokens).into_iter().zip(around) {
+        let span = token.span;
+        tokens.extend(opens.then(|| TokenWithSpan::new(Token::LParen, span)));
+        tokens.push(token);
+        tokens.extend(closes.then(|| TokenWithSpan::new(Token::RParen, span)));
+    }
+}
