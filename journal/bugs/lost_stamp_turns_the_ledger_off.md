@@ -10,8 +10,9 @@ them, all five disks were emptied.
 checked but made anew. A stamp that was lost looked just the same.
 
 **Fix.** That excuse holds only if the ledger's stamp was written at least once for each change that the ledger counts,
-and no more often than the state's. Damage that takes a stamp back by only a few writes, or comes just after a change by
-version 0.2, still passes.
+and no more often than the state's. Damage that comes just after a change by
+version 0.2 still passes. For a stamp that has lost only a few writes, see
+[rolled_back_stamp_passes_for_version_0_2](rolled_back_stamp_passes_for_version_0_2.md).
 
 **Test.** `simulation::catalogs::a_lost_stamp_is_not_taken_for_a_change_by_version_0_2`.
 

@@ -1,22 +1,26 @@
-# A catalog that has lost a name, and one write of the ledger's stamp, is believed
+# A catalog that had lost a name, and one write of the ledger's stamp, was believed
 
-State: open
+State: mended
 Class: lost
 
 **How it showed.** A second reader took a name out of an operator's own etcd, and one write off `state/stamp`. The nodes
-then said that the table does not exist, and so take its files for garbage. It is what remains of
+then said that the table does not exist, and so took its files for garbage. It is what remained of
 `lost_stamp_turns_the_ledger_off`.
 
 **Cause.** Stamps that differ by a few writes are what a change by version 0.2 leaves, and after one the digest is made anew.
 
-**Fix.** None yet. Three were thought through, and none was built:
+**Fix.** There is a third stamp, `state/countersign`, and the ledger notes both gaps between the three. Versions 0.2 and 0.2.1
+only ever widen those, and a lost write of either old stamp narrows one. The digest is then checked as usual. A gap could also
+narrow if the controller noted a change that the catalog had forgotten, so it tidies only by a view that is too recent for that.
 
-- To hold the stamp's revision to those of the ledger's entries helps only until the next write, which stamps it anew
-  before any node has read the state.
-- To refuse a difference that has shrunk would stop a healthy cluster whose catalog has forgotten a change by version 0.2.
-- To ask for a sign that version 0.2 has run, such as a heartbeat that names no process, would close it. But that sign
-  must outlast the node's upgrade until the digest has been made anew. This is the one to try.
+A heartbeat of version 0.2 was not taken for the sign. Version 0.2.1 overwrites it and leaves no trace, so a quick
+upgrade through that version could have left a sound catalog refused for good.
 
-**Test.** `bugs/open/lost/rolled_back_stamp_passes_for_version_0_2.py`.
+Two things still pass for version 0.2, if names are damaged too: the same writes lost from both outer stamps and not from the one
+that is stored between them, and a lost write of `stamp` on a lone node that has run version 0.2, which starts that count again.
 
-**Cost.** None.
+**Test.** `one_lost_write_of_a_stamp_is_not_taken_for_a_change_by_version_0_2` and
+`a_change_by_version_0_2_that_the_catalog_forgets_is_no_damage` in `simulation::catalogs`.
+
+**Cost.** One more empty key in each change of the state, and an optional field in the ledger. While nodes of version 0.2.1 write,
+the controller rewrites the ledger up to once a second.

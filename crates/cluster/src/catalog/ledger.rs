@@ -14,13 +14,15 @@
 //!
 //! Version 0.2 works side by side with this one, and keeps no ledger. Its changes can be counted, though: they stamp
 //! [`record::STATE_STAMP`] without [`record::LEDGER_STAMP`]. After one, the digest says nothing until it is made anew.
-//! Damage to either stamp must not pass for that, so the two are held to what this version has certainly written.
+//!
+//! A stamp that has lost a write must not pass for that. So there is a third, [`record::COUNTERSIGN`], and the ledger notes how
+//! far the three were apart. Earlier versions only ever widen those gaps, while a lost write of either stamp narrows one.
 
 use bytes::Bytes;
 
 use super::lineage::Lineage;
 use super::record::{self, Ledger, Progress, Revision, is_binding};
-use super::{Outcome, Transaction};
+use super::{Outcome, Transaction, uncounted};
 use crate::Result;
 use crate::encoding::decode;
 
@@ -75,9 +77,10 @@ pub(crate) struct Audit {
     epoch: u64,
     /// Of the names and values that were found.
     digest: u64,
-    /// How often the state has been written, and how often by a version that keeps the ledger.
+    /// How often the state has been written: in all, by a version that keeps the ledger, and by one that countersigns.
     state_writes: u64,
     recorded_writes: u64,
+    signed_writes: u64,
     pub lineage: Lineage,
 }
 
@@ -91,6 +94,7 @@ impl Audit {
             epoch: outcome.get(record::EPOCH)?.unwrap_or(0),
             state_writes: version(record::STATE_STAMP),
             recorded_writes: version(record::LEDGER_STAMP),
+            signed_writes: version(record::COUNTERSIGN),
             lineage: Lineage::of(outcome)?,
             ..Audit::default()
         };
@@ -113,31 +117,50 @@ impl Audit {
         self.state_writes.wrapping_sub(self.recorded_writes)
     }
 
+    fn unsigned(&self) -> u64 {
+        self.recorded_writes.saturating_sub(self.signed_writes)
+    }
+
+    /// Whether the stamps are as a change by version 0.2 leaves them, and not as damage does.
+    fn is_changed_by_version_0_2(&self) -> bool {
+        // A lone node of version 0.2 starts the count of each key that it writes again.
+        let unsigned = self.ledger.unsigned.filter(|_| self.signed_writes < uncounted());
+        let recorded_min = self.signed_writes + unsigned.unwrap_or(0);
+        // Version 0.2.1 may have noted changes that were since forgotten.
+        let has_lower_bound = unsigned.is_some() && self.state_writes < uncounted();
+        !self.is_current()
+            && (self.changes().max(recorded_min)..=self.state_writes).contains(&self.recorded_writes)
+            && (self.unrecorded() > self.ledger.unrecorded || !has_lower_bound)
+    }
+
     fn changes(&self) -> u64 {
         self.ledger.changes + self.entries.len() as u64
     }
 
     pub fn is_whole(&self) -> bool {
-        if self.is_current() {
-            self.digest == sum(&self.entries) ^ self.ledger.digest
-        } else {
-            (self.changes()..=self.state_writes).contains(&self.recorded_writes)
-        }
+        self.is_changed_by_version_0_2() || self.digest == sum(&self.entries) ^ self.ledger.digest
     }
 
     pub fn progress(&self) -> Progress {
         Progress { epoch: self.epoch, changes: self.changes(), proposers: self.lineage.enacted() }
     }
 
-    /// Adds the entries up, or makes the digest anew, if either is due. What is enacted meanwhile has its own entry.
+    /// Adds the entries up, or makes the digest anew, if either is due. What is enacted meanwhile has its own entry. It must not
+    /// reach a catalog that has forgotten what was audited.
     pub fn tidying(&self) -> Option<Transaction> {
-        if self.is_current() && self.entries.len() <= ENTRIES_KEPT {
+        let has_both_gaps = self.is_current() && self.unsigned() == self.ledger.unsigned.unwrap_or(0);
+        if has_both_gaps && self.entries.len() <= ENTRIES_KEPT {
             return None;
         }
         let (added, left) = self.entries.split_at(self.entries.len().min(ENTRIES_ADDED_MAX));
         // What version 0.2 did counts as one change, so that a catalog from before it is behind.
         let changes = self.ledger.changes + added.len() as u64 + u64::from(!self.is_current());
-        let ledger = Ledger { changes, digest: self.digest ^ sum(left), unrecorded: self.unrecorded() };
+        let ledger = Ledger {
+            changes,
+            digest: self.digest ^ sum(left),
+            unrecorded: self.unrecorded(),
+            unsigned: Some(self.unsigned()),
+        };
         let tidying = Transaction::default().expect(record::LEDGER, self.ledger_stamp).put(record::LEDGER, &ledger);
         Some(added.iter().fold(tidying, |tidying, (key, _)| tidying.set(key, None)))
     }

@@ -145,8 +145,9 @@ impl Transaction {
     /// A change to the state also stamps [`record::STATE_STAMP`], which is all that an idle node reads.
     pub fn set(mut self, key: &str, value: Option<Bytes>) -> Transaction {
         if key.starts_with(record::STATE) && !self.changes.iter().any(|(key, _)| key == record::STATE_STAMP) {
-            self.changes
-                .extend([record::STATE_STAMP, record::LEDGER_STAMP].map(|key| (key.into(), Some(Bytes::new()))));
+            // etcd stores them in this order, so no one piece of damage takes the outer two and spares the middle one.
+            let stamps = [record::COUNTERSIGN, record::STATE_STAMP, record::LEDGER_STAMP];
+            self.changes.extend(stamps.map(|key| (key.into(), Some(Bytes::new()))));
         }
         self.changes.push((key.into(), value));
         self

@@ -53,6 +53,8 @@ pub const LEDGER: &str = "state/ledger";
 pub const LEDGER_ENTRIES: &str = "state/ledger/";
 /// Changes with [`STATE_STAMP`], unless version 0.2 makes the change.
 pub const LEDGER_STAMP: &str = "state/stamp";
+/// Changes with [`LEDGER_STAMP`], unless version 0.2.1 makes the change.
+pub const COUNTERSIGN: &str = "state/countersign";
 /// An empty value for each process that has proposed a change, stamped with its last proposal (`lineage`).
 pub const PROPOSERS: &str = "state/proposers/";
 /// The highest [`Revision`] that one of the [`PROPOSERS`] had when it was removed.
@@ -94,6 +96,8 @@ pub struct Ledger {
     pub digest: u64,
     /// How many changes version 0.2 had made to the state when the digest was taken.
     pub unrecorded: u64,
+    /// How many version 0.2.1 had made. That version does not say.
+    pub unsigned: Option<u64>,
 }
 
 /// What a node's folder remembers of the catalog.

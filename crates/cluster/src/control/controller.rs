@@ -10,9 +10,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::catalog::lease::{CatalogClient, ControllerSeen};
+use crate::catalog::lease::{CatalogClient, ControllerSeen, catalog_is_unreachable};
 use crate::catalog::record::{Fitness, Heartbeat, INTERRUPTED, Revision, Standing, WriteRecord, WriteState};
 use crate::catalog::view::{KnownWrite, View};
 use crate::catalog::{Read, Transaction, record};
@@ -160,18 +160,23 @@ impl Controller<'_> {
                 self.forget(&unneeded).await?;
             }
             self.redraw_map(&view).await?;
-            self.tidy_ledger(&view).await?;
+            self.tidy_ledger().await?;
         }
         Ok(true)
     }
 
-    async fn tidy_ledger(&self, view: &View) -> Result<()> {
+    async fn tidy_ledger(&self) -> Result<()> {
+        // A digest of changes that the catalog has since forgotten would make it look damaged.
+        let Some(remembered_until) = self.catalog.vouches_until(Revision::MAX) else { return Ok(()) };
+        let view = &self.catalog.view();
         let audit = &view.state.audit;
         // A member that is down may have seen changes that this catalog lacks, and must be able to tell.
         let are_all_up = view.map.members.values().all(Member::is_up);
         let seen_by_all = if are_all_up { self.seen_by_all(view) } else { 0 };
         for tidying in audit.tidying().into_iter().chain(audit.lineage.tidying(seen_by_all)) {
-            self.catalog.transact(&tidying).await?;
+            timeout_at(remembered_until, self.catalog.transact(&tidying))
+                .await
+                .map_err(|_| catalog_is_unreachable())??;
         }
         Ok(())
     }

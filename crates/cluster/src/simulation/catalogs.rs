@@ -12,7 +12,7 @@ use super::client::{self, NAMES, read, write};
 use super::world::World;
 use super::{HEALS_WITHIN, await_tidy, healthy, paused_runtime};
 use crate::catalog::record::{self, WriteRecord, WriteState};
-use crate::catalog::{Keys, Stored, Transaction};
+use crate::catalog::{FORGETS_AFTER, Keys, Stored, Transaction};
 use crate::encoding::{decode, encode};
 use crate::{Error, Segment};
 
@@ -223,6 +223,53 @@ async fn a_lost_stamp_is_not_taken_for_a_change_by_version_0_2() {
         world.catalog.lock().run(&Transaction::default().set(&format!("{}nothing", record::SUPERSEDED), None)).unwrap();
         sleep(Duration::from_secs(120)).await;
         assert_eq!(files(&world), before, "without {stamp}");
+    }
+}
+
+/// Sets a value as an earlier version does, which writes only these stamps.
+fn change_with_stamps(world: &World, key: &str, stamps: &[&str]) {
+    let changes = stamps.iter().chain([&key]).map(|key| (key.to_string(), Some(Bytes::new()))).collect();
+    world.catalog.lock().run(&Transaction { changes, ..Transaction::default() }).unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_lost_write_of_a_stamp_is_not_taken_for_a_change_by_version_0_2() {
+    let by_0_2_1 = &[record::STATE_STAMP, record::LEDGER_STAMP][..];
+    for earlier in [&[][..], &[&[record::STATE_STAMP][..]; 2], &[by_0_2_1; 2], &[&[record::STATE_STAMP][..], by_0_2_1]]
+    {
+        for stamp in [record::LEDGER_STAMP, record::STATE_STAMP] {
+            let (world, _) = after_two_appends(0).await;
+            earlier.iter().for_each(|stamps| change_with_stamps(&world, "state/other", stamps));
+            sleep(Duration::from_secs(10)).await;
+            let before = files(&world);
+            world.catalog.lock().retain(|key, _| !key.starts_with(record::NAMES));
+            world.catalog.lock().get_mut(stamp).unwrap().version -= 1;
+            world.catalog.lock().run(&Transaction::default().set("state/other", None)).unwrap();
+            sleep(Duration::from_secs(120)).await;
+            assert_eq!(files(&world), before, "{stamp} after {earlier:?}");
+        }
+    }
+}
+
+#[test]
+fn a_change_by_version_0_2_that_the_catalog_forgets_is_no_damage() {
+    for seed in 0..100 {
+        paused_runtime().block_on(async {
+            let world = five_nodes(seed).await;
+            write(&world, 0, TABLE).await;
+            let remembered = world.catalog.lock().clone();
+            change_with_stamps(&world, &format!("{}other", record::VALUES), &[record::STATE_STAMP]);
+            world.pass_time(0..2000).await;
+            world.cut_from_catalog(&world.nodes());
+            let is_counted = world.catalog.lock().contains_key(record::LEDGER);
+            sleep(FORGETS_AFTER).await;
+            if !is_counted {
+                *world.catalog.lock() = remembered;
+            }
+            world.mend();
+            sleep(Duration::from_secs(10)).await;
+            assert!(timeout(HEALS_WITHIN, healthy(&world)).await.is_ok(), "seed {seed}: the cluster did not heal");
+        });
     }
 }
 
