@@ -38,7 +38,7 @@ const LAST_SAVE_WITHIN: Duration = Duration::from_secs(2);
 /// This node's handle on the cluster.
 #[derive(Clone)]
 pub struct Cluster {
-    node: Arc<Node>,
+    pub(crate) node: Arc<Node>,
     machine: Arc<Machine>,
     timeout: Option<Duration>,
     ping_timeout: PingTimeout,

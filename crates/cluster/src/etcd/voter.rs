@@ -86,6 +86,8 @@ pub(super) struct Known {
     pub(super) reach: u64,
     /// The leader of the running etcd.
     pub(super) leader: Option<MemberId>,
+    /// The last term whose reign a writer has waited for, and since when.
+    pub(super) unnoted: Option<(u64, Instant)>,
     /// Since when no voter that answers has had a leader.
     pub(super) leaderless_since: Option<Instant>,
     /// Whether something other than its folder keeps etcd from running. Unknown until it has been looked for.
