@@ -91,6 +91,13 @@ Each timed script was run once, at a load average of about 300, and passed. Two 
 By the bytes shuffled, a pause and a cut link: 1.8 against 0.6 s; two pauses: 3.0 against 1.4 s. Two stalled disks: 1.0 s. The third of these is 2.2 s longer: within the
 script's bound, but past the promise's, on a machine that was overloaded. `long_scenario_redoes_a_lost_nodes_share.py` still shows: 8.6 against 3.6 s.
 
+Two more changes were ruled on, by a reader who wrote neither:
+
+| Change | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| The waits in `interrupted_recovery_resumes_as_an_old_member.py` | Yes. Its `sleep(1)` only stood for the death of the recovering node, and a slow machine failed the set-up. | Yes. It still demands four dead nodes, and the same row from one query. The bug stops the voters for good, so no wait can hide it. |
+| The clock in `a_shuffle_leaves_out_two_nodes_whose_disks_are_stalled` | Yes, for a machine that is shared: its 12 s measured the load too. | **Only together with the timed script.** By reading, the test fails without the watch, since the first attempt then ends in a node's silence. But it reads only the first retry, and passes if there is none or its words change. A later attempt that waits 15 s, which is the bug of the false alarm, is left to a unit test and to `bugs/timed/`, which `make test` does not run. That script has the old bound, and must be run with each promise check. |
+
 ### The seeds that once failed
 
 - **801.** The list of episodes of the run that failed was not kept. `Disk.fill` and `every_disk_filled_once` take the ballast's room again, as before dc05f6a. So

@@ -1,11 +1,11 @@
 //! Whether two computations of one plan can be relied on to agree.
 //!
-//! Rows reach an aggregate in any order. A sum of floats may then have other digits, and `min`, `max` and a group's key may
-//! be another of several equal values, such as 1.0 and 1.00. The latter matter only where something tells them apart.
+//! Rows reach an aggregate in any order. A sum of floats may then have other digits, and `min`, `max`, a group's key and what a
+//! window picks may be another of several equal values, such as 1.0 and 1.00. The latter matter only where something tells them apart.
 
 use std::collections::BTreeMap;
 
-use exact::{Column, Expr, Fold, Function, Type};
+use exact::{Column, Expr, Fold, Function, Type, WindowCall, WindowFunction};
 
 use crate::Plan;
 
@@ -46,6 +46,16 @@ fn unsteady_columns(plan: &Plan) -> Option<Columns> {
                     return None;
                 }
                 columns.insert(*column, Unsteady::Spelling);
+            }
+        }
+        Plan::Window { input, window } => {
+            // Peers are put in order by value, so rows that differ only in spelling may change places.
+            let parts_peers = window.calls.iter().any(|(_, call)| call.depends_on_order_of_peers());
+            let moved = input.columns().into_iter().filter(|_| parts_peers);
+            let is_exact_sum = |call: &WindowCall| call.function == WindowFunction::Fold(Fold::Sum) && !parts_peers;
+            let chosen = window.calls.iter().filter(|(_, call)| !is_exact_sum(call)).map(|(column, _)| *column);
+            for column in moved.chain(chosen).filter(|column| column.ty.has_synonyms()) {
+                columns.entry(column).or_insert(Unsteady::Spelling);
             }
         }
         _ => {}

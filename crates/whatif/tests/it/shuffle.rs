@@ -187,6 +187,13 @@ fn a_side_whose_copies_could_disagree_is_computed_once() {
             "g.size = l.size",
             false,
         ),
+        ("SELECT k, min(size) OVER (PARTITION BY k) AS size FROM sizes", "g.size::text = label", false),
+        (
+            "SELECT k, size, row_number() OVER (PARTITION BY k ORDER BY size) AS place FROM sizes",
+            "g.size::text = label AND place % 2 = k % 2",
+            false,
+        ),
+        ("SELECT k, min(size) OVER (PARTITION BY k) AS size FROM sizes", "g.size = l.size", true),
         ("SELECT k, min(size) AS size FROM sizes GROUP BY k", "g.size = l.size", true),
         ("SELECT k, min(size) / 3 AS size FROM sizes GROUP BY k", "g.k = l.size", true),
     ] {
