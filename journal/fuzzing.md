@@ -208,3 +208,17 @@ These ran on a machine with a load of 100 to 500, and fall well short of 100,000
 
 The nested queries of `crates/whatif/tests/it/nested.rs` ran from 5,000 seeds after each of 3000000, 4000000 and 5000000. Their 42,369
 statements had no difference, no exit and no `XX000`.
+
+### A second reading of the judge
+
+No change to the judge lets other rows pass where both systems answer. But two of them did widen an excuse for errors.
+
+| Change | Ruling |
+|---|---|
+| `XX000` or a lost node is always a difference; `nested.rs` runs our side even where PostgreSQL fails; tables are compared after `ALTER` | Stricter. |
+| 1.0 in place of 1.00 is a change to a row | Right, and no excuse: a query can tell the two apart. It allows `WI001` only where it now also demands it. |
+| A float has stand-ins | Too loose. None of the four passes `6 / x > 100`, so a row that was dropped in place of its error was excused. Floats now also get both infinities. Other numbers still have that gap, as they had before. |
+| Probes see through `LATERAL` | Too loose, twice. They ran the subquery on rows that a condition on their own table drops, which PostgreSQL always tests first. And under a condition on a total they took away the total's own `WHERE`. Both are closed. |
+
+The first of those two hid a real bug, the `LATERAL` case of [`subquery_in_from_fails_on_a_row_dropped_later`](bugs/subquery_in_from_fails_on_a_row_dropped_later.md).
+The runs above had the looser judge, and say nothing about it.

@@ -5,7 +5,7 @@
 //!
 //! - **PostgreSQL failed and we did not.** A plan can skip a computation only if the answer does not depend on it. The
 //!   query is run again with each failing value replaced by a *stand-in*: NULL, then 0, then 1, then a large negative
-//!   number. Our answer must equal every one of those. The outputs of a query that has neither `HAVING` nor `LIMIT`
+//!   number, and for a float both infinities. Our answer must equal every one of those. The outputs of a query that has neither `HAVING` nor `LIMIT`
 //!   are computed by every plan, and get no stand-ins.
 //! - **We failed and PostgreSQL did not.** A plan may test a condition before any other, but computes an output or an
 //!   aggregate's argument only on rows that passed its own `WHERE`. *Probes* evaluate each condition on the unfiltered
@@ -31,7 +31,8 @@ const PLANNER_SETTINGS: &[&str] = &[
     "SET LOCAL enable_mergejoin = off; SET LOCAL enable_nestloop = off; SET LOCAL join_collapse_limit = 1",
 ];
 
-const STAND_INS: usize = 4;
+/// Only floats have the last two.
+const STAND_INS: usize = 6;
 /// Each is tried forwards and backwards.
 const SHUFFLES: usize = 12;
 
@@ -42,6 +43,7 @@ CREATE FUNCTION pg_temp.stand_in(sample anyelement) RETURNS anyelement STABLE LA
   BEGIN
     RETURN (CASE WHEN pg_typeof(sample)::text ~ 'date|time' THEN ARRAY[NULL, '1900-01-01', '2024-01-01', '2100-01-01']
                  WHEN pg_typeof(sample)::text = 'boolean' THEN ARRAY[NULL, 'f', 't', 'f']
+                 WHEN pg_typeof(sample)::text ~ 'real|double' THEN ARRAY[NULL, '0', '1', '-30000', '-inf', 'inf']
                  ELSE ARRAY[NULL, '0', '1', '-30000'] END)[current_setting('fuzz.stand_in')::integer];
   END $$;
 CREATE FUNCTION pg_temp.attempt(sql text, sample anyelement) RETURNS anyelement STABLE LANGUAGE plpgsql AS $$
@@ -168,7 +170,7 @@ pub fn query_probes(query: &Query) -> Vec<String> {
 #[derive(Default)]
 struct Probes {
     with: Vec<(String, Query)>,
-    /// The relations of the enclosing queries.
+    /// The relations of the enclosing queries. The `on` of each has the conditions that its rows have surely passed.
     visible: Vec<Relation>,
     found: Vec<String>,
 }
@@ -189,6 +191,7 @@ impl Probes {
         for (place, relation) in select.from.iter().enumerate() {
             if let Source::Query(query) = &relation.source {
                 self.enter(&select.from[..if relation.lateral { place } else { 0 }]);
+                self.visible[enclosing..].iter_mut().for_each(|earlier| earlier.on = restrictions(select, earlier));
                 self.query(query);
                 self.visible.truncate(enclosing);
             }
@@ -213,7 +216,8 @@ impl Probes {
     /// Makes the relations visible. Those that a join may pad with NULLs are marked as left-joined.
     fn enter(&mut self, from: &[Relation]) {
         let pads_all = from.iter().any(|relation| matches!(relation.join, Join::Right | Join::Full));
-        let marked = |it: &Relation| Relation { join: if pads_all { Join::Left } else { it.join }, ..it.clone() };
+        let marked =
+            |it: &Relation| Relation { join: if pads_all { Join::Left } else { it.join }, on: vec![], ..it.clone() };
         self.visible.extend(from.iter().map(marked));
     }
 
@@ -224,11 +228,13 @@ impl Probes {
         let loosen = |query: &Query| if pushed_down { unfiltered(query) } else { query.clone() };
         // From the last, since a subquery may read the relations before it.
         let mut from: Vec<String> = Vec::new();
+        let mut passed = vec!["true".to_owned()];
         for relation in self.visible.iter().rev() {
             let prefix = format!("{}.", relation.alias);
             if !from.iter().chain([&text]).any(|reader| reader.contains(&prefix)) {
                 continue;
             }
+            passed.extend(relation.on.iter().map(Expr::to_string));
             let item = match &relation.source {
                 Source::Query(query) => format!("LATERAL ({}) {}", loosen(query), relation.alias),
                 Source::Named(_) => relation.item(),
@@ -241,10 +247,27 @@ impl Probes {
         }
         let with = self.with.iter().map(|(name, query)| format!("{name} AS ({}), ", loosen(query)));
         let (with, from) = (with.format(""), from.iter().rev().format(""));
-        let probe =
-            format!("WITH {with}nothing AS (SELECT) SELECT count(v) FROM {from}LATERAL ({text} OFFSET 0) probe(v)");
-        self.found.push(probe);
+        let passed = passed.join(" AND ");
+        let probe = format!("SELECT count(v) FROM {from}LATERAL ({text} OFFSET 0) probe(v) WHERE {passed}");
+        self.found.push(format!("WITH {with}nothing AS (SELECT) {probe}"));
     }
+}
+
+/// The conditions that every plan tests as it scans a table, and so before a lateral subquery sees the row.
+fn restrictions(select: &Select, table: &Relation) -> Vec<Expr> {
+    let is_column = |form: &Form| matches!(form, Form::Column { .. });
+    let reads_more = |form: &Form| match form {
+        Form::Column { relation, .. } => *relation != table.alias,
+        form => matches!(form, Form::Subquery { .. }),
+    };
+    let is_scanned = table.join != Join::Left && matches!(table.source, Source::Named(_));
+    select.filter.iter().filter(|it| is_scanned && it.has(is_column) && !it.has(reads_more)).cloned().collect()
+}
+
+/// Whether it aggregates all its rows into one.
+fn is_total(select: &Select) -> bool {
+    let folds = |form: &Form| matches!(form, Form::Aggregate { template, .. } if !template.contains("OVER") && !template.contains("series"));
+    select.group_by.is_empty() && select.items.iter().any(|item| item.expr.has(folds))
 }
 
 fn without_distinct(select: &Select) -> Select {
@@ -255,8 +278,11 @@ fn without_distinct(select: &Select) -> Select {
 fn unfiltered(query: &Query) -> Query {
     let mut query = query.clone();
     for select in query.selects.iter_mut().filter(|_| query.limit.is_none()) {
-        select.filter.clear();
         select.having.clear();
+        if is_total(select) {
+            continue;
+        }
+        select.filter.clear();
         for relation in &mut select.from {
             if relation.join == Join::Inner {
                 relation.on.clear();

@@ -7,7 +7,7 @@ use super::judge::judge;
 use super::reference::{Admission, Reference};
 use super::{Case, Request, Verdict};
 use crate::sql::{
-    Action, Capture, Class, Column, Expr, Item, Kind, Query, Relation, Select, Source, Statement, Table, Type,
+    Action, Capture, Class, Column, Expr, Form, Item, Kind, Query, Relation, Select, Source, Statement, Table, Type,
 };
 use crate::{Answer, Failure, Outcome};
 
@@ -81,6 +81,42 @@ fn only_outcomes_that_some_plan_gives_are_excused() {
     assert!(excused(n(), vec![positive(n()), positive(quotient())], &failed), "conjuncts run in any order");
     assert!(excused(n(), vec![positive(quotient()), nonzero()], &three), "the guard could have run first");
     assert!(!excused(n(), vec![positive(quotient())], &three), "nothing else decides the row");
+}
+
+#[test]
+fn a_lateral_total_may_not_fail_on_a_row_that_every_plan_drops_first() {
+    let oracle = Oracle::start().unwrap();
+    let mut reference = Reference::new(&oracle).unwrap();
+    let positive =
+        |relation, name| Expr::call(Kind::Boolean, "({i} > 0)", [Expr::column(Kind::Integer, relation, name)]);
+    let mut verdict = |template: &str, inner: Vec<Expr>, outer: Vec<Expr>| {
+        let expr = Expr { kind: Kind::Integer, form: Form::Aggregate { template: template.into(), arguments: vec![] } };
+        let from = vec![Relation::new(Source::Named("t".into()), "r2".into())];
+        let total =
+            Select { items: vec![Item { expr, alias: Some("c".into()) }], from, filter: inner, ..Select::default() };
+        let mut case = over_zero_and_three(Expr::column(Kind::Integer, "r3", "c"), outer);
+        let lateral = Relation { lateral: true, ..Relation::new(Source::Query(Query::of(total)), "r3".into()) };
+        case.capture.query.selects[0].from.push(lateral);
+        reference.load(&case).unwrap().unwrap();
+        let failed = Err(Failure { code: "22012".into(), ..Failure::default() });
+        judge(&mut reference, &case, &Request::Plain, &failed).unwrap().0
+    };
+    let unexcused = Verdict::Difference("error 22012 that no plan raises".into());
+    assert_eq!(verdict("sum(r2.n / r1.n)", vec![], vec![positive("r1", "n")]), unexcused);
+    assert_eq!(verdict("sum(r1.n / r2.n)", vec![positive("r2", "n")], vec![positive("r3", "c")]), unexcused);
+}
+
+#[test]
+fn a_float_that_fails_is_needed_even_if_no_small_number_passes_its_condition() {
+    let oracle = Oracle::start().unwrap();
+    let mut reference = Reference::new(&oracle).unwrap();
+    let n = || Expr::column(Kind::Integer, "r1", "n");
+    let quotient = Expr::call(Kind::Float, "(CAST(6 AS float8) / {i})", [n()]);
+    let case = over_zero_and_three(n(), vec![Expr::call(Kind::Boolean, "({f} > 100)", [quotient])]);
+    reference.load(&case).unwrap().unwrap();
+    let nothing = Ok(Answer { names: vec!["c".into()], type_oids: vec![23], rows: vec![] });
+    let verdict = judge(&mut reference, &case, &Request::Plain, &nothing).unwrap().0;
+    assert_eq!(verdict, Verdict::Difference("an error was missed".into()));
 }
 
 #[test]
