@@ -33,6 +33,10 @@ pub(crate) fn ours(error: impl std::error::Error + 'static) -> Error {
 
 fn recognise(cause: &(dyn std::error::Error + 'static)) -> Option<Error> {
     if let Some(error) = cause.downcast_ref::<std::io::Error>() {
+        if crate::spills::is_over_limit(error) {
+            let message = "what queries spill on this node would take more room on its disk than it leaves";
+            return Some(Error::new(Code::DISK_FULL, message).with_hint("Retry when less is running, or make room."));
+        }
         let full = matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded);
         return Some(Error::new(if full { Code::DISK_FULL } else { Code::IO }, error.to_string()));
     }

@@ -3,7 +3,7 @@
 use algebra::{Sources, Statistics};
 use cluster::Write;
 use dataflow::Stored;
-use exact::Result;
+use exact::{Code, Error, Result};
 use futures::FutureExt;
 use futures::future::{OptionFuture, join3, try_join};
 use language::Definition;
@@ -65,6 +65,7 @@ pub(super) async fn build(
     write: &Write,
     definition: &Definition,
     tables: &Sources,
+    share_bytes: u64,
 ) -> Result<Artefacts> {
     let budget_bytes = match call.settings.capture_budget() {
         Some(bytes) => bytes,
@@ -73,9 +74,16 @@ pub(super) async fn build(
             bytes => bytes,
         },
     };
+    let is_bound_by_share = share_bytes < budget_bytes;
+    let budget_bytes = budget_bytes.min(share_bytes);
     let builder = Builder::new(call, write, scope.inputs(), budget_bytes);
     let subject = subject(call, definition, tables);
-    let blame = |in_why_not| move |error| over_budget(subject, error, in_why_not);
+    let blame = |in_why_not| {
+        move |error: Error| match error.code == Code::OVER_BUDGET && is_bound_by_share {
+            true => super::share::exceeded(),
+            false => over_budget(subject, error, in_why_not),
+        }
+    };
 
     let mut query = Pending::new(subject, &builder).await.map_err(blame(false))?;
     refuse_if_hopeless(&query.draft, budget_bytes).map_err(blame(false))?;

@@ -7,6 +7,7 @@
 mod artefacts;
 mod explain;
 mod refresh;
+mod share;
 mod sink;
 mod why_not;
 
@@ -14,7 +15,7 @@ use dataflow::statistics;
 use exact::{Error, Result, Value};
 use language::{CreateCapture, Definition, Table};
 use statement::{Call, Rows, Scope};
-use tables::{Body, Encoded, Entry, Found, Kind, Origin, PinnedTable};
+use tables::{Body, Encoded, Entry, Format, Found, Kind, Origin, PinnedTable, Relation};
 
 use self::artefacts::Artefacts;
 use crate::stored::Capture;
@@ -64,24 +65,31 @@ fn bind(call: &Call, scope: &Scope, create: &CreateCapture, at: &Value) -> Resul
     call.binder(scope).at_time(at.digits().expect("it is a timestamp") as i64).capture(create)
 }
 
-/// If the query fails, perhaps in a subquery that no row asks for, it gets gates and is tried again.
+/// If the query fails, perhaps in a subquery that no row asks for, it gets gates and is tried again. The result fits
+/// the user's [`share`].
 async fn build_or_gate(
     call: &Call,
     scope: &Scope,
     write: &cluster::Write,
+    name: &str,
     definition: &mut Definition,
     tables: &algebra::Sources,
 ) -> Result<Artefacts> {
-    match artefacts::build(call, scope, write, definition, tables).await {
+    let share_bytes = Box::pin(share::bytes_max(call, name, 0)).await?;
+    let built = match artefacts::build(call, scope, write, definition, tables, share_bytes).await {
         Err(error) if error.code.may_depend_on_rows() && definition.query.plan.has_failing_subquery() => {
             definition.query.plan = definition.query.plan.take().gated()?;
             if let Some(relaxable) = &mut definition.why_not {
                 relaxable.plan = relaxable.plan.take().gated()?;
             }
-            Box::pin(artefacts::build(call, scope, write, definition, tables)).await
+            Box::pin(artefacts::build(call, scope, write, definition, tables, share_bytes)).await?
         }
-        built => built,
-    }
+        built => built?,
+    };
+    let terms = built.stored.iter().map(|stored| &stored.relation).filter(|relation| relation.format == Format::Terms);
+    let staged_bytes = Relation::bytes_of(terms);
+    Box::pin(share::check(call, name, staged_bytes)).await?;
+    Ok(built)
 }
 
 /// Captures the tables of `scope`, and commits. `may_replace` is asked about what the name stands for: once before the
@@ -102,7 +110,7 @@ async fn make(
 
     let write = call.begin(Kind::Capture, name).await?;
     let Artefacts { polynomials, variables, why_not, stored } =
-        match build_or_gate(call, scope, &write, &mut definition, &tables).await {
+        match build_or_gate(call, scope, &write, name, &mut definition, &tables).await {
             Ok(made) => made,
             Err(error) => {
                 write.fail(error.without_values()).await;

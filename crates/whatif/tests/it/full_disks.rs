@@ -11,6 +11,7 @@ use nix::sys::statvfs::statvfs;
 use tempfile::TempDir;
 
 use crate::WHATIF;
+use crate::access::sign_in;
 use crate::cluster::{await_answer, await_health, capture, factors, fill};
 
 const MIB: u64 = 1 << 20;
@@ -99,6 +100,43 @@ fn a_capture_with_no_room_blames_the_disk_and_not_a_class() -> Result<()> {
     await_answer(&service, 0, "SELECT max(free_bytes) = 0 FROM whatif.nodes", "t")?;
     let refusal = service.connect(0)?.run(&capture("refused", 2))?.expect_err("only the reserve is left");
     assert_eq!(refusal.code, "53100", "{refusal}");
+    Ok(())
+}
+
+#[test]
+fn an_analysts_captures_leave_room_for_others() -> Result<()> {
+    let Some(disk) = Disk::mount(AMPLE_BYTES)? else { return Ok(()) };
+    let service = fill(Service::start_in(disk.0.path(), WHATIF, 1)?)?;
+    let mut administrator = service.connect(0)?;
+    administrator
+        .execute("CREATE USER ada PASSWORD 'x'; CREATE TABLE ids AS SELECT generate_series(1, 50000) AS id")?;
+    disk.resize((disk.used_bytes()? + 64 * MIB) * 4 / 3)?;
+    let noise = |number: usize| format!("SELECT md5(id || 'a{number}') || md5(id || 'b{number}') AS m FROM ids");
+    let mut ada = sign_in(&service, "ada", Some("x")).unwrap();
+    ada.execute("SET capture_budget = '1TB'")?;
+    let mut count = 0;
+    let refusal = loop {
+        match ada.run(&format!("CREATE CAPTURE c{count} AS {}", noise(count)))? {
+            Ok(_) => count += 1,
+            Err(refusal) => break refusal,
+        }
+    };
+    assert!(refusal.code == "53400" && count > 1, "after {count}: {refusal}");
+    administrator.execute(&format!("CREATE TABLE loaded AS {}", noise(0))).map(drop)
+}
+
+#[test]
+fn spills_leave_room_for_others() -> Result<()> {
+    let Some(disk) = Disk::mount(AMPLE_BYTES)? else { return Ok(()) };
+    let mut service = Service::start_in(disk.0.path(), WHATIF, 1)?;
+    service.restart_with_flags(0, &["--memory-mib", "512"])?;
+    let mut client = service.connect(0)?;
+    client.execute("CREATE TABLE ids AS SELECT generate_series(1, 200000) AS id")?;
+    disk.resize(disk.used_bytes()? + 32 * MIB)?;
+    let texts = "SELECT DISTINCT id, repeat(md5(id || 'x' || g), 8) FROM ids, generate_series(1, 200) g";
+    let refusal =
+        client.run(&format!("SELECT count(*) FROM ({texts}) t"))?.expect_err("it needs more than the whole disk");
+    assert!(refusal.code == "53100" && refusal.message.contains("spill"), "{refusal}");
     Ok(())
 }
 
