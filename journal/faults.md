@@ -344,3 +344,11 @@ and 12,000 runs did not crash.
 
 The judge takes `58030` from the victim of `failed_disk`, and only while that episode's phase lasts. A second reader has read that, and the other
 lines that 0.2.1 removes from the judge and the lab, and found nothing looser for any episode that was there before.
+
+## A second reading of `a_scenario_is_refused_while_all_copies_of_a_shard_are_away`
+
+The test was wrong in two ways, and its replacement is as strict. It asked anew for each node whether that votes, so a voter that was late
+to answer once was killed with the rest, and `WI002` could have come for want of the catalog. Now exactly five voters stay, and one of them is asked, so only the shards can be
+the reason. And it asked for the answer as soon as the first restarted node listened, though a refusal is right until some copy of each shard is back.
+Now it waits until all listen, and no longer: not for health, nor for a second try. The cluster, the code, the answer and the timeout are as they were.
+That a scenario waits for copies which return within its timeout was tested here only by chance, and now is not.

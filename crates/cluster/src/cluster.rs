@@ -349,12 +349,14 @@ impl Cluster {
         Ok(values.filter(|(key, _)| key.starts_with(prefix)).map(|(key, binding)| (key, binding.value)).collect())
     }
 
-    /// Sets or removes a small value. `decide` sees the present one, and is called again if another change comes between.
+    /// Sets or removes a small value. `decide` sees the present one and the one that is relied on, and is called again if
+    /// a change to either comes between.
     pub async fn update_value(
         &self,
         key: &str,
-        decide: impl Fn(Option<&Bytes>) -> Result<Option<Bytes>> + Send + Sync,
+        relied_on: Option<&str>,
+        decide: impl Fn(Option<&Bytes>, Option<&Bytes>) -> Result<Option<Bytes>> + Send + Sync,
     ) -> Result<()> {
-        self.timed(self.node.committer.update_value(key, &decide)).await
+        self.timed(self.node.committer.update_value(key, relied_on, &decide)).await
     }
 }

@@ -131,20 +131,23 @@ pub async fn change(cluster: &Cluster, by: &Identity, change: &UserChange) -> Re
         session::reassign(cluster, name, &format!("{name} (dropped)")).await?;
     }
     scheduler::Account::current().begin_commit()?;
-    let decide = |stored: Option<&Bytes>| decide(stored, by, change).map_err(to_cluster);
-    cluster.update_value(&format!("{KEY_PREFIX}{}", change.name.text), decide).await.map_err(from_cluster)
+    let own_key = (by.user.name != ADMINISTRATOR).then(|| format!("{KEY_PREFIX}{}", by.user.name));
+    let decide = |stored: Option<&Bytes>, own: Option<&Bytes>| decide(stored, own, by, change).map_err(to_cluster);
+    cluster.update_value(&format!("{KEY_PREFIX}{name}"), own_key.as_deref(), decide).await.map_err(from_cluster)
 }
 
-/// What is to be stored in the place of `stored`. It is asked again if another change comes between.
-fn decide(stored: Option<&Bytes>, by: &Identity, change: &UserChange) -> Result<Option<Bytes>> {
+/// What is to be stored in the place of `stored`. `own` is the account of whoever asks. It is asked again if a change to
+/// either comes between.
+fn decide(stored: Option<&Bytes>, own: Option<&Bytes>, by: &Identity, change: &UserChange) -> Result<Option<Bytes>> {
     let name = &change.name.text;
     // An account that cannot be read can still be dropped, or given a new password.
     let current: Option<Account> = stored.and_then(|bytes| format::decode(bytes).ok());
-    if *name == by.user.name && name != ADMINISTRATOR {
-        // Or a statement that was under way could undo its own user's demotion.
-        let own = current.as_ref().filter(|account| account.id == by.account_id);
-        let dropped = || Error::new(Code::NOT_PERMITTED, format!("user \"{name}\" has been dropped"));
-        permit(&own.ok_or_else(dropped)?.identity(name).user, change)?;
+    let own_name = &by.user.name;
+    if own_name != ADMINISTRATOR {
+        // Or a statement that was under way could undo its own user's demotion, or make her another account.
+        let own = own.and_then(|bytes| format::decode::<Account>(bytes).ok()).filter(|own| own.id == by.account_id);
+        let dropped = || Error::new(Code::NOT_PERMITTED, format!("user \"{own_name}\" has been dropped"));
+        permit(&own.ok_or_else(dropped)?.identity(own_name).user, change)?;
     }
     match (change.action, stored.is_some() || name == ADMINISTRATOR) {
         (UserAction::Create, true) => Err(Error::new(Code::new(b"42710"), format!("user \"{name}\" already exists"))),
@@ -187,4 +190,27 @@ fn changed(current: Option<Account>, change: &UserChange) -> Result<Account> {
         account.quotas.set(setting, value.as_deref())?;
     }
     Ok(account)
+}
+
+#[cfg(test)]
+mod tests {
+    use language::{Command, Statement};
+
+    use super::*;
+
+    #[test]
+    fn a_change_to_another_user_needs_the_rights_of_its_commit() {
+        let statement = Statement::parse("CREATE USER spare PASSWORD 'x' ADMINISTRATOR").unwrap();
+        let Command::User(change) = &statement.command else { unreachable!() };
+        let mut account = Account::new(true, Verifier::new("x"));
+        let eve = account.identity("eve");
+        let refusal = |own: Option<&Account>| {
+            decide(None, own.map(format::encode).as_ref(), &eve, change).err().map(|error| error.code)
+        };
+        assert_eq!(refusal(Some(&account)), None);
+        account.is_administrator = false;
+        for own in [Some(&account), None, Some(&Account::new(true, Verifier::new("x")))] {
+            assert_eq!(refusal(own), Some(Code::NOT_PERMITTED));
+        }
+    }
 }

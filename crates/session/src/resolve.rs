@@ -68,14 +68,17 @@ impl Resolver<'_> {
         }
     }
 
+    /// Whether what this owner has made may decide what the user's bare names stand for.
+    pub async fn trusts(&self, owner: &str) -> Result<bool> {
+        Ok(owner == self.transaction.user || self.authority.is_administrator(owner).await?)
+    }
+
     async fn resolve_once<'s>(&self, statement: &'s Statement, depth: usize) -> Result<(Resolved<'s>, Names)> {
         let (mut path, scenario) = match reads_nothing_stored(statement) {
             true => (None, None),
             false => (self.transaction.search_path(self.search_path).await?, PathScenario::of(self).await?),
         };
-        let is_trusted = |owner: String| async move {
-            Ok(owner == self.transaction.user || self.authority.is_administrator(&owner).await?)
-        };
+        let is_trusted = |owner: String| async move { self.trusts(&owner).await };
         loop {
             let resolved = self.resolve_by(statement, depth, path.as_ref(), scenario.as_ref()).await;
             if let Some(path) = &mut path

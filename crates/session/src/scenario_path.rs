@@ -3,18 +3,23 @@
 //! It shows as a schema that has every capture, so under `search_path = spring, public` a bare `takings` is
 //! `spring.takings`. That name takes no further scenario. A statement that would give it one is refused, since either
 //! that scenario or the path's would be passed over.
+//!
+//! A path may list a schema that does not exist, and any analyst can give that name to a scenario. Nobody can tell whether
+//! the path meant it, so another analyst's scenario is refused there too.
 
 use std::collections::BTreeSet;
 
-use exact::{Error, Result};
+use exact::{Code, Error, Result};
 use language::{Command, Mention, Role, in_schema, quote};
 use tables::{Kind, Transaction};
 
-use crate::names::{Resolver, is_scenario};
+use crate::names::Resolver;
 
 /// The first named scenario of a search path.
 pub(crate) struct PathScenario {
     name: String,
+    /// Whether it is the user's own, or an administrator's.
+    is_trusted: bool,
     /// The captures that no schema before it has.
     captures: BTreeSet<String>,
 }
@@ -51,7 +56,8 @@ impl PathScenario {
             }
             resolver.transaction.note_looked_up(name);
             let reading = Transaction::reading(resolver.cluster);
-            if is_scenario(&reading, name).await? {
+            if let Some(found) = reading.find(name).await?.filter(|found| found.entry.kind() == Kind::Scenario) {
+                let is_trusted = resolver.trusts(&found.entry.owner).await?;
                 let is_hidden = |capture: &String| {
                     let schema = capture.rsplit_once('.').map_or("public", |(schema, _)| schema);
                     !resolver.search_path[..place].iter().any(|earlier| earlier == schema)
@@ -59,7 +65,7 @@ impl PathScenario {
                 let entries = reading.entries().await?;
                 let captures = entries.iter().filter(|entry| entry.kind() == Kind::Capture);
                 let captures = captures.map(|entry| entry.table.name.clone()).filter(is_hidden).collect();
-                return Ok(Some(PathScenario { name: name.clone(), captures }));
+                return Ok(Some(PathScenario { name: name.clone(), is_trusted, captures }));
             }
         }
         Ok(None)
@@ -70,10 +76,15 @@ impl PathScenario {
         let found = ordinary.as_ref().unwrap_or(&mention.name);
         if !mention.is_bare || !self.captures.contains(found) || used == Use::Manages || mention.role == Role::Created {
             return Ok(ordinary);
+        }
+        let name = quote(&self.name);
+        if !self.is_trusted {
+            let message = format!("{name} in the search path is a scenario that an analyst other than you has made");
+            return Err(Error::new(Code::new(b"42P09"), message)
+                .with_hint(format!("Take it out of the path. If you do mean that scenario, SET scenario = {name}.")));
         } else if used == Use::Reads && mention.role != Role::Named {
             return Ok(Some(in_schema(&self.name, found)));
         }
-        let name = quote(&self.name);
         Err(Error::unsupported(format_args!(
             "asking \"{found}\" in this way while scenario {name} is in the search path"
         ))

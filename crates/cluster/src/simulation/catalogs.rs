@@ -187,7 +187,7 @@ async fn the_ledger_is_added_up_and_made_anew_after_a_change_by_version_0_2() {
     let world = five_nodes(0).await;
     let node = world.serving(0).unwrap();
     for number in 0..100 {
-        node.committer.update_value("key", &|_| Ok(Some(encode(&number)))).await.unwrap();
+        node.committer.update_value("key", None, &|_, _| Ok(Some(encode(&number)))).await.unwrap();
     }
     let key = format!("{}other", record::VALUES);
     let changes = [record::STATE_STAMP, &key].map(|key| (key.to_owned(), Some(Bytes::new()))).to_vec();
@@ -302,7 +302,7 @@ async fn the_writers_folder_knows_of_a_change_before_it_is_acknowledged() {
     let world = five_nodes(0).await;
     let node = world.serving(0).unwrap();
     for changes in 1..10 {
-        node.committer.update_value("key", &|_| Ok(Some(encode(&changes)))).await.unwrap();
+        node.committer.update_value("key", None, &|_, _| Ok(Some(encode(&changes)))).await.unwrap();
         let seen = node.context.settings.folder.recall::<record::Seen>("seen").await.unwrap().found();
         assert_eq!(seen.unwrap().progress.changes, changes);
     }
@@ -315,8 +315,8 @@ fn a_late_copy_brings_no_removed_value_back() {
         let world = World::found_with(SeedableRng::seed_from_u64(0), 5, true).await;
         let node = world.serving(0).unwrap();
         for key in (0..200).map(|number| number.to_string()) {
-            node.committer.update_value(&key, &|_| Ok(Some("secret".into()))).await.unwrap();
-            node.committer.update_value(&key, &|_| Ok(None)).await.unwrap();
+            node.committer.update_value(&key, None, &|_, _| Ok(Some("secret".into()))).await.unwrap();
+            node.committer.update_value(&key, None, &|_, _| Ok(None)).await.unwrap();
         }
         sleep(Duration::from_secs(60)).await;
         assert_eq!(node.catalog.bindings(record::VALUES).await.unwrap().len(), 0);

@@ -21,7 +21,7 @@ async fn set(world: &World, node: usize, key: &str, number: u64) {
     while world.serving(node).is_none() {
         sleep(Duration::from_millis(100)).await;
     }
-    world.serving(node).unwrap().committer.update_value(key, &|_| Ok(Some(encode(&number)))).await.unwrap();
+    world.serving(node).unwrap().committer.update_value(key, None, &|_, _| Ok(Some(encode(&number)))).await.unwrap();
 }
 
 async fn set_from_many_processes(world: &Arc<World>, node: usize) {

@@ -17,7 +17,7 @@ use crate::node::Node;
 use crate::{Change, Decision, Error, Result};
 
 async fn write_value(node: &Node) -> Result<()> {
-    node.committer.update_value("second", &|_| Ok(Some("set".into()))).await
+    node.committer.update_value("second", None, &|_, _| Ok(Some("set".into()))).await
 }
 
 /// It is begun under the first name.

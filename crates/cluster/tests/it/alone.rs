@@ -2,6 +2,8 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -26,7 +28,7 @@ async fn commits_and_values_outlive_a_restart_and_a_running_write_fails() {
     let folder = tempfile::tempdir().unwrap();
     let cluster = open(folder.path()).await;
     futures::future::try_join_all((1..=10).map(|number| append(&cluster, "numbers", number))).await.unwrap();
-    cluster.update_value("users/ada", |_| Ok(Some("secret".into()))).await.unwrap();
+    cluster.update_value("users/ada", None, |_, _| Ok(Some("secret".into()))).await.unwrap();
     let _running = cluster.begin("unfinished", Bytes::new()).await.unwrap();
     cluster.close().await;
 
@@ -164,4 +166,22 @@ async fn two_nodes_never_share_a_store() {
     let _running = open(first.path()).await;
     let refusal = Cluster::open(Config::alone(second.path())).await.err().expect("it is refused").to_string();
     assert!(refusal.contains("another node is using"), "{refusal}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_value_is_not_changed_once_the_one_that_it_relies_on_has() {
+    let folder = tempfile::tempdir().unwrap();
+    let cluster = open(folder.path()).await;
+    cluster.update_value("right", None, |_, _| Ok(Some("given".into()))).await.unwrap();
+    let looks = AtomicUsize::new(0);
+    let decide = |_: Option<&Bytes>, right: Option<&Bytes>| {
+        // The first look only tells whether there is anything to do.
+        if looks.fetch_add(1, Relaxed) == 1 {
+            let taking_away = cluster.update_value("right", None, |_, _| Ok(None));
+            tokio::task::block_in_place(|| tokio::runtime::Handle::current().block_on(taking_away)).unwrap();
+        }
+        right.map(|_| Some(Bytes::from("done"))).ok_or_else(|| Error::Invalid("no right".into()))
+    };
+    assert_eq!(cluster.update_value("deed", Some("right"), decide).await, Err(Error::Invalid("no right".into())));
+    assert_eq!(cluster.value("deed").await, Ok(None));
 }

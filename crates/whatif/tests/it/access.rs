@@ -156,6 +156,23 @@ fn an_analysts_capture_cannot_take_the_place_of_anothers_table() {
 }
 
 #[test]
+fn an_analysts_scenario_cannot_take_the_place_of_a_missing_schema_in_anothers_path() {
+    let service = Service::start(WHATIF, 1).unwrap();
+    let mut administrator = service.connect(0).unwrap();
+    administrator.execute("CREATE USER ada PASSWORD 'x'; CREATE TABLE t AS SELECT 1 AS n").unwrap();
+    administrator.execute("CREATE CAPTURE total AS SELECT sum(n) FROM t; SET search_path = reports, public").unwrap();
+    let mut ada = sign_in(&service, "ada", Some("x")).unwrap();
+    ada.execute("CREATE SCENARIO reports AS (UPDATE t SET n = 2); SET search_path = reports, public").unwrap();
+    assert_eq!(ada.execute("TABLE total").unwrap().scalar(), Some("2"));
+    assert_eq!(refusal(&mut administrator, "TABLE total"), "42P09");
+    for (sql, answer) in [("TABLE t", "1"), ("TABLE public.total", "1"), ("TABLE reports.total", "2")] {
+        assert_eq!(administrator.execute(sql).unwrap().scalar(), Some(answer), "{sql}");
+    }
+    administrator.execute("CREATE OR REPLACE SCENARIO reports AS (UPDATE t SET n = 3)").unwrap();
+    assert_eq!(ada.execute("TABLE total").unwrap().scalar(), Some("3"));
+}
+
+#[test]
 fn a_new_user_does_not_own_what_a_dropped_one_of_that_name_made() {
     let service = prepared_service();
     let mut administrator = service.connect(0).unwrap();
