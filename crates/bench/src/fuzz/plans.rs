@@ -5,8 +5,8 @@
 //!
 //! - **PostgreSQL failed and we did not.** A plan can skip a computation only if the answer does not depend on it. The
 //!   query is run again with each failing value replaced by a *stand-in*: NULL, then 0, then 1, then a large negative
-//!   number, and for a float both infinities. Our answer must equal every one of those. The outputs of a query that has neither `HAVING` nor `LIMIT`
-//!   are computed by every plan, and get no stand-ins.
+//!   number, and for a float both infinities. Our answer must equal every one of those. The outputs of a query that has
+//!   neither `HAVING` nor `LIMIT` are computed by every plan, and get no stand-ins.
 //! - **We failed and PostgreSQL did not.** A plan may test a condition before any other, but computes an output or an
 //!   aggregate's argument only on rows that passed its own `WHERE`. *Probes* evaluate each condition on the unfiltered
 //!   rows of the relations that it reads, and each `SELECT`'s outputs without what comes after them. One of them must
@@ -266,7 +266,10 @@ fn restrictions(select: &Select, table: &Relation) -> Vec<Expr> {
 
 /// Whether it aggregates all its rows into one.
 fn is_total(select: &Select) -> bool {
-    let folds = |form: &Form| matches!(form, Form::Aggregate { template, .. } if !template.contains("OVER") && !template.contains("series"));
+    let folds = |form: &Form| match form {
+        Form::Aggregate { template, .. } => !template.contains("OVER") && !template.contains("series"),
+        _ => false,
+    };
     select.group_by.is_empty() && select.items.iter().any(|item| item.expr.has(folds))
 }
 
