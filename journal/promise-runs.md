@@ -2,6 +2,42 @@
 
 [docs/promises.md](../docs/promises.md) says what the check does, and what holds now. These are its runs, the latest first, failed ones too.
 
+## The runs at 29917c9
+
+A second reader, who wrote none of the mended code, made these, each only once. Up to seven runs shared the 32 cores, which loosens the bound on waits.
+
+| Nodes | Seed | Episodes | Load average | Failed |
+|---|---|---|---|---|
+| 7 | 20227 | `hostile_statements` twice | 15 to 470 | |
+| 7 | 20217 | The eight of seed 20117 below, once | 15 to 470 | |
+| 26 | 20226 | `--node-cores 2`: `two_relays_down`, `two_relays_cut_off_from_their_group`, `two_relays_cut_off_from_other_groups`, once | 200 to 420 | |
+
+With two relays down the longest scenario took 1.1 s. With two cut off from their group, one scenario on a healthy node took 13.4 s, and was right.
+P43 bounds only the former. The cause of that wait was not looked for.
+
+### The planted bugs: two of five were missed
+
+`promises/planted/run` at 39b5460, seed 1, all five at once, at a load average of up to 470. Each miss was followed by one run with added logging, to find its cause.
+Those two runs do not count as passes, and no patch, episode or judge was changed. **Both gaps in the check are open.**
+
+| Planted | Result | What the judge found |
+|---|---|---|
+| `skipped-sync` | Caught | One check of what was acknowledged failed, and health never returned to 0. |
+| `shard-left-out` | Caught | 652 of 2,231 answers differed from PostgreSQL's. |
+| `voter-without-catching-up` | Caught | Four checks of what was acknowledged failed. |
+| `two-copies` | **Missed** | Only that health never returned to 0, which is the system's own word. Everything was read back. |
+| `shard-counted-twice` | **Missed** | Nothing, in 2,413 answers. |
+
+**`two-copies` gets one chance in a run.** Under load its cluster never calls itself whole, so the run ends after one blackout. Repair makes the third copy soon after a commit,
+so only the latest commits are at risk. But `most_precious_pair` counts all files on two disks, committed or not. In the run with logging, 560 of those 660 files were of two large writes,
+of which no read missed any. The pair that they decided happened to hold one file of a small load too, and the judge found that loss. Most likely the first run had no such luck; its disks were not kept.
+The pair should be chosen by the files of the load that was just acknowledged.
+
+**`shard-counted-twice` seldom runs.** It is planted in the hedge against a silent node (`Gather::race`), and the hedge against a lagging one (`Gather::attempt`) mostly answers first.
+The run with logging had the bug in both, and 437 of 2,942 answers differed, so the judge does see a shard that is counted twice. It reached the first place 89 times, but only 15 times
+in the first five episodes, and 14 of those in one. The run that missed had time for just five. It had no logging, so that its bug reached no answer is inferred.
+A bug in both places also shows with all nodes up, and would ask less of the check, so that patch was not kept.
+
 ## The runs at 5e97d3c
 
 A second reader, who wrote none of the mended code, made these, three at a time, and each only once. Builds shared the 32 cores, which loosens the bound on waits.
