@@ -1,13 +1,13 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 278 are mended, and 15 are open. Most were found by reading version 0.2.
+Each has a page: how it showed, its cause, its fix and its test. 282 are mended, and 15 are open. Most were found by reading version 0.2.
 
 ## Open
 
 | Bug | Class |
 |---|---|
+| [A catalog that has lost a name, and the same writes of two stamps, is believed](damage_to_two_stamps_passes_for_version_0_2.md) | lost |
 | [The only seed, emptied while all other nodes are off, answers from an empty cluster and acknowledges writes that are then gone](only_seed_founds_anew_while_all_are_off.md) | lost |
-| [A catalog that has lost a name, and one write of the ledger's stamp, is believed](rolled_back_stamp_passes_for_version_0_2.md) | lost |
 | [Trailing spaces count when a `varchar` is compared with a `character`](character_compares_with_trailing_spaces.md) | wrong |
 | [Under ROLLUP, an expression over a key that is a constant date differs in the totals](constant_date_in_a_rollup.md) | wrong |
 | [A one-time test over no rows raises no error in a branch of a UNION, or after another once the tables are dropped](inner_one_time_test_raises_no_error.md) | wrong |
@@ -60,6 +60,7 @@ Each has a page: how it showed, its cause, its fix and its test. 278 are mended,
 | [Retirements that were sent together left fewer than three nodes, and shards without holders](retiring_at_once_wrecks_the_map.md) | One more key in the catalog. |
 | [A retiring node whose reads failed for a time left with the only copies](retiring_node_leaves_with_files_that_it_could_not_read.md) | A node cannot retire while it has an unreadable or damaged file that no other node has, until that table is dropped. |
 | [Retiring nodes that paused were struck off, and exited with the only copies](retiring_nodes_struck_off_before_handing_over.md) | A dead node stays listed until repair is done, and so for as long as any file is lost for good, or any holder runs 0.2. Heartbeats have a new optional field. |
+| [A catalog that had lost a name, and one write of the ledger's stamp, was believed](rolled_back_stamp_passes_for_version_0_2.md) | One more empty key in each change of the state, and an optional field in the ledger. While nodes of version 0.2.1 write, the controller rewrites the ledger up to once a second. |
 | [Rows without columns were reported as stored, and were not](rows_without_columns_are_dropped.md) | None. Version 0.2 already refused to drop a table's last column. |
 | [A DELETE of a few rows emptied the table, since `live.orders.id` was read as `staging.orders.id`](schema_of_a_column_is_ignored.md) | A wrong schema, or one before an alias, is now `42P01` as in PostgreSQL. For what 0.2 stored, see `stored_text_of_0_2_is_refused`. |
 | [A wiped seed that founds a cluster during a blackout keeps the true one from starting](seed_founds_while_its_cluster_is_off.md) |  |
@@ -77,6 +78,7 @@ Each has a page: how it showed, its cause, its fix and its test. 278 are mended,
 | [A voter whose etcd cannot start for a while is removed with no successor](voter_that_cannot_start_loses_its_seat.md) | A voter's node runs `etcd --version` once at its start. |
 | [A seed that comes back with an empty disk founds a second cluster beside the living one](wiped_seed_founds_a_second_cluster.md) | A new cluster starts 6 s later, unless `whatif cluster up` has just made it. |
 | [A write was acknowledged with the copy of a node that had died during its commit](write_acknowledged_after_its_holder_died.md) | See `capture_committed_on_two_copies`. |
+| [A recovery overlooked a write that was acknowledged just after an election](write_after_an_election_has_no_mark.md) | A write just after an election waits for the leader's next round: 1.1 s in place of 0.2 s in that case. |
 
 ## Mended: wrong answers
 
@@ -130,6 +132,7 @@ Each has a page: how it showed, its cause, its fix and its test. 278 are mended,
 | [CREATE TABLE AS lost the declared scale of `coalesce(price, NULL)`](null_in_coalesce_loses_the_scale.md) |  |
 | [Numbering the items of FROM made relaxed SQL fail on rerun, or be refused](numbering_rows_spoils_relaxed_sql.md) | There, two windows may again take rows that look alike in different orders in PostgreSQL: see `relaxed_sql_numbers_rows_too_coarsely`. |
 | [A subquery that PostgreSQL runs before it reads any row raised no error if there were none](one_time_test_raises_no_error.md) |  |
+| [An outer join lost rows if it told 1.0 from 1.00 in what a window had picked](outer_join_computes_a_window_twice.md) | Such a side is gathered, and has to fit in memory. So is one that aggregates or sorts by a `numeric`, a float or an `interval` after its rows were numbered. |
 | [An outer join lost rows if it told 1.0 from 1.00 in a minimum or a group's key](outer_join_computes_other_spellings_twice.md) | Such a side is gathered, and has to fit in memory. So is one that aggregates, sorts or limits by such a value again. A comparison by value is planned as before. |
 | [A bound parameter without a type got a new one at each use](parameter_has_a_type_for_each_use.md) |  |
 | [A damaged Parquet file was loaded with wrong values, though its checksums showed the damage](parquet_checksums_are_ignored.md) | A CRC-32 over each page that has one. |
@@ -271,6 +274,7 @@ Each has a page: how it showed, its cause, its fix and its test. 278 are mended,
 | [A scenario that shuffles was refused while one node's disk was full](large_scenario_refused_for_one_node.md) | A new request between nodes, which a node of 0.2 refuses without harm. Each statement finds the fault out for itself, at the price of one attempt. |
 | [A scenario that is too large to be gathered waited for timeouts when nodes fell silent, disks stalled or a link was cut](large_scenario_waits_for_two_paused_nodes.md) | While such a shuffle runs, each node pings each other about seven times a second, and syncs a small file ten times. Each round writes a segment for every shard. A false alarm repeats a round, at most four times a shuffle. Among more than 48 nodes links are not watched, and a cut one still costs timeouts. The request `Watch` and the exchange "round of a shuffle" are new. Beside an older node, a shuffle begins again as a single round. |
 | [A retirement that reached the catalog late retired the next node at that address](late_retirement_retires_the_replacement.md) |  |
+| [An idle session that had lost its temporary tables kept health above 0](lost_temporary_table_keeps_health_above_0.md) |  |
 | [When many nodes retired together, the last exited while they were still listed](many_retired_nodes_exit_while_still_listed.md) |  |
 | [One stalled disk hung every other node's writes](one_stalled_disk_hangs_every_write.md) | A write can wait about 17 s when a disk first stalls. |
 | [A machine that had frozen and been power-cycled was never reached again](power_cycled_node_is_never_reached_again.md) |  |

@@ -18,6 +18,7 @@ upgrade through that version could have left a sound catalog refused for good.
 
 Two things still pass for version 0.2, if names are damaged too: the same writes lost from both outer stamps and not from the one
 that is stored between them, and a lost write of `stamp` on a lone node that has run version 0.2, which starts that count again.
+They are open as `damage_to_two_stamps_passes_for_version_0_2`.
 
 **Test.** `one_lost_write_of_a_stamp_is_not_taken_for_a_change_by_version_0_2` and
 `a_change_by_version_0_2_that_the_catalog_forgets_is_no_damage` in `simulation::catalogs`.

@@ -3,7 +3,7 @@
 //! Only the metrics, which are asked of every node again and again, share one answer for a few seconds.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,7 +22,7 @@ use crate::replication::repair::Repair;
 use crate::transport::latency::PingTimeout;
 use crate::transport::message::{Audit, Health, Reply, Request};
 use crate::transport::peers::Peers;
-use crate::{Error, NodeId, Result, Segment};
+use crate::{Error, NodeId, Result, Segment, WriteId};
 
 /// Copies that a node cannot vouch for in this time, as after a restart, count as missing.
 const AUDIT_FOR: Duration = Duration::from_secs(2);
@@ -119,11 +119,12 @@ impl Monitor {
             }
             Ok::<_, Error>(())
         };
-        let (counted, of_unnamed) = tokio::join!(biased; timeout(AUDIT_FOR, count), self.missing_of_unnamed(&view));
+        let open = view.state.open_writes()?;
+        let (counted, of_unnamed) =
+            tokio::join!(biased; timeout(AUDIT_FOR, count), self.missing_of_unnamed(&view, &open));
         counted.unwrap_or(Ok(()))?;
         audit.missing_copies += of_unnamed;
         // Whoever asks may have just put a disk back, and only those who have a running write's segments can miss them there.
-        let open = view.state.open_writes()?;
         if audit.missing_copies > 0 || here.iter().any(|segment| open.contains(&segment.write())) {
             self.repair.wake();
         }
@@ -131,8 +132,10 @@ impl Monitor {
     }
 
     /// How many copies are missing of the segments that this node's running writes have in use. Their holders cannot tell.
-    async fn missing_of_unnamed(&self, view: &View) -> u64 {
-        let segments = Vec::from_iter(self.replicator.in_use.lock().values().flatten().copied());
+    async fn missing_of_unnamed(&self, view: &View, open: &BTreeSet<WriteId>) -> u64 {
+        let mut segments = Vec::from_iter(self.replicator.in_use.lock().values().flatten().copied());
+        // Those of a write that was given up are garbage, though an idle session has not yet been told.
+        segments.retain(|segment| open.contains(&segment.write()) || segment.write().0 > view.revision);
         let Ok(short) = timeout(AUDIT_FOR, self.replicator.find_short(view, &segments, None)).await else { return 1 };
         // A node that retires may have the copy that others lack.
         short.values().map(|copies| view.map.copies().saturating_sub(copies.len()).max(1) as u64).sum()
