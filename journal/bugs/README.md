@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 282 are mended, and 15 are open. Most were found by reading version 0.2.
+Each has a page: how it showed, its cause, its fix and its test. 286 are mended, and 16 are open. Most were found by reading version 0.2.
 
 ## Open
 
@@ -17,6 +17,7 @@ Each has a page: how it showed, its cause, its fix and its test. 282 are mended,
 | [A few conjuncts of a change are still tested in another order than in PostgreSQL](rewritten_conjunct_has_another_cost.md) | wrong |
 | [A subquery inside FROM can still fail on a row that the outer query drops](subquery_in_from_fails_on_a_row_dropped_later.md) | wrong |
 | [Two old images of disks and a laggard answer without an acknowledged load while the other two voters are away](two_old_images_answer_the_old_way.md) | wrong |
+| [A statement whose node is killed leaves no audit line](killed_node_leaves_no_audit_line.md) | security |
 | [A `PURGE` that gets `40003` stays half done if its node is then stopped](purge_in_doubt_dies_with_its_node.md) | security |
 | [A scenario that takes seconds waits more than 2 s longer when nodes are lost](long_scenario_redoes_a_lost_nodes_share.md) | faults |
 | [After a power cut that two of five machines do not survive, a name that was being committed cannot be read](name_unreadable_after_power_cut.md) | faults |
@@ -239,9 +240,12 @@ Each has a page: how it showed, its cause, its fix and its test. 282 are mended,
 | [One analyst can take every connection, and keep the administrator out](analyst_locks_administrator_out.md) | Analysts have three places fewer. |
 | [An analyst's capture takes the place of a table in an administrator's statement](analyst_shadows_a_table.md) | `42501` in other schemas, and a hidden name has to be written with its schema. |
 | [An analyst's capture in `public` makes another user's bare table name fail](analysts_capture_makes_a_bare_name_fail.md) | To read an analyst's capture that has a table's name, write its schema. A name that only several analysts' captures have still gets `42P09`. |
+| [One analyst's captures filled the disks, whatever her quota](analysts_captures_fill_the_disk.md) | `53400` past that share. Each capture of an analyst's lists the names and asks the nodes for their room, twice. |
+| [An analyst's scenario decided what an administrator's statement read](analysts_scenario_takes_a_missing_schemas_place.md) | Another analyst's scenario has to be chosen by `SET scenario`, or written as the schema. An analyst can make such a statement fail until the scenario is dropped or the path mended. |
 | [A table can be read, altered or dropped without its name reaching the audit log](audit_line_does_not_name_the_table.md) |  |
 | [Other users of the machine can read the data folder](data_folder_is_readable_by_all.md) | A backup must run as the folder's owner. |
 | [A demoted administrator can still commit a `DROP TABLE`](demoted_administrator_commits_writes.md) |  |
+| [A demoted administrator could still make herself another account](demoted_administrator_creates_a_user.md) | One more read of the catalog for such a change, unless `whatif` makes it. |
 | [A user who had been dropped came back after a voter had stalled](dropped_user_comes_back.md) | One more transaction for each change of a user. |
 | [Errors told the names behind a link that leaves an `--import-folder`, and a link could be swapped after the check](import_folder_tells_of_links_that_leave_it.md) |  |
 | [A new user with a dropped user's name can drop that user's captures](new_user_owns_a_dropped_users_captures.md) |  |
@@ -254,6 +258,7 @@ Each has a page: how it showed, its cause, its fix and its test. 282 are mended,
 | [While one node repaired its disk, no node removed purged or dropped files](purge_waits_for_a_repair.md) |  |
 | [A `PURGE` that fails with an ordinary error has taken effect in part](refused_purge_takes_effect.md) | A new code, and a new column. |
 | [With `--etcd`, the nodes of a second cluster, with other credentials, joined the first](second_cluster_on_one_etcd_joins_the_first.md) |  |
+| [One analyst's query spilled until the disk was full](spills_fill_the_disk.md) | A query that would spill more than half of the free room is refused, an administrator's too. |
 | [A stranger takes 500 MiB of a node with HTTP headers that never end](strangers_http_headers_take_memory.md) | Longer headers get 431. |
 | [An analyst's temporary table fills the disks, whatever their quotas](temporary_table_fills_the_disk.md) | Past 16 MiB, each file of an analyst's asks the nodes for their room. |
 
