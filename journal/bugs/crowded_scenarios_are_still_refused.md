@@ -8,7 +8,7 @@ Class: refused
 **Cause.** A query that was crowded out started again for only 40 s, however long the line before it, lost its place every 20 s, and
 met new rivals each time. And a window that fitted the operators' pool was refused for the rows that its own sort had yet to hand it.
 
-**Fix.** A query keeps its place, and gives up only after 24 attempts in its own turn or 200 in all. On each node, the statement that
+**Fix.** A query keeps its place, and gives up only after 24 attempts in its own turn, or 1,000 in all. On each node, the statement that
 was crowded out first is judged as if it were alone (`scheduler/src/precedence.rs`), and near the node's limit its rivals start again in its
 place. Beside rivals, a statement of up to half the limit starts again, where one of over a third failed. A lone statement's windows are
 judged apart from its other operators.

@@ -5,6 +5,8 @@
 //! crowd each other out once more, and the one that has waited longest [goes before newcomers](scheduler::first_in_line).
 
 use std::pin::pin;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use exact::{Error, Result};
@@ -17,13 +19,22 @@ use tokio::time::{sleep, timeout};
 use crate::node::{Batches, Dataflow};
 
 const PAUSE_FIRST: Duration = Duration::from_millis(50);
-const PAUSE_MAX: Duration = Duration::from_secs(3);
+const PAUSE_MAX: Duration = Duration::from_secs(2);
 /// The one whose turn it is may run for ever. So the others try out of turn this often, and keep their places.
 const TURN_WAIT_MAX: Duration = Duration::from_secs(20);
-/// A query that fails this often in its own turn is kept out by something that does not end. Their pauses take half a minute.
+/// A query that fails this often in its own turn, while no other in line is served, is kept out by something that does not end.
+/// Their pauses take half a minute.
 const ATTEMPTS_IN_TURN_MAX: usize = 24;
-/// In turn or not. Out of turn they take over an hour.
-const ATTEMPTS_MAX: usize = 200;
+/// In turn or not, and whoever is served. They take over a quarter of an hour.
+const ATTEMPTS_MAX: usize = 1000;
+
+/// The queries of one node that have been crowded out.
+#[derive(Default)]
+pub(crate) struct Line {
+    turn: Mutex<()>,
+    /// How many have since found room.
+    served: AtomicU64,
+}
 
 impl Dataflow {
     /// Starts a query, and again while it is [crowded out](exact::Error::is_crowded_out) before its first row. It must write nothing.
@@ -40,20 +51,26 @@ impl Dataflow {
 }
 
 /// The outcome of the first attempt that is not crowded out.
-async fn in_turn<T, F: Future<Output = Result<T>>>(turns: &Mutex<()>, attempt: impl Fn() -> F) -> Result<T> {
-    let mut turn = pin!(maybe_done(turns.lock()));
+async fn in_turn<T, F: Future<Output = Result<T>>>(line: &Line, attempt: impl Fn() -> F) -> Result<T> {
+    let mut turn = pin!(maybe_done(line.turn.lock()));
     let mut attempts_in_turn = 0;
+    let mut served = line.served.load(Relaxed);
     let mut pause = PAUSE_FIRST;
     let restartable = Restartable::current();
-    for _ in 0..ATTEMPTS_MAX {
-        match restartable.attempt(attempt()).await {
-            Err(error) if error.is_crowded_out() && attempts_in_turn < ATTEMPTS_IN_TURN_MAX => {}
-            outcome => return outcome,
+    for attempts in 0..ATTEMPTS_MAX {
+        let outcome = restartable.attempt(attempt()).await;
+        // Those that try out of turn may have taken the room, and they do end.
+        if std::mem::replace(&mut served, line.served.load(Relaxed)) != served {
+            attempts_in_turn = 0;
+        }
+        if !outcome.as_ref().is_err_and(Error::is_crowded_out) || attempts_in_turn == ATTEMPTS_IN_TURN_MAX {
+            line.served.fetch_add(u64::from(attempts > 0 && outcome.is_ok()), Relaxed);
+            return outcome;
         }
         metrics::counter!("whatif_crowded_out_total").increment(1);
         let has_turn = timeout(TURN_WAIT_MAX, turn.as_mut()).await.is_ok();
         attempts_in_turn += usize::from(has_turn);
-        sleep(pause.mul_f64(rand::random())).await;
+        sleep(pause.mul_f64(rand::random::<f64>().midpoint(1.0))).await;
         pause = PAUSE_MAX.min(pause * 2);
         Account::current().note_crowded_out();
     }
@@ -77,7 +94,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_query_waits_for_as_long_as_those_before_it_take() {
-        let turns = Mutex::new(());
+        let turns = Line::default();
         let room = Mutex::new(());
         let attempt = || async {
             let _room = room.try_lock().map_err(|_| Error::crowded_out())?;
@@ -95,7 +112,7 @@ mod tests {
             attempts.set(attempts.get() + 1);
             Err::<(), _>(Error::crowded_out())
         };
-        assert!(in_turn(&Mutex::new(()), attempt).await.unwrap_err().is_crowded_out());
+        assert!(in_turn(&Line::default(), attempt).await.unwrap_err().is_crowded_out());
         assert_eq!(attempts.get(), 1 + ATTEMPTS_IN_TURN_MAX);
     }
 }

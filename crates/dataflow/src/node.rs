@@ -12,6 +12,7 @@ use term_executor::Batch;
 
 use crate::attempts::Attempts;
 use crate::budget::Budget;
+use crate::crowding::Line;
 use crate::open_terms::OpenTerms;
 use crate::pools::{PriorityPools, Queue};
 use crate::roll::DiskFaults;
@@ -50,8 +51,8 @@ pub struct Node {
     pub(crate) disk_faults: DiskFaults,
     pub(crate) stand_ins: StandIns,
     pub(crate) attempts: Arc<Attempts>,
-    /// Held by the query whose turn it is, of those that were crowded out.
-    pub(crate) crowded_out: tokio::sync::Mutex<()>,
+    /// The queries that wait for memory.
+    pub(crate) crowded_out: Line,
 }
 
 impl Node {
