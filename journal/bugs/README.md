@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 287 are mended, and 16 are open. Most were found by reading version 0.2.
+Each has a page: how it showed, its cause, its fix and its test. 288 are mended, and 16 are open. Most were found by reading version 0.2.
 
 ## Open
 
@@ -223,6 +223,7 @@ Each has a page: how it showed, its cause, its fix and its test. 287 are mended,
 | [A regular expression could not be stopped](regular_expression_cannot_be_stopped.md) | Such searches are slower. Groups of a match whose bytes times the pattern's states pass 2²⁸ are refused with `54000`. |
 | [A session could make its node hold any amount of memory, a little at a time](session_state_passes_memory_limit.md) | A session keeps at most 1/32 of `--memory-mib` or 8 MiB, and all together an eighth. One user's many connections can fill that eighth, and others then keep only 32 KiB each. |
 | [A file that got shorter during its load made `COPY` spin for ever](shortened_file_hangs_the_load.md) |  |
+| [A node ignored a SIGINT or SIGTERM that came just as it began to serve](stop_signal_is_lost_between_two_waits.md) |  |
 | [An analyst's tiny captures filled every node's memory for good](stored_captures_pass_memory_limit.md) | A new capture or scenario adds up the sizes of all names. Those that commit at the same moment do not see each other, and a folder that is over the bound already is still read whole. |
 | [A few sweeps at once waited a minute for each other, and some failed](sweeps_deadlock_each_other.md) |  |
 | [A small table that was written under `shrink_thresholds` took a node's memory when it was read](test_setting_lets_an_analyst_exhaust_a_node.md) |  |

@@ -95,11 +95,34 @@ fn watch_for_panics() {
     }));
 }
 
-/// Waits for SIGTERM or SIGINT.
+/// Waits for SIGTERM or SIGINT. One that comes between two waits ends the second.
 pub async fn stop_signal() -> Result<()> {
-    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    static SIGNALS: tokio::sync::Mutex<Option<[tokio::signal::unix::Signal; 2]>> = tokio::sync::Mutex::const_new(None);
+    let mut signals = SIGNALS.lock().await;
+    let [terminate, interrupt] = match &mut *signals {
+        Some(signals) => signals,
+        none => none.insert([signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?]),
+    };
     tokio::select! {
         _ = terminate.recv() => Ok(()),
         _ = interrupt.recv() => Ok(()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use nix::sys::signal::{Signal, raise};
+    use tokio::time::{sleep, timeout};
+
+    use super::stop_signal;
+
+    #[tokio::test]
+    async fn a_signal_between_two_waits_is_not_lost() {
+        assert!(timeout(Duration::from_millis(10), stop_signal()).await.is_err());
+        raise(Signal::SIGINT).unwrap();
+        sleep(Duration::from_millis(50)).await;
+        timeout(Duration::from_secs(30), stop_signal()).await.unwrap().unwrap();
     }
 }
