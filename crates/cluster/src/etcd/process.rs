@@ -2,6 +2,7 @@
 
 use std::fs::{self, DirBuilder, File};
 use std::hash::{BuildHasher, RandomState};
+use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::{Path, PathBuf};
@@ -29,7 +30,9 @@ const EXIT_CHECK_EVERY: Duration = Duration::from_millis(250);
 const DATABASE_AHEAD_BYTES: u64 = 8 << 20;
 /// What a voter needs beside the files of its log.
 const SPARE_BYTES: u64 = 2 << 20;
-const ENTRIES_BETWEEN_SNAPSHOTS: u64 = 10_000;
+/// A snapshot is a new file, and etcd exits if that finds no block. So each voter draws a number of its own from these, lest
+/// disks that fill at the wrong moment end them all.
+const ENTRIES_BETWEEN_SNAPSHOTS: Range<u64> = 10_000..15_000;
 const TLS_FILES: [&str; 3] = ["ca.pem", "voter.pem", "voter.key"];
 const FLAGS: [&str; 8] = [
     // A voter that was paused or cut off must not unseat the leader when it returns.
@@ -121,6 +124,10 @@ impl Process {
     }
 }
 
+fn random() -> u64 {
+    RandomState::new().hash_one(0)
+}
+
 fn program() -> Command {
     let mut command = Command::new(PROGRAM);
     command.env_clear().envs(std::env::var_os("PATH").map(|path| ("PATH", path)));
@@ -140,11 +147,12 @@ fn command(folder: &Path, address: &Address, connections: &Connections, start: &
         // etcd ignores both when it has a log. Without one, this makes it fail rather than found a catalog.
         Start::Resume | Start::Refound(_) => (vec![entry(address)], "existing"),
     };
+    let Range { start: fewest, end: most } = ENTRIES_BETWEEN_SNAPSHOTS;
     let snapshot_count = match start {
         // A log that was cut short at damage is behind its database, and a member that replayed it would get another. Once
         // there is a snapshot, new members are sent the database instead.
-        Start::Refound(end) => end.saturating_sub(1).clamp(1, ENTRIES_BETWEEN_SNAPSHOTS),
-        _ => ENTRIES_BETWEEN_SNAPSHOTS,
+        Start::Refound(end) => end.saturating_sub(1).clamp(1, fewest),
+        _ => fewest + random() % (most - fewest),
     };
     let mut command = program();
     command.args(FLAGS).arg("--data-dir").arg(data_folder(folder)).args([
@@ -158,7 +166,7 @@ fn command(folder: &Path, address: &Address, connections: &Connections, start: &
         format!("--initial-cluster={}", members.join(",")),
         format!("--initial-cluster-state={state}"),
         // Otherwise two catalogs that were founded at one address would take each other's messages.
-        format!("--initial-cluster-token={:x}", RandomState::new().hash_one(0)),
+        format!("--initial-cluster-token={:x}", random()),
     ]);
     command.args(matches!(start, Start::Refound(_)).then_some("--force-new-cluster"));
     if connections.tls.is_some() {
