@@ -1,0 +1,13 @@
+"""A `WITH` query that PostgreSQL materialises is not computed for the columns that nobody reads, so their errors are not raised.
+
+Promise (README.md 2): the same errors. PostgreSQL's outcome does not depend on its plan here.
+"""
+from lab import *
+
+SETUP = "CREATE TABLE s (k integer, q integer); INSERT INTO s VALUES (1, 1), (2, 0)"
+QUERIES = ["WITH w AS MATERIALIZED (SELECT k, 1 / q AS r FROM s) SELECT k FROM w",
+           "WITH w AS (SELECT k, 1 / q AS r FROM s) SELECT count(*) FROM w, w AS again"]
+with Cluster() as c, postgres() as oracle:
+    must(ours := c.connect(), SETUP), must(oracle, SETUP)
+    print(*(outcomes := [(run(ours, query), run(oracle, query)) for query in QUERIES]), sep="\n")
+verdict(not all(same(*pair) for pair in outcomes), "an unused column of a materialised query raises no error")
