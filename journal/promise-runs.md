@@ -13,7 +13,7 @@ A second reader, who wrote none of the mended code, made these, each only once. 
 | 26 | 20226 | `--node-cores 2`: `two_relays_down`, `two_relays_cut_off_from_their_group`, `two_relays_cut_off_from_other_groups`, once | 200 to 420 | |
 
 With two relays down the longest scenario took 1.1 s. With two cut off from their group, one scenario on a healthy node took 13.4 s, and was right.
-P43 bounds only the former. The cause of that wait was not looked for.
+P43 bounds only the former. [The cause of that wait](bugs/relay_waits_for_its_own_group.md) was found later.
 
 ### The planted bugs: two of five were missed
 

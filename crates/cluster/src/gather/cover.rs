@@ -9,24 +9,28 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, OptionFuture};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use tokio::time::{Instant, sleep, timeout_at};
-use tokio_util::sync::CancellationToken;
+use tokio::sync::SetOnce;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::receipt::Partial;
 use super::task::AnyTask;
 use crate::catalog::view::View;
-use crate::context::RETRY_AFTER;
+use crate::context::{RETRY_AFTER, UNREACHABLE_TIMEOUT};
 use crate::placement::GroupId;
 use crate::replication::repair::Repair;
 use crate::statement::StatementId;
 use crate::transport::latency::LatencyClass;
 use crate::transport::message::{GatherId, Receipt, Reply, Request, Role, TaskRequest, TaskResult};
 use crate::transport::peers::Peers;
-use crate::transport::tree::DIRECT_NODES_MAX;
+use crate::transport::tree::{CANDIDATES_MAX, DIRECT_NODES_MAX};
 use crate::{Error, NodeId, Result, Shard};
 
 /// Less than this behind its siblings, a request is not worth repeating.
 const LAG_FLOOR: Duration = Duration::from_millis(25);
+/// A request in another's place has at least so long before it lags too, since its node may have to open its terms first.
+const REPEAT_LAG_FLOOR: Duration = Duration::from_millis(500);
+/// The `unreachable_timeout` of the other holders, once one has waited for all of the statement's.
+const SECOND_OPINION_TIMEOUT: Duration = Duration::from_secs(1);
 /// Long work may have large outputs, so they are combined as they arrive.
 const OUTPUTS_HELD_MAX: usize = 6;
 /// After so many nodes have failed a shard, only its holders are still asked.
@@ -84,6 +88,21 @@ struct History {
     hedged: bool,
     /// The role of a relay that has given them up. Only nodes further down the tree are asked then.
     given_up_by: Option<Role>,
+    /// That of the requests among which they were last asked for. One in their place may have no siblings of its own.
+    lag: Lag,
+}
+
+/// Set when those of some requests that are still out lag, to how long they have been out.
+type Lag = Arc<SetOnce<Duration>>;
+
+impl History {
+    /// Returns when requests that began then, in another's place, have taken longer than that one was given.
+    async fn overdue(&self, began: Instant) {
+        if !(1..CANDIDATES_MAX).contains(&self.tried.len()) {
+            return std::future::pending().await;
+        }
+        sleep_until(began + REPEAT_LAG_FLOOR.max(*self.lag.wait().await)).await;
+    }
 }
 
 /// Held while a request runs. Only hedged requests wait for one.
@@ -116,6 +135,8 @@ enum Miss {
     Here(Error),
     /// A relay could not reach all the shards.
     Beyond(Error),
+    /// The task has waited in vain for something unreachable. The trouble may be in that node's own links.
+    Stranded(Error),
     Anywhere(Error),
 }
 
@@ -136,18 +157,22 @@ impl Gather<'_> {
     fn cover<'a>(&'a self, shards: &'a [Shard], history: History) -> BoxFuture<'a, Result<Partial>> {
         async move {
             let began = Instant::now();
-            let lagging = CancellationToken::new();
+            let lag = Lag::default();
             let requests = self.route(shards, &history)?;
-            let attempt = |((node, role), shards)| self.attempt(node, role, shards, history.clone(), &lagging);
+            let attempt = |((node, role), shards)| {
+                self.attempt(node, role, shards, History { lag: lag.clone(), ..history.clone() })
+            };
             let mut attempts: FuturesUnordered<_> =
                 requests.into_iter().map(attempt).map(FutureExt::left_future).collect();
             let half = attempts.len() / 2;
             let mut lag_at = None;
             let mut whole = Partial::default();
             loop {
-                let next = match lag_at.filter(|_| !lagging.is_cancelled()) {
-                    Some(lag_at) => timeout_at(lag_at, attempts.next()).await,
-                    None => Ok(attempts.next().await),
+                let next = tokio::select! {
+                    biased;
+                    next = attempts.next() => Ok(next),
+                    Some(()) = OptionFuture::from(lag_at.map(sleep_until)), if !lag.initialized() => Err(()),
+                    () = history.overdue(began), if !lag.initialized() => Err(()),
                 };
                 match next {
                     Ok(None) => return Ok(whole),
@@ -162,7 +187,7 @@ impl Gather<'_> {
                             attempts.push(self.combine(std::mem::take(&mut whole)).right_future());
                         }
                     }
-                    Err(_) => lagging.cancel(),
+                    Err(()) => drop(lag.set(began.elapsed())),
                 }
                 if self.latency == LatencyClass::Interactive && attempts.len() <= half {
                     lag_at.get_or_insert_with(|| began + self.asks.lags_after(began.elapsed()));
@@ -231,22 +256,21 @@ impl Gather<'_> {
     }
 
     /// Gets the shards run by one node, or else by others.
-    async fn attempt(
-        &self,
-        node: NodeId,
-        role: Role,
-        shards: Vec<Shard>,
-        history: History,
-        lagging: &CancellationToken,
-    ) -> Result<Partial> {
+    async fn attempt(&self, node: NodeId, role: Role, shards: Vec<Shard>, history: History) -> Result<Partial> {
         let suspects = history.tried.iter().filter(|&&tried| self.peers.suspicion(&self.view.map, tried) > 0);
         let suspects =
             suspects.map(|&suspect| self.view.map.address(suspect).into()).chain(self.suspects.clone()).collect();
         let mut request = pin!(self.send(node, role, &shards, suspects));
         let hedged = async {
-            lagging.cancelled().await;
-            let tried = [&history.tried[..], &[node]].concat();
-            let hedged = History { tried, deadline: Some(Instant::now()), hedged: true, ..History::default() };
+            history.lag.wait().await;
+            let hedged = History {
+                tried: [&history.tried[..], &[node]].concat(),
+                deadline: Some(Instant::now()),
+                hedged: true,
+                given_up_by: history.given_up_by,
+                lag: history.lag.clone(),
+                ..History::default()
+            };
             self.cover(&shards, hedged).await
         };
         let miss = tokio::select! {
@@ -264,6 +288,7 @@ impl Gather<'_> {
             Some(Miss::Beyond(error)) => {
                 self.replace(node, &shards, History { given_up_by: Some(role), ..history }, error).await
             }
+            Some(Miss::Stranded(error)) => self.ask_other_holders(node, &shards, &history, error).await,
             None => self.race(node, request, &shards, self.without(node, &history)).await,
         }
     }
@@ -299,6 +324,25 @@ impl Gather<'_> {
         }
     }
 
+    /// Covers the shards of a node that could not reach what they need. It has waited for that, so the others do not.
+    async fn ask_other_holders(
+        &self,
+        node: NodeId,
+        shards: &[Shard],
+        history: &History,
+        error: Error,
+    ) -> Result<Partial> {
+        if self.is_relay {
+            return Err(error);
+        }
+        let others = History { deadline: Some(Instant::now()), desperate: false, ..self.without(node, history) };
+        let timeout = self.peers.context.unreachable_timeout().min(SECOND_OPINION_TIMEOUT);
+        match UNREACHABLE_TIMEOUT.scope(timeout, self.cover(shards, others)).await {
+            Err(Error::Unreachable(_)) => Err(error),
+            outcome => outcome,
+        }
+    }
+
     /// Covers the shards of a silent node, while its request stays out.
     async fn race(
         &self,
@@ -330,7 +374,7 @@ impl Gather<'_> {
             biased;
             answer = request => answer.map_err(|miss| match miss {
                 Miss::Here(_) | Miss::Beyond(_) => error,
-                Miss::Anywhere(error) => error,
+                Miss::Stranded(error) | Miss::Anywhere(error) => error,
             }),
             () = self.silence(node) => Err(error),
         }
@@ -352,9 +396,9 @@ impl Gather<'_> {
 
     async fn send(&self, node: NodeId, role: Role, shards: &[Shard], suspects: Vec<String>) -> Result<Partial, Miss> {
         let address = self.view.map.address(node);
-        // A task that finds something unreachable has waited for it already.
         let blame = |error| match error {
             Error::Io(_) | Error::DiskFull(_) => Miss::Here(error),
+            Error::Unreachable(_) => Miss::Stranded(error),
             _ => Miss::Anywhere(error),
         };
         if Some(node) == self.view.me && self.retained_for.is_none() {

@@ -12,10 +12,12 @@
 //!                                                                  └─ C {4 6 7} ✓
 //! ```
 //!
-//! A relay that cannot reach some shard declines, and its caller then asks those below it directly.
+//! A relay that cannot reach some shard declines, and its caller then asks those below it directly. A holder that
+//! cannot reach what its task reads is followed by the other holders, whose links may be better.
 //!
 //! While an analyst waits, the same is done for a node that merely lags behind its siblings, but with *hedged*
 //! requests. A node runs only one of those at a time, so under overload, when many lag, they add next to nothing.
+//! Two nodes may be in trouble, so a request in another's place can lag too.
 //!
 //! That is exact by construction, and the receipts are checked at the end all the same. Everything is
 //! one tree of futures, so dropping its root cancels the work on every node (see also `retention`).

@@ -2,7 +2,8 @@
 //!
 //! Its holders usually have it. But it may still lie with a substitute or a former holder, and nothing
 //! records that, so a node that the holders cannot help asks their group, and then everyone. It does not ask everyone
-//! while the holders are merely silent: the likeliest cause is that all nodes want the segment at once.
+//! while the holders are merely silent: the likeliest cause is that all nodes want the segment at once. If most of
+//! their group is silent too, it is likelier that this node is cut off from it.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
@@ -191,11 +192,16 @@ impl Fetcher {
                 return Ok(());
             }
             let group = map.group_of(segment.home(map.shard_count()));
-            let (near, far): (Vec<_>, _) = map.up().partition(|node| map.members[node].group == group);
+            let (near, far): (Vec<_>, Vec<_>) = map.up().partition(|node| map.members[node].group == group);
             let are_holders_busy =
                 !download.was_declined && map.holders_of(&segment).iter().any(|&holder| is_busy(holder));
-            for nodes in [near, if are_holders_busy { Vec::new() } else { far }] {
-                let asked = nodes.into_iter().filter(is_asked).map(|node| (node, vec![segment])).collect();
+            let is_cut_off =
+                || 2 * near.iter().filter(|&&node| self.peers.suspicion(map, node) > 0).count() > near.len();
+            for (nodes, is_far) in [(&near, false), (&far, true)] {
+                if is_far && are_holders_busy && !is_cut_off() {
+                    break;
+                }
+                let asked = nodes.iter().copied().filter(is_asked).map(|node| (node, vec![segment])).collect();
                 let found = self.peers.who_holds(&view, asked, None, wait).await.remove(&segment).unwrap_or_default();
                 if self.pull(download, &addresses(found), wait).await? {
                     return Ok(());

@@ -158,8 +158,19 @@ pub struct Readers(pub Weak<Node>);
 #[async_trait]
 impl Handler for Readers {
     async fn decode(&self, task: Bytes) -> Result<Arc<dyn AnyTask>> {
-        Ok(Arc::new(Work { node: self.0.upgrade().expect("a node that answers is alive"), job: decode(&task)? }))
+        let (node, job) = (self.0.upgrade().expect("a node that answers is alive"), decode(&task)?);
+        if let Job::Consult(segments) = &job {
+            consult(&node, segments, Place::Replicated).await?;
+        }
+        Ok(Arc::new(Work { node, job }))
     }
+}
+
+async fn consult(node: &Node, segments: &[Segment], place: Place) -> Result<()> {
+    for &segment in segments.iter().filter(|segment| segment.place() == place) {
+        node.fetcher.read(segment).await?;
+    }
+    Ok(())
 }
 
 pub struct Work {
@@ -173,6 +184,8 @@ pub enum Job {
     Read(Segment),
     /// Takes so many seconds for each shard.
     Toil(Vec<u64>),
+    /// Reads each shard's segments. The replicated ones are needed even to decode it, as a stage's manifests are.
+    Consult(Vec<Segment>),
 }
 
 #[derive(Default, serde::Serialize, serde::Deserialize)]
@@ -198,6 +211,7 @@ impl Task for Work {
                     .push(self.node.replicator.stage_bytes(write, Place::Shard(shard), encode(&number)).await?);
             }
             Job::Toil(ref seconds) => super::gathering::toil(&self.node, shard, seconds[shard as usize]).await,
+            Job::Consult(ref segments) => consult(&self.node, segments, Place::Shard(shard)).await?,
             Job::Read(id) => {
                 let (snapshot, mut numbers) =
                     (self.node.manifests.load(self.node.catalog.pins.pin(id)).await?, Vec::new());

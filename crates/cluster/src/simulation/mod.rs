@@ -23,6 +23,7 @@ mod machines;
 mod pending;
 mod reading;
 mod stepping_aside;
+mod stranded;
 mod transactions;
 mod world;
 
