@@ -2,20 +2,21 @@
 //!
 //! A request to a paused member, or to one whose leader has just died, is never answered, while one to a
 //! busy member only takes long. So a transaction is not timed out but sent again, to the next member, and
-//! the first answer counts.
+//! the first answer counts. After an `election` it is also sent to the new leader.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use etcd_client::{Compare, CompareOp, GetOptions, KeyValue, Txn, TxnOp, TxnOpResponse};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::clients::Clients;
+use super::election::new_leader;
 use super::history::{EPOCH_KEYS, Mark, epoch_key};
 use super::voter::Voter;
 use crate::catalog::record::Revision;
@@ -28,6 +29,7 @@ use crate::{Error, Result};
 /// Keeps our keys apart from others' in an etcd that is shared.
 pub(super) const ROOT: &str = "whatif/";
 const SEND_AGAIN_AFTER: Duration = Duration::from_millis(400);
+const LOOK_FOR_LEADER_EVERY: Duration = Duration::from_millis(100);
 /// etcd's `--max-txn-ops`.
 const OPERATIONS_MAX_BY_DEFAULT: usize = 128;
 /// A transaction within another may have as many operations as the outer one leaves of that limit. So changes go in
@@ -51,6 +53,10 @@ pub(crate) struct Etcd {
     favourite: AtomicUsize,
     /// Longer in a large cluster, whose nodes would otherwise keep a slow catalog slow.
     send_again_after: Duration,
+    /// Likewise.
+    look_for_leader_every: Duration,
+    /// The Raft term of the last answer. It is 0 before the first.
+    term: AtomicU64,
 }
 
 impl Etcd {
@@ -58,15 +64,21 @@ impl Etcd {
         // The incarnation is random, and so spreads the nodes over the members.
         let favourite = AtomicUsize::new(settings.incarnation as u16 as usize);
         let send_again_after = SEND_AGAIN_AFTER.max(polling_interval(settings.founders) / 8);
-        Etcd { endpoints, clients: Clients::new(tls), favourite, send_again_after }
+        let look_for_leader_every = LOOK_FOR_LEADER_EVERY.max(polling_interval(settings.founders) / 2);
+        let term = AtomicU64::default();
+        Etcd { endpoints, clients: Clients::new(tls), favourite, send_again_after, look_for_leader_every, term }
+    }
+
+    fn urls(&self) -> Vec<String> {
+        match &self.endpoints {
+            Endpoints::Voters(voter) => voter.catalog_urls(),
+            Endpoints::Given(urls) => urls.clone(),
+        }
     }
 
     async fn send(&self, turn: usize, transaction: &Transaction) -> Result<Outcome> {
         let txn = translate(transaction, &self.endpoints);
-        let urls = match &self.endpoints {
-            Endpoints::Voters(voter) => voter.catalog_urls(),
-            Endpoints::Given(urls) => urls.clone(),
-        };
+        let urls = self.urls();
         let url = urls.get(turn % urls.len().max(1)).ok_or_else(|| Error::Unreachable("no voter is known".into()))?;
         let failed = |error| Error::Unreachable(format!("{url}: {error}"));
         let client = self.clients.get(url).await.map_err(failed)?;
@@ -82,20 +94,31 @@ impl Etcd {
         }
         self.favourite.store(turn, Relaxed);
         let header = response.header().ok_or_else(|| Error::Unreachable(format!("{url} sent no revision")))?;
+        self.term.store(header.raft_term(), Relaxed);
         Ok(Outcome { revision: header.revision() as Revision, found })
     }
-}
 
-#[async_trait]
-impl Catalog for Etcd {
-    async fn transact(&self, transaction: &Transaction) -> Result<Outcome> {
+    /// Sends an overdue transaction once more, if there turns out to have been an election.
+    async fn send_to_new_leader(&self, transaction: &Transaction) -> Option<Outcome> {
+        let term = Some(self.term.load(Relaxed)).filter(|&term| term > 0)?;
+        sleep(self.send_again_after).await;
+        let urls = &self.urls();
+        let reign = |member: usize| async move {
+            let status = self.clients.get(&urls[member]).await.ok()?.status().await.ok()?;
+            (status.header()?.member_id() == status.leader()).then(|| status.raft_term())
+        };
+        let leader = new_leader(urls.len(), term, self.look_for_leader_every, reign).await?;
+        self.send(leader, transaction).await.ok()
+    }
+
+    async fn send_in_turn(&self, transaction: &Transaction) -> Outcome {
         let mut sent = FuturesUnordered::new();
         for turn in self.favourite.load(Relaxed).. {
             sent.push(self.send(turn, transaction));
             // The more are out, the likelier that etcd is just slow, and more would make it slower.
             let (began, wait) = (Instant::now(), self.send_again_after * (1 + sent.len() as u32 / 4));
             match timeout_at(began + wait, sent.next()).await {
-                Ok(Some(Ok(outcome))) => return Ok(outcome),
+                Ok(Some(Ok(outcome))) => return outcome,
                 Ok(Some(Err(error))) => {
                     if error.to_string().contains(QUOTA_IS_FULL) && turn.is_multiple_of(TURNS_BETWEEN_WARNINGS) {
                         tracing::warn!(%error, "etcd must be compacted and defragmented, and its alarm disarmed");
@@ -110,6 +133,17 @@ impl Catalog for Etcd {
             }
         }
         unreachable!("the turns do not run out")
+    }
+}
+
+#[async_trait]
+impl Catalog for Etcd {
+    async fn transact(&self, transaction: &Transaction) -> Result<Outcome> {
+        tokio::select! {
+            biased;
+            outcome = self.send_in_turn(transaction) => Ok(outcome),
+            Some(outcome) = self.send_to_new_leader(transaction) => Ok(outcome),
+        }
     }
 
     fn ask_another_voter(&self) {

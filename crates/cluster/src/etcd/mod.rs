@@ -17,6 +17,7 @@ pub(crate) mod catalog;
 mod clients;
 mod discovery;
 mod dispute;
+mod election;
 pub(crate) mod history;
 mod leader;
 mod log;
