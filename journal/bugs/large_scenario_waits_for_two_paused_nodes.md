@@ -17,7 +17,11 @@ A hedge beside the first attempt was considered and not built: the doomed attemp
 
 What is left is the time of the work itself: [long_scenario_redoes_a_lost_nodes_share](long_scenario_redoes_a_lost_nodes_share.md).
 
-**Test.** By the clock, the three scripts of `bugs/timed/`, which `make test` does not run. Without a clock,
+With three stalled disks a small shuffle is right, but takes 17 s. An attempt leaves out at most two nodes, since three may be all of a shard's holders, so the third is given up
+only by its own watchdog. Past two faults the only bound that is promised is the 60 s on any reply.
+
+**Test.** By the clock, three scripts of `bugs/timed/`, which `make test` does not run. Without a clock,
+`a_node_that_dies_costs_a_shuffle_only_the_round_that_it_meets`, which counts the shards that are sent,
 `a_shuffle_leaves_out_two_nodes_whose_disks_are_stalled` and `rounds_give_each_row_once_while_two_nodes_fall_silent` in `whatif/tests/it/shuffle.rs`, and
 `each_fault_among_watched_nodes_is_found_within_a_second` in the simulation.
 

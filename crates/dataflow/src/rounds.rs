@@ -155,6 +155,7 @@ impl Rounds<'_> {
         if shards.len() == holders.len() {
             return dataflow.exchange(dataflow, Attempt::<Repartition> { types, holders, sending, receiving }).await;
         }
+        metrics::counter!("whatif_shuffle_round_shards_total").increment(shards.len() as u64);
         let sending = (sending, shards.clone());
         dataflow.exchange(dataflow, Attempt::<Round> { types, holders, sending, receiving }).await
     }

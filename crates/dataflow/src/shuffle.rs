@@ -111,6 +111,7 @@ impl Exchange for Round {
 
     async fn send(dataflow: Dataflow, (sending, shards): Self::Sending, shard: Shard) -> Result<Outgoing> {
         if shards.contains(&shard) {
+            fail::fail_point!("shuffle::round", |_| std::process::abort());
             Repartition::send(dataflow, sending, shard).await
         } else {
             Ok(stream::empty().boxed())

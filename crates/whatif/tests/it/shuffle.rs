@@ -1,11 +1,14 @@
 //! Joins and groups that move rows between real nodes, while some of those die or pause.
 
+use std::net::TcpStream;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bench::{Connection, Service};
 
 use crate::WHATIF;
+use crate::cluster::await_health;
+use crate::http::Http;
 
 const NODES: usize = 7;
 const ROWS: u64 = 200_000;
@@ -168,6 +171,38 @@ fn rounds_give_each_row_once_while_two_nodes_fall_silent() {
         victim.into_iter().for_each(|victim| service.pause(victim).unwrap());
         assert_eq!(client.receive().unwrap().unwrap().unwrap().golden_rows(), expected(1));
     }
+}
+
+/// The query's last shuffle goes in rounds of one shard a node, and a node dies at its third shard. On a busy machine
+/// false alarms repeat other rounds too, and the node may be passed over, so the work is held to the count of retries.
+#[test]
+fn a_node_that_dies_costs_a_shuffle_only_the_round_that_it_meets() {
+    const SHARDS: u64 = 4 * NODES as u64;
+    const QUERIES_MAX: usize = 20;
+    let (mut service, victim) = (start(), NODES - 1);
+    service.restart_with(victim, &[("FAILPOINTS", "shuffle::round=2*off->return")]).unwrap();
+    let http = Http::enable(&mut service, "127.0.0.1", &[]);
+    service.wait_until_listening(victim).unwrap();
+    await_health(&service, 0).unwrap();
+    let count = |name: &str| {
+        let metrics = http.get("/metrics").1;
+        let value = metrics.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
+        value.map_or(0, |value| value.parse::<u64>().unwrap())
+    };
+    let counts = || ["whatif_shuffle_round_shards_total", "whatif_shuffle_retries_total"].map(count);
+    let mut client = connect(&service, 0);
+    client.execute("SET shrink_thresholds = 64").unwrap();
+    for _ in 0..QUERIES_MAX {
+        let before = counts();
+        assert_eq!(client.execute(QUERY).unwrap().golden_rows(), expected(1));
+        let after = counts();
+        let [sent, retries] = [0, 1].map(|place| after[place] - before[place]);
+        assert!((SHARDS..=SHARDS + retries * NODES as u64).contains(&sent), "{sent} shards in {retries} retries");
+        if TcpStream::connect(&service.addresses()[victim]).is_err() {
+            return;
+        }
+    }
+    panic!("the node never came to its third shard");
 }
 
 /// An outer join of a replicated side computes the other twice: for the rows that match, and for those that do not.
