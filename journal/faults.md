@@ -204,11 +204,23 @@ the node left before the swap. It now waits for every write of which it has a se
 **Seen** once (seed 435), in the first episode to *raise* `unreachable_timeout`: with 20 s, a capture was refused after 18. Copies were made by a task
 that did not inherit the statement's timeout. The same seed passes.
 
-## 13. One scenario waited 4.4 s (cause unknown)
+## 13. One scenario waited 4.4 s
 
 **Seen** once in 36,086 scenarios with two nodes down at 93ed84e (seed 508, twelve nodes). One voter was paused and one lost power, in the midst of commits
 over a slow network. Half a second later a scenario began that took 4.4 s, and was right. Its node logged nothing. It may have been one of bug 10's chains.
-The seed passed at 60dd672, but a seed does not fix the timing.
+The seed passed at 60dd672, but a seed does not fix the timing. [A cause that fits](bugs/scenario_waits_for_the_catalogs_new_leader.md) was found later.
+
+## What became of five exceptions
+
+These of [the list](../promises/list.md) were written into the documents after a run had failed.
+
+| | Removed | Left |
+|---|---|---|
+| E5 | Listings no longer wait. | The name itself, [with a proof](bugs/name_unreadable_after_power_cut.md). A second reader has checked it. It needs an old disk beside two absent voters, and so shows that two promises conflict. |
+| E21 | [All of it](bugs/read_only_transaction_gets_40001.md). | |
+| E25 | [The refusals, and the waits for timeouts](bugs/large_scenario_waits_for_two_paused_nodes.md). | The work of the lost nodes, [with a proof](bugs/long_scenario_redoes_a_lost_nodes_share.md). And a shuffle is still meant for a few dozen nodes. |
+| E26 | [The stop when every disk fills once](bugs/voters_exit_when_every_disk_fills.md). | [Disks that are kept full](bugs/reads_stop_while_every_disk_stays_full.md), without a proof. |
+| E28 | [The likely cause of seed 508's wait](bugs/scenario_waits_for_the_catalogs_new_leader.md). | The election itself. A client whose own node is lost must connect again, which no server can do for it. The check's bound stays relative to the run's longest wait, since it cannot know what a scenario would have taken without the fault. The simulation, whose clock no load affects, holds every read to 2 s in all. |
 
 ## Changes to tests, reviewed
 
