@@ -4,7 +4,7 @@ use async_trait::async_trait;
 use cluster::WriteId;
 use dataflow::Priority;
 use exact::Result;
-use statement::Call;
+use statement::{Call, Role};
 use tables::{Committing, Entry, NewFiles, Tail};
 use term_executor::Batch;
 
@@ -49,7 +49,9 @@ impl Committing for Commit<'_> {
     async fn begin_attempt(&self, write: WriteId, names: &[&str]) {
         // Any attempt before has certainly failed.
         self.call.interrupt.return_from_commit();
-        self.turn.lock().await.take(self.loader, write, names).await;
+        // An analyst could make a commit as slow as they like, and keep defeating it.
+        let may_reserve = self.call.user.role == Role::Administrator;
+        self.turn.lock().await.take(self.loader, write, names, may_reserve).await;
     }
 
     async fn check_rights(&self) -> Result<()> {

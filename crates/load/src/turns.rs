@@ -1,8 +1,8 @@
 //! Letting a commit through that keeps losing to quicker ones.
 //!
 //! Commits are optimistic, so of two writers to one table the slower always has to decide again, and beside a steady stream
-//! of inserts it would never get through. So a repeated loser *reserves* its names: it asks all nodes to hold their commits
-//! to them back for a while. Of two reservations, the older write's counts.
+//! of inserts it would never get through. So an administrator's commit that keeps losing *reserves* its names: it asks all nodes
+//! to hold their commits to them back for a while. Of two reservations, the older write's counts.
 //!
 //! That is only a courtesy. Nothing but speed depends on a node's hearing of a reservation, and each runs out by itself.
 
@@ -79,8 +79,8 @@ pub(crate) struct Turn {
 
 impl Turn {
     /// To be called at the start of each attempt.
-    pub async fn take(&mut self, loader: &Loader, write: WriteId, names: &[&str]) {
-        if let Some(last) = self.attempted_at {
+    pub async fn take(&mut self, loader: &Loader, write: WriteId, names: &[&str], may_reserve: bool) {
+        if let Some(last) = self.attempted_at.filter(|_| may_reserve) {
             self.losses += 1;
             if self.losses >= LOSSES_BEFORE_RESERVING {
                 self.reserved_by = Some(write);

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use futures::future::{join_all, try_join_all};
-use session::Role;
+use futures::FutureExt;
+use futures::future::{BoxFuture, join_all, ok, try_join_all};
+use session::{Authority, Role};
 
 use crate::node::{Client, Node};
 
@@ -131,4 +132,39 @@ async fn an_analyst_who_keeps_losing_claims_no_precedence() {
     let _ = eve.try_run(&format!("DROP SCENARIO IF EXISTS x{absent}")).await;
     rival.await.unwrap();
     assert!(!has_claimed.load(Ordering::Relaxed));
+}
+
+/// Is asked in each attempt to commit, and defeats the first ones by a write to `t`.
+struct Rival(tokio::sync::Mutex<Client>);
+
+impl Authority for Rival {
+    fn own_role(&self) -> BoxFuture<'_, exact::Result<Role>> {
+        let defeat = async {
+            self.0.lock().await.run("INSERT INTO t SELECT 2 WHERE (SELECT count(*) FROM t) < 6").await;
+            Ok(Role::Analyst)
+        };
+        defeat.boxed()
+    }
+
+    fn is_administrator<'a>(&'a self, _: &'a str) -> BoxFuture<'a, exact::Result<bool>> {
+        ok(false).boxed()
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_analyst_whose_commit_keeps_losing_reserves_no_names() {
+    let (node, ann, mut bob) = start().await;
+    let has_reserved = Arc::new(AtomicBool::new(false));
+    let heard = has_reserved.clone();
+    node.engine.cluster().on_broadcast("turns", move |_| {
+        heard.store(true, Ordering::Relaxed);
+        None
+    });
+    let mut eve = node.client_as("eve", Role::Analyst);
+    eve.run("CREATE SCENARIO x AS (UPDATE t SET a = 2); SET default_transaction_isolation = serializable").await;
+    eve.session.set_authority(Arc::new(Rival(ann.into())));
+    // With so many names, its commit depends on all names.
+    eve.run(&format!("DROP SCENARIO IF EXISTS x{}", String::from_iter((0..20).map(|n| format!(", u{n}"))))).await;
+    assert_eq!(bob.run("SELECT count(*) FROM t").await, "6");
+    assert!(!has_reserved.load(Ordering::Relaxed));
 }
