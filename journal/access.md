@@ -11,7 +11,7 @@ The cases ran on one node or two. "Read" means that the code was read and no cas
 | The audit line names every relation | Views, reruns, subqueries in scenarios, `sources()`, parameters of `what_if`, a scenario's schema, `CASCADE`, renames, `PURGE`, statements that fail. | Nothing new. [A killed node](bugs/killed_node_leaves_no_audit_line.md) leaves no line. `CREATE SCENARIO`, which reads no rows, has its tables as written. |
 | Nobody takes all memory, disk or connections | Many captures under a quota, and a query that spills. Read: both lobbies, the places for administrators, and each user's share of what sessions keep. | [Captures](bugs/analysts_captures_fill_the_disk.md) and [spills](bugs/spills_fill_the_disk.md) each filled the disk. Both are mended. |
 | Verifiers, keys and rows are their owner's | The mode of every file of a node and a cluster. The peers' and etcd's ports without a certificate. HTTP with foreign `Host`s, a form's content type, and empty passwords. Passwords in statements that do not parse. Read: the workbench, which sets no HTML from text. | Nothing. Two nodes give the same salt for a user that does not exist. |
-| After `PURGE` the value is nowhere | A marked text was sought in every file after `DELETE`, `UPDATE`, `TRUNCATE`, `DROP COLUMN` and a rename; under captures with `WHY NOT`, over a view, in a subquery, only in a class, and altered after the delete; and after nine kinds of failure that quote it. | Nothing. Without `PURGE` the search finds it. A repair and quarantine were not tried. |
+| After `PURGE` the value is nowhere | A marked text was sought in every file after `DELETE`, `UPDATE`, `TRUNCATE`, `DROP COLUMN` and a rename; under captures with `WHY NOT`, over a view, in a subquery, only in a class, and altered after the delete; and after nine kinds of failure that quote it. | Nothing. Without `PURGE` the search finds it. For a repair and quarantine, see [deleting.md](deleting.md). |
 
 `pg_stat_activity` withholds the comments of a statement on users, and of a `COPY` whose URL is withheld. A comment after such a statement's
 semicolon belongs to the next, and shows to its user and to administrators. A leading comment leaves at least 256 bytes of the statement in
@@ -19,7 +19,6 @@ sight, though one inside it can hide the rest, as in PostgreSQL. `whatif.pending
 
 What is left:
 
-- [A `PURGE` in doubt](bugs/purge_in_doubt_stays_half_done.md) is not finished by itself.
-- The bytes of failure texts that version 0.2 stored stay in the catalog's file until its pages are used again.
+- The bytes of failure texts that version 0.2 stored [stay in the voters' files](bugs/old_failure_texts_stay_in_the_voters_files.md).
 - A commit of tables checks its user's rights just before its swap, and not in it. A demotion can land between the two.
 - Each bound on an analyst is a share of what is free, so temporary tables, captures and spills together can take more than half.

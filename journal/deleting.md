@@ -12,11 +12,12 @@ segment with under three copies, or health is 0 while one has fewer. *Read* mean
 | Temporary tables | Their write is open | Simulated; stores emptied in turn | `temporary_files_are_repaired_only_when_the_map_changes` |
 | Scratch (`ScratchWrites`) | Its node denies it, or is silent and down | Read. A stale map can cost a statement one copy, and nothing stored | |
 | Superseded manifests (`unread_manifests`) | No lease holder pins it, and all have seen it go | Simulated by `transactions.rs` | |
-| Pins, borrowed files, `PURGE` | They only change names. A commit expects each source to be live | Read | |
-| Quarantine: in, back, trimmed | Same inode; hash; a verified copy is here | Read, also their races with `publish` and `remove`. A good file that loses one is taken back | |
+| Pins, borrowed files, `PURGE` | They only change names. A commit expects each source to be live | On one, three and five nodes: see below | `purge_succeeds_beside_a_lost_manifest` |
+| Quarantine: in, back, trimmed | Same inode; hash; a verified copy is here | The only copy was damaged, kept across a restart, mended and taken back. `PURGE` removed it, alone and on three nodes. Read: their races with `publish` and `remove` | |
 | `unfinished/`, `checks/`, ballast | The lock. None holds the only copy of anything | Read | |
 | Spills | DataFusion's own folders, under the node's locked folder | Read | |
 | Small files, the lone catalog | Written aside, synced and renamed. A new catalog is not believed by a claimed folder | Read | |
+| The lone catalog, written anew by `PURGE` | The same, under the catalog's lock. Nothing is committed until the folder is synced | Every test that purges. No crash was aimed at it | |
 | Credentials | Refused if the folder has some | Read | |
 | Striking off (`strike_off`) | Retiring, no lease, no shards, and drained or no copy missing | Simulated: the victim itself retires, before or after its fault | |
 | Handing over, substitutes | Three copies on nodes that stay | Simulated; a segment that fits nowhere | `large_file_keeps_small_ones_from_substitutes` |
@@ -31,3 +32,20 @@ The voters' logs (`etcd/process.rs`, `etcd/log.rs`) are not part of this page.
 moved behind a link, after `recover`, and under the old program again. All served. Six sessions ran some 3,000 random statements on
 temporary tables, with blocks, savepoints, renames, failures, timeouts and `PURGE`, and with pauses for collection. No row was lost,
 and no file was left. Both were on a lone node.
+
+**A fourth reader** attacked pins and `PURGE` with cases, and searched every disk for marked rows. No file went too early.
+
+| Case | What came of it |
+|---|---|
+| An open transaction, while its table was appended to, renamed, emptied, purged and dropped, and its capture refreshed and dropped | It read all rows, reran the capture, and committed a copy. The files went when it ended |
+| A suspended portal of a million rows, across `PURGE` and `DROP` | The same |
+| Open transactions, while all other nodes were restarted in turn. A capture's pins, while all were | They read all rows |
+| Open transactions on a node that was paused past its lease | Their files were collected. A read and a commit that needed them got `WI002`, a rename `40001`, and nothing was written. A session with a temporary table ended, and health was 0 |
+| Idle sessions that had prepared, asked, failed, rolled back or made a temporary view | None kept a file |
+| `CREATE CAPTURE`, `ALTER CAPTURE` and `INSERT` beside `DELETE` and `PURGE`, twelve times | Each was refreshed or refused |
+| `PURGE` while one node was repaired and another was down | Both had lost the rows soon after they were up |
+| A temporary table's files were removed from three disks in turn | Health was 0 only once all copies were back |
+| `PURGE` while a manifest was lost | `purge_succeeds_beside_a_lost_manifest` |
+| `PURGE` after a retirement | The retired node's disk keeps the replicated tables. It is no member, and the operator's to wipe |
+
+The merge of concurrent writes, compaction, loads and the last steps of a commit were read again, and nothing was found.

@@ -1,17 +1,21 @@
-# A `PURGE` that gets `40003` stays half done if its node is then stopped
+# A `PURGE` stayed half done if its node stopped
 
-State: open
+State: mended
 Class: security
 
-**How it showed.** It is what remains of `purge_in_doubt_stays_half_done`. `whatif.captures` shows the captures as
-`unpurged`, and the error asks for the purge to be sent again.
+**How it showed.** It is what remained of `purge_in_doubt_stays_half_done`. A purge got `40003` and its node was restarted, or the
+node was killed between the commit and the last refresh. Nothing was pending, and the captures kept the deleted rows.
 
-**Cause.** Only the process that made the commit knows that it is to refresh the captures. If that is cut off for longer than
-its lease, it still does, but they are not pending meanwhile.
-
-**Fix.** None yet. Another node would need a record of the purge, with its user and settings. `unpurged` alone will not do:
+**Cause.** Only the process that made the commit knew that it was to refresh the captures. `unpurged` alone will not tell another:
 it is also true after a purge that was cancelled, or whose refresh fails every time.
 
-**Test.** `bugs/open/security/purge_in_doubt_dies_with_its_node.py`.
+**Fix.** The writes that keep the captures pending now last until the purge ends, and their note has its user, settings and tables
+(`session/src/purge/unattended.rs`). A purge that ends withdraws them. Those of a node that dies stay in the catalog as interrupted.
+`whatif.pending` goes on listing them, and the controller's node takes the purge over. It gives up after eight takeovers, so that a
+refresh which brings its node down does not go round the cluster. A purge that ends with `WI004` and cannot withdraw its writes
+may be taken over too, and its error says so.
 
-**Cost.** None.
+**Test.** `writes::a_purge_whose_node_dies_is_pending_until_it_is_finished_or_known_to_have_no_effect`.
+
+**Cost.** A write's note has a new optional field. A purge makes one more transaction of the catalog, or three if its tables have no captures.
+A purge that was committed is finished even if its user has since been demoted. No audit line is written for the takeover.

@@ -13,7 +13,7 @@ use tonic::transport::Channel;
 use crate::catalog::record;
 use crate::catalog::snapshot::Snapshot;
 use crate::commit::committer::WriteStatus;
-use crate::commit::pending::Pending;
+use crate::commit::pending::{InterruptedWrite, Pending};
 use crate::commit::write::Write;
 use crate::config::Config;
 use crate::context::{RETRY_AFTER, UNREACHABLE_TIMEOUT};
@@ -277,12 +277,34 @@ impl Cluster {
         self.timed(self.node.committer.write_statuses()).await
     }
 
+    /// The latest writes that were given up on behalf of their coordinators, as far as this node knows. No I/O.
+    pub fn interrupted_writes(&self) -> Vec<InterruptedWrite> {
+        InterruptedWrite::among(&self.node.catalog.view().state)
+    }
+
+    /// Has them be listed no more. Only for writes that were never to be committed, so that no swap can be on its way.
+    pub async fn forget_writes(&self, writes: &[InterruptedWrite]) -> Result<()> {
+        self.timed(self.node.committer.forget_writes(writes)).await
+    }
+
+    /// Whether this node was the controller when it last looked. For a moment two nodes may say so.
+    pub fn is_controller(&self) -> bool {
+        let controller = self.node.catalog.controller_seen().and_then(|seen| seen.address);
+        controller.as_deref() == Some(self.address())
+    }
+
     /// What writes may yet change, from the catalog itself. It waits for none of them.
     pub async fn pending(&self) -> Result<Pending> {
         Ok(Pending::of(&self.timed(self.node.catalog.refresh()).await?.state))
     }
 
-    /// Keeps only a part of the reason of each write that has failed.
+    /// The same, with the [`Cluster::interrupted_writes`] of that very instant.
+    pub async fn pending_and_interrupted(&self) -> Result<(Pending, Vec<InterruptedWrite>)> {
+        let state = self.timed(self.node.catalog.refresh()).await?.state;
+        Ok((Pending::of(&state), InterruptedWrite::among(&state)))
+    }
+
+    /// Keeps only a part of the reason of each write that has failed. A lone node's file keeps no trace of the rest.
     pub async fn shorten_failures(&self, shorten: fn(&str) -> &str) -> Result<()> {
         self.timed(self.node.committer.shorten_failures(shorten)).await
     }

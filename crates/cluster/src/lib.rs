@@ -49,7 +49,7 @@ pub use catalog::snapshot::Snapshot;
 pub use cluster::Cluster;
 pub use commit::change::{Change, Decision};
 pub use commit::committer::WriteStatus;
-pub use commit::pending::Pending;
+pub use commit::pending::{InterruptedWrite, Pending};
 pub use commit::write::Write;
 pub use config::{Config, Peering};
 pub use control::health::NodeStatus;

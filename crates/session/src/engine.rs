@@ -14,6 +14,7 @@ use scheduler::{SessionMemory, UserMemory};
 use statement::{Reruns, Settings, User};
 use tables::{Kind, Temporary, TemporaryBytes};
 
+use crate::purge;
 use crate::session::Session;
 
 /// By default a node takes three quarters of the machine's memory, but no more than this for each core.
@@ -91,7 +92,9 @@ impl Engine {
         let mut requests = Requests::default();
         Loader::new(dataflow.clone(), loads.clone()).serve(&mut requests);
         dataflow.serve(requests, capture::prepare);
-        Ok(Engine { reruns: Reruns::serve(&dataflow.cluster), dataflow, loads, held: Arc::default() })
+        let engine = Engine { reruns: Reruns::serve(&dataflow.cluster), dataflow, loads, held: Arc::default() };
+        tokio::spawn(purge::keep_taking_over(engine.clone()));
+        Ok(engine)
     }
 
     /// This node's part in the cluster.

@@ -346,7 +346,7 @@ impl Session {
     }
 
     async fn discard_temporary(&self) -> Result<()> {
-        let call = self.call(self.state.settings().clone(), &[], &(Arc::new(drop) as Notices));
+        let call = self.silent_call();
         call.transaction.remove_temporary();
         if call.is_autocommit { load::commit(&call, &self.loader()).await } else { Ok(()) }
     }
@@ -382,7 +382,7 @@ impl Session {
     /// Ends the block, whether or not its writes can be committed.
     async fn commit(&mut self) -> Result<()> {
         if self.state.has_changes() {
-            let call = self.call(self.state.settings().clone(), &[], &(Arc::new(drop) as Notices));
+            let call = self.silent_call();
             let committed = call.interrupt.guard(load::commit(&call, &self.loader()).boxed()).await;
             committed.inspect_err(|_| self.state.roll_back())?;
             self.has_committed = true;
@@ -435,6 +435,11 @@ impl Session {
             notices: notices.clone(),
             reruns: self.reruns.clone(),
         }
+    }
+
+    /// One for work that has no arguments, and gives no notices.
+    pub(crate) fn silent_call(&self) -> Call {
+        self.call(self.state.settings().clone(), &[], &(Arc::new(drop) as Notices))
     }
 
     fn loader(&self) -> Loader {

@@ -10,6 +10,8 @@ use language::{Table, TableColumn, is_temporary};
 use statement::{MissingLine, Reruns};
 use tables::{Aspect, Entry, Format, Kind, Note, Relation, Transaction, decode, from_cluster, is_pin};
 
+use crate::purge::orphaned_captures;
+
 const FRACTION: Type = Type::Decimal { precision: Some(3), scale: 2 };
 
 type Columns = &'static [(&'static str, Type)];
@@ -122,7 +124,7 @@ impl Views<'_> {
             rows.push(row);
         }
         for write in writes {
-            if let Ok(Note { kind: Kind::Capture, owner }) = decode(&write.note) {
+            if let Ok(Note { kind: Kind::Capture, owner, .. }) = decode(&write.note) {
                 let state = text(if write.failure.is_some() { "failed" } else { "running" });
                 let reason = write.failure.as_deref().map_or(Value::Null, text);
                 let progress = fraction(write.progress);
@@ -197,7 +199,8 @@ impl Views<'_> {
     }
 
     async fn pending(&self) -> Result<Vec<Vec<Value>>> {
-        let pending = self.cluster.pending().await.map_err(from_cluster)?;
+        let (mut pending, interrupted) = self.cluster.pending_and_interrupted().await.map_err(from_cluster)?;
+        pending.names.extend(orphaned_captures(interrupted));
         let names = pending.names.iter().filter(|name| !is_pin(name) && !is_temporary(name));
         let names = names.map(|name| name.strip_suffix('.').map_or(["relation", name], |schema| ["schema", schema]));
         // A value's key is its kind and its name, as in `user/ann`.

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::encoded::Encoded;
 use crate::errors::{UNREADABLE, decode, encode, from_cluster};
-use crate::records::{Origin, Version, View};
+use crate::records::{Origin, Purge, Version, View};
 use crate::relation::Relation;
 
 /// Every node keeps every manifest in memory, outside any statement's account and at several times its encoded size. So
@@ -49,6 +49,9 @@ pub enum Body {
 pub struct Note {
     pub kind: Kind,
     pub owner: String,
+    /// Present if the write only announces that this purge is to refresh the name. It is never committed.
+    #[serde(default)]
+    pub purge: Option<Purge>,
 }
 
 impl Entry {
@@ -222,5 +225,5 @@ pub async fn unreadable(cluster: &Cluster) -> Result<Vec<(String, Error)>> {
 
 /// Registers a write with the cluster. It fails if it is dropped.
 pub async fn begin(cluster: &Cluster, kind: Kind, name: &str, owner: &str) -> Result<Write> {
-    cluster.begin(name, encode(&Note { kind, owner: owner.to_owned() })).await.map_err(from_cluster)
+    cluster.begin(name, encode(&Note { kind, owner: owner.to_owned(), purge: None })).await.map_err(from_cluster)
 }

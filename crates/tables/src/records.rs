@@ -66,6 +66,17 @@ pub struct PinnedTable {
     pub number: u64,
 }
 
+/// What another node needs to finish a `PURGE`.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Purge {
+    /// The versions that its commit makes.
+    pub tables: Vec<PinnedTable>,
+    /// Those of its session's settings that are not the defaults.
+    pub settings: Vec<(String, String)>,
+    /// How often a node has taken it over from another.
+    pub takeovers: u32,
+}
+
 /// A query that has a name.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct View {

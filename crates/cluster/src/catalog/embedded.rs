@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
-use redb::{Database, Durability, ReadableTable, Table, TableDefinition};
+use redb::{Database, Durability, ReadableDatabase, ReadableTable, Table, TableDefinition};
 
 use super::trust::Refusal;
 use super::{Catalog, Keys, Outcome, Stored, Transaction, record};
@@ -26,36 +26,40 @@ struct File {
     path: Option<PathBuf>,
     /// `None` after an error, which leaves redb unusable until it is opened again.
     database: Option<Database>,
+    /// Whether this process has written the file anew.
+    is_rewritten: bool,
+}
+
+impl File {
+    /// To be put back unless it gives an error.
+    fn take_database(&mut self) -> Result<Database> {
+        match (self.database.take(), &self.path) {
+            (Some(database), _) => Ok(database),
+            (None, Some(path)) => open(path),
+            (None, None) => Err(Error::Unreachable("the node is shutting down".into())),
+        }
+    }
 }
 
 impl Embedded {
     pub fn open(folder: &Path) -> Result<Embedded> {
         let path = folder.join(FILE);
         if !path.exists() {
-            // A file that a crash left half made would not open again, so it gets its name when it is whole.
-            let unfinished = path.with_extension("unfinished");
-            std::fs::File::create(&unfinished)?;
-            drop(Database::create(&unfinished).map_err(failed)?);
-            std::fs::rename(&unfinished, &path)?;
+            create(&path, |_| Ok(()))?;
         }
-        sync_folder(folder)?;
         let mut database = open(&path)?;
         // redb reads its checksums by itself only after a crash.
         database.check_integrity().map_err(failed)?;
-        Ok(Embedded(Arc::new(Mutex::new(File { database: Some(database), path: Some(path) }))))
+        Ok(Embedded(Arc::new(Mutex::new(File { database: Some(database), path: Some(path), is_rewritten: false }))))
     }
 
     pub fn close(&self) {
-        *self.0.lock() = File { path: None, database: None };
+        *self.0.lock() = File { path: None, database: None, is_rewritten: false };
     }
 
     fn run(&self, transaction: &Transaction) -> Result<Outcome> {
         let mut file = self.0.lock();
-        let database = match (file.database.take(), &file.path) {
-            (Some(database), _) => database,
-            (None, Some(path)) => open(path)?,
-            (None, None) => return Err(Error::Unreachable("the node is shutting down".into())),
-        };
+        let database = file.take_database()?;
         let mut write = database.begin_write().map_err(failed)?;
         // A heartbeat means nothing after a restart, and an idle node should not keep its disk busy.
         if transaction.changes.iter().all(|(key, _)| key.starts_with(record::HEARTBEATS) || key == record::CONTROLLER) {
@@ -66,9 +70,43 @@ impl Embedded {
         file.database = Some(database);
         Ok(outcome)
     }
+
+    /// Copies the keys into a file that takes the old one's place, since redb does not clear the pages that it frees.
+    fn rewrite(&self) -> Result<()> {
+        let mut file = self.0.lock();
+        if file.is_rewritten {
+            return Ok(());
+        }
+        let old = file.take_database()?;
+        let created = create(file.path.as_ref().expect("it is open"), |new| {
+            let write = new.begin_write().map_err(failed)?;
+            let mut keys = write.open_table(KEYS).map_err(failed)?;
+            let old_keys = old.begin_read().map_err(failed)?.open_table(KEYS).map_err(failed)?;
+            for entry in old_keys.iter().map_err(failed)? {
+                let (key, stored) = entry.map_err(failed)?;
+                keys.insert(key.value(), stored.value()).map_err(failed)?;
+            }
+            drop(keys);
+            write.commit().map_err(failed)
+        });
+        file.is_rewritten = created.is_ok();
+        file.database = created.is_err().then_some(old);
+        created
+    }
 }
 
+/// A file that a crash left half made would not open again, so it gets its name when it is whole.
+fn create(path: &Path, fill: impl FnOnce(&Database) -> Result<()>) -> Result<()> {
+    let unfinished = path.with_extension("unfinished");
+    std::fs::File::create(&unfinished)?;
+    let filled = Database::create(&unfinished).map_err(failed).and_then(|database| fill(&database));
+    filled.inspect_err(|_| drop(std::fs::remove_file(&unfinished)))?;
+    Ok(std::fs::rename(&unfinished, path)?)
+}
+
+/// Nothing is committed to a file whose name a power cut could take back.
 fn open(path: &Path) -> Result<Database> {
+    sync_folder(path.parent().expect("it is in a folder"))?;
     Database::builder().set_cache_size(CACHE_BYTES).open(path).map_err(failed)
 }
 
@@ -77,6 +115,11 @@ impl Catalog for Embedded {
     async fn transact(&self, transaction: &Transaction) -> Result<Outcome> {
         let (catalog, transaction) = (self.clone(), transaction.clone());
         blocking(move || catalog.run(&transaction)).await
+    }
+
+    async fn erase_old_values(&self) -> Result<()> {
+        let catalog = self.clone();
+        blocking(move || catalog.rewrite()).await
     }
 }
 

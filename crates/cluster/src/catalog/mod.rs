@@ -48,6 +48,12 @@ pub(crate) trait Catalog: Send + Sync {
     /// beaten by itself, and only what it reads can tell what happened.
     async fn transact(&self, transaction: &Transaction) -> Result<Outcome>;
 
+    /// Has the values that were replaced or removed before this process began, or before the first call, leave the disk,
+    /// if that is in its power.
+    async fn erase_old_values(&self) -> Result<()> {
+        Ok(())
+    }
+
     /// Has the next transaction go to another voter than the one that answered last.
     fn ask_another_voter(&self) {}
 

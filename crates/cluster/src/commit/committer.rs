@@ -6,6 +6,7 @@ use std::sync::atomic::AtomicU64;
 
 use bytes::Bytes;
 
+use super::pending::InterruptedWrite;
 use crate::catalog::lease::CatalogClient;
 use crate::catalog::record::{Heartbeat, WriteRecord, WriteState};
 use crate::catalog::snapshot::{Manifest, Snapshot};
@@ -85,7 +86,15 @@ impl Committer {
                 self.catalog.transact(&Transaction::default().expect(key, write.stamp).put(key, &record)).await?;
             }
         }
-        Ok(())
+        self.catalog.backend.erase_old_values().await
+    }
+
+    /// See [`crate::Cluster::forget_writes`].
+    pub async fn forget_writes(&self, writes: &[InterruptedWrite]) -> Result<()> {
+        for write in writes {
+            self.catalog.transact(&Transaction::default().set(&write.key, None)).await?;
+        }
+        self.catalog.refresh().await.map(drop)
     }
 
     /// Oldest first. A write counts as running until every node knows its result.

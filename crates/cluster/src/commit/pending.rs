@@ -5,8 +5,10 @@
 
 use std::collections::BTreeSet;
 
+use bytes::Bytes;
+
 use crate::catalog::record;
-use crate::catalog::view::State;
+use crate::catalog::view::{KnownWrite, State};
 
 /// What writes that have begun may yet change.
 #[derive(Debug, Default, PartialEq)]
@@ -27,5 +29,26 @@ impl Pending {
             pending.values.extend(key.strip_prefix(record::VALUES).map(str::to_owned));
         }
         pending
+    }
+}
+
+/// A write that its coordinator has left behind, as by dying.
+pub struct InterruptedWrite {
+    pub(super) key: String,
+    /// The name that it wrote to.
+    pub name: String,
+    /// What it was begun with.
+    pub note: Bytes,
+}
+
+impl InterruptedWrite {
+    pub(crate) fn among(state: &State) -> Vec<InterruptedWrite> {
+        let interrupted = state.writes.iter().filter(|(_, write)| write.record.was_interrupted());
+        let of = |(key, KnownWrite { record, .. }): (&String, &KnownWrite)| InterruptedWrite {
+            key: key.clone(),
+            name: record.name.clone(),
+            note: record.note.clone(),
+        };
+        interrupted.map(of).collect()
     }
 }

@@ -77,6 +77,13 @@ impl Write {
         self.tidy(&Transaction::default().set(&self.key, None)).await;
     }
 
+    /// The same, but tells whether it is sure to be gone, and never to have been listed as interrupted.
+    pub async fn discard_unseen(self) -> bool {
+        let is_running =
+            matches!(timeout(TIDY_FOR, self.committer.catalog.refresh()).await, Ok(Ok(_))) && !self.is_lost();
+        self.tidy(&Transaction::default().set(&self.key, None)).await && is_running
+    }
+
     /// Changes some names, all at once. `decide` sees the names as they are now, and is called again if another write
     /// to one of those that it changes comes between.
     pub async fn commit<Deciding: Future<Output = Result<Decision>> + Send>(
@@ -248,10 +255,13 @@ impl Write {
         record.ok_or_else(forgotten)
     }
 
-    async fn tidy(&self, transaction: &Transaction) {
-        if !matches!(timeout(TIDY_FOR, self.committer.catalog.transact(transaction)).await, Ok(Ok(_))) {
+    /// Tells whether the catalog has answered.
+    async fn tidy(&self, transaction: &Transaction) -> bool {
+        let is_answered = matches!(timeout(TIDY_FOR, self.committer.catalog.transact(transaction)).await, Ok(Ok(_)));
+        if !is_answered {
             tracing::warn!(name = self.record.name, "the record of a write is left to the controller");
         }
+        is_answered
     }
 }
 

@@ -110,6 +110,7 @@ async fn an_unreadable_entry_spoils_no_listing_and_can_be_dropped() {
     assert_eq!(client.run("SELECT name FROM whatif.unreadable").await, "strange");
     assert_eq!(client.code("SELECT * FROM strange").await, "XX001");
     assert_eq!(node.client_as("ada", session::Role::Analyst).code("DROP CAPTURE strange").await, "XX001");
-    client.run("DROP TABLE strange").await;
+    assert_eq!(client.code("PURGE TABLE sound").await, "WI004");
+    client.run("DROP TABLE strange; PURGE TABLE sound").await;
     assert_eq!(client.run("SELECT count(*) FROM whatif.unreadable").await, "0");
 }

@@ -233,6 +233,20 @@ async fn neither_a_bound_nor_a_failure_keeps_a_value_that_was_erased() {
 }
 
 #[tokio::test]
+async fn a_purge_leaves_no_failure_of_version_0_2_in_the_free_pages_of_a_lone_catalog() {
+    let node = Node::start().await;
+    let mut client = node.client();
+    client.run("CREATE TABLE t AS SELECT 1 AS a").await;
+    for _ in 0..30 {
+        let write = node.engine.cluster().begin("old", Default::default()).await.unwrap();
+        write.fail(&format!("bad value: {}", "Jane Roe ".repeat(100))).await;
+    }
+    client.run("PURGE TABLE t").await;
+    assert!(!node.has_on_disk("Jane Roe"));
+    assert_eq!(client.run("INSERT INTO t VALUES (2); PURGE TABLE t; SELECT sum(a) FROM t").await, "3");
+}
+
+#[tokio::test]
 async fn each_statement_is_counted_once_however_it_is_asked() {
     let node = Node::start().await;
     let mut client = node.client();

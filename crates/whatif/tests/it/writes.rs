@@ -135,3 +135,25 @@ fn pg_catalog_takes_part_in_transactions() {
         assert_eq!(failure.map(|failure| failure.code).as_deref(), code, "{read}, then {change}");
     }
 }
+
+#[test]
+fn a_purge_whose_node_dies_is_pending_until_it_is_finished_or_known_to_have_no_effect() {
+    let mut service = Service::start(WHATIF, 1).unwrap();
+    let set_up = "CREATE TABLE t AS SELECT a FROM generate_series(1, 3) AS numbers (a);
+        CREATE CAPTURE c AS SELECT max(a) FROM t; DELETE FROM t WHERE a = 3";
+    let mut client = service.connect(0).unwrap();
+    client.execute(set_up).unwrap();
+    // What this leaves unpurged is not for a purge without effect to refresh.
+    assert_eq!(client.run("SET capture_budget = 1; PURGE TABLE t").unwrap().unwrap_err().code, "WI004");
+    for (step, greatest) in [("manifest", "3"), ("swapped", "2")] {
+        service.restart_with(0, &[("FAILPOINTS", &format!("commit::{step}=return"))]).unwrap();
+        assert!(service.connect(0).unwrap().run("PURGE TABLE t").is_err(), "the node did not crash at {step}");
+        service.restart(0).unwrap();
+        let (mut client, began) = (service.connect(0).unwrap(), Instant::now());
+        while !client.execute("SELECT * FROM whatif.pending").unwrap().rows.is_empty() {
+            assert!(began.elapsed() < GIVE_UP_AFTER, "it stays pending\n{}", service.log_tail());
+            thread::sleep(POLL);
+        }
+        assert_eq!(client.execute("SELECT * FROM c").unwrap().scalar(), Some(greatest), "after a crash at {step}");
+    }
+}

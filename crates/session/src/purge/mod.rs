@@ -4,28 +4,24 @@
 //! captures' own terms. One commit sees to the first two, and bars any capture that is being made from an older version.
 //! Then each capture of the table is refreshed.
 //!
-//! If the commit's outcome is unknown, the client is told so, and the node stays behind to refresh the captures should
-//! it take effect. They are pending from before the commit, so that the purge is not seen as settled while it is half done.
+//! The captures are pending from before the commit until the end, so that the purge is not seen as settled while it is half
+//! done. If the commit's outcome is unknown, or the node dies, it is finished without its client (`unattended`).
+
+mod unattended;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use algebra::Distribution;
 use capture::build;
-use cluster::Write;
 use exact::{Code, Error, Expr, Function, Result, Value};
-use futures::future::{join_all, try_join_all};
 use language::{Name, is_temporary};
 use load::Loader;
-use statement::{Call, Canceller, Interrupt, Scope};
-use tables::{CONFLICT, Entry, Kind, PinnedTable, Transaction, from_cluster};
-use tokio::time::sleep;
+use statement::{Call, Scope};
+use tables::{CONFLICT, Entry, Kind, PinnedTable, Transaction, from_cluster, is_pin};
 
+use self::unattended::Announcement;
+pub(crate) use self::unattended::{keep_taking_over, orphaned_captures};
 use crate::outcome::Outcome;
-
-const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(500);
-/// For each capture of a purge whose client has left.
-const REFRESH_TRIES_MAX: u32 = 20;
 
 pub(crate) async fn purge(call: &Call, loader: &Loader, scope: &Scope, names: &[Name]) -> Result<Outcome> {
     let mut purged = vec![];
@@ -36,27 +32,31 @@ pub(crate) async fn purge(call: &Call, loader: &Loader, scope: &Scope, names: &[
         purged.extend(PinnedTable::of(&next));
         call.transaction.put(next, vec![]);
     }
-    let captures = captures_from_before(&call.transaction, &purged).await?;
-    let announce = |name| tables::begin(&call.dataflow.cluster, Kind::Table, name, &call.user.name);
-    let announced = try_join_all(captures.iter().map(String::as_str).map(announce)).await?;
-    let committed = commit(call, loader, &purged).await;
-    if let Err(error) = &committed
-        && error.code == Code::OUTCOME_UNKNOWN
-    {
-        let call = Call { notices: Arc::new(drop), ..afresh(call) };
-        scheduler::spawn_detached(finish_unattended(call, purged, announced));
-        return Err(in_doubt(error));
+    let announcement = Announcement::make(call, &purged, 0).await?;
+    let outcome = match commit(call, loader, &purged).await {
+        Ok(()) => refresh_captures(call, &purged).await,
+        Err(error) if error.code == Code::OUTCOME_UNKNOWN => {
+            announcement.finish_unattended(call, purged);
+            return Err(in_doubt(&error));
+        }
+        Err(error) => Err(error),
+    };
+    let is_withdrawn = announcement.withdraw().await;
+    match outcome {
+        Err(error) if error.code == Code::PURGED_IN_PART && !is_withdrawn => Err(may_be_taken_over(error)),
+        outcome => outcome.map(|()| Outcome::Done("PURGE TABLE".into())),
     }
-    join_all(announced.into_iter().map(Write::discard)).await;
-    committed?;
+}
+
+/// The second half, while the client waits.
+async fn refresh_captures(call: &Call, purged: &[PinnedTable]) -> Result<()> {
     call.interrupt.reword_stops(|reason| not_refreshed("each capture", reason));
     call.interrupt.return_from_commit();
-
-    let captures = begin_second_half(call, &purged).await.map_err(|error| not_refreshed("each capture", error))?;
+    let captures = begin_second_half(call, purged).await.map_err(|error| not_refreshed("each capture", error))?;
     let mut first_failure = None;
     for name in &captures {
         call.notice(format!("refreshing capture \"{name}\""));
-        let refreshed = refresh(call, name, &purged).await;
+        let refreshed = refresh(call, name, purged).await;
         call.interrupt.return_from_commit();
         call.transaction.note_named(name);
         match refreshed {
@@ -65,11 +65,24 @@ pub(crate) async fn purge(call: &Call, loader: &Loader, scope: &Scope, names: &[
             Ok(()) => {}
         }
     }
-    if names.iter().any(|name| is_temporary(&name.text)) && call.transaction.temporary.has_unused_files() {
+    if purged.iter().any(|next| is_temporary(&next.name)) && call.transaction.temporary.has_unused_files() {
         let error = Error::new(Code::PURGED_IN_PART, "this session's temporary files may still hold deleted rows");
         first_failure.get_or_insert(error.with_hint("DISCARD TEMP removes them, with all of its temporary tables."));
     }
-    first_failure.map_or(Ok(Outcome::Done("PURGE TABLE".into())), Err)
+    first_failure.map_or(Ok(()), Err)?;
+    check_all_is_readable(call).await
+}
+
+/// What cannot be read may be a capture of the table. And while a manifest is lost, no file is known to be garbage.
+async fn check_all_is_readable(call: &Call) -> Result<()> {
+    let unreadable = tables::unreadable(&call.dataflow.cluster).await;
+    let unreadable = unreadable.map_err(|error| not_refreshed("each capture", error))?;
+    let Some((name, _)) = unreadable.iter().find(|(name, _)| !is_pin(name)).or(unreadable.first()) else {
+        return Ok(());
+    };
+    let message = format!("deleted rows may stay on the disks while \"{name}\" cannot be read");
+    Err(Error::new(Code::PURGED_IN_PART, message)
+        .with_hint("Restore or drop what whatif.unreadable lists, and purge again."))
 }
 
 async fn commit(call: &Call, loader: &Loader, purged: &[PinnedTable]) -> Result<()> {
@@ -97,56 +110,6 @@ async fn captures_from_before(transaction: &Transaction, purged: &[PinnedTable])
 fn is_from_before(capture: &Entry, purged: &[PinnedTable]) -> bool {
     let mut pinned = capture.origin().into_iter().flat_map(|origin| &origin.tables);
     pinned.any(|pinned| purged.iter().any(|next| pinned.id == next.id && pinned.number < next.number))
-}
-
-/// Does the second half of a purge whose commit is in doubt, if the first takes effect. A capture that cannot be refreshed
-/// stays `unpurged`.
-async fn finish_unattended(mut call: Call, purged: Vec<PinnedTable>, announced: Vec<Write>) {
-    let unattended = || Interrupt::new(&Canceller::default(), None);
-    call.interrupt = unattended();
-    let captures = loop {
-        if is_settled(&call, &purged).await == Ok(true)
-            && let Ok(captures) = begin_second_half(&call, &purged).await
-        {
-            break captures;
-        }
-        sleep(LOOK_AGAIN_AFTER).await;
-    };
-    for name in &captures {
-        for _ in 0..REFRESH_TRIES_MAX {
-            call.interrupt = unattended();
-            let refreshed = call.interrupt.guard(Box::pin(refresh_if_unpurged(&call, name, &purged))).await;
-            if !refreshed.is_err_and(|error| [Code::UNREACHABLE, Code::OUTCOME_UNKNOWN, CONFLICT].contains(&error.code))
-            {
-                break;
-            }
-            sleep(LOOK_AGAIN_AFTER).await;
-            while !call.dataflow.cluster.can_change_names() {
-                sleep(LOOK_AGAIN_AFTER).await;
-            }
-        }
-    }
-    join_all(announced.into_iter().map(Write::discard)).await;
-}
-
-/// Whether the commit has been made, or never will be. Other writes may keep a table pending, but they move it on too.
-async fn is_settled(call: &Call, purged: &[PinnedTable]) -> Result<bool> {
-    let pending = call.dataflow.cluster.pending().await.map_err(from_cluster)?;
-    let now = afresh(call).transaction;
-    for next in purged.iter().filter(|next| pending.names.contains(&next.name)) {
-        let version = now.find(&next.name).await?.and_then(|found| PinnedTable::of(&found.entry));
-        if version.is_some_and(|version| version.id == next.id && version.number < next.number) {
-            return Ok(false);
-        }
-    }
-    Ok(true)
-}
-
-async fn refresh_if_unpurged(call: &Call, name: &str, purged: &[PinnedTable]) -> Result<()> {
-    let now = afresh(call).transaction;
-    let found = now.find(name).await?;
-    let Some(origin) = found.as_ref().and_then(|found| found.entry.origin()) else { return Ok(()) };
-    if now.is_unpurged(origin).await? { refresh(call, name, purged).await } else { Ok(()) }
 }
 
 /// The same call in a transaction of its own, which has no snapshot yet.
@@ -190,8 +153,13 @@ async fn refresh(call: &Call, capture: &str, purged: &[PinnedTable]) -> Result<(
 fn in_doubt(error: &Error) -> Error {
     Error::new(error.code, format!("the purge is unfinished, and has refreshed no capture yet: {}", error.message))
         .with_hint(
-            "Purge again. If this purge takes effect, this node refreshes the captures, unless it is stopped first.",
+            "Purge again. If this purge takes effect, its captures are refreshed, and are in whatif.pending until then.",
         )
+}
+
+fn may_be_taken_over(error: Error) -> Error {
+    let doubt = format!("it is unknown ({}) whether another node will refresh", Code::OUTCOME_UNKNOWN.as_str());
+    Error { message: format!("{}; {doubt} what whatif.pending lists", error.message), ..error }
 }
 
 fn not_refreshed(what: &str, error: Error) -> Error {

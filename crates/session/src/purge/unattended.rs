@@ -1,0 +1,201 @@
+//! Finishing a purge whose client has been told that its outcome is unknown, or whose node has died.
+//!
+//! Before its commit, a purge *announces* the captures that it is to refresh: it begins a write to each, which is never
+//! committed, and whose note describes the purge. It withdraws those writes when it ends, whether it has succeeded, failed or
+//! been cancelled. If its node dies instead, they stay in the catalog as interrupted, and the controller's node takes over.
+//!
+//! A capture is refreshed here only if the commit was made and it is still `unpurged`, so it does no harm to finish a purge
+//! twice, or one that was never committed.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cluster::{InterruptedWrite, Write};
+use exact::{Code, Result};
+use futures::future::{join_all, try_join_all};
+use language::is_temporary;
+use statement::{Call, Canceller, Interrupt, Role, Settings, User};
+use tables::{CONFLICT, Kind, Note, PinnedTable, Purge, decode, encode, from_cluster};
+use tokio::time::sleep;
+
+use super::{afresh, begin_second_half, captures_from_before, refresh};
+use crate::engine::Engine;
+
+const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(500);
+/// For each capture.
+const REFRESH_TRIES_MAX: u32 = 20;
+/// A refresh that brings its node down must not go round the cluster for ever.
+const TAKEOVERS_MAX: u32 = 8;
+
+/// The writes that announce a purge. Dropping it withdraws them.
+pub(super) struct Announcement(Vec<Write>);
+
+impl Announcement {
+    pub async fn make(call: &Call, purged: &[PinnedTable], takeovers: u32) -> Result<Announcement> {
+        let mut names = captures_from_before(&call.transaction, purged).await?;
+        // A capture may yet come before the commit, so even a purge without any leaves its note, under no name.
+        if names.is_empty() && purged.iter().any(|next| !is_temporary(&next.name)) {
+            names.push(String::new());
+        }
+        let defaults = Settings::default();
+        let changed = call.settings.all().filter(|(name, value)| defaults.get(name) != Ok(value));
+        let settings = changed.map(|(name, value)| (name.to_owned(), value.to_owned())).collect();
+        let purge = Some(Purge { tables: purged.to_vec(), settings, takeovers });
+        let note = encode(&Note { kind: Kind::Table, owner: call.user.name.clone(), purge });
+        let writes = names.iter().map(|name| call.dataflow.cluster.begin(name, note.clone()));
+        try_join_all(writes).await.map(Announcement).map_err(from_cluster)
+    }
+
+    /// Tells whether it is sure that no node takes the purge over.
+    pub async fn withdraw(mut self) -> bool {
+        !join_all(std::mem::take(&mut self.0).into_iter().map(Write::discard_unseen)).await.contains(&false)
+    }
+
+    /// Returns at once. From now on the writes outlast a node that stops, since no client would learn of that.
+    pub fn finish_unattended(mut self, call: &Call, purged: Vec<PinnedTable>) {
+        let writes = std::mem::take(&mut self.0);
+        let call = Call { notices: Arc::new(drop), ..afresh(call) };
+        scheduler::spawn_detached(async move {
+            finish(call, &purged).await;
+            discard(writes).await;
+        });
+    }
+}
+
+impl Drop for Announcement {
+    fn drop(&mut self) {
+        if let Ok(runtime) = tokio::runtime::Handle::try_current() {
+            runtime.spawn(discard(std::mem::take(&mut self.0)));
+        }
+    }
+}
+
+async fn discard(writes: Vec<Write>) {
+    join_all(writes.into_iter().map(Write::discard)).await;
+}
+
+/// A purge that its node has left behind.
+struct Orphan {
+    user: String,
+    purge: Purge,
+    writes: Vec<InterruptedWrite>,
+}
+
+fn orphans(interrupted: Vec<InterruptedWrite>) -> impl Iterator<Item = Orphan> {
+    let mut by_note = BTreeMap::<Bytes, Vec<InterruptedWrite>>::new();
+    for write in interrupted {
+        by_note.entry(write.note.clone()).or_default().push(write);
+    }
+    by_note.into_iter().filter_map(|(note, writes)| {
+        let note: Note = decode(&note).ok()?;
+        Some(Orphan { user: note.owner, purge: note.purge?, writes })
+    })
+}
+
+/// The captures of the purges that wait for a node to take them over.
+pub(crate) fn orphaned_captures(interrupted: Vec<InterruptedWrite>) -> impl Iterator<Item = String> {
+    orphans(interrupted).flat_map(|orphan| orphan.writes).map(|write| write.name).filter(|name| !name.is_empty())
+}
+
+/// Takes over the purges that nodes leave behind, whenever this node is the controller.
+pub(crate) async fn keep_taking_over(engine: Engine) {
+    let cluster = engine.cluster();
+    let watching = async {
+        loop {
+            sleep(LOOK_AGAIN_AFTER).await;
+            if !cluster.is_controller() || orphans(cluster.interrupted_writes()).next().is_none() {
+                continue;
+            }
+            // Another node may have been controller since this one last looked.
+            let Ok((_, interrupted)) = cluster.pending_and_interrupted().await else { continue };
+            for orphan in orphans(interrupted) {
+                if let Err(error) = take_over(&engine, orphan).await {
+                    tracing::warn!(%error, "a purge that was interrupted could not be taken over yet");
+                }
+            }
+        }
+    };
+    tokio::select! {
+        () = watching => {}
+        () = cluster.closed() => {}
+    }
+}
+
+/// The commit has checked the user's rights, and what it has begun is finished whatever has become of them.
+async fn take_over(engine: &Engine, Orphan { user, purge, writes }: Orphan) -> Result<()> {
+    let forget = async || engine.cluster().forget_writes(&writes).await.map_err(from_cluster);
+    if purge.takeovers >= TAKEOVERS_MAX {
+        tracing::error!(user, "a purge keeps being interrupted, so its captures stay unpurged");
+        return forget().await;
+    }
+    let mut session = engine.session(User { name: user, role: Role::Administrator });
+    for (name, value) in &purge.settings {
+        // Some are for a transaction only, and another version may know others.
+        _ = session.configure(name, value);
+    }
+    let call = session.silent_call();
+    let announcement = Announcement::make(&call, &purge.tables, purge.takeovers + 1).await?;
+    // Even if this fails, the old writes may be gone.
+    let forgotten = forget().await;
+    announcement.finish_unattended(&call, purge.tables);
+    forgotten
+}
+
+/// Does the second half of a purge once its commit is settled. A capture that cannot be refreshed stays `unpurged`.
+async fn finish(mut call: Call, purged: &[PinnedTable]) {
+    let unattended = || Interrupt::new(&Canceller::default(), None);
+    call.interrupt = unattended();
+    let captures = loop {
+        if is_settled(&call, purged).await == Ok(true)
+            && let Ok(made) = made_of(&call, purged).await
+            && let Ok(captures) = begin_second_half(&call, &made).await
+        {
+            break captures;
+        }
+        sleep(LOOK_AGAIN_AFTER).await;
+    };
+    for name in &captures {
+        for _ in 0..REFRESH_TRIES_MAX {
+            call.interrupt = unattended();
+            let refreshed = call.interrupt.guard(Box::pin(refresh_if_unpurged(&call, name, purged))).await;
+            if !refreshed.is_err_and(|error| [Code::UNREACHABLE, Code::OUTCOME_UNKNOWN, CONFLICT].contains(&error.code))
+            {
+                break;
+            }
+            sleep(LOOK_AGAIN_AFTER).await;
+            while !call.dataflow.cluster.can_change_names() {
+                sleep(LOOK_AGAIN_AFTER).await;
+            }
+        }
+    }
+}
+
+/// Whether the commit has been made, or never will be. Other writes may keep a table pending, but they move it on too.
+async fn is_settled(call: &Call, purged: &[PinnedTable]) -> Result<bool> {
+    let pending = call.dataflow.cluster.pending().await.map_err(from_cluster)?;
+    let now = afresh(call).transaction;
+    for next in purged.iter().filter(|next| pending.names.contains(&next.name)) {
+        let version = now.find(&next.name).await?.and_then(|found| PinnedTable::of(&found.entry));
+        if version.is_some_and(|version| version.id == next.id && version.number < next.number) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+/// Those of the versions that were made, by this purge or by a later one.
+async fn made_of(call: &Call, purged: &[PinnedTable]) -> Result<Vec<PinnedTable>> {
+    let entries = afresh(call).transaction.entries().await?;
+    let versions = || entries.iter().filter_map(|entry| entry.version());
+    let is_made = |next: &&PinnedTable| versions().any(|now| now.table == next.id && now.purged_in >= next.number);
+    Ok(purged.iter().filter(is_made).cloned().collect())
+}
+
+async fn refresh_if_unpurged(call: &Call, name: &str, purged: &[PinnedTable]) -> Result<()> {
+    let now = afresh(call).transaction;
+    let found = now.find(name).await?;
+    let Some(origin) = found.as_ref().and_then(|found| found.entry.origin()) else { return Ok(()) };
+    if now.is_unpurged(origin).await? { refresh(call, name, purged).await } else { Ok(()) }
+}
