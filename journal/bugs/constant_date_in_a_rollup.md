@@ -1,14 +1,14 @@
-# Under ROLLUP, an expression over a key that is a constant date differs in the totals
+# Under ROLLUP, an expression over a key that is a constant date differed in the totals
 
-State: open
+State: mended
 Class: wrong
 
-**How it showed.** `SELECT DATE '2026-01-01' + 1 IS NULL … GROUP BY ROLLUP (DATE '2026-01-01' + 1)` is true in the total, and false in PostgreSQL. With `current_date` alone as the key it is the reverse.
+**How it showed.** `SELECT DATE '2026-01-01' + 1 IS NULL … GROUP BY ROLLUP (DATE '2026-01-01' + 1)` was true in the total, and false in PostgreSQL. With `current_date` alone as the key it was the reverse.
 
-**Cause.** PostgreSQL sets a key to NULL inside an expression unless it has made a constant of it, which it does for immutable functions only. We do not record which those are, and `now()` is bound as a literal.
+**Cause.** PostgreSQL sets a key to NULL inside an expression unless it has made a constant of it, which it does for immutable functions only. We took all that has to do with time for stable, and bound `now()` as a literal.
 
-**Fix.** None yet. Taking all that reads no column for a constant was tried, and broke `to_char(now(), …)`.
+**Fix.** `bind/stable.rs` lists the calls that are stable. Beside grouping sets, `now()` and the stable casts of literals stay calls until the keys have been found.
 
-**Test.** `bugs/open/wrong/constant_date_in_a_rollup.py`.
+**Test.** `dialect/groupings.sql`.
 
 **Cost.** None.

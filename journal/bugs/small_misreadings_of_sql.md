@@ -7,7 +7,7 @@ Class: wrong
 
 **Cause.** The general parser, and a regular expression's engine that drops a group which cannot match.
 
-**Fix.** Each is read as PostgreSQL reads it. `N'…'` with trailing spaces and the repeated group are refused, as `character` and other repeated groups are. A name that is too long gets the code of a limit.
+**Fix.** Each is read as PostgreSQL reads it. `N'…'` with trailing spaces and the repeated group are refused, as `character` and other repeated groups are. A name that is too long is [truncated](long_names_are_not_truncated.md).
 
 **Test.** `dialect/scalars.sql`, `orders.sql` and `relations.sql`, and `golden/texts_that_are_easily_misread.slt`.
 

@@ -114,7 +114,7 @@ impl Expr {
             PadLeft | PadRight => !matches!(literal(1), Some(Value::Int(..0x1_0000))),
             Varchar { cut, .. } => !cut,
             NotNull(_) | Presumed(_) | OnlyRow | WidthBucket | DateBin | MakeDate | Repeat | Chr => true,
-            ToDate | ToTimestamp | TimeZone => true,
+            ToDate | ToTimestamp | TimeZone | Unpadded => true,
             _ if function.takes_regex() => !matches!(crate::signature::read_pattern(function, args), Some(Ok(()))),
             _ => function.is_transcendental(),
         }

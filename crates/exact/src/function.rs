@@ -145,6 +145,8 @@ pub enum Function {
     Hash,
     /// A text that sorts as the argument does, and equal values by their spelling, with which it ends after a `|`.
     Spelled,
+    /// A text that meets a `character`. One that ends in a space is refused, since it is not known whether that counts.
+    Unpadded,
 }
 
 /// The functions that SQL calls by name. The first name of each is the one that we print.
@@ -277,6 +279,7 @@ impl Function {
             Function::Presumed(_) => "presumed",
             Function::Hash => "hash",
             Function::Spelled => "spelled",
+            Function::Unpadded => "unpadded",
             Function::Varchar { .. } => "varchar",
             Function::OnlyRow => "only_row",
             Function::Root => "root",

@@ -24,7 +24,7 @@ impl Function {
             StartsWith => (&[Text, Text], 2, Bool),
             Length | OctetLength | Ascii => (&[Text], 1, Int4),
             Position => (&[Text, Text], 2, Int4),
-            Lower | Upper | InitCap | Reverse | Md5 | Varchar { .. } => (&[Text], 1, Text),
+            Lower | Upper | InitCap | Reverse | Md5 | Varchar { .. } | Unpadded => (&[Text], 1, Text),
             Substring => (&[Text, Int4, Int4], 2, Text),
             Left | Right | Repeat => (&[Text, Int4], 2, Text),
             Trim | TrimLeft | TrimRight => (&[Text, Text], 1, Text),
@@ -257,6 +257,7 @@ fn resolve(function: &Function, args: &[Expr]) -> Result<(Vec<Type>, Type)> {
         (TimeZone, [Text, Date | Timestamptz]) => (vec![Text, Timestamptz], Timestamp),
         (TimeZone, [Interval, _]) => return Err(Error::unsupported("an interval as a time zone")),
         (ToTimestamp, [ty]) if is_real(ty) => (vec![Type::Float8], Timestamptz),
+        (DateTrunc, [Text, _, Text]) => return Err(Error::unsupported("date_trunc with a time zone")),
         (ToChar, [ty, Text]) if ty.is_moment() => {
             args[1].literal_text().map(|pattern| to_char::format(0, pattern)).transpose()?;
             (vec![timestamp(*ty), Text], Text)

@@ -92,10 +92,15 @@ pub struct Rewritten {
 impl Rewritten {
     /// The mentions must be in the order written.
     pub fn new(original: &str, replacements: Vec<(Mention, String)>) -> Rewritten {
+        Rewritten::of_spans(original, replacements.into_iter().map(|(mention, text)| (mention.span, text)).collect())
+    }
+
+    /// The same for any parts of a text, by their positions.
+    pub(crate) fn of_spans(original: &str, replacements: Vec<(Range<u32>, String)>) -> Rewritten {
         let mut rewritten = Rewritten { text: String::new(), replaced: vec![] };
         let mut rest = original.chars();
         let mut position = 1;
-        for (Mention { span, .. }, replacement) in replacements {
+        for (span, replacement) in replacements {
             rewritten.text.extend(rest.by_ref().take((span.start - position) as usize));
             rest.by_ref().take(span.len()).for_each(drop);
             // A quoted name needs no space around it, and its replacement may.

@@ -19,6 +19,8 @@ pub struct Statement {
     pub position: u32,
     /// The highest `$n` in it.
     pub placeholders: usize,
+    /// False if it is sure to have no [long names](crate::long_names) that are yet to be truncated.
+    pub may_have_long_names: bool,
     pub command: Command,
 }
 
@@ -303,6 +305,7 @@ impl Statement {
             comments: Default::default(),
             position: self.position + skipped,
             placeholders: self.placeholders,
+            may_have_long_names: self.may_have_long_names,
             command,
         }))
     }

@@ -18,6 +18,8 @@ pub struct TableColumn {
     pub ty: Type,
     /// The `n` of `varchar(n)`.
     pub max_chars: Option<u32>,
+    /// Whether it is a `varchar` or a `text`, if that is known. It is not of a query's result, nor of an old table.
+    pub is_varchar: Option<bool>,
     pub not_null: bool,
     pub default: Value,
     /// A number that is the default, with the digits that it was written with. Another type rounds it anew.
@@ -79,6 +81,7 @@ impl TableColumn {
             name,
             ty,
             max_chars: None,
+            is_varchar: None,
             not_null: false,
             default: Value::Null,
             unrounded_default: None,

@@ -13,6 +13,7 @@ use tokio_util::either::Either;
 use tokio_util::io::{ReaderStream, StreamReader};
 
 use crate::target::Target;
+use crate::target::may_mean;
 
 /// What Hive, Spark and Arrow call the folder of the rows whose value is NULL.
 const NULL_FOLDER: &str = "__HIVE_DEFAULT_PARTITION__";
@@ -69,9 +70,7 @@ pub(crate) fn with_folder_values<'a>(
         let name = percent_decode_str(name).decode_utf8_lossy();
         let columns = &mut target.table.columns;
         let exact = columns.iter().position(|column| column.name == name);
-        let Some(position) =
-            exact.or_else(|| columns.iter().position(|column| column.name.eq_ignore_ascii_case(&name)))
-        else {
+        let Some(position) = exact.or_else(|| columns.iter().position(|column| may_mean(&name, &column.name))) else {
             continue;
         };
         let column = &mut columns[position];

@@ -62,7 +62,7 @@ impl Target {
             let is_spelled_alike = names.contains(&column.name.as_str());
             let is_match = |name: &&str| match is_spelled_alike {
                 true => *name == column.name,
-                false => name.eq_ignore_ascii_case(&column.name) && self.given().all(|other| other.name != *name),
+                false => may_mean(name, &column.name) && self.given().all(|other| other.name != *name),
             };
             names.iter().positions(is_match).exactly_one().ok()
         };
@@ -98,4 +98,9 @@ fn blame<T>(rows: usize, attempt: impl Fn(usize) -> Result<T>) -> Result<T, (Err
         }
         (error, good)
     })
+}
+
+/// Whether what another program calls `foreign` may be this column, whose name was truncated if it was too long.
+pub(crate) fn may_mean(foreign: &str, column: &str) -> bool {
+    [foreign, language::truncated(foreign)].iter().any(|name| name.eq_ignore_ascii_case(column))
 }

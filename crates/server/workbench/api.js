@@ -72,5 +72,7 @@ export const quoteRelation = (name) => name.split(".").map(quote).join(".");
 
 export const isNumber = (type) => /^(numeric|smallint|integer|bigint)/.test(type);
 
+export const isFloat = (type) => /^(real|double precision)/.test(type);
+
 export const literal = (text, type) =>
   isNumber(type) && /^-?\d+(\.\d+)?$/.test(text) ? text : `'${String(text).replaceAll("'", "''")}'`;

@@ -1,11 +1,11 @@
 // Pairs a scenario's rows with the baseline's.
-import { isNumber, literal, quote } from "./api.js";
-import { canonical, sign, subtract, sum } from "./decimal.js";
+import { isFloat, isNumber, literal, quote } from "./api.js";
+import { canonical, sign, subtract, sum, withoutExponent } from "./decimal.js";
 
 /** The columns that name a row: all that are no numbers, and then as many numbers as it takes to tell rows apart. */
 function findKeys(columns, ...results) {
   const positions = columns.map((_, position) => position);
-  const keys = positions.filter((position) => !isNumber(columns[position].type));
+  const keys = positions.filter((position) => ![isNumber, isFloat].some((is) => is(columns[position].type)));
   const numbers = positions.filter((position) => !keys.includes(position));
   const isUnique = ({ rows }) => new Set(rows.map((row) => nameOf(columns, row, keys))).size === rows.length;
   while (numbers.length && !results.every(isUnique)) keys.push(numbers.shift());
@@ -17,15 +17,19 @@ const keyOf = (columns, row, key) => (isNumber(columns[key].type) ? canonical(ro
 
 const nameOf = (columns, row, keys) => JSON.stringify(keys.map((key) => keyOf(columns, row, key)));
 
-/** Null if the two cannot be compared: their columns differ, or none is left to measure by. */
+/** Null if the two cannot be compared: their columns differ, none is left to measure by, or a measure is not finite. */
 export function compare(baseline, scenario) {
   const { columns } = baseline;
   if (JSON.stringify(columns) !== JSON.stringify(scenario.columns)) return null;
   const { keys, measures } = findKeys(columns, baseline, scenario);
   if (!measures.length) return null;
+  const floats = measures.filter((measure) => isFloat(columns[measure].type));
+  const isFinite = (row) => floats.every((measure) => Number.isFinite(Number(row[measure])));
+  if (![baseline, scenario].every(({ rows }) => rows.every(isFinite))) return null;
+  const plain = (value, position) => (value !== null && floats.includes(position) ? withoutExponent(value) : value);
   const pairs = new Map();
   for (const [side, { rows }] of Object.entries({ before: baseline, after: scenario })) {
-    for (const row of rows) {
+    for (const row of rows.map((written) => written.map(plain))) {
       const name = nameOf(columns, row, keys);
       pairs.set(name, { ...pairs.get(name), row, [side]: row });
     }
@@ -49,7 +53,9 @@ export const order = (type) => (a, b) =>
     ? (a === null) - (b === null)
     : isNumber(type)
       ? sign(subtract(a, b))
-      : collator.compare(a, b);
+      : isFloat(type)
+        ? (a === "NaN") - (b === "NaN") || (Number(a) > Number(b)) - (Number(a) < Number(b))
+        : collator.compare(a, b);
 
 /** `[value, pairs]` for each value of a key, in order. */
 export function groups({ columns }, pairs, key) {

@@ -19,6 +19,14 @@ export function fromDigits(digits, scale) {
   return (digits < 0n ? "-" : "") + text.slice(0, point) + (scale ? `.${text.slice(point)}` : "");
 }
 
+/** A finite float's text, without an exponent. */
+export function withoutExponent(text) {
+  const [mantissa, exponent = 0] = text.split("e");
+  const { digits, scale } = parse(mantissa);
+  const places = scale - Number(exponent);
+  return places < 0 ? fromDigits(digits * 10n ** BigInt(-places), 0) : fromDigits(digits, places);
+}
+
 /** As in SQL's `sum`, a NULL counts for nothing. */
 export function add(a, b, sign = 1n) {
   const scale = Math.max(scaleOf(a ?? "0"), scaleOf(b ?? "0"));

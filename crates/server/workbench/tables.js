@@ -1,5 +1,5 @@
 // Results as tables: plain rows, or a grid of differences in which an empty cell can be asked about.
-import { isNumber } from "./api.js";
+import { isFloat, isNumber } from "./api.js";
 import { equals, groups, labels, order, totals } from "./comparison.js";
 import { grouped, round, sign, signed } from "./decimal.js";
 import { Tabulator, html, useEffect, useRef } from "./vendor/libraries.js";
@@ -39,7 +39,7 @@ const show = (value, type) => (value !== null && isNumber(type) ? grouped(value)
 function column({ name, type }, field, texts) {
   const width = (text) => text.length - (text.match(/[,. ]/g)?.length ?? 0) / 2;
   const characters = texts.reduce((most, text) => Math.max(most, width(text ?? "null")), name.length + 1);
-  const align = isNumber(type) ? "right" : "left";
+  const align = isNumber(type) || isFloat(type) ? "right" : "left";
   return {
     field: String(field),
     title: encodeURIComponent(name),

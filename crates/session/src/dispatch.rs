@@ -153,6 +153,9 @@ pub(crate) fn run<'a>(
             scenario: selected,
         };
         let (resolved, mut names) = resolver.resolve(statement, depth).await?;
+        for name in &resolved.truncated {
+            (call.notices)(format!("identifier \"{name}\" will be truncated to \"{}\"", language::truncated(name)));
+        }
         let repeated = repeated_questions(resolved.statement(), &names);
         describe_inner(resolver, &mut names.scope, repeated, depth).await?;
         run_resolved(call, loader, resolver, &resolved, names, depth).await.map_err(|error| resolved.blame(error))

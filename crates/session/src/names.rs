@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use capture::{ask, scenarios};
 use cluster::Cluster;
 use exact::{Error, Result};
-use language::{Answer, Argument, Command, Name, Qualifier, Statement, WhatIf};
+use language::{Answer, Argument, Command, Name, Qualifier, Statement, WhatIf, truncated};
 use statement::{Authority, Scope};
 use tables::{Kind, Transaction};
 
@@ -64,6 +64,8 @@ impl Names {
         if statement.command.what_if().is_some() || matches!(statement.command, Command::Change(_)) {
             what_if = lookup.add_scenario(&mentioned, what_if).await?;
             if let Some(name) = selected.filter(|_| lookup.reads_capture(&mentioned, &what_if)) {
+                let is_whole = truncated(name) == name || is_scenario(transaction, name).await?;
+                let name = if is_whole { name } else { truncated(name) };
                 what_if = lookup.add_scenario(&mentioned, what_if.after(unplaced(name))).await?;
             }
         }

@@ -1,12 +1,14 @@
 //! A statement as the binder can take it: each name with its schema, views written out, and all names looked up.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 
 use exact::{Code, Error, Result};
 use language::{Command, Mention, Qualifier, Rewritten, Statement, is_temporary};
 use tables::SearchPath;
 use tables::Transaction;
 
+use crate::long_names::not_stored;
 use crate::names::{Names, Resolver};
 use crate::scenario_path::{PathScenario, Use};
 
@@ -14,6 +16,8 @@ use crate::scenario_path::{PathScenario, Use};
 pub(crate) struct Resolved<'a> {
     /// With schemas, as it is to be kept.
     pub qualified: Cow<'a, Statement>,
+    /// The names that were too long.
+    pub truncated: BTreeSet<String>,
     over_tables: Option<Statement>,
     steps: Vec<Rewritten>,
     /// Where it starts in what the client sent.
@@ -31,17 +35,29 @@ impl Resolved<'_> {
         if self.steps.is_empty() {
             return error;
         }
-        self.in_message(self.steps.iter().rev().fold(error, |error, step| step.blame(error)))
+        self.in_original(error)
     }
 
-    fn in_message(&self, error: Error) -> Error {
+    /// An error in the text that the steps so far have made, as one in what the client sent.
+    fn in_original(&self, error: Error) -> Error {
+        let error = self.steps.iter().rev().fold(error, |error, step| step.blame(error));
         Error { position: error.position.map(|position| position + self.position - 1), ..error }
+    }
+
+    fn truncate(&mut self, names: BTreeSet<String>) -> Result<()> {
+        let rewritten = language::with_names_truncated(&self.qualified.text, &names);
+        if rewritten.is_changed() {
+            self.qualified = Cow::Owned(Statement::parse(&rewritten.text).map_err(without_position)?);
+            self.steps.push(rewritten);
+        }
+        self.truncated = names;
+        Ok(())
     }
 
     fn qualify(&mut self, qualifier: Qualifier) -> Result<()> {
         let text = &self.qualified.text;
         let rewritten = Mention::all_in(text).and_then(|mentions| Rewritten::qualified(text, mentions, qualifier));
-        let rewritten = rewritten.map_err(|error| self.in_message(error))?;
+        let rewritten = rewritten.map_err(|error| self.in_original(error))?;
         if rewritten.is_changed() {
             self.qualified = Cow::Owned(Statement::parse(&rewritten.text)?);
             self.steps.push(rewritten);
@@ -98,7 +114,20 @@ impl Resolver<'_> {
         scenario: Option<&PathScenario>,
     ) -> Result<(Resolved<'s>, Names)> {
         let qualified = Cow::Borrowed(statement);
-        let mut resolved = Resolved { qualified, over_tables: None, steps: vec![], position: statement.position };
+        let mut resolved = Resolved {
+            qualified,
+            truncated: BTreeSet::new(),
+            over_tables: None,
+            steps: vec![],
+            position: statement.position,
+        };
+        if statement.may_have_long_names {
+            let mut names = language::long_names(&statement.text);
+            if !names.is_empty() && !reads_nothing_stored(statement) {
+                names = Box::pin(not_stored(self.cluster, names)).await?;
+            }
+            resolved.truncate(names)?;
+        }
         let qualify = |mention: &Mention, used: Use| {
             let ordinary = path.map_or(Ok(None), |path| path.qualify(mention))?;
             scenario.map_or(Ok(ordinary.clone()), |scenario| scenario.qualify(mention, ordinary, used))

@@ -12,7 +12,7 @@ use nix::time::{ClockId, clock_gettime};
 use parking_lot::Mutex;
 use scheduler::{Kept, SessionMemory};
 use statement::{Authority, Call, Canceller, Interrupt, Notices, Quotas, Reruns, Role, Rows, Settings, User};
-use tables::{Aspect, CONFLICT, Kind, Named, Temporary, Transaction};
+use tables::{Aspect, CONFLICT, Named, Temporary, Transaction};
 
 use crate::access::{Writes, may_be_tried_again};
 use crate::dispatch::{describe, run};
@@ -391,16 +391,9 @@ impl Session {
         Ok(())
     }
 
-    /// All schemas, tables, views and committed captures, by name.
+    /// All schemas, tables, views, named scenarios and committed captures, by name.
     pub async fn listing(&self) -> Result<Vec<Listed>> {
-        let entries = self
-            .transaction()
-            .for_listing()
-            .await?
-            .entries()
-            .await?
-            .into_iter()
-            .filter(|entry| entry.kind() != Kind::Scenario);
+        let entries = self.transaction().for_listing().await?.entries().await?.into_iter();
         let listed =
             entries.map(|entry| Listed { kind: entry.kind(), owner: entry.owner.clone(), table: entry.table.clone() });
         Ok(listed.collect())

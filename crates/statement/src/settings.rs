@@ -219,7 +219,14 @@ impl Settings {
 
     /// The schemas in which a user's bare names are looked for. Some may not exist.
     pub fn search_path(&self, user: &str) -> Vec<String> {
-        schemas_in(self.get("search_path").expect("it is known")).map(|schema| schema.replace("$user", user)).collect()
+        // An earlier version may have stored a long name whole.
+        let spellings = |schema| {
+            [schema, language::truncated(schema)]
+                .into_iter()
+                .take(1 + usize::from(language::truncated(schema) != schema))
+        };
+        let schemas = schemas_in(self.get("search_path").expect("it is known")).flat_map(spellings);
+        schemas.map(|schema| schema.replace("$user", user)).collect()
     }
 
     /// The user's name, if it is in the search path only as `"$user"`.

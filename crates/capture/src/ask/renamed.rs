@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use exact::{Code, Error, Result};
-use language::{Declaration, Scenario, Table, WhatIf};
+use language::{Declaration, Scenario, Table, WhatIf, has_bare_word};
 use statement::{Renamed, Scope};
 use tables::{Entry, Found, PinnedTable, Transaction};
 
@@ -70,6 +70,16 @@ pub(crate) async fn check_same_meaning(transaction: &Transaction, found: &Found,
         for (old, new) in captured.columns.iter().map(|column| &column.name).zip(names_now(captured, pinned, &now)) {
             let has_column = |name: &str| now.table.columns.iter().any(|column| column.name == name);
             if *old != new && has_column(old) && has_column(&new) && text.contains(&old.to_lowercase()) {
+                return taken("column", old, &new);
+            }
+            // A bare name may pass between this table and another, and NATURAL joins by names that it does not write.
+            let is_shared = |name: &str| {
+                let others = tables.stored.values().filter(|found| !is_it(&found.entry));
+                let mut columns = others.flat_map(|found| &found.entry.table.columns);
+                columns.any(|column| column.name == name)
+                    && [name, "natural"].iter().any(|word| has_bare_word(&origin.definition, word))
+            };
+            if *old != new && has_column(&new) && (is_shared(old) || is_shared(&new)) {
                 return taken("column", old, &new);
             }
         }

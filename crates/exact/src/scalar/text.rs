@@ -65,6 +65,12 @@ pub(super) fn apply(function: &Function, args: &[Value]) -> Result<Value> {
         }
         (Repeat, [Text(text), Int(count)]) => text.repeat(allowed(*count, text.len())?),
         (Chr, [Int(code)]) => character(*code)?.into(),
+        (Unpadded, [Text(text)]) if text.ends_with(' ') => {
+            let hint =
+                "Leave out the N of N'…', or give the parameter the type text. To ignore the spaces, call rtrim.";
+            return Err(Error::unsupported("a text with trailing spaces beside a character").with_hint(hint));
+        }
+        (Unpadded, [Text(text)]) => text.to_string(),
         (Varchar { chars, cut }, [Text(text)]) => {
             let kept = slice(text, 0, (*chars).into());
             if !cut && text[kept.len()..].bytes().any(|byte| byte != b' ') {

@@ -173,7 +173,7 @@ impl Binder<'_> {
     /// The time at which the transaction began, or the capture was made.
     fn present(&self, ty: Type) -> Result<Expr> {
         let now = self.typing.now.ok_or_else(|| Error::unsupported("the current time in this place"))?;
-        Expr::Literal(Value::Timestamp(now), Type::Timestamptz).cast(ty)
+        Ok(self.held(Expr::Literal(Value::Timestamp(now), Type::Timestamptz).cast(ty)?))
     }
 }
 

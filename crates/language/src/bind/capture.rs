@@ -78,6 +78,7 @@ impl Binder<'_> {
         };
         let scope = line.scope.as_ref().map(|scope| {
             let row = Scope::of_table(&table.name, table);
+            self.declarations.set_text_types(table, |position| table.column(position));
             let scope =
                 self.within(row, Clause::Plain("a class's scope"), |binder| binder.predicate(scope, "WHERE"))?;
             self.typing.simplified(scope)

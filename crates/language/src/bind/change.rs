@@ -98,6 +98,7 @@ impl Binder<'_> {
             Verb::Insert(_) => Scope::default(),
             _ => Scope::of_target(step, Scope::row_of(table)),
         };
+        self.declarations.set_text_types(table, |position| table.column(position));
         self.scopes.mentions.clear();
         self.written_casts = WrittenCasts::default();
         self.typing.start_statement();

@@ -62,6 +62,7 @@ impl Binder<'_> {
         let (outputs, unsteady) = (copy.columns(), unsteady_columns(&copy));
         for (column, original) in outputs.iter().zip(&cte.rows.outputs) {
             self.declarations.set(*column, self.declarations.of(&original.column.into()));
+            self.declarations.set_text_type(*column, self.declarations.text_type(&original.column.into()));
         }
         let mark = self.builder.compute(&mut copy, true.into());
         let copy = copy.keep(outputs.clone());

@@ -13,9 +13,10 @@ use sqlparser::ast;
 
 use super::Binder;
 use super::call::plain_arguments;
+use super::character::TextType;
 use super::naming::{query_position, unparenthesized};
 use super::types::declared;
-use crate::{Name, TableColumn};
+use crate::{Name, Table, TableColumn};
 
 /// A type with a limit.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -47,16 +48,43 @@ pub(super) struct Declarations {
     by_column: BTreeMap<Column, Declared>,
     /// Those that `USING` has merged with one declared otherwise. They keep their limit only behind their table's name.
     pub lifted: BTreeSet<Column>,
+    text_types: BTreeMap<Column, TextType>,
 }
 
 impl Declarations {
     /// A query's output may be the very column that it read, whose name is out of sight from then on.
     pub fn set(&mut self, column: Column, declared: Option<Declared>) {
         self.lifted.remove(&column);
+        self.text_types.remove(&column);
         match declared {
             Some(declared) => self.by_column.insert(column, declared),
             None => self.by_column.remove(&column),
         };
+    }
+
+    /// What can be told of the type of what a name stands for, if that is text.
+    pub fn text_type(&self, value: &Expr) -> TextType {
+        let of_column = |column: &Column| self.text_types.get(column).copied().unwrap_or(TextType::TextOrVarchar);
+        match value {
+            Expr::Column(column) if !self.lifted.contains(column) => of_column(column),
+            // `USING` has merged it with another.
+            _ if value.columns().iter().any(|column| of_column(column).may_be_character()) => TextType::MaybeCharacter,
+            _ => TextType::TextOrVarchar,
+        }
+    }
+
+    /// Notes the type of the values that a column is made of. It comes after [`Declarations::set`].
+    pub fn set_text_type(&mut self, column: Column, ty: TextType) {
+        if column.ty == Type::Text {
+            self.text_types.insert(column, TextType::common(&[ty]));
+        }
+    }
+
+    /// Notes those of a table's row, which is in these columns.
+    pub fn set_text_types(&mut self, table: &Table, row: impl Fn(usize) -> Column) {
+        for (position, own) in table.columns.iter().enumerate() {
+            self.set_text_type(row(position), TextType::of(own, own.max_chars));
+        }
     }
 
     /// That of what a name without a table stands for.

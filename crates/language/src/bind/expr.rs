@@ -6,6 +6,7 @@ use sqlparser::ast::{self, BinaryOperator, UnaryOperator};
 use super::Binder;
 use super::naming::{operands_of, position, unparenthesized};
 use super::scope::Clause;
+use super::stable::is_stable_cast;
 use super::types::declared;
 use super::typing::{Operand, Untyped};
 use crate::build::expr::{boolean_call, is_null, not};
@@ -64,7 +65,9 @@ impl Binder<'_> {
                     Err(Error::unsupported(format_args!("collation \"{other}\"")).with_hint("Text sorts as in C."))
                 }
             },
-            other => self.compound(other).map(Operand::Typed),
+            other => {
+                self.compound(other).and_then(|value| self.unpadded_if_character(other, value)).map(Operand::Typed)
+            }
         };
         self.complexity.expression_depth -= 1;
         operand.map_err(blame(expr))
@@ -75,8 +78,17 @@ impl Binder<'_> {
         function: Function,
         args: impl IntoIterator<Item = &'e ast::Expr>,
     ) -> Result<Expr> {
-        let operands = args.into_iter().map(|arg| self.operand(arg)).collect::<Result<_>>()?;
-        self.typing.apply(function, operands)
+        let operands = args.into_iter().map(|arg| self.operand(arg)).collect::<Result<Vec<_>>>()?;
+        let types: Vec<_> = operands.iter().map(Operand::ty).collect();
+        let mut call = self.typing.apply(function, operands)?;
+        if let Expr::Call { args, .. } = &mut call {
+            for (arg, from) in args.iter_mut().zip(types) {
+                if arg.literal().is_some() && from.is_some_and(|from| is_stable_cast(from, arg.ty())) {
+                    *arg = self.held(arg.clone());
+                }
+            }
+        }
+        Ok(call)
     }
 
     pub(super) fn copy_operand(&mut self, operand: &Operand) -> Result<Operand> {
@@ -141,7 +153,11 @@ impl Binder<'_> {
     /// A cast that the statement writes out. Its cost matters only to the conditions of a change.
     pub(super) fn written_cast(&mut self, operand: Operand, to: (Type, Option<u32>)) -> Result<Expr> {
         let is_idle = operand.ty() == Some(to.0);
-        let cast = self.typing.cast(operand, to)?;
+        let is_stable = operand.ty().is_some_and(|from| is_stable_cast(from, to.0));
+        let mut cast = self.typing.cast(operand, to)?;
+        if is_stable && cast.columns().is_empty() {
+            cast = self.held(cast);
+        }
         if self.scopes.current().clause == Clause::Scenario && !is_idle {
             self.written_casts.note(&cast, to.0);
         }
@@ -235,9 +251,10 @@ impl Binder<'_> {
     }
 
     fn between(&mut self, value: &ast::Expr, negated: bool, low: &ast::Expr, high: &ast::Expr) -> Result<Expr> {
-        let value = self.operand(value)?;
-        let with_low = vec![self.copy_operand(&value)?, self.operand(low)?];
-        let with_high = vec![value, self.operand(high)?];
+        let operand = self.operand(value)?;
+        let copy = self.copy_operand(&operand)?;
+        let with_low = self.compared_with((copy, value), low)?;
+        let with_high = self.compared_with((operand, value), high)?;
         Ok(if negated {
             Expr::any([self.typing.apply(Function::Less, with_low)?, self.typing.apply(Function::Greater, with_high)?])
         } else {
@@ -246,6 +263,12 @@ impl Binder<'_> {
                 self.typing.apply(Function::LessOrEqual, with_high)?,
             ])
         })
+    }
+
+    /// The sides of a comparison whose left one has been bound.
+    fn compared_with(&mut self, (left, written): (Operand, &ast::Expr), right: &ast::Expr) -> Result<Vec<Operand>> {
+        let operand = self.operand(right)?;
+        self.comparable([(left, self.text_type(written)), (operand, self.text_type(right))])
     }
 
     fn like(
@@ -271,12 +294,13 @@ impl Binder<'_> {
         branches: &[ast::CaseWhen],
         otherwise: Option<&ast::Expr>,
     ) -> Result<Expr> {
-        let subject = subject.map(|subject| self.expr(subject)).transpose()?;
+        let subject = subject.map(|written| Result::<_>::Ok((self.expr(written)?, written))).transpose()?;
         let (mut conditions, mut results) = (Vec::new(), Vec::new());
         for branch in branches {
             conditions.push(match &subject {
-                Some(subject) => {
-                    let operands = vec![self.builder.copy_expr(subject)?.into(), self.operand(&branch.condition)?];
+                Some((subject, written)) => {
+                    let copy = self.builder.copy_expr(subject)?.into();
+                    let operands = self.compared_with((copy, written), &branch.condition)?;
                     self.typing.apply(Function::Equal, operands)?
                 }
                 None => self.predicate(&branch.condition, "CASE/WHEN")?,

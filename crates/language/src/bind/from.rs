@@ -6,6 +6,7 @@ use itertools::Itertools;
 use sqlparser::ast::{self, BinaryOperator, JoinConstraint, JoinOperator, TableFactor};
 
 use super::Binder;
+use super::character::{TextType, unpadded};
 use super::declared::Declarations;
 use super::naming::{operands_of, source_position};
 use super::order::Consumer;
@@ -193,7 +194,9 @@ impl Binder<'_> {
         let (mut scanned, mut named) = (Vec::new(), Columns::new());
         for (position, own) in table.columns.iter().enumerate() {
             let column = self.builder.column(own.ty);
-            self.declarations.set(column, self.relations.declared(&name.text, position));
+            let declared = self.relations.declared(&name.text, position);
+            self.declarations.set(column, declared);
+            self.declarations.set_text_type(column, TextType::of(own, declared.and_then(|it| it.max_chars)));
             scanned.push(column);
             named.push((own.name.clone(), column.into()));
         }
@@ -323,11 +326,19 @@ fn merge(
         let mut pair = || {
             let (left, right): (Expr, Expr) = (take(&mut left.columns, "left")?, take(&mut right.columns, "right")?);
             let ty = common_type([left.ty(), right.ty()].into_iter(), "JOIN/USING")?;
-            on.push(Expr::call(Function::Equal, vec![left.clone(), right.clone()])?);
+            let [of_left, of_right] = [&left, &right].map(|side| declarations.text_type(side));
+            let beside = |side: &Expr, own: TextType, other: TextType| match own {
+                TextType::Varchar | TextType::TextOrVarchar if other.may_be_character() => unpadded(side.clone()),
+                _ => Ok(side.clone()),
+            };
+            on.push(Expr::call(
+                Function::Equal,
+                vec![beside(&left, of_left, of_right)?, beside(&right, of_right, of_left)?],
+            )?);
             // Of 1 and 1.00, PostgreSQL's inner join shows the side that needs no cast, nor a limit lifted.
             let [is_left_plain, is_right_plain] =
                 [&left, &right].map(|side| side.ty().is_numeric() && declarations.of_bare(side).is_none());
-            if declarations.of_bare(&left) != declarations.of_bare(&right) {
+            if declarations.of_bare(&left) != declarations.of_bare(&right) || of_left != of_right {
                 declarations.lifted.extend([left.columns(), right.columns()].into_iter().flatten());
             }
             let value = match kept {

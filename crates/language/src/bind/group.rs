@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use algebra::Plan;
-use exact::{Code, Error, Expr, Function, Result, Type};
+use exact::{Code, Column, Error, Expr, Function, Result};
 use itertools::Itertools;
 use sqlparser::ast;
 
@@ -13,6 +13,7 @@ use super::expr::blame;
 use super::naming::unparenthesized;
 use super::scope::{GROUP_KEYS, Scope, find};
 use super::select::Target;
+use super::stable::is_computed_when_planned;
 use crate::build::grouping::{Aggregates, GroupingSets};
 use crate::limits::{MAX_COLUMNS, MAX_GROUPING_SETS, too_complex};
 
@@ -29,6 +30,8 @@ struct GroupByBinder<'b, 'a> {
     keys: Vec<Expr>,
     /// For each key, the place of the output column that it is, if it is one.
     outputs: Vec<Option<usize>>,
+    /// For each key, the [casts around it](casts_around), unless it was given by an output column's name or number.
+    casts: Vec<Option<usize>>,
 }
 
 impl GroupByBinder<'_, '_> {
@@ -91,18 +94,90 @@ impl GroupByBinder<'_, '_> {
         // Two output columns are two keys even if they have one value, since a set may have one and lack the other.
         let output = named.or_else(|| self.targets.iter().position(|target| target.value == key));
         let read = self.binder.subqueries.columns_read(&key);
+        let casts = named.is_none().then(|| casts_around(item));
         let level = self.binder.scopes.current();
         level.check_computed_before_windows(&read, "GROUP BY").map_err(blame(item))?;
         if level.aggregates.has_result_among(&read) {
             return Err(blame(item)(Error::new(Code::GROUPING, "aggregate functions are not allowed in GROUP BY")));
         } else if let Some(place) = self.keys.iter().zip(&self.outputs).position(|known| known == (&key, &output)) {
+            // Some casts do nothing here, and yet make another key in PostgreSQL.
+            if level.has_grouping_sets && casts.zip(self.casts[place]).is_some_and(|(own, known)| own != known) {
+                let error = Error::unsupported("one key of grouping sets both with and without a cast");
+                return Err(blame(item)(error.with_hint("Write it alike each time, or group by positions.")));
+            }
             return Ok(place);
         } else if self.keys.len() == MAX_COLUMNS {
             return Err(too_complex("group keys", MAX_COLUMNS));
         }
         self.keys.push(key);
         self.outputs.push(output);
+        self.casts.push(casts);
         Ok(self.keys.len() - 1)
+    }
+}
+
+/// Rewrites expressions over rows as expressions over their groups.
+struct OverGroups<'k> {
+    keys: &'k [Expr],
+    outputs: &'k [Option<usize>],
+    /// The column that shows each key.
+    representatives: &'k [Column],
+    ungrouped: &'k [Column],
+    has_several_sets: bool,
+    /// The first column of the rows that was read outside any key.
+    stray: Option<Column>,
+}
+
+/// Where a part of an expression stands, as far as that decides whether PostgreSQL takes it for a key.
+#[derive(Clone, Copy, PartialEq)]
+enum Place {
+    Own,
+    /// Just inside a `NOT`, which makes another operator of it.
+    Denied,
+    /// Only columns are handed to a subquery.
+    Subquery,
+}
+
+impl OverGroups<'_> {
+    fn rewrite(&mut self, expr: &mut Expr, place: Place) {
+        governor::checkpoint();
+        match (self.key_of(expr, place), expr) {
+            // PostgreSQL has made a constant of it before it looks for the keys, so no set makes it NULL.
+            (Some(_), expr) if self.has_several_sets && is_computed_when_planned(expr) => {
+                if let Some(constant) = expr.clone().simplify().ok().filter(|_| !expr.columns().is_empty()) {
+                    *expr = constant;
+                }
+            }
+            (Some(key), expr) => *expr = self.representatives[key].into(),
+            (None, Expr::Column(column)) if self.ungrouped.contains(column) => _ = self.stray.get_or_insert(*column),
+            (None, Expr::Call { function, args, .. }) => {
+                let inner = match (place, function) {
+                    (Place::Subquery, _) => place,
+                    (Place::Own, Function::Not) | (Place::Denied, Function::And | Function::Or) => Place::Denied,
+                    _ => Place::Own,
+                };
+                args.iter_mut().for_each(|arg| self.rewrite(arg, inner));
+            }
+            _ => {}
+        }
+    }
+
+    fn key_of(&self, part: &Expr, place: Place) -> Option<usize> {
+        use Function::*;
+        let key = self.keys.iter().positions(|key| key == part).min_by_key(|key| self.outputs[*key])?;
+        let is_computed_anew = match part {
+            // A constant means the same with or without the group, and may have to stay one.
+            Expr::Literal(..) | Expr::Parameter(..) => true,
+            Expr::Call { function, .. } if self.has_several_sets => {
+                let has_opposite = function.is_comparison()
+                    || matches!(function, IsNull | Same | Like | ILike | RegexLike | In(_) | And | Or | Not);
+                let is_overlooked = place == Place::Subquery || (place == Place::Denied && has_opposite);
+                let reads_only_keys = part.columns().into_iter().all(|column| self.keys.contains(&column.into()));
+                reads_only_keys && is_overlooked
+            }
+            _ => false,
+        };
+        (!is_computed_anew).then_some(key)
     }
 }
 
@@ -117,7 +192,8 @@ pub(super) struct AboveGroups<'e> {
 impl Binder<'_> {
     pub(super) fn grouping_sets(&mut self, items: &[ast::Expr], targets: &[Target]) -> Result<GroupingSets> {
         self.in_clause(GROUP_KEYS, |binder| {
-            let mut group_by = GroupByBinder { binder, targets, keys: Vec::new(), outputs: Vec::new() };
+            let mut group_by =
+                GroupByBinder { binder, targets, keys: Vec::new(), outputs: Vec::new(), casts: Vec::new() };
             let sets = group_by.product(items)?;
             Ok(GroupingSets { keys: group_by.keys, outputs: group_by.outputs, sets })
         })
@@ -159,32 +235,25 @@ impl Binder<'_> {
             peers.note_keys(&representatives, &written);
         }
 
-        // A constant means the same with or without the group, and may have to stay one.
-        let is_constant = |expr: &Expr| matches!(expr, Expr::Literal(..) | Expr::Parameter(..));
-        let key_of = |part: &Expr| written.iter().positions(|key| key == part).min_by_key(|key| outputs[*key]);
-        let mut stray = None;
-        let mut regroup = |expr: &mut Expr| {
-            expr.replace(&mut |part| match (key_of(part), part) {
-                _ if is_constant(part) => None,
-                // PostgreSQL has computed it before it looks for the keys, so no set makes it NULL.
-                (Some(_), _) if has_several_sets && is_computed_when_planned(part) => None,
-                (Some(key), _) => Some(representatives[key].into()),
-                (None, Expr::Column(column)) if ungrouped.contains(column) => {
-                    stray.get_or_insert(*column);
-                    None
-                }
-                _ => None,
-            });
+        let mut over_groups = OverGroups {
+            keys: &written,
+            outputs: &outputs,
+            representatives: &representatives,
+            ungrouped: &ungrouped,
+            has_several_sets,
+            stray: None,
         };
         for expr in above.targets.iter_mut().chain(&mut above.others) {
-            regroup(expr);
-            self.subqueries.visit_subqueries(expr, &mut regroup);
+            over_groups.rewrite(expr, Place::Own);
+            self.subqueries.visit_subqueries(expr, &mut |expr, is_inside| {
+                over_groups.rewrite(expr, if is_inside { Place::Subquery } else { Place::Own });
+            });
         }
         // The output column that is a key is NULL in just the sets that lack that key.
         for (output, representative) in outputs.iter().zip(&representatives).filter(|_| has_several_sets) {
             output.iter().for_each(|output| *above.targets[*output] = (*representative).into());
         }
-        let Some(stray) = stray else { return Ok(plan) };
+        let Some(stray) = over_groups.stray else { return Ok(plan) };
         let mut mentions = self.scopes.mentions[above.first_mention..].iter();
         let position = mentions.find(|used| used.column == stray && !used.is_before_grouping).map(|used| used.position);
         Err(self.not_grouped(&scope.name_of(stray).unwrap_or_default(), position, groups_by_subquery))
@@ -207,13 +276,17 @@ impl Binder<'_> {
     }
 }
 
-/// Whether PostgreSQL is sure to have made a constant of it. It does not if the value may depend on the clock or on a
-/// setting, as those of `concat`, of `to_char` and of most that has to do with time may.
-fn is_computed_when_planned(expr: &Expr) -> bool {
-    !expr.contains(&|part| match part {
-        Expr::Column(_) | Expr::Call { function: Function::Concat | Function::ConcatWith | Function::ToChar, .. } => {
-            true
+/// Whether a `GROUP BY` of these items may have several sets.
+pub(super) fn has_grouping_sets(items: &[ast::Expr]) -> bool {
+    items.iter().any(|item| matches!(item, ast::Expr::GroupingSets(_) | ast::Expr::Rollup(_) | ast::Expr::Cube(_)))
+}
+
+/// How many casts and plus signs an expression stands in.
+fn casts_around(expr: &ast::Expr) -> usize {
+    match unparenthesized(expr) {
+        ast::Expr::Cast { expr, .. } | ast::Expr::UnaryOp { op: ast::UnaryOperator::Plus, expr } => {
+            1 + casts_around(expr)
         }
-        _ => part.ty().is_moment() || part.ty() == Type::Interval,
-    })
+        _ => 0,
+    }
 }

@@ -72,6 +72,7 @@ impl Binder<'_> {
     ) -> Result<(Plan, Scope)> {
         let named = table.columns.iter().zip(row).map(|(own, column)| (own.name.clone(), (*column).into()));
         let mut scope = Scope::of_target(step, named.collect());
+        self.declarations.set_text_types(table, |position| row[position]);
         let mut conditions = Vec::new();
         let (items, others) = self.listed_sources(from, &mut conditions)?;
         scope.append(others)?;

@@ -3,6 +3,7 @@
 use exact::{Code, Column, Error, Expr, Function, Result, Type, Value};
 use sqlparser::ast::{self, ArrayElemTypeDef, BinaryOperator, DataType};
 
+use super::character::TextType;
 use super::expr::{comparison, not_if};
 use super::naming::unparenthesized;
 use super::types::declared;
@@ -24,21 +25,23 @@ impl Binder<'_> {
     }
 
     pub(super) fn compare(&mut self, left: &ast::Expr, comparison: Function, right: &ast::Expr) -> Result<Expr> {
-        let (left, right) = (self.row(left)?, self.row(right)?);
-        self.compare_rows(left, comparison, right)
+        let (of_left, of_right) = (self.row(left)?, self.row(right)?);
+        self.compare_rows(self.with_text_types(of_left, left), comparison, self.with_text_types(of_right, right))
     }
 
     pub(super) fn compare_rows(
         &mut self,
-        left: Vec<Operand>,
+        left: Vec<(Operand, TextType)>,
         comparison: Function,
-        right: Vec<Operand>,
+        right: Vec<(Operand, TextType)>,
     ) -> Result<Expr> {
         if left.len() != right.len() {
             return Err(Error::new(Code::SYNTAX, "unequal number of entries in row expressions"));
         }
-        let pairs =
-            left.into_iter().zip(right).map(|(left, right)| self.typing.apply(comparison.clone(), vec![left, right]));
+        let pairs = left.into_iter().zip(right).map(|sides| {
+            let sides = self.comparable(sides.into())?;
+            self.typing.apply(comparison.clone(), sides)
+        });
         let pairs = pairs.collect::<Result<Vec<_>>>()?;
         let strictly = match comparison {
             Function::Equal | Function::Same => return Ok(Expr::all(pairs)),
@@ -64,13 +67,14 @@ impl Binder<'_> {
     pub(super) fn in_list(&mut self, value: &ast::Expr, list: &[ast::Expr]) -> Result<Expr> {
         let mut row = self.row(value)?;
         if row.len() == 1 {
-            return self.in_values(row.remove(0), list);
+            return self.in_values((row.remove(0), value), list);
         }
         let mut matches = Vec::new();
         for member in list {
             let copy = row.iter().map(|operand| self.copy_operand(operand)).collect::<Result<_>>()?;
-            let member = self.row(member)?;
-            matches.push(self.compare_rows(copy, Function::Equal, member)?);
+            let other = self.row(member)?;
+            let (copy, other) = (self.with_text_types(copy, value), self.with_text_types(other, member));
+            matches.push(self.compare_rows(copy, Function::Equal, other)?);
         }
         Ok(Expr::any(matches))
     }
@@ -78,23 +82,31 @@ impl Binder<'_> {
     /// `value IN (…)` of single values. PostgreSQL makes an array of the members that read no column, if there are
     /// several and they have a type in common with the value. It compares every other member by itself, so a quoted
     /// literal never takes its type from a member that reads a column.
-    fn in_values(&mut self, value: Operand, list: &[ast::Expr]) -> Result<Expr> {
-        let mut members = list.iter().map(|member| self.operand(member)).collect::<Result<Vec<_>>>()?;
+    fn in_values(&mut self, (value, written): (Operand, &ast::Expr), list: &[ast::Expr]) -> Result<Expr> {
+        let members = list.iter().map(|member| self.operand(member)).collect::<Result<Vec<_>>>()?;
         let is_fixed = |member: &Operand| !matches!(member, Operand::Typed(member) if self.reads_this_level(member));
         let fixed: Vec<bool> = members.iter().map(is_fixed).collect();
         let types = members.iter().zip(&fixed).filter(|(_, fixed)| **fixed).filter_map(|(member, _)| member.ty());
+        let common = common_type(value.ty().into_iter().chain(types), "IN");
+        let of_value = self.text_type(written);
+        let mut members: Vec<_> = members.into_iter().zip(list.iter().map(|member| self.text_type(member))).collect();
         let mut matches = Vec::new();
         if fixed.iter().filter(|fixed| **fixed).count() > 1
-            && let Ok(ty) = common_type(value.ty().into_iter().chain(types), "IN")
+            && let Ok(ty) = common
         {
             let mut fixed = fixed.into_iter();
+            let listed: Vec<_> = members.extract_if(.., |_| fixed.next() == Some(true)).collect();
+            let text_types: Vec<_> = std::iter::once(of_value).chain(listed.iter().map(|(_, ty)| *ty)).collect();
+            let are_characters = TextType::common(&text_types).may_be_character();
             let mut array = Vec::new();
-            for member in members.extract_if(.., |_| fixed.next() == Some(true)) {
+            for (member, of_member) in listed {
+                let member = if are_characters { self.among_characters(member, of_member)? } else { member };
                 let member = self.typing.typed(member, ty)?;
                 // Numerics are compared as they are, and keep their own scales.
                 array.push(if ty.is_float() { member.cast(ty)? } else { member }.into());
             }
             let value = self.copy_operand(&value)?;
+            let value = if are_characters { self.among_characters(value, of_value)? } else { value };
             let value = self.typing.typed(value, ty)?;
             match self.any_member(value.into(), Function::Equal, array)? {
                 Expr::Call { function: Function::Or, args, .. } => matches = args,
@@ -102,7 +114,8 @@ impl Binder<'_> {
             }
         }
         for member in members {
-            let operands = vec![self.copy_operand(&value)?, member];
+            let copy = self.copy_operand(&value)?;
+            let operands = self.comparable([(copy, of_value), member])?;
             matches.push(self.typing.apply(Function::Equal, operands)?);
         }
         Ok(Expr::any(matches))
@@ -131,8 +144,19 @@ impl Binder<'_> {
         let any = match unparenthesized(set) {
             ast::Expr::Subquery(query) => self.any_row(value, comparison, query)?,
             array => {
-                let value = self.operand(value)?;
+                let written = value;
+                let mut value = self.operand(written)?;
                 let mut members = self.array(array, value.ty().unwrap_or(Type::Text))?;
+                let of_value = self.text_type(written);
+                let has_character = matches!(array, ast::Expr::Array(array)
+                    if array.elem.iter().any(|member| self.text_type(member).may_be_character()));
+                if let Some(members) = members.as_mut().filter(|_| has_character || of_value.may_be_character()) {
+                    if of_value != TextType::Text {
+                        value = self.among_characters(value, of_value)?;
+                    }
+                    let unpadded = members.drain(..).map(|member| self.among_characters(member, TextType::Untyped));
+                    *members = unpadded.collect::<Result<_>>()?;
+                }
                 // The members of `ARRAY[…]` settle their type among themselves, unless a cast gives it.
                 if let (ast::Expr::Array(_), Some(members)) = (array, &mut members) {
                     let ty = common_type(members.iter().filter_map(Operand::ty), "ARRAY")?;
@@ -243,23 +267,27 @@ fn opposite(comparison: Function) -> Function {
 
 /// The members of an array of one dimension in PostgreSQL's text form.
 fn array_members(text: &str) -> Option<Vec<Option<String>>> {
-    let inside = text.trim().strip_prefix('{')?.strip_suffix('}')?.trim();
+    let is_space = |c: char| c.is_ascii() && c.is_whitespace();
+    let inside = text.trim_matches(is_space).strip_prefix('{')?.strip_suffix('}')?.trim_start_matches(is_space);
     let mut members = Vec::new();
     let mut chars = inside.chars().peekable();
     while chars.peek().is_some() {
-        while chars.next_if(|c| c.is_whitespace()).is_some() {}
+        while chars.next_if(|c| is_space(*c)).is_some() {}
         let quoted = chars.next_if_eq(&'"').is_some();
-        let mut member = String::new();
+        // What a backslash protects is neither white space nor a part of NULL.
+        let (mut member, mut protected_bytes) = (String::new(), 0);
         while let Some(c) = chars.next_if(|c| if quoted { *c != '"' } else { !matches!(c, ',' | '"' | '{' | '}') }) {
             member.push(if c == '\\' { chars.next()? } else { c });
+            protected_bytes = if c == '\\' { member.len() } else { protected_bytes };
         }
         if quoted {
             chars.next()?;
-            while chars.next_if(|c| c.is_whitespace()).is_some() {}
+            while chars.next_if(|c| is_space(*c)).is_some() {}
             members.push(Some(member));
         } else {
-            let member = Some(member.trim_end()).filter(|member| !member.is_empty())?;
-            members.push((!member.eq_ignore_ascii_case("null")).then(|| member.to_owned()));
+            member.truncate(member.trim_end_matches(is_space).len().max(protected_bytes));
+            let member = Some(member).filter(|member| !member.is_empty())?;
+            members.push((protected_bytes > 0 || !member.eq_ignore_ascii_case("null")).then_some(member));
         }
         if chars.next().is_some_and(|c| c != ',' || chars.peek().is_none()) {
             return None;

@@ -22,6 +22,7 @@ mod aggregate;
 mod call;
 mod capture;
 mod change;
+mod character;
 mod cte;
 mod declared;
 mod expr;
@@ -40,6 +41,7 @@ mod relax;
 mod scope;
 mod select;
 mod series;
+mod stable;
 mod subquery;
 mod types;
 mod typing;
@@ -98,6 +100,8 @@ pub enum Argument {
     Pending(Option<Type>),
     /// An array in its text form, or NULL, whose members the client has given a type.
     Array(Option<String>, Type),
+    /// A value of type `character`, without its trailing spaces.
+    Character(String),
 }
 
 /// Checks the parts of one statement. After an error it is of no further use.
@@ -246,7 +250,9 @@ impl<'a> Binder<'a> {
 
     /// A predicate over the rows of `relation`, in which a field's column is numbered by its position.
     pub fn condition(&mut self, condition: &Condition, relation: &str, fields: &[Field]) -> Result<Expr> {
-        let scope = Scope::of_table(relation, &Table::of_fields(relation, fields));
+        let table = Table::of_fields(relation, fields);
+        let scope = Scope::of_table(relation, &table);
+        self.declarations.set_text_types(&table, |position| table.column(position));
         let predicate = self.within(scope, Clause::Question, |binder| binder.predicate(&condition.0, "WHERE"))?;
         self.typing.simplified(predicate)
     }

@@ -191,6 +191,7 @@ fn own_name(expr: &Expr, scalars: &BTreeMap<u32, Output>) -> Option<String> {
 fn fallback_name(expr: &Expr) -> &'static str {
     match unparenthesized(expr) {
         Expr::Cast { data_type, .. } | Expr::TypedString(ast::TypedString { data_type, .. }) => type_name(data_type),
+        Expr::Value(literal) if matches!(literal.value, ast::Value::NationalStringLiteral(_)) => "bpchar",
         Expr::Interval(_) => "interval",
         Expr::Case { .. } => "case",
         _ => "?column?",

@@ -5,6 +5,7 @@ use exact::{Code, Column, Error, Expr, Result};
 use sqlparser::ast::{self, SetExpr, SetOperator, SetQuantifier};
 
 use super::Binder;
+use super::character::TextType;
 use super::declared::Declared;
 use super::order::{Consumer, OrderAndLimit};
 use super::scope::{Clause, Columns, Scope};
@@ -112,14 +113,25 @@ impl Binder<'_> {
             Declared::common(<[_; 2]>::from(outputs).map(|output| self.declared(output.column)))
         };
         let declared: Vec<_> = left.outputs.iter().zip(&right.outputs).map(declared).collect();
-        let sides = self.align([left, right], &op.to_string())?;
+        let common =
+            |outputs: (&Output, &Output)| TextType::common(&<[_; 2]>::from(outputs).map(|it| self.text_type_of(it)));
+        let text_types: Vec<_> = left.outputs.iter().zip(&right.outputs).map(common).collect();
+        let sides = self.align([left, right], &text_types, &op.to_string())?;
         let plan = self.builder.set_operation(operation, all, sides)?;
         plan.columns().into_iter().zip(declared).for_each(|(column, declared)| self.declarations.set(column, declared));
+        plan.columns().into_iter().zip(text_types).for_each(|(column, ty)| self.declarations.set_text_type(column, ty));
         Ok(BoundQuery::named(plan, names))
     }
 
+    fn text_type_of(&self, output: &Output) -> TextType {
+        match self.declarations.text_type(&output.column.into()) {
+            ty if output.untyped.is_some() && !ty.may_be_character() => TextType::Untyped,
+            ty => ty,
+        }
+    }
+
     /// Both sides, with the same types.
-    fn align(&mut self, sides: [BoundQuery; 2], construct: &str) -> Result<[Plan; 2]> {
+    fn align(&mut self, sides: [BoundQuery; 2], text_types: &[TextType], construct: &str) -> Result<[Plan; 2]> {
         let [BoundQuery { plan: left, outputs: of_left }, BoundQuery { plan: right, outputs: of_right }] = sides;
         if of_left.len() != of_right.len() {
             return Err(Error::new(
@@ -128,10 +140,14 @@ impl Binder<'_> {
             ));
         }
         let mut sides = [(left, Vec::new()), (right, Vec::new())];
-        for outputs in of_left.into_iter().zip(of_right) {
-            let operands = <[_; 2]>::from(outputs)
-                .map(|output| output.untyped.map_or(Operand::Typed(output.column.into()), Operand::Untyped));
-            for ((plan, columns), value) in sides.iter_mut().zip(self.typing.unify(operands.into(), construct)?) {
+        for (outputs, common) in of_left.into_iter().zip(of_right).zip(text_types) {
+            let mut operands = Vec::new();
+            for output in <[_; 2]>::from(outputs) {
+                let ty = self.text_type_of(&output);
+                let operand = output.untyped.map_or(Operand::Typed(output.column.into()), Operand::Untyped);
+                operands.push(if common.may_be_character() { self.among_characters(operand, ty)? } else { operand });
+            }
+            for ((plan, columns), value) in sides.iter_mut().zip(self.typing.unify(operands, construct)?) {
                 columns.push(if let Expr::Column(column) = value { column } else { self.builder.compute(plan, value) });
             }
         }
@@ -154,11 +170,18 @@ impl Binder<'_> {
                 operands.push(self.within(Scope::default(), Clause::Plain("VALUES"), |binder| binder.operand(value))?);
             }
         }
-        for (at, operands) in by_column.into_iter().enumerate() {
+        for (at, mut operands) in by_column.into_iter().enumerate() {
+            let types: Vec<_> = values.rows.iter().map(|row| self.text_type_as_written(&row.content[at])).collect();
+            let common = TextType::common(&types);
+            if common.may_be_character() {
+                let typed = operands.into_iter().zip(types);
+                operands = typed.map(|(operand, ty)| self.among_characters(operand, ty)).collect::<Result<_>>()?;
+            }
             let column = self.typing.unify(operands, "VALUES")?;
             columns.push(self.builder.column(column[0].ty()));
             let declared = Declared::common(values.rows.iter().map(|row| self.declared_type(&row.content[at])));
             self.declarations.set(columns[at], declared);
+            self.declarations.set_text_type(columns[at], common);
             rows.iter_mut().zip(column).for_each(|(row, value)| row.push(value));
         }
         Ok(BoundQuery::named(Plan::Values { columns, rows }, (1..).map(|number| format!("column{number}"))))

@@ -12,7 +12,7 @@ use crate::build::grouping::Aggregates;
 use crate::build::window::Windows;
 use crate::mention::name_behind_alias;
 use crate::syntax::{is_reserved, start};
-use crate::{Name, Step, Table, quote};
+use crate::{Name, Step, Table, quote, truncated};
 
 /// Named values, in the order that `*` lists them. Only a column of `USING` is more than a plain column.
 pub(super) type Columns = Vec<(String, Expr)>;
@@ -50,6 +50,8 @@ pub(super) struct ColumnUse {
 pub(super) struct QueryLevel {
     pub scope: Scope,
     pub clause: Clause,
+    /// Whether its `GROUP BY` has `ROLLUP`, `CUBE` or `GROUPING SETS`.
+    pub has_grouping_sets: bool,
     /// The calls found so far that are computed apart from the expressions that they stand in.
     pub aggregates: Aggregates,
     pub windows: Windows,
@@ -239,6 +241,7 @@ impl Scopes {
         self.levels.push(QueryLevel {
             scope,
             clause,
+            has_grouping_sets: false,
             aggregates: Aggregates::default(),
             windows: Windows::default(),
             series: None,
@@ -397,10 +400,9 @@ const MAX_MISSPELLING: usize = 3;
 
 /// Levenshtein's, over as much of each name as PostgreSQL keeps.
 fn edit_distance(a: &str, b: &str) -> usize {
-    const NAME_BYTES: usize = 63;
-    let b = &b.as_bytes()[..b.len().min(NAME_BYTES)];
+    let b = truncated(b).as_bytes();
     let mut row: Vec<usize> = (0..=b.len()).collect();
-    for (i, from) in a.bytes().take(NAME_BYTES).enumerate() {
+    for (i, from) in truncated(a).bytes().enumerate() {
         let mut diagonal = std::mem::replace(&mut row[0], i + 1);
         for (j, to) in b.iter().enumerate() {
             let best = (diagonal + usize::from(from != *to)).min(row[j] + 1).min(row[j + 1] + 1);

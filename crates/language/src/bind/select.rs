@@ -1,14 +1,15 @@
 //! One `SELECT`, clause by clause.
 
 use algebra::Plan;
-use exact::{Code, Column, Error, Expr, Result, Series};
+use exact::{Code, Column, Error, Expr, Result, Series, Type};
 use itertools::Itertools;
 use sqlparser::ast::{self, Distinct, GroupByExpr, SelectItem, SelectItemQualifiedWildcardKind};
 
 use super::Binder;
+use super::character::TextType;
 use super::declared::{Declarations, Declared};
 use super::expr::{blame, negated_number};
-use super::group::AboveGroups;
+use super::group::{AboveGroups, has_grouping_sets};
 use super::naming::{cast_name, column_name, position, star_position, unparenthesized};
 use super::order::{Consumer, OrderAndLimit};
 use super::peers::BoundSelect;
@@ -28,11 +29,12 @@ pub(super) struct Target {
     pub value: Expr,
     untyped: Option<Untyped>,
     declared: Option<Declared>,
+    text_type: TextType,
 }
 
 impl Target {
     pub fn new(name: String, value: Expr) -> Target {
-        Target { name, value, untyped: None, declared: None }
+        Target { name, value, untyped: None, declared: None, text_type: TextType::TextOrVarchar }
     }
 
     /// The target that an item of `clause` names by its number or its name, if it does.
@@ -80,6 +82,7 @@ impl Binder<'_> {
 
         // The clauses are bound in PostgreSQL's order, since a placeholder gets its type from its first use.
         self.scopes.enter(scope, Clause::Result);
+        self.scopes.current().has_grouping_sets = has_grouping_sets(group_by);
         self.switches.enter_select();
         let first_mention = self.scopes.mentions.len();
         self.define_windows(&select.named_window)?;
@@ -106,6 +109,7 @@ impl Binder<'_> {
             self.bind_postponed_windows()?;
         }
         let declared: Vec<_> = targets[..width].iter().map(|target| target.declared).collect();
+        let text_types: Vec<_> = targets[..width].iter().map(|target| target.text_type).collect();
         let QueryLevel { scope, aggregates, mut windows, mut series, .. } = self.scopes.leave();
 
         let (mut values, labels): (Vec<_>, Vec<_>) =
@@ -178,6 +182,7 @@ impl Binder<'_> {
         }
         let plan = self.finish(plan, &columns, width, &places, tail)?;
         columns.iter().zip(declared).for_each(|(column, declared)| self.declarations.set(*column, declared));
+        columns.iter().zip(text_types).for_each(|(column, ty)| self.declarations.set_text_type(*column, ty));
         let outputs = labels.into_iter().zip(columns).map(|((name, untyped), column)| Output { name, column, untyped });
         Ok(BoundQuery { plan, outputs: outputs.take(width).collect() })
     }
@@ -254,7 +259,9 @@ impl Binder<'_> {
         }
         let untyped = if let Operand::Untyped(untyped) = &operand { Some(untyped.clone()) } else { None };
         let value = self.typing.as_text_for_now(operand)?;
-        Ok(Target { name: String::new(), value, untyped, declared: self.declared_type(expr) })
+        let text_type =
+            if value.ty() == Type::Text { self.text_type_as_written(expr) } else { TextType::TextOrVarchar };
+        Ok(Target { name: String::new(), value, untyped, declared: self.declared_type(expr), text_type })
     }
 
     fn expand(&mut self, star: &SelectItem) -> Result<Vec<Target>> {
@@ -283,8 +290,11 @@ impl Binder<'_> {
         }
         columns.iter().for_each(|(_, value)| self.scopes.mention(value, start(options.wildcard_token.0.span)));
         let declared = if matches!(star, SelectItem::Wildcard(_)) { Declarations::of_bare } else { Declarations::of };
-        let target =
-            |(name, value)| Target { declared: declared(&self.declarations, &value), ..Target::new(name, value) };
+        let target = |(name, value)| Target {
+            declared: declared(&self.declarations, &value),
+            text_type: self.declarations.text_type(&value),
+            ..Target::new(name, value)
+        };
         Ok(columns.into_iter().map(target).collect())
     }
 }

@@ -44,8 +44,13 @@ impl Binder<'_> {
             let how = if rows.outputs.len() > row.len() { "many" } else { "few" };
             return Err(Error::new(Code::SYNTAX, format!("subquery has too {how} columns")));
         }
-        let columns = rows.outputs.iter().map(|output| Operand::Typed(output.column.into())).collect();
-        let question = SubqueryKind::Any(self.compare_rows(row, comparison.clone(), columns)?);
+        let columns = rows
+            .outputs
+            .iter()
+            .map(|output| (Operand::Typed(output.column.into()), self.declarations.text_type(&output.column.into())))
+            .collect();
+        let question =
+            SubqueryKind::Any(self.compare_rows(self.with_text_types(row, value), comparison.clone(), columns)?);
         let stand_in = self.stand_in(Type::Bool, rows.plan, question);
         Ok(self.spelled(stand_in, format_args!("{value} {comparison:?} ANY ({query})"), operators))
     }

@@ -53,6 +53,10 @@ pub(super) fn declared(name: &DataType) -> Result<(Type, Option<u32>)> {
     Ok((ty, None))
 }
 
+pub(super) fn is_varchar(name: &DataType) -> bool {
+    matches!(name, DataType::Varchar(_) | DataType::CharacterVarying(_) | DataType::CharVarying(_))
+}
+
 fn max_chars(length: &ast::CharacterLength) -> Result<u32> {
     /// As in PostgreSQL.
     const MAX_VARCHAR_CHARS: u64 = 10 << 20;
@@ -66,12 +70,13 @@ fn max_chars(length: &ast::CharacterLength) -> Result<u32> {
 }
 
 pub(crate) fn stored_column(name: String, ty: &DataType) -> Result<TableColumn> {
+    let is_varchar = is_varchar(ty);
     let (ty, max_chars) = declared(ty)?;
     if ty == Type::Interval {
         let hint = "Store a number of days or seconds, and multiply: n * INTERVAL '1 day'.";
         return Err(Error::unsupported("a column of type interval").with_hint(hint));
     }
-    Ok(TableColumn { max_chars, ..TableColumn::new(name, ty) })
+    Ok(TableColumn { max_chars, is_varchar: (ty == Type::Text).then_some(is_varchar), ..TableColumn::new(name, ty) })
 }
 
 impl Typing<'_> {

@@ -58,6 +58,8 @@ pub(super) struct Typing<'a> {
     pub parameters: Option<Vec<Parameter>>,
     /// What `now()` gives, in microseconds since 1970.
     pub now: Option<i64>,
+    /// Whether a value of type `character` has been met: see [`super::character`].
+    pub has_characters: bool,
 }
 
 impl<'a> Typing<'a> {
@@ -72,6 +74,7 @@ impl<'a> Typing<'a> {
             open_from: None,
             parameters: None,
             now: None,
+            has_characters: false,
         }
     }
 
@@ -99,6 +102,7 @@ impl<'a> Typing<'a> {
                     let literal = text.as_deref().map_or("NULL".to_owned(), string_literal);
                     return format!("CAST({literal} AS {}[])", ty.name());
                 }
+                Argument::Character(text) => return format!("N{}", string_literal(text)),
                 Argument::Untyped(Some(text)) => string_literal(text),
                 Argument::Untyped(None) | Argument::Pending(_) => "NULL".to_owned(),
             };
@@ -133,6 +137,7 @@ impl<'a> Typing<'a> {
     /// A literal or a placeholder that stands in this kind of clause.
     pub(super) fn literal(&mut self, literal: &ast::ValueWithSpan, clause: Clause) -> Result<Operand> {
         let position = start(literal.span);
+        self.has_characters |= matches!(literal.value, ast::Value::NationalStringLiteral(_));
         let text = match &literal.value {
             ast::Value::Number(digits, _) => return Expr::number(digits).map(Operand::Typed),
             ast::Value::Boolean(value) => return Ok(Expr::from(*value).into()),
@@ -152,6 +157,11 @@ impl<'a> Typing<'a> {
             other => return Err(Error::unsupported(format_args!("the literal {other}"))),
         };
         Ok(Operand::Untyped(Untyped { text, argument: None, position }))
+    }
+
+    /// What the client has given for a placeholder such as `$1`.
+    pub(super) fn argument(&self, placeholder: &str) -> Option<&Argument> {
+        self.arguments.get(placeholder.strip_prefix('$')?.parse::<usize>().ok()?.checked_sub(1)?)
     }
 
     fn placeholder(&mut self, name: &str, position: u32, clause: Clause) -> Result<Operand> {
@@ -188,6 +198,10 @@ impl<'a> Typing<'a> {
                 Expr::quoted(&text, Type::Numeric)?.into()
             }
             Argument::Typed(value, ty) => Expr::Literal(value.clone(), *ty).into(),
+            Argument::Character(text) => {
+                self.has_characters = true;
+                Expr::quoted(text, Type::Text)?.into()
+            }
             Argument::Pending(Some(ty)) => Expr::null(*ty).into(),
             Argument::Untyped(text) | Argument::Array(text, _) => {
                 Operand::Untyped(Untyped { text: text.clone(), argument, position })

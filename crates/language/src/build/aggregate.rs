@@ -61,12 +61,11 @@ impl AggregateFunction {
                 let sum = as_numeric(sum(argument.clone(), distinct, folder)?)?;
                 Expr::call(Function::Divide, vec![sum, count(argument, distinct, folder)?])
             }
-            AggregateFunction::Dispersion { .. } if distinct => Err(Error::unsupported("a variance with DISTINCT")),
             AggregateFunction::Dispersion { .. } if argument.ty().is_float() => {
                 Err(Error::unsupported("a variance of floats").with_hint("Cast them: stddev(x::numeric)."))
             }
             AggregateFunction::Dispersion { of_sample, is_root } => {
-                let variance = variance(argument, of_sample, folder)?;
+                let variance = variance(argument, distinct, of_sample, folder)?;
                 if is_root { Expr::call(Function::Root, vec![variance]) } else { Ok(variance) }
             }
         }
@@ -102,12 +101,22 @@ fn sum(argument: Expr, distinct: bool, folder: Folder) -> Result<Expr> {
 }
 
 /// `(n Σx² - (Σx)²) / (n (n - 1))`, in the steps that give PostgreSQL's digits.
-fn variance(argument: Expr, of_sample: bool, folder: Folder) -> Result<Expr> {
+fn variance(argument: Expr, distinct: bool, of_sample: bool, folder: Folder) -> Result<Expr> {
     let call = |function, a, b| Expr::call(function, vec![a, b]);
     let square = call(Function::Multiply, as_numeric(argument.clone())?, argument.clone())?;
-    let count = as_numeric(count(argument.clone(), false, folder)?)?;
-    let total = as_numeric(sum(argument, false, folder)?)?;
-    let squares = call(Function::Multiply, count.clone(), sum(square, false, folder)?)?;
+    let count = as_numeric(count(argument.clone(), distinct, folder)?)?;
+    let total = as_numeric(sum(argument.clone(), distinct, folder)?)?;
+    // 2 and -2 are distinct and their squares are not, so each sign has a sum of its own.
+    let mut of_sign = |comparison| {
+        let has_sign = call(comparison, argument.clone(), Expr::integer(0))?;
+        let own = Expr::call(Function::Case, vec![has_sign, square.clone(), Expr::null(square.ty())])?;
+        call(Function::Coalesce, sum(own, true, folder)?, Expr::integer(0))
+    };
+    let squares = match distinct {
+        true => call(Function::Add, of_sign(Function::Less)?, of_sign(Function::GreaterOrEqual)?)?,
+        false => sum(square, false, folder)?,
+    };
+    let squares = call(Function::Multiply, count.clone(), squares)?;
     let spread = call(Function::Subtract, squares, call(Function::Multiply, total.clone(), total)?)?;
     let freedom = call(Function::Subtract, count.clone(), Expr::integer(of_sample.into()))?;
     let quotient = call(Function::Divide, spread.clone(), call(Function::Multiply, count, freedom.clone())?)?;

@@ -114,13 +114,14 @@ impl Subqueries {
         columns
     }
 
-    /// Calls `visit` on every expression of the subqueries in `expr` that are not yet attached.
-    pub fn visit_subqueries(&mut self, expr: &Expr, visit: &mut dyn FnMut(&mut Expr)) {
+    /// Calls `visit` on every expression of the subqueries in `expr` that are not yet attached. It is told whether
+    /// that is inside the subquery, which the left side of an `IN` is not.
+    pub fn visit_subqueries(&mut self, expr: &Expr, visit: &mut dyn FnMut(&mut Expr, bool)) {
         for column in self.stand_ins(expr) {
             if let Some(Subquery::Pending { plan, kind }) = self.by_stand_in.get_mut(&column) {
-                plan.walk_mut(&mut |node| node.exprs_mut().into_iter().for_each(&mut *visit));
+                plan.walk_mut(&mut |node| node.exprs_mut().into_iter().for_each(|expr| visit(expr, true)));
                 if let Some(asked) = kind.expr_mut() {
-                    visit(asked);
+                    visit(asked, false);
                     let asked = asked.clone();
                     self.visit_subqueries(&asked, visit);
                 }
@@ -296,7 +297,7 @@ impl Subqueries {
         for condition in on {
             for column in self.stand_ins(condition) {
                 let mut read = BTreeSet::new();
-                self.visit_subqueries(&column.into(), &mut |expr| read.extend(expr.columns()));
+                self.visit_subqueries(&column.into(), &mut |expr, _| read.extend(expr.columns()));
                 let reads = |side: &Plan| side.columns().iter().any(|column| read.contains(column));
                 let side = if reads(kept) && !reads(padded) { &mut *kept } else { &mut *padded };
                 self.attach_one(builder, side, column, condition, &guards)?;

@@ -7,6 +7,7 @@ mod definition;
 mod dialect;
 mod exclusion;
 mod explore;
+mod long_names;
 mod parenthesis;
 mod printable;
 pub(crate) mod quoted;
@@ -31,6 +32,7 @@ use sqlparser::tokenizer::{Token, TokenWithSpan};
 
 use self::dialect::Ours;
 pub(crate) use self::exclusion::{base_and_exclusion, with_exclusion_written, without_base};
+pub use self::long_names::{long_names, truncated, with_names_truncated};
 pub(crate) use self::printable::query_to_print;
 pub use self::stored::respelled;
 use self::tokens::{Positions, is_word, tokenize};
@@ -70,6 +72,13 @@ pub(crate) fn scope_text(line: &str) -> Option<String> {
 /// Whether a text has this name, quoted or not.
 pub(crate) fn has_word(text: &str, name: &str) -> bool {
     tokenize(text).iter().flatten().any(|token| matches!(&token.token, Token::Word(word) if word.value == name))
+}
+
+/// Whether it has it with no table's name before it.
+pub fn has_bare_word(text: &str, name: &str) -> bool {
+    let tokens = tokenize(text).unwrap_or_default();
+    let is_name = |token: &Token| matches!(token, Token::Word(word) if word.value == name);
+    tokens.windows(2).any(|pair| pair[0].token != Token::Period && is_name(&pair[1].token))
 }
 
 /// The parameter that a line of `ALLOW` declares, if it is one of those.
@@ -129,7 +138,10 @@ impl<'a> Reader<'a> {
         let (text, placeholders) = (self.text_since(position).to_owned(), self.placeholders_since(first)?);
         let before = self.slice(after_semicolon, position).trim_start();
         let after = self.slice(self.end_of_last_token(), self.position()).trim_end();
-        Ok(Some(Statement { text, comments: [before, after].map(str::to_owned), position, placeholders, command }))
+        let comments = [before, after].map(str::to_owned);
+        let may_have_long_names =
+            long_names::may_have_one((first..self.parser.index()).map(|at| &self.parser.token_at(at).token));
+        Ok(Some(Statement { text, comments, position, placeholders, may_have_long_names, command }))
     }
 
     fn command(&mut self) -> Result<Command> {
@@ -375,9 +387,7 @@ impl<'a> Reader<'a> {
     }
 
     fn end_of_last_token(&self) -> u32 {
-        let next = self.parser.token_at(self.parser.index());
-        let last = if next.token == regroup::CLOSED { next } else { self.parser.get_current_token() };
-        last.span.end.column as u32
+        self.parser.get_current_token().span.end.column as u32
     }
 
     fn placeholders_since(&self, first: usize) -> Result<usize> {

@@ -48,7 +48,14 @@ pub(crate) fn question(text: &str, qualifier: Option<Qualifier>) -> Result<State
         return Err(Error::unsupported("this statement in FROM")
             .with_hint("It takes SELECT, WHY NOT, COMPARE, SWEEP and SEEK."));
     }
-    Ok(Statement { text: text.to_owned(), comments: Default::default(), position: 1, placeholders: 0, command })
+    Ok(Statement {
+        text: text.to_owned(),
+        comments: Default::default(),
+        position: 1,
+        placeholders: 0,
+        may_have_long_names: false,
+        command,
+    })
 }
 
 /// Reads all of the text as one part.

@@ -1,12 +1,9 @@
 //! Parentheses that `sqlparser` stumbles over are taken out of the tokens, and those that it needs are put in.
 
-use sqlparser::tokenizer::{Token, TokenWithSpan, Whitespace};
+use sqlparser::tokenizer::{Token, TokenWithSpan};
 
 use super::tokens::is_word;
 use crate::syntax::is_reserved;
-
-/// What is left of the parenthesis that closes `ONLY (name)`. The parser passes over it, but a text ends after it.
-pub(super) const CLOSED: Token = Token::Whitespace(Whitespace::Space);
 
 /// Tokens, and where each parenthesis closes.
 struct Paired<'t> {
@@ -41,16 +38,12 @@ impl<'t> Paired<'t> {
         self.closers.get(at).copied().flatten()
     }
 
-    /// Whether the parentheses hold a name, or the `name AS alias` or `(…) AS alias` that writing out a view makes of it.
+    /// Whether the parentheses hold a name and nothing else.
     fn holds_a_table(&self, open: usize, close: usize) -> bool {
         let is_name =
             |at| matches!(self.token(at), Token::Word(word) if word.quote_style.is_some() || !is_reserved(&word.value));
         let is_part = |at| matches!(self.token(at), Token::Word(_)) && *self.token(at - 1) == Token::Period;
-        let end = if close > open + 3 && self.is_any(close - 2, &["as"]) { close - 2 } else { close };
-        match self.closer(open + 1) {
-            Some(inner) => end < close && inner + 1 == end,
-            None => is_name(open + 1) && (open + 3..=end).step_by(2).all(is_part),
-        }
+        is_name(open + 1) && (open + 3..=close).step_by(2).all(is_part)
     }
 
     /// The first and the last place of each item of the list in the parentheses.
@@ -67,15 +60,22 @@ impl<'t> Paired<'t> {
     }
 }
 
-/// Turns `ONLY (name)` into `ONLY name`.
+/// Turns `ONLY (name)` into `ONLY name`. The name takes up their places, so that what replaces it replaces them too.
 pub(super) fn bare_only(tokens: &mut Vec<TokenWithSpan>) {
     let Some(paired) = Paired::if_any(tokens, &["only"]) else { return };
     let opens = (1..tokens.len()).filter(|open| paired.is_any(open - 1, &["only"]));
+    // After a schema, it is a table's name.
+    let opens = opens.filter(|open| *paired.token(open.wrapping_sub(2)) != Token::Period);
     let pairs = opens.filter_map(|open| Some((open, paired.closer(open)?)));
-    let (opens, closes): (Vec<_>, Vec<_>) = pairs.filter(|(open, close)| paired.holds_a_table(*open, *close)).unzip();
-    closes.into_iter().for_each(|close| tokens[close].token = CLOSED);
+    let pairs: Vec<_> = pairs.filter(|(open, close)| paired.holds_a_table(*open, *close)).collect();
+    let mut dropped = Vec::new();
+    for (open, close) in pairs {
+        tokens[open + 1].span.start = tokens[open].span.start;
+        tokens[close - 1].span.end = tokens[close].span.end;
+        dropped.extend([open, close]);
+    }
     let mut places = 0..;
-    tokens.retain(|_| places.next().is_some_and(|at| opens.binary_search(&at).is_err()));
+    tokens.retain(|_| places.next().is_some_and(|at| dropped.binary_search(&at).is_err()));
 }
 
 /// Makes a list of each key of `ROLLUP`, `CUBE` or `GROUPING SETS` that starts with a parenthesis, as `(a + 1) * 2` and a

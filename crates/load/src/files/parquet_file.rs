@@ -22,6 +22,7 @@ use parquet::schema::types::TypePtr;
 use super::{Content, File, pages};
 use crate::paths::with_folder_values;
 use crate::target::Target;
+use crate::target::may_mean;
 
 const BATCH_BYTES: i64 = 1 << 20;
 const MAX_BATCH_ROWS: i64 = 16 << 10;
@@ -43,7 +44,7 @@ pub(super) async fn read(
     };
     let ranges = Ranges { content, bytes: file.bytes, columns: HashMap::new() };
     let builder = contain(ranges.open()).await.map_err(&malformed)?;
-    let is_in_file = |name: &str| builder.schema().fields().iter().any(|field| field.name().eq_ignore_ascii_case(name));
+    let is_in_file = |name: &str| builder.schema().fields().iter().any(|field| may_mean(field.name(), name));
     let target = with_folder_values(&target, file.paths(), is_in_file)?;
     target.places_in(builder.schema(), &origin)?;
     let groups = builder.metadata().row_groups();

@@ -168,9 +168,11 @@ impl Context {
             ("information_schema", information),
         ]);
         for Listed { table, kind, .. } in listing {
-            let (schema, name) = schema_and_name(&table.name);
+            // A named scenario shows as a schema.
+            let (schema, name) =
+                if *kind == Kind::Scenario { (&*table.name, "") } else { schema_and_name(&table.name) };
             let schema = schemas.entry(schema).or_default();
-            if *kind == Kind::Schema {
+            if matches!(kind, Kind::Schema | Kind::Scenario) {
                 continue;
             }
             let fields = table.columns.iter().map(|c| Field::new(&c.name, shown_type(c.ty), !c.not_null));

@@ -1,10 +1,10 @@
 //! DataFusion's answers and errors, as ours.
 
 use arrow::array::{Array, AsArray, RecordBatch};
-use arrow::datatypes::{DataType, Schema};
+use arrow::datatypes::{DataType, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit, Schema};
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use datafusion::common::{DataFusionError, SchemaError};
-use exact::{Code, Error, Result, Type, Value, Vector};
+use exact::{Code, Error, Interval, Result, Type, Value, Vector};
 use futures::StreamExt;
 use language::Field;
 use session::{Batch, Rows};
@@ -34,11 +34,21 @@ fn ty(data_type: &DataType) -> Type {
         other if other.is_integer() => Type::Int8,
         DataType::Float32 | DataType::Float64 => Type::Float8,
         DataType::Timestamp(..) => Type::Timestamptz,
+        DataType::Duration(_) | DataType::Interval(_) => Type::Interval,
         _ => Type::Text,
     }
 }
 
 fn vector(array: &dyn Array, ty: Type) -> Result<Vector> {
+    if ty == Type::Interval {
+        let array =
+            arrow::compute::cast(array, &DataType::Interval(IntervalUnit::MonthDayNano)).map_err(Error::internal)?;
+        let value = |IntervalMonthDayNano { months, days, nanoseconds }| {
+            Value::Interval(Interval { months, days, micros: nanoseconds / 1000 })
+        };
+        let values = array.as_primitive::<IntervalMonthDayNanoType>().iter().map(|one| one.map_or(Value::Null, value));
+        return Ok(Vector::from_values(&values.collect::<Vec<_>>(), ty));
+    }
     let values = texts(array)?.into_iter().map(|text| text.map_or(Ok(Value::Null), |text| Value::parse(&text, ty)));
     Ok(Vector::from_values(&values.collect::<Result<Vec<_>>>()?, ty))
 }

@@ -50,7 +50,9 @@ pub fn array_oid(members: Type) -> u32 {
 
 /// The value of a parameter of the type that has this object id.
 pub fn argument(bytes: Option<&[u8]>, is_binary: bool, oid: u32) -> Result<Argument> {
-    if is_array(oid) {
+    if oid == Named::BPCHAR_ARRAY.oid() && bytes.is_some() {
+        return Err(Error::unsupported("a parameter of type character[]").with_hint("Give it the type text[]."));
+    } else if is_array(oid) {
         let member = Named::from_oid(oid).and_then(|array| member_oid(&array)).unwrap_or(0);
         let text =
             bytes.map(|bytes| if is_binary { array_text(bytes, member) } else { text(bytes).map(str::to_owned) });
@@ -63,8 +65,8 @@ pub fn argument(bytes: Option<&[u8]>, is_binary: bool, oid: u32) -> Result<Argum
         (_, None) => Argument::Untyped(bytes.map(text).transpose()?.map(str::to_owned)),
         (None, Some(ty)) => Argument::Typed(Value::Null, ty),
         // The trailing spaces of a `character` do not count.
-        (Some(bytes), Some(ty)) if oid == Named::BPCHAR.oid() => {
-            Argument::Typed(Value::Text(text(bytes)?.trim_end_matches(' ').into()), ty)
+        (Some(bytes), Some(_)) if oid == Named::BPCHAR.oid() => {
+            Argument::Character(text(bytes)?.trim_end_matches(' ').into())
         }
         (Some(bytes), Some(ty)) if oid == Named::OID.oid() => {
             let number = match bytes.try_into().ok().filter(|_| is_binary) {
@@ -80,7 +82,7 @@ pub fn argument(bytes: Option<&[u8]>, is_binary: bool, oid: u32) -> Result<Argum
 }
 
 fn member_oid(array: &Named) -> Option<u32> {
-    let others = [Named::VARCHAR, Named::BPCHAR, Named::NAME, Named::CHAR, Named::OID];
+    let others = [Named::VARCHAR, Named::NAME, Named::CHAR, Named::OID];
     let ours = TYPES.into_iter().filter_map(|(ty, _)| Named::from_oid(ty.oid_and_size().0));
     ours.chain(others).find(|member| array.name().strip_prefix('_') == Some(member.name())).map(|member| member.oid())
 }

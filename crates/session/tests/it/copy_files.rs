@@ -170,6 +170,20 @@ async fn a_far_timestamp_in_the_form_that_spark_writes_does_not_wrap_around() {
 }
 
 #[tokio::test]
+async fn a_long_name_in_a_file_or_a_folder_finds_its_truncated_column() {
+    let node = Node::start().await;
+    let mut client = node.client();
+    let [in_file, in_folder] = ["f", "d"].map(|letter| letter.repeat(70));
+    client.run(&format!("CREATE TABLE t ({in_file} integer, {in_folder} integer)")).await;
+    let folder = node.import(&format!("t/{in_folder}=2"));
+    fs::create_dir_all(&folder).unwrap();
+    let rows = RecordBatch::try_from_iter([(&in_file, Arc::new(Int32Array::from(vec![1])) as ArrayRef)]).unwrap();
+    fs::write(folder.join("part.parquet"), parquet_of(rows)).unwrap();
+    client.run(&format!("COPY t FROM '{}' (FORMAT parquet)", node.import("t").display())).await;
+    assert_eq!(client.run(&format!("SELECT {}, {} FROM t", &in_file[..63], &in_folder[..63])).await, "1|2");
+}
+
+#[tokio::test]
 async fn no_damaged_parquet_file_stops_the_node() {
     let node = Node::start().await;
     let mut client = node.client();

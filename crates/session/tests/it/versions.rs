@@ -203,6 +203,26 @@ async fn a_purge_turns_no_capture_to_what_has_taken_a_name() {
 }
 
 #[tokio::test]
+async fn a_purge_lets_no_bare_name_pass_to_another_table() {
+    let node = Node::start().await;
+    let mut client = node.client();
+    for (from, rename, is_refused) in [
+        ("t WHERE EXISTS (SELECT FROM u WHERE k = 2)", "k TO renamed", true),
+        ("t WHERE NOT EXISTS (SELECT FROM u WHERE a = 4)", "b TO a", true),
+        ("t LEFT JOIN (u NATURAL JOIN t other) ON true WHERE u.b IS NULL", "k TO renamed", true),
+        ("t, u WHERE t.k = 1", "k TO renamed", false),
+    ] {
+        client.run("CREATE TABLE t AS SELECT 1 AS k, 3 AS a; CREATE TABLE u AS SELECT 2 AS k, 4 AS b").await;
+        client.run(&format!("CREATE CAPTURE c AS SELECT count(*) FROM {from}")).await;
+        client.run(&format!("ALTER TABLE u RENAME {rename}")).await;
+        let purged = client.try_run("PURGE TABLE u").await;
+        assert_eq!(purged.is_err_and(|error| error.code.as_str() == "WI004"), is_refused, "{from}");
+        assert_eq!(client.run("SELECT * FROM c").await, "1", "{from}");
+        client.run("DROP CAPTURE c; DROP TABLE t, u").await;
+    }
+}
+
+#[tokio::test]
 async fn a_purge_of_a_temporary_table_succeeds_only_if_its_older_files_go() {
     let node = Node::start().await;
     let mut client = node.client();

@@ -70,6 +70,12 @@ class Workbench(TestCase):
         self.run_sql(f"{scenario} SELECT sum(rate) FROM plans WHERE false")
         expect(self.tile("Scenario")).to_have_text("null")
 
+    def test_a_float_is_a_measure(self):
+        expect(self.tile("Baseline")).to_be_visible()
+        tiny = "SELECT name, (rate / 1000000)::float8 AS tiny FROM plans WHERE name = 'Basic'"
+        self.run_sql(f"WHAT IF (UPDATE plans SET rate = rate / 2) {tiny}")
+        expect(self.page.locator(".tile", has_text="Difference")).to_contain_text("−50.00%")
+
     def test_typed_sql_runs_and_errors_have_hints(self):
         expect(self.tile("Baseline")).to_be_visible()
         self.page.get_by_label("SQL").fill("SET undeclared = 'refuse'; WHAT IF (DELETE FROM plans) SELECT * FROM usage")

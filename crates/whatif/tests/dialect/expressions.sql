@@ -53,3 +53,5 @@ SELECT DATE '2024-01-31' + span FROM (VALUES (interval '1 month'), (interval '1 
 SELECT n::text FROM (VALUES (1.5::numeric), (1.5), (0.125) EXCEPT ALL VALUES (1.50)) v(n)
 SELECT sum(1 / 0) FILTER (WHERE false) FROM a
 SELECT n, width_bucket(n * 0.25, -2, 1.5, 3), width_bucket(n * 1.0, -7, 7.001, 9999), width_bucket(n * 1.0, 5, -5, 10000), width_bucket(nullif(n, 3) * 1.0, 0, 1e14, 7) FROM generate_series(-12, 12) n
+-- What a backslash protects in an array is neither white space nor NULL. Only ASCII has white space.
+SELECT s = ANY('{ one\ , t\wo , \NULL}'), 'a ' = ANY('{a\ }'), 'a' = ANY(E'{a\u00a0}'), 1 = ANY('{ }') FROM a

@@ -54,3 +54,20 @@ SELECT (id + 1) * 2 AS n, count(*) FROM a GROUP BY ROLLUP ((id + 1) * 2)
 SELECT (k) + 1 AS n, id, s, (x)::text AS t, count(*) FROM a GROUP BY k, CUBE ((k) + 1, (id, s), (x)::text)
 SELECT (k) + 1 AS n, (id) * 2 AS m, count(*) FROM a GROUP BY GROUPING SETS ((k) + 1, (), ROLLUP ((id) * 2))
 SELECT count(*) FROM a GROUP BY ROLLUP ((SELECT max(z) FROM c WHERE c.k = a.k))
+-- A key that is a constant is NULL inside other expressions only if it may depend on the clock or on a setting.
+SELECT DATE '2026-01-01' + 1 IS NULL, count(*) FROM a GROUP BY ROLLUP (DATE '2026-01-01' + 1)
+SELECT current_date IS NULL, now() IS NULL, count(*) FROM a GROUP BY CUBE (current_date, now())
+SELECT k, current_date > DATE '2000-01-01', count(*) FILTER (WHERE d < current_date) FROM a WHERE d < now() GROUP BY ROLLUP (k)
+SELECT coalesce(to_char(now(), 'YYYY'), '') > '', count(*) FROM a GROUP BY ROLLUP (to_char(now(), 'YYYY'))
+SELECT coalesce(extract(year FROM DATE '2026-01-01'), 0), count(*) FROM a GROUP BY ROLLUP (extract(year FROM DATE '2026-01-01'))
+SELECT date_trunc('year', DATE '2026-02-01') IS NULL, count(*) FROM a GROUP BY ROLLUP (date_trunc('year', DATE '2026-02-01'))
+SELECT INTERVAL '1 day' * 2 IS NULL, count(*) FROM a GROUP BY ROLLUP (INTERVAL '1 day' * 2)
+SELECT TIMESTAMPTZ '2026-01-01'::date IS NULL, count(*) FROM a GROUP BY ROLLUP (TIMESTAMPTZ '2026-01-01'::date)
+SELECT TIMESTAMPTZ '2026-01-02' - DATE '2026-01-01' IS NULL, count(*) FROM a GROUP BY ROLLUP (TIMESTAMPTZ '2026-01-02' - DATE '2026-01-01')
+SELECT CASE WHEN false THEN k ELSE 1 END IS NULL, count(*) FROM a GROUP BY ROLLUP (CASE WHEN false THEN k ELSE 1 END)
+-- Values that differ only in their sign are distinct.
+SELECT variance(DISTINCT id - 3), stddev_pop(DISTINCT x), var_pop(DISTINCT k) FILTER (WHERE id > 1), stddev(DISTINCT -id) FROM a
+SELECT k, var_samp(DISTINCT id - 2), var_pop(DISTINCT id * 0) FROM b GROUP BY ROLLUP (k)
+-- A subquery, and the opposite of a test, read a key's columns and not the key.
+SELECT id, (SELECT a.k + 1 FROM c LIMIT 1) AS next, k + 1 IN (SELECT 2) AS is_two FROM a GROUP BY id, ROLLUP (k + 1, k)
+SELECT k IS NOT NULL AS p, s NOT LIKE 'o%' AS q, NOT k = 1 AS r FROM a GROUP BY ROLLUP ((k, s), (k IS NULL, s LIKE 'o%', k = 1))

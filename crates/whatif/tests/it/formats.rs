@@ -143,6 +143,28 @@ fn texts_that_version_0_2_stored_keep_their_meaning() -> Result<()> {
     Ok(())
 }
 
+/// Version 0.2 wrote the folder, and kept whole the names of a schema, a table, two columns, a capture and a scenario.
+#[test]
+fn long_names_that_version_0_2_stored_stay_in_reach() -> Result<()> {
+    let mut service = Service::start(WHATIF, 1)?;
+    service.wipe(0)?;
+    fs::create_dir(service.data(0))?;
+    tar("--extract", &archive(1).with_file_name("long-names-of-0.2.tar.gz"), service.data(0))?;
+    service.restart(0)?;
+    let mut client = service.connect(0)?;
+    for (question, expected) in [
+        ("SELECT *_a, *_b FROM *_schema.*_table", "1|2"),
+        ("SET search_path = *_schema, public; SELECT *_b FROM *_table", "2"),
+        ("WHAT IF (UPDATE *_table SET *_b = 5) SELECT *_sum FROM *_capture", "6"),
+        ("REFRESH CAPTURE *_capture; SELECT *_sum FROM what_if('*_capture', 'UPDATE *_table SET *_a = 5')", "7"),
+        ("SET scenario = *_scenario; SELECT *_sum FROM *_capture", "9"),
+        ("ALTER TABLE *_table RENAME TO short; SELECT *_a FROM short", "1"),
+    ] {
+        assert_eq!(answer(&mut client, &question.replace('*', &"n".repeat(63)))?, expected, "{question}");
+    }
+    Ok(())
+}
+
 #[test]
 fn a_data_folder_of_another_format_is_refused_and_left_alone() -> Result<()> {
     let mut service = Service::start(WHATIF, 1)?;

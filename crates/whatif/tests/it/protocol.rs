@@ -188,6 +188,15 @@ fn an_array_keeps_the_type_of_its_members() {
             ],
             b'Z',
         ),
+        (
+            &[
+                parse("", "SELECT id + 0 AS id FROM t WHERE s::varchar = $1 ORDER BY 1", &[1042]),
+                bind("", "", false, &[Some(b"a  ")]),
+                execute("", 0),
+                sync(),
+            ],
+            b'Z',
+        ),
         (&[parse("", "SELECT $1::text", &[26]), bind("", "", true, &[Some(&[255; 4])]), execute("", 0), sync()], b'Z'),
     ]);
 }

@@ -1,0 +1,52 @@
+//! Which expressions PostgreSQL has made constants of by the time that it looks for the keys of `ROLLUP`.
+//!
+//! A set that lacks a key makes it NULL inside other expressions too, unless it has become a constant. It has not if it
+//! is *stable*: if it may depend on the clock or on a setting. We compute some of those as they are bound, `now()` among
+//! them. So among grouping sets they are *held*: each stands in a cast to its own type, which is folded away later.
+
+use exact::{Column, Expr, Function, Type};
+
+use super::Binder;
+use super::scope::{Clause, GROUP_KEYS};
+
+impl Binder<'_> {
+    /// A value that is stable in PostgreSQL, in a form that shows this where it matters.
+    pub(super) fn held(&self, value: Expr) -> Expr {
+        match self.scopes.levels.last() {
+            Some(level) if level.has_grouping_sets && matches!(level.clause, Clause::Result | GROUP_KEYS) => {
+                Expr::Call { function: Function::Cast, ty: value.ty(), args: vec![value] }
+            }
+            _ => value,
+        }
+    }
+}
+
+/// Whether PostgreSQL makes a constant of it.
+pub(super) fn is_computed_when_planned(expr: &Expr) -> bool {
+    let mut expr = expr.clone();
+    expr.replace(&mut |part| is_stable(part).then(|| Column { id: 0, ty: part.ty() }.into()));
+    expr.clone().simplify().unwrap_or(expr).columns().is_empty()
+}
+
+pub(super) fn is_stable_cast(from: Type, to: Type) -> bool {
+    let has_styles = |ty: Type| ty.is_moment() || ty == Type::Interval;
+    [(from, to), (to, from)]
+        .into_iter()
+        .any(|(one, other)| (one == Type::Timestamptz && other != one) || (one == Type::Text && has_styles(other)))
+}
+
+/// Whether the call itself is stable, whatever its arguments are.
+fn is_stable(expr: &Expr) -> bool {
+    use Function::*;
+    let Expr::Call { function, args, ty } = expr else { return false };
+    let has_zone = |arg: &Expr| arg.ty() == Type::Timestamptz;
+    match function {
+        Concat | ConcatWith | ToChar | ToDate => true,
+        ToTimestamp => args.len() == 2,
+        Cast => args[0].ty() == *ty || is_stable_cast(args[0].ty(), *ty),
+        Add | Subtract => *ty == Type::Timestamptz,
+        DateTrunc | Extract | DatePart => args.iter().any(has_zone),
+        _ if function.is_comparison() || matches!(function, Same | NullIf) => has_zone(&args[0]) != has_zone(&args[1]),
+        _ => false,
+    }
+}

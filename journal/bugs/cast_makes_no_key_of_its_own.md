@@ -1,0 +1,14 @@
+# A key of grouping sets and its cast were one key
+
+State: mended
+Class: wrong
+
+**How it showed.** `GROUP BY GROUPING SETS (code::text, code)` of a `varchar` showed both in both sets. In PostgreSQL each is NULL in the set of the other. So it was with `x::numeric` and `+k`.
+
+**Cause.** Such a cast computes nothing here, so the two were the same expression.
+
+**Fix.** A `GROUP BY` with grouping sets that has one key both with and without a cast gets `0A000`. By positions, the two are told apart.
+
+**Test.** `golden/texts_that_are_easily_misread.slt`.
+
+**Cost.** It is also refused where the cast does nothing in PostgreSQL either.
