@@ -7,25 +7,26 @@ This shows the first step: it must stop as soon as any node tells it of the late
 
 Cause: it stopped only when it heard of a leader (`Voter::act`, crates/cluster/src/etcd/supervise.rs).
 """
-import glob, signal, subprocess, time
+import signal, subprocess, time
 from lab import Cluster, verdict
 
-def votes(i): return any(open(path).read() for path in glob.glob(f"/proc/{c.procs[i].pid}/task/*/children"))
+def removals(): return sum(c.log(i, 10**6).count("removing a member") for i in range(6))
 
 with Cluster(n=6, flags=["--memory-mib", "512"]) as c:
-    assert c.whole() is not None and votes(4)
-    port = int(c.peer(4).split(":")[1])
-    c.kill(4, sig=signal.SIGSTOP)
+    assert c.whole() is not None
+    away, before = max(filter(c.votes, range(6))), removals()
+    port = int(c.peer(away).split(":")[1])
+    c.kill(away, sig=signal.SIGSTOP)
     # So that no word of its removal waits for it in a socket.
     subprocess.run(["nft", "add table ip away; add chain ip away in { type filter hook input priority 0; };"
         f"add rule ip away in tcp dport {{ {port}, {port + 2} }} drop"], check=True)
     subprocess.run(["ss", "-K", f"sport = :{port + 2} or dport = :{port + 2}"], capture_output=True)
-    while not any("removing a member" in c.log(i, 1000) for i in range(6)): time.sleep(0.2)
+    while removals() == before: time.sleep(0.2)
     time.sleep(3)
-    c.kill(0, 1, 2, 3, 5), c.start(0)
+    c.kill(*set(range(6)) - {away}), c.start(0)
     subprocess.run(["nft", "delete table ip away"], check=True)
-    c.kill(4, sig=signal.SIGCONT)
+    c.kill(away, sig=signal.SIGCONT)
     end = time.time() + 40
-    while votes(4) and time.time() < end: time.sleep(0.2)
-    print(c.log(4, 3))
-    verdict(votes(4), "a removed voter goes on running while there is no leader")
+    while c.votes(away) and time.time() < end: time.sleep(0.2)
+    print(c.log(away, 3))
+    verdict(c.votes(away), "a removed voter goes on running while there is no leader")
