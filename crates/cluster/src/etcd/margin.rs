@@ -8,7 +8,7 @@ use tokio::time::Instant;
 
 use super::history::{HISTORY_KEY, History, Mark};
 use super::log::MemberId;
-use super::voter::{REPORT_WITHIN, Voter};
+use super::voter::{Known, REPORT_WITHIN, Voter};
 use crate::placement::{voters_for_a_change, voters_wanted};
 
 /// A reign that is not noted by then never will be, as when its record is damaged.
@@ -21,6 +21,15 @@ pub(super) struct CaughtUp {
     pub applied: Option<Mark>,
     term: u64,
     leader: MemberId,
+    etcd_cluster: Option<u64>,
+}
+
+impl Known {
+    /// After a recovery, a later reign may have a lower term.
+    fn awaits_reign_since(&mut self, term: u64) -> Instant {
+        self.unnoted.take_if(|(awaited, _)| *awaited != term);
+        self.unnoted.get_or_insert((term, Instant::now())).1
+    }
 }
 
 impl Voter {
@@ -48,8 +57,7 @@ impl Voter {
     async fn expects_reign_of(&self, voter: &CaughtUp) -> bool {
         let (since, leader) = {
             let known = &mut *self.known.lock();
-            known.unnoted.take_if(|(term, _)| *term < voter.term);
-            let (_, since) = *known.unnoted.get_or_insert((voter.term, Instant::now()));
+            let since = known.awaits_reign_since(voter.term);
             (since, known.membership.voters().find(|member| member.id == voter.leader).map(|it| it.address.clone()))
         };
         since.elapsed() < REIGN_NOTED_WITHIN
@@ -58,7 +66,7 @@ impl Voter {
 
     /// The first so many voters to be caught up, unless there are fewer.
     pub(super) async fn caught_up(&self, wanted: usize) -> Option<Vec<CaughtUp>> {
-        let addresses = Vec::from_iter(self.known.lock().membership.voters().map(|member| member.address.clone()));
+        let membership = self.known.lock().membership.clone();
         let read = async |mut etcd: etcd_client::Client| {
             // etcd answers a plain read only once that member has applied all that its leader had committed.
             let stored = etcd.get(HISTORY_KEY, None).await?;
@@ -66,15 +74,19 @@ impl Voter {
             let status = etcd.status().await?;
             let reign = history.latest().filter(|reign| reign.term == status.raft_term());
             let applied = reign.map(|reign| Mark { epoch: history.epoch, index: status.raft_applied_index(), reign });
-            Ok(CaughtUp { history, applied, term: status.raft_term(), leader: status.leader() })
+            let etcd_cluster = status.header().map(|header| header.cluster_id());
+            Ok(CaughtUp { history, applied, term: status.raft_term(), leader: status.leader(), etcd_cluster })
         };
         let mut reads: FuturesUnordered<_> =
-            addresses.iter().map(|address| self.with_etcd_of(address, REPORT_WITHIN, read)).collect();
+            membership.voters().map(|member| self.with_etcd_of(&member.address, REPORT_WITHIN, read)).collect();
         let mut voters = Vec::new();
-        let epoch = self.epoch();
+        // A voter that a recovery has gone on from is caught up with itself alone. So is a stranger's, at a voter's address.
+        let is_ours = |voter: &CaughtUp| {
+            voter.history.epoch <= membership.history.epoch
+                && membership.etcd_cluster.is_none_or(|ours| voter.etcd_cluster == Some(ours))
+        };
         while voters.len() < wanted {
-            // A voter that a recovery has gone on from is caught up with itself alone.
-            voters.extend(reads.next().await?.ok().filter(|voter| voter.history.epoch <= epoch));
+            voters.extend(reads.next().await?.ok().filter(is_ours));
         }
         Some(voters)
     }
@@ -82,36 +94,79 @@ impl Voter {
 
 #[cfg(test)]
 mod tests {
+    use std::path::Path;
+
     use futures::future::try_join_all;
 
+    use super::super::history::Reign;
+    use super::super::process::{Process, Start};
+    use super::*;
+    use crate::context::RETRY_AFTER;
     use crate::transport::address::Address;
+    use crate::transport::grpc::Connections;
     use crate::{Cluster, Config, PEER_PORTS, Peering};
 
-    #[tokio::test(flavor = "multi_thread")]
-    async fn a_margin_just_after_an_election_has_a_mark_of_the_new_reign() {
-        // A host of its own, since a port that was found free can be taken before it is used.
+    /// On a host of their own, since a port that was found free can be taken before it is used.
+    fn three_addresses() -> Vec<String> {
         let host = format!("127.{}.{}.1", rand::random_range(1..255), rand::random::<u8>());
-        let seeds = Vec::from_iter((0..3).map(|node| format!("{host}:{}", 22_000 + node * PEER_PORTS)));
-        let folder = tempfile::tempdir().unwrap();
+        Vec::from_iter((0..3).map(|node| format!("{host}:{}", 22_000 + node * PEER_PORTS)))
+    }
+
+    /// The first seed founds the catalog, and so leads.
+    async fn found(folder: &Path, addresses: &[String]) -> Vec<Cluster> {
         let open = |address: &String| {
             let peering = Peering {
                 address: address.clone(),
-                seeds: seeds.clone(),
-                founders: seeds.len(),
+                seeds: addresses.to_vec(),
+                founders: addresses.len(),
                 is_fresh: true,
                 credentials: None,
                 etcd: Vec::new(),
             };
-            Cluster::open(Config { peering: Some(peering), ..Config::alone(folder.path().join(address)) })
+            Cluster::open(Config { peering: Some(peering), ..Config::alone(folder.join(address)) })
         };
-        let nodes = try_join_all(seeds.iter().map(open)).await.unwrap();
+        try_join_all(addresses.iter().map(open)).await.unwrap()
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_margin_just_after_an_election_has_a_mark_of_the_new_reign() {
+        let (folder, addresses) = (tempfile::tempdir().unwrap(), three_addresses());
+        let nodes = found(folder.path(), &addresses).await;
         let backend = &nodes[0].node.catalog.backend;
-        let url = format!("http://{}", seeds[0].parse::<Address>().unwrap().catalog());
+        let url = format!("http://{}", addresses[0].parse::<Address>().unwrap().catalog());
         let mut etcd = etcd_client::Client::connect([url], None).await.unwrap();
-        // The first seed has founded the catalog, and so leads.
         backend.hand_over().await;
         let term = etcd.status().await.unwrap().raft_term();
         backend.with_margin().await;
         assert!(backend.secured().is_some_and(|mark| mark.reign.term >= term));
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn another_clusters_voter_at_a_voters_address_makes_no_margin() {
+        let ([ours, theirs], addresses) = ([(); 2].map(|()| tempfile::tempdir().unwrap()), three_addresses());
+        let nodes = found(ours.path(), &addresses).await;
+        nodes[2].close().await;
+        let address: Address = addresses[2].parse().unwrap();
+        let _stranger = Process::start(theirs.path(), &address, &Connections::new(None), Start::Found).unwrap();
+        let note_reign = async || {
+            let mut etcd = etcd_client::Client::connect([format!("http://{}", address.catalog())], None).await?;
+            etcd.get(HISTORY_KEY, None).await?;
+            let reign = Reign { term: etcd.status().await?.raft_term(), after: 0, name: 7 };
+            etcd.put(HISTORY_KEY, History { reigns: vec![reign], ..History::default() }.value(), None).await
+        };
+        let began = Instant::now();
+        while let Err(error) = note_reign().await {
+            assert!(began.elapsed() < Duration::from_secs(120), "the stranger does not start: {error}");
+            tokio::time::sleep(RETRY_AFTER).await;
+        }
+        assert!(tokio::time::timeout(REPORT_WITHIN, nodes[0].node.catalog.backend.with_margin()).await.is_err());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_reign_is_awaited_though_one_of_a_higher_term_was_before_a_recovery() {
+        let mut known = Known::default();
+        let first = known.awaits_reign_since(9);
+        tokio::time::advance(REIGN_NOTED_WITHIN).await;
+        assert_eq!([9, 4].map(|term| known.awaits_reign_since(term)), [first, Instant::now()]);
     }
 }

@@ -36,7 +36,16 @@ const FAR_BEHIND_ENTRIES: u64 = 100;
 /// Why no voter resumes.
 #[derive(Debug, PartialEq)]
 pub(super) enum Obstacle {
-    NoQuorum { able: usize, hindered: usize, quorum: usize },
+    /// Too few answer to tell whether the others have a leader.
+    OutOfTouch {
+        heard: usize,
+        voters: usize,
+    },
+    NoQuorum {
+        able: usize,
+        hindered: usize,
+        quorum: usize,
+    },
     WaitingForSilent,
     BehindWitness,
     MayBeOld,
@@ -45,8 +54,18 @@ pub(super) enum Obstacle {
 
 impl fmt::Display for Obstacle {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("the catalog does not start: ")?;
+        let subject = match self {
+            Obstacle::OutOfTouch { .. } => "the catalog is out of reach: ",
+            _ => "the catalog does not start: ",
+        };
+        f.write_str(subject)?;
         match self {
+            Obstacle::OutOfTouch { heard, voters } => {
+                write!(
+                    f,
+                    "only {heard} of its {voters} voters answer this node. It may run without them, so look at the network first"
+                )
+            }
             Obstacle::NoQuorum { able, hindered: 0, quorum } => {
                 write!(f, "it needs {quorum} voters with their logs, and has {able}")
             }
@@ -92,7 +111,10 @@ pub(super) fn who_resumes(
         }
     }
     let (able, quorum) = (running.len() + stopped.len(), membership.quorum());
-    if able < quorum {
+    if silent >= quorum {
+        let voters = membership.voters().count();
+        return Err(Obstacle::OutOfTouch { heard: voters - silent, voters });
+    } else if able < quorum {
         return Err(Obstacle::NoQuorum { able, hindered: hindered.len(), quorum });
     }
     stopped.sort_unstable();
@@ -200,6 +222,14 @@ mod tests {
         let reports = stopped(&[1, 1, 8, 8]);
         assert_eq!(at_once(&reports), Err(Obstacle::WaitingForSilent));
         assert_eq!(at_last(&reports, 8), Ok(vec![2, 3, 0]));
+    }
+
+    #[test]
+    fn a_node_that_may_be_cut_off_does_not_say_that_the_catalog_is_down() {
+        assert_eq!(at_last(&stopped(&[9, 9]), 9), Err(Obstacle::OutOfTouch { heard: 2, voters: 5 }));
+        let mut reports = stopped(&[9, 9, 9]);
+        of(&mut reports, 2).state = VoterState::Idle;
+        assert_eq!(at_last(&reports, 9), Err(Obstacle::NoQuorum { able: 2, hindered: 0, quorum: 3 }));
     }
 
     #[test]
