@@ -13,12 +13,9 @@ then said that the table does not exist, and so took its files for garbage. It i
 only ever widen those, and a lost write of either old stamp narrows one. The digest is then checked as usual. A gap could also
 narrow if the controller noted a change that the catalog had forgotten, so it tidies only by a view that is too recent for that.
 
-A heartbeat of version 0.2 was not taken for the sign. Version 0.2.1 overwrites it and leaves no trace, so a quick
-upgrade through that version could have left a sound catalog refused for good.
-
-Two things still pass for version 0.2, if names are damaged too: the same writes lost from both outer stamps and not from the one
+Two things still passed for version 0.2, if names were damaged too: the same writes lost from both outer stamps and not from the one
 that is stored between them, and a lost write of `stamp` on a lone node that has run version 0.2, which starts that count again.
-They are open as `damage_to_two_stamps_passes_for_version_0_2`.
+See [damage_to_two_stamps_passes_for_version_0_2](damage_to_two_stamps_passes_for_version_0_2.md).
 
 **Test.** `one_lost_write_of_a_stamp_is_not_taken_for_a_change_by_version_0_2` and
 `a_change_by_version_0_2_that_the_catalog_forgets_is_no_damage` in `simulation::catalogs`.

@@ -416,6 +416,7 @@ impl CatalogClient {
             standing: *self.context.standing.lock(),
             process: Some(Process { incarnation, folder_lock, authority }),
             number,
+            stamps_mixed: true,
         };
         self.cache.lock().is_waived |= fitness != Fitness::Fit;
         let (mut with_state, mut with_map) = (false, false);
@@ -429,10 +430,7 @@ impl CatalogClient {
                 reads = reads.read(Read::Prefix, record::STATE);
             }
             let read = (with_state, with_map);
-            let outcome = match read {
-                (false, false) => self.send_heartbeat(tenure, &heartbeat, &reads).await?,
-                _ => self.read_under_heartbeat(tenure, &heartbeat, &reads).await?,
-            };
+            let outcome = self.read_under_heartbeat(tenure, &heartbeat, &reads).await?;
             let may_be_forgotten = self.cache.lock().remembered_until(self.now()).is_none();
             with_state |= may_be_forgotten || outcome.stamp(record::STATE_STAMP) != old.state.stamp;
             with_map |= may_be_forgotten || outcome.stamp(record::MAP) != old.map_stamp;

@@ -17,10 +17,12 @@
 //!
 //! A stamp that has lost a write must not pass for that. So there is a third, [`record::COUNTERSIGN`], and the ledger notes how
 //! far the three were apart. Earlier versions only ever widen those gaps, while a lost write of either stamp narrows one.
+//! Once no earlier version runs, no damage to the stamps passes at all (`mixed`).
 
 use bytes::Bytes;
 
 use super::lineage::Lineage;
+use super::mixed::has_earlier_heartbeat;
 use super::record::{self, Ledger, Progress, Revision, is_binding};
 use super::{Outcome, Transaction, uncounted};
 use crate::Result;
@@ -81,6 +83,8 @@ pub(crate) struct Audit {
     state_writes: u64,
     recorded_writes: u64,
     signed_writes: u64,
+    mixed_stamp: Revision,
+    has_earlier_heartbeat: bool,
     pub lineage: Lineage,
 }
 
@@ -95,6 +99,8 @@ impl Audit {
             state_writes: version(record::STATE_STAMP),
             recorded_writes: version(record::LEDGER_STAMP),
             signed_writes: version(record::COUNTERSIGN),
+            mixed_stamp: outcome.stamp(record::MIXED),
+            has_earlier_heartbeat: has_earlier_heartbeat(outcome),
             lineage: Lineage::of(outcome)?,
             ..Audit::default()
         };
@@ -138,7 +144,8 @@ impl Audit {
     }
 
     pub fn is_whole(&self) -> bool {
-        self.is_changed_by_version_0_2() || self.digest == sum(&self.entries) ^ self.ledger.digest
+        let is_mixed = self.mixed_stamp > 0 || self.has_earlier_heartbeat;
+        (is_mixed && self.is_changed_by_version_0_2()) || self.digest == sum(&self.entries) ^ self.ledger.digest
     }
 
     pub fn progress(&self) -> Progress {
@@ -163,6 +170,13 @@ impl Audit {
         };
         let tidying = Transaction::default().expect(record::LEDGER, self.ledger_stamp).put(record::LEDGER, &ledger);
         Some(added.iter().fold(tidying, |tidying, (key, _)| tidying.set(key, None)))
+    }
+
+    /// Removes [`record::MIXED`], if the ledger has every change. Whatever has needed it since has stamped it again.
+    pub(super) fn unmixing(&self) -> Option<Transaction> {
+        let unchanged =
+            Transaction::default().expect(record::MIXED, self.mixed_stamp).expect(record::LEDGER, self.ledger_stamp);
+        (self.mixed_stamp > 0 && self.is_current()).then(|| unchanged.set(record::MIXED, None))
     }
 }
 

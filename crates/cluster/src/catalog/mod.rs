@@ -12,6 +12,7 @@ pub(crate) mod embedded;
 pub(crate) mod lease;
 pub(crate) mod ledger;
 pub(crate) mod lineage;
+mod mixed;
 pub(crate) mod notice;
 mod proposal;
 pub(crate) mod record;

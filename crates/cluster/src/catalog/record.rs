@@ -55,6 +55,8 @@ pub const LEDGER_ENTRIES: &str = "state/ledger/";
 pub const LEDGER_STAMP: &str = "state/stamp";
 /// Changes with [`LEDGER_STAMP`], unless version 0.2.1 makes the change.
 pub const COUNTERSIGN: &str = "state/countersign";
+/// An empty value, while version 0.2 may have made changes that the [`Ledger`] lacks (`mixed`).
+pub const MIXED: &str = "state/mixed";
 /// An empty value for each process that has proposed a change, stamped with its last proposal (`lineage`).
 pub const PROPOSERS: &str = "state/proposers/";
 /// The highest [`Revision`] that one of the [`PROPOSERS`] had when it was removed.
@@ -142,6 +144,9 @@ pub struct Heartbeat {
     /// Counts the process's heartbeats.
     #[serde(default)]
     pub number: u64,
+    /// Whether the process looks after [`MIXED`], which earlier versions do not.
+    #[serde(default)]
+    pub stamps_mixed: bool,
 }
 
 /// Who sends a heartbeat. See [`crate::context::Settings`].

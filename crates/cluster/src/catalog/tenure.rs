@@ -8,6 +8,7 @@
 use tokio::time::{Instant, sleep};
 
 use super::lease::CatalogClient;
+use super::mixed::has_earlier_heartbeat;
 use super::record::{self, Heartbeat, Revision};
 use super::{Outcome, Read, Transaction};
 use crate::context::RETRY_AFTER;
@@ -20,8 +21,9 @@ const HEARTBEATS_OF_A_TWIN: u32 = 3;
 /// What a process knows of the heartbeat under its address.
 #[derive(Default)]
 pub(super) struct Tenure {
-    /// That of its own last heartbeat.
+    /// Those of its own last heartbeat.
     stamp: Revision,
+    number: u64,
     rival: Option<Rival>,
 }
 
@@ -32,14 +34,21 @@ struct Rival {
 }
 
 impl CatalogClient {
-    /// Returns an outcome, with `reads`, in which this very heartbeat is the address's.
-    pub(super) async fn send_heartbeat(
+    /// Returns an outcome, with `reads`, in which this very heartbeat is the address's. It is sent if need be.
+    pub(super) async fn read_under_heartbeat(
         &self,
         tenure: &mut Tenure,
         ours: &Heartbeat,
         reads: &Transaction,
     ) -> Result<Outcome> {
         let key = record::heartbeat_key(&self.context.settings.address);
+        if tenure.number == ours.number {
+            let outcome = self.ask(&reads.clone().read(Read::Stamp, &key)).await?;
+            // A twin may have taken over since it was sent, and it is the twin that the map then has as up.
+            if outcome.stamp(&key) == tenure.stamp {
+                return Ok(outcome);
+            }
+        }
         let mut conditions = reads.clone().expect(&key, tenure.stamp);
         loop {
             let outcome = self.ask(&conditions.put(&key, ours).read(Read::Key, &key)).await?;
@@ -48,24 +57,12 @@ impl CatalogClient {
                 conditions = Box::pin(self.outlast_rival(tenure, &key, reads)).await?;
                 continue;
             }
-            *tenure = Tenure { stamp: outcome.stamp(&key), rival: None };
-            if found.is_some_and(|found| found.number == ours.number) {
+            *tenure = Tenure { stamp: outcome.stamp(&key), number: found.map_or(0, |found| found.number), rival: None };
+            if tenure.number == ours.number {
                 return Ok(outcome);
             }
             conditions = reads.clone().expect(&key, tenure.stamp);
         }
-    }
-
-    /// The same once it has been sent. A twin may have taken over since, and it is the twin that the map then has as up.
-    pub(super) async fn read_under_heartbeat(
-        &self,
-        tenure: &mut Tenure,
-        ours: &Heartbeat,
-        reads: &Transaction,
-    ) -> Result<Outcome> {
-        let key = record::heartbeat_key(&self.context.settings.address);
-        let outcome = self.ask(&reads.clone().read(Read::Stamp, &key)).await?;
-        if outcome.stamp(&key) == tenure.stamp { Ok(outcome) } else { self.send_heartbeat(tenure, ours, reads).await }
     }
 
     /// Adds to a transaction the conditions under which no other process holds the address's lease, once there are such.
@@ -74,7 +71,7 @@ impl CatalogClient {
         loop {
             let outcome = self.ask(&Transaction::default().read(Read::Key, key).read(Read::Key, record::MAP)).await?;
             let stamp = outcome.stamp(key);
-            let unchanged = reads.clone().expect(key, stamp);
+            let unchanged = reads.clone().expect(key, stamp).mixed_if(has_earlier_heartbeat(&outcome));
             let found: Option<Heartbeat> = outcome.get(key).unwrap_or_default();
             let has_our_lock =
                 |found: Heartbeat| found.process.is_some_and(|it| it.folder_lock == settings.folder_lock);

@@ -24,6 +24,7 @@ use tokio::time::sleep;
 
 use super::lease::CatalogClient;
 use super::ledger::{Audit, strip_checksums, with_checksums};
+use super::mixed::has_earlier_heartbeat;
 use super::record::{self, Progress, Seen};
 use super::{Outcome, Read, Transaction};
 use crate::context::RETRY_AFTER;
@@ -99,7 +100,7 @@ impl CatalogClient {
         loop {
             if !matches!(*self.trust.verdict.lock(), Verdict::Believed) {
                 if let Err(refusal) = Box::pin(self.examine()).await? {
-                    self.refuse(refusal);
+                    Box::pin(self.doubt(refusal)).await?;
                     sleep(RETRY_AFTER).await;
                     continue;
                 }
@@ -115,7 +116,7 @@ impl CatalogClient {
                     return Ok(outcome);
                 }
                 Ok(_) => *self.trust.verdict.lock() = Verdict::Unexamined,
-                Err(refusal) => self.refuse(refusal),
+                Err(refusal) => Box::pin(self.doubt(refusal)).await?,
             }
         }
     }
@@ -188,6 +189,28 @@ impl CatalogClient {
             }
             Err(refusal) => Err(refusal),
         })
+    }
+
+    /// Refuses the catalog, unless what looks like damage may be the work of version 0.2.
+    async fn doubt(&self, refusal: Refusal) -> Result<()> {
+        if matches!(refusal, Refusal::Damaged(_)) && self.mark_as_mixed().await? {
+            *self.trust.verdict.lock() = Verdict::Unexamined;
+        } else {
+            self.refuse(refusal);
+        }
+        Ok(())
+    }
+
+    /// Tells whether that was due, and is done.
+    async fn mark_as_mixed(&self) -> Result<bool> {
+        let Some(cluster_key) = self.context.cluster().map(record::cluster_key) else { return Ok(false) };
+        let look = Transaction::default().read(Read::Stamp, record::MIXED);
+        let found = self.send(look.clone().read(Read::Prefix, record::HEARTBEATS)).await?;
+        if !found.is_ok_and(|found| found.stamp(record::MIXED) == 0 && has_earlier_heartbeat(&found)) {
+            return Ok(false);
+        }
+        let marked = self.send(look.require(&cluster_key).mixed_if(true)).await?;
+        Ok(marked.is_ok_and(|marked| marked.stamp(record::MIXED) > 0))
     }
 
     fn refuse(&self, refusal: Refusal) {

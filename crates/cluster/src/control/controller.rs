@@ -173,7 +173,9 @@ impl Controller<'_> {
         // A member that is down may have seen changes that this catalog lacks, and must be able to tell.
         let are_all_up = view.map.members.values().all(Member::is_up);
         let seen_by_all = if are_all_up { self.seen_by_all(view) } else { 0 };
-        for tidying in audit.tidying().into_iter().chain(audit.lineage.tidying(seen_by_all)) {
+        let is_mixed = self.heartbeats.values().any(|heard| heard.heartbeat.is_of_earlier_version());
+        let unmixing = view.state.unmixing().filter(|_| !is_mixed);
+        for tidying in [unmixing, audit.tidying(), audit.lineage.tidying(seen_by_all)].into_iter().flatten() {
             timeout_at(remembered_until, self.catalog.transact(&tidying))
                 .await
                 .map_err(|_| catalog_is_unreachable())??;
@@ -327,6 +329,8 @@ impl Controller<'_> {
             member.retiring && !member.is_up() && !holders.contains(id) && (is_drained || no_copy_is_missing)
         });
         let gone: Vec<_> = gone.map(|(&id, member)| (id, member.address.clone())).take(STRUCK_OFF_MAX).collect();
+        let mut heard = gone.iter().filter_map(|(_, address)| self.heartbeats.get(address));
+        *change = std::mem::take(change).mixed_if(heard.any(|heard| heard.heartbeat.is_of_earlier_version()));
         for (id, address) in gone {
             let [heartbeat, retiring] = [record::HEARTBEATS, record::RETIRING].map(|keys| format!("{keys}{address}"));
             *change = std::mem::take(change).set(&heartbeat, None).set(&retiring, None);

@@ -9,14 +9,18 @@ use rand::SeedableRng;
 use tokio::time::{sleep, timeout};
 
 use super::client::{self, NAMES, read, write};
-use super::world::World;
+use super::world::{World, address};
 use super::{HEALS_WITHIN, await_tidy, healthy, paused_runtime};
-use crate::catalog::record::{self, WriteRecord, WriteState};
+use crate::catalog::notice::Notice;
+use crate::catalog::record::{self, Heartbeat, Proposal, WriteRecord, WriteState};
 use crate::catalog::{FORGETS_AFTER, Keys, Stored, Transaction};
 use crate::encoding::{decode, encode};
+use crate::transport::message::{Addressee, Request, Responder};
 use crate::{Error, Segment};
 
 const TABLE: &str = NAMES[0];
+/// No machine has this address, so nothing replaces its heartbeat.
+const OTHER_NODE: &str = "99";
 
 pub type Contents = BTreeMap<String, Stored>;
 
@@ -190,8 +194,8 @@ async fn the_ledger_is_added_up_and_made_anew_after_a_change_by_version_0_2() {
         node.committer.update_value("key", None, &|_, _| Ok(Some(encode(&number)))).await.unwrap();
     }
     let key = format!("{}other", record::VALUES);
-    let changes = [record::STATE_STAMP, &key].map(|key| (key.to_owned(), Some(Bytes::new()))).to_vec();
-    world.catalog.lock().run(&Transaction { changes, ..Transaction::default() }).unwrap();
+    beat_as_version_0_2(&world, OTHER_NODE);
+    change_with_stamps(&world, &key, &[record::STATE_STAMP]);
     sleep(Duration::from_secs(10)).await;
     assert!(node.catalog.fresh_binding(&key).await.unwrap().is_some());
     assert_eq!(node.catalog.highest_seen().changes, 100 + 1);
@@ -205,9 +209,8 @@ async fn the_ledger_is_added_up_and_made_anew_after_a_change_by_version_0_2() {
 async fn a_catalog_that_only_version_0_2_has_changed_cannot_lose_its_state_unnoticed() {
     let world = five_nodes(0).await;
     let key = format!("{}key", record::VALUES);
-    let changes = [record::STATE_STAMP, &key].map(|key| (key.to_owned(), Some(Bytes::new()))).to_vec();
-    let change = Transaction { changes, ..Transaction::default() };
-    world.catalog.lock().run(&change).unwrap();
+    beat_as_version_0_2(&world, OTHER_NODE);
+    change_with_stamps(&world, &key, &[record::STATE_STAMP]);
     sleep(Duration::from_secs(10)).await;
     world.catalog.lock().retain(|key, _| !key.starts_with(record::STATE));
     world.catalog.lock().remove(record::STATE_STAMP);
@@ -219,11 +222,20 @@ async fn a_lost_stamp_is_not_taken_for_a_change_by_version_0_2() {
     for stamp in [record::LEDGER_STAMP, record::STATE_STAMP] {
         let (world, _) = after_two_appends(0).await;
         let before = files(&world);
+        beat_as_version_0_2(&world, OTHER_NODE);
         world.catalog.lock().retain(|key, _| key != stamp && !key.starts_with(record::NAMES));
         world.catalog.lock().run(&Transaction::default().set(&format!("{}nothing", record::SUPERSEDED), None)).unwrap();
         sleep(Duration::from_secs(120)).await;
         assert_eq!(files(&world), before, "without {stamp}");
     }
+}
+
+/// Has the heartbeat at an address be one of version 0.2.
+fn beat_as_version_0_2(world: &World, address: &str) {
+    let catalog = &mut *world.catalog.lock();
+    let (_, any) = catalog.starting_with(record::HEARTBEATS).unwrap().remove(0);
+    let heartbeat = Heartbeat { process: None, joining: false, stamps_mixed: false, ..decode(&any.value).unwrap() };
+    catalog.run(&Transaction::default().put(&record::heartbeat_key(address), &heartbeat)).unwrap();
 }
 
 /// Sets a value as an earlier version does, which writes only these stamps.
@@ -239,6 +251,7 @@ async fn one_lost_write_of_a_stamp_is_not_taken_for_a_change_by_version_0_2() {
     {
         for stamp in [record::LEDGER_STAMP, record::STATE_STAMP] {
             let (world, _) = after_two_appends(0).await;
+            beat_as_version_0_2(&world, OTHER_NODE);
             earlier.iter().for_each(|stamps| change_with_stamps(&world, "state/other", stamps));
             sleep(Duration::from_secs(10)).await;
             let before = files(&world);
@@ -251,12 +264,80 @@ async fn one_lost_write_of_a_stamp_is_not_taken_for_a_change_by_version_0_2() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn no_damage_to_the_stamps_passes_for_version_0_2_once_that_has_gone() {
+    let value = format!("{}other", record::VALUES);
+    for upgraded in [0, 1, 5] {
+        let (world, _) = after_two_appends(0).await;
+        (0..upgraded).for_each(|node| world.kill(node));
+        sleep(Duration::from_secs(1)).await;
+        for node in 0..upgraded {
+            beat_as_version_0_2(&world, &address(node));
+            change_with_stamps(&world, &format!("{value}{node}"), &[record::STATE_STAMP]);
+        }
+        sleep(Duration::from_secs(10)).await;
+        await_two_appends(&world).await;
+        sleep(Duration::from_secs(20)).await;
+        await_tidy(&world).await;
+
+        let before = files(&world);
+        world.catalog.lock().retain(|key, _| !key.starts_with(record::NAMES));
+        for stamp in [record::LEDGER_STAMP, record::COUNTERSIGN] {
+            world.catalog.lock().get_mut(stamp).unwrap().version -= 1;
+        }
+        world.catalog.lock().run(&Transaction::default().set("state/other", None)).unwrap();
+        sleep(Duration::from_secs(120)).await;
+        assert_eq!(files(&world), before, "after {upgraded} nodes were upgraded");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_change_by_version_0_2_is_no_damage_though_its_heartbeat_is_replaced_before_any_node_has_looked() {
+    let (world, _) = after_two_appends(0).await;
+    let (node, key) = (world.serving(0).unwrap(), format!("{}other", record::VALUES));
+    (1..5).for_each(|node| world.kill(node));
+    sleep(Duration::from_secs(30)).await;
+    beat_as_version_0_2(&world, &address(0));
+    change_with_stamps(&world, &key, &[record::STATE_STAMP]);
+    sleep(Duration::from_secs(30)).await;
+    assert!(node.catalog.fresh_binding(&key).await.unwrap().is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_proposal_that_outlives_version_0_2_is_no_damage() {
+    let (world, _) = after_two_appends(0).await;
+    let key = format!("{}other", record::VALUES);
+    let changes = [record::STATE_STAMP, &key].map(|key| (key.to_owned(), Some(Bytes::new()))).to_vec();
+    let proposal = encode(&Proposal { changes, is_suspended: false, was_resumed: false });
+    let changes =
+        vec![(record::STATE_STAMP.into(), Some(Bytes::new())), (format!("{}{key}", record::PROPOSALS), Some(proposal))];
+    world.catalog.lock().run(&Transaction { changes, ..Transaction::default() }).unwrap();
+    sleep(Duration::from_secs(20)).await;
+    assert!(world.serving(0).unwrap().catalog.fresh_binding(&key).await.unwrap().is_some());
+    assert!(!world.catalog.lock().contains_key(record::MIXED));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_empty_node_takes_no_notice_of_the_cluster_that_had_its_address_before() {
+    let (world, _) = after_two_appends(0).await;
+    world.wipe(4);
+    world.cut_from_catalog(&[4]);
+    world.start(4);
+    let node = world.machines.lock()[4].node.clone().unwrap();
+    let notice = Notice { progress: record::Progress { changes: 1000, ..Default::default() }, ..Notice::default() };
+    node.answer(Some(&Addressee { cluster: Some(7), address: address(4) }), Request::Notice(notice)).await;
+    world.mend();
+    sleep(Duration::from_secs(10)).await;
+    await_two_appends(&world).await;
+}
+
 #[test]
 fn a_change_by_version_0_2_that_the_catalog_forgets_is_no_damage() {
     for seed in 0..100 {
         paused_runtime().block_on(async {
             let world = five_nodes(seed).await;
             write(&world, 0, TABLE).await;
+            beat_as_version_0_2(&world, OTHER_NODE);
             let remembered = world.catalog.lock().clone();
             change_with_stamps(&world, &format!("{}other", record::VALUES), &[record::STATE_STAMP]);
             world.pass_time(0..2000).await;
@@ -287,7 +368,7 @@ async fn a_twin_that_takes_over_in_the_midst_of_a_heartbeat_leaves_it_without_a_
             while stamp() == before {
                 sleep(Duration::from_millis(1)).await;
             }
-            let mut heartbeat: record::Heartbeat = decode(&world.catalog.lock()[&key].value).unwrap();
+            let mut heartbeat: Heartbeat = decode(&world.catalog.lock()[&key].value).unwrap();
             heartbeat.process = None;
             world.catalog.lock().run(&Transaction::default().put(&key, &heartbeat)).unwrap().revision
         };
