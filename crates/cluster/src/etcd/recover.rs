@@ -80,6 +80,13 @@ struct Survivor {
     is_copy: bool,
 }
 
+impl Survivor {
+    /// The entries of a recovery that did not finish must not make a log look better than one with more changes.
+    fn new(id: MemberId, end: LogEnd, own: OwnLog, is_copy: bool) -> Survivor {
+        Survivor { id, end: own.ended.map_or(end, |ended| ended.min(end)), own, is_copy }
+    }
+}
+
 /// What the voter with the best log is to do.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Recovery {
@@ -217,10 +224,14 @@ impl Voter {
 
     /// None also if etcd has been unable to run on the log.
     async fn survivor(&self) -> Option<Survivor> {
-        let folder = process::log_folder(&self.folder);
-        let (id, end) = blocking(move || Ok(log::read_end(&folder))).await.ok()??;
+        let (id, end) = self.read_log_end().await?;
         let known = self.known.lock();
-        (!known.has_failed).then_some(Survivor { id, end, own: known.memory.log.clone(), is_copy: known.disk.is_copy })
+        (!known.has_failed).then(|| Survivor::new(id, end, known.memory.log.clone(), known.disk.is_copy))
+    }
+
+    async fn read_log_end(&self) -> Option<(MemberId, LogEnd)> {
+        let folder = process::log_folder(&self.folder);
+        blocking(move || Ok(log::read_end(&folder))).await.ok()?
     }
 
     /// Returns once this node's voter leads a catalog of which it is the only member.
@@ -241,8 +252,10 @@ impl Voter {
             let state = self.halt(&mut process).await?;
             self.known.lock().state = state;
             // Should the node stop from here on, the log must not resume as one of the old members'.
-            let was_refounding = std::mem::replace(&mut self.known.lock().memory.log.is_refounding, true);
-            self.save_memory().await.inspect_err(|_| self.known.lock().memory.log.is_refounding = was_refounding)?;
+            let before = self.known.lock().memory.log.clone();
+            let ended = before.ended.or(self.read_log_end().await.map(|(_, end)| end));
+            self.known.lock().memory.log = OwnLog { is_refounding: true, ended, ..before.clone() };
+            self.save_memory().await.inspect_err(|_| self.known.lock().memory.log = before)?;
             self.known.lock().state = VoterState::Idle;
             let folder = process::log_folder(&self.folder);
             let (id, end) = blocking(move || Ok(log::commit_all(&folder)?)).await?;
@@ -339,6 +352,17 @@ mod tests {
         assert_eq!(planned(&[9], 9, |_| ()), Some(("voter-0".into(), Changes::NoneKnownLost)));
         assert_eq!(planned(&[8, 7], 9, |_| ()), Some(("voter-0".into(), Changes::SomeLost)));
         assert_eq!(planned(&[], 9, |_| ()), None);
+    }
+
+    #[test]
+    fn a_log_is_no_better_for_a_recovery_that_did_not_finish() {
+        let interrupt_the_first = |log: &mut Survivor| {
+            if log.id == 0 {
+                let own = OwnLog { is_refounding: true, ended: Some(log.end), ..OwnLog::default() };
+                *log = Survivor::new(log.id, LogEnd { term: 2, index: log.end.index + 6 }, own, false);
+            }
+        };
+        assert_eq!(planned(&[8, 9], 9, interrupt_the_first), Some(("voter-1".into(), Changes::AllKept)));
     }
 
     #[test]

@@ -48,6 +48,8 @@ pub(super) struct OwnLog {
     /// A recovery has begun to rewrite it, so only a recovery starts it.
     #[serde(default)]
     pub is_refounding: bool,
+    /// Where it ended before that. What it has gained since is in a later term, but no other voter's log lacks it.
+    pub ended: Option<LogEnd>,
     /// The voters that it was last seen to have. etcd counts its votes among those, whoever the voters are by now.
     #[serde(default)]
     pub electorate: Vec<MemberId>,
