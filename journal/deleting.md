@@ -24,7 +24,22 @@ segment with under three copies, or health is 0 while one has fewer. *Read* mean
 | Moving shards (lost, ailing, joining) | Only the map changes. Files go as surplus | Simulated | `simulated_read_takes_over_two_seconds` |
 | The number of shards | Fixed at founding. `--shards` is not looked at again | Read | |
 
-The voters' logs (`etcd/process.rs`, `etcd/log.rs`) are not part of this page.
+A fourth reader took the voters' logs, the members and the catalog's own records.
+
+| Place | Guard | Tried | Found |
+|---|---|---|---|
+| A log is deleted (`Voter::discard`) | The history has its last reign up to its end, or it has never been seen to vote. Any other is set aside | Read, for each caller: replaced, founding, joining, a damaged database | |
+| A log that was set aside is replaced | Only the last unproven one. A refuted log, or one that a recovery has touched, gets a new name | Read | |
+| A log is shortened (`log::shrink`, `log::commit_all`) | Only zeros go. What follows a damaged record is kept beside it | Read | |
+| A log is given up (`observe`, `recover`) | A mark rules it out, or an operator's recovery has chosen the best that answers | A recovery that dies after etcd's election, and then a better log | `unfinished_recovery_makes_its_log_look_best` |
+| Marks, which can stop every voter | Taken only from the catalog's own voters and nodes | Another cluster at a voter's address; its notice to an empty node | `strangers_voter_makes_a_margin`, `strangers_notice_stops_a_sound_cluster` |
+| A voter is removed (`next_step`) | Most voters work, and its successor votes or its log is of no use | Read, with retirements down to three nodes | |
+| The digest is made anew (`Audit::tidying`) | The stamps and a sign show version 0.2 | Simulated; upgrades and downgrades with the real programs | `damage_to_two_stamps_passes_for_version_0_2`, `lone_catalog_is_refused_after_going_back_to_0_2` |
+| Proposers, heartbeats, the records of writes | Every member has seen them, or theirs is struck off | Read | |
+| etcd's history is compacted | Nothing reads it but the comparison of voters | Read | |
+
+An empty node at a member's address is taken for that member's replacement by any cluster whose credentials it has, whatever its seeds. So two
+clusters that may come to share an address need credentials of their own.
 
 **A forgotten failure** was first left as a way in theory. It has since been shown and mended: `late_swap_names_collected_files`.
 

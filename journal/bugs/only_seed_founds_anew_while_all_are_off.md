@@ -12,6 +12,9 @@ own only seed and with an empty folder. In the other it had founded a cluster, f
 emptied. In both it has the same flags, the same credentials and an empty folder, knows no other address, and is called by nobody for as long
 as one likes. So it does the same in both, and in the first it must found a cluster and acknowledge writes.
 
+No note outside the folder helps, wherever it is kept. In a third history the operator has emptied *every* folder, to start afresh with the same
+commands. The seed's machine is then as in the second, byte for byte, and must found a cluster. A second reader found no hole in this.
+
 These were considered, and fail:
 
 - To note the cluster in the credentials folder. That may be read-only, a replaced machine gets a fresh copy, and a cluster that is started
