@@ -54,7 +54,7 @@ impl Committing for Commit<'_> {
         self.turn.lock().await.take(self.loader, write, names, may_reserve).await;
     }
 
-    async fn check_rights(&self) -> Result<()> {
+    async fn check_rights(&self) -> Result<Option<String>> {
         self.call.check_rights_again().await
     }
 

@@ -63,6 +63,11 @@ impl Identity {
         let account = find(cluster, name).await?.filter(|account| account.id == self.account_id);
         Ok(account.map(|account| account.identity(name)))
     }
+
+    /// Where the catalog has the user's rights, unless those cannot change.
+    fn key(&self) -> Option<String> {
+        (self.user.name != ADMINISTRATOR).then(|| format!("{KEY_PREFIX}{}", self.user.name))
+    }
 }
 
 /// The catalog's accounts, as a session asks them.
@@ -74,6 +79,10 @@ pub struct Accounts {
 impl Authority for Accounts {
     fn own_role(&self) -> BoxFuture<'_, Result<Role>> {
         async { Ok(self.own.renewed(&self.cluster).await?.ok_or_else(backend::terminated)?.user.role) }.boxed()
+    }
+
+    fn own_key(&self) -> Option<String> {
+        self.own.key()
     }
 
     fn is_administrator<'a>(&'a self, user: &'a str) -> BoxFuture<'a, Result<bool>> {
@@ -131,9 +140,8 @@ pub async fn change(cluster: &Cluster, by: &Identity, change: &UserChange) -> Re
         session::reassign(cluster, name, &format!("{name} (dropped)")).await?;
     }
     scheduler::Account::current().begin_commit()?;
-    let own_key = (by.user.name != ADMINISTRATOR).then(|| format!("{KEY_PREFIX}{}", by.user.name));
     let decide = |stored: Option<&Bytes>, own: Option<&Bytes>| decide(stored, own, by, change).map_err(to_cluster);
-    cluster.update_value(&format!("{KEY_PREFIX}{name}"), own_key.as_deref(), decide).await.map_err(from_cluster)
+    cluster.update_value(&format!("{KEY_PREFIX}{name}"), by.key().as_deref(), decide).await.map_err(from_cluster)
 }
 
 /// What is to be stored in the place of `stored`. `own` is the account of whoever asks. It is asked again if a change to

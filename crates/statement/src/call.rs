@@ -47,15 +47,16 @@ impl Call {
         (self.notices)(message.into());
     }
 
-    /// To be called just before a commit: fails unless the user still has the rights that its changes were made with.
-    pub async fn check_rights_again(&self) -> Result<()> {
+    /// To be called in each attempt to commit: fails unless the user still has the rights that its changes were made
+    /// with. Gives the key of the account, which the swap must find unchanged.
+    pub async fn check_rights_again(&self) -> Result<Option<String>> {
         // Only an administrator's block has anything to commit to the cluster, whatever the user is by its last statement.
         let needs_administrator = self.user.role == Role::Administrator || !self.is_autocommit;
         if self.authority.own_role().await? != Role::Administrator && needs_administrator {
             let message = "the transaction wrote as an administrator, which its user no longer is";
             return Err(Error::new(Code::NOT_PERMITTED, message).with_hint("Nothing was changed."));
         }
-        Ok(())
+        Ok(self.authority.own_key())
     }
 
     /// Registers a write that is no part of the transaction. It fails if it is dropped.
@@ -77,11 +78,7 @@ impl Call {
             may_replace(current)?;
             self.interrupt.pass_point_of_no_return()
         };
-        if let Err(error) = self.check_rights_again().await {
-            write.fail(&error.message).await;
-            return Err(error);
-        }
-        tables::publish(write, entry, staged, tables, let_through).await
+        tables::publish(write, entry, staged, tables, || self.check_rights_again(), let_through).await
     }
 }
 

@@ -26,6 +26,9 @@ pub trait Authority: Send + Sync {
     /// That of the session's user. It fails if the user has been dropped.
     fn own_role(&self) -> BoxFuture<'_, Result<Role>>;
 
+    /// The key of the catalog's value that holds that role. Absent if the role cannot change.
+    fn own_key(&self) -> Option<String>;
+
     /// False too if there is no such user.
     fn is_administrator<'a>(&'a self, user: &'a str) -> BoxFuture<'a, Result<bool>>;
 }
@@ -34,6 +37,10 @@ pub trait Authority: Send + Sync {
 impl Authority for User {
     fn own_role(&self) -> BoxFuture<'_, Result<Role>> {
         ok(self.role).boxed()
+    }
+
+    fn own_key(&self) -> Option<String> {
+        None
     }
 
     fn is_administrator<'a>(&'a self, user: &'a str) -> BoxFuture<'a, Result<bool>> {

@@ -51,8 +51,9 @@ pub trait Committing: Sync {
     /// Called first in each attempt. It may wait for others' turns.
     async fn begin_attempt(&self, write: WriteId, names: &[&str]);
 
-    /// Fails if the user has lost the right to make these changes. It is asked in each attempt to commit.
-    async fn check_rights(&self) -> Result<()>;
+    /// Fails if the user has lost the right to make these changes. It is asked in each attempt to commit, and gives
+    /// what the attempt [relies on](Decision::relied_on).
+    async fn check_rights(&self) -> Result<Option<String>>;
 
     /// Stages a file with just the tail's rows. That is needed when they were merged with older ones.
     async fn cut(&self, write: WriteId, table: &Entry, tail: Tail) -> Result<NewFiles>;
@@ -107,7 +108,7 @@ impl Transaction {
         let decide = async |now: Names| {
             statement.begin_attempt(id, &at_stake).await;
             let keeps = kept.iter().flatten().map(|name| (name.clone(), Change::Keep)).collect();
-            let decision = Decision { changes: keeps, staged: vec![], keeps_all: kept.is_none() };
+            let decision = Decision { changes: keeps, keeps_all: kept.is_none(), ..Decision::default() };
             let merge = Merge { statement, write: id, base, now: &now, changes: &changes, decision };
             merge.decide(&read).await.map_err(to_cluster)
         };
@@ -160,7 +161,7 @@ impl Merge<'_> {
             self.remove_pins_of(&dropped.entry);
         }
         check_room(self.now, Vec::from_iter(self.changes.values().flatten().map(Arc::as_ref))).await?;
-        self.statement.check_rights().await?;
+        self.decision.relied_on = self.statement.check_rights().await?;
         self.statement.pass_point_of_no_return().map(|()| self.decision)
     }
 

@@ -108,12 +108,14 @@ impl Transaction {
 /// Commits a capture or a scenario, and pins the versions of `tables`. Its files are those that were staged, and any of
 /// `tables` or of what it replaces.
 ///
-/// `may_replace` sees what the name stands for now, just before each attempt to commit.
-pub async fn publish(
+/// `may_replace` sees what the name stands for now, just before each attempt to commit. `check_rights` is as
+/// [`Committing::check_rights`](crate::Committing::check_rights).
+pub async fn publish<Checking: Future<Output = Result<Option<String>>> + Send>(
     write: Write,
     entry: &Entry,
     staged: Vec<Staged>,
     tables: &[Found],
+    check_rights: impl Fn() -> Checking + Send + Sync,
     may_replace: impl Fn(Option<&Found>) -> Result<()> + Send + Sync,
 ) -> Result<()> {
     let name = &entry.table.name;
@@ -139,6 +141,7 @@ pub async fn publish(
                 decision.changes.insert(pin_name(id, name), Change::Alias(version));
             }
         }
+        decision.relied_on = check_rights().await?;
         may_replace(current.as_ref()).map(|()| decision)
     };
     write.commit(staged, async |names| decide(names).await.map_err(to_cluster)).await.map_err(from_cluster)

@@ -42,6 +42,8 @@ pub struct Decision {
     pub staged: Vec<Staged>,
     /// Whether it depends on all other names too, and on there being no more. No other commit can then overlap this one.
     pub keeps_all: bool,
+    /// The key of a value that it depends on. If that has changed since the deciding began, it is decided again.
+    pub relied_on: Option<String>,
 }
 
 impl Decision {

@@ -165,7 +165,10 @@ impl Write {
             self.declare(changed.map(|(name, _)| record::name_key(name)).collect()).await?;
             let bindings = view.state.bindings.iter().map(|(key, binding)| (key, &binding.value));
             let names_digest = decision.keeps_all.then(|| names_digest(bindings));
-            let transaction = Transaction { names_digest, ..self.leave_running(WriteState::Committed) };
+            let mut transaction = Transaction { names_digest, ..self.leave_running(WriteState::Committed) };
+            if let Some(key) = decision.relied_on.map(|key| format!("{}{key}", record::VALUES)) {
+                transaction = transaction.expect(&key, view.state.bindings.get(&key).map_or(0, |value| value.stamp));
+            }
             let manifests = Vec::new();
             let mut swap =
                 Swap { committer, write: self.id, view: &view, names: &names, staged, manifests, transaction };

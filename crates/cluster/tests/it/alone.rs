@@ -51,6 +51,30 @@ async fn a_refused_commit_is_listed_as_failed() {
 }
 
 #[tokio::test]
+async fn a_commit_is_decided_again_if_the_value_that_it_relies_on_changes_before_its_swap() {
+    let folder = tempfile::tempdir().unwrap();
+    let cluster = open(folder.path()).await;
+    let refusal = Error::Task { reason: "she may not".into(), detail: Bytes::new() };
+    let set = async |role: Option<&'static str>| {
+        cluster.update_value("users/eve", None, |_, _| Ok(role.map(Bytes::from))).await
+    };
+    for (before, after) in [(Some("administrator"), Some("analyst")), (Some("analyst"), None), (None, Some("new"))] {
+        set(before).await.unwrap();
+        let decide = async |_| {
+            if cluster.value("users/eve").await? != before.map(Bytes::from) {
+                return Err(refusal.clone());
+            }
+            set(after).await?;
+            let put = Change::Put { body: Bytes::new(), segments: vec![], sources: vec![] };
+            Ok(Decision { relied_on: Some("users/eve".into()), ..Decision::of("name", put) })
+        };
+        let write = cluster.begin("name", Bytes::new()).await.unwrap();
+        assert_eq!(write.commit(Vec::new(), decide).await, Err(refusal.clone()));
+        assert!(cluster.lookup("name").await.unwrap().is_none());
+    }
+}
+
+#[tokio::test]
 async fn a_dropped_name_is_collected_only_after_its_last_reader() {
     let folder = tempfile::tempdir().unwrap();
     let cluster = open(folder.path()).await;
