@@ -255,6 +255,12 @@ impl Cluster {
         Ok(names.into_iter().zip(snapshots).collect())
     }
 
+    /// What names stood for, and still takes room of its own since a reader may have it. It is for estimates: what cannot
+    /// be read at once is left out.
+    pub async fn superseded(&self) -> Vec<Snapshot> {
+        self.node.manifests.superseded().await
+    }
+
     /// The snapshot with this id, which the task's coordinator holds.
     pub async fn snapshot(&self, id: Segment) -> Result<Snapshot> {
         self.timed(self.node.manifests.load(self.node.catalog.pins.pin(id))).await

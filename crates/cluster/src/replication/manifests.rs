@@ -1,9 +1,11 @@
 //! Reading the manifests that names stand for.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
+use tokio::time::timeout;
 
 use super::fetch::Fetcher;
 use crate::catalog::lease::CatalogClient;
@@ -11,6 +13,9 @@ use crate::catalog::record;
 use crate::catalog::snapshot::{Pin, Snapshot};
 use crate::catalog::view::Binding;
 use crate::{Error, Result, Segment};
+
+/// A manifest that no name stands for may have been collected since this node heard of it.
+const SUPERSEDED_READ_WITHIN: Duration = Duration::from_secs(1);
 
 /// What the names stand for.
 pub(crate) struct LiveSet {
@@ -57,6 +62,15 @@ impl Manifests {
             }
             other => other,
         })
+    }
+
+    /// See [`crate::Cluster::superseded`].
+    pub async fn superseded(&self) -> Vec<Snapshot> {
+        let state = self.catalog.view().state;
+        let superseded = state.superseded.iter().filter(|(.., it)| !it.carried);
+        let loads = superseded.map(|(.., it)| self.load(self.catalog.pins.pin(it.manifest)));
+        let loaded = join_all(loads.map(|load| timeout(SUPERSEDED_READ_WITHIN, load))).await;
+        loaded.into_iter().flatten().flatten().collect()
     }
 
     /// Loads all of these that can be read.

@@ -126,6 +126,32 @@ fn an_analysts_captures_leave_room_for_others() -> Result<()> {
 }
 
 #[test]
+fn an_analysts_dropped_captures_count_while_her_transactions_keep_them() -> Result<()> {
+    let Some(disk) = Disk::mount(AMPLE_BYTES)? else { return Ok(()) };
+    let service = fill(Service::start_in(disk.0.path(), WHATIF, 1)?)?;
+    let mut administrator = service.connect(0)?;
+    administrator
+        .execute("CREATE USER ada PASSWORD 'x'; CREATE TABLE ids AS SELECT generate_series(1, 50000) AS id")?;
+    disk.resize((disk.used_bytes()? + 64 * MIB) * 4 / 3)?;
+    let noise = |number: usize| format!("SELECT md5(id || 'a{number}') || md5(id || 'b{number}') AS m FROM ids");
+    let connect = || sign_in(&service, "ada", Some("x")).unwrap();
+    let mut ada = connect();
+    ada.execute("SET capture_budget = '1TB'")?;
+    let mut readers = vec![];
+    let refusal = loop {
+        if let Err(refusal) = ada.run(&format!("CREATE CAPTURE c AS {}", noise(readers.len())))? {
+            break refusal;
+        }
+        let mut reader = connect();
+        reader.execute("BEGIN; SELECT count(*) FROM ids")?;
+        readers.push(reader);
+        ada.execute("DROP CAPTURE c")?;
+    };
+    assert!(refusal.code == "53400" && readers.len() > 1, "after {}: {refusal}", readers.len());
+    administrator.execute(&format!("CREATE TABLE loaded AS {}", noise(0))).map(drop)
+}
+
+#[test]
 fn spills_leave_room_for_others() -> Result<()> {
     let Some(disk) = Disk::mount(AMPLE_BYTES)? else { return Ok(()) };
     let mut service = Service::start_in(disk.0.path(), WHATIF, 1)?;
