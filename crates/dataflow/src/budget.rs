@@ -45,6 +45,11 @@ impl Budget {
         Held { batches: vec![], segments: vec![], claim: Some(claim) }
     }
 
+    /// Whether the statement holds enough to keep another out.
+    pub(crate) fn has_much_of(&self, account: &Account) -> bool {
+        self.state.lock().holders.get(&account.id()).is_some_and(|holder| holder.bytes > SMALL_BYTES)
+    }
+
     /// Whether the statement may keep what it holds. Others that their clients hold up do not count. The one that is
     /// [first in line](first_in_line) has no rivals, and does not count against small ones.
     fn check(&self, account: &Account) -> Result<()> {

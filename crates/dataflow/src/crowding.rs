@@ -3,6 +3,9 @@
 //! It cannot wait for memory in the midst of its work: statements that each hold a part and wait for more would wait for
 //! ever. So it lets go of everything, and starts again. Those that have had to do so on one node take turns, so that they do not
 //! crowd each other out once more, and the one that has waited longest [goes before newcomers](scheduler::first_in_line).
+//!
+//! A query may be only a part of its statement, as a point of a sweep is, and the other parts keep their rows. The one whose turn
+//! it is may be waiting for just that memory. So such a query does not wait for its turn.
 
 use std::pin::pin;
 use std::sync::atomic::AtomicU64;
@@ -14,7 +17,7 @@ use futures::future::maybe_done;
 use futures::{StreamExt, TryStreamExt, stream};
 use scheduler::{Account, Restartable};
 use tokio::sync::Mutex;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::node::{Batches, Dataflow};
 
@@ -22,6 +25,10 @@ const PAUSE_FIRST: Duration = Duration::from_millis(50);
 const PAUSE_MAX: Duration = Duration::from_secs(2);
 /// The one whose turn it is may run for ever. So the others try out of turn this often, and keep their places.
 const TURN_WAIT_MAX: Duration = Duration::from_secs(20);
+/// How often one that waits for its turn looks whether its statement keeps rows.
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// No statement goes a minute without a reply for the sake of others, unless its timeout says that its client will wait.
+const WAIT_MAX: Duration = Duration::from_secs(50);
 /// A query that fails this often in its own turn, while no other in line is served, is kept out by something that does not end.
 /// Their pauses take half a minute.
 const ATTEMPTS_IN_TURN_MAX: usize = 24;
@@ -46,16 +53,24 @@ impl Dataflow {
             let (head, batches) = start().await?;
             Ok((head, with_first_batch(batches).await?))
         };
-        in_turn(&self.node.crowded_out, attempt).await
+        let account = Account::current();
+        let wait_max = if account.has_timeout() { Duration::MAX } else { WAIT_MAX };
+        in_turn(&self.node.crowded_out, wait_max, || self.node.transit.has_much_of(&account), attempt).await
     }
 }
 
-/// The outcome of the first attempt that is not crowded out.
-async fn in_turn<T, F: Future<Output = Result<T>>>(line: &Line, attempt: impl Fn() -> F) -> Result<T> {
+/// The outcome of the first attempt that is not crowded out. The last begins at most `wait_max` after the first has failed.
+async fn in_turn<T, F: Future<Output = Result<T>>>(
+    line: &Line,
+    wait_max: Duration,
+    keeps_rows: impl Fn() -> bool,
+    attempt: impl Fn() -> F,
+) -> Result<T> {
     let mut turn = pin!(maybe_done(line.turn.lock()));
     let mut attempts_in_turn = 0;
     let mut served = line.served.load(Relaxed);
     let mut pause = PAUSE_FIRST;
+    let mut first_failure = None;
     let restartable = Restartable::current();
     for attempts in 0..ATTEMPTS_MAX {
         let outcome = restartable.attempt(attempt()).await;
@@ -68,9 +83,24 @@ async fn in_turn<T, F: Future<Output = Result<T>>>(line: &Line, attempt: impl Fn
             return outcome;
         }
         metrics::counter!("whatif_crowded_out_total").increment(1);
-        let has_turn = timeout(TURN_WAIT_MAX, turn.as_mut()).await.is_ok();
+        let waiting_since = *first_failure.get_or_insert_with(Instant::now);
+        let time_left = || wait_max.saturating_sub(waiting_since.elapsed());
+        if time_left().is_zero() {
+            let hint =
+                "Nothing was changed. Try again when less is running, or SET statement_timeout to wait that long.";
+            return Err(Error::crowded_out().with_hint(hint));
+        }
+        let waiting = async {
+            while timeout(LOOK_EVERY, turn.as_mut()).await.is_err() {
+                if keeps_rows() {
+                    return false;
+                }
+            }
+            true
+        };
+        let has_turn = timeout(TURN_WAIT_MAX.min(time_left()), waiting).await == Ok(true);
         attempts_in_turn += usize::from(has_turn);
-        sleep(pause.mul_f64(rand::random::<f64>().midpoint(1.0))).await;
+        sleep(pause.mul_f64(rand::random::<f64>().midpoint(1.0)).min(time_left())).await;
         pause = PAUSE_MAX.min(pause * 2);
         Account::current().note_crowded_out();
     }
@@ -101,8 +131,44 @@ mod tests {
             sleep(Duration::from_secs(15)).await;
             Ok(())
         };
-        let outcomes = join_all((0..40).map(|_| in_turn(&turns, attempt))).await;
+        let outcomes = join_all((0..40).map(|_| in_turn(&turns, Duration::MAX, || false, attempt))).await;
         assert_eq!(outcomes, vec![Ok(()); 40]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_query_without_a_timeout_has_a_reply_within_a_minute() {
+        let line = Line::default();
+        let room = Mutex::new(());
+        let attempt = || async {
+            let _room = room.try_lock().map_err(|_| Error::crowded_out())?;
+            sleep(Duration::from_secs(5)).await;
+            Ok(())
+        };
+        let began = Instant::now();
+        let query = async |_| match in_turn(&line, WAIT_MAX, || false, attempt).await {
+            Ok(()) => true,
+            Err(refusal) => refusal.is_crowded_out() && began.elapsed() >= WAIT_MAX,
+        };
+        assert_eq!(join_all((0..40).map(query)).await, [true; 40]);
+        assert!(began.elapsed() < Duration::from_secs(60), "{:?}", began.elapsed());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_query_whose_statement_keeps_rows_does_not_wait_for_one_that_needs_their_room() {
+        let line = Line::default();
+        let (is_kept, has_failed) = (Cell::new(true), Cell::new(false));
+        let needy = || async { if is_kept.get() { Err(Error::crowded_out()) } else { Ok(()) } };
+        let last_point = || async {
+            is_kept.set(!has_failed.replace(true));
+            needy().await
+        };
+        let began = Instant::now();
+        let outcomes = futures::join!(
+            in_turn(&line, WAIT_MAX, || false, needy),
+            in_turn(&line, WAIT_MAX, || is_kept.get(), last_point)
+        );
+        assert_eq!(outcomes, (Ok(()), Ok(())));
+        assert!(began.elapsed() < TURN_WAIT_MAX / 4, "{:?}", began.elapsed());
     }
 
     #[tokio::test(start_paused = true)]
@@ -112,7 +178,7 @@ mod tests {
             attempts.set(attempts.get() + 1);
             Err::<(), _>(Error::crowded_out())
         };
-        assert!(in_turn(&Line::default(), attempt).await.unwrap_err().is_crowded_out());
+        assert!(in_turn(&Line::default(), WAIT_MAX, || false, attempt).await.unwrap_err().is_crowded_out());
         assert_eq!(attempts.get(), 1 + ATTEMPTS_IN_TURN_MAX);
     }
 }
