@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
 use exact::{Code, Error};
+use futures::FutureExt;
 use pgwire::messages::copy::CopyData;
 use pgwire::messages::response::{ErrorResponse, NoticeResponse};
 use pgwire::messages::startup::PasswordMessageFamily;
@@ -218,6 +219,8 @@ impl Socket {
     }
 
     /// Waits for some of a statement's work. Meanwhile passes its notices on, and gives up if the client leaves.
+    ///
+    /// The work may hold what others need, so it never stands still for a client that does not read.
     pub async fn attend<T>(&mut self, work: impl Future<Output = T>) -> Result<T> {
         let mut work = std::pin::pin!(work);
         loop {
@@ -229,10 +232,10 @@ impl Socket {
                     }
                     return Ok(outcome);
                 }
-                Some(notice) = self.notices.recv() => {
+                Some(notice) = self.notices.recv(), if !self.is_full() => {
                     self.send_notice(notice);
                     // A session that is terminated stops its work by itself, unless that is committing.
-                    if let Err(Stop::Gone) = self.flush().await {
+                    if let Some(Err(Stop::Gone)) = self.flush().now_or_never() {
                         return Err(Stop::Gone);
                     }
                 }
@@ -346,4 +349,23 @@ fn fields(severity: &str, error: &Error) -> Vec<(u8, String)> {
     fields.extend(error.hint.as_deref().map(|hint| (b'H', sendable(hint))));
     fields.extend(error.position.map(|position| (b'P', position.to_string())));
     fields
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn work_goes_on_in_bounded_memory_while_its_notices_are_not_read() {
+        let (_client, stream) = tokio::io::duplex(1);
+        let (mut socket, notify) = Socket::new(Box::new(stream));
+        let work = async {
+            for _ in 0..OUTPUT_BYTES_MAX {
+                notify("nobody reads this".into());
+                tokio::task::yield_now().await;
+            }
+        };
+        assert!(matches!(tokio::time::timeout(Duration::from_secs(60), socket.attend(work)).await, Ok(Ok(()))));
+        assert!(socket.output.len() < 2 * OUTPUT_BYTES_MAX + 100 * NOTICES_QUEUED_MAX);
+    }
 }
