@@ -17,6 +17,16 @@ const BUCKETS_S: [f64; 14] = [0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0
 /// Samples pile up until they are sorted into buckets, so that must not wait for a scrape.
 const UPKEEP_PERIOD: Duration = Duration::from_secs(5);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// These count trouble, and are there from the start: a series that begins at 1 has not grown, and raises no alert.
+const ALARMS: [&str; 7] = [
+    "whatif_damaged_segments_total",
+    "whatif_log_lines_dropped_total",
+    "whatif_out_of_memory_total",
+    "whatif_read_errors_total",
+    "whatif_sign_ins_refused_total",
+    "whatif_sign_ins_throttled_total",
+    "whatif_sockets_evicted_total",
+];
 
 /// What the process has counted.
 #[derive(Clone)]
@@ -27,6 +37,9 @@ impl Metrics {
     pub fn install() -> Metrics {
         let recorder = PrometheusBuilder::new().set_buckets(&BUCKETS_S).and_then(PrometheusBuilder::install_recorder);
         let handle = recorder.expect("a process has one HTTP listener");
+        for name in ALARMS {
+            metrics::counter!(name).increment(0);
+        }
         let upkept = handle.clone();
         tokio::spawn(async move {
             loop {

@@ -30,6 +30,7 @@ fn statements_are_counted_and_logged_with_their_user() {
     service.connect(0).unwrap().execute(sql).unwrap();
     wait_for_metric(&http, r#"whatif_statements_total{kind="what_if",sqlstate="00000"} 1"#);
     wait_for_metric(&http, "whatif_under_replicated 0");
+    assert!(http.get("/metrics").1.contains("whatif_damaged_segments_total 0"));
 
     let lines: Vec<Value> = service.log().lines().map(|line| serde_json::from_str(line).unwrap()).collect();
     let line = lines.iter().find(|line| line["sql"] == sql).unwrap();
