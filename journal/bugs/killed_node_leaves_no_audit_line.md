@@ -1,15 +1,16 @@
-# A statement whose node is killed leaves no audit line
+# A statement whose node was killed left no audit line
 
-State: open
+State: mended
 Class: security
 
 **How it showed.** An analyst had read rows of a table when the node got `SIGKILL`. The log did not name her statement.
 
-**Cause.** Its only line is written when it ends.
+**Cause.** Its only line was written when it ended.
 
-**Fix.** None was tried. A second line at the start would double the log, and would have only the names as they are written.
-The analyst needs a way to kill the node, or the luck that something does.
+**Fix.** A statement is announced under the target `audit::running` before it runs, with the names that it writes. If they stand for
+more, as a view does, it is announced again before its first row is sent. A write that is killed in its commit has only the names as
+written. A log that goes to a pipe still loses what the node had queued for its reader, since no node waits for that.
 
-**Test.** `bugs/open/security/killed_node_leaves_no_audit_line.py`.
+**Test.** `access::the_log_has_a_statement_whose_node_is_killed`.
 
-**Cost.** None.
+**Cost.** About twice the lines in the log, and one more write to it before each statement.

@@ -1,4 +1,7 @@
-//! The record of who asked what: one log line for each statement when it ends, and its share of the metrics.
+//! The record of who asked what: a log line for each statement when it ends, and its share of the metrics.
+//!
+//! Its node may be killed first. So a statement is also *announced* before it runs, and again before its client is sent
+//! anything, if its names have turned out to stand for more than it says.
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
@@ -8,6 +11,7 @@ use std::time::Instant;
 use cluster::StatementId;
 use exact::{Code, Error, Result};
 use language::{Command, Statement, WhatIf};
+use parking_lot::Mutex;
 use scheduler::Account;
 use session::Named;
 use tracing::Span;
@@ -15,6 +19,7 @@ use tracing::Span;
 use crate::users;
 
 const TARGET: &str = "audit";
+const ANNOUNCEMENT_TARGET: &str = "audit::running";
 const LOGGED_BYTES_MAX: usize = 4096;
 const COMMENT_BYTES_MAX: usize = 768;
 
@@ -45,6 +50,8 @@ pub struct Entry {
     written: BTreeSet<String>,
     /// What its names turn out to stand for. These are logged in full, whatever the text is padded with.
     pub named: Named,
+    /// The relations, as its last announcement had them.
+    announced: Mutex<Option<String>>,
     started: Instant,
     rows: u64,
     outcome: Code,
@@ -55,7 +62,27 @@ impl Entry {
     pub fn begin(label: Label, statement: &Statement) -> Entry {
         let mut entry = Entry::new(label, kind(&statement.command), loggable(statement));
         entry.written = written_relations(statement);
+        entry.announce();
         entry
+    }
+
+    /// Logs that the statement is running, unless the log has all that is known of it.
+    pub fn announce(&self) {
+        let names = self.relations();
+        let mut announced = self.announced.lock();
+        if announced.as_ref() != Some(&names) {
+            tracing::info!(target: ANNOUNCEMENT_TARGET, parent: &self.label.span, names, text = self.text);
+            *announced = Some(names);
+        }
+    }
+
+    /// Those whose names have been resolved, and the others as they are written.
+    fn relations(&self) -> String {
+        let named = self.named.lock();
+        let own_names: BTreeSet<_> = named.iter().filter_map(|name| name.rsplit('.').next()).collect();
+        let unresolved = self.written.iter().filter(|name| !own_names.contains(name.as_str()));
+        let relations: BTreeSet<_> = named.iter().chain(unresolved).collect();
+        Vec::from_iter(relations.into_iter().map(|name| language::quote(name))).join(", ")
     }
 
     /// Text that did not parse is never logged: nobody can tell which part of it is a password.
@@ -72,6 +99,7 @@ impl Entry {
             text,
             written: BTreeSet::new(),
             named: Named::default(),
+            announced: Mutex::default(),
             started: Instant::now(),
             rows: 0,
             outcome: Code::new(b"08006"),
@@ -121,11 +149,8 @@ impl Drop for Entry {
         let kind = self.kind;
         let sqlstate = self.outcome.as_str();
         let elapsed = self.started.elapsed();
-        let named = std::mem::take(&mut *self.named.lock());
-        let own_names: BTreeSet<_> = named.iter().filter_map(|name| name.rsplit('.').next()).collect();
-        let unresolved = self.written.iter().filter(|name| !own_names.contains(name.as_str()));
-        let relations: BTreeSet<_> = named.iter().chain(unresolved).collect();
-        let relations: Vec<_> = relations.into_iter().map(|name| language::quote(name)).collect();
+        let relations = self.relations();
+        self.named.lock().clear();
         tracing::info!(
             target: TARGET,
             parent: &self.label.span,
@@ -133,7 +158,7 @@ impl Drop for Entry {
             sqlstate,
             rows = self.rows,
             elapsed_us = elapsed.as_micros() as u64,
-            relations = relations.join(", "),
+            relations,
             sql = self.text,
         );
         metrics::gauge!("whatif_statements_running").decrement(1);

@@ -249,6 +249,9 @@ impl Connection {
         let mut entry = self.conversation.record(statement);
         let started = async {
             let outcome = self.socket.attend(self.conversation.execute(statement, arguments, &self.notices)).await??;
+            if matches!(outcome, Outcome::Rows(_) | Outcome::CopyOut(_)) {
+                entry.announce();
+            }
             if preface == Preface::ColumnsOrNoData && !matches!(outcome, Outcome::Rows(_)) {
                 self.socket.send(NoData::new());
             }

@@ -3,6 +3,7 @@
 use std::io::Read;
 use std::net::TcpStream;
 use std::process::Command;
+use std::time::{Duration, Instant};
 
 use bench::{Connection, Login, Service};
 
@@ -10,7 +11,7 @@ use crate::WHATIF;
 use crate::clients::{client, output, prepared_service, python};
 use crate::governing::eventually;
 use crate::http::Http;
-use crate::raw::TIMEOUT;
+use crate::raw::{self, Raw, TIMEOUT};
 
 pub fn sign_in(service: &Service, user: &str, password: Option<&str>) -> Result<Connection, String> {
     let mut login = Login::default();
@@ -106,6 +107,30 @@ fn a_demoted_administrators_writes_get_an_error_at_their_commit() {
         administrator.execute("ALTER USER eve ANALYST").unwrap();
         assert_eq!(refusal(&mut eve, after), "42501");
         assert_eq!(eve.execute("SELECT sum(n) FROM t").unwrap().scalar(), Some("1"));
+    }
+}
+
+#[test]
+fn a_demotion_that_comes_just_before_the_swap_stops_the_commit() {
+    const PAUSE: Duration = Duration::from_secs(2);
+    let mut service = Service::start(WHATIF, 1).unwrap();
+    service.connect(0).unwrap().execute("CREATE USER eve PASSWORD 'x'; CREATE TABLE t AS SELECT 1 AS n").unwrap();
+    service.connect(0).unwrap().execute("CREATE SCENARIO s AS (DELETE FROM t)").unwrap();
+    service.restart_with(0, &[("FAILPOINTS", &format!("commit::manifest=2*sleep({})", PAUSE.as_millis()))]).unwrap();
+    let mut administrator = service.connect(0).unwrap();
+    for sql in ["CREATE OR REPLACE SCENARIO s AS ()", "DROP TABLE t"] {
+        administrator.execute("ALTER USER eve ADMINISTRATOR").unwrap();
+        let mut eve = sign_in(&service, "eve", Some("x")).unwrap();
+        let began = Instant::now();
+        eve.send(sql).unwrap();
+        std::thread::sleep(PAUSE / 4);
+        administrator.execute("ALTER USER eve ANALYST").unwrap();
+        // On a machine that is slow enough, her commit may rightly have come first.
+        let is_before_the_swap = began.elapsed() < PAUSE;
+        match eve.receive().unwrap().unwrap() {
+            Ok(_) => assert!(!is_before_the_swap, "{sql}"),
+            Err(refusal) => assert_eq!(refusal.code, "42501", "{sql}"),
+        }
     }
 }
 
@@ -382,6 +407,24 @@ fn the_audit_line_names_what_was_read_however_the_text_is_padded() {
     let scenario = "WHAT IF (UPDATE plans SET rate = (SELECT count(*) FROM calls)) SELECT * FROM revenue; SELECT 1";
     service.connect(0).unwrap().execute(scenario).unwrap();
     assert!(service.log().contains(r#""relations":"calls, "#), "{}", service.log_tail());
+}
+
+#[test]
+fn the_log_has_a_statement_whose_node_is_killed() {
+    let mut service = Service::start(WHATIF, 1).unwrap();
+    let mut administrator = service.connect(0).unwrap();
+    administrator.execute("CREATE TABLE salaries AS SELECT generate_series(1, 9) AS pay").unwrap();
+    administrator.execute("CREATE VIEW v AS TABLE salaries; RESET jit").unwrap();
+    let start = service.log().len();
+    let [mut reading, mut loading] = [(); 2].map(|()| Raw::connect(&service.addresses()[0]));
+    let first_row = [raw::parse("", "TABLE v", &[]), raw::bind("", "", false, &[]), raw::execute("", 1)];
+    reading.exchange(&[first_row.concat(), raw::message(b'H', b"")], b's');
+    loading.exchange(&[raw::query("COPY salaries FROM STDIN")], b'G');
+    service.kill(0).unwrap();
+    let log = &service.log()[start..];
+    for line in [r#""names":"salaries, v","text":"TABLE v""#, r#""names":"salaries","text":"COPY salaries"#] {
+        assert!(log.contains(line), "{log}");
+    }
 }
 
 #[test]
