@@ -7,7 +7,7 @@ Class: security
 
 **Cause.** Its only line was written when it ended.
 
-**Fix.** A statement is announced under the target `audit::running` before it runs, with the names that it writes. If they stand for
+**Fix.** A statement is announced by a line with the message `running` before it runs, with the names that it writes. If they stand for
 more, as a view does, it is announced again before its first row is sent. A write that is killed in its commit has only the names as
 written. A log that goes to a pipe still loses what the node had queued for its reader, since no node waits for that.
 

@@ -19,7 +19,6 @@ use tracing::Span;
 use crate::users;
 
 const TARGET: &str = "audit";
-const ANNOUNCEMENT_TARGET: &str = "audit::running";
 const LOGGED_BYTES_MAX: usize = 4096;
 const COMMENT_BYTES_MAX: usize = 768;
 
@@ -71,7 +70,7 @@ impl Entry {
         let names = self.relations();
         let mut announced = self.announced.lock();
         if announced.as_ref() != Some(&names) {
-            tracing::info!(target: ANNOUNCEMENT_TARGET, parent: &self.label.span, names, text = self.text);
+            tracing::info!(target: TARGET, parent: &self.label.span, names, text = self.text, "running");
             *announced = Some(names);
         }
     }
