@@ -138,6 +138,10 @@ async fn an_analyst_who_keeps_losing_claims_no_precedence() {
 struct Rival(tokio::sync::Mutex<Client>);
 
 impl Authority for Rival {
+    fn own_key(&self) -> Option<String> {
+        None
+    }
+
     fn own_role(&self) -> BoxFuture<'_, exact::Result<Role>> {
         let defeat = async {
             self.0.lock().await.run("INSERT INTO t SELECT 2 WHERE (SELECT count(*) FROM t) < 6").await;
