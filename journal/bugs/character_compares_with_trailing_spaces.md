@@ -14,4 +14,5 @@ which a choice, a list, a set operator or a subquery has handed on. A `character
 **Test.** `golden/trailing_spaces_beside_a_character.slt`, `dialect/characters.sql`, and `an_array_keeps_the_type_of_its_members` in `whatif/tests/it/protocol.rs`.
 
 **Cost.** Those refusals, also for an older `text` column, whose answer was right; `ALTER COLUMN … TYPE` records the type. A parameter of type `character[]` is refused. Such a comparison with a `varchar` skips no files.
+An older capture that has such a comparison is now bound to another plan, and so is rerun until it is refreshed.
 The format has a new optional field, `is_varchar`, and two new variants, `Function::Unpadded` and `Argument::Character`, which an older node refuses where they occur.

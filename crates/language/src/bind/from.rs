@@ -338,7 +338,8 @@ fn merge(
             // Of 1 and 1.00, PostgreSQL's inner join shows the side that needs no cast, nor a limit lifted.
             let [is_left_plain, is_right_plain] =
                 [&left, &right].map(|side| side.ty().is_numeric() && declarations.of_bare(side).is_none());
-            if declarations.of_bare(&left) != declarations.of_bare(&right) || of_left != of_right {
+            let limits = [&left, &right].map(|side| declarations.of_bare(side));
+            if limits[0] != limits[1] || (limits[0].is_none() && of_left != of_right) {
                 declarations.lifted.extend([left.columns(), right.columns()].into_iter().flatten());
             }
             let value = match kept {
