@@ -364,3 +364,6 @@ to answer once was killed with the rest, and `WI002` could have come for want of
 the reason. And it asked for the answer as soon as the first restarted node listened, though a refusal is right until some copy of each shard is back.
 Now it waits until all listen, and no longer: not for health, nor for a second try. The cluster, the code, the answer and the timeout are as they were.
 That a scenario waits for copies which return within its timeout was tested here only by chance, and now is not.
+
+Its one failure has not been seen again, also with the whole cluster on one busy core. Placement is not the cause: on twelve nodes it is always the same, and whichever five
+stay, at least three shards have all their holders among the other seven.

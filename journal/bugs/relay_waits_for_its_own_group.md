@@ -16,7 +16,7 @@ first cause below. There a read was also refused with `WI002`, if the two were a
 **Fix.** A node to which most of a segment's group is silent asks the other groups (`replication/fetch.rs`). A request in another's place lags once it has
 taken as long as that one was given, and half a second at least. After a holder's `WI002` the other holders are asked, with a timeout of one second (`gather/cover.rs`).
 
-**Test.** `simulation::stranded`.
+**Test.** `simulation::stranded`. Seed 20226 was run again, with `--node-cores 1`: the longest scenario beside two nodes that were cut off took 1.3 s.
 
 **Cost.** A shard that takes much longer than its siblings, and over a second, may be run on all three holders and not two. Where no node can reach a segment,
 `WI002` comes later by one search on each of the other two holders: a second if nobody has it, and some seconds if its holders are silent.

@@ -2,22 +2,17 @@
 
 Promise (docs/operating.md, "When disks fill"): "Other reads and `DROP` go on". The same page admits the exception.
 
-What happens: another program takes each block of five disks as soon as it is free, beside statements that ask the catalog. Once a voter's
-files have used the room that was allocated ahead, it exits. With three gone, no lease is renewed.
+What happens: another program takes each block of five disks as soon as it is free. The catalog's log is then made to grow by as
+many entries as an hour's heartbeats bring. Each voter exits when it saves a snapshot, and with three gone no lease is renewed.
 
 Cause: a lease is renewed by a write to the catalog. See the journal for why that stays.
 """
+import itertools, ssl
+from concurrent.futures import ThreadPoolExecutor
+from http.client import HTTPException, HTTPSConnection
 from lab import *
 
-DISK_BYTES, WAIT_S = 2 << 30, 50
-
-
-def mount(folder):
-    with open(folder + ".image", "wb") as image: image.truncate(DISK_BYTES)
-    os.makedirs(folder)
-    subprocess.run(["mkfs.ext4", "-qF", "-m0", "-Jsize=16", "-Elazy_journal_init=1", image.name], check=True)
-    subprocess.run(["mount", "-o", "loop,discard", image.name, folder], check=True)
-    os.rmdir(folder + "/lost+found")
+DISK_BYTES, ENTRIES, CLIENTS = 2 << 30, 15_000, 20
 
 
 def keep_full(folder):
@@ -33,19 +28,25 @@ def keep_full(folder):
             time.sleep(0.05)
 
 
-def write(node):
-    with c.connect(node) as db:
-        while True: run(db, "INSERT INTO notes VALUES (1)"), run(db, "SELECT * FROM missing"), time.sleep(0.002)
+def append(client):
+    """Deleting a key that is not there takes an entry, and changes nothing."""
+    folder, tls = f"{c.data(0)}/voter", ssl._create_unverified_context()
+    tls.load_cert_chain(f"{folder}/voter.pem", f"{folder}/voter.key")
+    etcd = HTTPSConnection("127.0.0.1", c.port + 31 + 3 * (client % c.n), context=tls, timeout=4)
+    try:
+        while next(entries) < ENTRIES:
+            etcd.request("POST", "/v3/kv/deleterange", json.dumps({"key": "eA=="}))
+            etcd.getresponse().read()
+    except (OSError, HTTPException): pass
 
 
-c = Cluster(n=5, flags=["--memory-mib", "512"])
-for node in range(c.n): mount(c.data(node))
+c, entries = Cluster(n=5, flags=["--memory-mib", "512"]), itertools.count()
+for node in range(c.n): mount_disk(c.data(node))
 with c, c.connect(0) as db:
     c.whole()
-    must(db, "CREATE TABLE notes (n int); SET unreachable_timeout = '5s'")
-    for node in range(c.n):
-        for _ in range(3): threading.Thread(target=write, args=[node], daemon=True).start()
-        threading.Thread(target=keep_full, args=[c.data(node)], daemon=True).start()
-    began = time.time()
-    while not failed(answer := run(db, "SELECT count(*) FROM notes")) and time.time() < began + WAIT_S: time.sleep(0.2)
-    verdict(failed(answer), f"after {time.time() - began:.0f} s: {answer}")
+    must(db, "CREATE TABLE notes (n int); SET unreachable_timeout = '2s'")
+    for node in range(c.n): threading.Thread(target=keep_full, args=[c.data(node)], daemon=True).start()
+    with ThreadPoolExecutor(CLIENTS) as pool: list(pool.map(append, range(CLIENTS)))
+    end = time.time() + 10
+    while not failed(answer := run(db, "SELECT count(*) FROM notes")) and time.time() < end: time.sleep(0.2)
+    verdict(failed(answer), f"after {next(entries)} entries: {answer}")
