@@ -164,6 +164,11 @@ pub fn is_pin(name: &str) -> bool {
     name.starts_with(PINS)
 }
 
+/// A name in the catalog as an operator is told of it. No statement knows a pin, which goes with its capture.
+pub fn spoken_name(name: &str) -> String {
+    capture_of(name).map_or_else(|| name.into(), |capture| format!("{capture} (a table that it pins)"))
+}
+
 fn pin_name(table: TableId, capture: &str) -> String {
     format!("{PINS}{:016x}.{capture}", table.0)
 }
@@ -179,4 +184,15 @@ pub(crate) fn pins_of_table(names: &Names, table: TableId) -> Vec<String> {
 
 pub(crate) fn pins_of_capture(names: &Names, capture: &str) -> impl Iterator<Item = String> {
     names.starting_with(PINS).filter(move |pin| capture_of(pin) == Some(capture)).map(str::to_owned)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_operator_is_told_of_a_pin_by_its_capture() {
+        assert_eq!(spoken_name(&pin_name(TableId(7), "sales.revenue")), "sales.revenue (a table that it pins)");
+        assert_eq!(spoken_name("sales.calls"), "sales.calls");
+    }
 }

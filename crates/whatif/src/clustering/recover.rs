@@ -1,5 +1,6 @@
 //! `whatif cluster recover`.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -100,6 +101,7 @@ async fn report_files(node: &Remote) -> Result<()> {
         println!(
             "These have files that no node which is up has. Unless such a node returns, drop them and make them again:"
         );
+        let names = BTreeSet::from_iter(names.iter().map(|name| session::spoken_name(name)));
         names.iter().for_each(|name| println!("  {name}"));
     }
     Ok(())
