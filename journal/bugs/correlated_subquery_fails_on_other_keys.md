@@ -7,7 +7,7 @@ Class: wrong
 
 **Cause.** The correlation becomes a join's key, and the other conditions stay below the join.
 
-**Fix.** The second try also has sieves (`algebra/src/gate.rs`): semi joins to the outer rows, below all that can fail. It tests a filter's failing conditions last, and runs nothing under `LIMIT 0`. What remains is in `nested_source_fails_on_other_keys`.
+**Fix.** The second try also has sieves (`algebra/src/sieve.rs`): semi joins to the outer rows, below all that can fail. It tests a filter's failing conditions last, and runs nothing under `LIMIT 0`. What remains is in `nested_source_fails_on_other_keys`.
 
 **Test.** `dialect/subqueries.sql`.
 

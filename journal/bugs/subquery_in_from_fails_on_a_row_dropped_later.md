@@ -1,14 +1,15 @@
-# A subquery inside FROM can still fail on a row that the outer query drops
+# A subquery inside FROM failed on a row that the outer query drops
 
-State: open
+State: mended
 Class: wrong
 
-**How it showed.** A failing scalar subquery in the select list of a branch of `UNION ALL`, or of the padded side of a left join, and a `LATERAL` aggregate, raise their error for a row that an outer `WHERE` or `ON` drops. PostgreSQL pushes that condition down first.
+**How it showed.** A failing scalar subquery in the select list of a branch of `UNION ALL`, or of the padded side of a left join, and a `LATERAL` aggregate, raised their error for a row that an outer `WHERE` or `ON` drops. PostgreSQL pushes that condition down first.
 
 **Cause.** The subquery's domain is a copy of the rows as they were before the outer condition was seen. A recipe cannot be followed above a union or a padded row.
 
-**Fix.** None yet. Recipes mend the other shapes. These need the outer conditions pushed into the copies, which are not tied to their original. The outcome is an error, and never other rows.
+**Fix.** The second try first repeats the outer conditions before the subquery's join (`algebra/src/optimize/ahead.rs`), and its sieve then takes the other values out of the domain. A `LATERAL` subquery gets gates and sieves as any other does.
+The bound plan is as it was, so no stored capture is put in doubt. What remains is in `rare_subqueries_fail_on_unneeded_rows`.
 
-**Test.** `bugs/open/wrong/subquery_in_from_fails_on_a_row_dropped_later.py`.
+**Test.** `dialect/subqueries.sql`.
 
-**Cost.** None.
+**Cost.** Only in a second try, which tests those conditions twice.

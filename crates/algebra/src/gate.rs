@@ -7,18 +7,16 @@
 //! A gate reads the outer rows a second time. So unless `CASE` or the like shows that a subquery is not always meant to
 //! run, a plan first runs without any, and only if it fails on its data is it run again [with gates](Plan::gated).
 //!
-//! PostgreSQL also runs a correlated subquery only on the rows that match an outer one, so this never casts the value of
-//! another key. That second try therefore has *sieves* too, which are semi joins to the outer rows:
-//!
-//! ```sql
-//! SELECT (SELECT count(*) FROM attributes a WHERE a.key = n.key AND a.value::integer > 0) FROM numeric_keys n
-//! ```
+//! That second try also spares a subquery the rows that match no outer one: see [`crate::sieve`].
 //!
 //! A conjunct that reads no column, such as an `EXISTS` without correlation, is a *one-time test*: PostgreSQL makes it
 //! before it reads any row. So its subquery is asked for whenever the tests before it pass, rows or no rows.
 
-use exact::{Aggregate, Column, Expr, Function, OrderedSet, Result, Type, Value, WindowFunction};
+use exact::{Aggregate, Expr, Function, OrderedSet, Result, Type, Value, WindowFunction};
 
+use crate::one_time::test_first;
+use crate::optimize::test_ahead;
+use crate::sieve::{identical, sift};
 use crate::{Fresh, JoinKind, Plan, prune};
 
 /// A gate is a copy of the outer rows, with the gates of earlier subqueries, so their size can double with each.
@@ -53,6 +51,10 @@ fn is_joined_to_a_total(plan: &Plan) -> bool {
         if matches!(&**right, Plan::Aggregate { keys, .. } if keys.is_empty()))
 }
 
+fn asks_for_rows(count: &Expr) -> bool {
+    matches!(count.literal(), Some(Value::Null | Value::Int(1..)))
+}
+
 fn gives_groups(plan: &Plan) -> bool {
     match plan {
         Plan::Keep { input, .. } | Plan::Extend { input, .. } | Plan::Filter { input, .. } => gives_groups(input),
@@ -62,12 +64,22 @@ fn gives_groups(plan: &Plan) -> bool {
 }
 
 /// Whether the right side of such a join stands for a subquery.
-fn is_subquery(kind: JoinKind, right: &Plan) -> bool {
+pub(crate) fn is_subquery(kind: JoinKind, right: &Plan) -> bool {
     kind.is_existence_test() || (kind != JoinKind::Full && matches!(right, Plan::Aggregate { .. }))
 }
 
+/// Whether it may be the distinct values of the outer columns that a subquery is computed for.
+fn is_domain(plan: &Plan) -> bool {
+    matches!(plan, Plan::Aggregate { aggregates, .. } if aggregates.is_empty())
+}
+
+/// Whether the right side of such a join stands for a `LATERAL` subquery that is computed for a domain.
+fn is_lateral(kind: JoinKind, right: &Plan, on: &[Expr]) -> bool {
+    kind != JoinKind::Full && on.first().and_then(identical).is_some() && right.contains(&is_domain)
+}
+
 /// Whether the operator may belong to a conjunct that PostgreSQL tests before any row, in whatever form it is written.
-fn may_be_tested_once(node: &Plan) -> bool {
+pub(crate) fn may_be_tested_once(node: &Plan) -> bool {
     let reads_none_of = |on: &[Expr], rows: &Plan| {
         let columns = rows.columns();
         on.iter().flat_map(Expr::columns).all(|read| !columns.contains(&read))
@@ -84,24 +96,34 @@ fn may_be_tested_once(node: &Plan) -> bool {
 impl Plan {
     /// Whether, as it was bound, it has a subquery that can fail on its own rows, and that may not be asked for.
     pub fn has_failing_subquery(&self) -> bool {
-        let first = self.one_time_tests().pop();
-        let is_first = |node: &Plan| first.is_some_and(|first| std::ptr::eq(first.join, node));
+        let firsts: Vec<_> = self.branches(false).into_iter().filter_map(|it| it.one_time_tests().pop()).collect();
+        let is_first = |node: &Plan| firsts.iter().any(|first| std::ptr::eq(first.join, node));
         self.contains(&|node| node.failing_subquery().is_some() && !is_first(node))
     }
 
     /// The same rows, with a gate in each such subquery.
-    pub fn gated(self) -> Result<Plan> {
+    pub fn gated(mut self) -> Result<Plan> {
         let mut fresh = Fresh::after([&self]);
-        // Each is known again by its subquery's columns.
-        let known = |test: OneTimeTest| (test.join.inputs()[1].columns(), test.conditions.to_vec());
-        let mut tests: Vec<_> = self.one_time_tests().into_iter().map(known).collect();
+        let can_fail = |node: &Plan| node.failing_subquery().is_some();
+        test_first(&mut self, &can_fail);
+        // Each is known again by its subquery's columns, and tells whether it is the first of its query.
+        let mut tests = Vec::new();
+        for own in self.branches(false).into_iter().rev().map(Plan::one_time_tests) {
+            for (place, test) in own.iter().enumerate() {
+                tests.push((test.join.inputs()[1].columns(), test.conditions.to_vec(), place + 1 == own.len()));
+            }
+        }
+        test_ahead(&mut self, vec![], &can_fail);
         // It has a row if the one-time tests so far pass.
         let mut passed = Plan::unit();
         self.rewrite(&mut |mut node| {
             if let Plan::Limit { count: Expr::Literal(Value::Int(0), _), .. } = node {
                 return Ok(Plan::Values { columns: node.columns(), rows: vec![] });
             }
-            let test = tests.pop_if(|(own, _)| matches!(&node, Plan::Join { right, .. } if right.columns() == *own));
+            let test = tests.pop_if(|(own, ..)| matches!(&node, Plan::Join { right, .. } if right.columns() == *own));
+            if let Some((.., true)) = test {
+                passed = Plan::unit();
+            }
             let fails_in_join = node.failing_subquery();
             if let (Some(fails_in_join), Plan::Join { left, right, on, .. }) = (fails_in_join, &mut node) {
                 let rows = fresh.column(Type::Int8);
@@ -111,16 +133,11 @@ impl Plan {
                 let if_unasked = prune(counted.filter(vec![is_none]).keep(vec![]));
                 if if_unasked.may_be_a_gate() {
                     right.walk_mut(&mut guard_failing_conditions);
-                    let columns = asking.columns();
-                    let steady = on.iter().filter(|condition| is_steady(condition, &columns)).cloned();
-                    let (guards, matches) =
-                        steady.partition(|it| it.columns().iter().all(|read| columns.contains(read)));
-                    let outer = asking.clone().filter(guards);
-                    Sieve { outer: &outer, fresh: &mut fresh }.put_into(right, matches, fails_in_join);
+                    sift(right, asking, on, fails_in_join, &mut fresh);
                     right.put_gates(fails_in_join, &Expr::can_fail, &mut || Ok(if_unasked.renumbered(&mut fresh)))?;
                 }
             }
-            if let (Some((_, conditions)), Plan::Join { kind, right, on, .. }) = (test, &node) {
+            if let (Some((_, conditions, _)), Plan::Join { kind, right, on, .. }) = (test, &node) {
                 passed = passed.take().join(*kind, right.as_ref().clone(), on.clone()).filter(conditions);
             }
             Ok(node)
@@ -139,6 +156,24 @@ impl Plan {
             }
         });
         self
+    }
+
+    /// The branches of its outermost set operations that are sure to be run, or else all of it. A limit may be reached
+    /// in the first, and a condition may rule one out while the query is planned.
+    fn branches(&self, is_limited: bool) -> Vec<&Plan> {
+        match self {
+            Plan::Union { inputs, .. } => {
+                let sure = inputs.iter().take(if is_limited { 1 } else { inputs.len() });
+                sure.flat_map(|input| input.branches(is_limited)).collect()
+            }
+            Plan::Limit { input, count, .. } if asks_for_rows(count) => input.branches(true),
+            Plan::Keep { input, .. }
+            | Plan::Extend { input, .. }
+            | Plan::Sort { input, .. }
+            | Plan::Aggregate { input, .. }
+            | Plan::Window { input, .. } => input.branches(is_limited),
+            _ => vec![self],
+        }
     }
 
     /// The one-time tests of the outermost query that has any, if that query is sure to be run. The last comes first.
@@ -164,9 +199,7 @@ impl Plan {
                 _ if !tests.is_empty() => {
                     return if gives_groups(node) || node.contains(&may_be_tested_once) { vec![] } else { tests };
                 }
-                Plan::Limit { input, count, .. } if matches!(count.literal(), Some(Value::Null | Value::Int(1..))) => {
-                    input
-                }
+                Plan::Limit { input, count, .. } if asks_for_rows(count) => input,
                 Plan::Keep { .. }
                 | Plan::Extend { .. }
                 | Plan::Sort { .. }
@@ -179,16 +212,23 @@ impl Plan {
 
     /// If it joins a subquery that can fail: whether it can in the join's own conditions.
     fn failing_subquery(&self) -> Option<bool> {
-        let Plan::Join { kind, right, on, .. } = self else { return None };
-        if !is_subquery(*kind, right) {
+        let Plan::Join { kind, left, right, on } = self else { return None };
+        // A domain is the outer rows. A gate in it would compute what it is joined to, which is yet to be sieved.
+        if *kind == JoinKind::Inner && on.is_empty() && is_domain(right) && left.can_fail() {
+            return None;
+        }
+        if !is_subquery(*kind, right) && !is_lateral(*kind, right, on) {
             return None;
         }
         let own = right.columns();
         let fails_on_own = |part: &Expr| part.call_can_fail() && part.columns().iter().all(|read| own.contains(read));
         let fails_in_join = on.iter().any(|condition| condition.contains(&fails_on_own));
-        let fails_within =
-            right.contains(&|node| node.rejects_some_arguments() || node.exprs().into_iter().any(Expr::can_fail));
-        (fails_in_join || fails_within).then_some(fails_in_join)
+        (fails_in_join || right.can_fail()).then_some(fails_in_join)
+    }
+
+    /// Whether any of its operators can fail on some row.
+    pub(crate) fn can_fail(&self) -> bool {
+        self.contains(&|node| node.rejects_some_arguments() || node.exprs().into_iter().any(Expr::can_fail))
     }
 
     /// Whether the operator can fail though none of its expressions can: on a step, a count or a fraction from a row.
@@ -238,12 +278,6 @@ impl Plan {
     }
 }
 
-/// Whether a condition can fail only on the `outer` row, and is sure to go the same way on a second copy of its rows.
-fn is_steady(condition: &Expr, outer: &[Column]) -> bool {
-    let fails_within = |part: &Expr| part.call_can_fail() && part.columns().iter().any(|read| !outer.contains(read));
-    !condition.contains(&fails_within) && !condition.columns().iter().any(|column| column.ty.is_float())
-}
-
 /// Has a filter test what can fail only on rows that pass the rest, wherever the optimiser moves it. An equality of two
 /// columns' values is left to be a join's key.
 fn guard_failing_conditions(plan: &mut Plan) {
@@ -256,57 +290,5 @@ fn guard_failing_conditions(plan: &mut Plan) {
             let args = vec![Expr::all(safe.clone()), condition.clone(), false.into()];
             *condition = Expr::Call { function: Function::Case, args, ty: Type::Bool };
         }
-    }
-}
-
-/// Keeps from what can fail in a subquery the rows that match no outer one.
-struct Sieve<'a> {
-    outer: &'a Plan,
-    fresh: &'a mut Fresh,
-}
-
-impl Sieve<'_> {
-    /// Tests `matches` as far down in the plan as they can go, if something can fail on the way or `fails_above`.
-    fn put_into(&mut self, plan: &mut Plan, mut matches: Vec<Expr>, fails_above: bool) {
-        let (outer, own) = (self.outer.columns(), plan.columns());
-        let is_within = |condition: &Expr, columns: &[Column]| {
-            let read: Vec<_> = condition.columns().into_iter().filter(|column| !outer.contains(column)).collect();
-            !read.is_empty() && read.iter().all(|column| columns.contains(column))
-        };
-        matches.retain(|condition| is_within(condition, &own));
-        let fails = fails_above || plan.rejects_some_arguments() || plan.exprs().into_iter().any(Expr::can_fail);
-        let passable = match plan {
-            Plan::Extend { column, value, .. } => {
-                let mut defined =
-                    |part: &Expr| (*part == Expr::Column(*column) && is_steady(value, &outer)).then(|| value.clone());
-                matches.iter_mut().for_each(|condition| condition.replace(&mut defined));
-                1
-            }
-            Plan::Join { kind: JoinKind::Full, .. } => 0,
-            Plan::Join { kind: JoinKind::Inner, .. } => 2,
-            Plan::Join { .. } | Plan::Filter { .. } | Plan::Keep { .. } | Plan::Sort { .. } | Plan::Series { .. } => 1,
-            Plan::Aggregate { keys, .. } => usize::from(!keys.is_empty()),
-            _ => 0,
-        };
-        for input in plan.inputs_mut().into_iter().take(passable) {
-            let columns = input.columns();
-            let passed: Vec<_> = matches.extract_if(.., |condition| is_within(condition, &columns)).collect();
-            if !passed.is_empty() {
-                self.put_into(input, passed, fails);
-            }
-        }
-        if !fails_above || matches.is_empty() {
-            return;
-        }
-        let read = outer.iter().copied().filter(|column| matches.iter().any(|it| it.columns().contains(column)));
-        let values = prune(self.outer.clone().keep(read.collect()));
-        let copy = values.renumbered(self.fresh);
-        let copies: Vec<_> = values.columns().into_iter().zip(copy.columns()).collect();
-        let mut copied =
-            |part: &Expr| copies.iter().find(|(old, _)| *part == Expr::Column(*old)).map(|(_, new)| (*new).into());
-        matches.iter_mut().for_each(|condition| condition.replace(&mut copied));
-        // Nothing moves through `OFFSET 0`.
-        let input = Box::new(plan.take().join(JoinKind::Semi, copy, matches));
-        *plan = Plan::Limit { input, offset: Expr::Literal(Value::Int(0), Type::Int8), count: Expr::null(Type::Int8) };
     }
 }

@@ -8,12 +8,14 @@
 //! last. A plan over a capture's terms has lost the shape that PostgreSQL would see, so it is treated *carefully*:
 //! what can fail never moves below anything that it was above.
 
+mod ahead;
 mod conditions;
 mod order;
 mod prune;
 mod region;
 mod share;
 
+pub(crate) use ahead::test_ahead;
 use exact::{Expr, Result};
 pub use prune::prune;
 

@@ -96,3 +96,18 @@ SELECT id, CASE WHEN id <> 2 THEN (SELECT count(*) FROM c WHERE c.k = b.id AND 3
 SELECT id, (SELECT count(*) FROM c WHERE c.z > b.id AND 30 / z > 1) FROM b
 SELECT id FROM b WHERE id <> 2 AND 3 IN (SELECT 30 / z FROM c WHERE c.k = b.id)
 SELECT (SELECT sum(1 / z) FROM c) FROM a LIMIT 0
+SELECT id, (SELECT sum(r) FROM (SELECT k, sum(30 / z) AS r FROM c GROUP BY k) w WHERE k > b.id) FROM b WHERE id > 1
+SELECT id, (SELECT count(*) FROM (SELECT DISTINCT k, 30 / z AS r FROM c) w WHERE k = b.id AND r > 2) FROM b WHERE id <> 2
+SELECT id, CASE WHEN id <> 2 THEN (SELECT max(r) FROM (SELECT k, sum(30 / z) OVER (PARTITION BY k) AS r FROM c) w WHERE k = b.id) END FROM b
+SELECT id, (SELECT max(r) FROM (SELECT k, 30 / z AS r FROM c UNION SELECT k, 1 FROM c) w WHERE k = b.id) FROM b WHERE id <> 2
+SELECT id, 3 NOT IN (SELECT 30 / z FROM c WHERE c.k + 1 = b.id + 1) FROM b WHERE id <> 2
+SELECT id, (SELECT sum(30 / z) FROM c WHERE z <> 0 AND 30 / z = b.id) + (SELECT max(30 / z) FROM c WHERE k = b.id) FROM b WHERE id <> 2
+
+-- Nor is it run for a row that a condition further out drops.
+SELECT q FROM (SELECT z, (SELECT sum(id / z) FROM a) AS q FROM c UNION ALL SELECT 7, 7) s WHERE z > 0
+SELECT id, q FROM b LEFT JOIN (SELECT k, z, (SELECT sum(id / z) FROM a) AS q FROM c) s ON s.k = b.id AND z + 1 > 1
+SELECT q FROM (SELECT id, (SELECT sum(r) FROM (SELECT DISTINCT k, 30 / z AS r FROM c) w WHERE k = b.id) AS q FROM b UNION ALL SELECT 7::bigint, 7) s WHERE id + 1 <> 3
+SELECT q FROM (SELECT id, 3 IN (SELECT r FROM (SELECT DISTINCT k, 30 / z AS r FROM c) w WHERE k = b.id) AS q FROM b UNION ALL SELECT 7::bigint, true) s WHERE id <> 2
+SELECT q FROM c, LATERAL (SELECT sum(id / z) AS q FROM a) s WHERE z > 0
+SELECT q FROM c LEFT JOIN LATERAL (SELECT id / z AS q FROM a ORDER BY 1 LIMIT 2) s ON true WHERE z > 0
+SELECT q FROM (SELECT z, sum((SELECT sum(id / z) FROM a)) AS q FROM c GROUP BY z) s WHERE z > 0

@@ -1,0 +1,15 @@
+# A few subqueries still fail on a row that PostgreSQL never computes them for
+
+State: open
+Class: refused
+
+**How it showed.** In random statements, after the fixes of `subquery_in_from_fails_on_a_row_dropped_later`, `nested_source_fails_on_other_keys` and `one_time_test_comes_after_a_subquery`. The outer condition is on a group key of plain `numeric`.
+Or the correlation compares a constant of the inner select list. Or a false one-time test stands outside a union, a limit or a join that has the subquery.
+
+**Cause.** A condition does not pass a key whose equal values have several spellings, a sieve needs a column of the rows, and a one-time test moves only within its own query.
+
+**Fix.** None yet. Those fixes were the attempts, and mend the other shapes. The outcome is an error, and never other rows.
+
+**Test.** `bugs/open/refused/rare_subqueries_fail_on_unneeded_rows.py`.
+
+**Cost.** None.
