@@ -23,6 +23,6 @@ counts as not declared, so it is rerun with a notice, or gets `WI001` with the h
 **Cost.** One more binding for each capture on each node. A capture in doubt is as slow as its query until it is refreshed,
 and is refused if its tables are gone, under `undeclared = 'refuse'`, if its columns would now have other types, and by `SHOW POLYNOMIAL`.
 The doubt may be needless: the new plan may give the same rows, and most floats were printed rightly. Of 33 common shapes of
-query that 0.2 captured, one was in doubt, with `lag` and `lead` over two windows. Three more kinds are doubted needlessly:
-TPC-H Q15, an `IN` behind a guard, and a cast to text. Once their tables are gone they get `WI001`, where 0.2.1 answered. Rows that 0.2 read wrongly
+query that 0.2 captured, one was in doubt, with `lag` and `lead` over two windows. A float that is cast to text has to stay in doubt,
+since only its value tells whether 0.2 printed it rightly. Other casts to text are trusted, and so is TPC-H Q15 as `whatif-bench tpch` captures it. For an `IN` behind a guard see `unguarded_capture_of_0_2_is_refused`. Rows that 0.2 read wrongly
 (`footer_cache_confuses_files`, `resumed_read_doubles_rows`) leave no mark, and a text that no longer binds keeps its stored plan.

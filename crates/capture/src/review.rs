@@ -5,8 +5,8 @@
 //!
 //! What is in doubt counts as not declared. So it is rerun, or refused where a rerun is not allowed or not possible.
 
-use algebra::{Fresh, Plan};
-use exact::{Code, Error, Result};
+use algebra::{Fresh, JoinKind, Plan};
+use exact::{Code, Error, Expr, Function, Result, Value};
 use language::{Definition, Scenario};
 use tables::Entry;
 
@@ -23,6 +23,9 @@ pub(crate) struct Review {
     is_flawed: bool,
     /// The tables whose rows its terms may delete wrongly.
     doubtfully_unique: Vec<String>,
+    /// Whether its terms give the right rows, but may fail in a subquery that a guard should have spared. A rerun is then
+    /// the better choice, where there is one.
+    pub lacks_guards: bool,
     /// Whether its terms for `WHY NOT` are in doubt, though its own are not.
     pub doubts_why_not: bool,
 }
@@ -49,7 +52,12 @@ impl Review {
             && !is_stored_form(capture, &query.plan)
         {
             let types = |plan: &Plan| Vec::from_iter(plan.columns().iter().map(|column| column.ty));
-            review.is_flawed = true;
+            review.lacks_guards = capture.is_of_version_0_2()
+                && [true, false]
+                    .into_iter()
+                    .any(|are_tested| is_stored_form(capture, &without_guards(query.plan.clone(), are_tested)));
+            review.doubts_why_not |= review.lacks_guards;
+            review.is_flawed |= !review.lacks_guards;
             review.has_other_types = types(&query.plan) != types(&capture.plan);
             review.rebound = (!review.has_other_types).then_some(query.plan);
         }
@@ -79,6 +87,38 @@ impl Review {
 fn doubt() -> Error {
     Error::new(Code::UNDECLARED, "another version made the capture's terms, and may have made them wrongly")
         .with_hint("REFRESH CAPTURE makes them again, from the tables of today.")
+}
+
+/// The plan as version 0.2 bound an `IN` or `EXISTS` behind a guard: with no gates, and with join keys for all rows. The
+/// guards were plain conditions of the join if they `are_tested`. The marks that differ are those that nothing reads.
+fn without_guards(plan: Plan, are_tested: bool) -> Plan {
+    let mut plan = plan.without_gates();
+    plan.walk_mut(&mut |node| {
+        let Plan::Join { kind: JoinKind::Mark(_), on, .. } = node else { return };
+        let Some((guards, value)) = on.first().map(guarded) else { return };
+        if guards.is_empty() || value != true.into() {
+            return;
+        }
+        on.remove(0);
+        for condition in on.iter_mut() {
+            condition
+                .replace(&mut |part| Some(guarded(part)).filter(|(own, _)| *own == guards).map(|(_, value)| value));
+        }
+        on.splice(..0, guards.into_iter().filter(|_| are_tested));
+    });
+    plan
+}
+
+/// The conditions and the innermost value of `CASE WHEN … THEN CASE WHEN … THEN value END END`.
+fn guarded(mut value: &Expr) -> (Vec<Expr>, Expr) {
+    let mut guards = Vec::new();
+    while let Expr::Call { function: Function::Case, args, .. } = value
+        && let [guard, inner, Expr::Literal(Value::Null, _)] = &args[..]
+    {
+        guards.push(guard.clone());
+        value = inner;
+    }
+    (guards, value.clone())
 }
 
 /// Whether the capture's plan is what it would keep of a query that is `bound` so, but for unused columns and their numbers.

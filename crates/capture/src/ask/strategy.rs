@@ -127,7 +127,10 @@ fn plainer(strategy: Strategy) -> Option<Strategy> {
 
 /// What can be told from the scenario's text and the columns' ranges, before any validation query has run.
 async fn presume<'a>(call: &Call, asked: &'a Asked<'_>) -> Result<Verdict<'a>> {
-    if asked.traced.is_some() {
+    let is_better_rerun = asked.capture.review().lacks_guards
+        && !call.settings.refuses_undeclared()
+        && asked.database.inputs(asked.capture.query()).boxed().await.is_ok();
+    if asked.traced.is_some() || is_better_rerun {
         return asked.database.run_changes().boxed().await.map(|()| Verdict::Rerun(None));
     }
     match asked.capture.admission(&asked.database.scenario) {

@@ -109,6 +109,24 @@ fn a_capture_with_other_gates_is_trusted() -> Result<()> {
     Ok(())
 }
 
+/// Version 0.2 made this folder from `unguarded-captures.sql`.
+#[test]
+fn a_capture_that_only_lacks_guards_outlives_its_tables() -> Result<()> {
+    let mut service = Service::start(WHATIF, 1)?;
+    service.wipe(0)?;
+    fs::create_dir(service.data(0))?;
+    tar("--extract", &archive(1).with_file_name("unguarded-captures.tar.gz"), service.data(0))?;
+    service.restart(0)?;
+    let mut client = service.connect(0)?;
+    // The terms would overflow.
+    let guarded = "WHAT IF (UPDATE shops SET id = 2147483647 WHERE id = 1) SELECT * FROM failing_key ORDER BY 1";
+    assert_eq!(answer(&mut client, guarded)?, "2147483647");
+    client.execute("DROP TABLE shops, sales")?;
+    assert_eq!(answer(&mut client, "SELECT * FROM failing_member ORDER BY 1")?, "1 3");
+    assert_eq!(answer(&mut client, "WHAT IF (UPDATE shops SET id = id + 2) SELECT * FROM failing_key")?, "4");
+    Ok(())
+}
+
 /// Version 0.2 wrote the folder. Its views, its capture and its scenario have spellings that PostgreSQL refuses, which
 /// the comments give, and the answers are those that it gave.
 #[test]
