@@ -1,20 +1,23 @@
-# An explanation may not hold in PostgreSQL where tied rows of a sorted subquery are joined to several partners
+# An explanation did not hold in PostgreSQL where tied rows of a sorted subquery were joined to several partners
 
-State: open
+State: mended
 Class: wrong
 
 **How it showed.** `row_number() OVER ()` read a subquery that is sorted by a column which it does not give, has two equal rows, and is joined to two
-shops. We number the pairs shop by shop, and relaxed SQL numbers them row by row.
+shops. We numbered the pairs shop by shop, and relaxed SQL numbers them row by row.
 
 **Cause.** Relaxed SQL names the subquery's hidden keys by numbering its rows (`language/src/relaxable/numbering.rs`), which also parts those that the keys leave tied.
-From reading, an order is also left open in three other places. Two windows may take alike rows in different orders where `FROM` cannot be numbered
-(`numbering_rows_spoils_relaxed_sql`). A subquery that joins ordered rows sorts a row's partners by all its columns, and we by those that the outer window reads.
-And a window whose frame goes by peers, as `last_value`'s does, is sorted by a second window, which PostgreSQL may not compute just before it if a third has the same leading keys.
+The two also differ under an `OFFSET`, and where a subquery that joins ordered rows sorts a row's partners by all its columns, and we by those that the outer window reads.
 
-**Fix.** None yet. Numbering inside the join was tried, and mends only `relaxed_sql_numbers_a_whole_join`. No rank can be had from outside the subquery, since neighbouring rows
-that look alike may or may not differ in a hidden key. Two ways are left, and neither has been tried. Relaxed SQL could make the subquery give its keys, also through `WITH`, `DISTINCT` and set operations.
-Or our own plan could number the ordered side before the join (`expose_order` in `language/src/build/inherit.rs`), which sorts it on one node and puts the stored captures of such queries in doubt.
+**Fix.** For a window or an ordered aggregate, our plan now numbers such equal rows before the join (`order_of_repeated` in `language/src/build/inherit.rs`), as a nested loop would take them.
+And relaxed SQL that numbers a joined item is run on the pinned tables before it is returned (`capture/src/why_not/written.rs`). If it lacks the row that was found, another of its rows that
+was asked for is reported, and if it has none the explanation is refused.
 
-**Test.** `bugs/open/wrong/relaxed_sql_numbers_rows_too_coarsely.py`.
+Two doubts are from reading, and no case has shown them. Two windows may take alike rows in different orders where `FROM` cannot be numbered (`numbering_rows_spoils_relaxed_sql`).
+And a window whose frame goes by peers is sorted by a second window, which PostgreSQL may not compute just before it if a third has the same leading keys.
 
-**Cost.** None.
+**Test.** `equal_rows_take_their_partners_one_after_another`, `the_row_is_that_of_the_sql_where_it_orders_a_join_otherwise` and
+`sql_that_binds_to_another_plan_and_lacks_the_row_is_refused` in `crates/whatif/tests/it/relaxed_sql.rs`.
+
+**Cost.** Such a query has one more window, which is partitioned and so is spread over the nodes. Its equal rows are numbered otherwise than before, and than in a capture made before.
+Each such explanation costs a run of its query. Once the tables are gone that run cannot be made, so the two other differences then go unchecked.

@@ -1,14 +1,14 @@
-# A few conjuncts of a change are still tested in another order than in PostgreSQL
+# A few conjuncts of a change were tested in another order than in PostgreSQL
 
-State: open
+State: mended
 Class: wrong
 
-**How it showed.** With `CASE x WHEN …`, a comparison of rows, `> ANY` of an array, `IN` over floats, `make_interval` or a unary plus in one conjunct and an error in another, the change can fail where PostgreSQL succeeds, or the reverse. The rows that a change which succeeds writes are right.
+**How it showed.** With `CASE x WHEN …`, a comparison of rows, `> ANY` of an array, `IN` over floats, `make_interval` or a unary plus in one conjunct and an error in another, the change could fail where PostgreSQL succeeds, or the reverse.
 
-**Cause.** The binder writes these out as other operators, and costs are counted on the result.
+**Cause.** The binder writes these out as other operators, and costs were counted on the result.
 
-**Fix.** None yet, and none tried. Each would have to note its cost, as written casts do.
+**Fix.** Each notes the cost that it has as written (`WrittenCosts` in `language/src/bind/qualify.rs`), and `ALL` of an array stays one conjunct. Of 700 random pairs of such conjuncts, 165 ended otherwise than in PostgreSQL, and now none does.
 
-**Test.** `bugs/open/wrong/rewritten_conjunct_has_another_cost.py`.
+**Test.** `crates/whatif/tests/golden/cost_of_conjuncts.slt`.
 
 **Cost.** None.

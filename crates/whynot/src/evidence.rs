@@ -312,4 +312,9 @@ impl Findings {
     pub fn has_row(&self) -> bool {
         self.first.is_some()
     }
+
+    /// The row to report, of a query that has one.
+    pub fn row_mut(&mut self) -> &mut Vec<Value> {
+        &mut self.first.as_mut().expect("the query has a matching row").0
+    }
 }

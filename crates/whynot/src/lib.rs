@@ -114,6 +114,12 @@ impl Relaxations {
         filter(unsorted(plan), question).extend(found, true.into()).aggregate(vec![found], Vec::new())
     }
 
+    /// The rows of a plan that meet a question.
+    pub fn asked_for(plan: Plan, question: &Expr) -> Plan {
+        let question = over(question, &plan.columns());
+        plan.filter(vec![question])
+    }
+
     /// All rows of the captured plan, each with a further column for each of these questions.
     pub fn judged(&self, plan: Plan, questions: &[Expr]) -> Plan {
         let (columns, mut fresh) = (plan.columns(), algebra::Fresh::after([&plan]));

@@ -93,26 +93,27 @@ async fn explanations(call: &Call, scope: &Scope, name: &Name, what_if: &WhatIf,
         plan: &relaxable.plan,
         values: &values,
         question: &question.whole,
+        may_order_otherwise: relaxable.source.may_order_otherwise(),
     };
 
     // An error of the query as it stands is the scenario's own.
-    let findings = inquiry.findings(Set::EMPTY, &question.whole).await?;
+    let mut findings = inquiry.findings(Set::EMPTY, &question.whole).await?;
     let mut rows = Vec::new();
     if findings.has_row() {
         let sql = report.relaxed_sql(Set::EMPTY)?;
-        searched.check(&sql, Set::EMPTY).await?;
+        searched.check(&sql, Set::EMPTY, findings.row_mut()).await?;
         rows.push(report.explanation(Set::EMPTY, &sql, &findings, None));
     } else {
         let with_switches = relaxations.declare(&capture.declaration);
-        let explanations = Searcher::new(&inquiry, &question.whole, &with_switches).await?.run().await?;
-        for (set, findings) in &explanations.found {
+        let mut explanations = Searcher::new(&inquiry, &question.whole, &with_switches).await?.run().await?;
+        for (set, findings) in &mut explanations.found {
             let mut before = None;
             if let Some(baseline) = &baseline {
                 let findings = unless_about_data(baseline.findings(*set, &question.whole).await)?;
                 before = findings.map(|findings| (&*baseline.relaxations, findings));
             }
             let sql = report.relaxed_sql(*set)?;
-            searched.check(&sql, *set).await?;
+            searched.check(&sql, *set, findings.row_mut()).await?;
             rows.push(report.explanation(*set, &sql, findings, before));
         }
         if let Some(size) = explanations.undecided_from {

@@ -1,5 +1,7 @@
 //! Checking relaxed SQL before it is returned.
 
+use std::cmp::Ordering;
+
 use algebra::Plan;
 use dataflow::{Executor, statistics};
 use exact::{Code, Error, Expr, Result, Value};
@@ -18,6 +20,10 @@ pub(super) fn tells_limits_apart(relaxations: &Relaxations) -> bool {
     limits.map(|limit| limit.position).all_unique()
 }
 
+fn compare(row: &[Value], other: &[Value]) -> Ordering {
+    row.iter().zip(other).fold(Ordering::Equal, |so_far, (own, other)| so_far.then_with(|| own.compare(other)))
+}
+
 /// What the relaxed SQL of one question is held to.
 pub(super) struct Searched<'a> {
     pub call: &'a Call,
@@ -28,12 +34,15 @@ pub(super) struct Searched<'a> {
     /// The parameters' values in the scenario.
     pub values: &'a [Value],
     pub question: &'a Expr,
+    /// Whether the SQL may take tied rows in another order than that plan.
+    pub may_order_otherwise: bool,
 }
 
 impl Searched<'_> {
     /// Fails unless the SQL is a query over the capture's tables that has the capture's columns, and binds to the plan
-    /// with `set` relaxed. Where their outlines leave that in doubt, it is run, and must give a row that was asked for.
-    pub async fn check(&self, sql: &str, set: Set) -> Result<()> {
+    /// with `set` relaxed. Where their outlines or their orders leave that in doubt, it is run, and must give a row that
+    /// was asked for. If it lacks the `row` that the search has found, one of its own takes that one's place.
+    pub async fn check(&self, sql: &str, set: Set, row: &mut Vec<Value>) -> Result<()> {
         let described = |fields: &[Field]| fields.iter().map(|it| (it.name.clone(), it.ty.name())).collect_vec();
         let fault = match self.bound(sql) {
             Ok(Query { fields, .. }) if described(&fields) != described(&self.asked.capture.fields) => {
@@ -41,9 +50,8 @@ impl Searched<'_> {
             }
             Ok(Query { plan, .. }) => {
                 let searched = unless_about_data(self.with_values(set))?;
-                if searched.is_none_or(|searched| Outline::of(searched) == Outline::of(plan.clone()))
-                    || self.may_give_the_row(plan).await?
-                {
+                let is_alike = searched.is_none_or(|searched| Outline::of(searched) == Outline::of(plan.clone()));
+                if (is_alike && !self.may_order_otherwise) || self.may_give_a_row(plan, row).await? {
                     return Ok(());
                 }
                 "it is not the query that was searched, and lacks the row".to_owned()
@@ -85,14 +93,25 @@ impl Searched<'_> {
     }
 
     /// Whether the plan has a row that was asked for, or nothing can be told: its tables are gone, or it fails on them.
-    async fn may_give_the_row(&self, plan: Plan) -> Result<bool> {
+    /// `row` becomes the least of those rows, unless it is one of them.
+    async fn may_give_a_row(&self, plan: Plan, row: &mut Vec<Value>) -> Result<bool> {
         let database = &self.asked.database;
         let has_row = async {
             let inputs = database.inputs(&plan).await?;
-            let plan = self.relaxations.matching(plan, self.question, |rows, condition| rows.filter(vec![condition]));
+            let plan = Relaxations::asked_for(plan, self.question);
             let plan = algebra::optimize(database.edited(plan), &statistics(&inputs))?;
-            let batches = self.call.dataflow.run_or_gather(plan, inputs, Executor::Tables).await?.batches;
-            batches.try_any(async |batch| batch.rows > 0).await
+            let mut batches = self.call.dataflow.run_or_gather(plan, inputs, Executor::Tables).await?.batches;
+            let mut least = None;
+            while let Some(batch) = batches.try_next().await? {
+                for at in 0..batch.rows {
+                    let given = batch.columns.iter().map(|column| column.value(at)).collect_vec();
+                    if given == *row {
+                        return Result::<bool>::Ok(true);
+                    }
+                    least = least.into_iter().chain([given]).min_by(|a, b| compare(a, b));
+                }
+            }
+            Ok(least.map(|least| *row = least).is_some())
         };
         match has_row.await {
             Err(error) if error.code == Code::UNDECLARED || error.code.may_depend_on_rows() => Ok(true),

@@ -136,6 +136,7 @@ impl Binder<'_> {
         };
         let FunctionArguments::List(list) = &call.args else { return Err(unknown()) };
         let (mut sum, mut unused) = (Expr::quoted("0", Type::Interval)?, INTERVAL_UNITS.to_vec());
+        let mut counts = Vec::new();
         for (place, argument) in list.args.iter().enumerate() {
             let (unit, count) = match argument {
                 FunctionArg::Unnamed(count) => (INTERVAL_UNITS.get(place).copied(), count),
@@ -153,9 +154,13 @@ impl Binder<'_> {
             if count.ty().coercion(if unit == "secs" { Type::Float8 } else { ty }) != Some(Coercion::Implicit) {
                 return Err(unknown());
             }
+            counts.push(count.clone().cast(if unit == "secs" { Type::Float8 } else { ty })?);
             let part =
                 Expr::call(Function::Multiply, vec![count, Expr::quoted(&format!("1 {unit}"), Type::Interval)?])?;
             sum = Expr::call(Function::Add, vec![sum, part])?;
+        }
+        if let Some(costs) = self.costs() {
+            costs.note_call(&sum, &counts);
         }
         Ok(sum)
     }

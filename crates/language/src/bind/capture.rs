@@ -24,7 +24,9 @@ impl Binder<'_> {
         let query = self.query(&create.select)?;
         check_capturable(&query)?;
         let declared = query.plan.columns().into_iter().map(|column| self.declared(column)).collect();
-        let why_not = create.allow.why_not.as_ref().map(|pins| self.relaxable(&create.query_text, pins)).transpose()?;
+        let tables: Vec<_> = create.relations().iter().filter_map(|name| self.relations.relation(name)).collect();
+        let why_not =
+            create.allow.why_not.as_ref().map(|pins| self.relaxable(&create.query_text, pins, &tables)).transpose()?;
         self.typing.parameters = None;
 
         for line in &create.allow.classes {

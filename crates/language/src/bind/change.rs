@@ -7,7 +7,7 @@ use sqlparser::ast;
 
 use super::Binder;
 use super::expr::blame;
-use super::qualify::{WrittenCasts, in_order_of_cost};
+use super::qualify::{WrittenCosts, in_order_of_cost};
 use super::scope::{Clause, Scope};
 use crate::syntax::{Inserted, Step, Verb};
 use crate::{BoundChange, Change, Declaration, Edit, Insert, Name, Scenario, Table, TableColumn, WhatIf};
@@ -100,7 +100,7 @@ impl Binder<'_> {
         };
         self.declarations.set_text_types(table, |position| table.column(position));
         self.scopes.mentions.clear();
-        self.written_casts = WrittenCasts::default();
+        self.written_costs = WrittenCosts::default();
         self.typing.start_statement();
         let edit = self.within(scope, Clause::Scenario, |binder| binder.edit(&step.verb, table))?;
         let mut reads: Vec<_> = self.scopes.mentions.iter().map(|mention| mention.column.id as usize).collect();
@@ -150,7 +150,7 @@ impl Binder<'_> {
     }
 
     fn edit_condition(&self, condition: Expr) -> Result<Expr> {
-        self.typing.simplified(condition).map(|condition| in_order_of_cost(condition, &self.written_casts))
+        self.typing.simplified(condition).map(|condition| in_order_of_cost(condition, &self.written_costs))
     }
 
     /// The value that a row gets. A constant is computed now, but NULL is an error only once a row gets it.

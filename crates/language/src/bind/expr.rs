@@ -5,6 +5,7 @@ use sqlparser::ast::{self, BinaryOperator, UnaryOperator};
 
 use super::Binder;
 use super::naming::{operands_of, position, unparenthesized};
+use super::qualify::WrittenCosts;
 use super::scope::Clause;
 use super::stable::is_stable_cast;
 use super::types::declared;
@@ -54,6 +55,7 @@ impl Binder<'_> {
     pub(super) fn operand(&mut self, expr: &ast::Expr) -> Result<Operand> {
         governor::checkpoint();
         self.complexity.expression_depth += 1;
+        let pluses_before = std::mem::take(&mut self.written_costs.pluses);
         let operand = match unparenthesized(expr) {
             _ if self.complexity.expression_depth > MAX_EXPRESSION_DEPTH => {
                 Err(too_complex("operators inside one another", MAX_EXPRESSION_DEPTH))
@@ -70,6 +72,12 @@ impl Binder<'_> {
             }
         };
         self.complexity.expression_depth -= 1;
+        if let Ok(Operand::Typed(condition)) = &operand
+            && condition.ty() == Type::Bool
+        {
+            self.written_costs.note_pluses(condition);
+        }
+        self.written_costs.pluses.extend(pluses_before);
         operand.map_err(blame(expr))
     }
 
@@ -150,7 +158,7 @@ impl Binder<'_> {
         }
     }
 
-    /// A cast that the statement writes out. Its cost matters only to the conditions of a change.
+    /// A cast that the statement writes out.
     pub(super) fn written_cast(&mut self, operand: Operand, to: (Type, Option<u32>)) -> Result<Expr> {
         let is_idle = operand.ty() == Some(to.0);
         let is_stable = operand.ty().is_some_and(|from| is_stable_cast(from, to.0));
@@ -158,10 +166,15 @@ impl Binder<'_> {
         if is_stable && cast.columns().is_empty() {
             cast = self.held(cast);
         }
-        if self.scopes.current().clause == Clause::Scenario && !is_idle {
-            self.written_casts.note(&cast, to.0);
+        if let Some(costs) = self.costs().filter(|_| !is_idle) {
+            costs.note_cast(&cast, to.0);
         }
         Ok(cast)
+    }
+
+    /// Where to note what a part costs, if it is one of a change. Only those have their conditions ordered by that.
+    pub(super) fn costs(&mut self) -> Option<&mut WrittenCosts> {
+        (self.scopes.levels.last()?.clause == Clause::Scenario).then_some(&mut self.written_costs)
     }
 
     fn literal(&mut self, literal: &ast::ValueWithSpan) -> Result<Operand> {
@@ -220,7 +233,12 @@ impl Binder<'_> {
             (UnaryOperator::Minus, Some(number)) => Expr::number(&number),
             (UnaryOperator::Minus, _) => self.call(Function::Negate, [operand]),
             (UnaryOperator::Plus, _) => match self.expr(operand)? {
-                value if value.ty().is_number() || value.ty().is_float() => Ok(value),
+                value if value.ty().is_number() || value.ty().is_float() => {
+                    if let Some(costs) = self.costs().filter(|_| !value.columns().is_empty()) {
+                        costs.pluses.push(value.clone());
+                    }
+                    Ok(value)
+                }
                 value => Err(Error::new(Code::UNKNOWN_FUNCTION, format!("operator does not exist: + {}", value.ty()))),
             },
             (UnaryOperator::Not, _) => self.predicate(operand, "NOT").map(not),
@@ -312,7 +330,11 @@ impl Binder<'_> {
         let ty = results[0].ty();
         let otherwise = if otherwise.is_some() { results.pop() } else { Some(Expr::Literal(Value::Null, ty)) };
         let pairs = conditions.into_iter().zip(results).flat_map(|(condition, result)| [condition, result]);
-        Expr::call(Function::Case, pairs.chain(otherwise).collect())
+        let case = Expr::call(Function::Case, pairs.chain(otherwise).collect())?;
+        if let Some((costs, subject)) = self.costs().zip(subject) {
+            costs.note_case(&case, &subject);
+        }
+        Ok(case)
     }
 }
 

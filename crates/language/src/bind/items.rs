@@ -9,12 +9,13 @@ use sqlparser::ast::{self, JoinOperator, TableFactor, TableWithJoins};
 
 use super::naming::{item_position, star_position};
 use super::scope::Scope;
-use crate::relaxable::Notes;
+use crate::relaxable::{NewNames, Notes};
 use crate::syntax::start;
 
 /// The tables and subqueries that one `SELECT` joins.
 pub(super) struct Items<'a> {
     scope: &'a Scope,
+    new_names: NewNames,
     /// Where each one's name is, if it has one. The rows come in the order of the first. None, if nothing can be added.
     names: Vec<Option<u32>>,
     /// Where each alias is that names its columns by place, with the places in `names` of the items that it hides.
@@ -26,9 +27,17 @@ pub(super) struct Items<'a> {
 
 impl<'a> Items<'a> {
     pub fn of(select: &ast::Select, scope: &'a Scope, notes: &Notes) -> Items<'a> {
-        let mut items =
-            Items { scope, names: Vec::new(), aliases: Vec::new(), numbered: BTreeSet::new(), is_renamed: false };
-        let is_named = |at: u32| notes.stars.iter().any(|(star, _)| *star == at);
+        let mut items = Items {
+            scope,
+            new_names: notes.new_names.clone(),
+            names: Vec::new(),
+            aliases: Vec::new(),
+            numbered: BTreeSet::new(),
+            is_renamed: false,
+        };
+        let is_named = |at: u32| {
+            notes.stars.iter().any(|(star, _)| *star == at) || notes.outer_stars.iter().any(|(star, _)| *star == at)
+        };
         if select.projection.iter().filter_map(star_position).all(is_named) {
             select.from.iter().for_each(|item| items.add(item));
         }
@@ -63,7 +72,7 @@ impl<'a> Items<'a> {
     /// Whether an alias names its columns by their places, which a further column among them would shift.
     fn names_by_place(&self, alias: &ast::TableAlias) -> bool {
         let mut own = self.scope.relations.iter().filter(|it| it.name.position == start(alias.name.span));
-        !alias.columns.is_empty() || own.any(|relation| relation.distinct_names().is_some())
+        !alias.columns.is_empty() || own.any(|relation| relation.distinct_names(&self.new_names).is_some())
     }
 
     /// The column that numbers the rows of the item whose order the `SELECT` inherits.
@@ -79,13 +88,13 @@ impl<'a> Items<'a> {
     fn number(&mut self, place: usize) -> Option<String> {
         self.names.get(place)?.as_ref()?;
         self.numbered.insert(place);
-        Some(number_of(place))
+        Some(self.new_names.number(place))
     }
 
     /// The SQL for a column that shares its name with another of its item.
     pub fn renamed(&mut self, value: &Expr) -> Option<String> {
         self.names.first()?;
-        self.scope.spelled_apart(value).inspect(|_| self.is_renamed = true)
+        self.scope.spelled_apart(value, &self.new_names).inspect(|_| self.is_renamed = true)
     }
 
     /// Notes what has been asked for, of the `SELECT` at this position.
@@ -94,16 +103,17 @@ impl<'a> Items<'a> {
             return;
         }
         notes.starless.push(at);
+        notes.joins_numbered_rows |= !self.numbered.is_empty() && self.names.len() > 1;
+        let number_of = |place| self.new_names.number(place);
         notes.numbered.extend(self.numbered.iter().filter_map(|place| Some((self.names[*place]?, number_of(*place)))));
         for (alias, hidden) in self.aliases {
             let numbers: Vec<_> = self.numbered.range(hidden).copied().map(number_of).collect();
             notes.leading_numbers.extend((!numbers.is_empty()).then_some((alias, numbers)));
         }
         let relations = self.scope.relations.iter();
-        notes.column_aliases.extend(relations.filter_map(|it| Some((it.name.position, it.distinct_names()?))));
+        notes.reshaped.extend(relations.clone().map(|relation| relation.name.position));
+        notes
+            .column_aliases
+            .extend(relations.filter_map(|it| Some((it.name.position, it.distinct_names(&self.new_names)?))));
     }
-}
-
-fn number_of(place: usize) -> String {
-    format!("\"place in item {}\"", place + 1)
 }

@@ -61,7 +61,11 @@ impl Binder<'_> {
             return Ok(last.clone());
         }
         branches.push(last.clone());
-        Ok(boolean_call(Function::Case, branches))
+        let compared = boolean_call(Function::Case, branches);
+        if let Some(costs) = self.costs() {
+            costs.note_rows(&compared, &pairs);
+        }
+        Ok(compared)
     }
 
     pub(super) fn in_list(&mut self, value: &ast::Expr, list: &[ast::Expr]) -> Result<Expr> {
@@ -237,10 +241,14 @@ impl Binder<'_> {
         for other in others {
             matches.push(Expr::call(comparison.clone(), vec![self.builder.copy_expr(&value)?, other])?);
         }
+        let listed = constants.len();
         if !constants.is_empty() {
             let ty = if suggested.is_numeric() { value.ty().as_numeric() } else { suggested };
             value = value.cast(ty)?;
             matches.insert(0, boolean_call(Function::In(constants.into()), vec![value]));
+        }
+        if let Some(costs) = self.costs() {
+            costs.note_array(&Expr::any(matches.clone()), &matches[listed.min(1)..], listed);
         }
         Ok(Expr::any(matches))
     }

@@ -58,7 +58,7 @@ use self::cte::Ctes;
 use self::declared::Declarations;
 pub use self::declared::Declared;
 use self::order::Consumer;
-use self::qualify::WrittenCasts;
+use self::qualify::WrittenCosts;
 use self::query::{BoundQuery, Output};
 use self::relax::Switches;
 use self::scope::{Clause, Scope, Scopes};
@@ -116,7 +116,7 @@ pub struct Binder<'a> {
     declarations: Declarations,
     /// Each scalar subquery's column, by its position.
     scalars: BTreeMap<u32, Output>,
-    written_casts: WrittenCasts,
+    written_costs: WrittenCosts,
     complexity: Complexity,
     /// Whether it binds only to learn the types of placeholders: see [`rehearsal`].
     is_rehearsal: bool,
@@ -142,7 +142,7 @@ impl<'a> Binder<'a> {
             builder: PlanBuilder::default(),
             declarations: Declarations::default(),
             scalars: BTreeMap::new(),
-            written_casts: WrittenCasts::default(),
+            written_costs: WrittenCosts::default(),
             complexity: Complexity::default(),
             is_rehearsal: false,
         }
@@ -226,7 +226,7 @@ impl<'a> Binder<'a> {
     fn start_plan(&mut self) {
         self.complexity = Complexity::default();
         self.builder.start_query();
-        self.written_casts = WrittenCasts::default();
+        self.written_costs = WrittenCosts::default();
         self.typing.start_statement();
     }
 

@@ -12,7 +12,7 @@ use super::query::BoundQuery;
 use super::scope::{Clause, Scope};
 use super::select::Target;
 use crate::build::expr::{bigint, boolean_call, canonical, is_null};
-use crate::build::inherit::{inherited_order, is_listed, is_sorted, limit_branches};
+use crate::build::inherit::{Twins, inherited_order, is_listed, is_sorted, limit_branches};
 use crate::build::window::{OrderItem, WindowKeys};
 use crate::limits::{MAX_COLUMNS, too_complex};
 
@@ -232,7 +232,7 @@ impl Binder<'_> {
             if tail.consumer == Consumer::Client && tail.count.is_some() && tail.offset.is_none() {
                 limit_branches(&mut plan, &count);
             }
-            keys = inherited_order(&mut plan, &mut self.builder);
+            keys = inherited_order(&mut plan, Twins::Together, &mut self.builder);
         }
         if is_inherited || !order.is_empty() || (tail.limits() && tail.consumer != Consumer::Client) {
             let others = columns[..width].iter().map(|column| OrderItem::ascending((*column).into()));

@@ -9,12 +9,15 @@ use exact::{Expr, Function, Type, Value};
 
 use crate::build::expr::{boolean_call, not, split_conjuncts};
 
+/// The cost of calling a function. Each member of an `IN` list counts for half of that.
+const CALL: usize = 2;
+
 /// A list this long is hashed, for the price of two calls.
 const MIN_HASHED_MEMBERS: usize = 9;
 
-pub(super) fn in_order_of_cost(condition: Expr, written: &WrittenCasts) -> Expr {
+pub(super) fn in_order_of_cost(condition: Expr, written: &WrittenCosts) -> Expr {
     let mut conjuncts = Vec::new();
-    split_conjuncts(with_denials_apart(condition), &mut conjuncts);
+    split_conjuncts(with_denials_apart(condition, written), &mut conjuncts);
     let is_equality = |conjunct: &Expr| matches!(conjunct, Expr::Call { function: Function::Equal, .. });
     if conjuncts.iter().any(Expr::can_fail) {
         // The planner sets equalities aside to reason about them, and puts them back last.
@@ -28,15 +31,18 @@ pub(super) fn in_order_of_cost(condition: Expr, written: &WrittenCasts) -> Expr 
     Expr::all(conjuncts)
 }
 
-/// Writes each conjunct `NOT (a OR b)`, which `NOT IN` is too, as `NOT a AND NOT b`.
-fn with_denials_apart(condition: Expr) -> Expr {
+/// Writes each conjunct `NOT (a OR b)`, which `NOT IN` is too, as `NOT a AND NOT b`. The comparisons with the members of
+/// an array stay together.
+fn with_denials_apart(condition: Expr, written: &WrittenCosts) -> Expr {
+    let apart = |condition| with_denials_apart(condition, written);
     match condition {
-        Expr::Call { function: Function::And, args, .. } => Expr::all(args.into_iter().map(with_denials_apart)),
+        Expr::Call { function: Function::And, args, .. } => Expr::all(args.into_iter().map(apart)),
         Expr::Call { function: Function::Not, ref args, .. }
             if let Expr::Call { function: Function::Or, args: denied, .. } = &args[0]
-                && !is_list_with_null(denied) =>
+                && !is_list_with_null(denied)
+                && !written.forms.contains_key(&args[0]) =>
         {
-            Expr::all(denied.iter().cloned().map(not).map(with_denials_apart))
+            Expr::all(denied.iter().cloned().map(not).map(apart))
         }
         other => other,
     }
@@ -48,14 +54,20 @@ fn is_list_with_null(alternatives: &[Expr]) -> bool {
         && alternatives.iter().any(|alternative| alternative.literal() == Some(&Value::Null))
 }
 
-/// The casts that a statement writes out, each with the calls that PostgreSQL makes for it. One that is only implied
-/// looks the same once it is bound, and may cost less.
+/// What PostgreSQL counts for the parts of a statement whose cost no longer shows once they are bound.
 #[derive(Default)]
-pub(super) struct WrittenCasts(HashMap<Expr, usize>);
+pub(super) struct WrittenCosts {
+    /// The casts that are written out, each with its calls. One that is only implied looks the same, and may cost less.
+    casts: HashMap<Expr, usize>,
+    /// The whole cost of each form that is bound as other operators.
+    forms: HashMap<Expr, usize>,
+    /// The operands of the unary pluses, which are bound as nothing at all, until a condition is charged for them.
+    pub pluses: Vec<Expr>,
+}
 
-impl WrittenCasts {
+impl WrittenCosts {
     /// Notes a bound cast, if it is one, and the type that it was written with.
-    pub(super) fn note(&mut self, cast: &Expr, to: Type) {
+    pub(super) fn note_cast(&mut self, cast: &Expr, to: Type) {
         let Expr::Call { function: Function::Cast, args, .. } = cast else { return };
         // A numeric is limited once it has been made, unless it is a column's that only gains whole digits.
         let from = args[0].ty();
@@ -65,32 +77,111 @@ impl WrittenCasts {
         if !args[0].columns().is_empty()
             && let Ok(cast) = cast.clone().simplify()
         {
-            self.0.entry(cast).or_insert(calls_in_cast(from, to) + usize::from(is_limited));
+            self.casts.entry(cast).or_insert(calls_in_cast(from, to) + usize::from(is_limited));
         }
+    }
+
+    /// Notes a form that computes each of these `parts` once, and costs `own` besides.
+    fn note<'e>(&mut self, form: &Expr, own: usize, parts: impl IntoIterator<Item = &'e Expr>) {
+        let whole = own + parts.into_iter().map(|part| self.of(part)).sum::<usize>();
+        if let Ok(form) = form.clone().simplify() {
+            self.forms.insert(form, whole);
+        }
+    }
+
+    /// The cost of an expression whose constants are not yet folded.
+    fn of(&self, expr: &Expr) -> usize {
+        expr.clone().simplify().map_or(0, |expr| cost(&expr, self))
+    }
+
+    /// Charges a condition for the pluses in it.
+    pub(super) fn note_pluses(&mut self, condition: &Expr) {
+        let operands = std::mem::take(&mut self.pluses);
+        if !operands.is_empty() {
+            self.charge(condition, &operands);
+        }
+    }
+
+    /// `BETWEEN` and `IN` are several comparisons, each with its own copy of an operand.
+    fn charge(&mut self, condition: &Expr, operands: &[Expr]) {
+        match condition {
+            Expr::Call { function: Function::And | Function::Or | Function::Not, args, .. }
+                if !self.is_noted(condition) =>
+            {
+                args.iter().for_each(|arg| self.charge(arg, operands));
+            }
+            _ => {
+                let own = operands.iter().filter(|operand| condition.contains(&|part| part == *operand));
+                self.note(condition, CALL * own.count(), [condition]);
+            }
+        }
+    }
+
+    fn is_noted(&self, form: &Expr) -> bool {
+        form.clone().simplify().is_ok_and(|form| self.forms.contains_key(&form))
+    }
+
+    /// Notes one call of a function with these arguments.
+    pub(super) fn note_call(&mut self, form: &Expr, arguments: &[Expr]) {
+        self.note(form, CALL, arguments);
+    }
+
+    /// Notes a comparison of rows, which makes each of these once. None is folded, even if it is constant.
+    pub(super) fn note_rows(&mut self, form: &Expr, pairs: &[Expr]) {
+        self.note(form, CALL * pairs.iter().filter(|pair| pair.columns().is_empty()).count(), pairs);
+    }
+
+    /// Notes a `CASE` that computes its subject once, and not for each of its comparisons.
+    pub(super) fn note_case(&mut self, form: &Expr, subject: &Expr) {
+        let Ok(folded @ Expr::Call { function: Function::Case, .. }) = form.clone().simplify() else { return };
+        let comparisons = folded.args().chunks_exact(2).count();
+        let repeated = self.of(subject) * comparisons.saturating_sub(1);
+        self.note(form, cost(&folded, self).saturating_sub(repeated), []);
+    }
+
+    /// Notes these `comparisons` of one value with each member of an array, of which PostgreSQL expects to make half.
+    /// So many further members are `listed` constants.
+    pub(super) fn note_array(&mut self, form: &Expr, comparisons: &[Expr], listed: usize) {
+        let [first, rest @ ..] = comparisons else { return };
+        let is_hashed = matches!(first, Expr::Call { function: Function::Equal, .. })
+            && comparisons.iter().all(|comparison| member(comparison).columns().is_empty());
+        if is_hashed && listed > 0 {
+            // It is bound as the list that it is.
+            return;
+        }
+        let own = if is_hashed { cost_of_list(comparisons.len()) } else { comparisons.len() + listed };
+        let members: usize = rest.iter().map(|comparison| self.of(member(comparison))).sum();
+        self.note(form, (own + members + self.of(first)).saturating_sub(CALL), []);
     }
 }
 
-/// In halves of a function call, which is what each member of an `IN` list counts for.
-fn cost(expr: &Expr, written: &WrittenCasts) -> usize {
+/// What a comparison compares its value with.
+fn member(comparison: &Expr) -> &Expr {
+    comparison.args().last().unwrap_or(comparison)
+}
+
+fn cost_of_list(members: usize) -> usize {
+    if members < MIN_HASHED_MEMBERS { members } else { 2 * CALL }
+}
+
+/// In halves of a [`CALL`].
+fn cost(expr: &Expr, written: &WrittenCosts) -> usize {
     let Expr::Call { function, args, ty } = expr else { return 0 };
+    if let Some(whole) = written.forms.get(expr) {
+        return *whole;
+    }
     let own = match function {
         Function::Or if is_list_with_null(args) => 1,
         Function::And | Function::Or | Function::Not | Function::IsNull | Function::Case | Function::Coalesce => 0,
         Function::Same if matches!(args[1], Expr::Literal(Value::Bool(_), _)) => 0,
-        Function::In(members) => {
-            if members.len() < MIN_HASHED_MEMBERS {
-                members.len()
-            } else {
-                4
-            }
-        }
-        Function::Cast => 2 * written.0.get(expr).copied().unwrap_or_else(|| calls_in_cast(args[0].ty(), *ty)),
-        _ => 2,
+        Function::In(members) => cost_of_list(members.len()),
+        Function::Cast => CALL * written.casts.get(expr).copied().unwrap_or_else(|| calls_in_cast(args[0].ty(), *ty)),
+        _ => CALL,
     };
     let needs_cast = |arg: &&Expr| arg.literal().is_none() && is_cast_only_there(function, args, arg.ty());
-    let is_spared = |arg: &&Expr| is_cast_only_here(expr, arg) && !written.0.contains_key(arg);
+    let is_spared = |arg: &&Expr| is_cast_only_here(expr, arg) && !written.casts.contains_key(arg);
     let of_arguments: usize = args.iter().map(|arg| cost(arg, written)).sum();
-    own + of_arguments + 2 * args.iter().filter(needs_cast).count() - 2 * args.iter().filter(is_spared).count()
+    own + of_arguments + CALL * args.iter().filter(needs_cast).count() - CALL * args.iter().filter(is_spared).count()
 }
 
 /// Whether PostgreSQL casts an argument of this type that our kernels take as it is.

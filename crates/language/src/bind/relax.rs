@@ -18,9 +18,9 @@ use crate::build::decorrelate::Decorrelator;
 use crate::build::expr::{boolean_call, is_null, never_null_in, not};
 use crate::build::subqueries::Subqueries;
 use crate::limits::{MAX_OPERATORS, MAX_PARSER_DEPTH, too_complex};
-use crate::relaxable::Notes;
+use crate::relaxable::{NewNames, Notes};
 use crate::syntax::start;
-use crate::{Name, Operator, OperatorKind, Relaxable, Select, Wording, parse};
+use crate::{Name, Operator, OperatorKind, Relaxable, Select, Table, Wording, parse};
 
 /// Gives each operator its switch, while a relaxable query is being bound.
 #[derive(Default)]
@@ -81,7 +81,7 @@ impl OperatorLabel {
 
 impl Binder<'_> {
     /// The query of a capture, bound again with switches.
-    pub(super) fn relaxable(&mut self, text: &str, pins: &[Name]) -> Result<Relaxable> {
+    pub(super) fn relaxable(&mut self, text: &str, pins: &[Name], tables: &[&Table]) -> Result<Relaxable> {
         let tree = parse::query(text)?;
         if !parse::is_shallow(&tree) {
             return Err(too_complex("operators inside one another", MAX_PARSER_DEPTH));
@@ -89,6 +89,8 @@ impl Binder<'_> {
         let arguments = self.typing.arguments_as_sql();
         let first_switch = self.typing.parameters.as_ref().map_or(0, Vec::len);
         self.subqueries.first_switch = Some(first_switch);
+        let columns = tables.iter().flat_map(|table| &table.columns).map(|column| &column.name[..]);
+        let notes = Notes { new_names: NewNames::besides(&Vec::from_iter(columns.chain([text]))), ..Notes::default() };
         self.switches.0 = Some(Relaxing {
             first_switch,
             pins: pins.iter().map(|pin| (pin.clone(), false)).collect(),
@@ -96,7 +98,7 @@ impl Binder<'_> {
             branches: Vec::new(),
             joined_lists: Notes::default(),
             peers: Vec::new(),
-            wording: Wording { text: text.to_owned(), arguments, now: self.typing.now, ..Wording::default() },
+            wording: Wording { text: text.to_owned(), arguments, now: self.typing.now, notes, ..Wording::default() },
         });
         // Its positions count from the start of the query, not of the statement.
         let plan = self.query(&Select::of(tree)).map_err(|error| Error { position: None, ..error })?.plan;
@@ -128,8 +130,9 @@ impl Switches {
         let Some(Relaxing { pins, found, branches, peers, wording, .. }) = &mut self.0 else { return };
         pins.iter_mut().for_each(|(_, is_found)| *is_found = false);
         (*found, *branches, *peers) = Default::default();
-        let Wording { text, arguments, now, .. } = std::mem::take(wording);
-        *wording = Wording { text, arguments, now, ..Wording::default() };
+        let Wording { text, arguments, now, notes, .. } = std::mem::take(wording);
+        let notes = Notes { new_names: notes.new_names, ..Notes::default() };
+        *wording = Wording { text, arguments, now, notes, ..Wording::default() };
     }
 
     /// Notes the number of columns at an `ORDER BY` or a limit whose ties can show.
@@ -185,6 +188,16 @@ impl Switches {
         } else if !rest.is_empty() {
             notes.schemas.push((start(first.span), relation.name.position));
             notes.namesakes.extend((!scopes.is_in_sight(&relation.name)).then_some(relation.name.position));
+        }
+    }
+
+    /// Notes what the `*` at this position stands for, if it is that of an outer query's relation.
+    pub(super) fn note_star(&mut self, at: u32, path: &[ast::Ident], scopes: &Scopes) {
+        let (Some(notes), Ok(relation)) = (self.notes(), scopes.relation(path)) else { return };
+        let mut own = scopes.levels.last().into_iter().flat_map(|level| &level.scope.relations);
+        let columns = relation.star(&notes.new_names);
+        if !columns.is_empty() && own.all(|own| own.name != relation.name) {
+            notes.outer_stars.push((at, (relation.name.position, columns)));
         }
     }
 

@@ -11,6 +11,7 @@ use super::window::{WindowDefinition, windowing_error};
 use crate::build::grouping::Aggregates;
 use crate::build::window::Windows;
 use crate::mention::name_behind_alias;
+use crate::relaxable::NewNames;
 use crate::syntax::{is_reserved, start};
 use crate::{Name, Step, Table, quote, truncated};
 
@@ -151,11 +152,11 @@ impl Scope {
     }
 
     /// The same, where a relation's columns have [names of their own](Relation::distinct_names) and all are in sight.
-    pub fn spelled_apart(&self, value: &Expr) -> Option<String> {
+    pub fn spelled_apart(&self, value: &Expr, new_names: &NewNames) -> Option<String> {
         self.spelled(value, &mut |_| true).or_else(|| {
             self.relations.iter().find_map(|relation| {
                 let place = relation.columns.iter().position(|(_, known)| known == value)?;
-                Some(format!("{}.{}", relation.qualifier(), quote(&relation.distinct_names()?[place])))
+                Some(format!("{}.{}", relation.qualifier(), quote(&relation.distinct_names(new_names)?[place])))
             })
         })
     }
@@ -178,14 +179,24 @@ impl Scope {
 
 impl Relation {
     /// If two of its columns have one name, which no query can then use: a name for each that no other has.
-    pub fn distinct_names(&self) -> Option<Vec<String>> {
+    pub fn distinct_names(&self, new_names: &NewNames) -> Option<Vec<String>> {
         let is_shared = |name: &String| find(&self.columns, name).is_err();
         let distinct = |(place, (name, _)): (usize, &(String, Expr))| match is_shared(name) {
-            true => format!("column number {}", place + 1),
+            true => new_names.twin(place),
             false => name.clone(),
         };
         let has_twins = self.columns.iter().any(|(name, _)| is_shared(name));
         has_twins.then(|| self.columns.iter().enumerate().map(distinct).collect())
+    }
+
+    /// The select list that its `*` stands for, once its columns have distinct names.
+    pub fn star(&self, new_names: &NewNames) -> String {
+        let names = || self.columns.iter().map(|(name, _)| name.clone());
+        let distinct = self.distinct_names(new_names).unwrap_or_else(|| names().collect());
+        let item = |(name, distinct): (String, String)| {
+            format!("{}.{} AS {}", self.qualifier(), quote(&distinct), quote(&name))
+        };
+        names().zip(distinct).map(item).collect::<Vec<_>>().join(", ")
     }
 
     /// What relaxed SQL writes before its columns.

@@ -276,6 +276,7 @@ impl Binder<'_> {
             SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(name), options) => {
                 let path: Vec<_> = name.0.iter().filter_map(ast::ObjectNamePart::as_ident).cloned().collect();
                 self.switches.note_relation(&path, &self.scopes);
+                self.switches.note_star(start(options.wildcard_token.0.span), &path, &self.scopes);
                 (self.scopes.qualified(&path)?.clone(), options)
             }
             _ => return Err(Error::unsupported("this kind of select item")),
@@ -283,7 +284,7 @@ impl Binder<'_> {
         if let Some(notes) = self.switches.notes() {
             let scope = &self.scopes.current().scope;
             let named = |(name, value): &(String, Expr)| {
-                Some(format!("{} AS {}", scope.spelled_apart(value)?, crate::quote(name)))
+                Some(format!("{} AS {}", scope.spelled_apart(value, &notes.new_names)?, crate::quote(name)))
             };
             let list = columns.iter().map(named).collect::<Option<Vec<_>>>().filter(|list| !list.is_empty());
             notes.stars.extend(star_position(star).zip(list.map(|list| list.join(", "))));

@@ -9,11 +9,11 @@
 //! Our plans are bags, whose rows arrive from many shards. So where the order shows, it is spelled out: the columns
 //! that decide it are carried up to that place, and the rows are sorted there.
 
-use algebra::{JoinKind, Plan, SortKey, Source};
-use exact::{Column, Expr, Function, Type};
+use algebra::{JoinKind, Plan, SortKey, Source, Window};
+use exact::{Column, Expr, Function, Type, WindowCall, WindowFunction};
 
 use super::PlanBuilder;
-use super::expr::{bigint, boolean_call};
+use super::expr::{bigint, boolean_call, canonical};
 
 impl PlanBuilder {
     /// A scan of these columns. If the source has an `order`, the scan is a sorted subquery, as a view would be.
@@ -92,13 +92,22 @@ pub fn limit_branches(plan: &mut Plan, count: &Expr) {
     }
 }
 
+/// How a join orders the partners of rows that are alike in all keys of their order.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Twins {
+    /// As those of one row, which costs nothing.
+    Together,
+    /// Row by row, as a nested loop does. Where relaxed SQL has to number the rows, it can give no other order.
+    Apart,
+}
+
 /// The keys that put the plan's rows in the order that they inherit. The plan is made to hand on their columns.
-pub fn inherited_order(plan: &mut Plan, builder: &mut PlanBuilder) -> Vec<SortKey> {
-    expose_order(plan, false, builder)
+pub fn inherited_order(plan: &mut Plan, twins: Twins, builder: &mut PlanBuilder) -> Vec<SortKey> {
+    expose_order(plan, false, twins, builder)
 }
 
 /// A sort is done again above, so it stays only where a limit depends on it.
-fn expose_order(plan: &mut Plan, is_limited: bool, builder: &mut PlanBuilder) -> Vec<SortKey> {
+fn expose_order(plan: &mut Plan, is_limited: bool, twins: Twins, builder: &mut PlanBuilder) -> Vec<SortKey> {
     match plan {
         Plan::Sort { keys, .. } if is_limited => keys.clone(),
         Plan::Sort { input, keys } => {
@@ -106,9 +115,9 @@ fn expose_order(plan: &mut Plan, is_limited: bool, builder: &mut PlanBuilder) ->
             *plan = input.take();
             keys
         }
-        Plan::Limit { input, .. } => expose_order(input, true, builder),
+        Plan::Limit { input, .. } => expose_order(input, true, Twins::Together, builder),
         Plan::Keep { input, columns } => {
-            let keys = expose_order(input, is_limited, builder);
+            let keys = expose_order(input, is_limited, twins, builder);
             let hidden: Vec<_> = keys.iter().map(|key| key.column).filter(|key| !columns.contains(key)).collect();
             columns.extend(hidden);
             keys
@@ -122,7 +131,7 @@ fn expose_order(plan: &mut Plan, is_limited: bool, builder: &mut PlanBuilder) ->
         Plan::Union { inputs, columns } => order_of_union(inputs, columns, builder),
         Plan::Window { window, .. } if !window.sort_keys().is_empty() => window.sort_keys(),
         Plan::Series { input, column, series } => {
-            let mut keys = expose_order(input, is_limited, builder);
+            let mut keys = order_of_repeated(input, is_limited, twins, builder);
             if !keys.is_empty() || *source_of_order(input) == Plan::unit() {
                 // Which way a series runs may be known only once its parameters are.
                 let rises = boolean_call(Function::Less, vec![series.start.clone(), series.stop.clone()]);
@@ -134,14 +143,42 @@ fn expose_order(plan: &mut Plan, is_limited: bool, builder: &mut PlanBuilder) ->
             keys
         }
         _ if ordering_input(plan).is_none() => Vec::new(),
-        _ => expose_order(plan.inputs_mut().remove(0), is_limited, builder),
+        _ if repeats_rows(plan) => order_of_repeated(plan.inputs_mut().remove(0), is_limited, twins, builder),
+        _ => expose_order(plan.inputs_mut().remove(0), is_limited, twins, builder),
     }
+}
+
+/// Whether the operator may give a row of its first input several times. The join to a scalar subquery does not.
+fn repeats_rows(plan: &Plan) -> bool {
+    match plan {
+        Plan::Join { kind: JoinKind::Inner | JoinKind::Left, right, .. } => {
+            !matches!(&**right, Plan::Aggregate { aggregates, .. } if !aggregates.is_empty())
+        }
+        _ => matches!(plan, Plan::Series { .. }),
+    }
+}
+
+/// As [`expose_order`], for rows that are about to be repeated. A last key may number those that the others leave tied.
+fn order_of_repeated(rows: &mut Plan, is_limited: bool, twins: Twins, builder: &mut PlanBuilder) -> Vec<SortKey> {
+    // These two sort by all their columns in the end, so it cannot be told which twin has which number.
+    let has_twins = matches!(source_of_order(rows), Plan::Sort { .. } | Plan::Union { .. })
+        && !std::iter::successors(Some(&*rows), |plan| ordering_input(plan)).any(repeats_rows);
+    let named = rows.columns();
+    let mut keys = expose_order(rows, is_limited, twins, builder);
+    if twins == Twins::Apart && has_twins && keys.iter().any(|key| !named.contains(&key.column)) {
+        let partition = builder.materialize(rows, keys.iter().map(|key| canonical(key.column.into())).collect());
+        let number = builder.column(Type::Int8);
+        let calls = vec![(number, WindowCall::new(WindowFunction::RowNumber, Vec::new(), Type::Int8))];
+        *rows = rows.take().window(Window { partition, calls, ..Window::default() });
+        keys.push(SortKey::ascending(number));
+    }
+    keys
 }
 
 /// By the branch's number, then by each branch's own keys, which are NULL in the others, and lastly by the columns.
 fn order_of_union(branches: &mut [Plan], columns: &mut Vec<Column>, builder: &mut PlanBuilder) -> Vec<SortKey> {
     let shown: Vec<_> = branches.iter().map(Plan::columns).collect();
-    let orders: Vec<_> = branches.iter_mut().map(|branch| inherited_order(branch, builder)).collect();
+    let orders: Vec<_> = branches.iter_mut().map(|branch| inherited_order(branch, Twins::Together, builder)).collect();
     for (number, (branch, mut own)) in branches.iter_mut().zip(shown).enumerate() {
         let mut values = vec![bigint(number as i64)];
         for (owner, order) in orders.iter().enumerate() {

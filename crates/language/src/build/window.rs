@@ -16,7 +16,7 @@ use itertools::Itertools;
 
 use super::PlanBuilder;
 use super::expr::{canonical, fails_on_rows, is_null, not, substitute};
-use super::inherit::{inherited_order, is_listed, is_sorted};
+use super::inherit::{Twins, inherited_order, is_listed, is_sorted};
 
 /// An item of an `ORDER BY`.
 #[derive(Clone, PartialEq)]
@@ -129,11 +129,15 @@ struct Computed<'b> {
 
 impl PlanBuilder {
     /// The plan with a column for each call. The query goes on to read the columns `read_later`.
-    pub fn windows(&mut self, mut plan: Plan, windows: Windows, read_later: &[Column]) -> Result<Plan> {
+    pub fn windows(&mut self, plan: Plan, windows: Windows, read_later: &[Column]) -> Result<Plan> {
+        self.windows_over(plan, Twins::Apart, windows, read_later)
+    }
+
+    fn windows_over(&mut self, mut plan: Plan, twins: Twins, windows: Windows, read_later: &[Column]) -> Result<Plan> {
         let Windows(windows) = windows;
         let keeps_order = |window: &PendingWindow| window.keys.order.is_empty() && window.depends_on_order_of_peers();
         let inherits = windows.iter().any(keeps_order) && (is_sorted(&plan) || is_listed(&plan));
-        let inherited = if inherits { inherited_order(&mut plan, self) } else { Vec::new() };
+        let inherited = if inherits { inherited_order(&mut plan, twins, self) } else { Vec::new() };
         self.inherited_keys.extend(inherited.iter().map(|key| key.column));
         let available = plan.columns();
         let mut rows = Computed { builder: self, plan, columns: HashMap::new() };
@@ -179,7 +183,7 @@ impl PlanBuilder {
     ) -> Result<(Plan, Column)> {
         let mut windows = Windows::default();
         let rank = windows.add(self, keys, WindowCall::new(function, Vec::new(), Type::Int8), None);
-        Ok((self.windows(plan, windows, read_later)?, rank))
+        Ok((self.windows_over(plan, Twins::Together, windows, read_later)?, rank))
     }
 }
 

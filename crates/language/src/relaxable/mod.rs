@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use sqlparser::ast::{self, VisitMut};
 
 use self::editor::Editor;
+pub(crate) use self::numbering::NewNames;
 use self::numbering::Numbering;
 use crate::bind::naming::{limit_position, query_position};
 use crate::{Name, Parameter, parse};
@@ -93,8 +94,15 @@ pub(crate) struct Notes {
     pub column_aliases: Vec<(u32, Vec<String>)>,
     /// Each `SELECT` with such items, where a `*` would have other columns than it had.
     pub starless: Vec<u32>,
+    /// The relations of those `SELECT`s.
+    pub reshaped: Vec<u32>,
     /// The columns that each `*` stands for, where all can be named.
     pub stars: Vec<(u32, String)>,
+    /// The same for each `*` of an outer query's relation, with where that relation is in its `FROM`.
+    pub outer_stars: Vec<(u32, (u32, String))>,
+    /// Whether an item that is numbered is joined to another.
+    pub joins_numbered_rows: bool,
+    pub new_names: NewNames,
 }
 
 /// The order in which a call takes the rows that its own `ORDER BY` leaves tied.
@@ -118,6 +126,8 @@ impl Notes {
         self.leading_numbers.extend(other.leading_numbers);
         self.column_aliases.extend(other.column_aliases);
         self.starless.extend(other.starless);
+        self.reshaped.extend(other.reshaped);
+        self.joins_numbered_rows |= other.joins_numbered_rows;
     }
 }
 
@@ -133,6 +143,11 @@ impl Wording {
     /// Whether the operator is the `LIMIT` of the query itself.
     pub fn is_outermost(&self, limit: &Operator) -> bool {
         parse::query(&self.text).is_ok_and(|query| limit.is_limit_of(&query))
+    }
+
+    /// Whether relaxed SQL may order the rows of a join otherwise than the plan does, so that only running it tells its rows.
+    pub fn may_order_otherwise(&self) -> bool {
+        self.notes.joins_numbered_rows
     }
 
     /// The query with these operators relaxed, and with these values for its parameters.

@@ -18,6 +18,38 @@ use crate::bind::naming::{item_name, item_position, star_position};
 use crate::syntax::start;
 use crate::{Name, parse, quote};
 
+const NUMBER: &str = "place in item";
+const TWIN: &str = "column number";
+const NULLS: &str = "no places";
+
+/// Makes the names that relaxed SQL adds to a query.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct NewNames {
+    /// Sets them apart from the query's own.
+    prefix: String,
+}
+
+impl NewNames {
+    /// Names that are in none of these texts.
+    pub fn besides(taken: &[&str]) -> NewNames {
+        let mut prefix = String::new();
+        while [NUMBER, TWIN, NULLS].iter().any(|stem| taken.iter().any(|it| it.contains(&format!("{prefix}{stem}")))) {
+            prefix.push('_');
+        }
+        NewNames { prefix }
+    }
+
+    /// The SQL for the column that numbers the rows of the item at this place in `FROM`.
+    pub fn number(&self, place: usize) -> String {
+        quote(&format!("{}{NUMBER} {}", self.prefix, place + 1))
+    }
+
+    /// The name for the column at this place, which shares its own with another.
+    pub fn twin(&self, place: usize) -> String {
+        format!("{}{TWIN} {}", self.prefix, place + 1)
+    }
+}
+
 /// Runs over a query that has been relaxed already.
 pub(super) struct Numbering<'a>(pub &'a Notes);
 
@@ -26,17 +58,27 @@ impl Numbering<'_> {
     fn is_lost_schema(&self, at: u32) -> bool {
         noted(&self.0.schemas, Some(at)).is_some_and(|table| noted(&self.0.numbered, Some(*table)).is_some())
     }
+
+    /// The columns of an outer relation's `*`, if that relation may be given others.
+    fn outer_star(&self, star: Option<u32>) -> Option<&String> {
+        let Notes { outer_stars, numbered, leading_numbers, reshaped, .. } = self.0;
+        let (relation, columns) = noted(outer_stars, star)?;
+        let at = Some(*relation);
+        let is_changed =
+            reshaped.contains(relation) || noted(numbered, at).is_some() || noted(leading_numbers, at).is_some();
+        is_changed.then_some(columns)
+    }
 }
 
 impl VisitorMut for Numbering<'_> {
     type Break = Infallible;
 
     fn post_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<Infallible> {
-        if self.0.starless.contains(&start(select.select_token.0.span)) {
-            for item in &mut select.projection {
-                if let Some(columns) = noted(&self.0.stars, star_position(item)) {
-                    *item = ast::SelectItem::UnnamedExpr(ast::Expr::Identifier(ast::Ident::new(columns)));
-                }
+        let is_starless = self.0.starless.contains(&start(select.select_token.0.span));
+        for item in &mut select.projection {
+            let star = star_position(item);
+            if let Some(columns) = noted(&self.0.stars, star).filter(|_| is_starless).or(self.outer_star(star)) {
+                *item = ast::SelectItem::UnnamedExpr(ast::Expr::Identifier(ast::Ident::new(columns)));
             }
         }
         for item in &mut select.projection {
@@ -68,7 +110,7 @@ impl VisitorMut for Numbering<'_> {
             *own = alias(names.iter().map(|name| ast::TableAliasColumnDef::from_name(quote(name))).collect());
         }
         if let Some(numbers) = noted(&self.0.leading_numbers, at) {
-            lead_with(numbers, item);
+            lead_with(numbers, &self.0.new_names, item);
         }
         if let Some(number) = noted(&self.0.numbered, at) {
             let mut numbered =
@@ -92,12 +134,13 @@ fn alias_of(item: &mut TableFactor) -> Option<&mut Option<ast::TableAlias>> {
 
 /// Moves the `numbers` from among the columns of a parenthesis to their front, where its alias can name them without
 /// knowing their places. `USING` does that, and a left join to a row of NULLs does nothing else.
-fn lead_with(numbers: &[String], item: &mut TableFactor) {
+fn lead_with(numbers: &[String], names: &NewNames, item: &mut TableFactor) {
     let own = alias_of(item).and_then(Option::as_mut).expect("it has an alias");
     let columns = numbers.iter().map(ast::TableAliasColumnDef::from_name).chain(own.columns.drain(..)).collect();
     let alias = Some(ast::TableAlias { columns, ..own.clone() });
     let nulls = numbers.iter().map(|number| format!("CAST(NULL AS bigint) AS {number}")).join(", ");
-    let text = format!("SELECT * FROM t LEFT JOIN (SELECT {nulls}) \"no places\" USING ({})", numbers.join(", "));
+    let name = quote(&format!("{}{NULLS}", names.prefix));
+    let text = format!("SELECT * FROM t LEFT JOIN (SELECT {nulls}) {name} USING ({})", numbers.join(", "));
     let SetExpr::Select(mut select) = *parse::query(&text).expect("it is a query").body else {
         unreachable!("it is a SELECT")
     };

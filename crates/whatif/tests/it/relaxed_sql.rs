@@ -6,7 +6,7 @@ use oracle::Oracle;
 use crate::WHATIF;
 
 /// Tied rows are stored in the order that we do not take them in.
-const TABLES: &str = "
+const TABLES: &str = r#"
     CREATE TABLE calls (id integer, customer integer, day date, kind text, paid boolean);
     INSERT INTO calls VALUES (1, 1, '2001-01-01', 'z', true), (9, 3, '2999-01-01', 'a', false),
         (8, 3, '2999-01-01', 'b', false), (7, 3, '2999-01-01', 'c', false);
@@ -15,8 +15,9 @@ const TABLES: &str = "
     CREATE TABLE sales (sale integer, product integer, area integer); INSERT INTO sales VALUES (1, 5, 7);
     CREATE TABLE products (product integer);
     CREATE TABLE depots (sale integer, region integer); INSERT INTO depots VALUES (1, 0);
+    CREATE TABLE marked ("place in item 1" integer); INSERT INTO marked VALUES (1);
     CREATE SCHEMA old; CREATE TABLE old.calls (x integer); INSERT INTO old.calls VALUES (1);
-    CREATE SCHEMA shown; CREATE VIEW shown.calls AS SELECT id, paid AS settled FROM public.calls";
+    CREATE SCHEMA shown; CREATE VIEW shown.calls AS SELECT id, paid AS settled FROM public.calls"#;
 
 /// Captures each query, and reruns every explanation of the row that its condition asks for.
 fn assert_explanations_hold(questions: &[(&str, &str)]) {
@@ -219,17 +220,75 @@ fn numbering_rows_loses_no_schema_and_no_guard() {
     assert_several_hold(&queries, &["id = 7"]);
 }
 
+/// Three equal rows, sorted by a column that they lack.
+const TWINS: &str = "(SELECT customer FROM calls WHERE paid ORDER BY day) sorted";
+
+#[test]
+fn equal_rows_take_their_partners_one_after_another() {
+    let (number, partners) = ("row_number() OVER () AS n", "(SELECT generate_series(1, 2) AS g) partners");
+    let queries = [
+        format!("SELECT customer, g, {number} FROM {TWINS} CROSS JOIN {partners}"),
+        format!("SELECT customer, g, {number} FROM {TWINS}, generate_series(1, customer) g"),
+        format!("SELECT customer, g, {number} FROM (SELECT * FROM {TWINS} LEFT JOIN {partners} ON true) joined"),
+        format!(
+            "SELECT customer, g, {number} FROM (SELECT customer FROM calls WHERE paid UNION ALL SELECT 0) u, {partners}"
+        ),
+    ];
+    assert_several_hold(&queries, &["customer = 3 AND n = 4", "customer = 3 AND n = 5"]);
+    assert_several_hold(&queries[..1], &["customer = 3 AND n = 4 AND g = 2"]);
+    let strung = format!("SELECT string_agg(g::text, '') AS s FROM {TWINS} CROSS JOIN {partners}");
+    assert_several_hold(&[strung], &["length(s) = 8"]);
+}
+
+/// Relaxed SQL sorts the partners by `x` and then by `g`, and the plan by `g` alone.
+const PARTNERS_IN_TWO_ORDERS: &str = "SELECT id, g, row_number() OVER () AS n
+    FROM (SELECT id, -g AS x, g FROM (SELECT id FROM calls WHERE paid ORDER BY day) s, generate_series(1, 2) g) joined";
+
+#[test]
+fn the_row_is_that_of_the_sql_where_it_orders_a_join_otherwise() {
+    assert_explanations_hold(&[
+        (PARTNERS_IN_TWO_ORDERS, "id = 7 AND n = 3"),
+        (&format!("SELECT customer, g FROM {TWINS}, generate_series(1, 2) g LIMIT 1 OFFSET 3"), "customer = 3"),
+    ]);
+}
+
+#[test]
+fn the_names_that_are_added_are_not_the_querys() {
+    let sorted = "(SELECT * FROM calls WHERE paid ORDER BY day + 1)";
+    let number = "row_number() OVER () AS n";
+    let queries = [
+        format!(r#"SELECT id, {number} FROM {sorted} s(id, "place in item 1", "_place in item 1") CROSS JOIN areas"#),
+        format!(r#"SELECT id, {number} FROM ({sorted} s CROSS JOIN areas) "no places"(id)"#),
+        format!(r#"SELECT id, n FROM (SELECT *, {number} FROM {sorted} s(id, x, x, "column number 2")) t"#),
+        r#"SELECT (SELECT "place in item 1" FROM (SELECT id FROM shops ORDER BY region) s CROSS JOIN areas LIMIT 1) AS id
+           FROM (SELECT id::bigint AS "place in item 1" FROM calls WHERE paid) c"#
+            .to_owned(),
+        format!("SELECT id, {number} FROM (SELECT * FROM calls, marked WHERE paid ORDER BY day + 1) s"),
+    ];
+    assert_several_hold(&queries, &["id = 7"]);
+}
+
+#[test]
+fn the_star_of_an_outer_relation_has_no_number() {
+    let sorted = "(SELECT id, kind FROM calls WHERE paid ORDER BY day)";
+    let number = "row_number() OVER () AS n";
+    let queries = [
+        format!("SELECT l.id, {number} FROM {sorted} j, LATERAL (SELECT j.*) l"),
+        format!("SELECT l.id, {number} FROM ({sorted} s CROSS JOIN areas) j, LATERAL (SELECT j.*) l"),
+        format!("SELECT l.a AS id, {number} FROM ({sorted} s CROSS JOIN areas) j(b), LATERAL (SELECT j.*) l(a)"),
+        format!("SELECT l.a AS id, {number} FROM {sorted} j(x, x), LATERAL (SELECT j.*, 1) l(a, b, c) WHERE c = 1"),
+        format!("SELECT id, {number} FROM {sorted} j WHERE (id, kind) IN (SELECT j.*)"),
+    ];
+    assert_several_hold(&queries, &["id = 7"]);
+}
+
 #[test]
 fn sql_that_binds_to_another_plan_and_lacks_the_row_is_refused() {
     let service = Service::start(WHATIF, 1).unwrap();
     let mut ours = service.connect(0).unwrap();
     ours.execute(TABLES).unwrap();
-    // The column that numbers the sorted rows takes this name from the outer query.
-    let capture = r#"CREATE CAPTURE q AS
-        SELECT (SELECT "place in item 1" FROM (SELECT id FROM shops ORDER BY region) s CROSS JOIN areas LIMIT 1) AS n
-        FROM (SELECT id::bigint AS "place in item 1" FROM calls WHERE paid) c ALLOW (WHY NOT)"#;
-    ours.execute(capture).unwrap();
-    let refusal = ours.run("WHY NOT q WHERE n = 7").unwrap().unwrap_err();
+    ours.execute(&format!("CREATE CAPTURE q AS {PARTNERS_IN_TWO_ORDERS} ALLOW (WHY NOT)")).unwrap();
+    let refusal = ours.run("WHY NOT q WHERE id = 7 AND g = 1 AND n = 3").unwrap().unwrap_err();
     assert_eq!(refusal.code, "0A000");
     assert!(refusal.hint.is_some_and(|hint| hint.contains("it is not the query that was searched")));
 }
