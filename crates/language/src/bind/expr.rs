@@ -331,7 +331,7 @@ impl Binder<'_> {
         let otherwise = if otherwise.is_some() { results.pop() } else { Some(Expr::Literal(Value::Null, ty)) };
         let pairs = conditions.into_iter().zip(results).flat_map(|(condition, result)| [condition, result]);
         let case = Expr::call(Function::Case, pairs.chain(otherwise).collect())?;
-        if let Some((costs, subject)) = self.costs().zip(subject) {
+        if let Some((costs, (subject, _))) = self.costs().zip(subject) {
             costs.note_case(&case, &subject);
         }
         Ok(case)

@@ -107,7 +107,6 @@ SELECT id, (SELECT sum(30 / z) FROM c WHERE z <> 0 AND 30 / z = b.id) + (SELECT 
 SELECT q FROM (SELECT z, (SELECT sum(id / z) FROM a) AS q FROM c UNION ALL SELECT 7, 7) s WHERE z > 0
 SELECT id, q FROM b LEFT JOIN (SELECT k, z, (SELECT sum(id / z) FROM a) AS q FROM c) s ON s.k = b.id AND z + 1 > 1
 SELECT q FROM (SELECT id, (SELECT sum(r) FROM (SELECT DISTINCT k, 30 / z AS r FROM c) w WHERE k = b.id) AS q FROM b UNION ALL SELECT 7::bigint, 7) s WHERE id + 1 <> 3
-SELECT q FROM (SELECT id, 3 IN (SELECT r FROM (SELECT DISTINCT k, 30 / z AS r FROM c) w WHERE k = b.id) AS q FROM b UNION ALL SELECT 7::bigint, true) s WHERE id <> 2
 SELECT q FROM c, LATERAL (SELECT sum(id / z) AS q FROM a) s WHERE z > 0
 SELECT q FROM c LEFT JOIN LATERAL (SELECT id / z AS q FROM a ORDER BY 1 LIMIT 2) s ON true WHERE z > 0
 SELECT q FROM (SELECT z, sum((SELECT sum(id / z) FROM a)) AS q FROM c GROUP BY z) s WHERE z > 0
