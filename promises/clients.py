@@ -5,7 +5,7 @@ import random
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 
 from . import hostile, workload
 from .chains import Chains
@@ -22,6 +22,8 @@ RUSHING_LOADERS, RUSHING_CAPTURERS = 6, 3
 
 # Enough that segments are mapped, not read whole, and that a capture is there to be interrupted.
 LARGE_ROWS = 400_000
+# Enough for a file in every shard.
+LONE_ROWS = 2000
 
 # Writers replace and drop these names under each other's feet. Other names are written once.
 CONTESTED = [f"contested_{n}" for n in range(3)]
@@ -36,6 +38,8 @@ class Clients:
         self._nodes = range(len(addresses))
         self._lock, self._stop = threading.Lock(), threading.Event()
         self._threads, self._sessions, self._crashes = [], [], []
+        # Each role holds its lock while it does one thing.
+        self._turns = []
         self._serial = itertools.count(1)
         self._own, self._rng = Session(addresses, recorder), random.Random(f"{seed}/audit")
         self._tables, self._loads, self._large = [], 0, None
@@ -44,6 +48,7 @@ class Clients:
         self._droppable = []
         # What the last rush wrote to: tables, and captures with their table.
         self._rushed_tables, self._rushed_captures = [], {}
+        self._lone_tables = []
         self._loaded, self._last_load_start = threading.Condition(), 0
         # Clients with tables of their own.
         self._guests = [Warehouse(seed, self._nodes)]
@@ -62,7 +67,8 @@ class Clients:
         for role, index in roles:
             self._sessions.append(Session(self._addresses, self._recorder))
             rng = random.Random(f"{self._seed}/{role.__name__}/{index}")
-            arguments = (role, self._sessions[-1], index, rng)
+            self._turns.append(threading.Lock())
+            arguments = (role, self._turns[-1], self._sessions[-1], index, rng)
             self._threads.append(threading.Thread(target=self._repeat, args=arguments, daemon=True))
             self._threads[-1].start()
 
@@ -219,10 +225,36 @@ class Clients:
         with repeating(read, every_s=0.5):
             yield session
 
+    @contextmanager
+    def lone_load(self, node, rng):
+        """Yields a function that loads a new table, while no other client sends anything."""
+        table = self._name("sales")
+        with ExitStack() as turns:
+            for turn in self._turns:
+                turns.enter_context(turn)
+            if self._own.send(workload.create_table(table, workload.SALES, "BY (sale_id)"), node).ok:
+                self._lone_tables.append(table)
+            call = workload.load(table, 0, workload.sales_rows(0, LONE_ROWS, rng))
+            yield lambda: self._own.send(call, node)
+
+    @contextmanager
+    def volleys(self, nodes):
+        """Yields a function that sends a scenario to each of the nodes at once, and waits for all."""
+        sessions = {node: Session(self._addresses, self._recorder) for node in nodes}
+        rng = random.Random(self._name("reader"))
+
+        def volley():
+            captures = rng.choices(list(self._captures.items()), k=len(nodes))
+            calls = [workload.what_if(*capture, rng) for capture in captures]
+            list(pool.map(lambda call, node: sessions[node].send(call, node), calls, nodes))
+
+        with ThreadPoolExecutor(len(nodes)) as pool:
+            yield volley
+
     def audit(self, nodes, final=False):
         """Reads back all that should be there, through each of the nodes."""
         for node in nodes:
-            calls = [workload.scan(table) for table in [*self._tables, self._large]]
+            calls = [workload.scan(table) for table in [*self._tables, self._large, *self._lone_tables]]
             calls += [workload.what_if(*item, self._rng) for item in list(self._captures.items())]
             calls += [workload.what_if("large", self._large, self._rng), workload.list_captures()]
             calls += [call for guest in self._guests for call in guest.audit(self._rng)]
@@ -278,10 +310,15 @@ class Clients:
         """Names carry the seed, so that a run with another seed can follow on the same cluster."""
         return f"{stem}_{self._seed}_{next(self._serial)}"
 
-    def _repeat(self, role, session, index, rng):
+    def _repeat(self, role, turn, session, index, rng):
         """A role does one thing, and returns the mean pause before the next."""
+
+        def act():
+            with turn:
+                return role(session, index, rng)
+
         try:
-            while not self._stop.wait(rng.uniform(0, 2) * role(session, index, rng)):
+            while not self._stop.wait(rng.uniform(0, 2) * act()):
                 pass
         except Exception as crash:
             self._crashes.append(crash)

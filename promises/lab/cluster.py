@@ -249,9 +249,12 @@ class Cluster:
         trios = [nodes for nodes in self._holders_of_files() if len(nodes) == 3]
         return rng.sample(rng.choice(trios or [self.nodes]), 3)
 
-    def most_precious_pair(self, rng):
-        """The two nodes that would take the most files with them, or else two holders of one shard."""
-        holders = [set(nodes) for nodes in self._holders_of_files() if len(nodes) in (2, 3)]
+    def most_precious_pair(self, rng, among=None):
+        """The two nodes that would take the most files with them, or else two holders of one shard.
+
+        With `among`, only the stored files of those names count.
+        """
+        holders = [set(nodes) for nodes in self._holders_of_files(among) if len(nodes) in (2, 3)]
         pairs = list(itertools.combinations(self.nodes, 2))
         rng.shuffle(pairs)
 
@@ -260,9 +263,10 @@ class Cluster:
 
         return max(pairs, key=worth)
 
-    def _holders_of_files(self):
+    def _holders_of_files(self, among=None):
         holders = defaultdict(list)
         for node in self.nodes:
             for path in node.disk.files():
-                holders[os.path.relpath(path, node.disk.folder)].append(node)
+                if among is None or os.path.basename(path) in among:
+                    holders[os.path.relpath(path, node.disk.folder)].append(node)
         return [nodes for _, nodes in sorted(holders.items())]

@@ -5,7 +5,7 @@ import time
 from contextlib import ExitStack
 
 from ..record import ANSWERING, PROMPT, SAFE
-from . import catalogs, faults, identities, machines, members, own_etcd, relays, strain
+from . import catalogs, faults, identities, instants, machines, members, own_etcd, relays, strain
 from .faults import AILMENTS, OUTAGES
 
 HALTS = [faults.kill, faults.pause, faults.power_loss]
@@ -471,6 +471,7 @@ MISHAP_DECK_FROM_SEED = 10_000
 MISHAP_DECK = [*members.DECK, *machines.DECK, *catalogs.DECK]
 IDENTITY_DECK_FROM_SEED = 20_000
 IDENTITY_DECK = [*identities.DECK, relays.exchange_interrupted]
+INSTANT_DECK_FROM_SEED = 30_000
 # A cluster on its operator's own etcd has no voters, so it has a deck of its own.
 OWN_ETCD_DECK = [
     *own_etcd.DECK,
@@ -480,7 +481,8 @@ OWN_ETCD_DECK = [
     blackout_that_ruins_two_disks,
 ]
 DECKS = [DECK, CELLS_DECK, LATER_DECK, STRAIN_DECK, MISHAP_DECK, IDENTITY_DECK, OWN_ETCD_DECK]
-BY_NAME = {episode.__name__: episode for deck in [*DECKS, relays.DECK] for episode in deck}
+DECKS += [relays.DECK, instants.DECK]
+BY_NAME = {episode.__name__: episode for deck in DECKS for episode in deck}
 
 
 def deck_for(seed, cells):
@@ -488,4 +490,5 @@ def deck_for(seed, cells):
     strains = STRAIN_DECK * (seed >= STRAIN_DECK_FROM_SEED)
     mishaps = MISHAP_DECK * (seed >= MISHAP_DECK_FROM_SEED)
     latest = (IDENTITY_DECK + relays.DECK * (cells > 1)) * (seed >= IDENTITY_DECK_FROM_SEED)
+    latest += instants.DECK * (seed >= INSTANT_DECK_FROM_SEED)
     return DECK + CELLS_DECK * (cells > 1) + later + strains + mishaps + latest

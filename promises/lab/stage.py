@@ -189,6 +189,12 @@ class Stage:
     def exchanging(self):
         return self._clients.exchanging()
 
+    def lone_load(self, node, rng):
+        return self._clients.lone_load(node.index, rng)
+
+    def volleys(self, nodes):
+        return self._clients.volleys([node.index for node in nodes])
+
     def look_at_rush(self, nodes):
         self._clients.look_at_rush([node.index for node in nodes])
 
