@@ -2,7 +2,8 @@
 
 A node in trouble may refuse one, but never lets it through. Each is a function of a client and a node.
 """
-import http.client, json
+import contextlib, http.client, json, struct
+import wire
 from lab import LAB
 
 ANALYST, PASSWORD = "ada", "a phrase that is kept nowhere"
@@ -58,6 +59,29 @@ def too_much(ask):
     return refused
 
 
+def one_too_many(most, open_one):
+    """A connection may have so many, and no more."""
+    def ask(client, node):
+        opened = 0
+        try:
+            with contextlib.closing(wire.Wire(client.sql_port(node))) as connection:
+                for opened in range(most + 1): open_one(connection, f"number {opened}")
+        except wire.Refused as error:
+            return "a limit" if opened == most and error.code.startswith("53") else f"ERROR {error.code}", f"after {opened}: {error.message}"
+        return "no limit", ""
+    return ask
+
+
+def prepare(connection, name):
+    connection.send(b"P", name, "SELECT 1", bytes(2)), connection.send(b"H"), connection.receive(b"1")
+
+
+def suspend_a_cursor(connection, name):
+    statement, _ = connection.prepare("SELECT generate_series(1, 3)")
+    connection.send(b"B", name, statement, bytes(6)), connection.send(b"E", name, struct.pack("!i", 1)), connection.send(b"H")
+    connection.receive(b"s")
+
+
 DENIED, READ_ONLY = "ERROR 42501", "ERROR 25006"
 # The promise, the request, and its outcome.
 RULES = [
@@ -82,3 +106,14 @@ RULES = [
     ("P66", lambda client, node: client.sql(node, NOTHING, "SET default_transaction_read_only = on"), READ_ONLY),
     ("P66", sql("SET timezone = 'Asia/Tokyo'"), "ERROR 0A000"),
 ]
+# A rule more changes what every seed draws, so lower seeds go without the later ones.
+FIRST_RULES, LATER_RULES_FROM_SEED = len(RULES), 9000
+RULES += [
+    ("P64", one_too_many(2000, prepare), "a limit"),
+    ("P64", one_too_many(64, suspend_a_cursor), "a limit"),
+    ("P64", sql("SELECT length(repeat(note, 600000)) FROM sales WHERE id = 1"), "ERROR 54000"),
+    ("P64", sql("CREATE CAPTURE never AS SELECT repeat('a', 5000000) AS a, count(*) FROM prices"), "ERROR 53400"),
+]
+
+
+def count_for(seed): return len(RULES) if seed >= LATER_RULES_FROM_SEED else FIRST_RULES

@@ -302,6 +302,26 @@ async fn a_copy_that_is_lost_during_a_commit_is_made_again_before_it_is_acknowle
 }
 
 #[tokio::test(start_paused = true)]
+async fn manifests_too_have_their_copies_after_a_loss_beside_a_writer_that_is_no_holder() {
+    let world = loaded(7).await;
+    let (holders, writer) = rack(&world);
+    world.wipe(holders[0]);
+    let pin = async |names: crate::Names| Ok(Decision::of("pin", Change::Alias(names.get("table").await?.unwrap())));
+    writer.committer.begin("pin", Bytes::new()).await.unwrap().commit(Vec::new(), pin).await.unwrap();
+    assert!(fewest_copies(&world).await >= Some(COPIES));
+
+    let world = loaded(7).await;
+    let (holders, writer) = rack(&world);
+    let (write, staged) = stage(&writer, "table").await;
+    let decide = async |_| {
+        world.wipe(holders[0]);
+        Ok(Decision::of("table", listing(None, &staged)))
+    };
+    write.commit(staged.clone(), decide).await.unwrap();
+    assert!(fewest_copies(&world).await >= Some(COPIES));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_node_that_answers_but_cannot_keep_its_copies_is_relieved_of_them() {
     let faults: [fn(&Arc<World>, usize); 4] = [
         |world, node| world.fail_disk(node),
