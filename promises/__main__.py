@@ -16,6 +16,7 @@ from .clients import Clients
 from .judge import judge, oracle
 from .lab import episodes
 from .lab.cluster import Cluster
+from .lab.identities import BY_NAME_DECK
 from .lab.stage import FIRST_CALM_S, RECOVERY_S, Stage
 from .record import CALM, DUTIES, Recorder, add_event, now
 from .session import seems_whole_to
@@ -47,16 +48,15 @@ def break_a_cluster(options):
     for log in options.record.glob("*.log"):
         log.unlink()
     first_binary = (options.upgrade_from or options.binary).resolve()
-    cluster = Cluster(
-        first_binary, options.nodes, scratch, options.record, options.own_etcd, options.node_cores
-    )
+    shape = {name: getattr(options, name) for name in ("own_etcd", "node_cores", "by_name")}
+    cluster = Cluster(first_binary, options.nodes, scratch, options.record, **shape)
     addresses = [node.address for node in cluster.nodes]
     clients = Clients(addresses, recorder, options.seed, cluster.import_folder, options.large_rows)
     deck = [episodes.BY_NAME[name] for name in options.episodes or []]
     Stage(cluster, clients, recorder).play(
         options.seed,
         options.seconds,
-        deck or episodes.OWN_ETCD_DECK * options.own_etcd,
+        deck or episodes.OWN_ETCD_DECK * options.own_etcd + BY_NAME_DECK * options.by_name,
         options.ruin,
         first_calm_s=LARGE_CALM_S if options.large_rows else FIRST_CALM_S,
         upgrade_to=options.upgrade_from and options.binary.resolve(),
@@ -140,6 +140,7 @@ def parse_arguments():
     running.add_argument("--once", help="deal each episode once, however long that takes", **once)
     running.add_argument("--node-cores", type=int, default=0, help="for each [default: all]")
     running.add_argument("--own-etcd", action="store_true", help="in place of voters on the nodes")
+    running.add_argument("--by-name", action="store_true", help="nodes go by `localhost`")
     running.add_argument("--upgrade-from", type=Path, help="start on this program")
     running.add_argument("--large-rows", type=int, default=0, help="add a table; 5000000 shuffles")
     for flags in (recording, recovering):

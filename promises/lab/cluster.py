@@ -17,7 +17,7 @@ from contextlib import closing, contextmanager, suppress
 from http.client import HTTPException, HTTPSConnection
 from pathlib import Path
 
-from ..session import ask
+from ..session import VOTERS, ask
 from .disk import Disk, run
 from .network import FIRST_GROUP, Network
 from .own_etcd import URL, OwnEtcd
@@ -147,7 +147,8 @@ class Node:
         try:
             tls = ssl.create_default_context(cafile=folder / "ca.pem")
             tls.load_cert_chain(folder / "voter.pem", folder / "voter.key")
-            etcd = HTTPSConnection("127.0.0.1", self.peer_port + 1, timeout=2, context=tls)
+            host = self.peer.rsplit(":", 1)[0]
+            etcd = HTTPSConnection(host, self.peer_port + 1, timeout=2, context=tls)
             with closing(etcd):
                 etcd.request("GET", "/metrics")
                 return etcd.getresponse().read().decode()
@@ -156,7 +157,7 @@ class Node:
 
 
 class Cluster:
-    def __init__(self, binary, size, scratch, logs, own_etcd=False, node_cores=0):
+    def __init__(self, binary, size, scratch, logs, own_etcd=False, node_cores=0, by_name=False):
         self.network = Network()
         data = scratch / "cluster"
         self.scratch = scratch
@@ -165,7 +166,10 @@ class Cluster:
         self.import_folder = scratch / "imports"
         self.import_folder.mkdir()
         self.own_etcd = OwnEtcd(scratch, logs) if own_etcd else None
-        listings = self._list_on_own_etcd(disks) if own_etcd else self._found(size, data)
+        if own_etcd or by_name:
+            listings = self._list(disks, "localhost" if by_name else "127.0.0.1")
+        else:
+            listings = self._found(size, data)
         self.nodes = [Node(n, listings[n], disks[n], logs) for n in range(size)]
         self.network.attach(self.nodes)
         cores = itertools.cycle(sorted(os.sched_getaffinity(0)))
@@ -182,14 +186,18 @@ class Cluster:
         run(self._binary, "cluster", "down", "--data", data)
         return listings
 
-    def _list_on_own_etcd(self, disks):
-        self.own_etcd.start(self.own_etcd.folder)
+    def _list(self, disks, host):
+        """The nodes of a cluster that `whatif cluster up` cannot make."""
+        peers = [f"{host}:{PORT + len(disks) + 3 * n}" for n in range(len(disks))]
+        if self.own_etcd:
+            self.own_etcd.start(self.own_etcd.folder)
         run(self._binary, "cluster", "credentials", self._credentials)
-        shared = ["--etcd", URL, "--nodes", len(disks), "--credentials", self._credentials]
+        shared = ["--etcd", URL] if self.own_etcd else ["--seeds", ",".join(peers[:VOTERS])]
+        shared += ["--nodes", len(disks), "--credentials", self._credentials]
         shared += ["--import-folder", self.import_folder]
         listings = []
-        for n, disk in enumerate(disks):
-            sql, peer = f"127.0.0.1:{PORT + n}", f"127.0.0.1:{PORT + len(disks) + 3 * n}"
+        for n, (disk, peer) in enumerate(zip(disks, peers)):
+            sql = f"127.0.0.1:{PORT + n}"
             own = [self._binary, "node", "--data", disk.folder, "--sql", sql, "--peer", peer]
             listings.append({"sql": sql, "peer": peer, "command": list(map(str, own + shared))})
         return listings
@@ -205,8 +213,7 @@ class Cluster:
         return [node for node in self.nodes if node not in nodes]
 
     def retire(self, node):
-        address = f"127.0.0.1:{node.peer_port}"
-        run(self._binary, "cluster", "retire", address, "--credentials", self._credentials)
+        run(self._binary, "cluster", "retire", node.peer, "--credentials", self._credentials)
 
     def retire_dead(self, address):
         flags = ["--via", self.nodes[0].peer, "--credentials", self._credentials]

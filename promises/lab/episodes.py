@@ -481,7 +481,7 @@ OWN_ETCD_DECK = [
     blackout_that_ruins_two_disks,
 ]
 DECKS = [DECK, CELLS_DECK, LATER_DECK, STRAIN_DECK, MISHAP_DECK, IDENTITY_DECK, OWN_ETCD_DECK]
-DECKS += [relays.DECK, instants.DECK]
+DECKS += [relays.DECK, instants.DECK, identities.BY_NAME_DECK]
 BY_NAME = {episode.__name__: episode for deck in DECKS for episode in deck}
 
 

@@ -120,14 +120,26 @@ def _vote_of(node):
 
 
 def all_under_other_names(stage, rng):
-    """All restart with every address spelt another way, and later with the old spelling again."""
+    """All restart with every address spelt another way, and later with the old spelling again.
+
+    A node's certificate has only the host that it goes by, so the old addresses lead nowhere.
+    """
+    _respell(stage, "localhost")
+
+
+def all_under_names_in_capitals(stage, rng):
+    """The same, with `--by-name`. Certificates ignore case, so each node answers to both names."""
+    _respell(stage, "LOCALHOST")
+
+
+def _respell(stage, host):
     cluster = stage.cluster
     stage.phase(SAFE, cluster.nodes)
     stage.note("other name", cluster.nodes)
-    seeds = ",".join(f"localhost:{node.peer_port}" for node in cluster.nodes[:5])
+    seeds = ",".join(f"{host}:{node.peer_port}" for node in cluster.nodes[:5])
     with ExitStack() as names, faults.all_down(cluster):
         for node in cluster.nodes:
-            names.enter_context(node.configured(peer=f"localhost:{node.peer_port}"))
+            names.enter_context(node.configured(peer=f"{host}:{node.peer_port}"))
             if not cluster.own_etcd:
                 names.enter_context(node.configured(seeds=seeds))
     # No disk is lost, so no file may lack a copy at any time.
@@ -139,7 +151,7 @@ def all_under_other_names(stage, rng):
     if stage.await_catalog(cluster.nodes):
         listed = ask(cluster.nodes[0].address, "SELECT address FROM whatif.nodes") or []
         for (address,) in listed:
-            if address.startswith("localhost"):
+            if address.startswith(host):
                 cluster.retire_dead(address)
 
 
@@ -150,3 +162,4 @@ DECK = [
     clone_races_its_original,
     all_under_other_names,
 ]
+BY_NAME_DECK = [all_under_names_in_capitals]

@@ -6,7 +6,7 @@ from contextlib import ExitStack
 from ..record import PROMPT, SAFE
 from . import faults
 
-SILENCES = 10
+SILENCES = 6
 # Long enough for the silent to be heard and trusted again.
 RESPITE_S = 3
 
@@ -30,13 +30,22 @@ def blackout_that_ruins_the_latest_load(stage, rng):
 
 
 def two_holders_fall_silent_again_and_again(stage, rng):
-    """Each time scenarios are sent before any node suspects them.
+    """Each time scenarios are sent before any node suspects them. Later the network is slow too.
 
-    A request that lags is repeated on the shard's next holder. Where that one is silent too, the
-    answer comes only once both are given up, from a third request, while the first two are still out.
+    On a quick network a request that lags is repeated elsewhere, and answered, long before its node
+    is given up. Only on a slow one does the answer come from the hedge against a silent node.
     """
+    nodes = stage.cluster.nodes
     victims = stage.cluster.holders_of_one_shard(rng)[:2]
     stage.phase(PROMPT, victims)
+    _silence_repeatedly(stage, rng, victims)
+    stage.phase(SAFE, victims)
+    stage.note("delay everywhere", nodes)
+    with stage.cluster.network.delay(nodes, nodes):
+        _silence_repeatedly(stage, rng, victims)
+
+
+def _silence_repeatedly(stage, rng, victims):
     with stage.volleys(stage.cluster.others(*victims)) as volley:
         for _ in range(SILENCES):
             volley()
