@@ -2,6 +2,60 @@
 
 [docs/promises.md](../docs/promises.md) says what the check does, and what holds now. These are its runs, the latest first, failed ones too.
 
+## The runs at 494245d
+
+Three came first, and all passed: `bugs/history.py` with seed 8405, the deck with seed 20407, and an upgrade from 0.2 with seed 20435.
+Their longest wait was 8 s, and 0.4 s with two nodes down. Their records were not kept. A second reader, who wrote none of the mended code, made the rest, beside several builds.
+
+| Nodes | Seed | Episodes | Load average | Failed |
+|---|---|---|---|---|
+| 7 | 801 | `every_disk_filled_once`, 200 s, which was nine fillings. All of `promises/` was that of the commit before dc05f6a. | 15 to 130 | |
+| 7 | 801 | The deck, 600 s, which was 24 episodes, and ruin. `every_disk_filled_once` is its 48th. | 15 to 170 | |
+| 7 | 30001 | Both of `instants.py`, the second as a draft | 130 to 175 | |
+| 5 | 9001 | `bugs/history.py`, 200 s | 170 to 200 | |
+| 5 | 30002 | `--by-name`, once | 140 | |
+| 7 | 30003 | Both of `instants.py`, the second twice | 125 to 440 | |
+| 5 | 30011 | The deck, 420 s, and ruin | 330 to 140 | |
+| 7 | 9002 | `bugs/history.py`, 200 s | 140 to 190 | |
+| 7 | 1 | As `make promises`, twice, since the clients' loop was changed | 150 to 190 | |
+
+### The planted bugs: all five were caught
+
+`promises/planted/run` on the code of 494245d, seed 1, two at a time, at a load average of 125 to 440. The judge is unchanged, and so are all earlier episodes.
+
+| Planted | Episode | What the judge found |
+|---|---|---|
+| `skipped-sync` | `blackout` | A table could not be read at the end. |
+| `two-copies` | `blackout_that_ruins_the_latest_load`, which is new | That load could not be read at the end. So also in one earlier run. |
+| `shard-left-out` | `two_down` | 1,097 of 3,237 answers differed from PostgreSQL's. |
+| `shard-counted-twice` | `two_holders_fall_silent_again_and_again`, which is new | 108 of 3,863 did, and 85 of 3,837 in one earlier run. |
+| `voter-without-catching-up` | `two_of_four_forget` | Twelve checks of what was acknowledged failed. |
+
+**A draft of the second new episode missed its bug,** in 2,870 answers. It paused two holders of a shard just before scenarios, but on a quick network. There the hedge against a
+lagging node is itself hedged, and answers long before anyone is given up as silent. Under delay it takes longer than that, and so the other hedge answers.
+
+The patches were read against those of 0.2. Four plant just what they did. **`two-copies` had come to plant more:** it lowered the count in `find_short`, by which
+health and a retirement also go. It now changes only `secure` and `replicate`, as it did. `shard-left-out` also acts when a node only lags, as it always has.
+
+### Why `all_under_other_names` does not catch version 0.2
+
+It turns `127.0.0.1` into `localhost`. A node's certificate has only the host that it goes by, so the old addresses then lead to nobody, and no disk can count twice.
+The same holds for `nodes_under_other_names`. The bug needs two spellings that one certificate fits. With `--by-name` the nodes begin as `localhost`, and
+`all_under_names_in_capitals` restarts them as `LOCALHOST`. On 0.2 (five nodes, seed 30002) a table then had no intact copy, and the cluster never became whole.
+
+### A second reader's rulings on tests that changed since 014bd24
+
+They are by reading each commit's changes.
+
+| Change | Is it as strict as before? |
+|---|---|
+| `simulation/catalogs.rs` | Yes. The file is new. One expectation changed later: the ledger counts 101 changes for 100, since what 0.2 did now counts as one. It is still exact. The rest follows signatures. |
+| `simulation/keeping.rs` | **It was not.** The file is new, but 168778b rewrote two of its tests. They gained a loss that no map shows, and lost two things: they no longer counted the copies of manifests, and one no longer had a writer that is no holder. The former cases are back beside them, as `manifests_too_have_their_copies_after_a_loss_beside_a_writer_that_is_no_holder`, and pass. |
+| `simulation/machines.rs` | Yes. Each new fault is off unless a test turns it on, and the check of what is stored stands. Its disk has no quarantine and reports no progress, so the simulation tests neither. |
+| `bench/src/connection.rs` | Yes. It gained bound parameters. Its timeout and its errors are the same. |
+| `whatif/tests/it/fuzz.rs` | Yes. The three tests keep their seeds, nodes and assertions, and two are new. In the generator, each new draw that this reader found is made only for a wide case. The cases of the two versions were not printed and compared. |
+| `an_analysts_capture_cannot_take_the_place_of_anothers_table` | Yes, and stricter. It expected `42P09`, which let an analyst make another's statement fail. It now demands the table's own answer, which the capture cannot give, since it has no column `n`. Three more orders of events were added. |
+
 ## The runs at 29917c9
 
 A second reader, who wrote none of the mended code, made these, each only once. Up to seven runs shared the 32 cores, which loosens the bound on waits.
@@ -18,7 +72,7 @@ P43 bounds only the former. [The cause of that wait](bugs/relay_waits_for_its_ow
 ### The planted bugs: two of five were missed
 
 `promises/planted/run` at 39b5460, seed 1, all five at once, at a load average of up to 470. Each miss was followed by one run with added logging, to find its cause.
-Those two runs do not count as passes, and no patch, episode or judge was changed. **Both gaps in the check are open.**
+Those two runs do not count as passes, and no patch, episode or judge was changed. Both gaps have [since been closed](#the-planted-bugs-all-five-were-caught).
 
 | Planted | Result | What the judge found |
 |---|---|---|
