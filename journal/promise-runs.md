@@ -31,6 +31,8 @@ Their longest wait was 8 s, and 0.4 s with two nodes down. Their records were no
 | `shard-counted-twice` | `two_holders_fall_silent_again_and_again`, which is new | 108 of 3,863 did, and 85 of 3,837 in one earlier run. |
 | `voter-without-catching-up` | `two_of_four_forget` | Twelve checks of what was acknowledged failed. |
 
+The hedges were changed afterwards, so the two bugs of shards were planted again, at 4759d4d, and caught: 1,233 of 3,198 and 147 of 3,482 answers differed.
+
 **A draft of the second new episode missed its bug,** in 2,870 answers. It paused two holders of a shard just before scenarios, but on a quick network. There the hedge against a
 lagging node is itself hedged, and answers long before anyone is given up as silent. Under delay it takes longer than that, and so the other hedge answers.
 
