@@ -9,7 +9,7 @@ A second reader, who wrote none of the mended code, read README.md, ARCHITECTURE
 - **Sentences.** About 170 small statements tried the forms, functions, settings, views, rights and error codes that the pages name.
   Bounds and defaults were compared with the code's constants and the help texts. A script followed every link and every path of a source file.
 - **The manual.** A lone node was run with TLS off loopback, and given an old `catalog.redb` and none. Five nodes lost two, retired a dead
-  one and a living one, lost three, and were recovered.
+  one and a living one, lost three, and were recovered. Three nodes on an own etcd met an empty one and an old copy, and accepted that.
 - **Refusals.** Every message in the code that 0.2 did not have was listed. Those that need an operator are in [the manual](../docs/operating.md#when-a-statement-is-refused).
 - **Promises.** Each sentence that has changed since 0.2 was compared with [the list](../promises/list.md).
 
@@ -27,7 +27,9 @@ A second reader, who wrote none of the mended code, read README.md, ARCHITECTURE
 
 [journal/bugs](bugs/README.md) tells what has become of each.
 
-## Where the documents now promise less than in 0.2
+## Where the documents promised less than in 0.2
+
+This is as of 494245d. Later fixes have narrowed some of them.
 
 | | Since 0.2 |
 |---|---|
@@ -44,7 +46,8 @@ A second reader, who wrote none of the mended code, read README.md, ARCHITECTURE
 
 ## What was not checked
 
-No measured figure was made again; each now names its version. Nothing was run under systemd, on S3, in a browser or with JDBC, nor with an own etcd,
+The changes from 494245d to 53c4c4a were read for their new messages and sentences, and not run.
+No measured figure was made again; each now names its version. Nothing was run under systemd, on S3, in a browser or with JDBC, nor with `etcdctl`,
 a full or slow disk, a dispute between two catalogs, or a node near its memory limit. Those sentences, and the remedies for their refusals, were
 only read against the code. The times that the manual gives were compared with constants, and not measured. The faults of
 [promises.md](../docs/promises.md) were not compared with their code one by one, nor the references of [theory.md](../docs/theory.md) with the papers.
