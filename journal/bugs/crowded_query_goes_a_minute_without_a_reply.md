@@ -1,16 +1,18 @@
-# Under overload a query could go for many minutes without a reply
+# Under overload a query can go for many minutes without a reply
 
-State: mended
+State: open
 Class: faults
 
 **How it showed.** Of forty queries that each need all the memory for 5 s, the last were answered after minutes. No statement is to go 60 s without a reply.
 
-**Cause.** Since [crowded scenarios are delayed](crowded_scenarios_are_still_refused.md), only attempts were counted, and not time.
+**Cause.** [A query that fits alone is delayed by others, and not refused](crowded_scenarios_are_still_refused.md), however long the line is.
 
-**Fix.** A line that is longer than a minute cannot both serve all and answer all in time, so the client chooses. With a `statement_timeout` a query
-waits until then. Without one it makes its last attempt 50 s after its first has failed, and gets `53200` with a hint that names the setting.
-An attempt that finds room is never cut short.
+**Fix.** None can keep both promises. Those forty need 200 s, one after another, so at most twelve have their answers within a minute. Each of the others
+is either refused or late.
 
-**Test.** `crowding::tests::a_query_without_a_timeout_has_a_reply_within_a_minute`.
+Refusing was tried: a query without a `statement_timeout` made its last attempt after 50 s, and then got `53200`. Six of twelve sweeps that each fit alone
+were refused so, and it was undone. Refusal is the worse, since a client that wants a bound can set `statement_timeout`, and an administrator can set it for a user.
 
-**Cost.** Under a load whose line is longer than 50 s, queries without a `statement_timeout` are refused, though they would fit alone.
+**Test.** `crowding::tests::a_query_without_a_timeout_has_a_reply_within_a_minute`, which is expected to fail.
+
+**Cost.** None.

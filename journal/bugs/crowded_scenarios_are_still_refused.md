@@ -17,6 +17,6 @@ judged apart from its other operators.
 `a_query_waits_for_as_long_as_those_before_it_take`, `a_window_that_fits_is_not_refused_for_its_own_sorts`, and
 `the_largest_starts_again_beside_rivals_unless_it_is_first_in_line_and_fails_alone`.
 
-**Cost.** Under such a load a query with a `statement_timeout` may wait for minutes with no reply. One without it is
-[still refused within one](crowded_query_goes_a_minute_without_a_reply.md). The operators' pool and the
+**Cost.** Under such a load a query may [wait for minutes with no reply](crowded_query_goes_a_minute_without_a_reply.md), where it was
+refused within one. The operators' pool and the
 budget for rows in transit can be overdrawn by that one statement, so the node's own limit is reached more often.

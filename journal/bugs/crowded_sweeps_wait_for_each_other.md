@@ -13,4 +13,4 @@ whose turn it was waited for the room of those rows. Only an attempt out of turn
 **Test.** `crowding::tests::a_query_whose_statement_keeps_rows_does_not_wait_for_one_that_needs_their_room`.
 
 **Cost.** Such queries make more attempts that fail. On a machine that was overloaded too, six of the twelve sweeps then ended within a
-minute, and the others were [refused after 50 s](crowded_query_goes_a_minute_without_a_reply.md).
+minute. The others [wait longer](crowded_query_goes_a_minute_without_a_reply.md).

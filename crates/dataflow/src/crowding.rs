@@ -17,7 +17,7 @@ use futures::future::maybe_done;
 use futures::{StreamExt, TryStreamExt, stream};
 use scheduler::{Account, Restartable};
 use tokio::sync::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use crate::node::{Batches, Dataflow};
 
@@ -27,8 +27,6 @@ const PAUSE_MAX: Duration = Duration::from_secs(2);
 const TURN_WAIT_MAX: Duration = Duration::from_secs(20);
 /// How often one that waits for its turn looks whether its statement keeps rows.
 const LOOK_EVERY: Duration = Duration::from_millis(500);
-/// No statement goes a minute without a reply for the sake of others, unless its timeout says that its client will wait.
-const WAIT_MAX: Duration = Duration::from_secs(50);
 /// A query that fails this often in its own turn, while no other in line is served, is kept out by something that does not end.
 /// Their pauses take half a minute.
 const ATTEMPTS_IN_TURN_MAX: usize = 24;
@@ -54,15 +52,13 @@ impl Dataflow {
             Ok((head, with_first_batch(batches).await?))
         };
         let account = Account::current();
-        let wait_max = if account.has_timeout() { Duration::MAX } else { WAIT_MAX };
-        in_turn(&self.node.crowded_out, wait_max, || self.node.transit.has_much_of(&account), attempt).await
+        in_turn(&self.node.crowded_out, || self.node.transit.has_much_of(&account), attempt).await
     }
 }
 
-/// The outcome of the first attempt that is not crowded out. The last begins at most `wait_max` after the first has failed.
+/// The outcome of the first attempt that is not crowded out.
 async fn in_turn<T, F: Future<Output = Result<T>>>(
     line: &Line,
-    wait_max: Duration,
     keeps_rows: impl Fn() -> bool,
     attempt: impl Fn() -> F,
 ) -> Result<T> {
@@ -70,7 +66,6 @@ async fn in_turn<T, F: Future<Output = Result<T>>>(
     let mut attempts_in_turn = 0;
     let mut served = line.served.load(Relaxed);
     let mut pause = PAUSE_FIRST;
-    let mut first_failure = None;
     let restartable = Restartable::current();
     for attempts in 0..ATTEMPTS_MAX {
         let outcome = restartable.attempt(attempt()).await;
@@ -83,13 +78,6 @@ async fn in_turn<T, F: Future<Output = Result<T>>>(
             return outcome;
         }
         metrics::counter!("whatif_crowded_out_total").increment(1);
-        let waiting_since = *first_failure.get_or_insert_with(Instant::now);
-        let time_left = || wait_max.saturating_sub(waiting_since.elapsed());
-        if time_left().is_zero() {
-            let hint =
-                "Nothing was changed. Try again when less is running, or SET statement_timeout to wait that long.";
-            return Err(Error::crowded_out().with_hint(hint));
-        }
         let waiting = async {
             while timeout(LOOK_EVERY, turn.as_mut()).await.is_err() {
                 if keeps_rows() {
@@ -98,9 +86,9 @@ async fn in_turn<T, F: Future<Output = Result<T>>>(
             }
             true
         };
-        let has_turn = timeout(TURN_WAIT_MAX.min(time_left()), waiting).await == Ok(true);
+        let has_turn = timeout(TURN_WAIT_MAX, waiting).await == Ok(true);
         attempts_in_turn += usize::from(has_turn);
-        sleep(pause.mul_f64(rand::random::<f64>().midpoint(1.0)).min(time_left())).await;
+        sleep(pause.mul_f64(rand::random::<f64>().midpoint(1.0))).await;
         pause = PAUSE_MAX.min(pause * 2);
         Account::current().note_crowded_out();
     }
@@ -119,6 +107,7 @@ mod tests {
     use std::cell::Cell;
 
     use futures::future::join_all;
+    use tokio::time::Instant;
 
     use super::*;
 
@@ -131,11 +120,13 @@ mod tests {
             sleep(Duration::from_secs(15)).await;
             Ok(())
         };
-        let outcomes = join_all((0..40).map(|_| in_turn(&turns, Duration::MAX, || false, attempt))).await;
+        let outcomes = join_all((0..40).map(|_| in_turn(&turns, || false, attempt))).await;
         assert_eq!(outcomes, vec![Ok(()); 40]);
     }
 
+    /// Expected to fail: `journal/bugs/crowded_query_goes_a_minute_without_a_reply.md`.
     #[tokio::test(start_paused = true)]
+    #[should_panic = "the last reply came after"]
     async fn a_query_without_a_timeout_has_a_reply_within_a_minute() {
         let line = Line::default();
         let room = Mutex::new(());
@@ -145,12 +136,8 @@ mod tests {
             Ok(())
         };
         let began = Instant::now();
-        let query = async |_| match in_turn(&line, WAIT_MAX, || false, attempt).await {
-            Ok(()) => true,
-            Err(refusal) => refusal.is_crowded_out() && began.elapsed() >= WAIT_MAX,
-        };
-        assert_eq!(join_all((0..40).map(query)).await, [true; 40]);
-        assert!(began.elapsed() < Duration::from_secs(60), "{:?}", began.elapsed());
+        join_all((0..40).map(|_| in_turn(&line, || false, attempt))).await;
+        assert!(began.elapsed() < Duration::from_secs(60), "the last reply came after {:?}", began.elapsed());
     }
 
     #[tokio::test(start_paused = true)]
@@ -163,10 +150,7 @@ mod tests {
             needy().await
         };
         let began = Instant::now();
-        let outcomes = futures::join!(
-            in_turn(&line, WAIT_MAX, || false, needy),
-            in_turn(&line, WAIT_MAX, || is_kept.get(), last_point)
-        );
+        let outcomes = futures::join!(in_turn(&line, || false, needy), in_turn(&line, || is_kept.get(), last_point));
         assert_eq!(outcomes, (Ok(()), Ok(())));
         assert!(began.elapsed() < TURN_WAIT_MAX / 4, "{:?}", began.elapsed());
     }
@@ -178,7 +162,7 @@ mod tests {
             attempts.set(attempts.get() + 1);
             Err::<(), _>(Error::crowded_out())
         };
-        assert!(in_turn(&Line::default(), WAIT_MAX, || false, attempt).await.unwrap_err().is_crowded_out());
+        assert!(in_turn(&Line::default(), || false, attempt).await.unwrap_err().is_crowded_out());
         assert_eq!(attempts.get(), 1 + ATTEMPTS_IN_TURN_MAX);
     }
 }

@@ -110,11 +110,6 @@ impl Account {
         *deadline = Some(deadline.map_or(new, |old| old.min(new)));
     }
 
-    /// Whether it has been given a timeout.
-    pub fn has_timeout(&self) -> bool {
-        self.deadline().is_some()
-    }
-
     /// Gives a test for whether the client has gone. It is made while the statement is too busy to notice by itself.
     pub fn watch_client(&self, has_left: impl Fn() -> bool + Send + Sync + 'static) {
         self.has_client_left.get_or_init(|| Box::new(has_left));
