@@ -1,14 +1,14 @@
-# `--unreachable-timeout-s` does not change how long a statement waits
+# `--unreachable-timeout-s` did nothing for statements
 
-State: open
+State: mended
 Class: refused
 
-**How it showed.** With 40, a statement got `WI002` after 10 s, and `SHOW unreachable_timeout` gave `10s`. The help says that the flag is how long a statement waits.
+**How it showed.** With 40, a statement got `WI002` after 10 s, and `SHOW unreachable_timeout` said `10s`.
 
-**Cause.** Every session begins with the default of `statement/src/settings.rs`, and `Session::dataflow` puts that in the flag's place.
+**Cause.** Every session began with the setting's own default, which took the flag's place.
 
-**Fix.** None has been tried. The flag should be what a session begins with, and goes back to on `RESET`. Until then, `SET unreachable_timeout`.
+**Fix.** A session begins with the flag's value, and `RESET` goes back to it.
 
-**Test.** `bugs/open/refused/unreachable_timeout_flag_is_ignored.py`.
+**Test.** `operations::sessions_begin_with_the_nodes_unreachable_timeout`.
 
-**Cost.** None.
+**Cost.** Whoever gives the flag less than 10 now has statements refused that much sooner.

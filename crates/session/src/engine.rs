@@ -108,6 +108,10 @@ impl Engine {
         let (temporary_bytes, memory) = held.entry(user.name.clone()).or_default().clone();
         let temporary = Temporary::new(temporary_bytes);
         let memory = SessionMemory::new(memory);
-        Session::new(self.dataflow.clone(), self.loads.clone(), self.reruns.clone(), user, temporary, memory)
+        let mut session =
+            Session::new(self.dataflow.clone(), self.loads.clone(), self.reruns.clone(), user, temporary, memory);
+        let timeout_ms = self.cluster().timeout().as_millis();
+        session.configure("unreachable_timeout", &timeout_ms.to_string()).expect("the flag allows no longer a time");
+        session
     }
 }

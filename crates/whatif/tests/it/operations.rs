@@ -39,6 +39,17 @@ fn statements_are_counted_and_logged_with_their_user() {
 }
 
 #[test]
+fn sessions_begin_with_the_nodes_unreachable_timeout() {
+    let mut service = Service::start(WHATIF, 1).unwrap();
+    service.restart_with_flags(0, &["--unreachable-timeout-s", "40"]).unwrap();
+    let mut connection = service.connect(0).unwrap();
+    for (sql, shown) in [("SELECT 1", "40s"), ("SET unreachable_timeout = '20s'", "20s"), ("RESET ALL", "40s")] {
+        connection.execute(sql).unwrap();
+        assert_eq!(connection.execute("SHOW unreachable_timeout").unwrap().scalar(), Some(shown), "{sql}");
+    }
+}
+
+#[test]
 fn a_log_that_cannot_be_written_does_not_stop_the_node() {
     let (folder, sql) = (tempfile::tempdir().unwrap(), format!("127.0.0.1:{}", bench::free_ports(1).unwrap()));
     let full_disk = File::options().write(true).open("/dev/full").unwrap();
