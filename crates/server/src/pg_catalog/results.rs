@@ -9,6 +9,8 @@ use futures::StreamExt;
 use language::Field;
 use session::{Batch, Rows};
 
+const NANOSECONDS_A_DAY: i64 = 86_400_000_000_000;
+
 /// Whatever type we lack becomes text.
 pub fn rows(schema: &Schema, batches: &[RecordBatch]) -> Result<Rows> {
     let fields = schema.fields().iter();
@@ -41,10 +43,14 @@ fn ty(data_type: &DataType) -> Type {
 
 fn vector(array: &dyn Array, ty: Type) -> Result<Vector> {
     if ty == Type::Interval {
+        // A duration is the difference of two times, of which PostgreSQL makes whole days.
+        let is_difference = matches!(array.data_type(), DataType::Duration(_));
         let array =
             arrow::compute::cast(array, &DataType::Interval(IntervalUnit::MonthDayNano)).map_err(Error::internal)?;
         let value = |IntervalMonthDayNano { months, days, nanoseconds }| {
-            Value::Interval(Interval { months, days, micros: nanoseconds / 1000 })
+            let whole_days = if is_difference { nanoseconds / NANOSECONDS_A_DAY } else { 0 };
+            let micros = (nanoseconds - whole_days * NANOSECONDS_A_DAY) / 1000;
+            Value::Interval(Interval { months, days: days + whole_days as i32, micros })
         };
         let values = array.as_primitive::<IntervalMonthDayNanoType>().iter().map(|one| one.map_or(Value::Null, value));
         return Ok(Vector::from_values(&values.collect::<Vec<_>>(), ty));
