@@ -24,7 +24,7 @@ sight, though one inside it can hide the rest, as in PostgreSQL. `whatif.pending
 | Rights at the commit | A demotion during a pause just before the swap. As a former administrator: changes to herself and others, `PURGE`, and others' captures, scenarios and schemas. | [One hole](bugs/demotion_lands_between_check_and_swap.md), mended. |
 | A scenario in the path | Scenarios named like every reserved schema, `$user`, a user or a schema. An analyst's in the path of `what_if`, `answer`, a view, `COPY`, `INSERT`, `UPDATE` and `CREATE TABLE AS`. One whose owner is demoted or dropped. | Nothing. |
 | The disk | Captures that are dropped while a transaction is open. Read: the bound on spills. | [One hole](bugs/dropped_captures_fill_the_disk.md), mended. |
-| The extended protocol | Random pipelines against PostgreSQL, with portals, savepoints, `COPY`, DDL and errors. Ten kinds of query, bound or suspended while their tables and captures were changed and dropped and two of five nodes were killed. 3,800 writes that raced with a cancel or a timeout. | No wrong row, and no write that an error left behind. Unlike PostgreSQL, a read-only transaction cannot write to temporary tables, and a portal that is finished or empty can be executed in a failed block. |
+| The extended protocol | Random pipelines against PostgreSQL, with portals, savepoints, `COPY`, DDL and errors. Ten kinds of query, bound or suspended while their tables and captures were changed and dropped and two of five nodes were killed. 3,800 writes that raced with a cancel or a timeout. | No wrong row, and no write that an error left behind. Unlike PostgreSQL, a read-only transaction [could not write to temporary tables](bugs/read_only_refuses_temporary_tables.md), and a portal that is finished or empty can be executed in a failed block. |
 | Panics | Three nodes that panic at random in binding, planning, both executors and shuffles, under 1,657 queries, scenarios and writes. | Each answer was right or `XX000`, each write whole or absent, and no node exited. |
 | Clients that do not read | Up to 18 at once, of shuffles, `COPY`, sweeps, `COMPARE`, reruns, `sources()`, polynomials and notices, beside a client that reads, writes and captures. | That client was always served. [Sweeps waited for each other](bugs/crowded_sweeps_wait_for_each_other.md), and [a notice could halt its statement](bugs/unread_notice_halts_its_statement.md). Both are mended. |
 

@@ -54,6 +54,23 @@ pub(crate) fn only_appends_to(command: &Command, table: &str) -> bool {
     }
 }
 
+/// The table whose rows the command adds, changes or deletes, if that is all it does.
+pub(crate) fn target_of_rows(command: &Command) -> Option<&Name> {
+    match command {
+        Command::CopyFrom(CopyFrom { table, .. }) | Command::Insert(Insert { table, .. }) => Some(table),
+        Command::Change(step) => Some(&step.target),
+        _ => None,
+    }
+}
+
+/// A read-only transaction may change nothing but the rows of temporary tables. The command's names must be resolved.
+pub(crate) fn check_read_only(command: &Command) -> Result<()> {
+    if Writes::of(command) == Writes::Nothing || target_of_rows(command).is_some_and(|name| is_temporary(&name.text)) {
+        return Ok(());
+    }
+    Err(Error::new(Code::new(b"25006"), "cannot write in a read-only transaction"))
+}
+
 /// An analyst may write to no tables and views but the session's own, and may load no file of the server's.
 pub(crate) fn check_rights(user: &User, command: &Command) -> Result<()> {
     let are_temporary = |names: &[Name]| names.iter().all(|name| is_temporary(&name.text));

@@ -173,6 +173,9 @@ async fn run_resolved(
 ) -> Result<Outcome> {
     let statement = resolved.statement();
     fail::fail_point!("statement::bind");
+    if call.settings.is_read_only() {
+        access::check_read_only(&statement.command)?;
+    }
     access::check_rights(&call.user, &statement.command)?;
     let Names { mut scope, what_if, inner, repeated, .. } = names;
     if call.settings.is_serializable() {

@@ -14,7 +14,7 @@ use scheduler::{Kept, SessionMemory};
 use statement::{Authority, Call, Canceller, Interrupt, Notices, Quotas, Reruns, Role, Rows, Settings, User};
 use tables::{Aspect, CONFLICT, Named, Temporary, Transaction};
 
-use crate::access::{Writes, may_be_tried_again};
+use crate::access::{Writes, check_read_only, may_be_tried_again, target_of_rows};
 use crate::dispatch::{describe, run};
 use crate::engine::Listed;
 use crate::names::Resolver;
@@ -462,18 +462,17 @@ impl Session {
             return Ok(());
         }
         self.check_not_failed()?;
-        let writes = Writes::of(command);
-        match self.block_status() {
-            _ if writes != Writes::Nothing && self.state.settings().is_read_only() => {
-                Err(Error::new(Code::new(b"25006"), "cannot write in a read-only transaction"))
-            }
-            BlockStatus::Open if writes == Writes::Alone && !self.state.is_implicit() => {
-                let message = "captures, scenarios and users cannot be changed inside a transaction block";
-                Err(Error::new(Code::IN_TRANSACTION, message)
-                    .with_hint("Such a change is atomic and commits by itself. Turn on autocommit in your driver."))
-            }
-            _ => Ok(()),
+        // Whether a table is temporary is known only once its name is resolved.
+        if self.state.settings().is_read_only() && target_of_rows(command).is_none() {
+            check_read_only(command)?;
         }
+        let is_in_block = self.block_status() == BlockStatus::Open && !self.state.is_implicit();
+        if is_in_block && Writes::of(command) == Writes::Alone {
+            let message = "captures, scenarios and users cannot be changed inside a transaction block";
+            return Err(Error::new(Code::IN_TRANSACTION, message)
+                .with_hint("Such a change is atomic and commits by itself. Turn on autocommit in your driver."));
+        }
+        Ok(())
     }
 
     /// Fails if an error has failed the block.

@@ -19,6 +19,28 @@ async fn settings_follow_transactions() {
 }
 
 #[tokio::test]
+async fn read_only_allows_changes_to_the_rows_of_temporary_tables_alone() {
+    let node = Node::start().await;
+    let mut client = node.client();
+    client.run("CREATE TABLE t (a integer); CREATE TEMPORARY TABLE t (a integer)").await;
+    client.run("SET default_transaction_read_only = on; INSERT INTO t VALUES (1), (2)").await;
+    client.run("BEGIN; INSERT INTO t SELECT 3; UPDATE t SET a = a * 10; DELETE FROM t WHERE a = 10; COMMIT").await;
+    for write in [
+        "INSERT INTO public.t VALUES (1)",
+        "INSERT INTO public.t SELECT * FROM t",
+        "UPDATE public.t SET a = 1",
+        "DELETE FROM public.t",
+        "COPY public.t FROM STDIN",
+        "CREATE TEMPORARY TABLE u (a integer)",
+        "TRUNCATE t",
+        "DROP TABLE t",
+    ] {
+        assert_eq!(client.code(write).await, "25006", "{write}");
+    }
+    assert_eq!(client.run("SELECT sum(a) FROM t").await, "50");
+}
+
+#[tokio::test]
 async fn read_only_refuses_every_write_however_it_was_asked_for() {
     let node = Node::start().await;
     node.client().run("CREATE TABLE t (a integer)").await;
