@@ -34,6 +34,6 @@ What is left:
 
 - The bytes of failure texts that version 0.2 stored [stay in the voters' files](bugs/old_failure_texts_stay_in_the_voters_files.md).
 - A name that stands for nothing is anybody's to take. So an analyst's capture is read where another's statement or scenario would have failed
-  for want of a table, and `CREATE TABLE IF NOT EXISTS` skips it with a notice.
+  for want of a table. `CREATE TABLE IF NOT EXISTS` [does not settle for it](bugs/if_not_exists_settles_for_an_analysts_capture.md).
 - An open transaction, an analyst's too, keeps the room of all that is dropped meanwhile, until an administrator ends its session.
 - Each bound on an analyst is a share of what is free, so temporary tables, captures and spills together can take more than half.

@@ -28,6 +28,15 @@ async fn claim_name(call: &Call, kind: Kind, name: &str, if_not_exists: bool) ->
     if !if_not_exists {
         return Err(found.entry.already_exists());
     }
+    // Or the statements that follow would read an analyst's rows in the place of this table's.
+    let owner = &found.entry.owner;
+    if matches!(found.entry.kind(), Kind::Capture | Kind::Scenario)
+        && *owner != call.user.name
+        && !call.authority.is_administrator(owner).await?
+    {
+        let hint = format!("It belongs to {owner}, who is no administrator. Drop it, or choose another name.");
+        return Err(found.entry.already_exists().with_hint(hint));
+    }
     call.notice(format!("{}, skipping", found.entry.already_exists().message));
     Ok(false)
 }

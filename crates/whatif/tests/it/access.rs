@@ -145,6 +145,19 @@ fn a_statement_on_users_first_commits_what_came_before_it() {
 }
 
 #[test]
+fn if_not_exists_does_not_settle_for_an_analysts_capture() {
+    let service = prepared_service();
+    let mut administrator = service.connect(0).unwrap();
+    administrator.execute("CREATE USER ada PASSWORD 'x'").unwrap();
+    let mut ada = sign_in(&service, "ada", Some("x")).unwrap();
+    ada.execute("CREATE CAPTURE prices AS SELECT count(*) AS n FROM calls").unwrap();
+    for rest in ["(n integer)", "AS SELECT 1 AS n"] {
+        assert_eq!(refusal(&mut administrator, &format!("CREATE TABLE IF NOT EXISTS prices {rest}")), "42P07");
+        administrator.execute(&format!("CREATE TABLE IF NOT EXISTS revenue {rest}")).unwrap();
+    }
+}
+
+#[test]
 fn an_analysts_capture_cannot_take_the_place_of_anothers_table() {
     let service = prepared_service();
     service
