@@ -8,6 +8,7 @@
 //! ```
 
 use std::fs::{self, File};
+use std::os::unix::fs::OpenOptionsExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -115,7 +116,8 @@ async fn start(folder: &Path, description: &mut Description, children: &mut Vec<
     for node in &mut description.nodes {
         // Otherwise whatever has the port would be taken for the node.
         drop(std::net::TcpListener::bind(&node.sql).with_context(|| format!("cannot listen on {}", node.sql))?);
-        let log = File::options().create(true).append(true).open(node.data.with_extension("log"))?;
+        // It has the text of statements, and so the rows that they insert.
+        let log = File::options().create(true).append(true).mode(0o600).open(node.data.with_extension("log"))?;
         let mut command = Command::new(&node.command[0]);
         command.args(&node.command[1..]).process_group(0).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         let child = command.envs(is_fresh.then_some((super::FRESH_VARIABLE, "1"))).spawn()?;

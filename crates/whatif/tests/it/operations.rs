@@ -1,6 +1,7 @@
 //! What an operator sees and does: metrics, health, the log of statements, and a drain.
 
 use std::fs::File;
+use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
@@ -90,6 +91,13 @@ fn a_drain_lets_running_statements_finish_and_sends_idle_clients_away() {
 
     service.restart(0).unwrap();
     assert_eq!(service.connect(0).unwrap().execute("SELECT count(*) FROM t").unwrap().scalar(), Some("1"));
+}
+
+#[test]
+fn the_logs_of_a_local_cluster_are_their_owners_alone() {
+    let service = Service::start(WHATIF, 3).unwrap();
+    let log = std::fs::metadata(service.data(0).with_extension("log")).unwrap();
+    assert_eq!(log.permissions().mode() & 0o077, 0);
 }
 
 #[test]
