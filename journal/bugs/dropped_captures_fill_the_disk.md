@@ -11,5 +11,5 @@ Class: security
 
 **Test.** `full_disks::an_analysts_dropped_captures_count_while_her_transactions_keep_them`.
 
-**Cost.** On a disk that is nearly full, a capture can be refused for a few seconds after another was dropped. Each capture of an analyst's reads the
+**Cost.** On a disk that is nearly full, a capture can [wait for a few seconds](capture_is_refused_just_after_a_drop.md) after another was dropped. Each capture of an analyst's reads the
 manifests that are superseded.

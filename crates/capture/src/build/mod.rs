@@ -75,7 +75,7 @@ async fn build_or_gate(
     definition: &mut Definition,
     tables: &algebra::Sources,
 ) -> Result<Artefacts> {
-    let share_bytes = Box::pin(share::bytes_max(call, name, 0)).await?;
+    let share_bytes = Box::pin(share::bytes_max(call, name)).await?;
     let built = match artefacts::build(call, scope, write, definition, tables, share_bytes).await {
         Err(error) if error.code.may_depend_on_rows() && definition.query.plan.has_failing_subquery() => {
             definition.query.plan = definition.query.plan.take().gated()?;
