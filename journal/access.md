@@ -28,7 +28,7 @@ sight, though one inside it can hide the rest, as in PostgreSQL. `whatif.pending
 | Panics | Three nodes that panic at random in binding, planning, both executors and shuffles, under 1,657 queries, scenarios and writes. | Each answer was right or `XX000`, each write whole or absent, and no node exited. |
 | Clients that do not read | Up to 18 at once, of shuffles, `COPY`, sweeps, `COMPARE`, reruns, `sources()`, polynomials and notices, beside a client that reads, writes and captures. | That client was always served. [Sweeps waited for each other](bugs/crowded_sweeps_wait_for_each_other.md), and [a notice could halt its statement](bugs/unread_notice_halts_its_statement.md). Both are mended. |
 
-Signing in, the modes of files and `PURGE` were not tried again.
+`PURGE` was not tried again. A third reader tried the ports without a certificate and the modes of files, and found [the logs of a local cluster](bugs/local_clusters_logs_are_anybodys.md).
 
 What is left:
 
