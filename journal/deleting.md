@@ -17,7 +17,7 @@ segment with under three copies, or health is 0 while one has fewer. *Read* mean
 | `unfinished/`, `checks/`, ballast | The lock. None holds the only copy of anything | Read | |
 | Spills | DataFusion's own folders, under the node's locked folder | Read | |
 | Small files, the lone catalog | Written aside, synced and renamed. A new catalog is not believed by a claimed folder | Read | |
-| The lone catalog, written anew by `PURGE` | The same, under the catalog's lock. Nothing is committed until the folder is synced | Every test that purges. No crash was aimed at it | |
+| The lone catalog, written anew by `PURGE` | The same, under the catalog's lock. Nothing is committed until the folder is synced | Every test that purges. Beside a writer, 31 faults were aimed at it: a kill or an error at its writes, syncs and rename, and power cuts after the rename. No row was lost. After an error the purge ends with `WI004`, and has refreshed no capture | |
 | Credentials | Refused if the folder has some | Read | |
 | Striking off (`strike_off`) | Retiring, no lease, no shards, and drained or no copy missing | Simulated: the victim itself retires, before or after its fault | |
 | Handing over, substitutes | Three copies on nodes that stay | Simulated; a segment that fits nowhere | `large_file_keeps_small_ones_from_substitutes` |
@@ -61,6 +61,6 @@ and no file was left. Both were on a lone node.
 | `PURGE` while one node was repaired and another was down | Both had lost the rows soon after they were up |
 | A temporary table's files were removed from three disks in turn | Health was 0 only once all copies were back |
 | `PURGE` while a manifest was lost | `purge_succeeds_beside_a_lost_manifest` |
-| `PURGE` after a retirement | The retired node's disk keeps the replicated tables. It is no member, and the operator's to wipe |
+| `PURGE` after a retirement | `retired_disk_keeps_purged_rows` |
 
 The merge of concurrent writes, compaction, loads and the last steps of a commit were read again, and nothing was found.

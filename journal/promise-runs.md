@@ -190,6 +190,16 @@ Two more changes were ruled on, by a reader who wrote neither:
 | The waits in `interrupted_recovery_resumes_as_an_old_member.py` | Yes. Its `sleep(1)` only stood for the death of the recovering node, and a slow machine failed the set-up. | Yes. It still demands four dead nodes, and the same row from one query. The bug stops the voters for good, so no wait can hide it. |
 | The clock in `a_shuffle_leaves_out_two_nodes_whose_disks_are_stalled` | Yes, for a machine that is shared: its 12 s measured the load too. | **Only together with the timed script.** By reading, the test fails without the watch, since the first attempt then ends in a node's silence. But it reads only the first retry, and passes if there is none or its words change. A later attempt that waits 15 s, which is the bug of the false alarm, is left to a unit test and to `bugs/timed/`, which `make test` does not run. That script has the old bound, and must be run with each promise check. |
 
+Five scripts of the voters had races taken out (b9c80b9). A reader who wrote none of them ran each once on version 0.2, and each showed its bug.
+
+| Script | Is the new one as strict? |
+|---|---|
+| `full_etcd_quota_kills_cluster.py` | Yes. It still demands etcd's "space exceeded" before it goes on. Only other refusals in the set-up are passed over. |
+| `old_disks_erase_writes_that_running_nodes_know.py` | Stricter. The right answer is now written out, where a `WI002` could have been taken for it. |
+| `present_voters_yield_to_three_former_ones.py` | Yes. The roles, waits and verdict are the same, and the roles go to the nodes that do vote. |
+| `removed_voter_goes_on_voting.py` | Yes. It waits for a new removal, within the same 40 s. `votes` no longer counts another child of the node, and the set-up fails if it finds no voter. |
+| `voter_bit_flip_reaches_answers.py` | Stricter. A flip must find the key, and the last one is made on a whole cluster. It is left out only when the verdict is already against. |
+
 ### The seeds that once failed
 
 - **801.** The list of episodes of the run that failed was not kept. `Disk.fill` and `every_disk_filled_once` take the ballast's room again, as before dc05f6a. So

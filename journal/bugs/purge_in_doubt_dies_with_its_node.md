@@ -18,4 +18,5 @@ may be taken over too, and its error says so.
 **Test.** `writes::a_purge_whose_node_dies_is_pending_until_it_is_finished_or_known_to_have_no_effect`.
 
 **Cost.** A write's note has a new optional field. A purge makes one more transaction of the catalog, or three if its tables have no captures.
-A purge that was committed is finished even if its user has since been demoted. No audit line is written for the takeover.
+A purge that was committed is finished even if its user has since been demoted.
+So is one that was cancelled while the catalog was out of reach, though its `WI004` does not say so.

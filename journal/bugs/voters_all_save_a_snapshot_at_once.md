@@ -12,7 +12,8 @@ exits if it gets none. All voters counted from the same entry, so all needed a b
 their nodes gave up the ballast.
 
 **Fix.** Each voter draws its own number, between 10,000 and 15,000, whenever it starts. One voter can still exit so,
-and returns on its own log. That three do needs three such coincidences at once.
+and returns on its own log. That three do needs three such coincidences at once. For the end of a file of the log, see
+`voters_all_outgrow_a_log_file_at_once`.
 
 **Test.** `bugs/mended/voters_all_save_a_snapshot_at_once.py`.
 In 180 more fillings under writes, two single voters exited, each at a snapshot, and no read was refused.

@@ -32,6 +32,10 @@ pub(crate) async fn purge(call: &Call, loader: &Loader, scope: &Scope, names: &[
         purged.extend(PinnedTable::of(&next));
         call.transaction.put(next, vec![]);
     }
+    // The commit's write comes first, so that a node which takes the purge over waits for it, or knows that it has failed.
+    if let Some(stored) = purged.iter().find(|next| !is_temporary(&next.name)) {
+        call.transaction.write_id(&stored.name).await?;
+    }
     let announcement = Announcement::make(call, &purged, 0).await?;
     let outcome = match commit(call, loader, &purged).await {
         Ok(()) => refresh_captures(call, &purged).await,

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use cluster::{InterruptedWrite, Write};
 use exact::{Code, Result};
 use futures::future::{join_all, try_join_all};
-use language::is_temporary;
+use language::{is_temporary, quote};
 use statement::{Call, Canceller, Interrupt, Role, Settings, User};
 use tables::{CONFLICT, Kind, Note, PinnedTable, Purge, decode, encode, from_cluster};
 use tokio::time::sleep;
@@ -197,5 +197,16 @@ async fn refresh_if_unpurged(call: &Call, name: &str, purged: &[PinnedTable]) ->
     let now = afresh(call).transaction;
     let found = now.find(name).await?;
     let Some(origin) = found.as_ref().and_then(|found| found.entry.origin()) else { return Ok(()) };
-    if now.is_unpurged(origin).await? { refresh(call, name, purged).await } else { Ok(()) }
+    if !now.is_unpurged(origin).await? {
+        return Ok(());
+    }
+    let refreshed = refresh(call, name, purged).await;
+    tracing::info!(
+        target: "audit",
+        user = call.user.name,
+        sqlstate = refreshed.as_ref().err().map_or("00000", |error| error.code.as_str()),
+        relations = %quote(name),
+        "a purge refreshes a capture without its client"
+    );
+    refreshed
 }

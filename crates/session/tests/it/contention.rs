@@ -3,8 +3,10 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use cluster::Cluster;
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all, ok, try_join_all};
+use parking_lot::Mutex;
 use session::{Authority, Role};
 
 use crate::node::{Client, Node};
@@ -171,4 +173,39 @@ async fn an_analyst_whose_commit_keeps_losing_reserves_no_names() {
     eve.run(&format!("DROP SCENARIO IF EXISTS x{}", String::from_iter((0..20).map(|n| format!(", u{n}"))))).await;
     assert_eq!(bob.run("SELECT count(*) FROM t").await, "6");
     assert!(!has_reserved.load(Ordering::Relaxed));
+}
+
+/// Is asked in each attempt to commit, and notes which names are being written to, the oldest write first.
+struct Onlooker(Cluster, Mutex<Vec<Vec<String>>>);
+
+impl Authority for Onlooker {
+    fn own_role(&self) -> BoxFuture<'_, exact::Result<Role>> {
+        let look = async {
+            let writes = self.0.writes().await.unwrap();
+            self.1.lock().push(writes.into_iter().map(|write| write.name).collect());
+            Ok(Role::Administrator)
+        };
+        look.boxed()
+    }
+
+    fn is_administrator<'a>(&'a self, _: &'a str) -> BoxFuture<'a, exact::Result<bool>> {
+        ok(true).boxed()
+    }
+
+    fn own_key(&self) -> Option<String> {
+        None
+    }
+}
+
+/// Otherwise a node that pauses in between could commit after another had taken its purge for one without effect.
+#[tokio::test]
+async fn a_purge_begins_the_write_of_its_commit_before_it_announces_its_captures() {
+    let (node, mut ann, _) = start().await;
+    ann.run("CREATE CAPTURE c AS SELECT max(a) FROM t").await;
+    let onlooker = Arc::new(Onlooker(node.engine.cluster().clone(), Mutex::default()));
+    ann.session.set_authority(onlooker.clone());
+    ann.run("PURGE TABLE t").await;
+    let mut seen = onlooker.1.lock().clone();
+    seen.retain(|names| names.contains(&"t".to_owned()) && names.contains(&"c".to_owned()));
+    assert_eq!(seen[0], ["t", "c"]);
 }

@@ -14,6 +14,7 @@ const WRITERS: usize = 3;
 const POLL: Duration = Duration::from_millis(5);
 /// Only keeps a test that cannot pass from running for ever.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(600);
+const LOGGED_WITHIN: Duration = Duration::from_secs(60);
 
 /// What a client was told of each numbered write.
 #[derive(Default)]
@@ -155,5 +156,11 @@ fn a_purge_whose_node_dies_is_pending_until_it_is_finished_or_known_to_have_no_e
             thread::sleep(POLL);
         }
         assert_eq!(client.execute("SELECT * FROM c").unwrap().scalar(), Some(greatest), "after a crash at {step}");
+    }
+    // The log is written by a thread of its own.
+    let began = Instant::now();
+    while !service.log().lines().any(|line| line.contains("without its client") && line.contains(r#""audit""#)) {
+        assert!(began.elapsed() < LOGGED_WITHIN, "the refresh has no audit line\n{}", service.log_tail());
+        thread::sleep(POLL);
     }
 }
