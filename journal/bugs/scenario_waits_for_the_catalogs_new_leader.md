@@ -11,11 +11,10 @@ ever more slowly: after 0.4, 0.8, 1.2, 2.0, 2.8, 3.6 and 4.4 s. So it could hear
 The record of seed 508 is gone, so only its circumstances and its 4.4 s say that this was the cause there.
 
 **Fix.** A node whose transaction is overdue asks each voter whether it leads, ten times a second, and sends it once more to one that leads in a later term (`etcd/election.rs`).
+A leader that has lost its quorum says for up to 2 s that it leads, so one that answers in the old term has the search repeated, five times in all.
 
-What is left is the election itself: 1 to 2 s, and as much again after a split vote. That wait cannot be skipped. The two lost nodes may have enacted the change and shown
-it, and then the old value is wrong. Or one of them may be alive and unwarned behind a cut, and then the new value is wrong. Only the voters' logs tell which, and only a
-leader can say what in them counts. A shorter election timeout would unseat leaders on busy machines.
+What is left is [the election itself](scenario_waits_out_the_catalogs_elections.md).
 
-**Test.** By the clock, `bugs/timed/scenario_waits_for_the_catalogs_new_leader.py`. The tests in `etcd/election.rs` hold the search, but not that it is used.
+**Test.** By the clock, `bugs/timed/scenario_waits_for_the_catalogs_new_leader.py`. The tests in `etcd/election.rs` hold the search, and those in `etcd/catalog.rs` its use.
 
-**Cost.** One call to each voter for a transaction that takes over 0.4 s. While no leader answers, up to 40, which large clusters spread over more time.
+**Cost.** One call to each voter for each 0.4 s that a transaction takes, up to five. While no leader answers, up to 40 in a search, which large clusters spread over more time.

@@ -16,7 +16,7 @@ use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::clients::Clients;
-use super::election::new_leader;
+use super::election::find_leader;
 use super::history::{EPOCH_KEYS, Mark, epoch_key};
 use super::voter::Voter;
 use crate::catalog::record::Revision;
@@ -30,6 +30,8 @@ use crate::{Error, Result};
 pub(super) const ROOT: &str = "whatif/";
 const SEND_AGAIN_AFTER: Duration = Duration::from_millis(400);
 const LOOK_FOR_LEADER_EVERY: Duration = Duration::from_millis(100);
+/// A leader that has lost its quorum says for up to two election timeouts that it leads, which so many searches outlast.
+const SEARCHES_FOR_LEADER_MAX: usize = 5;
 /// etcd's `--max-txn-ops`.
 const OPERATIONS_MAX_BY_DEFAULT: usize = 128;
 /// A transaction within another may have as many operations as the outer one leaves of that limit. So changes go in
@@ -100,15 +102,20 @@ impl Etcd {
 
     /// Sends an overdue transaction once more, if there turns out to have been an election.
     async fn send_to_new_leader(&self, transaction: &Transaction) -> Option<Outcome> {
-        let term = Some(self.term.load(Relaxed)).filter(|&term| term > 0)?;
-        sleep(self.send_again_after).await;
-        let urls = &self.urls();
-        let reign = |member: usize| async move {
-            let status = self.clients.get(&urls[member]).await.ok()?.status().await.ok()?;
-            (status.header()?.member_id() == status.leader()).then(|| status.raft_term())
-        };
-        let leader = new_leader(urls.len(), term, self.look_for_leader_every, reign).await?;
-        self.send(leader, transaction).await.ok()
+        let old_term = Some(self.term.load(Relaxed)).filter(|&term| term > 0)?;
+        for _ in 0..SEARCHES_FOR_LEADER_MAX {
+            sleep(self.send_again_after).await;
+            let urls = &self.urls();
+            let reign = |member: usize| async move {
+                let status = self.clients.get(&urls[member]).await.ok()?.status().await.ok()?;
+                (status.header()?.member_id() == status.leader()).then(|| status.raft_term())
+            };
+            let (leader, term) = find_leader(urls.len(), self.look_for_leader_every, reign).await?;
+            if term > old_term {
+                return self.send(leader, transaction).await.ok();
+            }
+        }
+        None
     }
 
     async fn send_in_turn(&self, transaction: &Transaction) -> Outcome {
@@ -267,4 +274,75 @@ fn translate(transaction: &Transaction, endpoints: &Endpoints) -> Txn {
         otherwise.push(TxnOp::get(first, Some(GetOptions::new().with_range(end))));
     }
     Txn::new().when(conditions).and_then([changes, always].concat()).or_else(otherwise)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::pending;
+
+    use axum::routing::post;
+    use tonic::transport::Server;
+    use tonic::transport::server::TcpIncoming;
+
+    use super::*;
+
+    const OLD_TERM: u8 = 7;
+    const REVISION: u8 = 42;
+
+    /// A gRPC answer that begins with etcd's header, from member 1. Numbers under 128 take one byte in protobuf.
+    fn answer(term: u8, fields: &[u8]) -> ([(&'static str, &'static str); 2], Vec<u8>) {
+        let message = [&[1 << 3 | 2, 6, 2 << 3, 1, 3 << 3, REVISION, 4 << 3, term], fields].concat();
+        let headers = [("content-type", "application/grpc"), ("grpc-status", "0")];
+        (headers, [&[0, 0, 0, 0, message.len() as u8], &message[..]].concat())
+    }
+
+    /// The URL of a member that says it leads whenever `reign` gives a term. Only in a new term does it answer transactions.
+    async fn member(reign: impl Fn() -> Option<u8> + Clone + Send + Sync + 'static) -> String {
+        let term = reign.clone();
+        let status = async move || {
+            let (leader, term) = reign().map_or((2, OLD_TERM), |term| (1, term));
+            answer(term, &[4 << 3, leader, 6 << 3, term])
+        };
+        let transact = async move || match term() {
+            Some(term) if term > OLD_TERM => answer(term, &[]),
+            _ => pending().await,
+        };
+        let router = axum::Router::new()
+            .route("/etcdserverpb.Maintenance/Status", post(status))
+            .route("/etcdserverpb.KV/Txn", post(transact));
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let incoming = TcpIncoming::from(listener).with_nodelay(Some(true));
+        tokio::spawn(Server::builder().serve_with_incoming(tonic::service::Routes::from(router), incoming));
+        url
+    }
+
+    /// Runs a transaction on a catalog whose last member would have its turn only after minutes.
+    async fn transact_beside(silent: String, last: String) {
+        let urls = [vec![silent; 100], vec![last]].concat();
+        let etcd = Etcd {
+            endpoints: Endpoints::Given(urls),
+            clients: Clients::new(None),
+            favourite: AtomicUsize::new(0),
+            send_again_after: SEND_AGAIN_AFTER,
+            look_for_leader_every: LOOK_FOR_LEADER_EVERY,
+            term: AtomicU64::new(OLD_TERM.into()),
+        };
+        let outcome = tokio::time::timeout(Duration::from_secs(60), etcd.transact(&Transaction::default())).await;
+        assert_eq!(outcome.expect("the new leader was not asked").unwrap().revision, u64::from(REVISION));
+        assert_eq!(etcd.term.load(Relaxed), u64::from(OLD_TERM) + 1);
+    }
+
+    #[tokio::test]
+    async fn an_overdue_transaction_goes_to_the_new_leader_out_of_turn() {
+        transact_beside(member(|| None).await, member(|| Some(OLD_TERM + 1)).await).await;
+    }
+
+    /// When it is first asked, it has yet to find that it has no quorum.
+    #[tokio::test]
+    async fn a_leader_that_still_believes_in_its_old_term_does_not_end_the_search() {
+        let looks = Arc::new(AtomicUsize::new(0));
+        let reign = move || Some(OLD_TERM + u8::from(looks.fetch_add(1, Relaxed) > 0));
+        transact_beside(member(|| None).await, member(reign).await).await;
+    }
 }

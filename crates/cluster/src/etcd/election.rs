@@ -12,15 +12,12 @@ use tokio::time::sleep;
 /// How often each member is asked. An election that takes longer is an outage, which these calls would not shorten.
 const LOOKS_MAX: usize = 40;
 
-/// The place of the member that leads in a later term than this one. `reign` gives the term in which a member leads, if it does.
-///
-/// If the old leader is still there the catalog is only slow, so nobody is asked again.
-pub(super) async fn new_leader<F: Future<Output = Option<u64>>>(
+/// The place and term of the first member to say that it leads. `reign` gives the term in which a member leads, if it does.
+pub(super) async fn find_leader<F: Future<Output = Option<u64>>>(
     members: usize,
-    old_term: u64,
     look_every: Duration,
     reign: impl Fn(usize) -> F,
-) -> Option<usize> {
+) -> Option<(usize, u64)> {
     let reign = &reign;
     let watch = |member| async move {
         for _ in 0..LOOKS_MAX {
@@ -33,8 +30,8 @@ pub(super) async fn new_leader<F: Future<Output = Option<u64>>>(
     };
     let mut watches: FuturesUnordered<_> = (0..members).map(watch).collect();
     loop {
-        if let Some((member, term)) = watches.next().await? {
-            return (term > old_term).then_some(member);
+        if let Some(leader) = watches.next().await? {
+            return Some(leader);
         }
     }
 }
@@ -56,18 +53,18 @@ mod tests {
         let reign = |member| async move {
             if member < 2 { pending().await } else { (member == 3 && Instant::now() >= elected).then_some(8) }
         };
-        assert_eq!(new_leader(5, 7, LOOK_EVERY, reign).await, Some(3));
+        assert_eq!(find_leader(5, LOOK_EVERY, reign).await, Some((3, 8)));
         assert!(elected.elapsed() <= LOOK_EVERY);
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_catalog_that_is_only_slow_is_asked_once() {
+    async fn a_search_asks_a_catalog_that_is_only_slow_once() {
         let calls = Cell::new(0);
         let reign = |member| {
             calls.set(calls.get() + 1);
             std::future::ready((member == 4).then_some(7))
         };
-        assert_eq!(new_leader(5, 7, LOOK_EVERY, reign).await, None);
+        assert_eq!(find_leader(5, LOOK_EVERY, reign).await, Some((4, 7)));
         assert_eq!(calls.get(), 5);
     }
 }
