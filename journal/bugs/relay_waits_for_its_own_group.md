@@ -20,4 +20,6 @@ taken as long as that one was given, and half a second at least. After a holder'
 
 **Cost.** A shard that takes much longer than its siblings, and over a second, may be run on all three holders and not two. Where no node can reach a segment,
 `WI002` comes later by one search on each of the other two holders: a second if nobody has it, and some seconds if its holders are silent.
+In a cluster of one group the coordinator, if it is one of those two, waits for its whole `unreachable_timeout`. With three silent holders
+on 26 nodes, the simulation refuses after 14 s for a scenario and 34 s for long work.
 Work that is not hedged still waits for `unreachable_timeout` if a stranded holder lacks a segment that only its own group has.

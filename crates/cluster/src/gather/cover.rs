@@ -84,6 +84,8 @@ struct History {
     deadline: Option<Instant>,
     /// Whether every copy has been tried before.
     desperate: bool,
+    /// Whether a holder has waited in vain for what they need. The others are asked only once then, and may not decline.
+    is_second_opinion: bool,
     /// Whether a node that lags is still at work on them.
     hedged: bool,
     /// The role of a relay that has given them up. Only nodes further down the tree are asked then.
@@ -246,7 +248,7 @@ impl Gather<'_> {
                 let is_last = holders.iter().filter(|&&other| Some(other) != holder).all(is_silent);
                 let role = match history {
                     History { hedged: true, .. } => Role::Hedged,
-                    _ if history.desperate || is_last => Role::Anyhow,
+                    _ if history.desperate || history.is_second_opinion || is_last => Role::Anyhow,
                     _ => Role::IfReady,
                 };
                 requests.entry((holder.ok_or_else(|| self.unreachable(shard))?, role)).or_default().push(shard);
@@ -335,7 +337,12 @@ impl Gather<'_> {
         if self.is_relay {
             return Err(error);
         }
-        let others = History { deadline: Some(Instant::now()), desperate: false, ..self.without(node, history) };
+        let others = History {
+            deadline: Some(Instant::now()),
+            desperate: false,
+            is_second_opinion: true,
+            ..self.without(node, history)
+        };
         let timeout = self.peers.context.unreachable_timeout().min(SECOND_OPINION_TIMEOUT);
         match UNREACHABLE_TIMEOUT.scope(timeout, self.cover(shards, others)).await {
             Err(Error::Unreachable(_)) => Err(error),

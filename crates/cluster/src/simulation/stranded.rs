@@ -9,7 +9,7 @@ use store::SegmentId;
 use tokio::time::{Instant, sleep};
 
 use super::client::{Job, Work, all_shards};
-use super::keeping::node;
+use super::keeping::{load, node};
 use super::world::{World, machine_at};
 use crate::node::Node;
 use crate::placement::{GroupId, Map};
@@ -111,6 +111,24 @@ async fn two_holders_that_cannot_fetch_a_segment_refuse_no_read() {
     }
 }
 
+/// Such a holder declines a first request, and is then the only one that can answer.
+#[tokio::test(start_paused = true)]
+async fn a_holder_that_lacks_another_tables_segment_answers_for_two_that_are_stranded() {
+    let scene = Scene::new().await;
+    let lacked = load(&scene.coordinator, "other").await;
+    for machine in scene.world.machines.lock().iter_mut() {
+        machine.disk.retain(|segment, _| !lacked.contains(segment));
+    }
+    let (shard, segment, _write) = scene.strand_two_holders().await;
+    let holders = Vec::from_iter(scene.map.holders(shard).iter().map(|&id| node(&scene.world, scene.machine(id))));
+    while holders.iter().any(|holder| holder.repair.has_all_of(&[shard])) {
+        holders.iter().for_each(|holder| holder.repair.wake());
+        sleep(Duration::from_secs(1)).await;
+    }
+    let wait = scene.gather(segment, &[shard], LatencyClass::Batch).await.unwrap();
+    assert!(wait < PATIENCE, "{wait:?}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_segment_that_nobody_has_is_not_waited_for_by_each_holder_in_turn() {
     let scene = Scene::new().await;
@@ -119,4 +137,26 @@ async fn a_segment_that_nobody_has_is_not_waited_for_by_each_holder_in_turn() {
     let outcome = scene.gather(segment, &[0], LatencyClass::Batch).await;
     assert!(matches!(&outcome, Err(Error::Unreachable(reason)) if reason.contains("no intact copy")), "{outcome:?}");
     assert!(began.elapsed() < scene.coordinator.context.unreachable_timeout() * 3 / 2, "{:?}", began.elapsed());
+}
+
+/// Relays, holders and the other holders each search for it, and each search waits for the three.
+#[tokio::test(start_paused = true)]
+async fn a_segment_whose_three_holders_are_silent_is_refused_in_time() {
+    for (latency, is_replicated) in
+        [LatencyClass::Interactive, LatencyClass::Batch].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let scene = Scene::new().await;
+        let (coordinator, map) = (&scene.coordinator, &scene.map);
+        let shard = (0..).find(|&shard| map.group_of(shard) == scene.group).unwrap();
+        let place = if is_replicated { Place::Replicated } else { Place::Shard(shard) };
+        let numbered = |number: u32| Segment(SegmentId::of(1, place.tag(), &number.to_be_bytes()));
+        let is_there = |segment: &Segment| map.group_of(segment.home(map.shard_count())) == scene.group;
+        let segment = (0..).map(numbered).find(is_there).unwrap();
+        map.holders_of(&segment).iter().for_each(|&holder| scene.world.pause(scene.machine(holder)));
+        let began = Instant::now();
+        let outcome = scene.gather(segment, &all_shards(coordinator), latency).await;
+        assert!(matches!(outcome, Err(Error::Unreachable(_))), "{outcome:?}");
+        let wait = began.elapsed();
+        assert!((coordinator.context.unreachable_timeout()..PATIENCE).contains(&wait), "{latency:?} took {wait:?}");
+    }
 }
