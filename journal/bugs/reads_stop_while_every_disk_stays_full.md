@@ -8,8 +8,15 @@ Class: faults
 **Cause.** A lease is renewed by a write to the catalog. A voter exits when it needs a new file, as for
 [a snapshot](voters_all_save_a_snapshot_at_once.md), and with three gone no lease is renewed.
 
-**Fix.** None. It takes three full disks, which is past two faults, and all comes back by itself once there is room. Rarer snapshots only put it off, since etcd also
-makes each file of its log anew. No proof says that it must be so. The voters' nodes could promise in memory that nothing is committed, and every voter wait out such a
+**Fix.** None. It takes three full disks, which is past two faults, and all comes back by itself once there is room.
+
+*Tried:* voters that save no snapshots. The script then passes, but only since its entries are small. With larger ones four voters exited within 10 ms of each other,
+when the first file of their logs had its 64 MB. And without snapshots etcd frees neither its log nor the memory that holds it, on sound disks too. So it was not kept.
+
+No setting of etcd can do better. Its log only grows, and is never written over. So any room that is taken ahead runs out, and a block that is freed for it goes to the other program.
+Nor can a node answer without a lease merely because it cannot reach the catalog: it sees the same when it is cut off from voters that go on committing.
+
+No proof says that every design must fail. The voters' nodes could promise in memory that nothing is committed, and every voter wait out such a
 promise when it starts. That would be a second kind of lease, on which the freshness of every answer would rest. It has not been tried.
 
 **Test.** `bugs/open/faults/reads_stop_while_every_disk_stays_full.py`.
