@@ -14,7 +14,7 @@ with Cluster(n=5, flags=["--memory-mib", "512"]) as c:
     assert c.whole() is not None
     assert not failed(c.sql(0, "CREATE TABLE payments (n int); INSERT INTO payments VALUES (0)"))
     c.whole(), c.kill(4), c.kill(0, 1, sig=signal.SIGSTOP)
-    for i in 0, 1: subprocess.run(["cp", "-a", "--sparse=always", c.data(i), c.data(i) + ".old"], check=True)
+    for i in 0, 1: c.back_up(i, ".old")
     c.kill(0, 1, sig=signal.SIGCONT)
     end = time.time() + 30
     while failed(c.sql(2, COUNT)) and time.time() < end: time.sleep(0.3)

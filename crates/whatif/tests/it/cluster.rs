@@ -11,6 +11,7 @@ use bench::{Connection, Service};
 
 use crate::WHATIF;
 
+const COPIES_TRIED_MAX: usize = 5;
 const NODES: usize = 12;
 const ROWS: i64 = 2000;
 /// Only keeps a test that cannot pass from running for ever.
@@ -130,9 +131,15 @@ pub fn under_load(service: &mut Service, nodes: &[usize], act: impl FnOnce(&mut 
     })
 }
 
+/// That of a node which has just been paused. A rename that it had begun may still take a file from under `cp`.
 fn copy_folder(from: &Path, to: &Path) -> Result<()> {
-    ensure!(Command::new("cp").arg("-a").args([from, to]).status()?.success());
-    Ok(())
+    for _ in 0..COPIES_TRIED_MAX {
+        if Command::new("cp").arg("-a").args([from, to]).status()?.success() {
+            return Ok(());
+        }
+        fs::remove_dir_all(to)?;
+    }
+    anyhow::bail!("{} cannot be copied", from.display())
 }
 
 #[test]
@@ -272,7 +279,7 @@ fn replaced_voters_and_an_old_disk_do_not_bring_back_an_old_catalog() -> Result<
     ensure!(voters(&service, 5)? == [0, 1, 2, 3, 4]);
     let backup = service.folder().join("backup");
     service.pause(1)?;
-    ensure!(Command::new("cp").arg("-a").arg(service.data(1)).arg(&backup).status()?.success());
+    copy_folder(service.data(1), &backup)?;
     service.resume(1)?;
     [2, 4].into_iter().try_for_each(|node| service.kill(node))?;
     await_answer(&service, 5, "SELECT count(*) FROM whatif.nodes WHERE voter", "5")?;
@@ -300,7 +307,7 @@ fn former_voters_that_return_together_do_not_resume_beside_their_successors() ->
     ensure!(voters(&service, 5)? == [0, 1, 2, 3, 4]);
     let backup = service.folder().join("backup");
     service.pause(1)?;
-    ensure!(Command::new("cp").arg("-a").arg(service.data(1)).arg(&backup).status()?.success());
+    copy_folder(service.data(1), &backup)?;
     service.resume(1)?;
     for (lost, successors) in [(&[2, 4][..], "2"), (&[1], "3")] {
         lost.iter().try_for_each(|node| service.kill(*node))?;
