@@ -190,7 +190,7 @@ async fn refusal_by_seeds(connections: &Connections, seeds: &[&String]) -> Error
     }
 }
 
-fn settings(config: &Config) -> Result<Settings> {
+pub(crate) fn settings(config: &Config) -> Result<Settings> {
     let founders = config.peering.as_ref().map_or(1, |peering| peering.founders.max(1));
     let holders = founders - dedicated_voters(founders);
     let shard_count = config.shards.unwrap_or((holders as u32).saturating_mul(SHARDS_A_NODE).max(SHARDS_MIN));

@@ -26,6 +26,7 @@ mod membership;
 mod process;
 pub(crate) mod recover;
 mod resume;
+mod strangers;
 mod succession;
 mod supervise;
 mod upkeep;

@@ -46,7 +46,8 @@ impl Voter {
         router.route(VOTER_METHOD, method(answer))
     }
 
-    async fn answer(self: Arc<Self>, question: Question) -> Report {
+    pub(super) async fn answer(self: Arc<Self>, question: Question) -> Report {
+        let mut is_outsider = false;
         match question {
             Question::Report { from, is_new, membership, secured, is_led, seeds } => {
                 // An address may have passed to another cluster, whose nodes have other seeds.
@@ -56,6 +57,7 @@ impl Voter {
                     None if self.is_new() => is_led && shares_seeds,
                     None => shares_seeds,
                 };
+                is_outsider = !shares_seeds && !self.has_heard_of(&membership);
                 if is_meant {
                     self.hear(&from, membership, secured, is_led).await;
                 }
@@ -72,7 +74,10 @@ impl Voter {
                 }
             }
         }
-        self.report()
+        let mut report = self.report();
+        // Or its leader would take an empty node for the voter that it had here.
+        report.disk.cannot_join |= is_outsider;
+        report
     }
 
     pub async fn run(self: Arc<Self>) {
@@ -137,7 +142,7 @@ impl Voter {
             let mut known = self.known.lock();
             known.leaderless_since = known.leaderless_since.or(Some(Instant::now())).filter(|_| !is_led);
             let waited = known.leaderless_since.map_or(Duration::ZERO, |since| since.elapsed());
-            (waited, known.outnumbered(reports.len().max(1)), known.latest_mark(), known.failed_starts)
+            (waited, known.outnumbered(&self.peering, reports.len().max(1)), known.latest_mark(), known.failed_starts)
         };
         let dispute = self.known.lock().dispute();
         if let Some(dispute) = dispute {
@@ -247,7 +252,10 @@ impl Voter {
         let (is_refuted, is_displaced) = {
             let known = self.known.lock();
             let own_nodes = known.map.as_ref().map_or(usize::MAX, |map| map.up().count());
-            (is_behind || (known.state != VoterState::Idle && known.log_is_ruled_out()), known.outnumbered(own_nodes))
+            (
+                is_behind || (known.state != VoterState::Idle && known.log_is_ruled_out()),
+                known.outnumbered(&self.peering, own_nodes),
+            )
         };
         if is_refuted {
             tracing::error!(

@@ -9,11 +9,11 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use super::discovery::CALLED_WITHIN;
 use super::dispute::Extents;
 use super::history::{History, Mark, Reign};
 use super::log::{LogEnd, MemberId};
 use super::membership::{MEMBERSHIP_FILE, Membership, VoterState};
+use super::strangers::Stranger;
 use super::voter::{Known, Voter};
 use crate::Result;
 use crate::context::RETRY_AFTER;
@@ -63,13 +63,6 @@ impl OwnLog {
     }
 }
 
-/// A node of another cluster.
-pub(super) struct Stranger {
-    met: Instant,
-    /// How many voters its catalog has, if that runs.
-    running_voters: usize,
-}
-
 #[derive(Debug, PartialEq)]
 pub(super) enum Verdict {
     Stranger,
@@ -108,17 +101,6 @@ impl Known {
     pub(super) fn has_removed(&self, own: MemberId) -> bool {
         let is_current = self.membership.as_of > 0 && self.memory.log.epoch <= self.membership.history.epoch;
         is_current && self.recovery.is_none() && self.membership.members.iter().all(|member| member.id != own)
-    }
-
-    pub(super) fn has_met_stranger_at(&self, address: &str) -> bool {
-        self.strangers.get(address).is_some_and(|stranger| stranger.met.elapsed() < CALLED_WITHIN)
-    }
-
-    /// Whether the nodes of other clusters at this one's addresses are more than so many, and whether their catalog runs.
-    pub(super) fn outnumbered(&self, own_nodes: usize) -> Option<bool> {
-        let strangers = self.strangers.values().filter(|stranger| stranger.met.elapsed() < CALLED_WITHIN);
-        let running_voters = strangers.clone().map(|stranger| stranger.running_voters).max()?;
-        (strangers.count().max(running_voters) > own_nodes).then_some(running_voters > 0)
     }
 
     /// `cluster` is the one that this node is tied to.

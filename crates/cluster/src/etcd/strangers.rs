@@ -1,0 +1,103 @@
+//! Other clusters at this one's addresses.
+//!
+//! A node may be on the wrong folder, or have founded a cluster while its own was away, and must then give way. But an
+//! address may also just have passed to another cluster with the same credentials, which must disturb neither. The seeds
+//! tell which it is: they are the operator's word on where a node belongs.
+
+use tokio::time::Instant;
+
+use super::discovery::CALLED_WITHIN;
+use super::membership::Membership;
+use super::voter::{Known, Voter};
+use crate::config::Peering;
+
+/// A node of another cluster.
+pub(super) struct Stranger {
+    pub met: Instant,
+    /// How many voters its catalog has, if that runs.
+    pub running_voters: usize,
+}
+
+impl Known {
+    pub(super) fn has_met_stranger_at(&self, address: &str) -> bool {
+        self.strangers.get(address).is_some_and(|stranger| stranger.met.elapsed() < CALLED_WITHIN)
+    }
+
+    /// Whether the nodes of other clusters at this one's addresses are more than so many, and whether their catalog runs.
+    /// Their voters count without having been met only if most of the other seeds are theirs.
+    pub(super) fn outnumbered(&self, peering: &Peering, own_nodes: usize) -> Option<bool> {
+        let strangers = self.strangers.values().filter(|stranger| stranger.met.elapsed() < CALLED_WITHIN);
+        let running_voters = strangers.clone().map(|stranger| stranger.running_voters).max()?;
+        let seeds = peering.seeds.iter().filter(|seed| **seed != peering.address);
+        let have_the_seeds = seeds.clone().filter(|seed| self.has_met_stranger_at(seed)).count() > seeds.count() / 2;
+        (strangers.count() > own_nodes || (have_the_seeds && running_voters > own_nodes)).then_some(running_voters > 0)
+    }
+}
+
+impl Voter {
+    /// Whether this node is of that cluster, or has been told of its catalog by way of its own seeds.
+    pub(super) fn has_heard_of(&self, theirs: &Membership) -> bool {
+        match self.cluster.get().copied().zip(theirs.cluster) {
+            Some((ours, theirs)) => ours == theirs,
+            None => self.known.lock().membership.etcd_cluster == theirs.etcd_cluster,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+    use std::sync::Arc;
+
+    use super::super::membership::{EtcdMember, Question};
+    use super::*;
+    use crate::Config;
+    use crate::transport::grpc::Connections;
+
+    fn address(node: u64) -> String {
+        format!("node-{node}:7000")
+    }
+
+    /// That of the first of five seeds, on an empty folder. It listens nowhere.
+    async fn first_voter(folder: &Path) -> Arc<Voter> {
+        let seeds = (0..5).map(address).collect();
+        let peering =
+            Peering { address: address(0), seeds, founders: 5, is_fresh: false, credentials: None, etcd: Vec::new() };
+        let settings = crate::machine::settings(&Config::alone(folder.to_owned())).unwrap();
+        Voter::open(folder, &peering, &settings, Connections::new(None)).await.unwrap()
+    }
+
+    fn five_voters() -> Membership {
+        let members = (4..9).map(|id| EtcdMember { id, address: address(id), learner: false }).collect();
+        Membership { as_of: 10, members, cluster: Some(2), etcd_cluster: Some(2), ..Membership::default() }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_larger_cluster_displaces_none_until_it_has_most_of_its_seeds() {
+        let folder = tempfile::tempdir().unwrap();
+        let voter = first_voter(folder.path()).await;
+        voter.cluster.set(1).unwrap();
+        for (seed, outnumbered) in [(4, None), (3, None), (2, Some(true))] {
+            voter.hear(&address(seed), five_voters(), None, true).await;
+            assert_eq!(voter.known.lock().outnumbered(&voter.peering, 4), outnumbered, "from seed {seed} on");
+        }
+    }
+
+    #[tokio::test]
+    async fn an_empty_node_takes_a_vote_only_in_a_catalog_that_its_seeds_lead_to() {
+        let folder = tempfile::tempdir().unwrap();
+        let voter = first_voter(folder.path()).await;
+        voter.known.lock().disk.cannot_join = false;
+        for (seed, cannot_join) in [(8, true), (4, false), (8, false)] {
+            let question = Question::Report {
+                from: address(8),
+                is_new: false,
+                membership: five_voters(),
+                secured: None,
+                is_led: true,
+                seeds: vec![address(seed)],
+            };
+            assert_eq!(voter.clone().answer(question).await.disk.cannot_join, cannot_join, "with seed {seed}");
+        }
+    }
+}
