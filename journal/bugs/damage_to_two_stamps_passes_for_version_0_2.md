@@ -17,7 +17,7 @@ A note that version 0.2 has gone for good was considered. It could be lost with 
 
 While a node of an earlier version is a member, the damage still cannot be told from its change. The fixes hold once every node has them.
 
-**Test.** `no_damage_to_the_stamps_passes_for_version_0_2_once_that_has_gone` in `simulation::catalogs`. The two tests after it hold
+**Test.** `no_damage_to_the_stamps_passes_for_version_0_2_once_that_has_gone` in `simulation::catalogs`. The tests after it hold
 that no sound catalog is refused. The tests that stand in for version 0.2 now send its heartbeat too.
 
-**Cost.** An optional field in each heartbeat, and a key during an upgrade. A node that finds damage also reads all heartbeats.
+**Cost.** An optional field in each heartbeat, and a key during an upgrade. A node that finds the stamps so also reads all heartbeats.

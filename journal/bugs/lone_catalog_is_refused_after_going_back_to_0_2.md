@@ -10,8 +10,8 @@ change. This version then called the catalog damaged.
 proposal has all three stamps. Once version 0.2 had enacted one they were equal, whatever it changed afterwards.
 
 **Fix.** The state's stamp, as version 0.2 leaves it, counts its revision on top (`catalog/embedded.rs`). So it is ahead of the
-others, and by more each time.
+others, and by more each time. At first `whatif cluster recover` read it without that, and still refused.
 
-**Test.** `changes_by_version_0_2_are_no_damage_after_it_has_enacted_a_later_versions_proposal`, there.
+**Test.** `changes_by_version_0_2_are_no_damage_after_it_has_enacted_a_later_versions_proposal` and `nor_are_they_to_a_recovery`, there.
 
 **Cost.** None.

@@ -131,19 +131,13 @@ impl Keys for Table<'_, &str, &[u8]> {
             if !key.value().starts_with(prefix) {
                 break;
             }
-            found.push((key.value().to_owned(), decode(stored.value())?));
+            found.push((key.value().to_owned(), read(key.value(), stored.value())?));
         }
         Ok(found)
     }
 
     fn get(&self, key: &str) -> Result<Option<Stored>> {
-        let stored = ReadableTable::get(self, key).map_err(failed)?;
-        let mut stored: Option<Stored> = stored.map(|stored| decode(stored.value())).transpose()?;
-        // Version 0.2 leaves every key that it writes at one count. The ledger must see this one pass the other stamps'.
-        if let Some(stored) = stored.as_mut().filter(|it| key == record::STATE_STAMP && it.version == uncounted()) {
-            stored.version += stored.stamp;
-        }
-        Ok(stored)
+        ReadableTable::get(self, key).map_err(failed)?.map(|stored| read(key, stored.value())).transpose()
     }
 
     fn set(&mut self, key: &str, stored: Option<Stored>) -> Result<()> {
@@ -152,6 +146,15 @@ impl Keys for Table<'_, &str, &[u8]> {
             None => self.remove(key).map(drop).map_err(failed),
         }
     }
+}
+
+fn read(key: &str, bytes: &[u8]) -> Result<Stored> {
+    let mut stored: Stored = decode(bytes)?;
+    // Version 0.2 leaves every key that it writes at one count. The ledger must see this one pass the other stamps'.
+    if key == record::STATE_STAMP && stored.version == uncounted() {
+        stored.version += stored.stamp;
+    }
+    Ok(stored)
 }
 
 fn failed(error: impl Into<redb::Error>) -> Error {
@@ -193,5 +196,16 @@ mod tests {
             assert!(audit.is_whole(), "after the {value} time");
             catalog.run(&audit.tidying().unwrap()).unwrap();
         }
+    }
+
+    #[tokio::test]
+    async fn nor_are_they_to_a_recovery() {
+        let folder = tempfile::tempdir().unwrap();
+        let catalog = Embedded::open(folder.path()).unwrap();
+        catalog.run(&Transaction::default().mixed_if(true)).unwrap();
+        change_uncounted(&catalog, &[record::COUNTERSIGN, record::STATE_STAMP, record::LEDGER_STAMP], "proposed");
+        change_uncounted(&catalog, &[record::STATE_STAMP], "changed");
+        catalog.close();
+        assert_eq!(crate::etcd::acceptance::recover_lone_node(folder.path()).await, Ok(()));
     }
 }

@@ -128,7 +128,7 @@ impl Audit {
     }
 
     /// Whether the stamps are as a change by version 0.2 leaves them, and not as damage does.
-    fn is_changed_by_version_0_2(&self) -> bool {
+    pub(super) fn is_changed_by_version_0_2(&self) -> bool {
         // A lone node of version 0.2 starts the count of each key that it writes again.
         let unsigned = self.ledger.unsigned.filter(|_| self.signed_writes < uncounted());
         let recorded_min = self.signed_writes + unsigned.unwrap_or(0);

@@ -9,6 +9,8 @@
 //! removed   by the controller, when no such heartbeat or proposal is left, and the ledger has every change
 //! ```
 //!
+//! The controller also removes such a heartbeat if it is no member's and has long been silent.
+//!
 //! Version 0.2.1 keeps the ledger. Its heartbeat counts all the same, since it may have replaced one of version 0.2.
 
 use bytes::Bytes;

@@ -42,7 +42,18 @@ pub(crate) enum Refusal {
     Foreign,
     OtherCredentials,
     Damaged(String),
-    Behind { has: Progress, seen: Progress },
+    /// Its names are as version 0.2 may have left them, but the answer has no sign of that version (`mixed`).
+    Unexcused,
+    Behind {
+        has: Progress,
+        seen: Progress,
+    },
+}
+
+impl Refusal {
+    fn unmatched() -> Refusal {
+        Refusal::Damaged("its names do not match their digest".into())
+    }
 }
 
 impl fmt::Display for Refusal {
@@ -58,6 +69,7 @@ impl fmt::Display for Refusal {
                  or an etcd of its own"
             ),
             Refusal::Damaged(how) => write!(f, "the catalog is damaged: {how}; restore it from a backup"),
+            Refusal::Unexcused => Refusal::unmatched().fmt(f),
             Refusal::Behind { has, seen } if (has.epoch, has.changes) >= (seen.epoch, seen.changes) => write!(
                 f,
                 "the catalog has gone back in time and been built on: it lacks a change that was seen; bring the one \
@@ -193,24 +205,23 @@ impl CatalogClient {
 
     /// Refuses the catalog, unless what looks like damage may be the work of version 0.2.
     async fn doubt(&self, refusal: Refusal) -> Result<()> {
-        if matches!(refusal, Refusal::Damaged(_)) && self.mark_as_mixed().await? {
-            *self.trust.verdict.lock() = Verdict::Unexamined;
-        } else {
-            self.refuse(refusal);
+        match refusal {
+            Refusal::Unexcused if self.mark_as_mixed().await? => *self.trust.verdict.lock() = Verdict::Unexamined,
+            Refusal::Unexcused => self.refuse(Refusal::unmatched()),
+            refusal => self.refuse(refusal),
         }
         Ok(())
     }
 
-    /// Tells whether that was due, and is done.
+    /// Does that if it is due, and tells whether the catalog is now marked, as it may just have been by another node.
     async fn mark_as_mixed(&self) -> Result<bool> {
         let Some(cluster_key) = self.context.cluster().map(record::cluster_key) else { return Ok(false) };
         let look = Transaction::default().read(Read::Stamp, record::MIXED);
-        let found = self.send(look.clone().read(Read::Prefix, record::HEARTBEATS)).await?;
-        if !found.is_ok_and(|found| found.stamp(record::MIXED) == 0 && has_earlier_heartbeat(&found)) {
-            return Ok(false);
+        let mut found = self.send(look.clone().read(Read::Prefix, record::HEARTBEATS)).await?;
+        if found.as_ref().is_ok_and(|found| found.stamp(record::MIXED) == 0 && has_earlier_heartbeat(found)) {
+            found = self.send(look.require(&cluster_key).mixed_if(true)).await?;
         }
-        let marked = self.send(look.require(&cluster_key).mixed_if(true)).await?;
-        Ok(marked.is_ok_and(|marked| marked.stamp(record::MIXED) > 0))
+        Ok(found.is_ok_and(|found| found.stamp(record::MIXED) > 0))
     }
 
     fn refuse(&self, refusal: Refusal) {
@@ -309,7 +320,7 @@ fn check_state(outcome: &Outcome, mut seen: Progress) -> Result<Audit, Refusal> 
     let unreadable = |error: Error| Refusal::Damaged(error.to_string());
     let audit = Audit::of(outcome).map_err(unreadable)?;
     if !audit.is_whole() {
-        return Err(Refusal::Damaged("its names do not match their digest".into()));
+        return Err(if audit.is_changed_by_version_0_2() { Refusal::Unexcused } else { Refusal::unmatched() });
     }
     seen.merge(&outcome.get(record::SEEN).map_err(unreadable)?.unwrap_or_default());
     let proposals = outcome.found.keys().filter(|key| key.starts_with(record::PROPOSALS)).count() as u64;

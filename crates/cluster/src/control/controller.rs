@@ -175,12 +175,25 @@ impl Controller<'_> {
         let seen_by_all = if are_all_up { self.seen_by_all(view) } else { 0 };
         let is_mixed = self.heartbeats.values().any(|heard| heard.heartbeat.is_of_earlier_version());
         let unmixing = view.state.unmixing().filter(|_| !is_mixed);
-        for tidying in [unmixing, audit.tidying(), audit.lineage.tidying(seen_by_all)].into_iter().flatten() {
+        let tidyings = [unmixing, audit.tidying(), audit.lineage.tidying(seen_by_all), self.stray_removal(view)];
+        for tidying in tidyings.into_iter().flatten() {
             timeout_at(remembered_until, self.catalog.transact(&tidying))
                 .await
                 .map_err(|_| catalog_is_unreachable())??;
         }
         Ok(())
+    }
+
+    /// Removes a heartbeat that an earlier version has left without being a member, which would keep the catalog mixed for good.
+    fn stray_removal(&self, view: &View) -> Option<Transaction> {
+        let (address, heard) = self.heartbeats.iter().find(|(address, heard)| {
+            heard.heartbeat.is_of_earlier_version()
+                && heard.since.elapsed() > LOST_IN_OUTAGE_AFTER
+                && view.map.find(address).is_none()
+        })?;
+        let key = record::heartbeat_key(address);
+        let unchanged = Transaction::default().expect(&key, heard.stamp).expect(record::MAP, view.map_stamp);
+        Some(unchanged.set(&key, None).mixed_if(true))
     }
 
     async fn redraw_map(&mut self, view: &View) -> Result<()> {

@@ -14,12 +14,13 @@ use super::{HEALS_WITHIN, await_tidy, healthy, paused_runtime};
 use crate::catalog::notice::Notice;
 use crate::catalog::record::{self, Heartbeat, Proposal, WriteRecord, WriteState};
 use crate::catalog::{FORGETS_AFTER, Keys, Stored, Transaction};
+use crate::control::retirement::retire;
 use crate::encoding::{decode, encode};
 use crate::transport::message::{Addressee, Request, Responder};
 use crate::{Error, Segment};
 
 const TABLE: &str = NAMES[0];
-/// No machine has this address, so nothing replaces its heartbeat.
+/// No machine has this address, so its heartbeat stays for ten minutes.
 const OTHER_NODE: &str = "99";
 
 pub type Contents = BTreeMap<String, Stored>;
@@ -301,6 +302,45 @@ async fn a_change_by_version_0_2_is_no_damage_though_its_heartbeat_is_replaced_b
     change_with_stamps(&world, &key, &[record::STATE_STAMP]);
     sleep(Duration::from_secs(30)).await;
     assert!(node.catalog.fresh_binding(&key).await.unwrap().is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn nodes_that_are_upgraded_together_raise_no_alarm() {
+    let world = five_nodes(0).await;
+    world.nodes().into_iter().for_each(|node| world.kill(node));
+    sleep(Duration::from_secs(1)).await;
+    world.nodes().into_iter().for_each(|node| beat_as_version_0_2(&world, &address(node)));
+    change_with_stamps(&world, &format!("{}other", record::VALUES), &[record::STATE_STAMP]);
+    world.mend();
+    for _ in 0..500 {
+        sleep(Duration::from_millis(10)).await;
+        for node in world.machines.lock().iter().filter_map(|machine| machine.node.as_ref()) {
+            assert_eq!(node.catalog.refusal(), None);
+        }
+    }
+    assert!(timeout(HEALS_WITHIN, healthy(&world)).await.is_ok(), "the cluster did not start");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_heartbeat_of_a_node_of_version_0_2_that_has_left_gives_way_to_the_sign_and_that_goes_too() {
+    for left in [&address(4), OTHER_NODE] {
+        let world = five_nodes(0).await;
+        world.kill(4);
+        sleep(Duration::from_secs(1)).await;
+        beat_as_version_0_2(&world, left);
+        retire(&world.serving(0).unwrap().catalog, &address(4)).await.unwrap();
+        let has = |key: &str| world.catalog.lock().contains_key(key);
+        let removed = async {
+            while has(&record::heartbeat_key(left)) {
+                assert!(!has(record::MIXED));
+                sleep(Duration::from_millis(100)).await;
+            }
+        };
+        timeout(Duration::from_secs(700), removed).await.expect("the heartbeat stays");
+        assert!(has(record::MIXED), "nothing is left of {left}");
+        sleep(Duration::from_secs(10)).await;
+        assert!(!has(record::MIXED));
+    }
 }
 
 #[tokio::test(start_paused = true)]
