@@ -7,8 +7,9 @@ Class: wrong
 
 **Cause.** Such a cast computes nothing here, so the two were the same expression.
 
-**Fix.** A `GROUP BY` with grouping sets that has one key both with and without a cast gets `0A000`. By positions, the two are told apart.
+**Fix.** A `GROUP BY` with grouping sets that has one key both with and without a cast gets `0A000`. By positions, the two are told apart, and an output column is the key that has the same casts.
+A cast that does nothing in PostgreSQL either, as `k::integer` of an integer, does not count.
 
-**Test.** `golden/texts_that_are_easily_misread.slt`.
+**Test.** `golden/texts_that_are_easily_misread.slt` and `dialect/groupings.sql`.
 
-**Cost.** It is also refused where the cast does nothing in PostgreSQL either.
+**Cost.** `s::text` beside `s` is also refused where `s` is not known to be a `text`, as in an older table or a capture.

@@ -8,7 +8,7 @@ Class: wrong
 **Cause.** There is no type `character`, so both were read as text, and a table did not record whether a column without a length is a `varchar`.
 
 **Fix.** A column now records that, and the binder follows it through subqueries (`bind/character.rs`). A `varchar` or a quoted literal that is compared with a `character` is trimmed.
-Where the type is not known (an older table, one made by `CREATE TABLE AS`, a capture), a row on which the spaces would matter gets `0A000`. So does a value with trailing spaces that meets a `character`
+Where the type is not known (an older table, a capture, or a table made of one), a row on which the spaces would matter gets `0A000`. So does a value with trailing spaces that meets a `character`
 which a choice, a list, a set operator or a subquery has handed on. A `character` that is stored in a new table or a capture is a `text` there.
 
 **Test.** `golden/trailing_spaces_beside_a_character.slt`, `dialect/characters.sql`, and `an_array_keeps_the_type_of_its_members` in `whatif/tests/it/protocol.rs`.

@@ -1,16 +1,16 @@
-# Under grouping sets, a key in another spelling is taken for the key
+# Under grouping sets, a key in another spelling is not found where PostgreSQL finds it
 
 State: open
 Class: wrong
 
-**How it showed.** Under `GROUP BY ROLLUP (k, k % 2)`, `mod(k, 2)` is NULL in the subtotals. To PostgreSQL it is another expression, which it computes from `k`.
-So it is with `substr` and `substring`, `now()` and `current_timestamp`, and `CASE k WHEN 1` beside the key `k = 1`. With a cast that PostgreSQL adds and we do not need, as in `k + 0.5` beside the key `k::numeric`, it is the reverse.
-It takes a key whose columns are all keys too, and a second spelling of it.
+**How it showed.** Under `GROUP BY ROLLUP (k, k + 2)`, we compute `k + (1 + 1)` from `k` in the subtotals. PostgreSQL has by then rewritten it to the key, and gives NULL. So it is with `k <> 1` beside the key `NOT k = 1`.
+With `AT TIME ZONE 'UTC'` beside a cast it is the reverse. It takes a key whose columns are all keys too, and a second spelling of it.
 
-**Cause.** Keys are found among bound expressions, in which spellings that compute the same are one.
+**Cause.** PostgreSQL 15 looks for the keys after its planner has rewritten both sides, and we look for them among bound expressions.
 
-**Fix.** None yet, and none was built. To compare the written forms would not do, since PostgreSQL does take `BETWEEN` and `IN` for the comparisons that they stand for.
-To refuse every such key would stop `ROLLUP (date_trunc('month', day), day)`, which is common and right. Bound calls would have to carry their spelling.
+**Fix.** None for these. Functions that have namesakes now carry their spelling, and nested `AND`s are read as PostgreSQL reads them (`function_is_taken_for_its_namesake_among_keys`).
+Of 2,500 random queries that were aimed at this, that took the wrong ones from 30 to 3. The rest need the planner's rewrites copied exactly: our own folding of constants neither moves a `NOT` inwards nor
+keeps a stable call apart from a constant. To refuse every key whose columns are keys too would stop `ROLLUP (date_trunc('month', day), day)`, which is common and right.
 
 **Test.** `bugs/open/wrong/key_in_another_spelling.py`.
 

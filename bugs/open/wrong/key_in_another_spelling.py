@@ -1,17 +1,16 @@
-"""Under grouping sets, a key in another spelling is taken for the key.
+"""Under grouping sets, a key in another spelling is not found where PostgreSQL finds it.
 
 Promise: "PostgreSQL defines every answer" (docs/sql.md).
 
-Cause: crates/language/src/bind/group.rs compares bound expressions, which have lost their spelling.
+Cause: crates/language/src/bind/group.rs compares bound expressions, and PostgreSQL those that its planner has rewritten.
 """
 from lab import Cluster, must, postgres, run, same, verdict
 
-TABLES = "CREATE TABLE t (k int); INSERT INTO t VALUES (1)"
+TABLES = "CREATE TABLE t (k int, d timestamp); INSERT INTO t VALUES (1, '2026-01-01')"
 STATEMENTS = [
-    "SELECT mod(k, 2) FROM t GROUP BY ROLLUP (k, k % 2)",
-    "SELECT CASE k WHEN 1 THEN 'one' END FROM t GROUP BY ROLLUP (k, k = 1)",
-    "SELECT k + 0.5 FROM t GROUP BY ROLLUP (k, k::numeric)",
-    "SELECT current_timestamp IS NULL FROM t GROUP BY ROLLUP (now())",
+    "SELECT k + (1 + 1) FROM t GROUP BY ROLLUP (k, k + 2)",
+    "SELECT k <> 1 FROM t GROUP BY ROLLUP (k, NOT k = 1)",
+    "SELECT d AT TIME ZONE 'UTC' FROM t GROUP BY ROLLUP (d, d::timestamptz)",
 ]
 
 with postgres() as oracle, Cluster() as cluster:

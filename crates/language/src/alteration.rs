@@ -143,6 +143,7 @@ impl CreateTableAs {
         let query = binder.query(&self.select)?;
         let mut table = Table::of_renamed_fields(&self.name.text, &query.fields, &self.columns)?;
         for (column, output) in table.columns.iter_mut().zip(query.plan.columns()) {
+            column.is_varchar = binder.is_varchar(output);
             (column.ty, column.max_chars) = match (binder.declared(output), column.ty) {
                 (Some(Declared { ty, max_chars }), _) => (ty, max_chars),
                 // That all its values have one scale is true of this query, and need not be of rows that come later.

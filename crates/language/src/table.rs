@@ -18,7 +18,7 @@ pub struct TableColumn {
     pub ty: Type,
     /// The `n` of `varchar(n)`.
     pub max_chars: Option<u32>,
-    /// Whether it is a `varchar` or a `text`, if that is known. It is not of a query's result, nor of an old table.
+    /// Whether it is a `varchar` or a `text`, if that is known. It is not of a capture, nor of an old table.
     pub is_varchar: Option<bool>,
     pub not_null: bool,
     pub default: Value,

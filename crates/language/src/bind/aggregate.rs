@@ -8,7 +8,7 @@ use sqlparser::ast::{
 
 use super::Binder;
 use super::call::{argument_list, arguments, plain_arguments};
-use super::scope::Clause;
+use super::scope::{Clause, GROUPING_ARGUMENT};
 use crate::build::aggregate::AggregateFunction;
 use crate::build::window::OrderItem;
 
@@ -80,7 +80,9 @@ impl Binder<'_> {
             if !(1..=MAX_GROUPING_ARGUMENTS).contains(&keys.len()) {
                 return Err(Error::new(Code::new(b"54023"), "GROUPING must have from 1 to 31 arguments"));
             }
-            let keys = self.inside_aggregate(|binder| keys.into_iter().map(|key| binder.expr(key)).collect())?;
+            // They are bound just as the keys that they have to equal.
+            let bind = |binder: &mut Self| keys.into_iter().map(|key| binder.expr(key)).collect();
+            let keys = self.inside_aggregate(|binder| binder.in_clause(GROUPING_ARGUMENT, bind))?;
             Ok(Some(self.scopes.current().aggregates.grouping(&mut self.builder, keys).into()))
         } else if OTHERS.split(' ').any(|other| other == name) {
             Err(Error::unsupported(format_args!("aggregate {name}")).with_hint(

@@ -12,7 +12,7 @@
 //! A `character` that a choice or a subquery hands on is not followed exactly, so trailing spaces that meet
 //! it are refused too. A statement that has no `character` is bound as if this module were not there.
 
-use exact::{Expr, Function, Result, Type};
+use exact::{Column, Expr, Function, Result, Type};
 use sqlparser::ast;
 
 use super::call::argument_list;
@@ -64,6 +64,15 @@ const CHOICES: &str =
     "coalesce greatest least nullif min max mode percentile_disc lag lead first_value last_value nth_value";
 
 impl Binder<'_> {
+    /// Whether a column of a query that has been bound is a `varchar` or a `text`, if that is known.
+    pub(crate) fn is_varchar(&self, column: Column) -> Option<bool> {
+        match self.declarations.text_type(&column.into()) {
+            TextType::Varchar => Some(true),
+            TextType::Text => Some(false),
+            _ => None,
+        }
+    }
+
     /// That of a side of a comparison, once both are bound. It is not worked out unless there is a `character`.
     pub(super) fn text_type(&self, expr: &ast::Expr) -> TextType {
         if self.typing.has_characters { self.text_type_as_written(expr) } else { TextType::TextOrVarchar }

@@ -67,9 +67,10 @@ impl Binder<'_> {
                     Err(Error::unsupported(format_args!("collation \"{other}\"")).with_hint("Text sorts as in C."))
                 }
             },
-            other => {
-                self.compound(other).and_then(|value| self.unpadded_if_character(other, value)).map(Operand::Typed)
-            }
+            other => self
+                .compound(other)
+                .and_then(|value| self.unpadded_if_character(other, self.with_spelling(other, value)))
+                .map(Operand::Typed),
         };
         self.complexity.expression_depth -= 1;
         if let Ok(Operand::Typed(condition)) = &operand
@@ -317,8 +318,8 @@ impl Binder<'_> {
         for branch in branches {
             conditions.push(match &subject {
                 Some((subject, written)) => {
-                    let copy = self.builder.copy_expr(subject)?.into();
-                    let operands = self.compared_with((copy, written), &branch.condition)?;
+                    let copy = self.builder.copy_expr(subject)?;
+                    let operands = self.compared_with((self.as_subject(copy).into(), written), &branch.condition)?;
                     self.typing.apply(Function::Equal, operands)?
                 }
                 None => self.predicate(&branch.condition, "CASE/WHEN")?,

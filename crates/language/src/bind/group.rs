@@ -13,6 +13,7 @@ use super::expr::blame;
 use super::naming::unparenthesized;
 use super::scope::{GROUP_KEYS, Scope, find};
 use super::select::Target;
+use super::spelling::{may_imply_key, unmark};
 use super::stable::is_computed_when_planned;
 use crate::build::grouping::{Aggregates, GroupingSets};
 use crate::limits::{MAX_COLUMNS, MAX_GROUPING_SETS, too_complex};
@@ -30,8 +31,9 @@ struct GroupByBinder<'b, 'a> {
     keys: Vec<Expr>,
     /// For each key, the place of the output column that it is, if it is one.
     outputs: Vec<Option<usize>>,
-    /// For each key, the [casts around it](casts_around), unless it was given by an output column's name or number.
-    casts: Vec<Option<usize>>,
+    /// For each key, the [casts around it](Binder::casts_around), and whether it was given by an output column's name
+    /// or number.
+    casts: Vec<(usize, bool)>,
 }
 
 impl GroupByBinder<'_, '_> {
@@ -91,27 +93,37 @@ impl GroupByBinder<'_, '_> {
         if let Some(peers) = self.binder.switches.peers().filter(|_| named.is_none()) {
             peers.note(&key, item);
         }
-        // Two output columns are two keys even if they have one value, since a set may have one and lack the other.
-        let output = named.or_else(|| self.targets.iter().position(|target| target.value == key));
         let read = self.binder.subqueries.columns_read(&key);
-        let casts = named.is_none().then(|| casts_around(item));
+        let casts = match named {
+            Some(place) => self.targets[place].casts,
+            None if self.binder.may_be_key_of_sets() => self.binder.casts_around(item),
+            None => 0,
+        };
+        // Two output columns are two keys even if they have one value, since a set may have one and lack the other.
+        let alike = self.targets.iter().positions(|target| target.value == key);
+        let output = named.or_else(|| alike.min_by_key(|place| self.targets[*place].casts != casts));
+        // Some casts do nothing here, and yet make another key in PostgreSQL. Only output columns tell the two apart.
+        let is_shown = |output: Option<usize>, casts| output.is_some_and(|place| self.targets[place].casts == casts);
+        let is_cast_otherwise = |place: usize| {
+            let (its_casts, is_named) = self.casts[place];
+            let are_shown = is_shown(output, casts) && is_shown(self.outputs[place], its_casts);
+            its_casts != casts && !(are_shown && (is_named || named.is_some()))
+        };
         let level = self.binder.scopes.current();
         level.check_computed_before_windows(&read, "GROUP BY").map_err(blame(item))?;
         if level.aggregates.has_result_among(&read) {
             return Err(blame(item)(Error::new(Code::GROUPING, "aggregate functions are not allowed in GROUP BY")));
+        } else if self.keys.iter().positions(|known| *known == key).any(is_cast_otherwise) {
+            let error = Error::unsupported("one key of grouping sets both with and without a cast");
+            return Err(blame(item)(error.with_hint("Write it alike each time, or group by positions.")));
         } else if let Some(place) = self.keys.iter().zip(&self.outputs).position(|known| known == (&key, &output)) {
-            // Some casts do nothing here, and yet make another key in PostgreSQL.
-            if level.has_grouping_sets && casts.zip(self.casts[place]).is_some_and(|(own, known)| own != known) {
-                let error = Error::unsupported("one key of grouping sets both with and without a cast");
-                return Err(blame(item)(error.with_hint("Write it alike each time, or group by positions.")));
-            }
             return Ok(place);
         } else if self.keys.len() == MAX_COLUMNS {
             return Err(too_complex("group keys", MAX_COLUMNS));
         }
         self.keys.push(key);
         self.outputs.push(output);
-        self.casts.push(casts);
+        self.casts.push((casts, named.is_some()));
         Ok(self.keys.len() - 1)
     }
 }
@@ -126,6 +138,8 @@ struct OverGroups<'k> {
     has_several_sets: bool,
     /// The first column of the rows that was read outside any key.
     stray: Option<Column>,
+    /// Whether PostgreSQL [may find a key](may_imply_key) where we have found none.
+    may_have_missed_key: bool,
 }
 
 /// Where a part of an expression stands, as far as that decides whether PostgreSQL takes it for a key.
@@ -134,6 +148,8 @@ enum Place {
     Own,
     /// Just inside a `NOT`, which makes another operator of it.
     Denied,
+    /// An `AND` just inside an `AND`, or an `OR` just inside an `OR`, which takes over its operands.
+    Merged,
     /// Only columns are handed to a subquery.
     Subquery,
 }
@@ -141,7 +157,9 @@ enum Place {
 impl OverGroups<'_> {
     fn rewrite(&mut self, expr: &mut Expr, place: Place) {
         governor::checkpoint();
-        match (self.key_of(expr, place), expr) {
+        let key = self.key_of(expr, place);
+        self.may_have_missed_key |= self.has_several_sets && key.is_none() && may_imply_key(expr, self.keys);
+        match (key, expr) {
             // PostgreSQL has made a constant of it before it looks for the keys, so no set makes it NULL.
             (Some(_), expr) if self.has_several_sets && is_computed_when_planned(expr) => {
                 if let Some(constant) = expr.clone().simplify().ok().filter(|_| !expr.columns().is_empty()) {
@@ -151,12 +169,19 @@ impl OverGroups<'_> {
             (Some(key), expr) => *expr = self.representatives[key].into(),
             (None, Expr::Column(column)) if self.ungrouped.contains(column) => _ = self.stray.get_or_insert(*column),
             (None, Expr::Call { function, args, .. }) => {
-                let inner = match (place, function) {
+                if matches!(function, Function::And | Function::Or) && !self.has_several_sets {
+                    gather_keys(args, function, self.keys);
+                }
+                let inner = match (place, &*function) {
                     (Place::Subquery, _) => place,
                     (Place::Own, Function::Not) | (Place::Denied, Function::And | Function::Or) => Place::Denied,
                     _ => Place::Own,
                 };
-                args.iter_mut().for_each(|arg| self.rewrite(arg, inner));
+                let merges = inner == Place::Own && matches!(function, Function::And | Function::Or);
+                for arg in args {
+                    let is_merged = merges && matches!(arg, Expr::Call { function: own, .. } if own == function);
+                    self.rewrite(arg, if is_merged { Place::Merged } else { inner });
+                }
             }
             _ => {}
         }
@@ -164,14 +189,20 @@ impl OverGroups<'_> {
 
     fn key_of(&self, part: &Expr, place: Place) -> Option<usize> {
         use Function::*;
-        let key = self.keys.iter().positions(|key| key == part).min_by_key(|key| self.outputs[*key])?;
+        // PostgreSQL has made `key` of `key AND true`.
+        let may_shrink = matches!(part, Expr::Call { function: And | Or, args, .. }
+            if self.has_several_sets && args.iter().any(|arg| arg.literal().is_some()));
+        let shrunk = may_shrink.then(|| part.clone().simplify().ok()).flatten();
+        let is_it = |key: &Expr| key == part || shrunk.as_ref() == Some(key);
+        let key = self.keys.iter().positions(is_it).min_by_key(|key| self.outputs[*key])?;
         let is_computed_anew = match part {
             // A constant means the same with or without the group, and may have to stay one.
             Expr::Literal(..) | Expr::Parameter(..) => true,
             Expr::Call { function, .. } if self.has_several_sets => {
                 let has_opposite = function.is_comparison()
                     || matches!(function, IsNull | Same | Like | ILike | RegexLike | In(_) | And | Or | Not);
-                let is_overlooked = place == Place::Subquery || (place == Place::Denied && has_opposite);
+                let is_overlooked =
+                    matches!(place, Place::Subquery | Place::Merged) || (place == Place::Denied && has_opposite);
                 let reads_only_keys = part.columns().into_iter().all(|column| self.keys.contains(&column.into()));
                 reads_only_keys && is_overlooked
             }
@@ -224,6 +255,9 @@ impl Binder<'_> {
         }
         let bit_masks = aggregates.groupings.iter().map(|(column, keys)| Ok((*column, grouping.bit_masks(keys)?)));
         let bit_masks = bit_masks.collect::<Result<_>>()?;
+        if has_several_sets {
+            grouping.keys.iter_mut().for_each(unmark);
+        }
         plan = self.subqueries.attach(
             &mut self.builder,
             plan,
@@ -242,12 +276,20 @@ impl Binder<'_> {
             ungrouped: &ungrouped,
             has_several_sets,
             stray: None,
+            may_have_missed_key: false,
         };
         for expr in above.targets.iter_mut().chain(&mut above.others) {
             over_groups.rewrite(expr, Place::Own);
+            if has_several_sets {
+                unmark(expr);
+            }
             self.subqueries.visit_subqueries(expr, &mut |expr, is_inside| {
                 over_groups.rewrite(expr, if is_inside { Place::Subquery } else { Place::Own });
             });
+        }
+        if over_groups.may_have_missed_key {
+            let error = Error::unsupported("an integer beside a numeric, where its cast is a key of grouping sets");
+            return Err(error.with_hint("Write the cast there too."));
         }
         // The output column that is a key is NULL in just the sets that lack that key.
         for (output, representative) in outputs.iter().zip(&representatives).filter(|_| has_several_sets) {
@@ -261,9 +303,10 @@ impl Binder<'_> {
 
     fn not_grouped(&self, column: &str, position: Option<u32>, groups_by_subquery: bool) -> Error {
         if self.switches.is_relaxing() {
-            // The query has been bound once already, so only the switches can have set two subqueries apart.
+            // The query has been bound once already, so only the switches can have set the two apart.
             let hint = "Compute the key in a subquery in FROM, or pin the operators in it with WHY NOT EXCEPT (…).";
-            Error::unsupported("relaxing a group key's subquery that is written twice").with_hint(hint)
+            let part = if groups_by_subquery { "subquery" } else { "conjunct" };
+            Error::unsupported(format_args!("relaxing a group key's {part} that is written twice")).with_hint(hint)
         } else if groups_by_subquery {
             // PostgreSQL may recognise the key where we do not, since it compares meanings and not spellings.
             let hint = "Group by the output column's position, or compute the key in a subquery in FROM.";
@@ -281,12 +324,18 @@ pub(super) fn has_grouping_sets(items: &[ast::Expr]) -> bool {
     items.iter().any(|item| matches!(item, ast::Expr::GroupingSets(_) | ast::Expr::Rollup(_) | ast::Expr::Cube(_)))
 }
 
-/// How many casts and plus signs an expression stands in.
-fn casts_around(expr: &ast::Expr) -> usize {
-    match unparenthesized(expr) {
-        ast::Expr::Cast { expr, .. } | ast::Expr::UnaryOp { op: ast::UnaryOperator::Plus, expr } => {
-            1 + casts_around(expr)
+/// Puts together those operands of an `AND` or an `OR` that are a key, since the binder has dropped the parentheses of
+/// `x AND (key)`. PostgreSQL drops those of `(key) AND x` too, and then finds no key there.
+pub(super) fn gather_keys(operands: &mut Vec<Expr>, connective: &Function, keys: &[Expr]) {
+    for key in keys {
+        let Expr::Call { function, args, .. } = key else { continue };
+        let mut at = usize::from(operands.len() > args.len());
+        while function == connective && at + args.len() <= operands.len() {
+            governor::checkpoint();
+            if operands[at..].starts_with(args) && !args.iter().all(|arg| keys.contains(arg)) {
+                operands.splice(at..at + args.len(), [key.clone()]);
+            }
+            at += 1;
         }
-        _ => 0,
     }
 }

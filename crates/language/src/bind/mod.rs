@@ -41,6 +41,7 @@ mod relax;
 mod scope;
 mod select;
 mod series;
+mod spelling;
 mod stable;
 mod subquery;
 mod types;

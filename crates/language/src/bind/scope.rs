@@ -80,6 +80,7 @@ pub(super) enum Clause {
 }
 
 pub(super) const GROUP_KEYS: Clause = Clause::Row("GROUP BY");
+pub(super) const GROUPING_ARGUMENT: Clause = Clause::Row("the argument of grouping");
 pub(super) const JOIN_CONDITIONS: Clause = Clause::Row("JOIN conditions");
 
 impl Scope {
@@ -227,7 +228,10 @@ impl QueryLevel {
 
 /// The one column of this name, if there is any.
 pub(super) fn find<'c>(columns: &'c Columns, name: &str) -> Result<Option<&'c Expr>> {
-    let mut found = columns.iter().filter(|(known, _)| known == name).map(|(_, value)| value);
+    // `COMPARE` lengthens the names of its columns, and a statement that writes one out has had it truncated.
+    let is_whole = columns.iter().any(|(known, _)| known == name);
+    let is_meant = |known: &str| name == if is_whole { known } else { truncated(known) };
+    let mut found = columns.iter().filter(|(known, _)| is_meant(known)).map(|(_, value)| value);
     match (found.next(), found.next()) {
         (first, None) => Ok(first),
         _ => Err(Error::new(Code::AMBIGUOUS_COLUMN, format!("column reference \"{name}\" is ambiguous"))),

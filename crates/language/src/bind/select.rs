@@ -1,7 +1,7 @@
 //! One `SELECT`, clause by clause.
 
 use algebra::Plan;
-use exact::{Code, Column, Error, Expr, Result, Series, Type};
+use exact::{Code, Column, Error, Expr, Function, Result, Series, Type};
 use itertools::Itertools;
 use sqlparser::ast::{self, Distinct, GroupByExpr, SelectItem, SelectItemQualifiedWildcardKind};
 
@@ -9,7 +9,7 @@ use super::Binder;
 use super::character::TextType;
 use super::declared::{Declarations, Declared};
 use super::expr::{blame, negated_number};
-use super::group::{AboveGroups, has_grouping_sets};
+use super::group::{AboveGroups, gather_keys, has_grouping_sets};
 use super::naming::{cast_name, column_name, position, star_position, unparenthesized};
 use super::order::{Consumer, OrderAndLimit};
 use super::peers::BoundSelect;
@@ -30,11 +30,13 @@ pub(super) struct Target {
     untyped: Option<Untyped>,
     declared: Option<Declared>,
     text_type: TextType,
+    /// The [casts around it](Binder::casts_around), under grouping sets.
+    pub casts: usize,
 }
 
 impl Target {
     pub fn new(name: String, value: Expr) -> Target {
-        Target { name, value, untyped: None, declared: None, text_type: TextType::TextOrVarchar }
+        Target { name, value, untyped: None, declared: None, text_type: TextType::TextOrVarchar, casts: 0 }
     }
 
     /// The target that an item of `clause` names by its number or its name, if it does.
@@ -117,6 +119,9 @@ impl Binder<'_> {
         let is_grouped = !group_by.is_empty() || select.having.is_some() || !aggregates.is_empty();
         let is_plain = !is_grouped && windows.is_empty() && series.is_none();
         if is_grouped {
+            if grouping.sets.len() == 1 {
+                gather_keys(&mut having, &Function::And, &grouping.keys);
+            }
             let others = having.iter_mut().chain(windows.exprs_mut()).chain(series_exprs(&mut series)).collect();
             let above = AboveGroups { targets: values.iter_mut().collect(), others, first_mention };
             plan = self.group(plan, &scope, grouping, aggregates, above)?;
@@ -261,7 +266,8 @@ impl Binder<'_> {
         let value = self.typing.as_text_for_now(operand)?;
         let text_type =
             if value.ty() == Type::Text { self.text_type_as_written(expr) } else { TextType::TextOrVarchar };
-        Ok(Target { name: String::new(), value, untyped, declared: self.declared_type(expr), text_type })
+        let casts = if self.may_be_key_of_sets() { self.casts_around(expr) } else { 0 };
+        Ok(Target { name: String::new(), value, untyped, declared: self.declared_type(expr), text_type, casts })
     }
 
     fn expand(&mut self, star: &SelectItem) -> Result<Vec<Target>> {

@@ -7,17 +7,23 @@
 use exact::{Column, Expr, Function, Type};
 
 use super::Binder;
-use super::scope::{Clause, GROUP_KEYS};
+use super::scope::{Clause, GROUP_KEYS, GROUPING_ARGUMENT};
 
 impl Binder<'_> {
     /// A value that is stable in PostgreSQL, in a form that shows this where it matters.
     pub(super) fn held(&self, value: Expr) -> Expr {
-        match self.scopes.levels.last() {
-            Some(level) if level.has_grouping_sets && matches!(level.clause, Clause::Result | GROUP_KEYS) => {
-                Expr::Call { function: Function::Cast, ty: value.ty(), args: vec![value] }
-            }
-            _ => value,
+        match self.may_be_key_of_sets() {
+            true => Expr::Call { function: Function::Cast, ty: value.ty(), args: vec![value] },
+            false => value,
         }
+    }
+
+    /// Whether what is being bound is a key of grouping sets, or will be looked for among such keys.
+    pub(super) fn may_be_key_of_sets(&self) -> bool {
+        let level = self.scopes.levels.last();
+        level.is_some_and(|level| {
+            level.has_grouping_sets && matches!(level.clause, Clause::Result | GROUP_KEYS | GROUPING_ARGUMENT)
+        })
     }
 }
 

@@ -11,7 +11,7 @@ use super::aggregate::{AGGREGATE_ARGUMENT, is_distinct, no_such_function, ordere
 use super::call::{argument_list, arguments};
 use super::expr::blame;
 use super::peers::in_full;
-use super::scope::{Clause, Scope};
+use super::scope::{Clause, GROUPING_ARGUMENT, Scope};
 use super::typing::{Operand, common_type};
 use crate::build::aggregate::AggregateFunction;
 use crate::build::window::{OrderItem, WindowKeys};
@@ -70,7 +70,7 @@ impl Binder<'_> {
     pub(super) fn window_function(&mut self, name: &str, call: &ast::Function, over: &ast::WindowType) -> Result<Expr> {
         match self.scopes.current().clause {
             Clause::Result => {}
-            AGGREGATE_ARGUMENT => {
+            AGGREGATE_ARGUMENT | GROUPING_ARGUMENT => {
                 return Err(Error::new(
                     Code::GROUPING,
                     "aggregate function calls cannot contain window function calls",

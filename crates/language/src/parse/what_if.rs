@@ -106,6 +106,11 @@ impl Reader<'_> {
             || (super::is_word(second, "values") && *third == Token::LParen);
         let listed = *self.peek() == Token::LParen && !opens_query;
         let columns = if listed { self.enclosed(Self::name)? } else { Vec::new() };
+        for (word, clause) in [("as", "an alias in INSERT"), ("overriding", "OVERRIDING")] {
+            if self.at_word(word) {
+                return Err(Error::unsupported(clause).at(self.position()));
+            }
+        }
         let rows = if self.words(&["default", "values"]) {
             Inserted::Values(Arc::new(vec![Vec::new()]))
         } else if let Some(parentheses) = self.parentheses_around_rows() {
@@ -135,6 +140,7 @@ impl Reader<'_> {
 
     /// How many parentheses open before `VALUES`, unless what comes is to be read as a query. No query has `DEFAULT`.
     fn parentheses_around_rows(&self) -> Option<usize> {
+        const QUERY_CLAUSES: [&str; 7] = ["order", "limit", "offset", "fetch", "union", "intersect", "except"];
         let ahead = || (self.parser.index()..).map(|at| &self.parser.token_at(at).token);
         let parentheses = ahead().take_while(|token| **token == Token::LParen).count();
         let mut rest = ahead().skip(parentheses).take_while(|token| !matches!(token, Token::SemiColon | Token::EOF));
@@ -144,7 +150,17 @@ impl Reader<'_> {
             matches!(std::mem::replace(&mut before, token), Token::LParen | Token::Comma)
                 && super::is_word(token, "default")
         };
-        (parentheses == 0 || rest.any(&mut is_default)).then_some(parentheses)
+        let mut depth = 0;
+        let continues_query = |token: &Token| {
+            depth += i32::from(*token == Token::LParen) - i32::from(*token == Token::RParen);
+            let is_clause = || QUERY_CLAUSES.iter().any(|word| super::is_word(token, word));
+            match token {
+                Token::Word(_) if depth == 0 => Some(is_clause()),
+                _ => (depth < 0).then_some(false),
+            }
+        };
+        let is_query = parentheses > 0 || rest.clone().find_map(continues_query) == Some(true);
+        (!is_query || rest.any(&mut is_default)).then_some(parentheses)
     }
 
     /// An `UPDATE`, a `DELETE` or an `INSERT` that is meant to be stored.

@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use datafusion::common::{Result, plan_err};
 use datafusion_pg_catalog::sql::PostgresCompatibilityParser;
 use exact::Type;
-use language::Argument;
+use language::{Argument, truncated};
 use sqlparser::ast::{self, Expr, SelectItem, SetExpr, visit_expressions_mut};
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::parser::Parser;
@@ -36,7 +36,45 @@ pub fn rewrite(parser: &PostgresCompatibilityParser, query: &Query) -> Result<as
         }
         bounds::check_length(bytes).map_or_else(ControlFlow::Break, ControlFlow::Continue)
     });
-    filled.break_value().map_or_else(|| Ok(statements.swap_remove(0)), Err)
+    filled.break_value().map_or(Ok(()), Err)?;
+    _ = visit_expressions_mut(&mut statements, |expr| {
+        look_for_truncated_names(expr);
+        ControlFlow::<()>::Continue(())
+    });
+    Ok(statements.swap_remove(0))
+}
+
+/// PostgreSQL truncates a quoted literal that is compared with a name. An earlier version may have stored it whole.
+fn look_for_truncated_names(expr: &mut Expr) {
+    let is_name = |column: &Expr| {
+        let path = match column {
+            Expr::Identifier(name) => std::slice::from_ref(name),
+            Expr::CompoundIdentifier(path) => path,
+            _ => &[],
+        };
+        let name = path.last().map(|name| name.value.to_ascii_lowercase());
+        name.is_some_and(|name| name.ends_with("name") || name.ends_with("_schema"))
+    };
+    let shortened = |literal: &Expr| match literal {
+        Expr::Value(ast::ValueWithSpan { value: ast::Value::SingleQuotedString(text), .. })
+            if truncated(text) != text =>
+        {
+            Some(Expr::value(ast::Value::SingleQuotedString(truncated(text).to_owned())))
+        }
+        _ => None,
+    };
+    match expr {
+        Expr::BinaryOp { left, op: ast::BinaryOperator::Eq, right } if is_name(left) => {
+            if let Some(short) = shortened(right) {
+                *expr = Expr::InList { expr: left.clone(), list: vec![(**right).clone(), short], negated: false };
+            }
+        }
+        Expr::InList { expr, list, .. } if is_name(expr) => {
+            let short: Vec<_> = list.iter().filter_map(shortened).collect();
+            list.extend(short);
+        }
+        _ => {}
+    }
 }
 
 /// DataFusion names a column by its expression, so without this its name would change with the parameters' values.

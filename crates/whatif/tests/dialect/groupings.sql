@@ -71,3 +71,23 @@ SELECT k, var_samp(DISTINCT id - 2), var_pop(DISTINCT id * 0) FROM b GROUP BY RO
 -- A subquery, and the opposite of a test, read a key's columns and not the key.
 SELECT id, (SELECT a.k + 1 FROM c LIMIT 1) AS next, k + 1 IN (SELECT 2) AS is_two FROM a GROUP BY id, ROLLUP (k + 1, k)
 SELECT k IS NOT NULL AS p, s NOT LIKE 'o%' AS q, NOT k = 1 AS r FROM a GROUP BY ROLLUP ((k, s), (k IS NULL, s LIKE 'o%', k = 1))
+-- The arguments of grouping are keys, whatever they read.
+SELECT grouping(d < current_date), grouping(mod(k, 2)), count(*) FROM a GROUP BY ROLLUP (d < current_date, mod(k, 2))
+-- Another spelling is another expression.
+SELECT mod(k, 2) AS m, k % 2 + 1 AS n, abs(k) AS p, @ k AS q FROM a GROUP BY ROLLUP (k, k % 2, abs(k))
+SELECT substr(s, 2) AS p, char_length(s) AS q, strpos(s, 'o') AS r FROM a GROUP BY ROLLUP (s, (substring(s FROM 2), length(s), position('o' IN s)))
+SELECT CASE k WHEN 1 THEN 'one' END AS p, CASE k + 1 WHEN 2 THEN 'two' END AS q FROM a GROUP BY ROLLUP (k, k = 1, k + 1)
+SELECT current_timestamp IS NULL AS p, transaction_timestamp() IS NULL AS q, now() IS NULL AS r FROM a GROUP BY ROLLUP (now(), current_timestamp)
+SELECT abs(x), ceiling(abs(x)), sum(abs(x)), rank() OVER (ORDER BY abs(x)) FROM a GROUP BY ROLLUP (abs(x)) HAVING abs(x) > 0
+-- A cast to the type that a value has makes no other key.
+SELECT k, s, d, count(*) FROM a GROUP BY GROUPING SETS ((k::integer, s::text), (k, d), (s, d::date))
+-- A key may be an AND or an OR.
+SELECT count(*) > 1 OR (k > 1 OR id > 3) AS any_holds FROM a GROUP BY k > 1 OR id > 3
+-- An AND takes over the operands of an AND inside it, which is then no key.
+SELECT id > 0 AND k BETWEEN 1 AND 2 AS p, k BETWEEN 1 AND 2 AND true AS q FROM a GROUP BY ROLLUP (id, k, k BETWEEN 1 AND 2)
+SELECT (k > 1 AND id > 2) AND true AS p FROM a GROUP BY ROLLUP (id, k, k > 1 AND id > 2)
+-- An output column is the key that has the same casts.
+SELECT t::text AS p, t, count(*) FROM b GROUP BY GROUPING SETS (t, 1)
+SELECT t::text AS p, t, count(*) FROM b GROUP BY GROUPING SETS (t, (2, k))
+SELECT t::text AS p, t, count(*) FROM b GROUP BY GROUPING SETS (t::text, (2, k))
+SELECT grouping(rank() OVER ()) FROM a GROUP BY ROLLUP (k)

@@ -1,0 +1,118 @@
+//! What PostgreSQL tells apart among the keys of grouping sets, though it is bound to one expression here.
+//!
+//! A set that lacks the key `k % 2` makes that NULL wherever it is written, but still computes `mod(k, 2)` from `k`. So
+//! among grouping sets, each spelling but the first is *marked*: an argument stands in one or more casts to its own type.
+//! That argument can still be found among the keys. The marks are taken off once the keys have been found.
+
+use exact::{Expr, Function, Type};
+use sqlparser::ast;
+
+use super::Binder;
+use super::character::TextType;
+use super::naming::unparenthesized;
+use super::types::declared;
+use crate::Name;
+
+/// The functions that have a namesake or an operator, each with its number of marks.
+const SECOND_NAMES: [(&str, usize); 14] = [
+    ("abs", 1),
+    ("ceiling", 1),
+    ("char_length", 1),
+    ("character_length", 2),
+    ("current_timestamp", 1),
+    ("log10", 1),
+    ("mod", 1),
+    ("pow", 2),
+    ("power", 1),
+    ("regexp_like", 1),
+    ("starts_with", 1),
+    ("strpos", 1),
+    ("substr", 1),
+    ("transaction_timestamp", 2),
+];
+
+impl Binder<'_> {
+    /// The value of an expression, with the marks of its spelling where those matter.
+    pub(super) fn with_spelling(&self, written: &ast::Expr, mut value: Expr) -> Expr {
+        let marks = if self.may_be_key_of_sets() { marks_of(written) } else { 0 };
+        if let (Expr::Call { function, args, .. }, 1..) = (&mut value, marks) {
+            if let (Function::Cast, [now @ Expr::Literal(..)]) = (function, &mut args[..]) {
+                // In further casts, the key `now()` would be found inside it.
+                *now = Expr::Call { function: Function::Coalesce, args: vec![now.clone(); marks], ty: now.ty() };
+            } else if let Some(arg) = args.iter_mut().find(|arg| !arg.columns().is_empty()) {
+                (0..marks).for_each(|_| mark(arg));
+            }
+        }
+        value
+    }
+
+    /// The subject of a simple `CASE`, whose comparisons PostgreSQL never takes for keys.
+    pub(super) fn as_subject(&self, mut value: Expr) -> Expr {
+        if self.may_be_key_of_sets() && !value.columns().is_empty() {
+            mark(&mut value);
+        }
+        value
+    }
+
+    /// How many plus signs and casts stand around an expression that has just been bound, of those that may do nothing
+    /// here and yet make another expression in PostgreSQL.
+    pub(super) fn casts_around(&self, expr: &ast::Expr) -> usize {
+        match unparenthesized(expr) {
+            ast::Expr::UnaryOp { op: ast::UnaryOperator::Plus, expr: inner } => 1 + self.casts_around(inner),
+            ast::Expr::Cast { expr: inner, data_type, .. } => {
+                let changes_limit = || self.declared_type(expr) != self.declared_type(inner);
+                let counts = match declared(data_type) {
+                    Ok((Type::Text, _)) => {
+                        let from = self.text_type_as_written(inner);
+                        changes_limit() || from == TextType::TextOrVarchar || from != self.text_type_as_written(expr)
+                    }
+                    Ok((ty, _)) => ty.is_numeric() && changes_limit(),
+                    Err(_) => false,
+                };
+                usize::from(counts) + self.casts_around(inner)
+            }
+            _ => 0,
+        }
+    }
+}
+
+fn marks_of(written: &ast::Expr) -> usize {
+    match written {
+        ast::Expr::Function(call) => {
+            let name = Name::of_relation(&call.name).text;
+            let name = name.trim_start_matches("pg_catalog.");
+            SECOND_NAMES.iter().find(|(known, _)| *known == name).map_or(0, |(_, marks)| *marks)
+        }
+        ast::Expr::Substring { shorthand: true, .. }
+        | ast::Expr::IsTrue(_)
+        | ast::Expr::IsFalse(_)
+        | ast::Expr::IsUnknown(_) => 1,
+        _ => 0,
+    }
+}
+
+fn mark(value: &mut Expr) {
+    let inner = std::mem::replace(value, false.into());
+    *value = Expr::Call { function: Function::Cast, ty: inner.ty(), args: vec![inner] };
+}
+
+/// Takes off the marks.
+pub(super) fn unmark(expr: &mut Expr) {
+    governor::checkpoint();
+    let Expr::Call { function, args, ty } = expr else { return };
+    args.iter_mut().for_each(unmark);
+    if *function == Function::Cast && args[0].ty() == *ty && !args[0].columns().is_empty() {
+        *expr = args.remove(0);
+    }
+}
+
+/// Whether PostgreSQL may cast an argument of the call just as one of the keys does: in `k + 0.5` it finds the key
+/// `k::numeric`. We need no cast there.
+pub(super) fn may_imply_key(call: &Expr, keys: &[Expr]) -> bool {
+    let is_cast_by_key = |arg: &Expr| {
+        let casts_it = |key: &Expr| matches!(key, Expr::Call { function: Function::Cast, args, .. } if args[0] == *arg);
+        arg.ty().is_integer() && keys.iter().any(|key| key.ty().is_numeric() && casts_it(key))
+    };
+    let has_numeric = call.ty().is_numeric() || call.args().iter().any(|arg| arg.ty().is_numeric());
+    has_numeric && call.args().iter().any(is_cast_by_key)
+}
