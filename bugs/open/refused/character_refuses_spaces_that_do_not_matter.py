@@ -1,0 +1,23 @@
+"""Trailing spaces that meet a `character` in a choice, a union or a subquery are refused, even where they change nothing.
+
+Promise: "PostgreSQL defines every answer" (docs/sql.md). Version 0.2 answered these rightly.
+
+Cause: crates/language/src/bind/character.rs holds that no `character` ends in a space.
+"""
+from lab import Cluster, must, postgres, run, same, verdict
+
+TABLES = "CREATE TABLE t (v varchar); INSERT INTO t VALUES ('ab ')"
+STATEMENTS = [
+    "SELECT CASE WHEN v > '' THEN v ELSE N'x' END FROM t",
+    "SELECT N'all' UNION ALL SELECT v FROM t",
+    "SELECT v FROM t WHERE v IN (SELECT N'zz')",
+]
+
+with postgres() as oracle, Cluster() as cluster:
+    ours, bad = cluster.connect(), 0
+    must(ours, TABLES), must(oracle, TABLES)
+    for statement in STATEMENTS:
+        got, right = run(ours, statement), must(oracle, statement)
+        print(f"{statement}\n  we give {got}\n  right   {right}")
+        bad += not same(got, right)
+verdict(bad, f"{bad} of {len(STATEMENTS)} are wrongly refused")
