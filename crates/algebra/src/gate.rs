@@ -21,6 +21,9 @@ use crate::{Fresh, JoinKind, Plan, prune};
 
 /// A gate is a copy of the outer rows, with the gates of earlier subqueries, so their size can double with each.
 const GATE_OPERATORS_MAX: usize = 400;
+/// What can fail in a gate or a sieve is gated in its turn by each subquery around it, so their numbers multiply. A subquery
+/// that would grow by more operators than this is left as it is.
+const GROWTH_OPERATORS_MAX: usize = 4_000;
 
 /// A conjunct that reads one subquery and nothing else.
 #[derive(Clone, Copy)]
@@ -49,6 +52,12 @@ impl<'p> OneTimeTest<'p> {
 fn is_joined_to_a_total(plan: &Plan) -> bool {
     matches!(plan, Plan::Join { kind: JoinKind::Inner, right, .. }
         if matches!(&**right, Plan::Aggregate { keys, .. } if keys.is_empty()))
+}
+
+fn operators(plan: &Plan) -> usize {
+    let mut operators = 0;
+    plan.walk(&mut |_| operators += 1);
+    operators
 }
 
 fn asks_for_rows(count: &Expr) -> bool {
@@ -132,9 +141,13 @@ impl Plan {
                 let is_none = Expr::call(Function::Equal, vec![rows.into(), Expr::integer(0)])?;
                 let if_unasked = prune(counted.filter(vec![is_none]).keep(vec![]));
                 if if_unasked.may_be_a_gate() {
-                    right.walk_mut(&mut guard_failing_conditions);
-                    sift(right, asking, on, fails_in_join, &mut fresh);
-                    right.put_gates(fails_in_join, &Expr::can_fail, &mut || Ok(if_unasked.renumbered(&mut fresh)))?;
+                    let mut gated = right.clone();
+                    gated.walk_mut(&mut guard_failing_conditions);
+                    sift(&mut gated, asking, on, fails_in_join, &mut fresh);
+                    gated.put_gates(fails_in_join, &Expr::can_fail, &mut || Ok(if_unasked.renumbered(&mut fresh)))?;
+                    if operators(&gated) <= operators(right) + GROWTH_OPERATORS_MAX {
+                        *right = gated;
+                    }
                 }
             }
             if let (Some((_, conditions, _)), Plan::Join { kind, right, on, .. }) = (test, &node) {
@@ -250,9 +263,7 @@ impl Plan {
 
     /// Whether it is small enough to be copied into each gate.
     pub fn may_be_a_gate(&self) -> bool {
-        let mut operators = 0;
-        self.walk(&mut |_| operators += 1);
-        operators <= GATE_OPERATORS_MAX
+        operators(self) <= GATE_OPERATORS_MAX
     }
 
     /// Gates the inputs of the operators with an expression that `fails`, and the plan itself if that `is_needed`.
