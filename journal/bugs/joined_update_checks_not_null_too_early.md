@@ -1,15 +1,15 @@
-# An UPDATE with a subquery reports a NULL where PostgreSQL reports a later column's overflow
+# An UPDATE with a subquery reported a NULL where PostgreSQL reports a later column's overflow
 
-State: open
+State: mended
 Class: wrong
 
 **How it showed.** `whatif-bench fuzz --wide --with-changes --seed 8000979`. A scenario sets a `NOT NULL` column to NULL through a subquery, and overflows a later column of the same row.
-It fails with `23502`, and in PostgreSQL with `22003`.
+It failed with `23502`, and in PostgreSQL with `22003`. So did `INSERT … SELECT`.
 
-**Cause.** From reading, the fix of `rerun_checks_not_null_before_other_values` covers only edits of one row. A statement that is run as a plan (`language/src/bind/joined_change.rs`) checks each value as it computes it.
+**Cause.** The fix of `rerun_checks_not_null_before_other_values` covered only edits of one row. A statement that is run as a plan checked each value as it computed it.
 
-**Fix.** None yet, and none tried. That plan would have to compute all values first, and check them in further columns.
+**Fix.** That plan computes all values first, and checks them in further columns (`language/src/bind/joined_change.rs`).
 
-**Test.** `bugs/open/wrong/joined_update_checks_not_null_too_early.py`.
+**Test.** `crates/whatif/tests/golden/values_before_constraints.slt`.
 
 **Cost.** None.

@@ -3,7 +3,7 @@
 //! Each becomes the query that finds its rows. The changed table is scanned first, and everything else is joined to it.
 
 use algebra::{JoinKind, Plan, Source};
-use exact::{Column, Expr, Result};
+use exact::{Column, Expr, Function, Result};
 use sqlparser::ast;
 
 use super::Binder;
@@ -95,10 +95,19 @@ impl Binder<'_> {
         Ok((self.subqueries.filter(&mut self.builder, rows, with_subqueries)?, scope))
     }
 
-    /// Adds a column for each value, with the subqueries that it needs.
+    /// Adds a column for each value, with the subqueries that it needs. As in PostgreSQL, all are computed before any is
+    /// checked for NULL.
     fn computed(&mut self, rows: &mut Plan, mut values: Vec<Expr>) -> Result<Vec<Column>> {
         *rows = self.subqueries.attach(&mut self.builder, rows.take(), &mut values)?;
-        Ok(values.into_iter().map(|value| self.builder.compute(rows, value)).collect())
+        for value in &mut values {
+            let unchecked = match value {
+                Expr::Call { function: Function::NotNull(_), args, .. } => &mut args[0],
+                _ => value,
+            };
+            *unchecked = self.builder.compute(rows, unchecked.clone()).into();
+        }
+        let checked = |value| if let Expr::Column(column) = value { column } else { self.builder.compute(rows, value) };
+        Ok(values.into_iter().map(checked).collect())
     }
 
     /// The rows that an `INSERT` adds, with all the table's columns.
