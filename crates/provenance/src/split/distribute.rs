@@ -149,7 +149,10 @@ impl<'r, 's> Distributor<'r, 's> {
         let polynomial = self.expand(expr, false)?;
         if fold == Fold::Count {
             let rows = self.sum_of(None, &polynomial.fixed_pieces)?;
-            let any_null = Expr::any(polynomial.constant_pieces.into_iter().map(is_null));
+            // `OR` stops at the first piece that is NULL, so what can fail comes first.
+            let mut pieces = polynomial.constant_pieces;
+            pieces.sort_by_key(|piece| !piece.can_fail());
+            let any_null = Expr::any(pieces.into_iter().map(is_null));
             return choose(any_null, zero(), rows).simplify();
         }
         let mut total = None;
@@ -167,11 +170,24 @@ impl<'r, 's> Distributor<'r, 's> {
         self.find_cases(expr, &mut cases);
         let branches = cases.iter().map(|case| case.args().len().div_ceil(2)).fold(1, usize::saturating_mul);
         let case = cases.first().filter(|_| branches <= MAX_BRANCHES)?;
+        // A branch that is NULL would fold the other operands away, and their errors with them.
+        let has_null_branch = case.args().iter().any(|arg| arg.literal().is_some_and(Value::is_null));
+        if has_null_branch && self.fails_beside(expr, case) {
+            return None;
+        }
         let arm = |(index, arg): (usize, &Expr)| match is_condition(index, case.args()) {
             true => arg.clone(),
             false => substituted(expr, case, arg),
         };
         Some(case.args().iter().enumerate().map(arm).collect())
+    }
+
+    /// Whether an operand other than this `case` can fail in a scenario. A fixed one shows its errors at capture.
+    fn fails_beside(&self, expr: &Expr, case: &Expr) -> bool {
+        match expr.contains(&|part| part == case) {
+            true => expr != case && expr.args().iter().any(|arg| self.fails_beside(arg, case)),
+            false => expr.can_fail() && self.kind(expr) != Kind::Fixed,
+        }
     }
 
     /// The mixed `CASE`s that only sums, products and other such `CASE`s stand above.
