@@ -52,10 +52,15 @@ impl Review {
             && !is_stored_form(capture, &query.plan)
         {
             let types = |plan: &Plan| Vec::from_iter(plan.columns().iter().map(|column| column.ty));
-            review.lacks_guards = capture.is_of_version_0_2()
-                && [true, false]
-                    .into_iter()
-                    .any(|are_tested| is_stored_form(capture, &without_guards(query.plan.clone(), are_tested)));
+            let is_unguarded_form = |plan: &Plan| {
+                let is_form = |are_tested| is_stored_form(capture, &without_guards(plan.clone(), are_tested));
+                capture.is_of_version_0_2() && (is_form(true) || is_form(false))
+            };
+            // Versions 0.2 and 0.2.1 computed a subquery in `FROM` for the rows that an outer query drops, too.
+            review.lacks_guards = is_unguarded_form(&query.plan)
+                || capture.bound_again(entry, |binder| binder.without_recipes()).is_ok_and(
+                    |Definition { query, .. }| is_stored_form(capture, &query.plan) || is_unguarded_form(&query.plan),
+                );
             review.doubts_why_not |= review.lacks_guards;
             review.is_flawed |= !review.lacks_guards;
             review.has_other_types = types(&query.plan) != types(&capture.plan);

@@ -155,6 +155,13 @@ impl<'a> Binder<'a> {
         self
     }
 
+    /// A binder that computes each column of a subquery in `FROM` where it is written. Its plans give the same rows, but
+    /// may fail on a row that a condition further out drops.
+    pub fn without_recipes(mut self) -> Binder<'a> {
+        self.builder.ignores_recipes = true;
+        self
+    }
+
     /// A binder whose plans tell which scans feed nothing: see [`crate::FEEDS_NOTHING`].
     pub fn for_tracing(mut self) -> Binder<'a> {
         self.builder.is_for_tracing = true;

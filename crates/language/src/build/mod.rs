@@ -44,7 +44,7 @@ pub struct PlanBuilder {
     recipes: BTreeMap<Column, Recipe>,
     /// If so, the plan may still have a computation that has given way to a later one.
     pub has_followed_a_recipe: bool,
-    /// Whether recipes are ignored, since following them has made the plan too large.
+    /// Whether recipes are ignored, as they are once following them has made the plan too large.
     pub ignores_recipes: bool,
     /// The marks on the uses of materialised queries, each with whether its `WITH` says `MATERIALIZED`.
     pub fences: BTreeMap<Column, bool>,

@@ -87,7 +87,7 @@ impl Recipe {
 impl PlanBuilder {
     /// Has a column of the plan keep its recipe, and gives the column that does.
     pub fn keep_recipe(&mut self, plan: &mut Plan, mut column: Column, recipe: Recipe) -> Column {
-        if recipe.value == column.into() {
+        if self.ignores_recipes || recipe.value == column.into() {
             return column;
         } else if !recipe.subqueries.is_empty() {
             // It may be a column of a join, and a recipe holds from where its column is computed.

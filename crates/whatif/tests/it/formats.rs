@@ -127,6 +127,20 @@ fn a_capture_that_only_lacks_guards_outlives_its_tables() -> Result<()> {
     Ok(())
 }
 
+/// Version 0.2.1 made this folder from `eager-capture.sql`.
+#[test]
+fn a_capture_that_computes_a_subquery_for_more_rows_outlives_its_tables() -> Result<()> {
+    let mut service = Service::start(WHATIF, 1)?;
+    service.wipe(0)?;
+    fs::create_dir(service.data(0))?;
+    tar("--extract", &archive(1).with_file_name("eager-capture.tar.gz"), service.data(0))?;
+    service.restart(0)?;
+    let mut client = service.connect(0)?;
+    assert_eq!(answer(&mut client, "SELECT * FROM eager")?, "2|3");
+    assert_eq!(answer(&mut client, "WHAT IF (UPDATE sales SET n = n * 2) SELECT * FROM eager")?, "2|7");
+    Ok(())
+}
+
 /// Version 0.2 wrote the folder. Its views, its capture and its scenario have spellings that PostgreSQL refuses, which
 /// the comments give, and the answers are those that it gave.
 #[test]
