@@ -1,17 +1,16 @@
-# A declared scenario whose subquery counts a captured table's rows is refused once that table is dropped
+# A declared scenario whose subquery counts a captured table's rows was refused once that table was dropped
 
-State: open
+State: mended
 Class: refused
 
-**How it showed.** `UPDATE p SET v = (SELECT count(*) FROM s)` is answered under `undeclared = 'refuse'`, and gets `WI001` after
-`DROP TABLE s`. It is what remains of `declared_scenario_fails_once_its_table_is_dropped`.
+**How it showed.** `UPDATE p SET v = (SELECT count(*) FROM s)` was answered under `undeclared = 'refuse'`, and got `WI001` after
+`DROP TABLE s`. It is what remained of `declared_scenario_fails_once_its_table_is_dropped`.
 
-**Cause.** The subquery reads the pinned version, which the drop takes away. The capture's variables have only the columns that its
-classes can read, and not how often a row was there.
+**Cause.** The subquery reads the pinned version, which the drop takes away. The capture's variables did not say how often a row was there.
 
-**Fix.** None has been tried. New captures could keep a count with each variable. A subquery over other columns would need the table
-itself, and then `DROP TABLE` would free nothing.
+**Fix.** Variables that are folded from a table keep a count, and are repeated so often where they stand in for it (`provenance/src/variables.rs`). A capture of an earlier version has no counts until it is
+refreshed. A subquery over a column that no class reads still gets `WI001`: that data is gone.
 
-**Test.** `bugs/open/refused/scenario_cannot_count_a_dropped_table.py`.
+**Test.** `crates/whatif/tests/golden/subqueries_after_a_drop.slt`.
 
-**Cost.** None.
+**Cost.** One more stored column for each folded table of variables.

@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use algebra::{ColumnStatistics, Fresh, Plan, Source, Statistics};
-use exact::{Column, Expr, Fold, Result, Type};
+use exact::{Aggregate, Column, Expr, Fold, Result, Series, Type, Value};
 use language::{Action, Class, Declaration, Domain, Table};
 use serde::{Deserialize, Serialize};
 
@@ -41,7 +41,8 @@ pub(crate) enum Holds {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Variables {
     registry: Registry,
-    /// For each table in the registry: the table that it stands for, and its columns.
+    /// For each table in the registry: the table that it stands for, and its columns. One that is folded from the table
+    /// itself has a further column, which counts the rows, unless an earlier version made it.
     tables: Vec<(String, Vec<Holds>)>,
 }
 
@@ -120,13 +121,9 @@ fn row_of(columns: &BTreeMap<Holds, Column>) -> Row {
 }
 
 /// Visits each scan, and tells whether the plan's rows are the same however often that scan repeats a row.
-fn visit_scans(
-    plan: &mut Plan,
-    ignores_repeats: bool,
-    visit: &mut impl FnMut(&mut Source, &mut Vec<(usize, Column)>, bool),
-) {
+fn visit_scans(plan: &mut Plan, ignores_repeats: bool, visit: &mut impl FnMut(&mut Plan, bool)) {
     let below = match plan {
-        Plan::Scan { source, columns } => return visit(source, columns, ignores_repeats),
+        Plan::Scan { .. } => return visit(plan, ignores_repeats),
         Plan::Join { kind, left, right, .. } => {
             visit_scans(left, ignores_repeats, visit);
             return visit_scans(right, ignores_repeats || kind.is_existence_test(), visit);
@@ -138,6 +135,13 @@ fn visit_scans(
         _ => ignores_repeats,
     };
     plan.inputs_mut().into_iter().for_each(|input| visit_scans(input, below, visit));
+}
+
+/// Each row as often as its `count` says.
+fn repeated(rows: Plan, count: Column, fresh: &mut Fresh) -> Plan {
+    let one = Expr::Literal(Value::Int(1), Type::Int8);
+    let series = Series { start: one.clone(), stop: count.into(), step: one };
+    Plan::Series { input: Box::new(rows), column: fresh.column(Type::Int8), series }
 }
 
 fn all_columns(table: &Table) -> Vec<Holds> {
@@ -235,6 +239,7 @@ impl Variables {
         declaration: &Declaration,
     ) -> Result<u32> {
         let mut fresh = Fresh::default();
+        let is_of_table = matches!(source, Source::Named(_));
         let (mut plan, columns) = holding(source, has, &needed, (table, declaration), &mut fresh);
         // Each is a column of its own, even a scope that is just a boolean column.
         let mut keys = vec![];
@@ -242,8 +247,9 @@ impl Variables {
             keys.push(fresh.column(value.ty()));
             plan = plan.extend(keys[keys.len() - 1], value);
         }
+        let aggregates = Vec::from_iter(is_of_table.then(|| (fresh.column(Type::Int8), Aggregate::count_rows())));
         let definition = match self.registry.folds(&plan, &keys.iter().copied().collect()) {
-            true => Plan::Aggregate { input: Box::new(plan), keys, aggregates: vec![], additive: true },
+            true => Plan::Aggregate { input: Box::new(plan), keys, aggregates, additive: true },
             false => plan.keep(keys),
         };
         self.tables.push((table.name.clone(), needed.into_iter().collect()));
@@ -289,16 +295,25 @@ impl Variables {
     pub fn stand_in(&self, plan: &mut Plan, table: &Source, captured_name: &str, source: &Source) -> Option<u32> {
         // The first has all that any class reads.
         let id = self.tables.iter().position(|(name, _)| name == captured_name)?;
-        let is_folded = self.registry.get(id as u32).definition.contains(&is_aggregate);
-        visit_scans(plan, false, &mut |scanned, columns, ignores_repeats| {
+        let (definition, has) = (&self.registry.get(id as u32).definition, &self.tables[id].1);
+        let is_folded = definition.contains(&is_aggregate);
+        let is_counted =
+            definition.contains(&|node| matches!(node, Plan::Aggregate { aggregates, .. } if !aggregates.is_empty()));
+        let mut fresh = Fresh::after([&*plan]);
+        visit_scans(plan, false, &mut |scan, ignores_repeats| {
+            let Plan::Scan { source: scanned, columns } = &*scan else { return };
             let place = |(position, column): &(usize, Column)| {
-                Some((self.tables[id].1.iter().position(|holds| *holds == Holds::Value(*position))?, *column))
+                Some((has.iter().position(|holds| *holds == Holds::Value(*position))?, *column))
             };
-            if scanned == table
-                && (ignores_repeats || !is_folded)
-                && let Some(places) = columns.iter().map(place).collect()
-            {
-                (*scanned, *columns) = (source.clone(), places);
+            let places: Option<Vec<_>> = columns.iter().map(place).collect();
+            let Some(mut columns) = places.filter(|_| scanned == table) else { return };
+            if ignores_repeats || !is_folded {
+                *scan = Plan::Scan { source: source.clone(), columns };
+            } else if is_counted {
+                let count = fresh.column(Type::Int8);
+                columns.push((definition.columns().len() - 1, count));
+                let counted = Plan::Scan { source: source.clone(), columns };
+                *scan = repeated(counted, count, &mut fresh).keep(scan.columns());
             }
         });
         Some(id as u32)
