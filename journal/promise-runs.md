@@ -2,6 +2,37 @@
 
 [docs/promises.md](../docs/promises.md) says what the check does, and what holds now. These are its runs, the latest first, failed ones too.
 
+## The runs at 53c4c4a
+
+A second reader, who wrote none of the mended code, made these, four at a time, and each only once. Builds shared the 32 cores, which loosens the bound on waits.
+
+| Nodes | Seed | Episodes | Load average | Failed |
+|---|---|---|---|---|
+| 5 | 30135 | `--upgrade-from` 0.2: `two_down` and `two_faults` twice, `blackout`, `one_fault` | 220 to 730 | |
+| 5 | 9105 | `bugs/history.py`, 200 s | 220 to 640 | |
+| 12 | 508 | The deck, 300 s, which was seven episodes | 220 to 460 | |
+| 7 | 801 | `every_disk_filled_once`, 200 s, which was nine fillings, with `promises/` as it was before dc05f6a | 730 to 480 | |
+| 7 | 902 | [The nearest to its first run](#the-seeds-that-once-failed), 200 s | 640 to 380 | |
+| 12 | 30112 | The deck, 300 s, which was ten episodes | 460 to 540 | |
+| 7 | 801 | The deck, 600 s, which was 23 episodes, and ruin | 220 to 570 | |
+| 7 | 9107 | `bugs/history.py`, 200 s | 380 to 540 | **Two reads of `pg_roles` got `57014`,** as is told below. |
+| 7 | 30117 | Both of `instants.py`, once | 520 | |
+| 5 | 30105 | The deck, 420 s, which was 14 episodes, and ruin | 480 to 380 | |
+| 26 | 30126 | `--node-cores 2`: the three of the relays, `exchange_interrupted`, `two_faults`, `cell_down`, `two_down_in_every_cell`, once | 540 to 200 | |
+| 7 | 30107 | The deck, 300 s, which was nine episodes | 570 to 120 | |
+| 5 | 30145 | `--by-name`, once | 100 to 140 | |
+| 5 | 30115 | `--own-etcd`, once | 110 | |
+| 7 | 30137 | `wiped_seeds`, `retiring_nodes_paused`, `damaged_catalog`, `old_catalog_on_three_voters`, once | 100 | |
+| 7 | 1 | As `make promises` | 140 to 30 | |
+| 7 | 30127 | `failed_disk`, `stalled_disk`, `full_disk_beside_a_loss`, `cut_link_under_shuffles`, once | 100 to 15 | |
+
+**Seed 9107.** Both reads were under way on a node when it was itself paused for 25 s, and a query on `pg_catalog` [has 20 s](../docs/operating.md). The recorder says at its
+top that it does not excuse this, and is stricter there than the documents. It found nothing else. The judge was not changed, and the run was not repeated.
+
+On 26 nodes the longest scenario on a healthy node took 0.6 s with two relays cut off from their group, where one had taken 13.4 s at 29917c9.
+
+Not run at this commit: more than 26 nodes, `--large-rows`, the scripts of `bugs/timed/`, and the planted bugs, whose patches apply.
+
 ## The runs at 494245d
 
 Three came first, and all passed: `bugs/history.py` with seed 8405, the deck with seed 20407, and an upgrade from 0.2 with seed 20435.
@@ -17,6 +48,7 @@ Their longest wait was 8 s, and 0.4 s with two nodes down. Their records were no
 | 7 | 30003 | Both of `instants.py`, the second twice | 125 to 440 | |
 | 5 | 30011 | The deck, 420 s, and ruin | 330 to 140 | |
 | 7 | 9002 | `bugs/history.py`, 200 s | 140 to 190 | |
+| 7 | 30012 | The deck, 360 s, which was twelve episodes | 150 to 170 | |
 | 7 | 1 | As `make promises`, twice, since the clients' loop was changed | 150 to 190 | |
 
 ### The planted bugs: all five were caught
