@@ -232,6 +232,14 @@ Five scripts of the voters had races taken out (b9c80b9). A reader who wrote non
 | `removed_voter_goes_on_voting.py` | Yes. It waits for a new removal, within the same 40 s. `votes` no longer counts another child of the node, and the set-up fails if it finds no voter. |
 | `voter_bit_flip_reaches_answers.py` | Stricter. A flip must find the key, and the last one is made on a whole cluster. It is left out only when the verdict is already against. |
 
+Three more, by a reader who wrote none of them:
+
+| Change | Is the new one as strict? |
+|---|---|
+| `cp -a` of a paused node is tried up to five times (`Cluster.back_up`, `copy_folder`) | Yes. It is set-up. A failed copy is removed, only a whole one is used, the node stays paused meanwhile, and a fifth failure fails the test. |
+| `a_search_asks_a_catalog_that_is_only_slow_once` | **It was not.** The check of the term moved to the caller, where no test held it, nor the number of searches. `a_catalog_that_is_only_slow_gets_a_few_looks_and_no_second_transaction` now holds both. Five searches for one are the fix's cost. |
+| `padded_copy` in `trailing_spaces_beside_a_character.slt` | Stricter. The direct copy, which was refused, must give PostgreSQL's 2 and 1. The refusal is still demanded, of a copy that has passed through a capture. |
+
 ### The seeds that once failed
 
 - **801.** The list of episodes of the run that failed was not kept. `Disk.fill` and `every_disk_filled_once` take the ballast's room again, as before dc05f6a. So

@@ -14,3 +14,4 @@ Clusters that share both credentials and a seed still cannot be told apart by an
 **Test.** `an_empty_node_takes_a_vote_only_in_a_catalog_that_its_seeds_lead_to`, there.
 
 **Cost.** An emptied voter that shares no seed with the others now waits for one of its own to answer, as any other node does.
+If none ever does, as when it lists only itself, it waits until it is given the cluster's seeds. It used to be taken back, but to the node the two cases look alike.

@@ -317,17 +317,20 @@ mod tests {
         url
     }
 
-    /// Runs a transaction on a catalog whose last member would have its turn only after minutes.
-    async fn transact_beside(silent: String, last: String) {
-        let urls = [vec![silent; 100], vec![last]].concat();
-        let etcd = Etcd {
+    fn in_old_term(urls: Vec<String>) -> Etcd {
+        Etcd {
             endpoints: Endpoints::Given(urls),
             clients: Clients::new(None),
             favourite: AtomicUsize::new(0),
             send_again_after: SEND_AGAIN_AFTER,
             look_for_leader_every: LOOK_FOR_LEADER_EVERY,
             term: AtomicU64::new(OLD_TERM.into()),
-        };
+        }
+    }
+
+    /// Runs a transaction on a catalog whose last member would have its turn only after minutes.
+    async fn transact_beside(silent: String, last: String) {
+        let etcd = in_old_term([vec![silent; 100], vec![last]].concat());
         let outcome = tokio::time::timeout(Duration::from_secs(60), etcd.transact(&Transaction::default())).await;
         assert_eq!(outcome.expect("the new leader was not asked").unwrap().revision, u64::from(REVISION));
         assert_eq!(etcd.term.load(Relaxed), u64::from(OLD_TERM) + 1);
@@ -344,5 +347,19 @@ mod tests {
         let looks = Arc::new(AtomicUsize::new(0));
         let reign = move || Some(OLD_TERM + u8::from(looks.fetch_add(1, Relaxed) > 0));
         transact_beside(member(|| None).await, member(reign).await).await;
+    }
+
+    #[tokio::test]
+    async fn a_catalog_that_is_only_slow_gets_a_few_looks_and_no_second_transaction() {
+        let looks = Arc::new(AtomicUsize::new(0));
+        let counted = looks.clone();
+        let leader = member(move || {
+            counted.fetch_add(1, Relaxed);
+            Some(OLD_TERM)
+        });
+        let (etcd, transaction) = (in_old_term(vec![leader.await]), Transaction::default());
+        let outcome = tokio::time::timeout(Duration::from_secs(60), etcd.send_to_new_leader(&transaction)).await;
+        assert!(outcome.expect("the transaction was sent").is_none());
+        assert_eq!(looks.load(Relaxed), SEARCHES_FOR_LEADER_MAX);
     }
 }
