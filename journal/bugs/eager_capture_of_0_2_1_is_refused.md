@@ -12,4 +12,4 @@ Class: refused
 **Test.** `a_capture_that_computes_a_subquery_for_more_rows_outlives_its_tables` in `crates/whatif/tests/it/formats.rs`.
 
 **Cost.** One more binding of a capture whose plan differs. From its terms, a scenario may fail on a row that the outer condition drops, as it did before.
-Of 148 random captures of 0.2.1 with such subqueries, 72 were in doubt, and 4 still are. Those have an `IN` or `EXISTS` behind a `CASE`.
+Of 148 random captures of 0.2.1 with such subqueries, 72 were in doubt, and 4 still are. Those have an `IN` or `EXISTS` behind a `CASE`. That doubt is needless, and a regression that remains: such a capture is rerun until it is refreshed, and gets `WI001` once its tables are gone. Its script would need the old program.

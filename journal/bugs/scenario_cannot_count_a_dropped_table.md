@@ -13,4 +13,5 @@ refreshed. A subquery over a column that no class reads still gets `WI001`: that
 
 **Test.** `crates/whatif/tests/golden/subqueries_after_a_drop.slt`.
 
-**Cost.** One more stored column for each folded table of variables.
+**Cost.** One more stored column for each folded table of variables. Where the counts are needed, the time grows with the dropped table's rows: 0.25 s for 12 million.
+Under `count_changes = on` that is so for every scenario, which was before answered at once, with a notice that its rows could not be counted.
