@@ -90,7 +90,12 @@ fn read_in_full<'p>(plan: &'p Plan, marks: &BTreeMap<Column, bool>) -> Option<(C
         matches!(condition, Expr::Call { function: Function::Equal, args, .. }
             if args.iter().any(|side| side.columns().is_empty()))
     };
-    let may_contradict = tested.iter().filter(|condition| condition.contains(&fixes_a_value)).count() > 1;
+    // PostgreSQL takes what the arms of an `OR` have in common out of it, so a conjunction counts at any depth.
+    let may_contradict = Expr::all(tested.iter().copied().cloned()).contains(&|part| {
+        matches!(part, Expr::Call { function: Function::And, args, .. }
+            if args.iter().filter(|arg| arg.contains(&fixes_a_value)).count() > 1
+                || args.iter().any(|arg| arg.columns().is_empty()))
+    });
     let are_alike = || uses.iter().map(|(_, query)| query.renumbered(&mut Fresh::default())).all_equal();
     (tested.iter().all(tests_rows) && !may_contradict && are_alike()).then(|| uses[0])
 }
