@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 351 are mended, and 19 are open. Most were found by reading version 0.2.
+Each has a page: how it showed, its cause, its fix and its test. 352 are mended, and 22 are open. Most were found by reading version 0.2.
 
 ## Open
 
@@ -10,6 +10,7 @@ Each has a page: how it showed, its cause, its fix and its test. 351 are mended,
 | [A one-time test over no rows raises no error in a side of a join, or in a later branch under a limit](inner_one_time_test_raises_no_error.md) | wrong |
 | [Under grouping sets, a key in another spelling is not found where PostgreSQL finds it](key_in_another_spelling.md) | wrong |
 | [A column of a materialised `WITH` query that nobody reads may raise no error](materialized_query_skips_an_unused_column.md) | wrong |
+| [A capture misses the error of an operand in a row where another operand is NULL](null_operand_hides_another_operands_error.md) | wrong |
 | [Two old images of disks and a laggard answer without an acknowledged load while the other two voters are away](two_old_images_answer_the_old_way.md) | wrong |
 | [A killed node loses the lines that were queued for its log's reader](killed_node_loses_lines_queued_for_a_pipe.md) | security |
 | [Values that version 0.2 quoted in a failure stay in the voters' files after `PURGE`](old_failure_texts_stay_in_the_voters_files.md) | security |
@@ -21,8 +22,10 @@ Each has a page: how it showed, its cause, its fix and its test. 351 are mended,
 | [A scenario on a capture that is being changed waits over 2 s if the catalog needs two elections](scenario_waits_out_the_catalogs_elections.md) | faults |
 | [Disks that fill just as a file of the voters' logs ends make them all exit](voters_all_outgrow_a_log_file_at_once.md) | faults |
 | [Trailing spaces beside a `character` are refused where they change nothing](character_refuses_spaces_that_do_not_matter.md) | refused |
+| [Under several grouping sets, a key that is an `AND` is not found inside a wider one](key_inside_a_wider_and_is_not_found.md) | refused |
 | [A few subqueries still fail on a row that PostgreSQL never computes them for](rare_subqueries_fail_on_unneeded_rows.md) | refused |
 | [Some valid SQL is called a syntax error](rare_syntax_is_called_an_error.md) | refused |
+| [A stable expression without columns fails though there is no row](stable_constant_fails_without_rows.md) | refused |
 | [Some captures cost over ten times their query, and some scenarios are slower than their rerun](costs_pass_their_bounds.md) | slow |
 | [A query with very many subqueries that can fail runs for a long time on a few rows](gated_plan_of_many_subqueries_is_slow.md) | slow |
 
@@ -117,7 +120,7 @@ Each has a page: how it showed, its cause, its fix and its test. 351 are mended,
 | [Two overlapping DDL statements leave a view that reads the wrong relation, or a table without a schema](ddl_races_break_dependencies.md) | One of the two gets `40001`, or is tried again if it stands alone. |
 | [A default keeps its old rounding after `ALTER … TYPE`](default_keeps_its_old_rounding.md) | An optional field in manifests. |
 | [A default that is a time lost its hours when the column's type changed](default_time_is_cast_twice.md) | A column has a new field, `uncast_default`, which is safe to lose. Defaults that are already stored lack it. |
-| [An empty node at a former voter's address joined that cluster, whatever its seeds](empty_node_is_drawn_into_another_cluster.md) | An emptied voter that shares no seed with the others now waits for one of its own to answer, as any other node does. |
+| [An empty node at a former voter's address joined that cluster, whatever its seeds](empty_node_is_drawn_into_another_cluster.md) | An emptied voter that shares no seed with the others now waits for one of its own to answer, as any other node does. If none ever does, as when it lists only itself, it waits until it is given the cluster's seeds. It used to be taken back, but to the node the two cases look alike. |
 | [A backslash in an array's unquoted member protected nothing](escape_in_an_array_is_lost.md) |  |
 | [An explanation did not hold in PostgreSQL where a window had ties, or string_agg no order](explanation_fails_on_rerun_with_tied_window.md) |  |
 | [An explanation did not hold in PostgreSQL where a window with PARTITION BY read a subquery sorted by a column that it does not give](explanation_fails_where_a_window_inherits_a_hidden_order.md) |  |
@@ -364,10 +367,11 @@ Each has a page: how it showed, its cause, its fix and its test. 351 are mended,
 | [`pg_stat_activity` shows a statement without its comments](activity_drops_a_leading_comment.md) |  |
 | [CREATE CAPTURE failed on a NaN in a row that the query's WHERE drops](capture_fails_on_a_row_that_its_query_drops.md) | A plan that fails so for good is tried once more before its error is given. |
 | [An analyst's capture was refused just after she had dropped or replaced others](capture_is_refused_just_after_a_drop.md) | Where an open transaction keeps them, the refusal comes after the work and those 8 s. |
+| [A materialised query failed on an unread column, though a contradiction inside an OR leaves it unread](contradiction_inside_an_or_fails_on_an_unread_column.md) | Under such a condition that is no contradiction, an unread column raises no error, as in 0.2.2. |
 | [On small nodes under far too many scenarios, a few were refused for memory and not delayed](crowded_scenarios_are_still_refused.md) | Under such a load a query may [wait for minutes with no reply](crowded_query_goes_a_minute_without_a_reply.md), where it was refused within one. The operators' pool and the budget for rows in transit can be overdrawn by that one statement, so the node's own limit is reached more often. |
 | [Once its tables were dropped, a capture refused declared scenarios with a subquery, and all under count_changes](declared_scenario_fails_once_its_table_is_dropped.md) |  |
 | [`variance(DISTINCT x)` was refused](distinct_variance_is_refused.md) |  |
-| [A capture of version 0.2 or 0.2.1 with a subquery in a select list of FROM was refused once its tables were gone](eager_capture_of_0_2_1_is_refused.md) | One more binding of a capture whose plan differs. From its terms, a scenario may fail on a row that the outer condition drops, as it did before. Of 148 random captures of 0.2.1 with such subqueries, 72 were in doubt, and 4 still are. Those have an `IN` or `EXISTS` behind a `CASE`. |
+| [A capture of version 0.2 or 0.2.1 with a subquery in a select list of FROM was refused once its tables were gone](eager_capture_of_0_2_1_is_refused.md) | One more binding of a capture whose plan differs. From its terms, a scenario may fail on a row that the outer condition drops, as it did before. Of 148 random captures of 0.2.1 with such subqueries, 72 were in doubt, and 4 still are. Those have an `IN` or `EXISTS` behind a `CASE`. That doubt is needless, and a regression that remains: such a capture is rerun until it is refreshed, and gets `WI001` once its tables are gone. Its script would need the old program. |
 | [After two names were swapped, a declared statement that failed was called undeclared](failing_statement_after_a_swap_is_refused.md) |  |
 | [`grouping` missed a key that reads the clock](grouping_misses_a_key_that_reads_the_clock.md) |  |
 | [A group key that is an `AND` or an `OR` was not found](key_that_is_an_and_is_not_found.md) | `x AND a AND b` is answered too, which PostgreSQL refuses. With `WHY NOT`, such a `HAVING` gets `0A000`. |
@@ -387,7 +391,7 @@ Each has a page: how it showed, its cause, its fix and its test. 351 are mended,
 | [`whatif cluster recover` told the operator to drop names that no statement knows](recovery_lists_internal_names.md) |  |
 | [WHY NOT was refused for a query that had one of the names which relaxed SQL adds](relaxed_sql_takes_the_querys_names.md) |  |
 | [WHY NOT was refused where a subquery had the `*` of a relation that relaxed SQL numbers](relaxed_sql_widens_an_outer_star.md) |  |
-| [A declared scenario whose subquery counts a captured table's rows was refused once that table was dropped](scenario_cannot_count_a_dropped_table.md) | One more stored column for each folded table of variables. |
+| [A declared scenario whose subquery counts a captured table's rows was refused once that table was dropped](scenario_cannot_count_a_dropped_table.md) | One more stored column for each folded table of variables. Where the counts are needed, the time grows with the dropped table's rows: 0.25 s for 12 million. Under `count_changes = on` that is so for every scenario, which was before answered at once, with a notice that its rows could not be counted. |
 | [A large join was refused for memory under `shrink_thresholds`](shrunk_thresholds_refuse_a_join.md) | Tests that shrink the thresholds over larger tables cross fewer boundaries of batches. |
 | [sources() ran out of memory numbering the twins of a table that has none](sources_sorts_a_table_without_twins.md) | That aggregate. A table that has twins is still sorted. |
 | [A view, capture or scenario that version 0.2 stored failed if its text was now refused](stored_text_of_0_2_is_refused.md) | Each text that is not marked is tokenised once more on each node. `whatif.captures` shows the new spelling. |
