@@ -2,6 +2,45 @@
 
 [docs/promises.md](../docs/promises.md) says what the check does, and what holds now. These are its runs, the latest first, failed ones too.
 
+## The runs at 106cc4a
+
+A second reader, who wrote none of the product's code, made these, one at a time, and each only once. Builds shared the 32 cores, which loosens the bound on waits.
+
+| Nodes | Seed | Episodes | Load average | Failed |
+|---|---|---|---|---|
+| 7 | 40017 | The eight of seed 20117 below, once | 35 to 80 | |
+| 20 | 40020 | `--node-cores 1`: `two_relays_down`, `two_relays_cut_off_from_their_group`, once. One placement group has no relays, so this only tried the lab. | 80 to 140 | |
+| 5 | 9305 | `bugs/history.py`, 200 s | 100 to 120 | **A read of `pg_namespace` got `57014`** on a node that was paused for 25 s. |
+
+A developer made three more, which are not independent, and all passed: seed 30207, seed 30235 with `--upgrade-from` 0.2.1, and `bugs/history.py` with seed 9205.
+
+**Seeds 9107 and 9305** failed alike. P42 speaks of the nodes that are not in trouble, so a paused node's `57014` does not itself break it. But
+[its cause](bugs/catalog_query_ignores_unreachable_timeout.md) also makes a sound node give up before `unreachable_timeout`, against P44. The judge was not changed.
+
+### The first checks of P41, P48, P53 and P67
+
+They are the scripts of `bugs/checks/`, run at a load average of 70 to 120. They found three bugs, and one more case of a known one.
+
+| | What was seen | Broken |
+|---|---|---|
+| P41 | On five nodes the longest of 2,780 scenarios took 0.09 s, with all up, two paused or two killed. | |
+| P48 | The longest insert took 0.6 s with all up, and 0.4 s beside a node without a vote that stopped or limped. A half-sent load finished after `SIGTERM`, and one that stayed so was cut off after `--drain-s`. With `SIGKILL` in its place a write waited 7.9 s, and the script said so. | [2.2 s beside a voter](bugs/writes_wait_for_a_stopped_voter.md), which the script allows, as the manual does. |
+| P53 | For one hot group the busiest of five nodes did 22% of the capture's work and 27% of the scenarios'. These cost a seventh of their reruns. | [The capture cost 19 queries.](bugs/costs_pass_their_bounds.md) The script only prints that. |
+| P67 | On three million texts of 128 bytes an aggregate spilled 400 MiB and a join 1,100, on a node of 512, and both were right. | [Longer texts](bugs/distinct_of_long_values_does_not_spill.md), or [more of them](bugs/shuffled_long_rows_do_not_spill.md), get `53200`. |
+
+The cases of P67 that fail were the script's first two drafts, and are now expected failures. A draft for P53 failed on a share of 17 clock ticks in 35, from one scenario
+that was asked five times. It now asks forty different ones.
+
+### A second reader's rulings
+
+| What | Ruling |
+|---|---|
+| `blackout_that_ruins_the_latest_load` | Sound. It takes only two disks, and the load is read back after every later episode and at the end. But nothing demands that the load be acknowledged: if it is refused, the episode is an ordinary blackout, and does not say so. |
+| `two_holders_fall_silent_again_and_again` | Sound. Its first half holds refusals and waits. Its second, on the slow network, holds only the answers, as every episode with delay everywhere does. Seeds below 30,000 are dealt neither. |
+| `a_catalog_that_is_only_slow_gets_a_few_looks_and_no_second_transaction` (cf6221e) | It restores what was lost. By reading, a transaction that is sent in the old term is never answered, and so fails it, as does any other number of looks. It goes by the constant, so a larger one would pass. It passed 30 times in 30. |
+
+`old_catalog_on_three_voters` and `bugs/history.py` copied a paused node's folder with one `cp`, which a rename under way can fail. Both now try up to five times, and keep only a whole copy.
+
 ## The runs at 53c4c4a
 
 A second reader, who wrote none of the mended code, made these, four at a time, and each only once. Builds shared the 32 cores, which loosens the bound on waits.

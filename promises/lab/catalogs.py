@@ -9,7 +9,7 @@ from contextlib import ExitStack, suppress
 
 from ..record import ANSWERING, SAFE
 from . import faults
-from .disk import run
+from .disk import copy_paused
 
 # Of names that are written once, and that the clients keep reading.
 LASTING_KEYS = [b"names/shops", b"names/products", b"names/large"]
@@ -77,7 +77,7 @@ def old_catalog_on_three_voters(stage, rng):
     for node in restored:
         node.signal(signal.SIGSTOP)
     for node, backup in backups.items():
-        run("cp", "--archive", "--sparse=always", node.disk.folder / "voter", backup)
+        copy_paused(node.disk.folder / "voter", backup)
     for node in restored:
         node.signal(signal.SIGCONT)
     for _ in range(5):

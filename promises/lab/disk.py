@@ -20,10 +20,25 @@ MOUNT_OPTIONS = "loop,discard,data=writeback,noauto_da_alloc,commit=600"
 DAMAGED_PREFIX_BYTES = 1 << 20
 # More than any segment here, and less than the ballast.
 LARGEST_ROTTING_BYTES = 64 << 20
+COPY_ATTEMPTS = 5
 
 
 def run(*command):
     subprocess.run(list(map(str, command)), check=True, stdout=subprocess.DEVNULL)
+
+
+def copy_paused(folder, copy):
+    """Copies the folder of a process that has just been paused.
+
+    A rename that it had begun may still take a file from under `cp`. Only a whole copy is kept.
+    """
+    for attempts_left in reversed(range(COPY_ATTEMPTS)):
+        try:
+            return run("cp", "--archive", "--sparse=always", folder, copy)
+        except subprocess.CalledProcessError:
+            if not attempts_left:
+                raise
+            shutil.rmtree(copy, ignore_errors=True)
 
 
 class Disk:
