@@ -222,3 +222,30 @@ No change to the judge lets other rows pass where both systems answer. But two o
 
 The first of those two hid a real bug, the `LATERAL` case of [`subquery_in_from_fails_on_a_row_dropped_later`](bugs/subquery_in_from_fails_on_a_row_dropped_later.md).
 The runs above had the looser judge, and say nothing about it.
+
+### 223,546 scenarios at e5a7533
+
+Each run was `whatif-bench fuzz --wide --cases 1300`.
+
+| Nodes | From seeds | Scenarios | Differences |
+|---|---|--:|--:|
+| 1 | 8400000, 8410000, 8420000, 8430000 | 120,905 | 8 |
+| 5 | 8500000, 8510000, 8520000, 8530000 | 102,641 | 2 |
+
+Seeds 8420036, 8420344 and 8410570 were about errors that only one side raises. The others that were kept are here, with 7300061 of an earlier run.
+Each was shrunk, and put to PostgreSQL 15 by hand.
+
+| Seed | What it was | Can PostgreSQL give ours? |
+|---|---|---|
+| 8410530, 8531030 | `min` or `DISTINCT` over the groups of a capture kept another of two equal numbers. | Yes. Groups leave its hash table in the order of the buckets, which changes with the table's size. |
+| 7300061 | `max` did so, and not alike at a sweep's eight equal points. | Yes, each of the two, in the same way. It is still reported, since the judge demands that all points agree. |
+| 8410203 | `GROUP BY` did so, over a `UNION ALL` whose `ORDER BY` leaves the two tied. | Yes, with a parallel plan. It is still reported, since the judge's query has further keys that break the tie. |
+| 8410954 | The same, with no tie. | **No.** It is [open](bugs/equal_numbers_ignore_a_sorted_subquerys_order.md). |
+| 8421040 | A view with `generate_series` under `DISTINCT ON` got `0A000`. | Yes. We refuse that by name in any query, and say what to write. |
+
+The fuzzer changed in three ways.
+
+- Where both systems answer, PostgreSQL is also asked with ten sets of statistics that are out of date, and so with hash tables of as many sizes.
+  The query and the rows are the same, and the verdicts and their rules are as they were. With that, 8410530 and 8531030 pass.
+- The query of 8421040 stays a `WITH` query, whose refusal is counted with the others. Any refusal of a view is still a difference.
+- A case whose connection is lost skips its alterations. If PostgreSQL had timed out too, they used to end the whole run.

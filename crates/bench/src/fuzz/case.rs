@@ -5,7 +5,7 @@ use itertools::Itertools;
 use super::renames::{self, Rename};
 use crate::Answer;
 use crate::random::Random;
-use crate::sql::{Alteration, Capture, Form, Query, Statement, Table};
+use crate::sql::{Alteration, Capture, Form, Query, Select, Statement, Table};
 
 const SCENARIOS_A_CASE: usize = 20;
 const CHANGES_A_CASE: usize = 4;
@@ -59,7 +59,7 @@ pub struct Case {
     pub spelling: Spelling,
     /// Transactions that really change the tables. After each, the requests are made again, and again after a refresh.
     pub changes: Vec<Vec<Statement>>,
-    /// Whether whatif has the query's first `WITH` queries as views, as far as they have no parameters.
+    /// Whether whatif has the query's first `WITH` queries as views, as far as they [can be](can_be_a_view).
     pub has_views: bool,
     /// Whether the plain query is sent with its parameters bound, and without types where PostgreSQL needs none.
     pub binds_parameters: bool,
@@ -159,7 +159,7 @@ impl Case {
     }
 
     fn views(&self) -> impl Iterator<Item = &(String, Query)> {
-        self.capture.query.with.iter().take_while(|(_, query)| self.has_views && !query.has_parameters())
+        self.capture.query.with.iter().take_while(|(_, query)| self.has_views && can_be_a_view(query))
     }
 
     /// The capture's query as whatif is sent it.
@@ -261,6 +261,14 @@ impl Case {
     pub fn is_ordered(&self, request: &Request) -> bool {
         !self.rerun(request).order_by.is_empty()
     }
+}
+
+/// A view has no parameters. And what whatif refuses by name stays in the query, where the refusal is counted.
+fn can_be_a_view(query: &Query) -> bool {
+    let is_refused = |select: &Select| {
+        !select.distinct_on.is_empty() && select.items.iter().any(|item| item.to_string().contains("generate_series"))
+    };
+    !query.has_parameters() && !query.selects.iter().any(is_refused)
 }
 
 impl Request {

@@ -12,12 +12,14 @@
 //!   rows of the relations that it reads, and each `SELECT`'s outputs without what comes after them. One of them must
 //!   raise the error that we raised. So `SELECT sum(a / b) … WHERE b <> 0` may never fail.
 //! - **Both answered**, differently. Which of 1.0 and 1.00 `min` keeps depends on the order of rows, and shows once it
-//!   is divided or printed. One of the [`other_plans`] must give our answer, or, if only trailing zeros differ, change
-//!   PostgreSQL's own in the same columns.
+//!   is divided or printed. One of the [`other_plans`] or [`other_hash_tables`] must give our answer, or, if only trailing
+//!   zeros differ, change PostgreSQL's own in the same columns.
 //!
 //! The first two are necessary conditions, not proofs that such a plan exists, so the report counts them apart. A
 //! scenario's statements get none of these excuses. The first that fails in PostgreSQL must fail here, and with another
 //! code only if it raises that on another row: see [`row_by_row`].
+
+use std::ops::RangeInclusive;
 
 use itertools::Itertools;
 
@@ -35,6 +37,8 @@ const PLANNER_SETTINGS: &[&str] = &[
 const STAND_INS: usize = 6;
 /// Each is tried forwards and backwards.
 const SHUFFLES: usize = 12;
+/// The powers of two that the planner is told a page's rows are.
+const CLAIMED_ROWS_LOG2: RangeInclusive<u32> = 3..=12;
 
 pub const FUNCTIONS: &str = "
 CREATE FUNCTION pg_temp.spelled(anyelement) RETURNS text STABLE LANGUAGE sql
@@ -73,6 +77,20 @@ pub fn other_plans(tables: &[Table]) -> impl Iterator<Item = String> {
         tables.iter().map(reordered).join("; ")
     });
     PLANNER_SETTINGS.iter().map(|settings| settings.to_string()).chain(reorderings)
+}
+
+/// SQL that makes PostgreSQL give its groups in another order, for the rest of a transaction.
+///
+/// They leave a hash table in the order of its buckets, however the rows lie. The planner sizes that table from the
+/// statistics, so those alone are changed, as if they were out of date.
+pub fn other_hash_tables(tables: &[Table]) -> impl Iterator<Item = String> {
+    let ids = tables.iter().map(|table| format!("'{}'::regclass", table.name)).join(", ");
+    CLAIMED_ROWS_LOG2.map(move |power| {
+        format!(
+            "SET LOCAL enable_sort = off; UPDATE pg_statistic SET stadistinct = -1 WHERE starelid IN ({ids}); \
+             UPDATE pg_class SET relpages = 1, reltuples = 2 ^ {power} WHERE oid IN ({ids})"
+        )
+    })
 }
 
 /// The query with the branches of its unions the other way round, as a parallel plan may read them.

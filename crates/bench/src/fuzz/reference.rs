@@ -153,7 +153,8 @@ impl Reference {
         case.capture.fill_parameters(&mut query, request.statements());
         let reversed = (String::new(), plans::with_unions_reversed(query.clone()));
         let mut reruns = vec![];
-        for (preparation, query) in plans::other_plans(&case.tables).map(|sql| (sql, query.clone())).chain([reversed]) {
+        let preparations = plans::other_plans(&case.tables).chain(plans::other_hash_tables(&case.tables));
+        for (preparation, query) in preparations.map(|sql| (sql, query.clone())).chain([reversed]) {
             self.begin_after(request.statements())?;
             self.connection.execute(&preparation)?;
             reruns.push(self.connection.run(&query.to_string())?);

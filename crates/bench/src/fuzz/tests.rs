@@ -135,6 +135,25 @@ fn other_trailing_zeros_are_excused_only_where_the_order_of_rows_decides_them() 
 }
 
 #[test]
+fn the_order_of_groups_decides_trailing_zeros_only_if_they_are_not_sorted() {
+    let oracle = Oracle::start().unwrap();
+    let mut reference = Reference::new(&oracle).unwrap();
+    let mut is_excused = |order: &str, digits: &str| {
+        let spelt = "CASE WHEN n = 0 THEN 1.0 ELSE 1.00 END";
+        let query = format!("(SELECT max(x) FROM (SELECT {spelt} AS x FROM t GROUP BY n {order}) groups)");
+        let mut case = over_zero_and_three(Expr::call(Kind::Number, query, []), vec![]);
+        case.capture.query.selects[0].from.clear();
+        // No setting of the planner, and no order of the rows, puts the group of 4 before that of 0.
+        case.tables[0].rows[1] = vec!["4".into()];
+        reference.load(&case).unwrap().unwrap();
+        let got = Answer { names: vec!["c".into()], type_oids: vec![1700], rows: vec![vec![Some(digits.into())]] };
+        matches!(judge(&mut reference, &case, &Request::Plain, &Ok(got)).unwrap().0, Verdict::PlanDependent(_))
+    };
+    assert!(is_excused("", "1.0"));
+    assert!(!is_excused("ORDER BY n", "1.0"));
+}
+
+#[test]
 fn an_error_must_be_one_that_the_first_failing_statement_raises_on_some_row() {
     let oracle = Oracle::start().unwrap();
     let mut reference = Reference::new(&oracle).unwrap();

@@ -156,14 +156,14 @@ impl Trial {
         got.and_then(|reply| restored.map(|()| reply))
     }
 
-    /// Alters the tables, unless the two systems may already have different ones.
+    /// Alters the tables, unless the connection is lost or the two systems may already have different ones.
     fn alter(&mut self, case: &Case, checks: &mut Vec<Check>) -> Result<()> {
         let is_in_doubt = |check: &Check| match check.verdict {
             Verdict::Difference(_) => true,
             Verdict::Unsupported(_) | Verdict::Unjudged(_) => check.step == Step::Change,
             _ => false,
         };
-        if case.alterations.is_empty() || checks.iter().any(is_in_doubt) {
+        if case.alterations.is_empty() || self.connections.is_empty() || checks.iter().any(is_in_doubt) {
             return Ok(());
         }
         for sql in case.drop_views() {
