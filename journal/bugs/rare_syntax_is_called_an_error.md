@@ -1,14 +1,14 @@
-# Some valid SQL is called a syntax error
+# Some valid SQL was called a syntax error
 
-State: open
+State: mended
 Class: refused
 
-**How it showed.** `BETWEEN ASYMMETRIC`, `ORDER BY … USING`, `GROUP BY DISTINCT`, nested `GROUPING SETS`, an alias after `USING (…)` and `substring(… FOR … FROM …)` get `42601`, and not `0A000`.
+**How it showed.** `BETWEEN ASYMMETRIC`, `ORDER BY … USING`, `GROUP BY DISTINCT`, nested `GROUPING SETS`, an alias after `USING (…)` and `substring(… FOR … FROM …)` got `42601`, and not `0A000`. So did `GROUP BY ALL k` and `substring(… SIMILAR …)`.
 
 **Cause.** `sqlparser` does not read them.
 
-**Fix.** None has been tried. Each would be a case of `respell` in `parse/tokens.rs`.
+**Fix.** A text that has failed to parse is searched for these forms, and the first is refused by name, with what to write in its place (`parse/lacking.rs`). The word `ASYMMETRIC` changes nothing, and is passed over.
 
-**Test.** `bugs/open/refused/rare_syntax_is_called_an_error.py`.
+**Test.** `golden/rare_syntax_is_refused_by_name.slt`.
 
-**Cost.** None.
+**Cost.** A text that has both such a form and a real mistake gets `0A000`. A form that is not listed there still gets `42601`.

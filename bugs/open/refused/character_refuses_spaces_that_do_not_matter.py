@@ -1,4 +1,4 @@
-"""Trailing spaces that meet a `character` in a choice, a union or a subquery are refused, even where they change nothing.
+"""Trailing spaces that meet a `character` in a choice or a union that is read further are refused, even where they change nothing.
 
 Promise: "PostgreSQL defines every answer" (docs/sql.md). Version 0.2 answered these rightly.
 
@@ -8,9 +8,8 @@ from lab import Cluster, must, postgres, run, same, verdict
 
 TABLES = "CREATE TABLE t (v varchar); INSERT INTO t VALUES ('ab ')"
 STATEMENTS = [
-    "SELECT CASE WHEN v > '' THEN v ELSE N'x' END FROM t",
-    "SELECT N'all' UNION ALL SELECT v FROM t",
-    "SELECT v FROM t WHERE v IN (SELECT N'zz')",
+    "SELECT CASE WHEN v > '' THEN v ELSE N'x' END FROM t ORDER BY 1",
+    "SELECT N'all' UNION SELECT v FROM t",
 ]
 
 with postgres() as oracle, Cluster() as cluster:

@@ -233,6 +233,12 @@ impl Conversation {
     async fn ask_pg_catalog(&self, statement: &Statement, arguments: &[Argument], notices: &Notices) -> Result<Rows> {
         let cluster = self.server.engine.cluster();
         let mut query = self.catalog_query(statement, arguments.to_vec()).await?;
+        if statement.may_have_long_names {
+            // No name in such a query is one that is stored.
+            let names = language::long_names(&query.text);
+            names.iter().for_each(|name| notices(language::notice_of_truncation(name)));
+            query.text = language::with_names_truncated(&query.text, &names).text;
+        }
         if pg_catalog::needs_sessions(statement) {
             let (sessions, silent) = activity::survey(cluster).await?;
             query.sessions = sessions;

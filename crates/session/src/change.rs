@@ -7,7 +7,7 @@ use capture::ask;
 use dataflow::Batches;
 use exact::{Column, Expr, Result, Value};
 use futures::{StreamExt, TryStreamExt};
-use language::{BoundChange, CreateTableAs, Edit, Effect, Step, WhatIf};
+use language::{BoundChange, CreateTableAs, Edit, Effect, Recipient, Step, WhatIf};
 use load::Loader;
 use statement::{Call, Scope};
 use tables::Kind;
@@ -57,7 +57,11 @@ pub(crate) async fn create_table_as(
             casts.iter().map(|cast| cast.evaluate(batch.rows, &|column| batch.columns[column.id as usize].clone()));
         std::future::ready(columns.collect::<Result<_>>().map(|columns| Batch { rows: batch.rows, columns }))
     };
-    let rows = query::rows(call, scope, what_if, &create.select, false).await?.batches.and_then(stored).boxed();
+    let rows = query::rows(call, scope, what_if, &create.select, Recipient::Statement, false)
+        .await?
+        .batches
+        .and_then(stored)
+        .boxed();
     Ok(Outcome::Done(format!("SELECT {}", load::insert_rows(call, loader, &table, rows).await?)))
 }
 

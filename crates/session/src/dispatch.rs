@@ -9,7 +9,7 @@ use dataflow::Input;
 use exact::{Code, Column, Error, Result, Type, Vector};
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryStreamExt};
-use language::{Binder, Command, CopyTo, Field, Relations, Statement, Table, WhatIf};
+use language::{Binder, Command, CopyTo, Field, Recipient, Relations, Statement, Table, WhatIf};
 use load::{Copying, Loader};
 use statement::{Call, ResultShape, Rows, Scope};
 use tables::Kind;
@@ -154,7 +154,7 @@ pub(crate) fn run<'a>(
         };
         let (resolved, mut names) = resolver.resolve(statement, depth).await?;
         for name in &resolved.truncated {
-            (call.notices)(format!("identifier \"{name}\" will be truncated to \"{}\"", language::truncated(name)));
+            (call.notices)(language::notice_of_truncation(name));
         }
         let repeated = repeated_questions(resolved.statement(), &names);
         describe_inner(resolver, &mut names.scope, repeated, depth).await?;
@@ -198,7 +198,8 @@ async fn run_resolved(
         let in_from = in_from(loader, repeated, depth);
         return explore::answer(call, &scope, in_from, &what_if, how, select).boxed().await.map(Outcome::Rows);
     }
-    carry_out(call, loader, &scope, &what_if, resolved).await
+    let recipient = if depth == 0 { Recipient::Client } else { Recipient::Statement };
+    carry_out(call, loader, &scope, &what_if, resolved, recipient).await
 }
 
 async fn carry_out(
@@ -207,6 +208,7 @@ async fn carry_out(
     scope: &Arc<Scope>,
     what_if: &WhatIf,
     resolved: &Resolved<'_>,
+    recipient: Recipient,
 ) -> Result<Outcome> {
     match &resolved.statement().command {
         Command::CreateTable(create) => {
@@ -246,10 +248,11 @@ async fn carry_out(
             Copying::FromClient(copy) => Outcome::CopyIn(copy),
         }),
         Command::CopyTo(CopyTo { select, options, .. }) => {
-            query::copy_out(query::rows(call, scope, what_if, select, false).await?, options).map(Outcome::CopyOut)
+            query::copy_out(query::rows(call, scope, what_if, select, recipient, false).await?, options)
+                .map(Outcome::CopyOut)
         }
         Command::Select { explain, select, .. } => {
-            query::rows(call, scope, what_if, select, *explain).await.map(Outcome::Rows)
+            query::rows(call, scope, what_if, select, recipient, *explain).await.map(Outcome::Rows)
         }
         Command::CreateCapture(create) => {
             let Command::CreateCapture(written) = &resolved.qualified.command else {

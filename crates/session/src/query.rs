@@ -6,7 +6,7 @@ use capture::ask;
 use dataflow::{Batches, Executor, Flow, statistics};
 use exact::{Error, Result};
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
-use language::{CopyOptions, Select, WhatIf};
+use language::{CopyOptions, Recipient, Select, WhatIf};
 use load::Dialect;
 use statement::{Call, Rows, Scope};
 use term_executor::Batch;
@@ -14,10 +14,17 @@ use term_executor::Batch;
 use crate::outcome::CopyOut;
 
 /// The rows of any `SELECT`, or with `explain` how they would come about.
-pub(crate) async fn rows(call: &Call, scope: &Scope, what_if: &WhatIf, select: &Select, explain: bool) -> Result<Rows> {
+pub(crate) async fn rows(
+    call: &Call,
+    scope: &Scope,
+    what_if: &WhatIf,
+    select: &Select,
+    recipient: Recipient,
+    explain: bool,
+) -> Result<Rows> {
     let start = || match what_if.is_empty() && reads_only_tables(scope) {
-        true => plain(call, scope, select, explain).boxed(),
-        false => ask::select(call, scope, what_if, select, explain).boxed(),
+        true => plain(call, scope, select, recipient, explain).boxed(),
+        false => ask::select(call, scope, what_if, select, recipient, explain).boxed(),
     };
     let rows = Rows::when_there_is_room(&call.dataflow, start).await?;
     Ok(Rows { batches: call.interrupt.clone().guard_stream(rows.batches), ..rows })
@@ -27,8 +34,8 @@ pub(crate) fn reads_only_tables(scope: &Scope) -> bool {
     scope.answers.is_empty() && !scope.stored.keys().any(|name| scope.is_capture(name))
 }
 
-async fn plain(call: &Call, scope: &Scope, select: &Select, explain: bool) -> Result<Rows> {
-    let query = call.binder(scope).query(select)?;
+async fn plain(call: &Call, scope: &Scope, select: &Select, recipient: Recipient, explain: bool) -> Result<Rows> {
+    let query = call.binder(scope).for_recipient(recipient).query(select)?;
     if explain {
         let inputs = scope.inputs();
         let plan = algebra::optimize(query.plan, &statistics(&inputs))?;

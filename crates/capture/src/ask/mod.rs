@@ -30,7 +30,7 @@ use dataflow::Batches;
 use exact::{Code, Error, Result};
 use futures::FutureExt;
 use itertools::Itertools;
-use language::{Answer, Binder, Declaration, Name, Select, Table, WhatIf};
+use language::{Answer, Binder, Declaration, Name, Recipient, Select, Table, WhatIf};
 use statement::{Call, ResultShape, Rows, Scope};
 
 pub(crate) use self::compose::splice;
@@ -46,15 +46,29 @@ use crate::stored::Capture;
 
 /// The rows of a `SELECT` over captures, answers and tables, or with `explain` how they came about. An *answer*
 /// is a call such as `what_if()` or `sources()` in `FROM` (see [`language::Answer`]).
-pub async fn select(call: &Call, scope: &Scope, what_if: &WhatIf, select: &Select, explain: bool) -> Result<Rows> {
-    match answer(call, scope, what_if, select, explain).await {
+pub async fn select(
+    call: &Call,
+    scope: &Scope,
+    what_if: &WhatIf,
+    select: &Select,
+    recipient: Recipient,
+    explain: bool,
+) -> Result<Rows> {
+    match answer(call, scope, what_if, select, recipient, explain).await {
         Err(error) => Err(first_fault(call, scope, &select.relations(), what_if, error).boxed().await),
         rows => rows,
     }
 }
 
-async fn answer(call: &Call, scope: &Scope, what_if: &WhatIf, select: &Select, explain: bool) -> Result<Rows> {
-    let query = call.binder(scope).query(select)?;
+async fn answer(
+    call: &Call,
+    scope: &Scope,
+    what_if: &WhatIf,
+    select: &Select,
+    recipient: Recipient,
+    explain: bool,
+) -> Result<Rows> {
+    let query = call.binder(scope).for_recipient(recipient).query(select)?;
     let names = select.relations();
     check_parameters(scope, &names, what_if)?;
     let subqueries = AtomicUsize::new(0);

@@ -18,7 +18,9 @@ use exact::{Code, Error, Result, Type, Value};
 use futures::TryStreamExt;
 use futures::future::BoxFuture;
 use itertools::Itertools;
-use language::{Answer, Axis, Binder, Coordinate, Exploration, Field, Name, Select, Step, Table, Ticks, WhatIf};
+use language::{
+    Answer, Axis, Binder, Coordinate, Exploration, Field, Name, Recipient, Select, Step, Table, Ticks, WhatIf,
+};
 use parking_lot::Mutex;
 use statement::{Call, Notices, Rows, Scope};
 
@@ -179,7 +181,10 @@ impl Subject {
             let rows = (self.in_from)(call.clone(), name.clone(), what_if.clone()).await?;
             Arc::make_mut(&mut scope).views.insert(name, rows);
         }
-        Rows::when_there_is_room(&call.dataflow, || ask::select(&call, &scope, what_if, select, false)).await
+        Rows::when_there_is_room(&call.dataflow, || {
+            ask::select(&call, &scope, what_if, select, Recipient::Statement, false)
+        })
+        .await
     }
 
     /// Hands on those of one question's notices that no other has given, since most would give the same ones.

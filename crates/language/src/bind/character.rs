@@ -9,18 +9,21 @@
 //! | a `text`, such as `lower(code)` | counts it | it is left as it is |
 //! | a column that is not known to be either, as in an old table | does one or the other | a row on which that matters is refused |
 //!
-//! A `character` that a choice or a subquery hands on is not followed exactly, so trailing spaces that meet
-//! it are refused too. A statement that has no `character` is bound as if this module were not there.
+//! A `character` that a choice or a set operator hands on is not followed exactly, so trailing spaces that meet
+//! it are refused too, unless the value is only shown to the client. A statement that has no `character` is bound as if
+//! this module were not there.
 
+use algebra::Plan;
 use exact::{Column, Expr, Function, Result, Type};
 use sqlparser::ast;
 
 use super::call::argument_list;
 use super::naming::{query_position, unparenthesized};
+use super::order::Consumer;
 use super::types::is_varchar;
 use super::typing::Operand;
 use super::{Argument, Binder};
-use crate::{Name, TableColumn};
+use crate::{Name, Recipient, TableColumn};
 
 /// What can be told of PostgreSQL's type for something that is text here.
 #[derive(Clone, Copy, PartialEq)]
@@ -191,6 +194,14 @@ impl Binder<'_> {
         Expr::call(Function::Case, vec![matters, refusal, value]).map(Operand::Typed)
     }
 
+    /// Lifts the refusal of trailing spaces from those of the whole query's columns that it is not sorted by.
+    pub(super) fn show_padded(&self, plan: &mut Plan, columns: &[Column], sorted_by: &[usize], consumer: Consumer) {
+        if self.typing.has_characters && consumer == Consumer::Client && self.recipient == Recipient::Client {
+            let shown = columns.iter().enumerate().filter(|(place, _)| !sorted_by.contains(place));
+            allow_padding(plan, shown.map(|(_, column)| *column).collect());
+        }
+    }
+
     /// One of several values that may be compared as `character`s. If it ends in a space, that is refused.
     pub(super) fn among_characters(&mut self, operand: Operand, ty: TextType) -> Result<Operand> {
         match operand {
@@ -206,6 +217,34 @@ impl Binder<'_> {
 /// The value, which is refused if it is a text that ends in a space.
 pub(super) fn unpadded(value: Expr) -> Result<Expr> {
     if value.ty() == Type::Text { Expr::call(Function::Unpadded, vec![value]) } else { Ok(value) }
+}
+
+/// Lets these columns end in spaces. Nothing above the plan may read them, and PostgreSQL shows such spaces as they are.
+fn allow_padding(plan: &mut Plan, mut shown: Vec<Column>) {
+    match plan {
+        Plan::Keep { .. } | Plan::Limit { .. } => {}
+        Plan::Sort { keys, .. } => shown.retain(|column| keys.iter().all(|key| key.column != *column)),
+        Plan::Extend { column, value, .. } => {
+            // The other choices have compared their values, which takes the spaces into account.
+            if shown.contains(column)
+                && let Expr::Call { function: Function::Unpadded, args, .. } = value
+                && let Expr::Column(_) | Expr::Call { function: Function::Case | Function::Coalesce, .. } = args[0]
+            {
+                *value = args.remove(0);
+            }
+            let read = value.columns();
+            shown.retain(|column| !read.contains(column));
+        }
+        Plan::Union { inputs, columns } => {
+            for input in inputs {
+                let own = input.columns().into_iter().zip(&*columns).filter(|(_, column)| shown.contains(column));
+                allow_padding(input, own.map(|(own, _)| own).collect());
+            }
+            return;
+        }
+        _ => return,
+    }
+    allow_padding(plan.inputs_mut().remove(0), shown);
 }
 
 /// What an expression chooses among, in the order in which PostgreSQL looks at their types.

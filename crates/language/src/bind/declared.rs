@@ -76,7 +76,7 @@ impl Declarations {
     /// Notes the type of the values that a column is made of. It comes after [`Declarations::set`].
     pub fn set_text_type(&mut self, column: Column, ty: TextType) {
         if column.ty == Type::Text {
-            self.text_types.insert(column, TextType::common(&[ty]));
+            self.text_types.insert(column, if ty == TextType::Untyped { TextType::Text } else { ty });
         }
     }
 

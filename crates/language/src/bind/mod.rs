@@ -68,7 +68,7 @@ use self::typing::Typing;
 use crate::build::PlanBuilder;
 use crate::build::subqueries::Subqueries;
 use crate::syntax::Form;
-use crate::{Condition, Coordinate, Field, Name, Query, Select, Table};
+use crate::{Condition, Coordinate, Field, Name, Query, Recipient, Select, Table};
 
 /// Where the binder finds tables, captures and views, by the names that [`crate::Statement::relations`] gives.
 pub trait Relations {
@@ -121,6 +121,7 @@ pub struct Binder<'a> {
     complexity: Complexity,
     /// Whether it binds only to learn the types of placeholders: see [`rehearsal`].
     is_rehearsal: bool,
+    recipient: Recipient,
 }
 
 /// What counts against [`crate::limits`].
@@ -146,6 +147,7 @@ impl<'a> Binder<'a> {
             written_costs: WrittenCosts::default(),
             complexity: Complexity::default(),
             is_rehearsal: false,
+            recipient: Recipient::Statement,
         }
     }
 
@@ -165,6 +167,12 @@ impl<'a> Binder<'a> {
     /// A binder whose plans tell which scans feed nothing: see [`crate::FEEDS_NOTHING`].
     pub fn for_tracing(mut self) -> Binder<'a> {
         self.builder.is_for_tracing = true;
+        self
+    }
+
+    /// A binder whose query's rows go to this recipient. Without this, they are taken to be computed with.
+    pub fn for_recipient(mut self, recipient: Recipient) -> Binder<'a> {
+        self.recipient = recipient;
         self
     }
 

@@ -118,8 +118,10 @@ impl<'q> OrderAndLimit<'q> {
 
 impl Binder<'_> {
     /// Applies the tail to `VALUES`, a set operation or a query in parentheses.
-    pub(super) fn order_result(&mut self, rows: BoundQuery, tail: &OrderAndLimit) -> Result<BoundQuery> {
+    pub(super) fn order_result(&mut self, mut rows: BoundQuery, tail: &OrderAndLimit) -> Result<BoundQuery> {
         if tail.is_empty() && !tail.inherits_order(&rows.plan) {
+            let columns: Vec<_> = rows.outputs.iter().map(|output| output.column).collect();
+            self.show_padded(&mut rows.plan, &columns, &[], tail.consumer);
             return Ok(rows);
         }
         let columns = rows.columns();
@@ -221,6 +223,7 @@ impl Binder<'_> {
         tail: &OrderAndLimit,
     ) -> Result<Plan> {
         let [offset, mut count] = self.offset_and_count(tail)?;
+        self.show_padded(&mut plan, &columns[..width], places, tail.consumer);
         let order = tail.items(columns, places);
         if tail.with_ties {
             plan = self.first_with_ties(plan, order.clone(), &offset, &count)?;

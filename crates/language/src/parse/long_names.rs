@@ -22,6 +22,11 @@ pub fn truncated(name: &str) -> &str {
     &name[..name.floor_char_boundary(NAME_BYTES_MAX)]
 }
 
+/// PostgreSQL's words for it.
+pub fn notice_of_truncation(name: &str) -> String {
+    format!("identifier \"{name}\" will be truncated to \"{}\"", truncated(name))
+}
+
 /// The long names in a text, and in the strings that it gives to `what_if` and its kin.
 pub fn long_names(text: &str) -> BTreeSet<String> {
     let mut names = BTreeSet::new();

@@ -7,6 +7,7 @@ mod definition;
 mod dialect;
 mod exclusion;
 mod explore;
+mod lacking;
 mod long_names;
 mod parenthesis;
 mod printable;
@@ -32,7 +33,7 @@ use sqlparser::tokenizer::{Token, TokenWithSpan};
 
 use self::dialect::Ours;
 pub(crate) use self::exclusion::{base_and_exclusion, with_exclusion_written, without_base};
-pub use self::long_names::{long_names, truncated, with_names_truncated};
+pub use self::long_names::{long_names, notice_of_truncation, truncated, with_names_truncated};
 pub(crate) use self::printable::query_to_print;
 pub use self::stored::respelled;
 use self::tokens::{Positions, is_word, tokenize};
@@ -104,7 +105,10 @@ fn mentions_of<T>(text: &str, read: impl FnOnce(&mut Reader) -> Result<T>) -> Re
 }
 
 fn with_reader<T>(text: &str, read: impl FnOnce(&mut Reader) -> Result<T>) -> Result<T> {
-    with_tokens(text, tokenize(text)?, read)
+    with_tokens(text, tokenize(text)?, read).map_err(|error| match error.code {
+        Code::SYNTAX => lacking::refusal(&tokenize(text).unwrap_or_default()).unwrap_or(error),
+        _ => error,
+    })
 }
 
 fn with_tokens<T>(text: &str, tokens: Vec<TokenWithSpan>, read: impl FnOnce(&mut Reader) -> Result<T>) -> Result<T> {

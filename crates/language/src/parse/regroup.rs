@@ -6,14 +6,14 @@ use super::tokens::is_word;
 use crate::syntax::is_reserved;
 
 /// Tokens, and where each parenthesis closes.
-struct Paired<'t> {
+pub(super) struct Paired<'t> {
     tokens: &'t [TokenWithSpan],
     closers: Vec<Option<usize>>,
 }
 
 impl<'t> Paired<'t> {
     /// None, unless one of the words is among the tokens.
-    fn if_any(tokens: &'t [TokenWithSpan], words: &[&str]) -> Option<Paired<'t>> {
+    pub fn if_any(tokens: &'t [TokenWithSpan], words: &[&str]) -> Option<Paired<'t>> {
         tokens.iter().find(|token| words.iter().any(|word| is_word(&token.token, word)))?;
         let (mut closers, mut open) = (vec![None; tokens.len()], Vec::new());
         for (at, token) in tokens.iter().enumerate() {
@@ -26,15 +26,15 @@ impl<'t> Paired<'t> {
         Some(Paired { tokens, closers })
     }
 
-    fn token(&self, at: usize) -> &Token {
+    pub fn token(&self, at: usize) -> &Token {
         self.tokens.get(at).map_or(&Token::EOF, |token| &token.token)
     }
 
-    fn is_any(&self, at: usize, words: &[&str]) -> bool {
+    pub fn is_any(&self, at: usize, words: &[&str]) -> bool {
         words.iter().any(|word| is_word(self.token(at), word))
     }
 
-    fn closer(&self, at: usize) -> Option<usize> {
+    pub fn closer(&self, at: usize) -> Option<usize> {
         self.closers.get(at).copied().flatten()
     }
 
@@ -46,8 +46,14 @@ impl<'t> Paired<'t> {
         is_name(open + 1) && (open + 3..=close).step_by(2).all(is_part)
     }
 
+    /// The places in the parentheses that are in no further ones.
+    pub fn outermost(&self, open: usize, close: usize) -> impl Iterator<Item = usize> {
+        std::iter::successors(Some(open + 1), |at| Some(self.closer(*at).unwrap_or(*at) + 1))
+            .take_while(move |at| *at < close)
+    }
+
     /// The first and the last place of each item of the list in the parentheses.
-    fn items(&self, open: usize, close: usize) -> Vec<(usize, usize)> {
+    pub fn items(&self, open: usize, close: usize) -> Vec<(usize, usize)> {
         let (mut items, mut first, mut at) = (Vec::new(), open + 1, open + 1);
         while at <= close {
             if at == close || *self.token(at) == Token::Comma {

@@ -154,6 +154,8 @@ fn respell(tokens: &mut Vec<TokenWithSpan>) -> Result<()> {
         match word.value.as_str() {
             _ if word.quote_style.is_some() => false,
             "isnull" | "symmetric" => !is_word(before, "as") && *before != Token::Period,
+            // It says what `BETWEEN` means anyway.
+            "asymmetric" => is_word(before, "between"),
             // `TABLE name` is a query. A view's name may have given way to a subquery.
             "table" => {
                 let is_name =

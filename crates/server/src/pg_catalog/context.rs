@@ -28,6 +28,7 @@ use super::patterns::StoppablePatterns;
 use super::results::texts;
 use super::rewrite::rewrite;
 use super::sessions::{self, Signals};
+use super::spelling::SpeltTimes;
 use super::{Contents, Query, bounds, functions};
 use crate::access::DATABASE;
 use crate::users::ADMINISTRATOR;
@@ -148,6 +149,7 @@ impl Context {
         setup_pg_catalog(&session, DATABASE, EmptyContextProvider).map_err(|error| *error)?;
         bounds::guard_functions(&session);
         session.register_function_rewrite(Arc::new(StoppablePatterns))?;
+        session.register_function_rewrite(Arc::new(SpeltTimes))?;
         let catalog = session.catalog(DATABASE).expect("it is the default catalog");
         let library = catalog.schema("pg_catalog").expect("it was just set up");
         let parser = PostgresCompatibilityParser::new();

@@ -16,6 +16,7 @@ mod patterns;
 mod results;
 mod rewrite;
 mod sessions;
+mod spelling;
 mod vetting;
 
 use std::future::poll_fn;

@@ -55,12 +55,30 @@ fn vector(array: &dyn Array, ty: Type) -> Result<Vector> {
         let values = array.as_primitive::<IntervalMonthDayNanoType>().iter().map(|one| one.map_or(Value::Null, value));
         return Ok(Vector::from_values(&values.collect::<Vec<_>>(), ty));
     }
-    let values = texts(array)?.into_iter().map(|text| text.map_or(Ok(Value::Null), |text| Value::parse(&text, ty)));
+    let values =
+        printed_by_arrow(array)?.into_iter().map(|text| text.map_or(Ok(Value::Null), |text| Value::parse(&text, ty)));
     Ok(Vector::from_values(&values.collect::<Result<Vec<_>>>()?, ty))
 }
 
 /// Each value as text.
 pub fn texts(array: &dyn Array) -> Result<Vec<Option<String>>> {
+    if !is_temporal(array.data_type()) {
+        return printed_by_arrow(array);
+    }
+    let values = vector(array, ty(array.data_type()))?;
+    let ty = match array.data_type() {
+        DataType::Timestamp(_, None) => Type::Timestamp,
+        other => ty(other),
+    };
+    Ok((0..array.len()).map(|row| values.value(row).to_text(ty)).collect())
+}
+
+/// Whether it is a time or an interval, which Arrow prints otherwise than PostgreSQL.
+pub fn is_temporal(data_type: &DataType) -> bool {
+    matches!(ty(data_type), Type::Timestamptz | Type::Interval)
+}
+
+fn printed_by_arrow(array: &dyn Array) -> Result<Vec<Option<String>>> {
     if let Some(lists) = array.as_list_opt::<i32>() {
         let braced = |list: &dyn Array| {
             let members: Vec<_> = texts(list)?.into_iter().map(|text| text.unwrap_or("NULL".to_owned())).collect();
