@@ -1,16 +1,16 @@
-# A capture misses the error of an operand in a row where another operand is NULL
+# A capture missed the error of an operand in a row where another operand is NULL
 
-State: open
+State: mended
 Class: wrong
 
-**How it showed.** `count(f * x * (10 / z))` gives a number though a row has `z = 0`, if `x` is NULL in that row and a class may change `f`. So does `count(10 / f + x + 10 / g)` under a scenario that makes `f` NULL and `g` zero.
-PostgreSQL gives `22012`. Of 2,387 random scenarios aimed at `null_case_hides_another_operands_error`, 10 differed, and 171 in 0.2.2. Those that were looked at were all counts that lacked this error.
+**How it showed.** `count(f * x * (10 / z))` gave a number though a row has `z = 0`, if `x` is NULL in that row and a class may change `f`. So did `count(10 / f + x + 10 / g)` under a scenario that makes `f` NULL and `g` zero,
+and `sum((f * x + g * y) * (10 / z))` where `x` and `y` are both NULL. PostgreSQL gives `22012`.
 
-**Cause.** A sum or product is taken apart into pieces, and a row counts if none is NULL. That test is an `AND` over the fixed pieces and an `OR` over the others (`sum_of` and `total` in `provenance/src/split/distribute.rs`), and each stops at the first NULL.
+**Cause.** A sum or product is taken apart into pieces, and a row counts if none is NULL. That test was an `AND` over the fixed pieces and an `OR` over the others, and each stops at the first NULL.
 
-**Fix.** None has been tried beyond putting the pieces of the `OR` that can fail first, which is enough for one of them. Both tests would have to compute every piece that can fail, as `greatest` over their `IS NULL`s would.
-That must not add errors for the rows that take another branch of a `CASE`.
+**Fix.** The pieces that can fail share the first test, which is `greatest` over their `IS NULL`s and so computes each (`null_tests` in `provenance/src/split/distribute.rs`).
+Of 2,400 random scenarios that were aimed at this, 22 differed from PostgreSQL before, and none after.
 
-**Test.** `bugs/open/wrong/null_operand_hides_another_operands_error.py`.
+**Test.** `crates/whatif/tests/golden/errors_beside_a_null_operand.slt`.
 
-**Cost.** None.
+**Cost.** A fixed piece that can fail is computed twice at capture if another piece may be NULL. Captures that are already stored keep their terms, and this mistake, until they are refreshed.

@@ -149,11 +149,7 @@ impl<'r, 's> Distributor<'r, 's> {
         let polynomial = self.expand(expr, false)?;
         if fold == Fold::Count {
             let rows = self.sum_of(None, &polynomial.fixed_pieces)?;
-            // `OR` stops at the first piece that is NULL, so what can fail comes first.
-            let mut pieces = polynomial.constant_pieces;
-            pieces.sort_by_key(|piece| !piece.can_fail());
-            let any_null = Expr::any(pieces.into_iter().map(is_null));
-            return choose(any_null, zero(), rows).simplify();
+            return choose(Expr::any(null_tests(polynomial.constant_pieces)?), zero(), rows).simplify();
         }
         let mut total = None;
         for Monomial { fixed, constant } in polynomial.monomials {
@@ -223,9 +219,16 @@ impl<'r, 's> Distributor<'r, 's> {
     /// The coefficient that adds up `factor`, or counts, over the rows in which none of the `pieces` is NULL.
     fn sum_of(&mut self, factor: Option<Expr>, pieces: &[Expr]) -> Result<Expr> {
         let is_covered = |piece: &Expr| factor.as_ref().is_some_and(|factor| is_piece_of(piece, factor));
-        let doubtful = pieces.iter().filter(|piece| !is_covered(piece));
-        let doubtful = doubtful.filter(|piece| piece.can_fail() || self.estimates.expr(piece).nullable);
-        let counts = Expr::all(doubtful.map(|piece| not(is_null(piece.clone()))));
+        let is_doubtful =
+            |piece: &Expr| !is_covered(piece) && (piece.can_fail() || self.estimates.expr(piece).nullable);
+        let counts = match pieces.iter().any(is_doubtful) {
+            // The factor's own pieces must fail in the rows that are left out, too.
+            true => {
+                let tested = pieces.iter().filter(|piece| piece.can_fail() || is_doubtful(piece));
+                Expr::all(null_tests(tested.cloned())?.into_iter().map(not))
+            }
+            false => true.into(),
+        };
         Ok(self.coefficient(match factor {
             Some(factor) => Aggregate::new(Fold::Sum, only_if(counts, factor), false)?,
             None => Aggregate::new(Fold::Count, only_if(counts, true.into()), false)?,
@@ -317,6 +320,17 @@ fn intern(aggregates: &mut Vec<(Column, Aggregate)>, aggregate: Aggregate, split
     let column = splitter.fresh.column(aggregate.ty);
     aggregates.push((column, aggregate));
     column.into()
+}
+
+/// Tests of which one is true just where a piece is NULL. `AND` and `OR` stop at the test that decides, whereas a sum or
+/// a product computes all its operands. So the pieces that can fail share the first test, which computes each of them.
+fn null_tests(pieces: impl IntoIterator<Item = Expr>) -> Result<Vec<Expr>> {
+    let (mut tests, infallible): (Vec<_>, Vec<_>) = pieces.into_iter().map(is_null).partition(Expr::can_fail);
+    if tests.len() > 1 {
+        tests = vec![Expr::call(Function::Greatest, tests)?];
+    }
+    tests.extend(infallible);
+    Ok(tests)
 }
 
 fn zero() -> Expr {
