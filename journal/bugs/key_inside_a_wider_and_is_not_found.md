@@ -1,16 +1,14 @@
-# Under several grouping sets, a key that is an `AND` is not found inside a wider one
+# Under several grouping sets, a key that is an `AND` got `42803` inside a wider one
 
-State: open
+State: mended
 Class: refused
 
-**How it showed.** `SELECT k > 1 AND (b AND e) … GROUP BY ROLLUP (b AND e, k)` gets `42803`, where PostgreSQL answers.
-So did 6 of 2,500 random groupings. It is what remains of `key_that_is_an_and_is_not_found`.
+**How it showed.** `SELECT k > 1 AND (b AND e) … GROUP BY ROLLUP (b AND e, k)` got `42803`, where PostgreSQL answers. So did `HAVING b AND e`.
 
-**Cause.** Operands are put together into a key only where there is one grouping set. With several, PostgreSQL reads
-columns that are no keys, from any row.
+**Cause.** Operands are put together into a key only where there is one grouping set. With several, PostgreSQL accepts the key but then reads its columns from any row of the group, so its subtotals depend on the order of the rows.
 
-**Fix.** None has been tried. The refusal should at least be `0A000`.
+**Fix.** It is refused by name, with `0A000` and a hint (`bind/over_groups.rs`). `docs/sql.md` says so.
 
-**Test.** `bugs/open/refused/key_inside_a_wider_and_is_not_found.py`.
+**Test.** `golden/texts_that_are_easily_misread.slt`.
 
-**Cost.** None.
+**Cost.** Such a query is still not answered.

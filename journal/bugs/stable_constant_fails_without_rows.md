@@ -1,15 +1,16 @@
-# A stable expression without columns fails though there is no row
+# A stable expression without columns failed though there was no row
 
-State: open
+State: mended
 Class: refused
 
-**How it showed.** Seed 8200227 of `whatif-bench fuzz`. `UPDATE t SET n = 1e9 * extract(hour FROM TIMESTAMPTZ '…')` gets `22003` on an empty table, and `SELECT 1 / (extract(year FROM now()) * 0) FROM t` gets `22012`.
-PostgreSQL answers both, and fails as we do once there is a row. Version 0.2.2 fails too.
+**How it showed.** Seed 8200227 of `whatif-bench fuzz`. `UPDATE t SET n = 1e9 * extract(hour FROM TIMESTAMPTZ '…')` got `22003` on an empty table, and `SELECT 1 / (extract(year FROM now()) * 0) FROM t` got `22012`.
+PostgreSQL answers both, and fails as we did once there is a row.
 
-**Cause.** PostgreSQL's planner does not fold what depends on the clock or the time zone. We bind `now()` as a literal, and `is_stable` in `exact/src/simplify.rs` lacks `extract` of a `timestamptz`, and others that `language/src/bind/stable.rs` lists.
+**Cause.** PostgreSQL's planner does not fold what depends on the clock or the time zone, and we folded most of it.
 
-**Fix.** None has been tried. Adding them to `is_stable` would change the plan of every stored capture that has `extract(year FROM now())`, and so put its terms in doubt. They have to stay folded unless that fails.
+**Fix.** An expression is folded as before, so stored plans are the same. Only if that fails is it folded again with its stable calls left in place (`exact/src/simplify.rs`).
+One side of a test in a condition still fails at once, as does a `LIMIT`, since PostgreSQL computes those for its estimates. What is left is `current_date_fails_without_rows`.
 
-**Test.** `bugs/open/refused/stable_constant_fails_without_rows.py`.
+**Test.** `crates/whatif/tests/golden/stable_constants_fail_only_for_a_row.slt`.
 
-**Cost.** None.
+**Cost.** An expression that has a stable call is copied before it is folded.

@@ -7,7 +7,7 @@ use crate::calendar::Unit;
 use crate::numeric::MAX_SCALE;
 use crate::scalar::from_char::Template;
 use crate::scalar::{float, regex, to_char};
-use crate::simplify::is_stable;
+use crate::simplify::is_never_folded;
 use crate::value::no_cast;
 use crate::zone::Zone;
 use crate::{Code, Coercion, Error, Expr, Function, Numeric, Result, Type, Value};
@@ -103,7 +103,7 @@ impl Expr {
             _ if from == ty => Ok(self),
             _ if from.coercion(ty).is_none() => Err(no_cast(from, ty)),
             Expr::Literal(ref value, _)
-                if !is_stable(&Function::Cast, std::slice::from_ref(&self), ty)
+                if !is_never_folded(&Function::Cast, std::slice::from_ref(&self), ty)
                     && let Ok(value) = value.cast(from, ty) =>
             {
                 Ok(Expr::Literal(value, ty))

@@ -169,7 +169,7 @@ impl Binder<'_> {
     fn at_time_zone(&mut self, moment: &ast::Expr, zone: &ast::Expr) -> Result<Expr> {
         match self.call(Function::TimeZone, [zone, moment])? {
             Expr::Call { mut args, ty, .. } if args[0].literal() == Some(&Value::Text("UTC".into())) => {
-                args.remove(1).cast(ty)
+                self.as_subject(args.remove(1)).cast(ty)
             }
             call => Ok(call),
         }

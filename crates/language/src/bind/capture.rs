@@ -83,7 +83,7 @@ impl Binder<'_> {
             self.declarations.set_text_types(table, |position| table.column(position));
             let scope =
                 self.within(row, Clause::Plain("a class's scope"), |binder| binder.predicate(scope, "WHERE"))?;
-            self.typing.simplified(scope)
+            self.typing.estimated(scope)
         });
         Ok(Class { text: line.text.clone(), table: line.table.text.clone(), action, by, scope: scope.transpose()? })
     }

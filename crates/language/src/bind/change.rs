@@ -150,7 +150,7 @@ impl Binder<'_> {
     }
 
     fn edit_condition(&self, condition: Expr) -> Result<Expr> {
-        self.typing.simplified(condition).map(|condition| in_order_of_cost(condition, &self.written_costs))
+        self.typing.estimated(condition).map(|condition| in_order_of_cost(condition, &self.written_costs))
     }
 
     /// The value that a row gets. A constant is computed now, but NULL is an error only once a row gets it.

@@ -7,7 +7,6 @@ use super::Binder;
 use super::naming::{operands_of, position, unparenthesized};
 use super::qualify::WrittenCosts;
 use super::scope::Clause;
-use super::stable::is_stable_cast;
 use super::types::declared;
 use super::typing::{Operand, Untyped};
 use crate::build::expr::{boolean_call, is_null, not};
@@ -92,7 +91,7 @@ impl Binder<'_> {
         let mut call = self.typing.apply(function, operands)?;
         if let Expr::Call { args, .. } = &mut call {
             for (arg, from) in args.iter_mut().zip(types) {
-                if arg.literal().is_some() && from.is_some_and(|from| is_stable_cast(from, arg.ty())) {
+                if arg.literal().is_some() && from.is_some_and(|from| from.has_stable_cast_to(arg.ty())) {
                     *arg = self.held(arg.clone());
                 }
             }
@@ -162,7 +161,7 @@ impl Binder<'_> {
     /// A cast that the statement writes out.
     pub(super) fn written_cast(&mut self, operand: Operand, to: (Type, Option<u32>)) -> Result<Expr> {
         let is_idle = operand.ty() == Some(to.0);
-        let is_stable = operand.ty().is_some_and(|from| is_stable_cast(from, to.0));
+        let is_stable = operand.ty().is_some_and(|from| from.has_stable_cast_to(to.0));
         let mut cast = self.typing.cast(operand, to)?;
         if is_stable && cast.columns().is_empty() {
             cast = self.held(cast);

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use algebra::Plan;
-use exact::{Code, Column, Error, Expr, Function, Result};
+use exact::{Code, Error, Expr, Function, Result};
 use itertools::Itertools;
 use sqlparser::ast;
 
@@ -11,10 +11,10 @@ use super::Binder;
 use super::call::plain_arguments;
 use super::expr::blame;
 use super::naming::unparenthesized;
+use super::over_groups::{OverGroups, Place, gather_keys};
 use super::scope::{GROUP_KEYS, Scope, find};
 use super::select::Target;
-use super::spelling::{may_imply_key, unmark};
-use super::stable::is_computed_when_planned;
+use super::spelling::unmark;
 use crate::build::grouping::{Aggregates, GroupingSets};
 use crate::limits::{MAX_COLUMNS, MAX_GROUPING_SETS, too_complex};
 
@@ -128,93 +128,11 @@ impl GroupByBinder<'_, '_> {
     }
 }
 
-/// Rewrites expressions over rows as expressions over their groups.
-struct OverGroups<'k> {
-    keys: &'k [Expr],
-    outputs: &'k [Option<usize>],
-    /// The column that shows each key.
-    representatives: &'k [Column],
-    ungrouped: &'k [Column],
-    has_several_sets: bool,
-    /// The first column of the rows that was read outside any key.
-    stray: Option<Column>,
-    /// Whether PostgreSQL [may find a key](may_imply_key) where we have found none.
-    may_have_missed_key: bool,
-}
-
-/// Where a part of an expression stands, as far as that decides whether PostgreSQL takes it for a key.
-#[derive(Clone, Copy, PartialEq)]
-enum Place {
-    Own,
-    /// Just inside a `NOT`, which makes another operator of it.
-    Denied,
-    /// An `AND` just inside an `AND`, or an `OR` just inside an `OR`, which takes over its operands.
-    Merged,
-    /// Only columns are handed to a subquery.
-    Subquery,
-}
-
-impl OverGroups<'_> {
-    fn rewrite(&mut self, expr: &mut Expr, place: Place) {
-        governor::checkpoint();
-        let key = self.key_of(expr, place);
-        self.may_have_missed_key |= self.has_several_sets && key.is_none() && may_imply_key(expr, self.keys);
-        match (key, expr) {
-            // PostgreSQL has made a constant of it before it looks for the keys, so no set makes it NULL.
-            (Some(_), expr) if self.has_several_sets && is_computed_when_planned(expr) => {
-                if let Some(constant) = expr.clone().simplify().ok().filter(|_| !expr.columns().is_empty()) {
-                    *expr = constant;
-                }
-            }
-            (Some(key), expr) => *expr = self.representatives[key].into(),
-            (None, Expr::Column(column)) if self.ungrouped.contains(column) => _ = self.stray.get_or_insert(*column),
-            (None, Expr::Call { function, args, .. }) => {
-                if matches!(function, Function::And | Function::Or) && !self.has_several_sets {
-                    gather_keys(args, function, self.keys);
-                }
-                let inner = match (place, &*function) {
-                    (Place::Subquery, _) => place,
-                    (Place::Own, Function::Not) | (Place::Denied, Function::And | Function::Or) => Place::Denied,
-                    _ => Place::Own,
-                };
-                let merges = inner == Place::Own && matches!(function, Function::And | Function::Or);
-                for arg in args {
-                    let is_merged = merges && matches!(arg, Expr::Call { function: own, .. } if own == function);
-                    self.rewrite(arg, if is_merged { Place::Merged } else { inner });
-                }
-            }
-            _ => {}
-        }
-    }
-
-    fn key_of(&self, part: &Expr, place: Place) -> Option<usize> {
-        use Function::*;
-        // PostgreSQL has made `key` of `key AND true`.
-        let may_shrink = matches!(part, Expr::Call { function: And | Or, args, .. }
-            if self.has_several_sets && args.iter().any(|arg| arg.literal().is_some()));
-        let shrunk = may_shrink.then(|| part.clone().simplify().ok()).flatten();
-        let is_it = |key: &Expr| key == part || shrunk.as_ref() == Some(key);
-        let key = self.keys.iter().positions(is_it).min_by_key(|key| self.outputs[*key])?;
-        let is_computed_anew = match part {
-            // A constant means the same with or without the group, and may have to stay one.
-            Expr::Literal(..) | Expr::Parameter(..) => true,
-            Expr::Call { function, .. } if self.has_several_sets => {
-                let has_opposite = function.is_comparison()
-                    || matches!(function, IsNull | Same | Like | ILike | RegexLike | In(_) | And | Or | Not);
-                let is_overlooked =
-                    matches!(place, Place::Subquery | Place::Merged) || (place == Place::Denied && has_opposite);
-                let reads_only_keys = part.columns().into_iter().all(|column| self.keys.contains(&column.into()));
-                reads_only_keys && is_overlooked
-            }
-            _ => false,
-        };
-        (!is_computed_anew).then_some(key)
-    }
-}
-
 /// The parts of a `SELECT` that are computed from its groups.
 pub(super) struct AboveGroups<'e> {
     pub targets: Vec<&'e mut Expr>,
+    /// The conjuncts of `HAVING`.
+    pub having: &'e mut Vec<Expr>,
     pub others: Vec<&'e mut Expr>,
     /// The place among all mentions of columns from which on they are theirs.
     pub first_mention: usize,
@@ -245,12 +163,17 @@ impl Binder<'_> {
         if has_several_sets && fractions.iter().any(|fraction| !fraction.columns().is_empty()) {
             return Err(Error::unsupported("a percentile whose fraction reads a column, under grouping sets"));
         }
-        let mut above = AboveGroups { others: above.others.into_iter().chain(&mut fractions).collect(), ..above };
+        let AboveGroups { mut targets, having, others, first_mention } = above;
+        let mut others: Vec<_> = others.into_iter().chain(&mut fractions).collect();
+        if !has_several_sets {
+            gather_keys(having, &Function::And, &grouping.keys);
+        }
         let (written, outputs) = (grouping.keys.clone(), grouping.outputs.clone());
         let groups_by_subquery = written.iter().any(|key| self.subqueries.has_subquery(key));
         for key in written.iter().filter(|key| self.subqueries.has_subquery(key)) {
             let arguments = aggregates.groupings.iter_mut().flat_map(|(_, arguments)| arguments);
-            let uses = above.targets.iter_mut().chain(&mut above.others).map(|expr| &mut **expr).chain(arguments);
+            let uses = targets.iter_mut().chain(&mut others).map(|expr| &mut **expr);
+            let uses = uses.chain(having.iter_mut()).chain(arguments);
             uses.for_each(|expr| self.subqueries.recognize(key, expr));
         }
         let bit_masks = aggregates.groupings.iter().map(|(column, keys)| Ok((*column, grouping.bit_masks(keys)?)));
@@ -269,22 +192,17 @@ impl Binder<'_> {
             peers.note_keys(&representatives, &written);
         }
 
-        let mut over_groups = OverGroups {
-            keys: &written,
-            outputs: &outputs,
-            representatives: &representatives,
-            ungrouped: &ungrouped,
-            has_several_sets,
-            stray: None,
-            may_have_missed_key: false,
-        };
-        for expr in above.targets.iter_mut().chain(&mut above.others) {
-            over_groups.rewrite(expr, Place::Own);
+        let mut over_groups = OverGroups::new(&written, &outputs, &representatives, &ungrouped, has_several_sets);
+        over_groups.note_merged_keys(having, &Function::And);
+        let uses = targets.iter_mut().map(|expr| (&mut **expr, Place::WHOLE));
+        let uses = uses.chain(having.iter_mut().map(|expr| (expr, Place::CONJUNCT)));
+        for (expr, place) in uses.chain(others.into_iter().map(|expr| (expr, Place::WHOLE))) {
+            over_groups.rewrite(expr, place);
             if has_several_sets {
                 unmark(expr);
             }
             self.subqueries.visit_subqueries(expr, &mut |expr, is_inside| {
-                over_groups.rewrite(expr, if is_inside { Place::Subquery } else { Place::Own });
+                over_groups.rewrite(expr, if is_inside { Place::SUBQUERY } else { Place::OPERAND });
             });
         }
         if over_groups.may_have_missed_key {
@@ -293,10 +211,14 @@ impl Binder<'_> {
         }
         // The output column that is a key is NULL in just the sets that lack that key.
         for (output, representative) in outputs.iter().zip(&representatives).filter(|_| has_several_sets) {
-            output.iter().for_each(|output| *above.targets[*output] = (*representative).into());
+            output.iter().for_each(|output| *targets[*output] = (*representative).into());
         }
         let Some(stray) = over_groups.stray else { return Ok(plan) };
-        let mut mentions = self.scopes.mentions[above.first_mention..].iter();
+        if over_groups.merged_columns.contains(&stray) {
+            let error = Error::unsupported("a key of grouping sets that is part of a wider AND or OR");
+            return Err(error.with_hint("Compute the key in a subquery in FROM."));
+        }
+        let mut mentions = self.scopes.mentions[first_mention..].iter();
         let position = mentions.find(|used| used.column == stray && !used.is_before_grouping).map(|used| used.position);
         Err(self.not_grouped(&scope.name_of(stray).unwrap_or_default(), position, groups_by_subquery))
     }
@@ -322,20 +244,4 @@ impl Binder<'_> {
 /// Whether a `GROUP BY` of these items may have several sets.
 pub(super) fn has_grouping_sets(items: &[ast::Expr]) -> bool {
     items.iter().any(|item| matches!(item, ast::Expr::GroupingSets(_) | ast::Expr::Rollup(_) | ast::Expr::Cube(_)))
-}
-
-/// Puts together those operands of an `AND` or an `OR` that are a key, since the binder has dropped the parentheses of
-/// `x AND (key)`. PostgreSQL drops those of `(key) AND x` too, and then finds no key there.
-pub(super) fn gather_keys(operands: &mut Vec<Expr>, connective: &Function, keys: &[Expr]) {
-    for key in keys {
-        let Expr::Call { function, args, .. } = key else { continue };
-        let mut at = usize::from(operands.len() > args.len());
-        while function == connective && at + args.len() <= operands.len() {
-            governor::checkpoint();
-            if operands[at..].starts_with(args) && !args.iter().all(|arg| keys.contains(arg)) {
-                operands.splice(at..at + args.len(), [key.clone()]);
-            }
-            at += 1;
-        }
-    }
 }

@@ -84,7 +84,7 @@ impl Binder<'_> {
         let (own, on): (Vec<_>, Vec<_>) = conditions.into_iter().partition(reads_only_row);
         let columns = row.iter().copied().enumerate().collect();
         let mut rows = Plan::Scan { source: Source::Named(table.name.clone()), columns };
-        rows = rows.filter(vec![in_order_of_cost(self.typing.simplified(Expr::all(own))?, &self.written_costs)]);
+        rows = rows.filter(vec![in_order_of_cost(self.typing.estimated(Expr::all(own))?, &self.written_costs)]);
         let mut items = items.into_iter();
         if let Some(first) = items.next() {
             let mut decorrelator = Decorrelator::new(&mut self.builder);

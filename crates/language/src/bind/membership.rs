@@ -168,7 +168,10 @@ impl Binder<'_> {
                     *members = typed.collect::<Result<_>>()?;
                 }
                 match members {
-                    Some(members) => self.any_member(value, comparison, members)?,
+                    Some(members) => {
+                        let value = self.as_subject_of_array(value, &comparison, &members);
+                        self.any_member(value, comparison, members)?
+                    }
                     None => Expr::null(Type::Bool),
                 }
             }
@@ -226,7 +229,7 @@ impl Binder<'_> {
         for member in members {
             let member = self.typing.typed(member, suggested)?;
             let fixed = listable && !member.contains(&|part| matches!(part, Expr::Column(_) | Expr::Parameter(..)));
-            match if fixed && !matches!(member, Expr::Literal(..)) { self.typing.simplified(member)? } else { member } {
+            match if fixed && !matches!(member, Expr::Literal(..)) { self.typing.estimated(member)? } else { member } {
                 Expr::Literal(constant, ty) if listable && constant != Value::Null => {
                     constants.push(listed(constant, ty, suggested)?);
                 }

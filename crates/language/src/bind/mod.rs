@@ -33,7 +33,9 @@ mod joined_change;
 mod membership;
 pub(crate) mod naming;
 mod order;
+mod over_groups;
 pub(crate) mod peers;
+mod planned;
 mod qualify;
 mod query;
 mod rehearsal;
@@ -270,7 +272,7 @@ impl<'a> Binder<'a> {
         let scope = Scope::of_table(relation, &table);
         self.declarations.set_text_types(&table, |position| table.column(position));
         let predicate = self.within(scope, Clause::Question, |binder| binder.predicate(&condition.0, "WHERE"))?;
-        self.typing.simplified(predicate)
+        self.typing.estimated(predicate)
     }
 
     /// The type of each argument: as given, or else as it has been used so far, or else text.

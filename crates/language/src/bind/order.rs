@@ -293,7 +293,7 @@ impl Binder<'_> {
             let message = format!("argument of {clause} must be type bigint, not type {}", count.ty().name());
             Error::new(Code::TYPE_MISMATCH, message)
         } else {
-            match self.typing.simplified(count.cast(Type::Int8)?)? {
+            match self.typing.estimated(count.cast(Type::Int8)?)? {
                 Expr::Literal(exact::Value::Int(..0), _) => {
                     let code = if clause == "LIMIT" { b"2201W" } else { b"2201X" };
                     Error::new(Code::new(code), format!("{clause} must not be negative"))

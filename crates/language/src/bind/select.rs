@@ -1,7 +1,7 @@
 //! One `SELECT`, clause by clause.
 
 use algebra::Plan;
-use exact::{Code, Column, Error, Expr, Function, Result, Series, Type};
+use exact::{Code, Column, Error, Expr, Result, Series, Type};
 use itertools::Itertools;
 use sqlparser::ast::{self, Distinct, GroupByExpr, SelectItem, SelectItemQualifiedWildcardKind};
 
@@ -9,7 +9,7 @@ use super::Binder;
 use super::character::TextType;
 use super::declared::{Declarations, Declared};
 use super::expr::{blame, negated_number};
-use super::group::{AboveGroups, gather_keys, has_grouping_sets};
+use super::group::{AboveGroups, has_grouping_sets};
 use super::naming::{cast_name, column_name, position, star_position, unparenthesized};
 use super::order::{Consumer, OrderAndLimit};
 use super::peers::BoundSelect;
@@ -119,11 +119,9 @@ impl Binder<'_> {
         let is_grouped = !group_by.is_empty() || select.having.is_some() || !aggregates.is_empty();
         let is_plain = !is_grouped && windows.is_empty() && series.is_none();
         if is_grouped {
-            if grouping.sets.len() == 1 {
-                gather_keys(&mut having, &Function::And, &grouping.keys);
-            }
-            let others = having.iter_mut().chain(windows.exprs_mut()).chain(series_exprs(&mut series)).collect();
-            let above = AboveGroups { targets: values.iter_mut().collect(), others, first_mention };
+            let others = windows.exprs_mut().chain(series_exprs(&mut series)).collect();
+            let above =
+                AboveGroups { targets: values.iter_mut().collect(), having: &mut having, others, first_mention };
             plan = self.group(plan, &scope, grouping, aggregates, above)?;
             plan = self.subqueries.filter(&mut self.builder, plan, having)?;
         }

@@ -11,6 +11,7 @@ use super::Binder;
 use super::character::TextType;
 use super::naming::unparenthesized;
 use super::types::declared;
+use super::typing::Operand;
 use crate::Name;
 
 /// The functions that have a namesake or an operator, each with its number of marks.
@@ -35,7 +36,11 @@ impl Binder<'_> {
     /// The value of an expression, with the marks of its spelling where those matter.
     pub(super) fn with_spelling(&self, written: &ast::Expr, mut value: Expr) -> Expr {
         let marks = if self.may_be_key_of_sets() { marks_of(written) } else { 0 };
-        if let (Expr::Call { function, args, .. }, 1..) = (&mut value, marks) {
+        let test = match &mut value {
+            Expr::Call { function: Function::Not, args, .. } => &mut args[0],
+            other => other,
+        };
+        if let (Expr::Call { function, args, .. }, 1..) = (test, marks) {
             if let (Function::Cast, [now @ Expr::Literal(..)]) = (function, &mut args[..]) {
                 // In further casts, the key `now()` would be found inside it.
                 *now = Expr::Call { function: Function::Coalesce, args: vec![now.clone(); marks], ty: now.ty() };
@@ -46,12 +51,22 @@ impl Binder<'_> {
         value
     }
 
-    /// The subject of a simple `CASE`, whose comparisons PostgreSQL never takes for keys.
+    /// The subject of a simple `CASE`, whose comparisons PostgreSQL never takes for keys, or of `AT TIME ZONE 'UTC'`, which
+    /// it never takes for a cast.
     pub(super) fn as_subject(&self, mut value: Expr) -> Expr {
         if self.may_be_key_of_sets() && !value.columns().is_empty() {
             mark(&mut value);
         }
         value
+    }
+
+    /// The value before `ANY` or `ALL`. PostgreSQL reads `IN` alike only if that has several members, and widens none.
+    pub(super) fn as_subject_of_array(&self, value: Operand, comparison: &Function, members: &[Operand]) -> Operand {
+        let Operand::Typed(value) = value else { return value };
+        let widest = members.iter().filter_map(Operand::ty).max();
+        let is_widened = value.ty().is_integer() && widest.is_some_and(|ty| ty.is_integer() && ty < value.ty());
+        let is_like_in = *comparison == Function::Equal && members.len() > 1 && !is_widened;
+        Operand::Typed(if is_like_in { value } else { self.as_subject(value) })
     }
 
     /// How many plus signs and casts stand around an expression that has just been bound, of those that may do nothing
@@ -86,14 +101,21 @@ fn marks_of(written: &ast::Expr) -> usize {
         ast::Expr::Substring { shorthand: true, .. }
         | ast::Expr::IsTrue(_)
         | ast::Expr::IsFalse(_)
-        | ast::Expr::IsUnknown(_) => 1,
+        | ast::Expr::IsUnknown(_)
+        | ast::Expr::IsNotTrue(_)
+        | ast::Expr::IsNotFalse(_)
+        | ast::Expr::IsNotUnknown(_) => 1,
         _ => 0,
     }
 }
 
-fn mark(value: &mut Expr) {
+pub(super) fn mark(value: &mut Expr) {
     let inner = std::mem::replace(value, false.into());
     *value = Expr::Call { function: Function::Cast, ty: inner.ty(), args: vec![inner] };
+}
+
+pub(super) fn is_marked(value: &Expr) -> bool {
+    matches!(value, Expr::Call { function: Function::Cast, args, ty } if args[0].ty() == *ty && !value.columns().is_empty())
 }
 
 /// Takes off the marks.

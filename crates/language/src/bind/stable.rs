@@ -4,7 +4,7 @@
 //! is *stable*: if it may depend on the clock or on a setting. We compute some of those as they are bound, `now()` among
 //! them. So among grouping sets they are *held*: each stands in a cast to its own type, which is folded away later.
 
-use exact::{Column, Expr, Function, Type};
+use exact::{Column, Expr, Function};
 
 use super::Binder;
 use super::scope::{Clause, GROUP_KEYS, GROUPING_ARGUMENT};
@@ -30,29 +30,6 @@ impl Binder<'_> {
 /// Whether PostgreSQL makes a constant of it.
 pub(super) fn is_computed_when_planned(expr: &Expr) -> bool {
     let mut expr = expr.clone();
-    expr.replace(&mut |part| is_stable(part).then(|| Column { id: 0, ty: part.ty() }.into()));
+    expr.replace(&mut |part| part.is_stable_call().then(|| Column { id: 0, ty: part.ty() }.into()));
     expr.clone().simplify().unwrap_or(expr).columns().is_empty()
-}
-
-pub(super) fn is_stable_cast(from: Type, to: Type) -> bool {
-    let has_styles = |ty: Type| ty.is_moment() || ty == Type::Interval;
-    [(from, to), (to, from)]
-        .into_iter()
-        .any(|(one, other)| (one == Type::Timestamptz && other != one) || (one == Type::Text && has_styles(other)))
-}
-
-/// Whether the call itself is stable, whatever its arguments are.
-fn is_stable(expr: &Expr) -> bool {
-    use Function::*;
-    let Expr::Call { function, args, ty } = expr else { return false };
-    let has_zone = |arg: &Expr| arg.ty() == Type::Timestamptz;
-    match function {
-        Concat | ConcatWith | ToChar | ToDate => true,
-        ToTimestamp => args.len() == 2,
-        Cast => args[0].ty() == *ty || is_stable_cast(args[0].ty(), *ty),
-        Add | Subtract => *ty == Type::Timestamptz,
-        DateTrunc | Extract | DatePart => args.iter().any(has_zone),
-        _ if function.is_comparison() || matches!(function, Same | NullIf) => has_zone(&args[0]) != has_zone(&args[1]),
-        _ => false,
-    }
 }

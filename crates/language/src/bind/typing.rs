@@ -125,6 +125,11 @@ impl<'a> Typing<'a> {
         if self.describing { Ok(expr) } else { expr.simplify() }
     }
 
+    /// The same for a condition or a count, [which may fail sooner](Expr::simplify_estimated).
+    pub(super) fn estimated(&self, expr: Expr) -> Result<Expr> {
+        if self.describing { Ok(expr) } else { expr.simplify_estimated() }
+    }
+
     /// The value of an expression that reads no columns.
     pub(super) fn constant(&self, expr: Expr) -> Result<Value> {
         match self.simplified(expr)? {

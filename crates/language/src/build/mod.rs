@@ -170,6 +170,7 @@ impl PlanBuilder {
     /// The finished plan, with its constants folded as PostgreSQL's planner would fold them.
     pub fn finished(&mut self, plan: Plan, is_captured: bool) -> Result<Plan> {
         let plan = self.without_unused_orders(plan).rewrite(&mut simplify_operator)?;
+        pull_up::estimate_constants(&plan, &self.pullable)?;
         let mut plan = pull_up::behind_guards(plan, &self.pullable)?;
         fence::put_up(&mut plan, &self.fences, is_captured);
         self.repeatable(plan)
@@ -185,7 +186,7 @@ fn defined_in(plan: &Plan) -> Vec<Column> {
 fn simplify_operator(mut plan: Plan) -> Result<Plan> {
     if let Plan::Filter { conditions, .. } | Plan::Join { on: conditions, .. } = &mut plan {
         // As one conjunction, so that a false conjunct spares those after it.
-        split_conjuncts(Expr::all(std::mem::take(conditions)).simplify()?, conditions);
+        split_conjuncts(Expr::all(std::mem::take(conditions)).simplify_estimated()?, conditions);
     } else {
         for expr in plan.exprs_mut() {
             *expr = std::mem::replace(expr, false.into()).simplify()?;

@@ -39,6 +39,34 @@ pub(super) fn behind_guards(plan: Plan, pullable: &BTreeSet<Column>) -> Result<P
     })
 }
 
+/// Fails where a condition reads a stable constant of such a subquery, and [its estimate](Expr::simplify_estimated) fails.
+pub(super) fn estimate_constants(plan: &Plan, pullable: &BTreeSet<Column>) -> Result<()> {
+    let (mut nodes, mut constants) = (Vec::new(), BTreeMap::new());
+    plan.walk(&mut |node| nodes.push(node));
+    let reads_one =
+        |expr: &Expr, constants: &BTreeMap<_, _>| expr.columns().iter().any(|own| constants.contains_key(own));
+    for node in nodes.into_iter().rev() {
+        match node {
+            Plan::Extend { column, value, .. }
+                if pullable.contains(column)
+                    && value.contains(&Expr::is_stable_call)
+                    && value.can_fail()
+                    && value.columns().is_empty() =>
+            {
+                constants.insert(*column, value.clone());
+            }
+            Plan::Filter { conditions, .. } | Plan::Join { on: conditions, .. } if !constants.is_empty() => {
+                for mut condition in conditions.iter().filter(|own| reads_one(own, &constants)).cloned() {
+                    substitute(&mut condition, &constants);
+                    condition.simplify_estimated()?;
+                }
+            }
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
 /// Finds the columns that the expression may leave unread.
 pub(super) fn find_guarded(expr: &Expr, guarded: &mut BTreeSet<Column>) {
     expr.walk(&mut |part| {

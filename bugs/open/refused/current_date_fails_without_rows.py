@@ -1,12 +1,12 @@
-"""An expression that reads no column but depends on the time zone is folded, and so fails on a table without rows.
+"""An expression that reads no column but depends on the clock is folded, and so fails on a table without rows.
 
 Promise (README.md 2): the same errors. PostgreSQL computes a stable expression only for a row.
 """
 from lab import *
 
 SETUP = "CREATE TABLE t (n numeric(12,4))"
-STATEMENTS = ["UPDATE t SET n = 1e9 * extract(hour FROM TIMESTAMPTZ '2024-03-01 08:30:00+00')",
-              "SELECT 1 / (extract(year FROM now()) * 0) FROM t"]
+STATEMENTS = ["SELECT 1 / (extract(year FROM current_date) * 0) FROM t",
+              "SELECT n IN (1, 1 / (extract(year FROM now()) * 0)) FROM t"]
 with Cluster() as c, postgres() as oracle:
     must(ours := c.connect(), SETUP), must(oracle, SETUP)
     print(*(outcomes := [(run(ours, text), must(oracle, text)) for text in STATEMENTS]), sep="\n")

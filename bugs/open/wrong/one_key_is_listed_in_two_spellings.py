@@ -1,16 +1,15 @@
-"""Under grouping sets, a key in another spelling is not found where PostgreSQL finds it.
+"""Grouping sets that list one key in two spellings can differ in their subtotals.
 
 Promise: "PostgreSQL defines every answer" (docs/sql.md).
 
-Cause: crates/language/src/bind/group.rs compares bound expressions, and PostgreSQL those that its planner has rewritten.
+Cause: crates/language/src/bind/group.rs tells keys apart as they are bound, and PostgreSQL as they are parsed.
 """
 from lab import Cluster, must, postgres, run, same, verdict
 
-TABLES = "CREATE TABLE t (k int, d timestamp); INSERT INTO t VALUES (1, '2026-01-01')"
+TABLES = "CREATE TABLE t (f float8, d timestamp); INSERT INTO t VALUES (1, '2026-01-01')"
 STATEMENTS = [
-    "SELECT k + (1 + 1) FROM t GROUP BY ROLLUP (k, k + 2)",
-    "SELECT k <> 1 FROM t GROUP BY ROLLUP (k, NOT k = 1)",
-    "SELECT d AT TIME ZONE 'UTC' FROM t GROUP BY ROLLUP (d, d::timestamptz)",
+    "SELECT f + 2.00 FROM t GROUP BY f, ROLLUP (f + 2.0, f + 2.00)",
+    "SELECT d AT TIME ZONE 'UTC' IS NULL FROM t GROUP BY d, CUBE (d AT TIME ZONE 'UTC', timezone('UTC', d))",
 ]
 
 with postgres() as oracle, Cluster() as cluster:

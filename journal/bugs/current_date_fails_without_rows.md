@@ -1,0 +1,15 @@
+# An expression over `current_date` alone fails though there is no row
+
+State: open
+Class: refused
+
+**How it showed.** `SELECT 1 / (extract(year FROM current_date) * 0) FROM t` gets `22012` on an empty table, which PostgreSQL answers. So does a stable member that fails in an `IN` list of the select list.
+It is what remains of `stable_constant_fails_without_rows`.
+
+**Cause.** The clock is bound as a literal, and so is a cast of a literal. Nothing shows that they were stable, unless a call on a `timestamptz` stands above them. The members of an `IN` list are computed as they are bound.
+
+**Fix.** None has been tried. The binder decides much by whether a value is a literal, so to mark them could change the plans of stored captures.
+
+**Test.** `bugs/open/refused/current_date_fails_without_rows.py`.
+
+**Cost.** None.
