@@ -9,7 +9,7 @@ Class: security
 
 **Fix.** A statement is announced by a line with the message `running` before it runs, with the names that it writes. If they stand for
 more, as a view does, it is announced again before its first row is sent. A write that is killed in its commit has only the names as
-written. A log that goes to a pipe [still loses](killed_node_loses_lines_queued_for_a_pipe.md) what the node had queued for its reader, since no node waits for that.
+written. For a log that goes to a pipe, see [its own page](killed_node_loses_lines_queued_for_a_pipe.md).
 
 **Test.** `access::the_log_has_a_statement_whose_node_is_killed`.
 

@@ -13,4 +13,4 @@ with the user and the id of its statement.
 
 **Test.** `a_node_whose_log_is_not_read_refuses_statements_until_it_is` in `whatif/tests/it/operations.rs`.
 
-**Cost.** `kill -9` loses the lines that are queued.
+**Cost.** `kill -9` loses the lines that are queued, but [no statement runs before its own has left](killed_node_loses_lines_queued_for_a_pipe.md).

@@ -1,7 +1,7 @@
 //! The record of who asked what: a log line for each statement when it ends, and its share of the metrics.
 //!
 //! Its node may be killed first. So a statement is also *announced* before it runs, and again before its client is sent
-//! anything, if its names have turned out to stand for more than it says.
+//! anything, if its names have turned out to stand for more than it says. It goes on only when that line has left the process.
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
@@ -13,10 +13,11 @@ use exact::{Code, Error, Result};
 use language::{Command, Statement, WhatIf};
 use parking_lot::Mutex;
 use scheduler::Account;
-use session::Named;
-use tracing::Span;
+use session::{Named, Role};
+use tracing::{Level, Span};
 
-use crate::users;
+use crate::pg_catalog::{self, Mention};
+use crate::{Log, users};
 
 const TARGET: &str = "audit";
 const LOGGED_BYTES_MAX: usize = 4096;
@@ -65,8 +66,33 @@ impl Entry {
         entry
     }
 
+    /// Fails unless all that is known of the statement is in the log, where it outlasts this process. An administrator
+    /// may look at a node whose log has stalled.
+    pub async fn await_record(&self, statement: &Statement, role: Role) -> Result<()> {
+        if !tracing::enabled!(target: TARGET, Level::INFO) {
+            return Ok(());
+        }
+        self.announce();
+        match Log::await_written().await {
+            Err(_) if role == Role::Administrator && self.touches_nothing_stored(statement) => Ok(()),
+            written => written,
+        }
+    }
+
+    /// Whether the statement is only about its session or the system, as far as its names have been resolved.
+    fn touches_nothing_stored(&self, statement: &Statement) -> bool {
+        match statement.command {
+            Command::Select { what_if: None, .. } => {
+                matches!(pg_catalog::mention(statement), Mention::Relations)
+                    || self.named.lock().iter().chain(&self.written).all(|name| name.starts_with("whatif."))
+            }
+            Command::Set { .. } | Command::Show(_) | Command::Reset(_) => true,
+            _ => false,
+        }
+    }
+
     /// Logs that the statement is running, unless the log has all that is known of it.
-    pub fn announce(&self) {
+    fn announce(&self) {
         let names = self.relations();
         let mut announced = self.announced.lock();
         if announced.as_ref() != Some(&names) {

@@ -181,13 +181,24 @@ impl Conversation {
     /// Runs a statement, within its entry's [`cover`](Entry::cover).
     pub async fn execute(
         &mut self,
+        entry: &Entry,
         statement: &Statement,
         arguments: &[Argument],
         notices: &Notices,
     ) -> Result<Outcome> {
         Log::check_is_read()?;
+        entry.await_record(statement, self.session.user().role).await?;
         self.renew_rights().await?;
         self.check_may_go_on().await?;
+        let outcome = self.dispatch(statement, arguments, notices).await?;
+        // What gives rows has written nothing, so it may still be refused.
+        if matches!(outcome, Outcome::Rows(_) | Outcome::CopyOut(_)) {
+            entry.await_record(statement, self.session.user().role).await?;
+        }
+        Ok(outcome)
+    }
+
+    async fn dispatch(&mut self, statement: &Statement, arguments: &[Argument], notices: &Notices) -> Result<Outcome> {
         if let Command::User(change) = &statement.command {
             self.session.admit(&statement.command)?;
             self.session.end_implicit_block().await?;

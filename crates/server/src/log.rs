@@ -1,29 +1,50 @@
 //! The way from a line of the log to standard error.
 //!
 //! A file takes each line at once. Anything else has a reader, who may stall, and no thread of the node's must wait for
-//! that. So the lines go through a bounded queue. The log is the record of who asked what, and so statements are refused
-//! well before any line has to be dropped.
+//! that. So the lines go through a bounded queue. The log is the record of who asked what, and the queue dies with the
+//! process. So a statement waits until its announcement has left the queue, and is refused if the reader has stalled.
 
 use std::io::Write;
 use std::os::fd::AsFd;
-use std::sync::OnceLock;
+use std::sync::{LazyLock, OnceLock};
 use std::time::Duration;
 
 use exact::{Code, Error, Result};
 use parking_lot::{Condvar, Mutex};
+use tokio::sync::watch;
+use tokio::time::timeout;
 
-const REFUSING_FROM_BYTES: usize = 4 << 20;
-const DROPPING_FROM_BYTES: usize = 16 << 20;
+const REFUSING_FROM_BYTES: u64 = 4 << 20;
+const DROPPING_FROM_BYTES: u64 = 16 << 20;
 /// How long a process that is ending waits for the reader.
 const LAST_LINES_TIMEOUT: Duration = Duration::from_secs(1);
+/// Waits are counted in ticks, so that a pause of this process does not pass for a stall of the reader.
+const TICK: Duration = Duration::from_millis(100);
+/// A reader that takes no line for so long has stalled.
+const STALLED_AFTER_TICKS: u32 = 20;
+/// How long a statement waits for a reader that is merely slow.
+const AWAITED_TICKS_MAX: u32 = 100;
 
-static QUEUE: Mutex<Queue> = Mutex::new(Queue { waiting: Vec::new(), unwritten_bytes: 0 });
+static QUEUE: Mutex<Queue> =
+    Mutex::new(Queue { waiting: Vec::new(), queued_bytes: 0, written_bytes: 0, stalled_at_bytes: None });
 static CHANGED: Condvar = Condvar::new();
+/// Tells statements of each change to `written_bytes`.
+static WRITTEN: LazyLock<watch::Sender<u64>> = LazyLock::new(watch::Sender::default);
 
 struct Queue {
     waiting: Vec<u8>,
+    /// Since the process began, like the next.
+    queued_bytes: u64,
+    written_bytes: u64,
+    /// How much had been written at the last stall. Until more is, nobody need wait to find that out again.
+    stalled_at_bytes: Option<u64>,
+}
+
+impl Queue {
     /// Counting those that are being written.
-    unwritten_bytes: usize,
+    fn unwritten_bytes(&self) -> u64 {
+        self.queued_bytes - self.written_bytes
+    }
 }
 
 /// Takes whole lines, and never waits for their reader.
@@ -32,17 +53,40 @@ pub struct Log;
 impl Log {
     /// Gives the reader a moment to take what is queued.
     pub fn finish() {
-        CHANGED.wait_while_for(&mut QUEUE.lock(), |queue| queue.unwritten_bytes > 0, LAST_LINES_TIMEOUT);
+        CHANGED.wait_while_for(&mut QUEUE.lock(), |queue| queue.unwritten_bytes() > 0, LAST_LINES_TIMEOUT);
     }
 
     /// Fails if a statement that began now might leave no line.
     pub(crate) fn check_is_read() -> Result<()> {
-        if QUEUE.lock().unwritten_bytes < REFUSING_FROM_BYTES {
-            return Ok(());
-        }
-        Err(Error::new(Code::OVERLOADED, "this node's log is not being read, so it can record no more statements")
-            .with_hint("Connect to another node, and see to whatever reads this one's standard error."))
+        if QUEUE.lock().unwritten_bytes() < REFUSING_FROM_BYTES { Ok(()) } else { Err(unread()) }
     }
+
+    /// Returns once all lines so far have left this process, and fails if the reader does not take them in time.
+    pub(crate) async fn await_written() -> Result<()> {
+        let wanted_bytes = QUEUE.lock().queued_bytes;
+        let mut idle_ticks = 0;
+        for _ in 0..AWAITED_TICKS_MAX {
+            let before = match &*QUEUE.lock() {
+                queue if queue.written_bytes >= wanted_bytes => return Ok(()),
+                queue if queue.stalled_at_bytes == Some(queue.written_bytes) => break,
+                queue => queue.written_bytes,
+            };
+            if timeout(TICK, WRITTEN.subscribe().wait_for(|&bytes| bytes >= wanted_bytes)).await.is_ok() {
+                return Ok(());
+            }
+            let mut queue = QUEUE.lock();
+            idle_ticks = if queue.written_bytes == before { idle_ticks + 1 } else { 0 };
+            if idle_ticks == STALLED_AFTER_TICKS {
+                queue.stalled_at_bytes = Some(before);
+            }
+        }
+        Err(unread())
+    }
+}
+
+fn unread() -> Error {
+    Error::new(Code::OVERLOADED, "this node's log is not being read, so it can record no more statements")
+        .with_hint("Connect to another node, and see to whatever reads this one's standard error.")
 }
 
 impl Write for Log {
@@ -54,9 +98,9 @@ impl Write for Log {
             return std::io::stderr().write_all(line).map(|()| line.len());
         }
         let mut queue = QUEUE.lock();
-        if queue.unwritten_bytes < DROPPING_FROM_BYTES {
+        if queue.unwritten_bytes() < DROPPING_FROM_BYTES {
             queue.waiting.extend_from_slice(line);
-            queue.unwritten_bytes += line.len();
+            queue.queued_bytes += line.len() as u64;
             CHANGED.notify_all();
         } else {
             metrics::counter!("whatif_log_lines_dropped_total").increment(1);
@@ -80,9 +124,13 @@ fn pass_on() {
         CHANGED.wait_while(&mut queue, |queue| queue.waiting.is_empty());
         let lines = std::mem::take(&mut queue.waiting);
         drop(queue);
-        // There is nowhere to report that the log cannot be written.
-        _ = std::io::stderr().write_all(&lines);
-        QUEUE.lock().unwritten_bytes -= lines.len();
+        // One by one, so that a slow reader is seen to get on.
+        for line in lines.split_inclusive(|&byte| byte == b'\n') {
+            // There is nowhere to report that the log cannot be written.
+            _ = std::io::stderr().write_all(line);
+            QUEUE.lock().written_bytes += line.len() as u64;
+            WRITTEN.send_modify(|bytes| *bytes += line.len() as u64);
+        }
         CHANGED.notify_all();
     }
 }

@@ -21,6 +21,7 @@ use session::{Notices, Outcome, Rows};
 
 use super::Refusal;
 use crate::Server;
+use crate::audit::Entry;
 use crate::conversation::{Conversation, HangUpTest};
 use crate::limits::{self, HTTP_ANSWER_BYTES_MAX, MESSAGE_BYTES_SMALL, NOTICES_QUEUED_MAX, SIGN_IN_TIMEOUT};
 use crate::users::Identity;
@@ -182,19 +183,20 @@ async fn audited(
 ) -> Result<Answer> {
     let started = Instant::now();
     let mut entry = conversation.record(statement);
-    let answer = entry.cover(answer(conversation, statement, arguments, notices, bytes)).await;
+    let answer = entry.cover(answer(conversation, &entry, statement, arguments, notices, bytes)).await;
     entry.end(answer.as_ref().map(|answer| answer.rows.len() as u64));
     Ok(Answer { elapsed_us: started.elapsed().as_micros() as u64, ..answer? })
 }
 
 async fn answer(
     conversation: &mut Conversation,
+    entry: &Entry,
     statement: &Statement,
     arguments: &[Argument],
     notices: &Notices,
     bytes: &mut usize,
 ) -> Result<Answer> {
-    match conversation.execute(statement, arguments, notices).await? {
+    match conversation.execute(entry, statement, arguments, notices).await? {
         Outcome::Rows(rows) => collect(rows, bytes).await,
         Outcome::Done(tag) => Ok(Answer { tag, ..Answer::default() }),
         Outcome::CopyIn(_) | Outcome::CopyOut(_) => {

@@ -248,10 +248,8 @@ impl Connection {
         self.answered = None;
         let mut entry = self.conversation.record(statement);
         let started = async {
-            let outcome = self.socket.attend(self.conversation.execute(statement, arguments, &self.notices)).await??;
-            if matches!(outcome, Outcome::Rows(_) | Outcome::CopyOut(_)) {
-                entry.announce();
-            }
+            let executing = self.conversation.execute(&entry, statement, arguments, &self.notices);
+            let outcome = self.socket.attend(executing).await??;
             if preface == Preface::ColumnsOrNoData && !matches!(outcome, Outcome::Rows(_)) {
                 self.socket.send(NoData::new());
             }

@@ -166,3 +166,39 @@ fn a_node_whose_log_is_not_read_refuses_statements_until_it_is() {
     node.wait().unwrap();
     asked.unwrap();
 }
+
+#[test]
+fn no_statement_is_answered_before_a_pipe_has_taken_its_line() {
+    let folder = tempfile::tempdir().unwrap();
+    let address = format!("127.0.0.1:{}", bench::free_ports(1).unwrap());
+    let mut command = Command::new(WHATIF);
+    command.args(["node", "--sql", &address, "--data"]).arg(folder.path()).env_remove("WHATIF_LOG");
+    let mut node = command.stderr(std::process::Stdio::piped()).spawn().unwrap();
+    let asked = std::panic::catch_unwind(|| {
+        let connect = |login: &Login| Connection::open(&address, login, TIMEOUT);
+        crate::governing::eventually("it listens", || connect(&Login::default()).is_ok());
+        let set_up = "CREATE TABLE pay AS SELECT 1 AS n; CREATE CAPTURE total AS SELECT sum(n) FROM pay;
+            CREATE USER ada PASSWORD 'one'";
+        connect(&Login::default()).unwrap().execute(set_up).unwrap();
+        let mut ada = Login::default();
+        (ada.user, ada.password) = ("ada".into(), Some("one".into()));
+        let mut ada = connect(&ada).unwrap();
+        let padding = "x".repeat(4000);
+        let mut ask = |number| ada.run(&format!("SELECT n AS asked_{number}_, '{padding}' FROM pay")).unwrap().err();
+        // They are more than a pipe holds, and less than the node would queue.
+        let (answered, refusal) = (0..300).find_map(|number| Some((number, ask(number)?))).expect("one is refused");
+        assert_eq!(refusal.code, "53000");
+
+        let mut administrator = connect(&Login::default()).unwrap();
+        administrator.execute("SET jit = off; TABLE whatif.nodes; SELECT * FROM pg_stat_activity").unwrap();
+        for sql in ["TABLE pay", "SELECT * FROM what_if('total', 'DELETE FROM pay')", "DROP TABLE pay"] {
+            assert_eq!(administrator.run(sql).unwrap().unwrap_err().code, "53000", "{sql}");
+        }
+        answered
+    });
+    node.kill().unwrap();
+    let log = String::from_utf8(node.wait_with_output().unwrap().stderr).unwrap();
+    for number in 0..asked.unwrap() {
+        assert!(log.contains(&format!("asked_{number}_")), "statement {number} has no line");
+    }
+}
