@@ -30,6 +30,8 @@ sight, though one inside it can hide the rest, as in PostgreSQL. `whatif.pending
 
 `PURGE` was not tried again. A third reader tried the ports without a certificate and the modes of files, and found [the logs of a local cluster](bugs/local_clusters_logs_are_anybodys.md).
 
+A fourth read what had changed since, against all six promises, and aimed cases at long names, read-only transactions and `IF NOT EXISTS`. That found [one hole](bugs/analysts_long_name_turns_anothers_statement.md), which is mended.
+
 What is left:
 
 - The bytes of failure texts that version 0.2 stored [stay in the voters' files](bugs/old_failure_texts_stay_in_the_voters_files.md).
