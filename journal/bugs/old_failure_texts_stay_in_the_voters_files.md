@@ -8,12 +8,21 @@ in some voters' databases. Only a cluster in which a capture failed on a row und
 
 **Cause.** etcd drops a file of its log only once five later ones are full, and does not clear the pages that it frees.
 
-**Fix.** None yet. Writing the file anew, as a lone node does (`old_failure_texts_stay_in_the_lone_catalog`), is what etcd's
-defragmentation does for the database. But nothing makes etcd drop the file of its log that it is writing to. That leaves deleting
-each voter's log in turn, or filling it with 320 MB. Neither was built: the first gives up a voter five times for each purge, and the
-second stops the catalog's other work. Nor would the first be enough by itself: a new voter is sent the leader's log, or its
-database with the free pages, so the leader would first have to save a snapshot, drop those entries and defragment.
+**Fix.** None. What was built is only a warning: the purge that cuts off a text of version 0.2 ends with `WI004` and logs it, unless the node runs alone. Later purges cannot tell and succeed,
+and so does one that comes after the failure has been dropped from the list.
 
-**Test.** `bugs/open/security/old_failure_texts_stay_in_the_voters_files.py`.
+Erasure was tried by hand, on three voters with etcd 3.4, searching their folders after each step.
 
-**Cost.** None.
+| Step | Took | The text is then in |
+|---|---|---|
+| `PURGE` | | three logs, one database |
+| Defragmenting each voter | 0.1 s each | three logs |
+| Writing 400 values of 1 MB, and waiting 35 s | 6 s | three logs |
+| Writing 15,000 small ones, so that each voter saves a snapshot, and waiting 35 s | 57 s | no file |
+
+So it can be done, but it was not made a part of `PURGE`. It writes more to each voter than the 384 MiB that a disk reserves for the catalog, on all of them at once, and voters whose disks fill stop the cluster.
+Nor does it reach a voter that is down, or a log that was set aside. An idle cluster of three wrote 3.3 kB of log a second, at which rate the text leaves the logs by itself in 27 to 33 hours. That was reckoned, not waited for.
+
+**Test.** `bugs/open/security/old_failure_texts_stay_in_the_voters_files.py`. For the warning, `a_failure_of_version_0_2_is_not_said_to_have_left_the_files_of_etcd` in `cluster/src/simulation/catalogs.rs`.
+
+**Cost.** The first purge in such a cluster ends with `WI004`, whichever table the failure was about. A purge reads each failure that it cuts once more.

@@ -1,19 +1,20 @@
-# A retired node's disk keeps the replicated tables, and no `PURGE` reaches them
+# A retired node's disk kept the replicated tables, and no `PURGE` reached them
 
-State: open
+State: mended
 Class: security
 
 **How it showed.** One of four nodes was retired and exited. A row of a replicated table was then deleted and purged. It left three disks
-and stayed on the fourth. Version 0.2 promised erasure of "each node", and of "one that was down when it returns". A retired node never
-returns, but its disk was not among the things that were left to the operator. To add it to that list, as docs/sql.md now does, mends nothing.
+and stayed on the fourth.
 
-**Cause.** A node sheds only its copies of shards. It reads the replicated files until its last statement ends, and then exits.
+**Cause.** A node shed only its copies of shards. It read the replicated files until its last statement ended, and then exited.
 
-**Fix.** None yet. For a node that is dead when it is retired there is none, since no process has its disk. A living one could remove its files
-as it exits. That was not built: its proof that all has three copies elsewhere is from before it waited for its writes, which can take hours, and
-it has by then given up the lock on a folder that the operator may be using again. It would need a second `hand_over` before it closes.
-Until then, empty the folder once `whatif.nodes` no longer lists the node.
+**Fix.** When its statements have ended, and while it has its folder's lock, it stops keeping what it fetches and empties its store (`Repair::shed_all`). A file goes only if
+a fresh view has the node as retiring, and three nodes that stay confirm their copies under that very map. Whatever cannot be confirmed within 15 s stays, and the log says so. A node that was
+retired while it was away does the same when it is started. Nothing needs those files: a retirement cannot be called off, a folder with a tombstone never starts again, and `cluster recover` reads only voters' logs.
 
-**Test.** `bugs/open/security/retired_disk_keeps_purged_rows.py`.
+For a node that stays dead no fix is possible, since no process has its disk. One that is killed between its tombstone and the removal keeps its files too. Both are the operator's to empty, and `PURGE`
+does not say so: the catalog cannot learn that a disk has been emptied, so every purge would fail for ever.
 
-**Cost.** None.
+**Test.** `a_node_that_retires_leaves_no_file_of_any_table` in `whatif/tests/it/cluster.rs`, and `only_a_retiring_node_empties_its_disk_and_only_of_what_has_three_copies_elsewhere` in `cluster/src/simulation/keeping.rs`.
+
+**Cost.** A retiring node may exit up to 15 s later. Its disk is no longer a fourth copy of the replicated tables.

@@ -168,6 +168,11 @@ impl Cluster {
         }
     }
 
+    /// Before [`Cluster::leave`], a retired node removes its files, as far as others have them.
+    pub async fn empty_store(&self) {
+        retirement::empty_store(&self.node.repair).await;
+    }
+
     /// After [`Cluster::close`], a retired node waits to be struck off the map. Until then, whatever starts at its
     /// address would be taken to be retiring too.
     pub async fn struck_off(&self) {
@@ -293,10 +298,9 @@ impl Cluster {
         self.timed(self.node.committer.forget_writes(writes)).await
     }
 
-    /// Whether this node was the controller when it last looked. For a moment two nodes may say so.
-    pub fn is_controller(&self) -> bool {
-        let controller = self.node.catalog.controller_seen().and_then(|seen| seen.address);
-        controller.as_deref() == Some(self.address())
+    /// The controller's peer address, when this node last looked. For a moment two nodes may each give their own.
+    pub fn controller(&self) -> Option<String> {
+        self.node.catalog.controller_seen().and_then(|seen| seen.address)
     }
 
     /// What writes may yet change, from the catalog itself. It waits for none of them.
@@ -310,8 +314,9 @@ impl Cluster {
         Ok((Pending::of(&state), InterruptedWrite::among(&state)))
     }
 
-    /// Keeps only a part of the reason of each write that has failed. A lone node's file keeps no trace of the rest.
-    pub async fn shorten_failures(&self, shorten: fn(&str) -> &str) -> Result<()> {
+    /// Keeps only a part of the reason of each write that has failed. A lone node's file keeps no trace of the rest, but
+    /// etcd's do. So this gives `false` if it has cut a reason there that version 0.2 stored, which may quote a row.
+    pub async fn shorten_failures(&self, shorten: fn(&str) -> &str) -> Result<bool> {
         self.timed(self.node.committer.shorten_failures(shorten)).await
     }
 

@@ -131,6 +131,7 @@ impl Node {
             tracing::warn!("this node was retired while it was away; it stops once others have all that it has");
             self.context.spawn(self.repair.clone().keep_copies());
             self.retired().await;
+            retirement::empty_store(&self.repair).await;
             return Err(retirement::retired());
         }
         self.context.spawn(retirement::keep_remembering_member(self.context.clone()));

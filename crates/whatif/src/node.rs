@@ -112,7 +112,11 @@ impl Node {
                     () = cluster.writes_ended() => {}
                 }
             }
-            self.server.drain(self.drain).await
+            let is_clean = self.server.drain(self.drain).await;
+            if is_retired {
+                cluster.empty_store().await;
+            }
+            is_clean
         };
         tokio::select! {
             is_clean = drained => tracing::info!(is_clean, "drained"),

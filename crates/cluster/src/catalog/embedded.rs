@@ -117,9 +117,9 @@ impl Catalog for Embedded {
         blocking(move || catalog.run(&transaction)).await
     }
 
-    async fn erase_old_values(&self) -> Result<()> {
+    async fn erase_old_values(&self) -> Result<bool> {
         let catalog = self.clone();
-        blocking(move || catalog.rewrite()).await
+        blocking(move || catalog.rewrite()).await.map(|()| true)
     }
 }
 

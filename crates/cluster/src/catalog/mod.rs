@@ -50,9 +50,9 @@ pub(crate) trait Catalog: Send + Sync {
     async fn transact(&self, transaction: &Transaction) -> Result<Outcome>;
 
     /// Has the values that were replaced or removed before this process began, or before the first call, leave the disk,
-    /// if that is in its power.
-    async fn erase_old_values(&self) -> Result<()> {
-        Ok(())
+    /// and tells whether that is in its power.
+    async fn erase_old_values(&self) -> Result<bool> {
+        Ok(false)
     }
 
     /// Has the next transaction go to another voter than the one that answered last.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
 use crate::{NodeId, Segment};
@@ -194,6 +195,12 @@ pub struct WriteRecord {
 }
 
 impl WriteRecord {
+    /// Whether these bytes of a record are from version 0.2, which had no `other_keys`.
+    pub fn is_of_version_0_2(stored: &[u8]) -> bool {
+        let fields = crate::encoding::decode::<BTreeMap<String, IgnoredAny>>(stored);
+        fields.is_ok_and(|fields| !fields.contains_key("other_keys"))
+    }
+
     /// The full keys that it may yet propose to change.
     pub fn keys(&self) -> impl Iterator<Item = String> {
         let named = Some(&self.name).filter(|name| !name.is_empty()).map(|name| name_key(name));

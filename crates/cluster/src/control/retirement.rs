@@ -4,6 +4,7 @@
 //! asked       the catalog has its address as retiring, provided that three other nodes stay
 //! retiring    the map gives its shards to others; it takes no more copies, and those that it has no longer count
 //! drained     all that is on its disk has three copies elsewhere (`replication::repair`); its folder gets a tombstone
+//! emptied     its statements have ended; it removes each file whose three copies it finds again, since no purge will reach it
 //! struck off  it has given up its lease, and the controller takes it off the map; only then does it exit
 //! ```
 //!
@@ -22,6 +23,7 @@ use crate::catalog::{Read, Transaction, record};
 use crate::context::{Context, RETRY_AFTER};
 use crate::disk::folder::Recalled;
 use crate::placement::{COPIES, polling_interval};
+use crate::replication::repair::Repair;
 use crate::{Error, NodeId, Result};
 
 const MEMBER_FILE: &str = "member";
@@ -31,6 +33,8 @@ const ATTEMPTS_MAX: usize = 1000;
 /// A node that has closed no longer learns where the catalog has moved.
 const CATALOG_AWAITED_FOR: Duration = Duration::from_secs(60);
 const TOMBSTONE_WITHIN: Duration = Duration::from_secs(10);
+/// Long enough for a few passes of repair, which collect what has become garbage.
+const EMPTIED_WITHIN: Duration = Duration::from_secs(15);
 
 /// Whether the node that had this folder has been retired.
 pub fn has_retired(folder: &Path) -> bool {
@@ -95,6 +99,22 @@ pub(crate) async fn leave_tombstone(context: &Context) {
     let written = timeout(TOMBSTONE_WITHIN, context.settings.folder.remember(TOMBSTONE_FILE, &())).await;
     if written != Ok(Ok(())) {
         tracing::warn!(?written, "this node's folder could not be marked as retired");
+    }
+}
+
+/// To be called once the node is drained and runs no statement, while it still has its folder's lock.
+pub(crate) async fn empty_store(repair: &Repair) {
+    let emptying = async {
+        while repair.shed_all().await != Ok(true) {
+            repair.wake();
+            sleep(RETRY_AFTER * 5).await;
+        }
+    };
+    if timeout(EMPTIED_WITHIN, emptying).await.is_err() {
+        tracing::warn!(
+            "this node leaves files that no PURGE will reach, since it could not confirm their copies or remove them; \
+             empty its folder once whatif.nodes no longer lists it and under_replicated is 0"
+        );
     }
 }
 

@@ -6,6 +6,7 @@
 //! their group is silent too, it is likelier that this node is cut off from it.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -56,6 +57,8 @@ pub(crate) struct Fetcher {
     /// For each segment that is being fetched, so that it is fetched once.
     locks: Mutex<BTreeMap<Segment, Weak<tokio::sync::Mutex<()>>>>,
     bulk_chunks: Semaphore,
+    /// See [`Fetcher::keep_no_more`].
+    keeps_no_more: AtomicBool,
 }
 
 impl Fetcher {
@@ -72,7 +75,14 @@ impl Fetcher {
             peers: peers.clone(),
             locks: Mutex::default(),
             bulk_chunks: Semaphore::new(BULK_CHUNKS_IN_FLIGHT),
+            keeps_no_more: AtomicBool::default(),
         })
+    }
+
+    /// From now on readers get what this disk lacks in memory only. Tells whether no copy is still on its way to the disk.
+    pub fn keep_no_more(&self) -> bool {
+        self.keeps_no_more.store(true, Ordering::SeqCst);
+        self.locks.lock().values().all(|lock| lock.strong_count() == 0)
     }
 
     async fn lock(&self, segment: Segment) -> tokio::sync::OwnedMutexGuard<()> {
@@ -152,6 +162,9 @@ impl Fetcher {
         let _fetching = self.lock(segment).await;
         if self.disk.holds(segment).await == Ok(true) {
             return Ok(());
+        }
+        if self.keeps_no_more.load(Ordering::SeqCst) {
+            return Err(Error::Io("the disk of a retired node takes no files".into()));
         }
         let receiver = Some(self.context.pulse.watch_write(0, self.disk.receive()).await?);
         let mut download =

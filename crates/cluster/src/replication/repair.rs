@@ -33,6 +33,7 @@ use crate::catalog::view::View;
 use crate::context::UNREACHABLE_TIMEOUT;
 use crate::disk::Disk;
 use crate::encoding::decode;
+use crate::placement::COPIES;
 use crate::{Error, NodeId, Place, Result, Segment, Shard, WriteId};
 
 /// A pass also follows every change in the catalog, but not more often than `PASS_GAP` allows.
@@ -195,13 +196,36 @@ impl Repair {
         };
         let surplus: Vec<_> = here.iter().copied().filter(is_surplus).collect();
         let is_shed = view.me.is_none() || self.surplus.shed(&view, &surplus).await?;
-        let is_leaving = view.me.is_some_and(|me| view.map.members[&me].retiring) || self.catalog.is_struck_off(&view);
+        let is_leaving = self.is_leaving(&view);
         if is_leaving && self.hand_over(&view, &live).await? {
             self.drained.cancel();
         }
         let is_collected = garbage.is_some() && !has_spared;
         let is_done = is_collected && restoration.missing.is_empty() && are_unnamed_secure && is_shed;
         Ok(if restoration.is_out_of_time { Left::Work } else { Left::waiting_if(!is_done || is_leaving) })
+    }
+
+    fn is_leaving(&self, view: &View) -> bool {
+        view.me.is_some_and(|me| view.map.members[&me].retiring) || self.catalog.is_struck_off(view)
+    }
+
+    /// Removes from a retiring node's disk each file of which three nodes that stay have just confirmed a copy, under the
+    /// present map. Tells whether the disk is empty, and will stay so. Garbage is left to a pass.
+    pub async fn shed_all(&self) -> Result<bool> {
+        let view = self.catalog.refresh().await?.without_names();
+        if !self.is_leaving(&view) || view.map.copies() < COPIES {
+            return Ok(false);
+        }
+        let is_nothing_coming = self.fetcher.keep_no_more();
+        let here = [self.disk.list().await?, self.disk.list_quarantined().await?].concat();
+        let short = self.replicator.find_short(&view, &here, Some(view.map_stamp)).await;
+        for segment in here.into_iter().filter(|segment| !short.contains_key(segment)) {
+            if self.catalog.view().map_stamp != view.map_stamp {
+                return Ok(false);
+            }
+            self.disk.remove(segment).await?;
+        }
+        Ok(is_nothing_coming && short.is_empty())
     }
 
     /// Tells whether nothing depends on this node any more. It has declined all copies since it got this view.

@@ -231,6 +231,27 @@ async fn a_lost_stamp_is_not_taken_for_a_change_by_version_0_2() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_failure_of_version_0_2_is_not_said_to_have_left_the_files_of_etcd() {
+    let world = five_nodes(0).await;
+    let node = world.serving(0).unwrap();
+    let failure = WriteRecord {
+        name: "capture".into(),
+        note: Bytes::new(),
+        coordinator: address(0),
+        state: WriteState::Failed("bad value: Jane Roe".into()),
+        other_keys: Vec::new(),
+    };
+    let mut of_0_2 = encode(&failure).strip_suffix(b"\xaaother_keys\x90").unwrap().to_vec();
+    // The number of its fields.
+    of_0_2[2] -= 1;
+    for (stored, is_erased) in [(encode(&failure), true), (of_0_2.into(), false)] {
+        let key = format!("{}{is_erased}", record::WRITES);
+        node.catalog.transact(&Transaction::default().set(&key, Some(stored))).await.unwrap();
+        assert_eq!(node.committer.shorten_failures(|reason| &reason[..9]).await, Ok(is_erased));
+    }
+}
+
 /// Has the heartbeat at an address be one of version 0.2.
 fn beat_as_version_0_2(world: &World, address: &str) {
     let catalog = &mut *world.catalog.lock();

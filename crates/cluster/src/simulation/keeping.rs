@@ -219,6 +219,27 @@ async fn a_retiring_node_takes_no_copy() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn only_a_retiring_node_empties_its_disk_and_only_of_what_has_three_copies_elsewhere() {
+    let world = loaded(6).await;
+    let (rack, _) = rack(&world);
+    let retiring = node(&world, rack[0]);
+    // So that it cannot leave yet.
+    world.nodes().into_iter().filter(|&index| index != rack[0]).for_each(|index| world.fill_disk(index));
+    let before = world.segments_on(rack[0]);
+    let spare = *before.iter().find(|segment| segment.place() == Place::Replicated).expect("it has a manifest");
+    assert!(world.copies_of(&spare) > COPIES);
+    assert_eq!(retiring.repair.shed_all().await, Ok(false));
+    assert_eq!(world.segments_on(rack[0]), before);
+
+    retire(&retiring.catalog, &address(rack[0])).await.unwrap();
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(retiring.repair.shed_all().await, Ok(false));
+    retiring.fetcher.read(spare).await.unwrap();
+    assert!(!world.segments_on(rack[0]).contains(&spare));
+    assert!(before.iter().all(|segment| world.copies_of(segment) >= COPIES));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_write_that_stays_open_is_moved_and_repaired() {
     let world = loaded(8).await;
     let (rack, other) = rack(&world);

@@ -56,7 +56,8 @@ pub(crate) async fn purge(call: &Call, loader: &Loader, scope: &Scope, names: &[
 async fn refresh_captures(call: &Call, purged: &[PinnedTable]) -> Result<()> {
     call.interrupt.reword_stops(|reason| not_refreshed("each capture", reason));
     call.interrupt.return_from_commit();
-    let captures = begin_second_half(call, purged).await.map_err(|error| not_refreshed("each capture", error))?;
+    let SecondHalf { captures, are_failures_erased } =
+        begin_second_half(call, purged).await.map_err(|error| not_refreshed("each capture", error))?;
     let mut first_failure = None;
     for name in &captures {
         call.notice(format!("refreshing capture \"{name}\""));
@@ -74,7 +75,8 @@ async fn refresh_captures(call: &Call, purged: &[PinnedTable]) -> Result<()> {
         first_failure.get_or_insert(error.with_hint("DISCARD TEMP removes them, with all of its temporary tables."));
     }
     first_failure.map_or(Ok(()), Err)?;
-    check_all_is_readable(call).await
+    check_all_is_readable(call).await?;
+    if are_failures_erased { Ok(()) } else { Err(failures_stay()) }
 }
 
 /// What cannot be read may be a capture of the table. And while a manifest is lost, no file is known to be garbage.
@@ -98,11 +100,21 @@ async fn commit(call: &Call, loader: &Loader, purged: &[PinnedTable]) -> Result<
     Ok(())
 }
 
-/// Gives the captures that are to be refreshed.
-async fn begin_second_half(call: &Call, purged: &[PinnedTable]) -> Result<Vec<String>> {
+struct SecondHalf {
+    /// Those that are to be refreshed.
+    captures: Vec<String>,
+    are_failures_erased: bool,
+}
+
+async fn begin_second_half(call: &Call, purged: &[PinnedTable]) -> Result<SecondHalf> {
     // Version 0.2 stored the whole message of a failure.
-    call.dataflow.cluster.shorten_failures(Error::before_any_value).await.map_err(from_cluster)?;
-    captures_from_before(&afresh(call).transaction, purged).await
+    let shortened = call.dataflow.cluster.shorten_failures(Error::before_any_value).await;
+    let are_failures_erased = shortened.map_err(from_cluster)?;
+    if !are_failures_erased {
+        // No later purge can tell, and this one may have no client, or another error for it.
+        tracing::warn!("{}", failures_stay().message);
+    }
+    Ok(SecondHalf { captures: captures_from_before(&afresh(call).transaction, purged).await?, are_failures_erased })
 }
 
 /// Those that were made from older versions than these.
@@ -159,6 +171,14 @@ fn in_doubt(error: &Error) -> Error {
         .with_hint(
             "Purge again. If this purge takes effect, its captures are refreshed, and are in whatif.pending until then.",
         )
+}
+
+fn failures_stay() -> Error {
+    let message = "values that version 0.2 quoted in the failures of captures may stay in the files of etcd";
+    Error::new(Code::PURGED_IN_PART, message).with_hint(
+        "All else is purged, and no query shows those values. Another PURGE neither removes them nor says this again: \
+         see \"Erasing a customer\" in docs/sql.md.",
+    )
 }
 
 fn may_be_taken_over(error: Error) -> Error {

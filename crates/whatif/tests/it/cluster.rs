@@ -517,6 +517,19 @@ fn a_node_that_has_retired_can_join_again_the_moment_that_it_exits() -> Result<(
 }
 
 #[test]
+fn a_node_that_retires_leaves_no_file_of_any_table() -> Result<()> {
+    let mut service = start(WHATIF, 4)?;
+    service.restart(3)?;
+    let set_up = "CREATE TABLE people (name text) DISTRIBUTED REPLICATED; INSERT INTO people VALUES ('Jane Roe')";
+    service.connect(3)?.execute(set_up)?;
+    retire(&service, &[&peer_address(&service, 3)?])?;
+    assert!(service.wait_for_exit(3)?.success());
+    let left = fs::read_dir(service.data(3).join("store/segments"))?.count();
+    ensure!(left == 0, "{left} files are left\n{}", service.log_tail());
+    await_answer(&service, 0, "TABLE people", "Jane Roe")
+}
+
+#[test]
 fn a_node_retires_beside_temporary_tables_and_stays_away_at_its_next_start() -> Result<()> {
     let mut service = start(WHATIF, 4)?;
     service.restart(3)?;
