@@ -8,7 +8,7 @@ Class: refused
 **Cause.** The fix of `character_compares_with_trailing_spaces` held that no `character` ends in a space, and forgot that a subquery's column is one.
 
 **Fix.** The refusal is lifted from a `CASE`, a `coalesce` or a branch of `UNION ALL` that goes to the client and that nothing else reads (`allow_padding` in `bind/character.rs`).
-The binder is told who takes the rows, so one that is stored, or read by another statement, keeps it. A subquery's column that is a `character` is compared as one.
+The binder is told who takes the rows, so one that is stored, or read by another statement, keeps it. So does one that is cast to `text`, also by a `UNION`, which cuts the spaces. A subquery's column that is a `character` is compared as one.
 
 **Test.** `golden/trailing_spaces_that_are_only_shown.slt` and `dialect/characters.sql`. A query of `golden/trailing_spaces_beside_a_character.slt` that expected the refusal now expects PostgreSQL's answer.
 

@@ -29,7 +29,9 @@ use crate::{Name, Recipient, TableColumn};
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum TextType {
     Character,
-    /// A `character` that has been handed on.
+    /// A `character` that a choice or a set operator has made of several values.
+    ChosenCharacter,
+    /// A `character`, unless what it has met has made a `text` of it.
     MaybeCharacter,
     /// It takes the type of what it meets.
     Untyped,
@@ -40,7 +42,7 @@ pub(super) enum TextType {
 
 impl TextType {
     pub fn may_be_character(self) -> bool {
-        matches!(self, TextType::Character | TextType::MaybeCharacter)
+        matches!(self, TextType::Character | TextType::ChosenCharacter | TextType::MaybeCharacter)
     }
 
     /// That of a relation's column, which is limited to so many characters.
@@ -55,7 +57,7 @@ impl TextType {
     /// That of a choice among values: that of the first which has a type, since each of them can be cast to each other.
     pub fn common(choices: &[TextType]) -> TextType {
         match choices.iter().find(|choice| **choice != TextType::Untyped) {
-            Some(TextType::Character) => TextType::MaybeCharacter,
+            Some(TextType::Character) => TextType::ChosenCharacter,
             Some(first) => *first,
             None => TextType::Text,
         }
@@ -194,11 +196,33 @@ impl Binder<'_> {
         Expr::call(Function::Case, vec![matters, refusal, value]).map(Operand::Typed)
     }
 
-    /// Lifts the refusal of trailing spaces from those of the whole query's columns that it is not sorted by.
-    pub(super) fn show_padded(&self, plan: &mut Plan, columns: &[Column], sorted_by: &[usize], consumer: Consumer) {
+    /// Lifts the refusal of trailing spaces from those of the whole query's columns that it is not sorted by, and that are
+    /// still `character`s. A cast to another type would have cut the spaces.
+    pub(super) fn show_padded(
+        &self,
+        plan: &mut Plan,
+        columns: &[Column],
+        types: &[TextType],
+        sorted_by: &[usize],
+        consumer: Consumer,
+    ) {
         if self.typing.has_characters && consumer == Consumer::Client && self.recipient == Recipient::Client {
-            let shown = columns.iter().enumerate().filter(|(place, _)| !sorted_by.contains(place));
-            allow_padding(plan, shown.map(|(_, column)| *column).collect());
+            let is_shown = |place: &usize| types[*place] == TextType::ChosenCharacter && !sorted_by.contains(place);
+            allow_padding(plan, (0..types.len()).filter(is_shown).map(|place| columns[place]).collect());
+        }
+    }
+
+    /// A side of a set operation whose result is of the `common` type.
+    pub(super) fn side_among(&mut self, operand: Operand, ty: TextType, common: TextType) -> Result<Operand> {
+        let may_be_cut =
+            matches!(ty, TextType::ChosenCharacter | TextType::MaybeCharacter) && common != TextType::ChosenCharacter;
+        if may_be_cut && self.recipient == Recipient::Client {
+            // It is then read, so [`allow_padding`] leaves it its refusal.
+            unpadded(self.typing.typed(operand, Type::Text)?).map(Operand::Typed)
+        } else if common.may_be_character() {
+            self.among_characters(operand, ty)
+        } else {
+            Ok(operand)
         }
     }
 

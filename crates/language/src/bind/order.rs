@@ -119,9 +119,10 @@ impl<'q> OrderAndLimit<'q> {
 impl Binder<'_> {
     /// Applies the tail to `VALUES`, a set operation or a query in parentheses.
     pub(super) fn order_result(&mut self, mut rows: BoundQuery, tail: &OrderAndLimit) -> Result<BoundQuery> {
+        let types: Vec<_> = rows.outputs.iter().map(|it| self.declarations.text_type(&it.column.into())).collect();
         if tail.is_empty() && !tail.inherits_order(&rows.plan) {
             let columns: Vec<_> = rows.outputs.iter().map(|output| output.column).collect();
-            self.show_padded(&mut rows.plan, &columns, &[], tail.consumer);
+            self.show_padded(&mut rows.plan, &columns, &types, &[], tail.consumer);
             return Ok(rows);
         }
         let columns = rows.columns();
@@ -134,6 +135,7 @@ impl Binder<'_> {
         let mut plan = rows.plan;
         let names: Vec<_> = targets[..width].iter().map(|target| target.name.clone()).collect();
         let columns = self.builder.materialize(&mut plan, targets.into_iter().map(|target| target.value).collect());
+        self.show_padded(&mut plan, &columns, &types, &keys, tail.consumer);
         Ok(BoundQuery::named(self.finish(plan, &columns, width, &keys, tail)?, names))
     }
 
@@ -223,7 +225,6 @@ impl Binder<'_> {
         tail: &OrderAndLimit,
     ) -> Result<Plan> {
         let [offset, mut count] = self.offset_and_count(tail)?;
-        self.show_padded(&mut plan, &columns[..width], places, tail.consumer);
         let order = tail.items(columns, places);
         if tail.with_ties {
             plan = self.first_with_ties(plan, order.clone(), &offset, &count)?;

@@ -145,7 +145,7 @@ impl Binder<'_> {
             for output in <[_; 2]>::from(outputs) {
                 let ty = self.text_type_of(&output);
                 let operand = output.untyped.map_or(Operand::Typed(output.column.into()), Operand::Untyped);
-                operands.push(if common.may_be_character() { self.among_characters(operand, ty)? } else { operand });
+                operands.push(self.side_among(operand, ty, *common)?);
             }
             for ((plan, columns), value) in sides.iter_mut().zip(self.typing.unify(operands, construct)?) {
                 columns.push(if let Expr::Column(column) = value { column } else { self.builder.compute(plan, value) });

@@ -183,6 +183,7 @@ impl Binder<'_> {
             }
             _ => {}
         }
+        self.show_padded(&mut plan, &columns, &text_types, &places, tail.consumer);
         let plan = self.finish(plan, &columns, width, &places, tail)?;
         columns.iter().zip(declared).for_each(|(column, declared)| self.declarations.set(*column, declared));
         columns.iter().zip(text_types).for_each(|(column, ty)| self.declarations.set_text_type(*column, ty));
