@@ -110,9 +110,9 @@ impl Etcd {
                 let status = self.clients.get(&urls[member]).await.ok()?.status().await.ok()?;
                 (status.header()?.member_id() == status.leader()).then(|| status.raft_term())
             };
-            let (leader, term) = find_leader(urls.len(), self.look_for_leader_every, reign).await?;
-            if term > old_term {
-                return self.send(leader, transaction).await.ok();
+            let leader = find_leader(urls.len(), self.look_for_leader_every, reign).await?;
+            if leader.term > old_term || leader.has_taken_over {
+                return self.send(leader.member, transaction).await.ok();
             }
         }
         None
@@ -347,6 +347,20 @@ mod tests {
         let looks = Arc::new(AtomicUsize::new(0));
         let reign = move || Some(OLD_TERM + u8::from(looks.fetch_add(1, Relaxed) > 0));
         transact_beside(member(|| None).await, member(reign).await).await;
+    }
+
+    /// It is seen to follow, then to lead in the old term, and is then sent the transaction without another search.
+    #[tokio::test]
+    async fn a_leader_that_has_applied_nothing_of_its_term_is_not_taken_for_the_old_one() {
+        let calls = Arc::new(AtomicUsize::new(0));
+        let counted = calls.clone();
+        let leader = member(move || match counted.fetch_add(1, Relaxed) {
+            0 => None,
+            1 => Some(OLD_TERM),
+            _ => Some(OLD_TERM + 1),
+        });
+        assert!(in_old_term(vec![leader.await]).send_to_new_leader(&Transaction::default()).await.is_some());
+        assert_eq!(calls.load(Relaxed), 3);
     }
 
     #[tokio::test]

@@ -12,17 +12,27 @@ use tokio::time::sleep;
 /// How often each member is asked. An election that takes longer is an outage, which these calls would not shorten.
 const LOOKS_MAX: usize = 40;
 
-/// The place and term of the first member to say that it leads. `reign` gives the term in which a member leads, if it does.
+/// A member that says it leads.
+#[derive(Debug, PartialEq)]
+pub(super) struct FoundLeader {
+    pub member: usize,
+    /// That of the last entry which it has applied. So a new leader gives the old term until its first entry is committed.
+    pub term: u64,
+    /// Whether it did not say so when it was first asked.
+    pub has_taken_over: bool,
+}
+
+/// The first member to say that it leads. `reign` gives the term in which a member leads, if it does.
 pub(super) async fn find_leader<F: Future<Output = Option<u64>>>(
     members: usize,
     look_every: Duration,
     reign: impl Fn(usize) -> F,
-) -> Option<(usize, u64)> {
+) -> Option<FoundLeader> {
     let reign = &reign;
     let watch = |member| async move {
-        for _ in 0..LOOKS_MAX {
+        for look in 0..LOOKS_MAX {
             if let Some(term) = reign(member).await {
-                return Some((member, term));
+                return Some(FoundLeader { member, term, has_taken_over: look > 0 });
             }
             sleep(look_every).await;
         }
@@ -53,7 +63,10 @@ mod tests {
         let reign = |member| async move {
             if member < 2 { pending().await } else { (member == 3 && Instant::now() >= elected).then_some(8) }
         };
-        assert_eq!(find_leader(5, LOOK_EVERY, reign).await, Some((3, 8)));
+        assert_eq!(
+            find_leader(5, LOOK_EVERY, reign).await,
+            Some(FoundLeader { member: 3, term: 8, has_taken_over: true })
+        );
         assert!(elected.elapsed() <= LOOK_EVERY);
     }
 
@@ -64,7 +77,10 @@ mod tests {
             calls.set(calls.get() + 1);
             std::future::ready((member == 4).then_some(7))
         };
-        assert_eq!(find_leader(5, LOOK_EVERY, reign).await, Some((4, 7)));
+        assert_eq!(
+            find_leader(5, LOOK_EVERY, reign).await,
+            Some(FoundLeader { member: 4, term: 7, has_taken_over: false })
+        );
         assert_eq!(calls.get(), 5);
     }
 }
