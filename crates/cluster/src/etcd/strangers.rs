@@ -42,6 +42,18 @@ impl Voter {
             None => self.known.lock().membership.etcd_cluster == theirs.etcd_cluster,
         }
     }
+
+    /// For a call from a running catalog that shares no seed with this node. Only the operator knows whether an empty node
+    /// is meant for it, and is told once the node's own seeds have had time to answer.
+    pub(super) fn advise_seeds(&self, theirs: &[String]) {
+        if self.is_new() && self.opened.elapsed() > CALLED_WITHIN {
+            self.complain(format!(
+                "this empty node waits for its seeds, and stays out of a running cluster that calls on it but has other seeds. \
+                 If it belongs to that cluster, start it with --seeds {}",
+                theirs.join(",")
+            ));
+        }
+    }
 }
 
 #[cfg(test)]
@@ -72,6 +84,17 @@ mod tests {
         Membership { as_of: 10, members, cluster: Some(2), etcd_cluster: Some(2), ..Membership::default() }
     }
 
+    fn call_with_seed(seed: u64) -> Question {
+        Question::Report {
+            from: address(8),
+            is_new: false,
+            membership: five_voters(),
+            secured: None,
+            is_led: true,
+            seeds: vec![address(seed)],
+        }
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_larger_cluster_displaces_none_until_it_has_most_of_its_seeds() {
         let folder = tempfile::tempdir().unwrap();
@@ -89,15 +112,22 @@ mod tests {
         let voter = first_voter(folder.path()).await;
         voter.known.lock().disk.cannot_join = false;
         for (seed, cannot_join) in [(8, true), (4, false), (8, false)] {
-            let question = Question::Report {
-                from: address(8),
-                is_new: false,
-                membership: five_voters(),
-                secured: None,
-                is_led: true,
-                seeds: vec![address(seed)],
-            };
-            assert_eq!(voter.clone().answer(question).await.disk.cannot_join, cannot_join, "with seed {seed}");
+            assert_eq!(
+                voter.clone().answer(call_with_seed(seed)).await.disk.cannot_join,
+                cannot_join,
+                "with seed {seed}"
+            );
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_empty_node_that_waits_beside_a_catalog_with_other_seeds_tells_the_operator() {
+        let folder = tempfile::tempdir().unwrap();
+        let voter = first_voter(folder.path()).await;
+        for has_complained in [false, true] {
+            voter.clone().answer(call_with_seed(8)).await;
+            assert_eq!(voter.known.lock().complained.is_some(), has_complained);
+            tokio::time::advance(2 * CALLED_WITHIN).await;
         }
     }
 }

@@ -58,6 +58,9 @@ impl Voter {
                     None => shares_seeds,
                 };
                 is_outsider = !shares_seeds && !self.has_heard_of(&membership);
+                if is_outsider && is_led {
+                    self.advise_seeds(&seeds);
+                }
                 if is_meant {
                     self.hear(&from, membership, secured, is_led).await;
                 }
