@@ -16,6 +16,11 @@ when the first file of their logs had its 64 MB. And without snapshots etcd free
 No setting of etcd can do better. Its log only grows, and is never written over. So any room that is taken ahead runs out, and a block that is freed for it goes to the other program.
 Nor can a node answer without a lease merely because it cannot reach the catalog: it sees the same when it is cut off from voters that go on committing.
 
+Nor can a snapshot's room be taken ahead, as that of [the log's next file](voters_all_outgrow_a_log_file_at_once.md) is: its name depends on the entry at which it is saved.
+
+An operator can prevent it, by mounting a file system of its own at `voter` in each node's folder. *Tried:* with 2 GiB there, the script's reads go on through all its
+15,000 entries. A node cannot arrange that for itself, since it may not mount.
+
 No proof says that every design must fail. The voters' nodes could promise in memory that nothing is committed, and every voter wait out such a
 promise when it starts. That would be a second kind of lease, on which the freshness of every answer would rest. It has not been tried.
 

@@ -23,6 +23,6 @@ mod writer;
 
 pub use id::SegmentId;
 pub use reader::{Aligned, SegmentReader};
-pub use space::{Space, allocate, allocate_ahead};
+pub use space::{Space, allocate, allocate_ahead, allocate_up_to};
 pub use store::Store;
 pub use writer::SegmentWriter;

@@ -52,6 +52,12 @@ impl Space {
         self.free_bytes.saturating_sub(self.scaled(RESERVE_BYTES))
     }
 
+    /// Whether the catalog should hold a whole file's room ahead: the disk is short enough for a ballast, and can spare that.
+    pub fn calls_for_room_ahead(&self) -> bool {
+        let is_short = (EXHAUSTED_BYTES + BALLAST_BYTES..AMPLE_BYTES).contains(&self.free_bytes);
+        is_short && self.total_bytes >= SMALL_DISK_BYTES
+    }
+
     /// Whether not even the catalog can count on room.
     fn is_exhausted(&self) -> bool {
         self.free_bytes < self.scaled(EXHAUSTED_BYTES)
@@ -81,10 +87,13 @@ impl Ballast {
 
 /// Gives a file that another process writes all the blocks that it needs to grow by so much. Its length and content stay.
 pub fn allocate_ahead(path: &Path, ahead_bytes: u64) -> io::Result<()> {
+    allocate_up_to(path, fs::metadata(path)?.len() + ahead_bytes)
+}
+
+/// Gives a file that another process writes all the blocks that it needs to reach this length. Its length and content stay.
+pub fn allocate_up_to(path: &Path, wanted_bytes: u64) -> io::Result<()> {
     let file = File::options().write(true).open(path)?;
-    let metadata = file.metadata()?;
-    let wanted_bytes = metadata.len() + ahead_bytes;
-    let missing_bytes = wanted_bytes.saturating_sub(metadata.blocks() * 512);
+    let missing_bytes = wanted_bytes.saturating_sub(file.metadata()?.blocks() * 512);
     // It must not take the last of the room from the catalog's other files.
     if missing_bytes > 0 && Space::of(path)?.free_bytes > 2 * missing_bytes {
         #[cfg(target_os = "linux")]
@@ -132,6 +141,13 @@ mod tests {
             assert_eq!(fs::metadata(&ballast.0).map_or(0, |file| file.len()), held_mib * MIB, "at {free_mib} MiB");
         }
         Ok(())
+    }
+
+    #[test]
+    fn room_for_a_whole_file_is_held_only_on_a_large_disk_that_is_short_but_not_full() {
+        let is_called_for = [8192, 8191, 320, 319].map(|free| large_disk(free).calls_for_room_ahead());
+        assert_eq!(is_called_for, [false, true, true, false]);
+        assert!(!Space { total_bytes: 1535 * MIB, ..large_disk(1000) }.calls_for_room_ahead());
     }
 
     #[cfg(target_os = "linux")]

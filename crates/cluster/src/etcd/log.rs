@@ -6,7 +6,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use prost::Message;
@@ -25,6 +25,10 @@ const SNAPSHOT: i64 = 5;
 const FIRST_FILE: &str = "0000000000000000-0000000000000000.wal";
 /// What etcd allocates for each file.
 pub(super) const FILE_BYTES: u64 = 64_000_000;
+/// etcd ends a file only once entries have gone past that. This is room for more than two of the largest.
+const OVERRUN_BYTES: u64 = 4 << 20;
+/// The names that etcd gives in turn to the file that it allocates ahead. It takes over one that is there.
+const NEXT_FILES: [&str; 2] = ["0.tmp", "1.tmp"];
 
 /// Ordered as Raft orders logs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -149,6 +153,19 @@ pub(super) fn commit_all(folder: &Path) -> io::Result<(MemberId, LogEnd)> {
     file.sync_all().map(|()| (id, LogEnd { term, index }))
 }
 
+/// Takes every block that a running etcd needs when the newest file ends: for the entries that go past its end, and for the
+/// file after the next. etcd tries only once to allocate that, and exits when it comes to need it.
+///
+/// No file's length or content changes, so it does not matter what etcd does meanwhile.
+pub(super) fn allocate_ahead(folder: &Path) -> io::Result<()> {
+    let Some(newest) = files(folder, "wal").pop() else { return Ok(()) };
+    let next = NEXT_FILES.map(|name| folder.join(name));
+    for path in &next {
+        File::options().write(true).create(true).truncate(false).mode(0o600).open(path)?;
+    }
+    next.iter().chain([&newest]).try_for_each(|path| store::allocate_up_to(path, FILE_BYTES + OVERRUN_BYTES))
+}
+
 /// Gives back the room that etcd has allocated ahead for a log.
 pub(super) fn shrink(folder: &Path) -> io::Result<()> {
     files(folder, "tmp").into_iter().try_for_each(fs::remove_file)?;
@@ -160,7 +177,7 @@ pub(super) fn shrink(folder: &Path) -> io::Result<()> {
     File::options().write(true).open(path)?.set_len(written.max(readable))
 }
 
-/// Oldest first. The log is in those that end in `wal`, and one that ends in `tmp` is room for the next.
+/// Oldest first. The log is in those that end in `wal`, and those that end in `tmp` are room for the next.
 pub(super) fn files(folder: &Path, extension: &str) -> Vec<PathBuf> {
     let files = fs::read_dir(folder).into_iter().flatten().filter_map(|entry| Some(entry.ok()?.path()));
     let mut files: Vec<_> = files.filter(|path| path.extension().is_some_and(|it| it == extension)).collect();
@@ -196,6 +213,23 @@ fn crc32c(before: u32, data: &[u8]) -> u32 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn room_for_the_end_of_a_file_is_taken_without_a_change_to_the_log_and_given_back() {
+        use std::os::unix::fs::MetadataExt;
+
+        let folder = tempfile::tempdir().unwrap();
+        create(folder.path(), 1, 7).unwrap();
+        allocate_ahead(folder.path()).unwrap();
+        for (name, length) in [(FIRST_FILE, FILE_BYTES), ("0.tmp", 0), ("1.tmp", 0)] {
+            let file = fs::metadata(folder.path().join(name)).unwrap();
+            assert!(file.len() == length && file.blocks() * 512 >= FILE_BYTES + OVERRUN_BYTES, "{name}");
+        }
+        shrink(folder.path()).unwrap();
+        assert!(files(folder.path(), "tmp").is_empty());
+        assert_eq!(read_end(folder.path()), Some((1, LogEnd::default())));
+    }
 
     #[test]
     fn what_follows_a_damaged_record_outlives_a_recovery() {

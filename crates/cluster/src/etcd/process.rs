@@ -26,7 +26,7 @@ use crate::{Error, Result};
 
 const PROGRAM: &str = "etcd";
 const EXIT_CHECK_EVERY: Duration = Duration::from_millis(250);
-/// etcd lengthens its database by leaps, but then fills it page by page. Its log it allocates ahead by itself.
+/// etcd lengthens its database by leaps, but then fills it page by page.
 const DATABASE_AHEAD_BYTES: u64 = 8 << 20;
 /// What a voter needs beside the files of its log.
 const SPARE_BYTES: u64 = 2 << 20;
@@ -237,9 +237,13 @@ pub(super) fn set_aside(folder: &Path, why: Aside) -> Result<Option<PathBuf>> {
     Ok(Some(aside))
 }
 
-/// etcd exits when a write to its database finds no block, so the blocks are taken while there are some.
+/// etcd exits when a write to its database or its log finds no block, so the blocks are taken while there are some.
 pub(super) fn allocate_ahead(folder: &Path) -> Result<()> {
-    Ok(store::allocate_ahead(&data_folder(folder).join("member/snap/db"), DATABASE_AHEAD_BYTES)?)
+    store::allocate_ahead(&data_folder(folder).join("member/snap/db"), DATABASE_AHEAD_BYTES)?;
+    if Space::of(folder)?.calls_for_room_ahead() {
+        log::allocate_ahead(&log_folder(folder))?;
+    }
+    Ok(())
 }
 
 /// When etcd's folder was made, which no copy of it shares. Not every file system tells.
@@ -266,10 +270,9 @@ pub(super) fn is_short_of_room(folder: &Path) -> bool {
 /// `born` is the [`birth`] of the folder that the voter last ran in.
 pub(super) fn look(folder: &Path, born: Option<u64>) -> DiskReport {
     let free_bytes = Space::of(folder).map_or(u64::MAX / 2, |space| space.free_bytes);
-    let [next_bytes, log_bytes] = ["tmp", "wal"].map(|extension| {
-        let newest = log::files(&log_folder(folder), extension).pop();
-        newest.and_then(|file| fs::metadata(file).ok()).map_or(0, |file| file.blocks() * 512)
-    });
+    let held_bytes = |file: PathBuf| fs::metadata(file).map_or(0, |file| file.blocks() * 512);
+    let next_bytes: u64 = log::files(&log_folder(folder), "tmp").into_iter().map(held_bytes).sum();
+    let log_bytes = log::files(&log_folder(folder), "wal").pop().map_or(0, held_bytes);
     let files = ["member/wal", "member/snap"].map(|part| fs::read_dir(data_folder(folder).join(part)));
     let changed = files.into_iter().flatten().flatten().filter_map(|file| file.ok()?.metadata().ok()?.modified().ok());
     DiskReport {
