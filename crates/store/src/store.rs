@@ -205,9 +205,9 @@ impl Store {
         list(&self.0.segments)
     }
 
-    /// Every segment that has a file in quarantine.
+    /// Every segment that has a file in quarantine. An operator may have deleted the folder with its files.
     pub fn list_quarantined(&self) -> io::Result<Vec<SegmentId>> {
-        list(&self.0.quarantine)
+        Ok(found(list(&self.0.quarantine))?.unwrap_or_default())
     }
 
     /// Removes a segment, also from quarantine. Content that was read from it stays valid.
@@ -300,6 +300,7 @@ impl Store {
         }
         tracing::error!(segment = %id, "a segment is damaged, and is moved to quarantine");
         metrics::counter!("whatif_damaged_segments_total").increment(1);
+        _ = fs::create_dir(&self.0.quarantine);
         // On a full disk there may be no room for the new name.
         if let Err(error) = found(fs::rename(self.file(id), self.quarantined_file(id))) {
             tracing::warn!(segment = %id, %error, "a damaged segment stays where it is until it is replaced");

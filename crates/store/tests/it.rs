@@ -119,6 +119,18 @@ fn files_leave_quarantine_only_when_they_read_well_or_are_replaced_or_removed() 
 }
 
 #[test]
+fn a_quarantine_that_was_deleted_is_empty_and_is_made_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = Store::open(folder.path()).unwrap();
+    let id = put(&store, b"rows");
+    fs::remove_dir(folder.path().join("quarantine")).unwrap();
+    assert_eq!(store.list_quarantined().unwrap(), []);
+    fs::write(file(folder.path(), &id), "?").unwrap();
+    assert_eq!(store.read(&id).unwrap(), None);
+    assert_eq!(store.list_quarantined().unwrap(), [id]);
+}
+
+#[test]
 fn a_disk_that_fails_its_probe_must_prove_its_files_again() {
     let folder = tempfile::tempdir().unwrap();
     let store = Store::open(folder.path()).unwrap();

@@ -67,7 +67,11 @@ impl Watchdog {
     }
 
     async fn probe(&self) -> Result<()> {
-        let mut probe = pin!(self.catalog.context.pulse.watch_write(0, self.disk.probe()));
+        let mut probe = pin!(async {
+            self.catalog.context.pulse.watch_write(0, self.disk.probe()).await?;
+            // A listing is too dear for every probe, but without one this node makes no copies.
+            if self.repair.cannot_list() { self.disk.list().await.map(drop) } else { Ok(()) }
+        });
         let mut progress = self.disk.progress();
         let mut idle_ticks = 0;
         while idle_ticks < STALLED_AFTER_TICKS {

@@ -9,10 +9,11 @@
 //! It may also forget that a write has ended, so the files of one whose swap may yet arrive wait until it cannot.
 //!
 //! No copy waits for its holder. One that has no room, or whose disk has failed, has substitutes keep its copies.
+//! Nor does a copy wait for a file that cannot be removed.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -90,6 +91,8 @@ pub(crate) struct Repair {
     first_copied: AtomicUsize,
     /// The segments of running writes that were here at the last pass.
     unnamed: Mutex<BTreeSet<Segment>>,
+    /// See [`Repair::cannot_list`].
+    cannot_list: AtomicBool,
     /// Set once the node knows which shards it has.
     pub begun: CancellationToken,
     /// Set once this node is retiring, and nothing depends on it any more.
@@ -117,6 +120,7 @@ impl Repair {
             first_fetched: AtomicUsize::default(),
             first_copied: AtomicUsize::default(),
             unnamed: Mutex::default(),
+            cannot_list: AtomicBool::default(),
             begun: CancellationToken::new(),
             drained: CancellationToken::new(),
         })
@@ -129,6 +133,11 @@ impl Repair {
     pub fn has_all_of(&self, shards: &[Shard]) -> bool {
         let whole = self.whole_shards.lock();
         shards.iter().all(|shard| whole.contains(shard))
+    }
+
+    /// Whether the last pass could not tell what is on the disk, and so has done nothing.
+    pub fn cannot_list(&self) -> bool {
+        self.cannot_list.load(Ordering::Relaxed)
     }
 
     pub async fn keep_copies(self: Arc<Self>) {
@@ -150,8 +159,10 @@ impl Repair {
     }
 
     async fn pass(&self) -> Result<Left> {
-        let mut here = self.disk.list().await?;
-        let quarantined = self.disk.list_quarantined().await?;
+        let here = self.disk.list().await;
+        self.cannot_list.store(here.is_err(), Ordering::Relaxed);
+        let mut here = here?;
+        let quarantined = tolerate(self.disk.list_quarantined().await).unwrap_or_default();
         let remembered_until = self.catalog.vouches_until(Revision::MAX);
         let view = self.catalog.view();
         let live = self.manifests.live(view.state.pins()).await;
@@ -175,9 +186,11 @@ impl Repair {
         if garbage.as_ref().is_some_and(|garbage| !garbage.is_empty()) {
             self.catalog.save_seen().await;
         }
+        let mut removed = Ok(());
         for segment in garbage.iter().flatten() {
-            self.disk.remove(*segment).await?;
+            removed = removed.and(self.disk.remove(*segment).await);
         }
+        let is_collected = tolerate(removed).is_some() && garbage.is_some() && !has_spared;
         here.retain(|segment| garbage.as_ref().is_none_or(|garbage| !garbage.contains(segment)));
         let view = view.without_names();
 
@@ -195,12 +208,11 @@ impl Repair {
             live.contains(segment) && owed.binary_search(segment).is_err() && segment.place() != Place::Replicated
         };
         let surplus: Vec<_> = here.iter().copied().filter(is_surplus).collect();
-        let is_shed = view.me.is_none() || self.surplus.shed(&view, &surplus).await?;
+        let is_shed = view.me.is_none() || tolerate(self.surplus.shed(&view, &surplus).await) == Some(true);
         let is_leaving = self.is_leaving(&view);
-        if is_leaving && self.hand_over(&view, &live).await? {
+        if is_leaving && self.hand_over(&view, &live, &garbage.unwrap_or_default()).await? {
             self.drained.cancel();
         }
-        let is_collected = garbage.is_some() && !has_spared;
         let is_done = is_collected && restoration.missing.is_empty() && are_unnamed_secure && is_shed;
         Ok(if restoration.is_out_of_time { Left::Work } else { Left::waiting_if(!is_done || is_leaving) })
     }
@@ -229,13 +241,14 @@ impl Repair {
     }
 
     /// Tells whether nothing depends on this node any more. It has declined all copies since it got this view.
-    async fn hand_over(&self, view: &View, live: &BTreeSet<Segment>) -> Result<bool> {
+    async fn hand_over(&self, view: &View, live: &BTreeSet<Segment>, garbage: &BTreeSet<Segment>) -> Result<bool> {
         if view.me.is_some_and(|me| view.map.holds_shards(me)) {
             return Ok(false);
         }
         let by_map = view.me.map(|_| view.map_stamp);
         // Also what does not read well just now, since it may be the last copy and read well later.
-        let here = [self.disk.list().await?, self.disk.list_quarantined().await?].concat();
+        let mut here = [self.disk.list().await?, self.disk.list_quarantined().await?].concat();
+        here.retain(|segment| !garbage.contains(segment));
         let short = self.replicator.find_short(view, &here, by_map).await;
         // What is named, its holders fetch at their own pace, as long as this node is on the map for them to find.
         let unwanted = short.keys().copied().filter(|segment| view.me.is_none() || !live.contains(segment));
@@ -413,13 +426,18 @@ impl Repair {
 
     async fn scrub(&self) -> Result<()> {
         for segment in self.disk.list().await? {
-            if !self.disk.scrub(segment).await? {
+            if tolerate(self.disk.scrub(segment).await) == Some(false) {
                 self.wake();
             }
             sleep(Duration::from_secs_f64(segment.bytes() as f64 / SCRUB_BYTES_A_SECOND)).await;
         }
         Ok(())
     }
+}
+
+/// For a failure that must not hold up the work on other files.
+fn tolerate<T>(outcome: Result<T>) -> Option<T> {
+    outcome.inspect_err(|error| tracing::warn!(%error, "repair passes over a part of the store that fails")).ok()
 }
 
 fn time_to_copy(bytes: u64) -> Duration {

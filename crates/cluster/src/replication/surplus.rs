@@ -35,7 +35,8 @@ impl Surplus {
         })
     }
 
-    /// Removes those of the segments that all their holders have, and tells whether that is so for all.
+    /// Removes those of the segments that all their holders have, and tells whether that is so for all. One that
+    /// cannot be removed is an error, once the others have been.
     pub async fn shed(&self, view: &View, segments: &[Segment]) -> Result<bool> {
         let mut asked = BTreeMap::<NodeId, Vec<Segment>>::new();
         for segment in segments {
@@ -46,16 +47,17 @@ impl Surplus {
         let found = self.peers.who_holds(view, asked, Some(view.map_stamp), PingTimeout::Ordinary.duration()).await;
         let safe = found.iter().filter(|(segment, nodes)| nodes.len() == view.map.holders_of(segment).len());
         let safe: Vec<_> = safe.map(|(segment, _)| *segment).collect();
+        let mut removed = Ok(());
         for segment in &safe {
             let _shedding = self.shedding.write().await;
             if self.catalog.view().map_stamp != view.map_stamp {
                 return Ok(false);
             }
             if segment.place() != Place::Replicated {
-                self.disk.remove(*segment).await?;
+                removed = removed.and(self.disk.remove(*segment).await);
             }
         }
-        Ok(safe.len() == segments.len())
+        removed.map(|()| safe.len() == segments.len())
     }
 
     pub async fn confirm(&self, segments: &[Segment], map: Option<Revision>) -> Vec<bool> {

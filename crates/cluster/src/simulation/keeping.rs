@@ -120,7 +120,7 @@ pub fn rack(world: &World) -> (Vec<usize>, Arc<Node>) {
     (rack, node(world, other))
 }
 
-async fn await_members(node: &Node, count: usize) {
+pub async fn await_members(node: &Node, count: usize) {
     let began = Instant::now();
     while node.catalog.refresh().await.unwrap().map.members.len() != count {
         assert!(began.elapsed() < HEALS_WITHIN, "the map has {:?}", node.catalog.view().map.members);

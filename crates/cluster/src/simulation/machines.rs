@@ -44,6 +44,11 @@ impl Port {
         let machine = &mut world.machines.lock()[self.node];
         if machine.has_failed_disk { Err(Error::Io("the disk has failed".into())) } else { Ok(work(machine)) }
     }
+
+    fn fail_if(&self, has_fault: impl FnOnce(&Machine) -> bool) -> Result<()> {
+        let has_fault = has_fault(&self.world().machines.lock()[self.node]);
+        if has_fault { Err(Error::Io("a part of the disk has failed".into())) } else { Ok(()) }
+    }
 }
 
 impl World {
@@ -153,6 +158,8 @@ impl Disk for Port {
     }
 
     async fn scrub(&self, segment: Segment) -> Result<bool> {
+        self.fail_if(|machine| machine.stuck.contains(&segment))?;
+        self.on_disk(|machine| machine.rotten.remove(&segment).then(|| machine.disk.remove(&segment))).await?;
         self.holds(segment).await
     }
 
@@ -170,11 +177,12 @@ impl Disk for Port {
     }
 
     async fn list(&self) -> Result<Vec<Segment>> {
+        self.fail_if(|machine| machine.is_unlistable)?;
         self.on_disk(|machine| machine.disk.keys().copied().collect()).await
     }
 
     async fn list_quarantined(&self) -> Result<Vec<Segment>> {
-        Ok(Vec::new())
+        self.fail_if(|machine| machine.has_bad_quarantine).map(|()| Vec::new())
     }
 
     async fn probe(&self) -> Result<()> {
@@ -187,6 +195,7 @@ impl Disk for Port {
 
     async fn remove(&self, segment: Segment) -> Result<()> {
         self.world().pass_time(0..2).await;
+        self.fail_if(|machine| machine.stuck.contains(&segment))?;
         if self.writing(|machine| machine.disk.remove(&segment)).await?.is_some() {
             self.world().note_removal(segment);
         }

@@ -11,6 +11,7 @@
 //! `SEEDS=100..200 cargo test --release -p cluster simulation` chooses the seeds.
 
 mod assortment;
+mod bad_files;
 mod catalogs;
 mod client;
 mod forgetting;

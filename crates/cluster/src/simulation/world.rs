@@ -63,6 +63,14 @@ pub struct Machine {
     pub has_failed_disk: bool,
     /// Whether its segments are listed, but give errors when they are read.
     pub is_unreadable: bool,
+    /// Whether its segments can be read and written, but not listed.
+    pub is_unlistable: bool,
+    /// Whether its quarantine cannot be listed.
+    pub has_bad_quarantine: bool,
+    /// The files that give an error when they are removed or scrubbed.
+    pub stuck: BTreeSet<Segment>,
+    /// Those with damage that only scrubbing finds.
+    pub rotten: BTreeSet<Segment>,
     /// How long its disk takes for each segment, beyond the usual.
     pub writes_take: Duration,
     /// Whether its process dies a moment after each start, and is started again.
