@@ -87,7 +87,7 @@ impl Node {
             let surplus = Surplus::new(&disk, &catalog, &peers);
             let replicator = Replicator::new(&context, &disk, &catalog, &peers, &fetcher, &surplus, &scratch);
             let repair = Repair::new(&disk, &catalog, &fetcher, &manifests, &surplus, &replicator);
-            let watchdog = Watchdog::new(&disk, &catalog, &repair);
+            let watchdog = Watchdog::new(&disk, &catalog, &peers, &repair);
             let committer = Committer::new(&context, &catalog, &manifests, &replicator);
             let gatherer = Gatherer::new(&context, &catalog, &peers, &repair);
             let monitor = Monitor::new(&disk, &catalog, &peers, &manifests, &repair, &replicator);

@@ -163,7 +163,7 @@ pub struct Process {
 pub struct Standing {
     /// The member that its folder belongs to, if it has belonged to any.
     pub member: Option<NodeId>,
-    /// Whether its process is new, or its disk has lately failed (`control::watchdog`).
+    /// Whether its process is new, its disk has lately failed, or it is cut off from its group (`control::watchdog`).
     pub is_unsteady: bool,
     /// The stamp of the map by which it has all the copies that it owes, or 0.
     pub whole_by_map: Revision,

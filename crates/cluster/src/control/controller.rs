@@ -292,7 +292,7 @@ impl Controller<'_> {
                 tracing::warn!(
                     node = member.address,
                     is_ailing,
-                    "a node's disk or process has failed, or is well again"
+                    "a node's disk, process or network has failed, or is well again"
                 );
                 moves_shards = true;
             }

@@ -3,6 +3,7 @@
 //! The watchdog probes the disk. Until it has worked for a while without a break, which it has not in a new process,
 //! the node's heartbeats call it *unsteady*. A node that stays so loses its shards, as a silent one does. A disk that
 //! does not answer at all would also hold up whoever asks the node for anything, so the node then falls silent.
+//! One that reaches the catalog but not its placement group can fetch no copy, and is unsteady too.
 //!
 //! A machine that is merely overloaded or paused must not be taken for one with a failed disk. So a stall is counted
 //! in ticks that this process was given, and begins anew whenever the disk gets any write done.
@@ -17,28 +18,38 @@ use tokio_util::sync::CancellationToken;
 
 use crate::Result;
 use crate::catalog::lease::CatalogClient;
-use crate::catalog::record::Fitness;
+use crate::catalog::record::{Fitness, Revision};
 use crate::disk::Disk;
 use crate::replication::repair::Repair;
+use crate::transport::peers::Peers;
 
 const PROBE_EVERY: Duration = Duration::from_secs(2);
 const STEADY_AFTER: Duration = Duration::from_secs(8);
 const TICK: Duration = Duration::from_millis(500);
 const STALLED_AFTER_TICKS: u32 = 30;
+/// In a row. By then nodes that have died are marked down, or the view has grown too old to judge by.
+const CUT_OFF_AFTER_PROBES: u32 = 10;
 
 pub(crate) struct Watchdog {
     disk: Arc<dyn Disk>,
     catalog: Arc<CatalogClient>,
+    peers: Arc<Peers>,
     repair: Arc<Repair>,
     /// Replaced when the disk answers again.
     stalled: Mutex<CancellationToken>,
 }
 
 impl Watchdog {
-    pub fn new(disk: &Arc<dyn Disk>, catalog: &Arc<CatalogClient>, repair: &Arc<Repair>) -> Arc<Watchdog> {
+    pub fn new(
+        disk: &Arc<dyn Disk>,
+        catalog: &Arc<CatalogClient>,
+        peers: &Arc<Peers>,
+        repair: &Arc<Repair>,
+    ) -> Arc<Watchdog> {
         Arc::new(Watchdog {
             disk: disk.clone(),
             catalog: catalog.clone(),
+            peers: peers.clone(),
             repair: repair.clone(),
             stalled: Mutex::default(),
         })
@@ -52,6 +63,7 @@ impl Watchdog {
 
     pub async fn keep_watching(self: Arc<Self>) {
         let mut works_since = Instant::now();
+        let mut cut_off_probes = 0;
         loop {
             sleep(PROBE_EVERY).await;
             // Nobody could take a lone node's place.
@@ -62,8 +74,23 @@ impl Watchdog {
                 works_since = Instant::now();
                 self.fail();
             }
-            self.catalog.context.standing.lock().is_unsteady = works_since.elapsed() < STEADY_AFTER;
+            cut_off_probes = if self.is_cut_off() { cut_off_probes + 1 } else { 0 };
+            if cut_off_probes == CUT_OFF_AFTER_PROBES {
+                tracing::error!("this node reaches the catalog but few of its neighbours, which will take its shards");
+            }
+            self.catalog.context.standing.lock().is_unsteady =
+                works_since.elapsed() < STEADY_AFTER || cut_off_probes >= CUT_OFF_AFTER_PROBES;
         }
+    }
+
+    /// Whether most of the other nodes of its group that hold a lease are silent to this one. Without a recent view, they
+    /// may have died with the catalog.
+    fn is_cut_off(&self) -> bool {
+        let view = self.catalog.view();
+        let Some(me) = view.me.filter(|_| self.catalog.vouches_until(Revision::MAX).is_some()) else { return false };
+        let mut others = view.map.group(view.map.members[&me].group, 0);
+        others.retain(|other| *other != me && view.map.members[other].is_up());
+        2 * others.iter().filter(|other| self.peers.suspicion(&view.map, **other) > 0).count() > others.len()
     }
 
     async fn probe(&self) -> Result<()> {

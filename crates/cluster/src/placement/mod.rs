@@ -47,7 +47,7 @@ pub(crate) struct Member {
     pub is_limping: bool,
     /// Whether it serves the catalog instead of holding shards. See [`dedicated_voters`].
     pub is_dedicated_voter: bool,
-    /// Whether its disk has failed or its process keeps dying, for so long that its shards go to others.
+    /// Whether its disk has failed, its process keeps dying or it is cut off, for so long that its shards go to others.
     #[serde(default)]
     pub is_ailing: bool,
 }

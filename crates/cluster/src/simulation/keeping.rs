@@ -1,5 +1,6 @@
 //! Three copies of everything, while disks fail, processes keep dying and nodes retire.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -355,6 +356,43 @@ async fn a_node_that_answers_but_cannot_keep_its_copies_is_relieved_of_them() {
         let world = loaded(5).await;
         fault(&world, victim);
         await_copies(&world).await;
+    }
+}
+
+fn ailing(world: &World) -> Vec<usize> {
+    let map = node(world, 0).catalog.view().map;
+    map.members.values().filter(|member| member.is_ailing).map(|member| machine_at(&member.address)).collect()
+}
+
+fn cut(world: &World, these: &[usize], those: &[usize]) {
+    let links = these.iter().flat_map(|&one| those.iter().flat_map(move |&other| [(one, other), (other, one)]));
+    world.cuts.lock().extend(links);
+}
+
+#[tokio::test(start_paused = true)]
+async fn nodes_that_reach_only_the_catalog_are_not_left_with_the_shards_of_a_lost_one() {
+    for (cut_off, rest) in [(&[3][..], &[0, 2, 4, 5, 6][..]), (&[3, 4], &[0, 2, 5, 6])] {
+        let world = loaded(7).await;
+        cut(&world, cut_off, rest);
+        world.kill(1);
+        await_copies(&world).await;
+        sleep(MINUTE).await;
+        assert_eq!(BTreeSet::from_iter(ailing(&world)), cut_off.iter().copied().collect());
+
+        world.mend();
+        await_tidy(&world).await;
+        sleep(MINUTE).await;
+        assert!(ailing(&world).is_empty());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_shard_moves_for_a_few_cut_links_nor_when_all_are_cut() {
+    for (these, those) in [(&[1][..], &[2, 3][..]), (&[0, 1, 2, 3, 4], &[0, 1, 2, 3, 4])] {
+        let world = loaded(5).await;
+        cut(&world, these, those);
+        sleep(15 * MINUTE).await;
+        assert!(ailing(&world).is_empty());
     }
 }
 
