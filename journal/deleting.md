@@ -65,3 +65,17 @@ and no file was left. Both were on a lone node.
 | `PURGE` after a retirement | `retired_disk_keeps_purged_rows` |
 
 The merge of concurrent writes, compaction, loads and the last steps of a commit were read again, and nothing was found.
+
+**A fifth reader** ran cases against version 0.2.2, with real processes. No row was lost, and no answer was wrong. Two ways were found for files to stay on
+two copies, both kin of `failed_disk_is_never_repaired`.
+
+| Case | What came of it |
+|---|---|
+| Four sessions' interleaved transactions, held to a model: equal rows and equal files, split keys, partitions, savepoints, changed columns, swapped and rebuilt tables, `PURGE`, captures and reruns, with compaction going on. Thirteen runs of 40 s on a lone node, and two of 150 s on five nodes that were killed, wiped and damaged one at a time | All reads agreed with the model |
+| A `PURGE` of twelve captures whose node was killed or paused, before its commit and after its first refresh, or all five nodes were killed. Meanwhile a capture was dropped or replaced, or the table was appended to, renamed or made anew | Each capture answered for one version of its own table. None came back, none lost its new definition, and none was refreshed by a purge that had not committed |
+| Nine ways to rebuild or drop a table, each beside another session's `INSERT`, `UPDATE` and `CREATE TABLE` | The other's write was kept each time |
+| `COPY` of 20 spellings of a folder or a pattern, of odd names, and of compressed files that were joined or cut short | All rows were loaded, or none with an error |
+| A deleted quarantine, and a file that cannot be unlinked | `one_bad_file_stops_a_nodes_repair` |
+| A node that reaches only the catalog, while another is lost | `cut_off_node_is_given_shards` |
+
+The removal of stray heartbeats and the second opinion of a holder were read, and have no case but their tests in the simulation.
