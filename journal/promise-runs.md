@@ -11,11 +11,19 @@ A second reader, who wrote none of the product's code, made these, one at a time
 | 7 | 40017 | The eight of seed 20117 below, once | 35 to 80 | |
 | 20 | 40020 | `--node-cores 1`: `two_relays_down`, `two_relays_cut_off_from_their_group`, once. One placement group has no relays, so this only tried the lab. | 80 to 140 | |
 | 5 | 9305 | `bugs/history.py`, 200 s | 100 to 120 | **A read of `pg_namespace` got `57014`** on a node that was paused for 25 s. |
+| 7 | 40027 | `failed_disk`, `stalled_disk`, `full_disk_beside_a_loss`, `two_short_disks_through_a_restart`, `frozen_machine_is_power_cycled`, `twin_beside_a_living_node`, `replaced_machine_wakes`, `cut_link_under_shuffles`, once | 100 to 150 | |
+| 20 | 40120 | As 40020 | 125 to 175 | **Five nodes counted 17 as up,** with two cut off. |
+| 7 | 9307 | `bugs/history.py`, 200 s | 180 | |
+| 5 | 40005 | The deck, 200 s, which was three episodes, and ruin | 180 to 205 | |
 
 A developer made three more, which are not independent, and all passed: seed 30207, seed 30235 with `--upgrade-from` 0.2.1, and `bugs/history.py` with seed 9205.
 
 **Seeds 9107 and 9305** failed alike. P42 speaks of the nodes that are not in trouble, so a paused node's `57014` does not itself break it. But
 [its cause](bugs/catalog_query_ignores_unreachable_timeout.md) also makes a sound node give up before `unreachable_timeout`, against P44. The judge was not changed.
+
+**Seed 40120.** By its log, the third node had put itself aside as limping, two seconds before it was counted. It had also done so a second before the first fault. It was confined to one core,
+which it shared with builds. `whatif.health` [counts such a node as down](../docs/operating.md#slow-nodes), so this reader takes the failure for the machine's. The run broke nothing else,
+and was not repeated. `--node-cores 1` needs a machine that does nothing else.
 
 ### The first checks of P41, P48, P53 and P67
 
@@ -25,7 +33,7 @@ They are the scripts of `bugs/checks/`, run at a load average of 70 to 120. They
 |---|---|---|
 | P41 | On five nodes the longest of 2,780 scenarios took 0.09 s, with all up, two paused or two killed. | |
 | P48 | The longest insert took 0.6 s with all up, and 0.4 s beside a node without a vote that stopped or limped. A half-sent load finished after `SIGTERM`, and one that stayed so was cut off after `--drain-s`. With `SIGKILL` in its place a write waited 7.9 s, and the script said so. | [2.2 s beside a voter](bugs/writes_wait_for_a_stopped_voter.md), which the script allows, as the manual does. |
-| P53 | For one hot group the busiest of five nodes did 22% of the capture's work and 27% of the scenarios'. These cost a seventh of their reruns. | [The capture cost 19 queries.](bugs/costs_pass_their_bounds.md) The script only prints that. |
+| P53 | For one hot group the busiest of five nodes did 22% of the capture's work and 27% of the scenarios'. These cost a seventh of their reruns. | [The capture cost 19 queries.](bugs/costs_pass_their_bounds.md) In a second run it was 9.9. The script only prints that. |
 | P67 | On three million texts of 128 bytes an aggregate spilled 400 MiB and a join 1,100, on a node of 512, and both were right. | [Longer texts](bugs/distinct_of_long_values_does_not_spill.md), or [more of them](bugs/shuffled_long_rows_do_not_spill.md), get `53200`. |
 
 The cases of P67 that fail were the script's first two drafts, and are now expected failures. A draft for P53 failed on a share of 17 clock ticks in 35, from one scenario
