@@ -7,7 +7,7 @@ Class: refused
 
 **Cause.** The partial fix of `materialized_query_skips_an_unused_column` looked for contradictions and one-time tests only among the outermost conjuncts. PostgreSQL first takes out of an `OR` what its arms have in common.
 
-**Fix.** A conjunction at any depth counts (`read_in_full` in `language/src/build/fence.rs`).
+**Fix.** A conjunction at any depth counts (`read_in_full` in `language/src/build/unread.rs`).
 
 **Test.** `crates/whatif/tests/golden/unread_columns_of_a_materialised_query.slt`.
 

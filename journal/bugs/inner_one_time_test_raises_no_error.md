@@ -1,16 +1,21 @@
-# A one-time test over no rows raises no error in a side of a join, or in a later branch under a limit
+# A one-time test over no rows raises no error in some subqueries of `FROM`
 
 State: open
 Class: wrong
 
-**How it showed.** `SELECT 0 UNION ALL SELECT id FROM t WHERE id > 5 AND EXISTS (SELECT FROM d WHERE 10 / z > 1) ORDER BY 1 LIMIT 1` gives a row, and in PostgreSQL divides by zero. So does such a test in a subquery of `FROM` that is joined.
-The rows are those that it would give without the error. Of 700 random statements with failing one-time tests, 31 end so (60 before), and no `enable_*` setting makes PostgreSQL answer those.
+**How it showed.** `SELECT 0 UNION ALL SELECT id FROM t WHERE id > 5 AND EXISTS (SELECT FROM d WHERE 10 / z > 1) ORDER BY 1 LIMIT 1` gave a row, and in PostgreSQL divides by zero. So did such a test in a subquery of `FROM` that is joined.
+It still does if that subquery is grouped, sorted or limited, is the padded side of an outer join, or is joined to another with a test. The rows are those that it would give without the error.
 
 **Cause.** A test is made without regard to the rows only where its query is sure to be run (`branches` and `one_time_tests` in `algebra/src/gate.rs`). From reading, a capture whose tables are gone also gates all its subqueries
 by their outer rows if it has more than one that can fail (`provenance/src/gates.rs`).
 
-**Fix.** In part. Each branch of a set operation now has its own one-time tests, which mends the case that first showed it. Under a limit only the first has: our plan sorts the branches whether or not the query does, and so no longer
-shows whether PostgreSQL would begin the second. In a side of a join it depends on whether PostgreSQL pulls the subquery up, and on the tests of the other side. That was not built, since to fail where it answers is the greater harm.
+**Fix.** In part. Each branch of a set operation has its own one-time tests, also in `EXCEPT` and `INTERSECT`, and under a limit if the rows are sorted or grouped first. So has a side of a join that PostgreSQL pulls up, if no other side has any
+and no constants can contradict each other (`algebra/src/one_time.rs`).
+
+Of 6,000 random statements, nested and with failing one-time tests, version 0.2.2 missed the error in 766 that fail in each of eleven plans of PostgreSQL's (by `enable_*`). Now 708 do. Two newly fail where PostgreSQL's usual plan answers. One of them fails in other plans.
+The other has a branch with `q = 9 AND NOT (q <> 4)` beside the test. To make no test beside such a contradiction was built and not kept: PostgreSQL does make an `EXISTS` there.
+
+What is left depends on which side of a join PostgreSQL begins, and on whether the other has rows. That was not built, since to fail where it answers is the greater harm.
 
 **Test.** `bugs/open/wrong/inner_one_time_test_raises_no_error.py`. What is mended is in `crates/whatif/tests/golden/subquery_tested_before_any_row.slt`.
 

@@ -5,6 +5,7 @@ Class: refused
 
 **How it showed.** In random statements, after the fixes of `subquery_in_from_fails_on_a_row_dropped_later`, `nested_source_fails_on_other_keys` and `one_time_test_comes_after_a_subquery`. The outer condition is on a group key of plain `numeric`.
 Or the correlation compares a constant of the inner select list. Or an `IN` compares the very value that fails, inside a union or an outer join. Or a false one-time test stands outside a union, a limit or a join that has the subquery.
+Or the subquery is a one-time test in a part that PostgreSQL never begins, such as the other side of an empty join or a branch after a limit is reached.
 
 **Cause.** A condition does not pass a key whose equal values have several spellings, a sieve needs a column of the rows and does not pass an earlier one, and a one-time test moves only within its own query.
 

@@ -14,7 +14,7 @@
 
 use exact::{Aggregate, Expr, Function, OrderedSet, Result, Type, Value, WindowFunction};
 
-use crate::one_time::test_first;
+use crate::one_time::{begins_all_branches, is_one_query, test_first};
 use crate::optimize::test_ahead;
 use crate::sieve::{identical, sift};
 use crate::{Fresh, JoinKind, Plan, prune};
@@ -172,7 +172,8 @@ impl Plan {
     }
 
     /// The branches of its outermost set operations that are sure to be run, or else all of it. A limit may be reached
-    /// in the first, and a condition may rule one out while the query is planned.
+    /// in the first, unless their rows are sorted or grouped, and a condition may rule one out while the query is
+    /// planned.
     fn branches(&self, is_limited: bool) -> Vec<&Plan> {
         match self {
             Plan::Union { inputs, .. } => {
@@ -180,6 +181,15 @@ impl Plan {
                 sure.flat_map(|input| input.branches(is_limited)).collect()
             }
             Plan::Limit { input, count, .. } if asks_for_rows(count) => input.branches(true),
+            Plan::Filter { input, .. } if self.tests_only_aggregates() => input.branches(is_limited),
+            Plan::Sort { input, keys } if keys.first().is_some_and(|key| begins_all_branches(input, key.column)) => {
+                input.branches(false)
+            }
+            Plan::Aggregate { input, keys, .. }
+                if keys.is_empty() || keys.iter().any(|key| begins_all_branches(input, *key)) =>
+            {
+                input.branches(false)
+            }
             Plan::Keep { input, .. }
             | Plan::Extend { input, .. }
             | Plan::Sort { input, .. }
@@ -211,6 +221,16 @@ impl Plan {
                 // In `HAVING`, PostgreSQL may make the test for each group.
                 _ if !tests.is_empty() => {
                     return if gives_groups(node) || node.contains(&may_be_tested_once) { vec![] } else { tests };
+                }
+                // PostgreSQL makes the tests of the subqueries that it pulls up before it joins any rows.
+                Plan::Join { kind: kind @ (JoinKind::Inner | JoinKind::Left), left, right, .. }
+                    if !may_be_tested_once(node) && is_one_query(self) =>
+                {
+                    match [left, right].map(|side| side.contains(&may_be_tested_once)) {
+                        [true, false] => left,
+                        [false, true] if *kind == JoinKind::Inner => right,
+                        _ => return tests,
+                    }
                 }
                 Plan::Limit { input, count, .. } if asks_for_rows(count) => input,
                 Plan::Keep { .. }

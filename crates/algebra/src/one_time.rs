@@ -7,9 +7,10 @@
 //! PostgreSQL tests the second conjunct before it reads any row, and so never divides by zero. The binder joins subqueries
 //! in the order written, and each one's gate knows only what lies below it. So the test is first moved down there.
 
-use exact::{Column, Expr};
+use exact::{Column, Expr, Function};
 
 use crate::gate::is_subquery;
+use crate::stage::same_value_as;
 use crate::{JoinKind, Plan};
 
 /// Moves each one-time test below the joins of its query that `can_fail`. The columns stay as they are.
@@ -77,4 +78,61 @@ fn depth_of_last(plan: &Plan, can_fail: &impl Fn(&Plan) -> bool) -> Option<usize
         return None;
     }
     depth_of_last(plan.inputs()[0], can_fail).or(can_fail(plan).then_some(0)).map(|depth| depth + 1)
+}
+
+/// Whether PostgreSQL has to begin all branches of a union before it can give a row in the order of this key. A key that is
+/// constant in each may only be the branch's number, by which we keep the order that PostgreSQL has without sorting.
+pub(crate) fn begins_all_branches(plan: &Plan, key: Column) -> bool {
+    match plan {
+        Plan::Extend { input, column, value } if *column == key => {
+            same_value_as(value).is_some_and(|key| begins_all_branches(input, key))
+        }
+        Plan::Keep { input, .. } | Plan::Extend { input, .. } => begins_all_branches(input, key),
+        Plan::Union { inputs, columns } => columns.iter().position(|column| *column == key).is_some_and(|place| {
+            inputs.iter().any(|branch| {
+                let own = branch.columns()[place];
+                !branch.contains(&|node| is_constant(node) && node.defines() == [own])
+            })
+        }),
+        _ => false,
+    }
+}
+
+fn is_constant(node: &Plan) -> bool {
+    matches!(node, Plan::Extend { value, .. } if value.columns().is_empty())
+}
+
+/// Whether PostgreSQL plans it as one join of tables, and cannot see from its constants that it has no rows.
+pub(crate) fn is_one_query(plan: &Plan) -> bool {
+    let (mut nodes, mut fixed_values) = (vec![plan], 0);
+    while let Some(node) = nodes.pop() {
+        match node {
+            Plan::Join { kind, left, right, .. } if is_subquery(*kind, right) => nodes.push(left),
+            Plan::Join { kind: JoinKind::Full, .. } => return false,
+            _ if is_constant(node) => return false,
+            Plan::Scan { .. } | Plan::Keep { .. } | Plan::Extend { .. } | Plan::Filter { .. } | Plan::Join { .. } => {
+                nodes.extend(node.inputs());
+            }
+            _ => return false,
+        }
+        for expr in node.exprs() {
+            expr.walk(&mut |part| fixed_values += usize::from(may_fix_a_value(part)));
+        }
+    }
+    fixed_values < 2
+}
+
+/// Whether PostgreSQL may take it to equate something with a constant. Of two such conditions it can see, while it plans,
+/// that they contradict each other.
+pub fn may_fix_a_value(condition: &Expr) -> bool {
+    let compares_a_constant = |comparison: &Expr| comparison.args().iter().any(|side| side.columns().is_empty());
+    let is_inequality =
+        |part: &Expr| matches!(part, Expr::Call { function: Function::NotEqual, .. }) && compares_a_constant(part);
+    match condition {
+        Expr::Call { function: Function::Equal, .. } => compares_a_constant(condition),
+        Expr::Call { function: Function::Not | Function::NotEqual, args, .. } => {
+            args.iter().any(|arg| arg.contains(&is_inequality))
+        }
+        _ => false,
+    }
 }

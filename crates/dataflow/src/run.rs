@@ -1,5 +1,6 @@
 //! Running a plan's stages one after the other.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use algebra::{Goal, Plan, Runs, Source, Stage, Staged};
@@ -11,7 +12,7 @@ use crate::input::{Input, Inputs, statistics};
 use crate::node::{Batches, Dataflow};
 use crate::shards::ShardTask;
 use crate::stand_in;
-use crate::step::{Executor, Step, scans};
+use crate::step::{Executor, Step};
 
 /// A plan that is running.
 pub struct Flow {
@@ -111,6 +112,7 @@ impl Dataflow {
         goal: Goal,
     ) -> Result<(Step, RunReport)> {
         let mut report = RunReport { nodes: 1, traces: vec![] };
+        let readers = readers(&stages);
         stages.reverse();
         loop {
             let Stage { plan, runs } = stages.pop().expect("a plan has a last stage");
@@ -135,7 +137,7 @@ impl Dataflow {
                     let task = Arc::new(ShardTask::new(step, combine, source.clone(), is_encoded));
                     if executor == Executor::Tables
                         && !is_encoded
-                        && is_read_in_one_pass(&source, &stages)
+                        && readers.get(&source).is_some_and(|readers| readers.passes == 1)
                         && task.is_large()
                     {
                         report.nodes = self.cluster.node_count();
@@ -148,15 +150,32 @@ impl Dataflow {
                 }
             };
             report.traces.push(trace);
-            inputs.retain(|source, _| stages.iter().any(|later| scans(&later.plan, source) > 0));
+            inputs.retain(|source, _| readers.get(source).is_some_and(|readers| readers.last >= report.traces.len()));
             inputs.insert(source, result);
         }
     }
 }
 
-/// Whether a result has a single reader on this node, and so need never be in memory all at once.
-fn is_read_in_one_pass(source: &Source, later: &[Stage]) -> bool {
-    // A stage that runs for each shard counts as several readers.
-    let passes = |stage: &Stage| scans(&stage.plan, source) * if stage.runs == Runs::Once { 1 } else { 2 };
-    later.iter().map(passes).sum::<usize>() == 1
+/// The stages that read one source.
+#[derive(Default)]
+struct Readers {
+    /// How often they read it on this node. What is read in one pass need never be in memory all at once.
+    passes: usize,
+    /// The place of the last, after which the source is let go.
+    last: usize,
+}
+
+/// Found in one walk, since a plan with gates can have thousands of stages.
+fn readers(stages: &[Stage]) -> BTreeMap<Source, Readers> {
+    let mut all = BTreeMap::<Source, Readers>::new();
+    for (place, stage) in stages.iter().enumerate() {
+        stage.plan.walk(&mut |node| {
+            let Plan::Scan { source, .. } = node else { return };
+            let readers = all.entry(source.clone()).or_default();
+            // A stage that runs for each shard counts as several readers.
+            readers.passes += if stage.runs == Runs::Once { 1 } else { 2 };
+            readers.last = place;
+        });
+    }
+    all
 }

@@ -65,6 +65,7 @@ impl Binder<'_> {
             self.declarations.set_text_type(*column, self.declarations.text_type(&original.column.into()));
         }
         let mark = self.builder.compute(&mut copy, true.into());
+        self.builder.marks.insert(mark, mark);
         let copy = copy.keep(outputs.clone());
         cte.uses.push(Use { outputs, mark, unsteady });
         Ok(Some(BoundQuery::named(copy, cte.rows.outputs.iter().map(|output| output.name.clone()))))

@@ -7,18 +7,13 @@
 //! The optimiser would test `code::int` on all of `t`, before the join. A *fence* stops it: `OFFSET 0`, which nothing
 //! moves through. That also stops the conditions that would only have saved work, so a fence is put up only where it
 //! can make a difference to errors.
-//!
-//! PostgreSQL also computes the columns of such a query that nobody reads, though only as far as it reads the rows. So
-//! where it is sure to read them all, those that can fail are kept.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use algebra::{Fresh, JoinKind, Plan, prune};
-use exact::{Column, Expr, Function, Type};
-use itertools::Itertools;
+use algebra::Plan;
+use exact::{Column, Expr, Type};
 
-use super::defined_in;
-use super::expr::{bigint, boolean_call, fails_on_rows};
+use super::expr::{bigint, fails_on_rows};
 
 /// What the conditions above an operator read of its columns.
 #[derive(Clone, Default)]
@@ -34,70 +29,12 @@ pub(super) fn put_up(plan: &mut Plan, marks: &BTreeMap<Column, bool>, is_capture
     if marks.is_empty() {
         return;
     }
-    if !is_captured {
-        keep_unread_errors(plan, marks);
-    }
     descend(plan, Tested::default(), &|mark| marks.get(&mark).map(|is_said| *is_said && !is_captured));
 }
 
-fn fenced(plan: Plan) -> Plan {
+/// The same rows, behind `OFFSET 0`.
+pub(super) fn fenced(plan: Plan) -> Plan {
     Plan::Limit { input: Box::new(plan), offset: bigint(0), count: Expr::null(Type::Int8) }
-}
-
-/// Has the columns that can fail computed, if the plan reads all rows of a materialised query and not those columns.
-fn keep_unread_errors(plan: &mut Plan, marks: &BTreeMap<Column, bool>) {
-    let Some((mark, query)) = read_in_full(plan, marks) else { return };
-    let needed = BTreeSet::from_iter(defined_in(&prune(plan.clone())));
-    let fails_unneeded = |node: &Plan| {
-        node.defines().iter().any(|own| !needed.contains(own)) && node.exprs().into_iter().any(fails_on_rows)
-    };
-    let can_fail = |column: &Column| prune(query.clone().keep(vec![*column])).contains(&fails_unneeded);
-    let unread = query.columns().into_iter().filter(|column| !needed.contains(column)).filter(can_fail);
-    // Every row passes these tests.
-    let tests = Vec::from_iter(unread.map(|column| boolean_call(Function::Same, vec![column.into(), column.into()])));
-    plan.walk_mut(&mut |node| match node {
-        Plan::Extend { input, column, .. } if *column == mark && !tests.is_empty() => {
-            **input = fenced(input.take()).filter(tests.clone());
-        }
-        _ => {}
-    });
-}
-
-/// The mark and the plan of a materialised query that PostgreSQL reads to its end, whichever plan it chooses. That is so
-/// if no other rows are read, which could be none, and no limit or contradiction can cut the reading short.
-fn read_in_full<'p>(plan: &'p Plan, marks: &BTreeMap<Column, bool>) -> Option<(Column, &'p Plan)> {
-    let (mut uses, mut tested, mut nodes) = (Vec::new(), Vec::<&Expr>::new(), vec![plan]);
-    while let Some(node) = nodes.pop() {
-        match node {
-            Plan::Extend { input, column, .. } if marks.contains_key(column) => {
-                uses.push((*column, &**input));
-                continue;
-            }
-            Plan::Filter { conditions, .. }
-            | Plan::Join { kind: JoinKind::Inner | JoinKind::Left, on: conditions, .. } => tested.extend(conditions),
-            Plan::Keep { .. }
-            | Plan::Extend { .. }
-            | Plan::Sort { .. }
-            | Plan::Aggregate { .. }
-            | Plan::Window { .. } => {}
-            _ => return None,
-        }
-        nodes.extend(node.inputs().into_iter().rev());
-    }
-    let columns = BTreeSet::from_iter(uses.iter().flat_map(|(_, query)| query.columns()));
-    let tests_rows = |condition: &&Expr| !condition.columns().is_empty() && condition.columns().is_subset(&columns);
-    let fixes_a_value = |condition: &Expr| {
-        matches!(condition, Expr::Call { function: Function::Equal, args, .. }
-            if args.iter().any(|side| side.columns().is_empty()))
-    };
-    // PostgreSQL takes what the arms of an `OR` have in common out of it, so a conjunction counts at any depth.
-    let may_contradict = Expr::all(tested.iter().copied().cloned()).contains(&|part| {
-        matches!(part, Expr::Call { function: Function::And, args, .. }
-            if args.iter().filter(|arg| arg.contains(&fixes_a_value)).count() > 1
-                || args.iter().any(|arg| arg.columns().is_empty()))
-    });
-    let are_alike = || uses.iter().map(|(_, query)| query.renumbered(&mut Fresh::default())).all_equal();
-    (tested.iter().all(tests_rows) && !may_contradict && are_alike()).then(|| uses[0])
 }
 
 /// `fence_at` tells of a mark whether the query below it has to raise all of its own errors.

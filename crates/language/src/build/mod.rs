@@ -8,6 +8,7 @@
 //! | `set` | `UNION`, `INTERSECT` and `EXCEPT` as unions and aggregates |
 //! | `inherit` | the order that rows bring with them, spelled out where it shows |
 //! | `fence` | no failing condition inside a query that PostgreSQL would materialise |
+//! | `unread` | the errors of such a query's columns that nobody reads |
 //! | `repeatable` | the same rows from each copy of a part that is computed twice |
 //! | `pull_up` | a subquery's column computed only where PostgreSQL would compute it |
 //! | `recipe` | the same for a column that has a subquery of its own |
@@ -23,6 +24,7 @@ mod recipe;
 pub mod repeatable;
 pub mod set;
 pub mod subqueries;
+mod unread;
 pub mod window;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -48,6 +50,11 @@ pub struct PlanBuilder {
     pub ignores_recipes: bool,
     /// The marks on the uses of materialised queries, each with whether its `WITH` says `MATERIALIZED`.
     pub fences: BTreeMap<Column, bool>,
+    /// The marks on the uses of all `WITH` queries and their copies, each with the use's own. A use may be copied before
+    /// it is known whether its query is materialised.
+    pub marks: BTreeMap<Column, Column>,
+    /// The first key of each `ORDER BY` that is written together with a limit.
+    pub keys_before_limits: BTreeSet<Column>,
     /// The columns whose values have to be the same in several copies of a plan.
     pub computed_twice: BTreeSet<Column>,
     /// The keys by which windows take their rows in the order that those inherit.
@@ -142,6 +149,9 @@ impl PlanBuilder {
             if self.computed_twice.contains(&original) {
                 self.computed_twice.insert(copied);
             }
+            if let Some(&first) = self.marks.get(&original) {
+                self.marks.insert(copied, first);
+            }
             if let Some(&is_said) = self.fences.get(&original) {
                 self.fences.insert(copied, is_said);
             }
@@ -172,6 +182,12 @@ impl PlanBuilder {
         let plan = self.without_unused_orders(plan).rewrite(&mut simplify_operator)?;
         pull_up::estimate_constants(&plan, &self.pullable)?;
         let mut plan = pull_up::behind_guards(plan, &self.pullable)?;
+        // A capture folds no terms through a fence, so its copies get one only if `MATERIALIZED` is written.
+        let copies = self.marks.iter().filter_map(|(copy, first)| Some((*copy, *self.fences.get(first)?)));
+        self.fences.extend(Vec::from_iter(copies.filter(|(_, is_said)| *is_said || !is_captured)));
+        if !is_captured {
+            self.keep_unread_errors(&mut plan);
+        }
         fence::put_up(&mut plan, &self.fences, is_captured);
         self.repeatable(plan)
     }

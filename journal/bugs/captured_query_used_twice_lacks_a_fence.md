@@ -1,0 +1,15 @@
+# A capture can fail on a row that a `WITH` query has left out, if another such query uses it
+
+State: open
+Class: refused
+
+**How it showed.** `CREATE CAPTURE` of `WITH clean AS (SELECT * FROM t JOIN good USING (id)), high AS (SELECT id FROM clean WHERE code::int > 5) SELECT id FROM high JOIN clean USING (id)` gets `22P02`. PostgreSQL materialises `clean`, which is used twice, and answers.
+
+**Cause.** That of `materialized_query_inside_another_is_no_fence`.
+
+**Fix.** That fix is applied to a capture only if `MATERIALIZED` is written, which is the way round. For the others it was not tried: any arithmetic in a condition can fail, so common captures that work today would be bound to another plan,
+have their terms in doubt, and fold no terms through the fence. The outcome is an error, and never other rows.
+
+**Test.** `bugs/open/refused/captured_query_used_twice_lacks_a_fence.py`.
+
+**Cost.** None.
