@@ -16,6 +16,9 @@ use crate::client::Waits;
 use crate::job::Job;
 use crate::restart::Restarts;
 
+/// The most that one stretch of time counts for in [`Account::within`].
+const STEP_MAX: Duration = Duration::from_secs(1);
+
 static ACCOUNTS: LazyLock<Mutex<HashMap<u64, Weak<Account>>>> = LazyLock::new(Mutex::default);
 
 /// One statement on one node. All that it runs here shares the account, whichever node asked for it.
@@ -30,6 +33,8 @@ pub struct Account {
     reword: OnceLock<fn(Error) -> Error>,
     pub(crate) stopped: CancellationToken,
     deadline: Mutex<Option<Instant>>,
+    /// How much longer it may compute, while it is [`Account::within`] a bound.
+    time_left: Mutex<Option<Duration>>,
     has_client_left: OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
     pub(crate) client_waits: Mutex<Waits>,
     pub(crate) restarts: Restarts,
@@ -61,6 +66,7 @@ impl Account {
             reword: OnceLock::new(),
             stopped: CancellationToken::new(),
             deadline: Mutex::default(),
+            time_left: Mutex::default(),
             has_client_left: OnceLock::new(),
             client_waits: Mutex::default(),
             restarts: Restarts::default(),
@@ -108,6 +114,38 @@ impl Account {
         let new = Instant::now() + timeout;
         let mut deadline = self.deadline.lock();
         *deadline = Some(deadline.map_or(new, |old| old.min(new)));
+    }
+
+    /// Stops the statement if this part of it takes longer than `bound`. Unlike a timeout, that is counted in steps, so a
+    /// pause of the whole process does not use it up.
+    pub async fn within<T>(&self, bound: Duration, part: impl Future<Output = T>) -> T {
+        *self.time_left.lock() = Some(bound);
+        // The watchdog counts while the part computes, and this while it waits.
+        let waiting = async {
+            for _ in 0..bound.as_millis().div_ceil(STEP_MAX.as_millis()) {
+                tokio::time::sleep(STEP_MAX).await;
+            }
+            self.stop(canceled("statement timeout"));
+            std::future::pending().await
+        };
+        let outcome = tokio::select! {
+            biased;
+            outcome = part => outcome,
+            never = waiting => never,
+        };
+        *self.time_left.lock() = None;
+        outcome
+    }
+
+    /// It is computing, and the watchdog last looked this long ago.
+    pub(crate) fn spend(&self, elapsed: Duration) {
+        let left = self.time_left.lock().as_mut().map(|left| {
+            *left = left.saturating_sub(elapsed.min(STEP_MAX));
+            *left
+        });
+        if left == Some(Duration::ZERO) {
+            self.stop(canceled("statement timeout"));
+        }
     }
 
     /// Gives a test for whether the client has gone. It is made while the statement is too busy to notice by itself.

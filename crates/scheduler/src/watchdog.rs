@@ -115,6 +115,7 @@ fn inspect(pool: &Pool, before: &Samples, elapsed: Duration) -> Samples {
         overruns += usize::from(is_demoted || in_this_poll >= OVERRUN);
         let Some(account) = account else { continue };
         account.stop_if_late();
+        account.spend(elapsed);
         if is_same_poll {
             account.stop_if_client_has_left();
         }

@@ -52,6 +52,15 @@ async fn a_timeout_ends_a_statement_whether_it_computes_or_waits() {
 }
 
 #[tokio::test]
+async fn a_bound_ends_a_part_whether_it_computes_or_waits() {
+    for work in [async { spin() }.boxed(), std::future::pending().boxed()] {
+        let bounded = async { Account::current().within(Duration::from_millis(20), work).await };
+        let outcome = spawn(Priority::Interactive, Account::current().govern(bounded)).await;
+        assert_eq!(outcome.unwrap_err().code, Code::CANCELED);
+    }
+}
+
+#[tokio::test]
 async fn a_statement_either_commits_or_is_stopped() {
     let reason = exact::Error::new(Code::CANCELED, "stop");
     let stopped = Account::current();

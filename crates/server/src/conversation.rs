@@ -5,7 +5,9 @@ use std::borrow::Cow;
 use std::net::SocketAddr;
 use std::os::fd::{AsRawFd, RawFd};
 use std::sync::Arc;
+use std::time::Duration;
 
+use cluster::Cluster;
 use exact::{Code, Error, Result, Type, Value};
 use futures::TryStreamExt;
 use language::{Argument, Command, Statement};
@@ -203,7 +205,7 @@ impl Conversation {
             self.session.admit(&statement.command)?;
             self.session.end_implicit_block().await?;
             let identity = self.backend.identity.lock().clone();
-            users::change(self.server.engine.cluster(), &identity, change).await?;
+            users::change(&self.cluster(), &identity, change).await?;
             self.has_changed_a_user = true;
             Ok(Outcome::Done(users::tag(change.action).to_owned()))
         } else if let Some(statement) = self.for_engine(statement, arguments).await? {
@@ -215,6 +217,11 @@ impl Conversation {
         } else {
             Box::pin(self.ask_pg_catalog(statement, arguments, notices)).await.map(Outcome::Rows)
         }
+    }
+
+    /// The cluster, with the session's bound on the wait for its catalog.
+    fn cluster(&self) -> Cluster {
+        self.server.engine.cluster().with_timeout(self.session.unreachable_timeout())
     }
 
     /// Fails if the session has to end.
@@ -230,7 +237,11 @@ impl Conversation {
     /// Brings the session's rights up to date, so that a change to its user holds from the next statement.
     async fn renew_rights(&mut self) -> Result<()> {
         let before = self.backend.identity.lock().clone();
-        match before.renewed(self.server.engine.cluster()).await? {
+        let cluster = self.cluster();
+        self.session.set_authority(Arc::new(Accounts { cluster: cluster.clone(), own: before.clone() }));
+        let timeout = self.session.statement_timeout().unwrap_or(Duration::MAX);
+        let too_late = |_| Error::new(Code::CANCELED, "canceling statement due to statement timeout");
+        match tokio::time::timeout(timeout, before.renewed(&cluster)).await.map_err(too_late)?? {
             None => self.backend.terminate(),
             Some(now) if now != before => {
                 self.session.set_rights(now.user.role, now.quotas.clone());
@@ -264,9 +275,8 @@ impl Conversation {
 
     async fn catalog_query(&self, statement: &Statement, arguments: Vec<Argument>) -> Result<pg_catalog::Query> {
         self.session.admit(&statement.command)?;
-        Account::current().set_timeout(pg_catalog::QUERY_TIMEOUT);
         self.apply_timeout(&Account::current());
-        let cluster = self.server.engine.cluster();
+        let cluster = &self.cluster();
         let reads_relations = !statement.relations().is_empty();
         if reads_relations {
             self.session.note_listing().await?;

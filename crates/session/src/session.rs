@@ -161,6 +161,11 @@ impl Session {
         self.state.settings().statement_timeout()
     }
 
+    /// How long a statement waits for a shard or the catalog.
+    pub fn unreachable_timeout(&self) -> std::time::Duration {
+        self.state.settings().unreachable_timeout()
+    }
+
     pub fn canceller(&self) -> Canceller {
         self.canceller.clone()
     }

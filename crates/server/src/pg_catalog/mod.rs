@@ -41,7 +41,7 @@ const QUERIES_WAITING_MAX: usize = 1024;
 const QUANTUM: Duration = Duration::from_millis(200);
 const QUERY_BYTES_MAX: usize = 32 << 10;
 /// Whatever the session's `statement_timeout` is.
-pub const QUERY_TIMEOUT: Duration = Duration::from_secs(20);
+const QUERY_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The server's functions that are called without parentheses.
 const KEYWORD_FUNCTIONS: [&str; 4] = ["current_catalog", "current_schema", "current_user", "session_user"];
@@ -143,8 +143,12 @@ impl PgCatalog {
         if query.text.len() > QUERY_BYTES_MAX {
             return Err(limits::exceeded(format!("a query on pg_catalog can have {} KiB", QUERY_BYTES_MAX >> 10)));
         }
+        scheduler::Account::current().within(QUERY_TIMEOUT, self.run_in_turn(&query)).await
+    }
+
+    async fn run_in_turn(&self, query: &Query) -> Result<Answer> {
         let _permit = self.queries.permit().await?;
-        let mut answering = Box::pin(self.run(&query));
+        let mut answering = Box::pin(self.run(query));
         let answering = poll_fn(|context| stacker::grow(STACK_BYTES, || answering.as_mut().poll(context)));
         let answer = scheduler::contain_panics(answering).await;
         answer.unwrap_or_else(|| Err(Error::unsupported("this query on pg_catalog")))
