@@ -36,6 +36,8 @@ const PARAMETER_BYTES: usize = 16;
 pub struct Prepared {
     text: String,
     is_empty: bool,
+    /// Whether it has a scenario, each of whose statements gives the parameters types of its own.
+    has_scenario: bool,
     /// As the client gave them, which is how it expects to hear them again.
     oids: Vec<u32>,
     declared: Vec<Option<Type>>,
@@ -77,6 +79,14 @@ enum State {
 impl Prepared {
     fn declared_oid(&self, index: usize) -> Option<u32> {
         self.oids.get(index).copied().filter(|oid| self.declared[index].is_some() || is_array(*oid))
+    }
+
+    /// The type that a parameter was described with, which it keeps whatever has become of the columns beside it. Text
+    /// may only mean that nothing gave it one.
+    fn inferred_oid(&self, index: usize) -> Option<u32> {
+        let (description, _) = self.description.get().filter(|_| !self.has_scenario)?;
+        let ty = description.parameters[index];
+        (ty != Type::Text && !description.arrays.contains_key(&index)).then(|| ty.oid_and_size().0)
     }
 }
 
@@ -135,6 +145,7 @@ impl Connection {
         let prepared = Arc::new(Prepared {
             text: parse.query,
             is_empty: parsed.statements.is_empty(),
+            has_scenario: parsed.statements.iter().any(|it| it.command.what_if().is_some_and(Option::is_some)),
             oids: parse.type_oids,
             declared,
             description: OnceLock::new(),
@@ -203,7 +214,7 @@ impl Connection {
             let is_binary = formats.is_binary(index);
             let oid = match prepared.declared_oid(index) {
                 None if is_binary && bytes.is_some() => described_oid(self.description(&prepared).await?, index),
-                declared => declared.unwrap_or(0),
+                declared => declared.or_else(|| prepared.inferred_oid(index)).unwrap_or(0),
             };
             arguments.push(argument(bytes.as_deref(), is_binary, oid)?);
         }

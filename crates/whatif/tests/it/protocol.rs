@@ -228,6 +228,22 @@ fn a_time_zone_at_the_start_is_refused_unless_jdbc_sends_it_unasked() {
 }
 
 #[test]
+fn a_parameter_keeps_its_type_when_its_column_gets_another() {
+    let with = |statement, value: &[u8]| [bind("", statement, false, &[Some(value)]), execute("", 0), sync()];
+    assert_as_postgres(&[
+        (&[query("CREATE TABLE t (id integer, fee numeric(6,2)); INSERT INTO t VALUES (2, 6)")], b'Z'),
+        (&[parse("share", "SELECT (fee / $1)::text FROM t", &[]), sync()], b'Z'),
+        (&[parse("set", "UPDATE t SET fee = $1", &[]), sync()], b'Z'),
+        (&[parse("add", "INSERT INTO t VALUES ($1)", &[]), sync()], b'Z'),
+        (&[query("ALTER TABLE t ALTER fee TYPE integer, ALTER id TYPE text")], b'Z'),
+        (&with("share", b"4"), b'Z'),
+        (&with("set", b"2.5"), b'Z'),
+        (&with("add", b"05"), b'Z'),
+        (&[query("SELECT id || '', fee + 0 FROM t ORDER BY 1")], b'Z'),
+    ]);
+}
+
+#[test]
 fn a_prepared_statement_fails_once_its_columns_have_other_names() {
     let service = Service::start(WHATIF, 1).unwrap();
     let mut raw = Raw::connect(&service.addresses()[0]);
