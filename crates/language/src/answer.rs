@@ -7,7 +7,7 @@ use exact::{Code, Error, Result, Value};
 
 use crate::parse::quoted;
 use crate::syntax::ANSWER_FUNCTIONS;
-use crate::{Argument, Command, Condition, Name, Qualifier, Statement, WhatIf};
+use crate::{Argument, Command, Condition, Mention, Name, Qualifier, Role, Statement, WhatIf};
 
 /// What a call stands for. Each but `answer` takes only its own scenario, whatever surrounds it.
 #[derive(Clone, Debug)]
@@ -24,6 +24,19 @@ impl Answer {
     /// Whether the name is that of a question in parentheses, or of `answer`, which takes the scenario around it.
     pub fn is_question(name: &str) -> bool {
         name.starts_with("answer(")
+    }
+
+    /// The question of this text, in which nothing is left to qualify.
+    pub fn question(text: &str) -> Result<Statement> {
+        quoted::question(text, None)
+    }
+
+    /// The bare names that the question of this name reads. None if it is no question, or a faulty one.
+    pub(crate) fn bare_names_read(name: &str) -> Vec<String> {
+        let arguments = if Answer::is_question(name) { quoted::arguments(name).unwrap_or_default() } else { vec![] };
+        let [quoted::Text::Literal(text)] = &arguments[..] else { return vec![] };
+        let mentions = Mention::all_in(text).unwrap_or_default().into_iter();
+        mentions.filter(|it| it.is_bare && matches!(it.role, Role::Read { .. })).map(|it| it.name).collect()
     }
 
     /// Absent if the name is that of no call. While an argument is pending, only the columns are right.

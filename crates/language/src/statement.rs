@@ -335,6 +335,24 @@ impl Statement {
             _ => BTreeSet::new(),
         }
     }
+
+    /// Fails if a question in its `FROM` names a query of a `WITH` around it, which it cannot see.
+    pub fn check_questions(&self) -> exact::Result<()> {
+        let in_step = |step: &std::sync::Arc<Step>| crate::syntax::check_questions_in(&step.verb);
+        self.command.what_if().into_iter().flatten().flat_map(WhatIf::steps).try_for_each(in_step)?;
+        if let Command::Explore { how: Exploration::Seek { target, .. }, .. } = &self.command {
+            target.check_questions()?;
+        }
+        match &self.command {
+            Command::Select { select, .. }
+            | Command::Explore { select, .. }
+            | Command::CopyTo(CopyTo { select, .. })
+            | Command::CreateView(CreateView { select, .. })
+            | Command::CreateTableAs(CreateTableAs { select, .. }) => select.check_questions(),
+            Command::Change(step) => in_step(step),
+            _ => Ok(()),
+        }
+    }
 }
 
 impl Command {

@@ -265,6 +265,11 @@ impl Select {
         matches!(&self.0, Form::Tree(tree) if reads_input(tree.as_ref(), input))
     }
 
+    /// See [`check_questions_in`].
+    pub(crate) fn check_questions(&self) -> exact::Result<()> {
+        if let Form::Tree(tree) = &self.0 { check_questions_in(tree.as_ref()) } else { Ok(()) }
+    }
+
     /// See [`crate::Statement::relations`].
     pub fn relations(&self) -> BTreeSet<String> {
         match &self.0 {
@@ -286,12 +291,30 @@ pub(crate) fn mentions_in(syntax: &impl Visit) -> Vec<Mention> {
     mentions.relations
 }
 
+/// Fails if a question in `FROM` names a query of a `WITH` around it. It is run by itself, and would read what is stored.
+pub(crate) fn check_questions_in(syntax: &impl Visit) -> exact::Result<()> {
+    let mut mentions = Mentions::default();
+    _ = syntax.visit(&mut mentions);
+    for (question, in_sight) in mentions.answers_under_with {
+        if let Some(name) = crate::Answer::bare_names_read(&question.text).iter().find(|name| in_sight.contains(name)) {
+            return Err(exact::Error::unsupported(format_args!(
+                "a question in FROM that reads \"{name}\" of a WITH around it"
+            ))
+            .with_hint("Move the WITH into the question. If you mean what is stored, write its schema.")
+            .at(question.position));
+        }
+    }
+    Ok(())
+}
+
 /// Collects the names in `FROM` that no `WITH` explains.
 #[derive(Default)]
 struct Mentions {
     relations: Vec<Mention>,
     /// The calls of [`ANSWER_FUNCTIONS`].
     answers: Vec<String>,
+    /// Those of them that have queries of a `WITH` in sight, with the names of these.
+    answers_under_with: Vec<(Name, Vec<String>)>,
     /// For each query around, the names of its `WITH`, and how many of them have been defined so far.
     withs: Vec<(Vec<String>, usize)>,
 }
@@ -315,12 +338,15 @@ impl Visitor for Mentions {
     }
 
     fn pre_visit_table_factor(&mut self, source: &ast::TableFactor) -> ControlFlow<Self::Break> {
+        let mut defined = self.withs.iter().flat_map(|(names, defined)| names.iter().take(*defined)).peekable();
         let ast::TableFactor::Table { name: relation, args: None, alias, .. } = source else {
-            self.answers.extend(answer_name(source).and_then(Result::ok).map(|name| name.text));
+            if let Some(Ok(name)) = answer_name(source) {
+                self.answers.push(name.text.clone());
+                self.answers_under_with.extend(defined.peek().is_some().then(|| (name, defined.cloned().collect())));
+            }
             return ControlFlow::Continue(());
         };
         let mention = Mention::of(relation, Role::Read { has_alias: alias.is_some() });
-        let mut defined = self.withs.iter().flat_map(|(names, defined)| names.iter().take(*defined));
         if !mention.is_bare || !defined.any(|cte| *cte == mention.name) {
             self.relations.push(mention);
         }

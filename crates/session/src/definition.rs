@@ -46,15 +46,14 @@ pub(crate) fn notice_unenforced(call: &Call, constraint: &str) {
 }
 
 /// Frees the entry's name, and gives it with the new one.
-pub(crate) async fn rename(call: &Call, mut entry: Entry, to: &Name) -> Result<Entry> {
+pub(crate) async fn rename(call: &Call, entry: Entry, to: &Name) -> Result<Entry> {
     if is_temporary(&entry.table.name) != is_temporary(&to.text) {
         return Err(Error::unsupported("moving a relation into or out of the temporary schema"));
     }
     claim_name(call, entry.kind(), &to.text, false).await?;
     call.transaction.follow_rename(&entry.table.name, &to.text).await?;
     call.transaction.remove(&entry.table.name);
-    entry.table.name.clone_from(&to.text);
-    Ok(entry)
+    Ok(entry.renamed(&to.text))
 }
 
 fn distribution(table: &Table, layout: Option<Layout>) -> Result<Distribution> {

@@ -203,13 +203,23 @@ impl Lookup<'_> {
         Ok(is_scenario(self.transaction, schema).await?.then_some(answer))
     }
 
+    /// A question with its views written out. That has to come before it is put under a scenario, which its text lacks.
+    async fn over_tables(&self, question: &Statement) -> Result<Statement> {
+        let rewritten = self.transaction.write_out_views(&question.text).await?;
+        if rewritten.is_changed() { Answer::question(&rewritten.text) } else { Ok(question.clone()) }
+    }
+
     /// Gives the further names that its scenario brings.
     async fn add_answer(&mut self, name: String, mut answer: Answer) -> Result<BTreeSet<String>> {
         let (capture, traced, what_if) = match &mut answer {
             Answer::WhatIf { capture, what_if } => (&*capture, None, what_if),
             Answer::Sources { capture, table, what_if, .. } => (&*capture, Some(&*table), what_if),
             Answer::Statement(statement) => {
-                self.inner.push((name, (**statement).clone()));
+                let statement = match Answer::is_question(&name) {
+                    true => self.over_tables(statement).await.map_err(without_position)?,
+                    false => (**statement).clone(),
+                };
+                self.inner.push((name, statement));
                 return Ok(BTreeSet::new());
             }
         };

@@ -130,7 +130,11 @@ impl Resolver<'_> {
         }
         let qualify = |mention: &Mention, used: Use| {
             let ordinary = path.map_or(Ok(None), |path| path.qualify(mention))?;
-            scenario.map_or(Ok(ordinary.clone()), |scenario| scenario.qualify(mention, ordinary, used))
+            let Some(scenario) = scenario else { return Ok(ordinary) };
+            // The scenario has the captures of `public` also if the path lacks that schema.
+            let found =
+                ordinary.as_ref().filter(|_| mention.is_bare && path.is_some_and(|path| path.has(&mention.name)));
+            Ok(scenario.qualify(mention, found.unwrap_or(&mention.name), used)?.or(ordinary))
         };
         let in_strings = |mention: &Mention| qualify(mention, Use::Asks);
         let qualifier = (path.is_some() || scenario.is_some()).then_some(&in_strings as Qualifier);
@@ -140,6 +144,10 @@ impl Resolver<'_> {
         refuse_temporary_in_lasting(&resolved.qualified)?;
         let mut names =
             Names::of(self, resolved.statement(), qualifier).await.map_err(|error| resolved.blame(error))?;
+        // Further in, and once views are written out, a `WITH` may stand around a view's question and mean nothing to it.
+        if depth == 0 && !(names.inner.is_empty() && names.repeated.is_empty()) {
+            resolved.statement().check_questions().map_err(|error| resolved.blame(error))?;
+        }
         if !names.scope.to_write_out.is_empty() && depth == 0 {
             resolved.write_out_views(self.transaction).await?;
             names = Names::of(self, resolved.statement(), qualifier).await.map_err(|error| resolved.blame(error))?;

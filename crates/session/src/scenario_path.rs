@@ -71,11 +71,10 @@ impl PathScenario {
         Ok(None)
     }
 
-    /// The name to write for a mention, given the one that the ordinary schemas make of it.
-    pub fn qualify(&self, mention: &Mention, ordinary: Option<String>, used: Use) -> Result<Option<String>> {
-        let found = ordinary.as_ref().unwrap_or(&mention.name);
+    /// The name to write for a mention, if the scenario has what the ordinary schemas have `found` for it.
+    pub fn qualify(&self, mention: &Mention, found: &str, used: Use) -> Result<Option<String>> {
         if !mention.is_bare || !self.captures.contains(found) || used == Use::Manages || mention.role == Role::Created {
-            return Ok(ordinary);
+            return Ok(None);
         }
         let name = quote(&self.name);
         if !self.is_trusted {

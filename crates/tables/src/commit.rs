@@ -205,7 +205,7 @@ impl Merge<'_> {
         let number = their_version.number + (our_version.number - base_version.number);
         if let Some(appended) = ours.appended_since(base) {
             let new = self.files_of(ours, appended).await?;
-            let version = Version { number, ..their_version.clone() };
+            let version = Version { number, former_names: our_version.former_names.clone(), ..their_version.clone() };
             let merged = theirs.with_files(version, theirs.relations[0].files().to_vec(), &new);
             return Ok(Entry { table: ours.table.clone(), ..merged });
         }

@@ -28,6 +28,9 @@ pub struct Version {
     /// The renames of its columns, the earliest first, by which a capture finds what its own are called now.
     #[serde(default)]
     pub renames: Vec<ColumnRename>,
+    /// The latest names that the table had before, which named scenarios may still have.
+    #[serde(default)]
+    pub former_names: Vec<String>,
     /// `PARTITION BY`. Rows that differ in it never share a file.
     pub partition_by: Option<Expr>,
     /// Has seen all of its rows, and perhaps some that have been deleted since.
@@ -84,6 +87,9 @@ pub struct View {
     pub query: String,
     /// The tables, views and captures that it names.
     pub inputs: Vec<ViewInput>,
+    /// The captures that it names under a scenario, as `spring.takings`. They may be dropped without it.
+    #[serde(default)]
+    pub under_scenarios: Vec<ViewInput>,
 }
 
 /// A relation that a view reads. The view goes on reading it as it was, whatever is renamed or added.

@@ -128,6 +128,11 @@ impl SearchPath {
         Ok((whole != mention.name).then_some(whole))
     }
 
+    /// Whether the bare name stands for anything.
+    pub fn has(&self, bare: &str) -> bool {
+        !self.candidates(bare).is_empty()
+    }
+
     /// Settles the bare names that were found in several schemas. True if one now means something else than it did.
     ///
     /// Any analyst can make a capture or a scenario in `public`, and must not decide by that what others' statements read.

@@ -20,6 +20,9 @@ use crate::file::File;
 use crate::records::{ColumnRename, TableId, Version};
 use crate::relation::{Format, Relation};
 
+/// How many of its earlier names a table remembers.
+const FORMER_NAMES_MAX: usize = 64;
+
 /// Files that a write has staged for a table.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct NewFiles {
@@ -67,10 +70,22 @@ impl Entry {
             restructured_in: 0,
             purged_in: 0,
             renames: vec![],
+            former_names: vec![],
             partition_by,
             summary,
         };
         Entry::new(owner, table, vec![Arc::new(relation)], Body::Table(version))
+    }
+
+    /// The same table or view under another name.
+    pub fn renamed(mut self, name: &str) -> Entry {
+        let former = std::mem::replace(&mut self.table.name, name.to_owned());
+        if let Body::Table(Version { former_names, .. }) = &mut self.body {
+            former_names.retain(|earlier| earlier != name);
+            former_names.insert(0, former);
+            former_names.truncate(FORMER_NAMES_MAX);
+        }
+        self
     }
 
     /// The next version, with more files.

@@ -11,7 +11,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use language::{Kind, Mention, Rewritten, Role, quote, quote_relation};
 
-use crate::entry::{Body, Entry};
+use crate::entry::{Body, Entry, Found};
 use crate::records::{TableId, View, ViewInput};
 use crate::transaction::Transaction;
 
@@ -19,6 +19,8 @@ use crate::transaction::Transaction;
 const MAX_DEPTH: usize = 32;
 /// Views that read each other twice over grow exponentially.
 const MAX_WRITTEN_OUT_BYTES: usize = 1 << 20;
+/// Of an input whose columns are brought back.
+const ALIAS: &str = "input";
 
 impl Transaction {
     /// The statement with a subquery in the place of each view that it reads.
@@ -26,11 +28,11 @@ impl Transaction {
         self.write_out(statement, None, 0).await
     }
 
-    /// `inputs` are given if the text is itself a view's.
+    /// `view` is given if the text is itself a view's.
     fn write_out<'a>(
         &'a self,
         text: &'a str,
-        inputs: Option<&'a [ViewInput]>,
+        view: Option<&'a View>,
         depth: usize,
     ) -> BoxFuture<'a, Result<Rewritten>> {
         let writing = async move {
@@ -38,15 +40,21 @@ impl Transaction {
             let mut added_bytes = 0;
             for mention in Mention::all_in(text)? {
                 let Role::Read { has_alias } = mention.role else { continue };
-                let input = inputs.into_iter().flatten().find(|input| input.written == mention.name);
+                let is_it = |input: &&ViewInput| input.written == mention.name;
+                let input = view.and_then(|view| view.inputs.iter().find(is_it));
                 let found = self.find(input.map_or(&mention.name, |input| &input.name)).await?;
-                let entry = match (found.map(|found| found.entry), input) {
-                    (Some(entry), Some(input)) if structure(&entry) == input.structure => entry,
+                let item = match (found.map(|found| found.entry), input) {
+                    (Some(entry), Some(input)) if structure(&entry) == input.structure => {
+                        self.item_of_from(&entry, Some(input), depth).await
+                    }
                     (_, Some(input)) => return Err(outlived(input)),
-                    (Some(entry), None) if entry.view().is_some() => entry,
+                    (Some(entry), None) if entry.view().is_some() => self.item_of_from(&entry, None, depth).await,
+                    (None, None) if let Some(input) = view.and_then(|view| view.under_scenarios.iter().find(is_it)) => {
+                        let Some(capture) = self.find(&input.name).await? else { continue };
+                        Ok(with_columns_of(input, &capture.entry, quote_relation(&input.written)))
+                    }
                     (_, None) => continue,
                 };
-                let item = self.item_of_from(&entry, input, depth).await;
                 let mut item = item.map_err(|error| Error { position: Some(mention.position()), ..error })?;
                 if !has_alias {
                     item = format!("{item} AS {}", quote(&mention.alias()));
@@ -77,31 +85,40 @@ impl Transaction {
             }
             Some(view) => {
                 self.note_read(name);
-                format!("({})", self.write_out(&view.query, Some(&view.inputs), depth + 1).await?.text)
+                format!("({})", self.write_out(&view.query, Some(view), depth + 1).await?.text)
             }
             None if name.contains('.') => quote_relation(name),
             // With its schema, so that no WITH around the view can take the name for its own.
             None => format!("public.{}", quote(name)),
         };
-        let columns = entry.table.columns.iter().map(|column| &column.name);
-        let Some(input) = input.filter(|input| !input.columns.iter().eq(columns.clone())) else { return Ok(item) };
-        // A table's columns keep their places, and all others their names.
-        let now: Vec<_> = if entry.kind() == Kind::Table { columns.collect() } else { input.columns.iter().collect() };
-        let renamed =
-            now.into_iter().zip(&input.columns).map(|(now, then)| format!("{} AS {}", quote(now), quote(then)));
-        Ok(format!("(SELECT {} FROM {item} AS input)", renamed.collect::<Vec<_>>().join(", ")))
+        Ok(match input {
+            Some(input) => with_columns_of(input, entry, item),
+            None => item,
+        })
     }
 
     /// A view of this query, over the entries that its names stand for now.
     pub async fn view_of(&self, query: String) -> Result<View> {
-        let mut inputs: Vec<ViewInput> = vec![];
-        for Mention { name, .. } in Mention::all_in(&query)? {
-            if let Some(found) = self.find(&name).await?.filter(|_| inputs.iter().all(|input| input.name != name)) {
-                let columns = found.entry.table.columns.iter().map(|column| column.name.clone()).collect();
-                inputs.push(ViewInput { written: name.clone(), name, structure: structure(&found.entry), columns });
+        let mut view = View { query, inputs: vec![], under_scenarios: vec![] };
+        for Mention { name, .. } in Mention::all_in(&view.query)? {
+            let (inputs, found) = match (self.find(&name).await?, name.split_once('.')) {
+                (None, Some((schema, capture))) if schema != "whatif" => {
+                    let found = self.find(capture).await?;
+                    (&mut view.under_scenarios, found.filter(|found| found.entry.kind() == Kind::Capture))
+                }
+                (found, _) => (&mut view.inputs, found),
+            };
+            if let Some(Found { entry, .. }) = found.filter(|_| inputs.iter().all(|input| input.written != name)) {
+                let columns = entry.table.columns.iter().map(|column| column.name.clone()).collect();
+                inputs.push(ViewInput {
+                    written: name,
+                    name: entry.table.name.clone(),
+                    structure: structure(&entry),
+                    columns,
+                });
             }
         }
-        Ok(View { query, inputs })
+        Ok(view)
     }
 
     /// The views that name this relation.
@@ -136,6 +153,20 @@ impl Transaction {
         }
         Ok(())
     }
+}
+
+/// An item of `FROM` that has the entry's columns, as one that has those which `input` knows.
+fn with_columns_of(input: &ViewInput, entry: &Entry, item: String) -> String {
+    let columns = entry.table.columns.iter().map(|column| &column.name);
+    if input.columns.iter().eq(columns.clone()) {
+        return item;
+    }
+    // A table's columns keep their places, and all others their names.
+    let now: Vec<_> = if entry.kind() == Kind::Table { columns.collect() } else { input.columns.iter().collect() };
+    // A bare name that the item has lost would be taken from a query around the view.
+    let renamed =
+        now.into_iter().zip(&input.columns).map(|(now, then)| format!("{ALIAS}.{} AS {}", quote(now), quote(then)));
+    format!("(SELECT {} FROM {item} AS {ALIAS})", renamed.collect::<Vec<_>>().join(", "))
 }
 
 pub(crate) fn structure(entry: &Entry) -> Option<(TableId, u64)> {

@@ -13,7 +13,7 @@ use statement::{Call, Scope};
 use tables::Found;
 
 use super::database::{Database, Subqueries, needed_statements};
-use super::renamed::declaration_now;
+use super::renamed::{check_current_names, declaration_now};
 use super::strategy;
 use crate::stored::Capture;
 
@@ -50,6 +50,7 @@ impl<'a> Asker<'a> {
 
     /// The captures among these names, and the database in which the tables among them are read.
     pub async fn prepare(&self, names: &BTreeSet<String>, what_if: &WhatIf) -> Result<(Vec<Asked<'a>>, Database<'a>)> {
+        check_current_names(self.scope, &self.call.transaction, names, what_if).await?;
         let (asked, for_captures) = self.prepare_captures(names, what_if).await?;
         // A statement that affects nothing that is asked still runs, for the sake of its errors.
         let indexes = needed_statements(self.scope, what_if, |index, step| {

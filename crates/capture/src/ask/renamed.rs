@@ -9,13 +9,16 @@
 //! CREATE TABLE sales (…)                           only UPDATE orders does
 //! DROP TABLE orders                                UPDATE sales does, since REFRESH would read that table
 //! ```
+//!
+//! The names that a table had before it was captured hold in the same way, since a named scenario outlasts its captures.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::slice;
 use std::sync::Arc;
 
 use exact::{Code, Error, Result};
-use language::{Declaration, Scenario, Table, WhatIf, has_bare_word};
+use language::{Declaration, Scenario, Step, Table, WhatIf, has_bare_word};
 use statement::{Renamed, Scope};
 use tables::{Entry, Found, PinnedTable, Transaction};
 
@@ -94,6 +97,7 @@ async fn renamed(
     scenarios: &[WhatIf],
 ) -> Result<Option<Renamed>> {
     let mut by_name_now: BTreeMap<String, Cow<Table>> = BTreeMap::new();
+    let mut by_former_name = vec![];
     for pinned in found.entry.origin().iter().flat_map(|origin| &origin.tables) {
         let Some(captured) = declaration.tables.get(&pinned.name) else { continue };
         let Some(now) = transaction.successor(&found.entry.table.name, pinned).await? else {
@@ -104,7 +108,13 @@ async fn renamed(
         if now.table.name != pinned.name && transaction.find(&pinned.name).await?.is_none() {
             by_name_now.insert(pinned.name.clone(), table.clone());
         }
+        for name in former_names_changed(transaction, &now, scenarios).await? {
+            by_former_name.push((name.to_owned(), table.clone()));
+        }
         by_name_now.insert(now.table.name.clone(), table);
+    }
+    for (name, table) in by_former_name {
+        by_name_now.entry(name).or_insert(table);
     }
     if by_name_now.iter().map(|(name, table)| (name, &**table)).eq(&declaration.tables) {
         return Ok(None);
@@ -112,6 +122,39 @@ async fn renamed(
     let captured_names = by_name_now.iter().map(|(name, table)| (name.clone(), table.name.clone())).collect();
     let tables = by_name_now.into_iter().map(|(name, table)| (name.clone(), Table { name, ..table.into_owned() }));
     Ok(Some(Renamed { declaration: Declaration { tables: tables.collect(), ..declaration.clone() }, captured_names }))
+}
+
+/// The former names of this table by which the scenarios change it, since nothing else has them now.
+async fn former_names_changed<'a>(
+    transaction: &Transaction,
+    table: &'a Entry,
+    scenarios: &[WhatIf],
+) -> Result<Vec<&'a str>> {
+    let mut names = vec![];
+    for name in table.version().into_iter().flat_map(|version| &version.former_names) {
+        let is_changed = |step: &Arc<Step>| step.table().is_some_and(|table| table.text == *name);
+        if scenarios.iter().flat_map(WhatIf::steps).any(is_changed) && transaction.find(name).await?.is_none() {
+            names.push(name.as_str());
+        }
+    }
+    Ok(names)
+}
+
+/// Fails if the scenario has an old name for a table among `read`. Only captures know those, so it would be passed over.
+pub(super) async fn check_current_names(
+    scope: &Scope,
+    transaction: &Transaction,
+    read: &BTreeSet<String>,
+    what_if: &WhatIf,
+) -> Result<()> {
+    for (name, found) in read.iter().filter_map(|name| scope.stored.get_key_value(name)) {
+        if let Some(former) = former_names_changed(transaction, &found.entry, slice::from_ref(what_if)).await?.first() {
+            let message = format!("the scenario changes \"{former}\", which is now called \"{name}\"");
+            return Err(Error::new(Code::UNKNOWN_RELATION, message)
+                .with_hint("Use the new name, also in named scenarios. Only captures answer to the old one."));
+        }
+    }
+    Ok(())
 }
 
 /// The captured table, with its columns as these scenarios may name them.

@@ -1,6 +1,7 @@
 //! Named scenarios, `COMPARE`, `SWEEP` and `SEEK`.
 
 use exact::{Code, Error, Numeric, Result, Type, Value};
+use sqlparser::ast;
 use sqlparser::tokenizer::Token;
 
 use super::{Reader, table};
@@ -65,7 +66,7 @@ impl Reader<'_> {
         let select = self.select()?;
         self.expect(Token::RParen)?;
         self.expect(Token::Eq)?;
-        Ok((Exploration::Seek { axis, target: table::select_value(self.expr()?) }, select))
+        Ok((Exploration::Seek { axis, target: table::select_value(as_number(self.expr()?)) }, select))
     }
 
     fn axis(&mut self) -> Result<Axis> {
@@ -99,6 +100,21 @@ impl Reader<'_> {
 
     fn constant(&mut self) -> Result<(Value, Option<Type>)> {
         crate::bind::free_constant(&self.expr()?)
+    }
+}
+
+/// A quoted literal or a bound parameter that stands alone has nothing else to give it a type.
+fn as_number(target: ast::Expr) -> ast::Expr {
+    use ast::Value::{Placeholder, SingleQuotedString};
+    match &target {
+        ast::Expr::Value(ast::ValueWithSpan { value: Placeholder(_) | SingleQuotedString(_), .. }) => ast::Expr::Cast {
+            kind: ast::CastKind::DoubleColon,
+            expr: Box::new(target),
+            data_type: ast::DataType::Numeric(ast::ExactNumberInfo::None),
+            array: false,
+            format: None,
+        },
+        _ => target,
     }
 }
 

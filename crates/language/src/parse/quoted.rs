@@ -43,7 +43,10 @@ pub(crate) fn what_if(text: &str, qualifier: Option<Qualifier>) -> Result<WhatIf
 
 /// A statement that only asks, and gives rows.
 pub(crate) fn question(text: &str, qualifier: Option<Qualifier>) -> Result<Statement> {
-    let command = whole(text, qualifier, |reader| reader.command())?;
+    if let Some(qualifier) = qualifier {
+        return question(&Rewritten::qualified(text, super::mentions(text)?, qualifier)?.text, None);
+    }
+    let command = whole(text, None, |reader| reader.command())?;
     if !matches!(command, Command::Select { .. } | Command::Explore { .. } | Command::WhyNot { .. }) {
         return Err(Error::unsupported("this statement in FROM")
             .with_hint("It takes SELECT, WHY NOT, COMPARE, SWEEP and SEEK."));
