@@ -249,3 +249,6 @@ The fuzzer changed in three ways.
   The query and the rows are the same, and the verdicts and their rules are as they were. With that, 8410530 and 8531030 pass.
 - The query of 8421040 stays a `WITH` query, whose refusal is counted with the others. Any refusal of a view is still a difference.
 - A case whose connection is lost skips its alterations. If PostgreSQL had timed out too, they used to end the whole run.
+
+After those changes, `--wide --seed 8600000 --cases 1300` on one node gave 25,663 scenarios and one difference. Seed 8600175 is like 7300061:
+`GROUP BY` kept 0.00 at one of a sweep's equal points and 0.000 at another. Ten of the seeds above for version 0.2 were run on it again, and each still has its difference.

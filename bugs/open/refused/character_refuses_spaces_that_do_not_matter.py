@@ -4,7 +4,7 @@ Promise: "PostgreSQL defines every answer" (docs/sql.md). Version 0.2 answered t
 
 Cause: crates/language/src/bind/character.rs holds that no `character` ends in a space.
 """
-from lab import Cluster, must, postgres, run, same, verdict
+from lab import differences, verdict
 
 TABLES = "CREATE TABLE t (v varchar); INSERT INTO t VALUES ('ab ')"
 STATEMENTS = [
@@ -12,11 +12,5 @@ STATEMENTS = [
     "SELECT N'all' UNION SELECT v FROM t",
 ]
 
-with postgres() as oracle, Cluster() as cluster:
-    ours, bad = cluster.connect(), 0
-    must(ours, TABLES), must(oracle, TABLES)
-    for statement in STATEMENTS:
-        got, right = run(ours, statement), must(oracle, statement)
-        print(f"{statement}\n  we give {got}\n  right   {right}")
-        bad += not same(got, right)
+bad = differences(TABLES, STATEMENTS)
 verdict(bad, f"{bad} of {len(STATEMENTS)} are wrongly refused")

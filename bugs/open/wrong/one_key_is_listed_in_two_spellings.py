@@ -4,7 +4,7 @@ Promise: "PostgreSQL defines every answer" (docs/sql.md).
 
 Cause: crates/language/src/bind/group.rs tells keys apart as they are bound, and PostgreSQL as they are parsed.
 """
-from lab import Cluster, must, postgres, run, same, verdict
+from lab import differences, verdict
 
 TABLES = "CREATE TABLE t (f float8, d timestamp); INSERT INTO t VALUES (1, '2026-01-01')"
 STATEMENTS = [
@@ -12,11 +12,5 @@ STATEMENTS = [
     "SELECT d AT TIME ZONE 'UTC' IS NULL FROM t GROUP BY d, CUBE (d AT TIME ZONE 'UTC', timezone('UTC', d))",
 ]
 
-with postgres() as oracle, Cluster() as cluster:
-    ours, bad = cluster.connect(), 0
-    must(ours, TABLES), must(oracle, TABLES)
-    for statement in STATEMENTS:
-        got, right = run(ours, statement), must(oracle, statement)
-        print(f"{statement}\n  we give {got}\n  right   {right}")
-        bad += not same(got, right)
+bad = differences(TABLES, STATEMENTS)
 verdict(bad, f"{bad} of {len(STATEMENTS)} subtotals differ")
