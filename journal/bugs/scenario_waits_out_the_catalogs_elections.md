@@ -30,7 +30,7 @@ election makes readers wait as in this bug. That is worse, and commoner, than tw
 log, a lease is counted on its holder's clock, and marks go by terms.
 
 *Tried: an election on the word of the nodes.* etcd has no call that starts one. But a script outside the nodes probed the leader's *node*, and after 0.5 s of silence posted Raft's `MsgTimeoutNow`
-to the peer port of the voter with the longest log. Slow syncs then caused no election. Of 15 trials nine waited under 1.3 s, but two still waited over 2 s. It was not built into the nodes.
+to the peer port of the voter with the longest log. Slow syncs then caused no election. Of 15 trials ten waited under 1.3 s, but two still waited over 2 s. It was not built into the nodes.
 That message is etcd's private protocol, and skips the pre-vote which keeps a cut-off voter from unseating a sound leader. The script saw all voters at once, while the nodes would first have to agree.
 
 **Test.** `bugs/open/faults/scenario_waits_out_the_catalogs_elections.py`.
