@@ -77,6 +77,8 @@ impl Watchdog {
             cut_off_probes = if self.is_cut_off() { cut_off_probes + 1 } else { 0 };
             if cut_off_probes == CUT_OFF_AFTER_PROBES {
                 tracing::error!("this node reaches the catalog but few of its neighbours, which will take its shards");
+                // Only the leader's node replaces lost voters. Once, since the heir may be cut off too.
+                self.catalog.backend.hand_over().await;
             }
             self.catalog.context.standing.lock().is_unsteady =
                 works_since.elapsed() < STEADY_AFTER || cut_off_probes >= CUT_OFF_AFTER_PROBES;

@@ -378,6 +378,9 @@ async fn nodes_that_reach_only_the_catalog_are_not_left_with_the_shards_of_a_los
         await_copies(&world).await;
         sleep(MINUTE).await;
         assert_eq!(BTreeSet::from_iter(ailing(&world)), cut_off.iter().copied().collect());
+        for (index, machine) in world.machines.lock().iter().enumerate() {
+            assert_eq!(machine.hand_overs, u64::from(cut_off.contains(&index)));
+        }
 
         world.mend();
         await_tidy(&world).await;

@@ -126,6 +126,10 @@ impl Catalog for Port {
         *self.world().succession.lock()
     }
 
+    async fn hand_over(&self) {
+        self.world().machines.lock()[self.node].hand_overs += 1;
+    }
+
     async fn with_margin(&self) {
         let world = self.world();
         world.wait_while(|_| world.laggards.lock().is_some()).await;

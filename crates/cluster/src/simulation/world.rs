@@ -80,6 +80,8 @@ pub struct Machine {
     pub is_cut_from_catalog: bool,
     /// Counts the faults done to it, so that a client can tell whether its own node was spared.
     pub faults: u64,
+    /// Counts the times that it has offered the catalog's lead to another voter.
+    pub hand_overs: u64,
     /// Counts the times that its disk lost something.
     pub losses: u64,
     old_disk: BTreeMap<Segment, Bytes>,
