@@ -158,7 +158,7 @@ It is one run, and the sampling itself took a tenth of each core.
 ## Folding a part at a time
 
 Beyond 100,000 groups that are met in no order, rows are now packed with their arguments, dealt into 64 parts, and folded a part at a time
-(f84f084, `execute/src/group/parted.rs`). A waiting row of `revenue` takes 8 bytes, which is no more than its share of the old table.
+(f84f084, now `table_executor/src/group/parted.rs`). A waiting row of `revenue` takes 8 bytes, which is no more than its share of the old table.
 The part depends on the customer's keys alone, so terms leave in an order that suits their segment. Rows that come in the order of their groups stay in one table.
 
 - In profiles of `revenue` on a busy machine, finding groups and adding to them fell from about 900 ms to 380, and finding customers from 230 to 40.
@@ -172,7 +172,7 @@ The part depends on the customer's keys alone, so terms leave in an order that s
 ## One pass for terms, variables and clues
 
 A table's variables and the clues for `WHY NOT` each had a pass of their own, which decoded the calls again. Those that have few terms now
-*ride* on the pass for the terms: the columns are decoded once, and each batch goes to every plan (ff67b98, `engine/src/dataflow/pass.rs`).
+*ride* on the pass for the terms: the columns are decoded once, and each batch goes to every plan (ff67b98, now `dataflow/src/shared_scan.rs`).
 That saves about 0.2 s of `revenue` in the profile. If such a pass fails, it is run again without riders, so that each error is met by its own reader.
 Terms that are merged as they are made take no riders yet.
 

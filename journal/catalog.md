@@ -14,7 +14,7 @@ stop, since we cannot know which stops were harmless. Founding uses the same ste
 |---|---|
 | Start every voter from its disk | Not built. Two old disks and a lagging voter are a quorum, which is how the earlier trial lost its write. |
 | `--force-new-cluster` on the best disk | Not built. As we understand etcd 3.4, it drops entries past the stored commit index, which may include acknowledged ones, and two nodes that each thought they were best would found two catalogs. |
-| Compare the logs, and start a bare quorum, best first | Chosen. Each election then needs the best log's vote, and Raft does the rest. The price is reading etcd's log files ourselves (`voter/log.rs`), because a running etcd that could tell us also votes. |
+| Compare the logs, and start a bare quorum, best first | Chosen. Each election then needs the best log's vote, and Raft does the rest. The price is reading etcd's log files ourselves (`etcd/log.rs`), because a running etcd that could tell us also votes. |
 
 A voter that stays silent is waited for 20 s and then counts as one of the two losses. With no disk harmed, twelve
 nodes that had all been stopped served again 1.1 s after `cluster up`, on three voters, and added the other two later.

@@ -115,7 +115,7 @@ less room to spare, 3917c62 went to 80 thousand: one bucket on a lone node, and 
 The C loop showed what that compromise cost: 25.5 ms against 15.9. Since 59fc793 **only the id keeps the order of
 loading**. All else goes into buckets of about 600 codes, and beside each id is the number of its term's bucket, in the
 bits that the bucketed codes no longer need. Counting those numbers turns a place among the ids into a row, and a range
-of ids into one run of rows in each bucket (`segment/arrived.rs`).
+of ids into one run of rows in each bucket (`segment/load_order.rs`).
 
 | | Bytes of `revenue_fine` | `touch_every_term` | `refund_listed_calls` |
 |---|---|---|---|
@@ -153,7 +153,7 @@ We first asked in C what any such loop could reach, with the codes in the cache.
 So polishing was worth an eighth, and only an order of terms that does without the store could do more. A shared pass would have helped only
 bursts. A second copy of the terms in memory, in such an order, would have taken 44 MB a capture on each node, and time at first use.
 Since d8da931 the *stored* order is such a one: 32 rows have 32 consecutive codes, and a block stores only the first of each 32
-(`segment/reorder.rs`). The id stays in its own order, and each row now has a rank that leads back to it.
+(`segment/permutation.rs`). The id stays in its own order, and each row now has a rank that leads back to it.
 
 | | `everything` | `touch_every_term` |
 |---|--:|--:|
@@ -209,7 +209,7 @@ Tried, and no better than the noise: prefetching the blocks' directories; four c
 words as one SSE vector. Going through a coarser level only if it is four times smaller, not two, took a cluster node's `win_back_and_move` from
 4.2 to 3.3, and its `free_short_calls_and_move` from 14.0 to 14.7. It stays at two.
 
-The fuzzer's tables are too small for combs. `evaluate/tests/it/combs.rs` holds random sums over larger ones to the twin, and TPC-H at scale 0.1
+The fuzzer's tables are too small for combs. `term_executor/tests/it/runs.rs` holds random sums over larger ones to the twin, and TPC-H at scale 0.1
 was held to PostgreSQL. A build that reorders every segment also passed 1,500 cases of the fuzzer.
 
 ### Other scenarios on single calls

@@ -37,7 +37,7 @@ CPU-seconds a request where 8 do now. Our reading, from the code and that CPU fi
 
 **Now (015fb11).** Three changes, which were only measured together:
 
-- A node runs an order once for all the relays that ask (`linger.rs`), so replacing a relay costs a dozen messages.
+- A node runs an order once for all the relays that ask (`gather/retention.rs`), so replacing a relay costs a dozen messages.
 - A laggard's shards go to their second holders as *spare* orders, of which a node runs one at a time. With *n* orders
   queued, spares get one turn in *n* + 1, so they cannot feed an overload, and the threshold can be tight: a quarter
   over the median, plus 25 ms. Second copies are kept open for this.
@@ -62,7 +62,7 @@ captures were committed with them as without (4 in 45 s).
 ## What went wrong
 
 - **A relay's death undid its whole placement group's work**, since dropping a call is how work is cancelled. For long tasks the
-  workers now run on for a while and keep their results, and the coordinator says when to stop (`linger.rs`, f5a5424).
+  workers now run on for a while and keep their results, and the coordinator says when to stop (`gather/retention.rs`, f5a5424).
 - **Only holders were asked.** With a map one heartbeat old, a holder just retired and two away, the simulation had reads
   refused although a copy was near. As a last resort any node of the placement group now takes the shard and fetches it (dba30b2).
 - **A holder that had declined was never asked again** while another's order was still out. The independent fault

@@ -36,7 +36,7 @@ so this trial says little about giving way to readers, which is reasoned and not
 | Keep the hash tree's values for blocks of 64 KiB beside the segment | 848ee62. |
 
 BLAKE3 is a tree already, so names and formats stay as they were, and the extra file needs no trust and no sync
-(`store/src/blocks.rs`). A reader verifies the footer and its columns *before* it reads, and not as it reads. So damage is met where it
+(`store/src/checksums.rs`). A reader verifies the footer and its columns *before* it reads, and not as it reads. So damage is met where it
 always was, before any row has left, and takes the same way to a fresh copy. Columns that are most of a file are verified with the whole, which is remembered.
 
 A million calls with 5,000 bytes of padding, dropped from the page cache, three runs each:
