@@ -1,6 +1,7 @@
 # Reading the documents against the build
 
 A second reader, who wrote none of the mended code, read README.md, ARCHITECTURE.md and all of `docs/` against version 0.2.2 (494245d).
+Another [read them again](#the-second-reading) at the end of the round.
 
 ## How
 
@@ -27,27 +28,55 @@ A second reader, who wrote none of the mended code, read README.md, ARCHITECTURE
 
 [journal/bugs](bugs/README.md) tells what has become of each.
 
-## Where the documents promised less than in 0.2
+## The second reading
 
-This is as of 494245d. Later fixes have narrowed some of them.
+At 0da803f, README.md, ARCHITECTURE.md and all of `docs/` were read again, beside the page of each bug that had changed since 494245d.
+
+- **Messages and bounds.** Each message and constant that the code had gained was listed, and looked for in the manual. It lacked six refusals, the bound on the text of
+  a query on `pg_catalog`, and what to do about a node that reaches few of its neighbours.
+- **Sentences.** About 90 statements on a lone node tried what the fixes had changed. Of the table above, all but the recovery's list and the `WITH` were tried again, and hold.
+  One of four nodes was retired, and its store had no segment afterwards.
+- **Upgrades.** Folders of 0.2 and of 106cc4a were opened, with things in them that those versions got wrong.
+- **Links.** A script followed every link, anchor and path of a source file in all pages, the journal's too. Nine paths in the journal had moved.
+  One link of [the list](../promises/list.md) is dead, and stays so, since that is kept as it was saved.
+
+What the program did not do:
+
+| The documents offer | It did |
+|---|---|
+| Scenarios know a table by its old name | Give the baseline, if [an earlier version renamed it](bugs/named_scenario_loses_its_renamed_table.md) |
+| A view is PostgreSQL's | Swap two columns of a replaced capture, if [an earlier version made the view](bugs/view_misreads_a_replaced_capture.md) |
+| The same errors | Miss one, in [a capture of 106cc4a](bugs/null_operand_hides_another_operands_error.md) |
+| The same rows | Keep those of 0.2, in a capture [whose text is now refused](bugs/cast_makes_no_key_of_its_own.md) |
+| What cannot be computed is refused by name | Call `TABLE pg_roles` a syntax error |
+
+[The manual](../docs/operating.md#upgrading) has the way round the first four. That is no fix.
+
+## Where the documents promise less than in 0.2
 
 | | Since 0.2 |
 |---|---|
-| P5 | An empty disk is "always safe", but not for the only seed while all other nodes are off. |
-| P9 | The exception for `MATERIALIZED` now covers columns, and every `WITH` that PostgreSQL materialises. `LATERAL` and some subqueries have one too. |
-| P13 | A subquery may lack the rows of a dropped table. A capture whose terms are in doubt after an upgrade is refused if its tables are gone. |
+| P5 | An empty disk was "always safe". It is not for the only seed while all other nodes are off. |
+| P8, P9 | Four kinds of thing that an earlier version stored can give a wrong answer until they are made again. |
+| P9 | The exception for `MATERIALIZED` now covers some unused columns, and every `WITH` that PostgreSQL materialises. A few subqueries have one too. Some keys of grouping sets, and some trailing spaces beside a `character`, are refused. |
+| P13 | A subquery may lack the columns of a dropped table that no class reads. A capture whose terms are in doubt after an upgrade is refused if its tables are gone. |
 | P31 | "Nothing waits for a lock", but commits wait for an administrator's statement that has lost three times. |
+| P38 | The disk of a node that is dead when it is retired is the operator's to empty. Values that 0.2 quoted in a failure stay in etcd's files for a day or two, or longer. |
 | P39 | A session with temporary tables ends if its node is taken for dead. |
-| P43 | A scenario of several seconds may wait over 2 s longer. The exception was for shuffles alone. |
+| P43 | A scenario of several seconds may wait over 2 s longer, and so may one that meets an election of the catalog. The exception was for shuffles alone. |
 | P44 | A query that is crowded out of memory may have no reply for minutes. |
 | P45 | A table with a file that is lost for good takes no writes. |
+| P48 | Writes wait a second or two for a voter that limps. The exception was for one that stops. |
 | P55 | An analyst captures only in two schemas, and within a share of the disks. |
-| P60 | Lines are dropped once the log's reader is 16 MiB behind. The node used to wait. |
+| P60 | Statements are refused while the log's reader stalls, and other lines are dropped once it is 16 MiB behind. The node used to wait. |
+| P67 | Some joins and `DISTINCT` aggregates of long values are refused for memory. |
 
 ## What was not checked
 
-The changes from 494245d to 53c4c4a were read for their new messages and sentences, and not run.
-No measured figure was made again; each now names its version. Nothing was run under systemd, on S3, in a browser or with JDBC, nor with `etcdctl`,
+The second reading did not repeat the first one's runs with TLS, lost nodes, recoveries and an own etcd. It took the new sentences about the log's reader, full disks,
+nodes that are cut off and purges without a client from the code and the bugs' pages.
+
+In neither reading was a measured figure made again; each now names its version. Nothing was run under systemd, on S3, in a browser or with JDBC, nor with `etcdctl`,
 a full or slow disk, a dispute between two catalogs, or a node near its memory limit. Those sentences, and the remedies for their refusals, were
 only read against the code. The times that the manual gives were compared with constants, and not measured. The faults of
 [promises.md](../docs/promises.md) were not compared with their code one by one, nor the references of [theory.md](../docs/theory.md) with the papers.
