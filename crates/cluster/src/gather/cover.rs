@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::pin::pin;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -80,6 +80,8 @@ struct History {
     tried: Vec<NodeId>,
     /// Those of them that declined or refused the connection. They are asked again in every further round.
     passed_over: Vec<NodeId>,
+    /// Those of them that fell silent, each with a handle that lives while its request is out.
+    silent: Vec<(NodeId, Weak<()>)>,
     /// When to give up, set at the first sign of trouble.
     deadline: Option<Instant>,
     /// Whether every copy has been tried before.
@@ -98,6 +100,13 @@ struct History {
 type Lag = Arc<SetOnce<Duration>>;
 
 impl History {
+    /// Lets those be asked again whose silence has ended in a lost request, once they are heard from.
+    fn forgive_silence(&mut self, is_heard: impl Fn(NodeId) -> bool) {
+        for (node, _) in self.silent.extract_if(.., |(node, request)| request.strong_count() == 0 && is_heard(*node)) {
+            self.tried.retain(|&tried| tried != node);
+        }
+    }
+
     /// Returns when requests that began then, in another's place, have taken longer than that one was given.
     async fn overdue(&self, began: Instant) {
         if !(1..CANDIDATES_MAX).contains(&self.tried.len()) {
@@ -356,8 +365,10 @@ impl Gather<'_> {
         node: NodeId,
         mut request: impl Future<Output = Result<Partial, Miss>> + Unpin,
         shards: &[Shard],
-        others: History,
+        mut others: History,
     ) -> Result<Partial> {
+        let request_is_out = Arc::new(());
+        others.silent.push((node, Arc::downgrade(&request_is_out)));
         let mut hedge = pin!(async {
             match self.cover(shards, others.clone()).await {
                 Err(error) => self.insist(shards, others, error).await,
@@ -369,7 +380,10 @@ impl Gather<'_> {
             answer = &mut request => return match answer {
                 Ok(part) => Ok(part),
                 Err(Miss::Anywhere(error @ Error::Task { .. })) => Err(error),
-                Err(_) => hedge.await,
+                Err(_) => {
+                    drop(request_is_out);
+                    hedge.await
+                }
             },
             hedged = &mut hedge => match hedged {
                 Ok(_) | Err(Error::Task { .. }) => return hedged,
@@ -393,6 +407,7 @@ impl Gather<'_> {
         history.tried.retain(|node| !passed_over.contains(node));
         while matches!(error, Error::Unreachable(_)) && history.deadline.is_some_and(|at| Instant::now() < at) {
             sleep(RETRY_AFTER).await;
+            history.forgive_silence(|node| self.peers.suspicion(&self.view.map, node) == 0);
             match self.cover(shards, History { desperate: true, ..history.clone() }).await {
                 Ok(part) => return Ok(part),
                 Err(next) => error = next,

@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep};
 use super::client::{Job, Work, all_shards};
 use super::keeping::{load, node};
 use super::world::{World, machine_at};
+use crate::context::UNREACHABLE_TIMEOUT;
 use crate::node::Node;
 use crate::placement::{GroupId, Map};
 use crate::{Error, LatencyClass, NodeId, Place, Result, Segment, Shard};
@@ -158,5 +159,25 @@ async fn a_segment_whose_three_holders_are_silent_is_refused_in_time() {
         assert!(matches!(outcome, Err(Error::Unreachable(_))), "{outcome:?}");
         let wait = began.elapsed();
         assert!((coordinator.context.unreachable_timeout()..PATIENCE).contains(&wait), "{latency:?} took {wait:?}");
+    }
+}
+
+/// Each request is first taken for silent, and then ends with its connection.
+#[tokio::test(start_paused = true)]
+async fn holders_whose_connections_broke_are_asked_again_when_they_are_back() {
+    for latency in [LatencyClass::Interactive, LatencyClass::Batch] {
+        let scene = Scene::new().await;
+        let shard = (0..).find(|&shard| scene.map.group_of(shard) == scene.group).unwrap();
+        let members = scene.map.group(scene.group, shard);
+        scene.world.cuts.lock().extend(members.iter().map(|&member| (0, scene.machine(member))));
+        let mend = async {
+            sleep(PATIENCE * 2 / 3).await;
+            scene.world.cuts.lock().clear();
+        };
+        let job = Job::Toil(vec![0; all_shards(&scene.coordinator).len()]);
+        let (work, shards) = (Arc::new(Work { node: scene.coordinator.clone(), job }), [shard]);
+        let gather = scene.coordinator.gatherer.gather(work, &shards, latency);
+        let (gathered, ()) = tokio::join!(UNREACHABLE_TIMEOUT.scope(PATIENCE, gather), mend);
+        assert_eq!(gathered.err().map(|error| error.to_string()), None, "{latency:?}");
     }
 }
