@@ -9,7 +9,7 @@ segment with under three copies, or health is 0 while one has fewer. *Read* mean
 | Garbage (`Repair::pass`) | A believed view, all manifests read, the write ended, nothing superseded or proposed lists it | Simulated, with seven false catalogs; a view older than a forgetting | `forgotten_view_collects_new_writes`, `late_swap_names_collected_files` |
 | The same, for a store that has moved | The cluster's claim, the lock | A store in a new folder, in another cluster's, in two at once | `store_is_judged_by_another_catalog` |
 | Surplus (`Surplus::shed`) | All holders confirm under one map | Simulated, with joins, clones, twins, retirements, substitutes | |
-| A retired node's store (`Repair::shed_all`) | A fresh view has it as retiring, and three nodes that stay confirm under that map | Its own tests. It was added after these readings | |
+| A retired node's store (`Repair::shed_all`) | A fresh view has it as retiring, and three nodes that stay confirm under that map | Simulated. Run: two at once beside open writes and a temporary table; a kill at the tombstone; a node that was away; a disk lost just then, whereupon the files stayed | |
 | Temporary tables | Their write is open | Simulated; stores emptied in turn | `temporary_files_are_repaired_only_when_the_map_changes` |
 | Scratch (`ScratchWrites`) | Its node denies it, or is silent and down | Read. A stale map can cost a statement one copy, and nothing stored | |
 | Superseded manifests (`unread_manifests`) | No lease holder pins it, and all have seen it go | Simulated by `transactions.rs` | |

@@ -27,7 +27,7 @@ use crate::replication::repair::Repair;
 use crate::{Error, NodeId, Result};
 
 const MEMBER_FILE: &str = "member";
-const TOMBSTONE_FILE: &str = "retired";
+pub(crate) const TOMBSTONE_FILE: &str = "retired";
 /// How often a request may lose to other retirements, and to changes of the map.
 const ATTEMPTS_MAX: usize = 1000;
 /// A node that has closed no longer learns where the catalog has moved.

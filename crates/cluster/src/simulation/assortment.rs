@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::catalogs::{Contents, MISHAPS, Mishap, spoil};
 use super::client::{self, NAMES};
 use super::leases::start_twin;
-use super::world::{World, address};
+use super::world::{World, address, machine_at};
 use super::{CALM_BETWEEN_ROUNDS, HEALS_WITHIN, ROUNDS};
 use super::{await_copies, await_tidy, describe, for_each_seed, healthy, paused_runtime};
 use crate::catalog::record;
@@ -46,13 +46,13 @@ fn simulate(seed: u64) -> u64 {
                 let twins = break_things(&world).await;
                 await_copies(&world).await;
                 twins.iter().for_each(|twin| twin.context.stop.cancel());
-                mend(&world).await;
+                mend(&world, &twins).await;
                 if let Some(open) = open {
                     open.await_copies(&world).await;
                 }
                 if world.is_wild {
                     falsify_catalog(&world, &old).await;
-                    mend(&world).await;
+                    mend(&world, &[]).await;
                 }
             }
         };
@@ -173,14 +173,28 @@ async fn falsify_catalog(world: &Arc<World>, old: &Contents) {
 }
 
 /// Ends every fault, and starts again each process that exits, until the cluster is whole.
-async fn mend(world: &Arc<World>) {
+async fn mend(world: &Arc<World>, stopped_twins: &[Arc<Node>]) {
     let began = Instant::now();
     world.mend();
     while timeout(HEALS_WITHIN / 4, healthy(world)).await.is_err() {
         assert!(began.elapsed() < HEALS_WITHIN, "the cluster did not heal: {}", describe(world).await);
+        for twin in stopped_twins {
+            replace_if_admitted(world, twin).await;
+        }
         world.mend();
     }
     await_copies(world).await;
+}
+
+/// A twin has an empty folder, so it joins as a new member if it outlasts a node that retires. That member needs a process too.
+async fn replace_if_admitted(world: &Arc<World>, twin: &Node) {
+    let address = &twin.context.settings.address;
+    let Some(node) = world.nodes().into_iter().find_map(|node| world.serving(node)) else { return };
+    let map = node.catalog.view().map;
+    if !world.nodes().contains(&machine_at(address)) && map.find(address).is_some_and(|id| !map.members[&id].retiring) {
+        println!("{:?}: the twin of node {address} had joined, and is replaced", world.age());
+        world.bring_back(machine_at(address));
+    }
 }
 
 /// Holds removals and health to what is on the disks.

@@ -19,7 +19,7 @@ use super::machines::Port;
 use crate::Segment;
 use crate::catalog::Stored;
 use crate::context::Settings;
-use crate::control::retirement::{retire, retired};
+use crate::control::retirement::{TOMBSTONE_FILE, empty_store, retire, retired};
 use crate::node::Node;
 use crate::placement::COPIES;
 
@@ -221,6 +221,9 @@ impl World {
     }
 
     pub fn start(self: &Arc<Self>, index: usize) {
+        if self.machines.lock()[index].folder.files.contains_key(TOMBSTONE_FILE) {
+            return self.take_away(index);
+        }
         // Some nodes are much busier than others, so that shards are handed over in the midst of faults.
         let (started, slowness) = (Instant::now(), 1 + index as u32 % 3);
         let port = Arc::new(Port { world: Arc::downgrade(self), node: index });
@@ -254,7 +257,8 @@ impl World {
                     world.machines.lock()[index].is_serving = true;
                     tokio::select! {
                         biased;
-                        () = node.retired() => {}
+                        // Every other one dies before it can empty its store, so nothing may depend on that time.
+                        () = node.retired() => if index.is_multiple_of(2) { empty_store(&node.repair).await },
                         _ = node.context.failure.wait() => return world.kill(index),
                     }
                 }
@@ -263,11 +267,23 @@ impl World {
                 }
                 Err(error) => assert_eq!(error, retired()),
             }
-            // A retired node's disk is thrown away, which must lose nothing.
-            world.kill(index);
-            let machine = &mut world.machines.lock()[index];
-            (machine.has_left, machine.disk) = (true, BTreeMap::new());
+            world.take_away(index);
         });
+    }
+
+    /// A retired node's disk is thrown away, which must lose nothing.
+    fn take_away(&self, index: usize) {
+        self.kill(index);
+        let machine = &mut self.machines.lock()[index];
+        (machine.has_left, machine.disk) = (true, BTreeMap::new());
+    }
+
+    /// Starts a machine that was taken away, with an empty folder.
+    pub fn bring_back(self: &Arc<Self>, index: usize) {
+        self.lose(index, |machine| {
+            *machine = Machine { faults: machine.faults, losses: machine.losses, ..Machine::default() };
+        });
+        self.start(index);
     }
 
     pub fn harm(&self, node: usize, harm: impl FnOnce(&mut Machine)) {
