@@ -26,7 +26,10 @@ pub use axis::{Axis, Coordinate, Ticks};
 pub use bind::{Argument, Binder, Declared, Relations};
 pub use declaration::{Action, Class, Declaration, Definition, Domain, Parameter};
 pub use mention::{Mention, Qualifier, Rewritten, Role};
-pub use parse::{has_bare_word, long_names, notice_of_truncation, parse, respelled, truncated, with_names_truncated};
+pub use parse::{
+    has_bare_word, long_names, notice_of_truncation, parse, respelled, truncated, with_names_truncated,
+    with_table_spelt_out,
+};
 pub use query::{FEEDS_NOTHING, Field, Query, Recipient};
 pub use relaxable::{Operator, OperatorKind, Relaxable, Wording, string_literal};
 pub use scenario::{BoundChange, Change, Edit, Effect, JoinedChange, Scenario};

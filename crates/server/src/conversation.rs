@@ -285,7 +285,7 @@ impl Conversation {
         let pending_users =
             if pg_catalog::needs_pending_users(statement) { users::pending(cluster).await? } else { vec![] };
         Ok(pg_catalog::Query {
-            text: statement.text.clone(),
+            text: language::with_table_spelt_out(&statement.text),
             reads_relations,
             arguments,
             user: self.session.user().clone(),
