@@ -32,6 +32,12 @@ sight, though one inside it can hide the rest, as in PostgreSQL. `whatif.pending
 
 A fourth read what had changed since, against all six promises, and aimed cases at long names, read-only transactions and `IF NOT EXISTS`. That found [one hole](bugs/analysts_long_name_turns_anothers_statement.md), which is mended.
 
+A fifth ran cases on one node. A demoted and a dropped administrator tried open blocks, a prepared write, users, `PURGE`, others' sessions and a stalled log. A stranger tried to sign in, over HTTP too.
+The line of a query on a view, the modes of files, and a search after `PURGE` were as promised. Bound values and the taking of all memory or connections were not tried again.
+Only [the fix for long names](bugs/analysts_long_name_turns_anothers_statement.md) was at fault, and is replaced.
+Eight clients of a node whose log goes to a pipe got no refusal when it was paused for 11 s, or for 3 s with its reader, or when the reader paused for 1.5 s.
+While the log was stalled, an administrator reached no table or capture by a view, a subquery, `answer`, `what_if` or `sources`.
+
 What is left:
 
 - The bytes of failure texts that version 0.2 stored [stay in the voters' files](bugs/old_failure_texts_stay_in_the_voters_files.md).

@@ -8,8 +8,11 @@ and then a capture of that whole name. The administrator's `SELECT` gave the ana
 
 **Cause.** A long name is left whole if anything stored has it, for the sake of what earlier versions stored. A column or the text of anybody's capture counted for that.
 
-**Fix.** What is inside a capture or a scenario no longer counts if a relation, a schema or a column has the truncated name (`session/src/long_names.rs`).
+**Fix.** An alias in single quotes, which is not truncated as a name is, gets `42601` if it is long (`rename` in `language/src/bind/query.rs`). PostgreSQL refuses all such aliases.
 
-**Test.** `golden/long_name_is_not_turned_by_a_capture.slt`.
+At first, what is inside a capture was made not to count if anything had the truncated name. That was undone. A capture of version 0.2 had two long columns that began alike,
+and once anybody had made a name that began so too, both were ambiguous (`42702`).
 
-**Cost.** An old capture's long column is looked for under its truncated name if something else has exactly that name. A capture that has already been given such a whole name keeps it until it is dropped.
+**Test.** `golden/long_name_is_not_turned_by_a_capture.slt`. The first fix's fault was shown by hand, on a folder of version 0.2.
+
+**Cost.** A view that an earlier version stored with such an alias, of over 63 bytes, has to be made again, and so has such a capture before it is refreshed. A capture that already has a whole long name or column keeps it until it is dropped.

@@ -14,6 +14,7 @@ use crate::build::inherit::{is_listed, is_sorted};
 use crate::build::set::SetOperation;
 use crate::limits::{MAX_COLUMNS, MAX_PLAN_DEPTH, too_complex};
 use crate::syntax::start;
+use crate::truncated;
 
 /// A query's result. The plan has exactly the outputs' columns, in order.
 pub(super) struct BoundQuery {
@@ -190,6 +191,11 @@ impl Binder<'_> {
 
 /// Gives the leading columns the names that an alias lists.
 pub(super) fn rename<'n>(names: impl ExactSizeIterator<Item = &'n mut String>, alias: &ast::TableAlias) -> Result<()> {
+    // A string is not truncated as a name is. Stored whole, it would change what others mean by that long name.
+    let is_long_string = |name: &&ast::Ident| name.quote_style == Some('\'') && truncated(&name.value) != name.value;
+    if let Some(name) = alias.columns.iter().map(|column| &column.name).chain([&alias.name]).find(is_long_string) {
+        return Err(Error::new(Code::SYNTAX, format!("syntax error at or near \"{name}\"")).at(start(name.span)));
+    }
     let (available, specified) = (names.len(), alias.columns.len());
     if specified > available {
         let name = &alias.name.value;
