@@ -222,7 +222,8 @@ impl Repair {
     }
 
     /// Removes from a retiring node's disk each file of which three nodes that stay have just confirmed a copy, under the
-    /// present map. Tells whether the disk is empty, and will stay so. Garbage is left to a pass.
+    /// present map. Tells whether the disk is empty, and will stay so. Garbage is left to a pass. A file that cannot be
+    /// removed is an error, once the others have been.
     pub async fn shed_all(&self) -> Result<bool> {
         let view = self.catalog.refresh().await?.without_names();
         if !self.is_leaving(&view) || view.map.copies() < COPIES {
@@ -231,13 +232,14 @@ impl Repair {
         let is_nothing_coming = self.fetcher.keep_no_more();
         let here = [self.disk.list().await?, self.disk.list_quarantined().await?].concat();
         let short = self.replicator.find_short(&view, &here, Some(view.map_stamp)).await;
+        let mut removed = Ok(());
         for segment in here.into_iter().filter(|segment| !short.contains_key(segment)) {
             if self.catalog.view().map_stamp != view.map_stamp {
                 return Ok(false);
             }
-            self.disk.remove(segment).await?;
+            removed = removed.and(self.disk.remove(segment).await);
         }
-        Ok(is_nothing_coming && short.is_empty())
+        removed.map(|()| is_nothing_coming && short.is_empty())
     }
 
     /// Tells whether nothing depends on this node any more. It has declined all copies since it got this view.

@@ -49,6 +49,24 @@ async fn a_node_retires_though_it_cannot_remove_a_file() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_retiring_node_empties_its_store_past_a_file_that_it_cannot_remove() {
+    let world = loaded(6).await;
+    load(&node(&world, 0), "other").await;
+    sleep(MINUTE).await;
+    // So that it cannot leave yet.
+    world.nodes().into_iter().filter(|&index| index != VICTIM).for_each(|index| world.fill_disk(index));
+    let replicated = || &world.segments_on(VICTIM) - &of_shards_on_victim(&world);
+    assert!(replicated().len() > 1);
+    let stuck = *replicated().first().unwrap();
+    world.harm(VICTIM, |machine| _ = machine.stuck.insert(stuck));
+
+    retire(&node(&world, 0).catalog, &address(VICTIM)).await.unwrap();
+    sleep(MINUTE / 6).await;
+    assert!(node(&world, VICTIM).repair.shed_all().await.is_err());
+    assert_eq!(replicated(), BTreeSet::from([stuck]));
+}
+
+#[tokio::test(start_paused = true)]
 async fn copies_are_made_though_a_folder_cannot_be_listed() {
     for is_quarantine in [false, true] {
         let world = loaded(5).await;
