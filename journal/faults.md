@@ -367,3 +367,22 @@ That a scenario waits for copies which return within its timeout was tested here
 
 Its one failure has not been seen again, also with the whole cluster on one busy core. Placement is not the cause: on twelve nodes it is always the same, and whichever five
 stay, at least three shards have all their holders among the other seven.
+
+## A second reading of the room ahead, the new leader's search and the cut-off node
+
+| Change to a test | Verdict |
+|---|---|
+| Two assertions in `etcd/election.rs` | Stricter: the same member and term, and now also whether it has taken over. Their bounds on time and calls are as they were. |
+| `call_with_seed` in `etcd/strangers.rs` | As strict: it makes the very question that the test spelt out, for the same three seeds. |
+| `voters_all_outgrow_a_log_file_at_once.py`, moved to `bugs/timed` | Stricter: one voter that exits fails it, where it took two, and it goes on past a second file. Its nodes are paused, so no voter is started again between the two counts. `make test` does not run it, and holds only the fix's two parts. |
+
+**The room ahead cannot change a log.** The node never writes, truncates or renames there: it makes empty `.tmp` files and allocates blocks beyond a file's length. etcd takes over
+such a file, and all are deleted before it starts. To try it, three voters on ext4 went through seven files while a script made the same calls every few milliseconds. All three lost power ten times,
+as a file grew past its end, at the change of files, or just after. etcd repaired torn tails, all three returned each time on their own logs, and none of 97 acknowledged inserts was lost.
+If the calls meet the change of files, the old one keeps 4 MiB until etcd deletes it. No other kind of file system was tried under power cuts.
+
+**Cuts that spare the catalog** were drawn in the simulation, under load, on 4 to 26 nodes (seeds 43000 to 43191): in halves, in one direction, around single nodes and on random links. None of the 49 that
+lasted 30 s made a node ailing. The longer ones did after 40 s or more, no node became well again while nothing else changed, and every history held. But a node forgets that it is cut off when it restarts, or is without the catalog for
+20 s. It is then given shards again, and loses them after 35 to 40 s.
+
+**An old leader whose first answer fails** ends the search for a new one, as [its page](bugs/new_leader_is_taken_for_the_old_one.md) admits. That costs only time, since the voters are still asked in turn.
