@@ -11,4 +11,4 @@ Class: wrong
 
 **Test.** `golden/trailing_spaces_beside_a_character.slt`.
 
-**Cost.** That refusal. An older capture with such a join is bound to another plan, and so is rerun until it is refreshed.
+**Cost.** That refusal, also where the value is only shown, which version 0.2.2 answered rightly. An older capture with such a join is bound to another plan, and so is rerun until it is refreshed.

@@ -256,10 +256,7 @@ impl Conversation {
         let cluster = self.server.engine.cluster();
         let mut query = self.catalog_query(statement, arguments.to_vec()).await?;
         if statement.may_have_long_names {
-            // No name in such a query is one that is stored.
-            let names = language::long_names(&query.text);
-            names.iter().for_each(|name| notices(language::notice_of_truncation(name)));
-            query.text = language::with_names_truncated(&query.text, &names).text;
+            language::long_names(&statement.text).iter().for_each(|name| notices(language::notice_of_truncation(name)));
         }
         if pg_catalog::needs_sessions(statement) {
             let (sessions, silent) = activity::survey(cluster).await?;
@@ -284,8 +281,13 @@ impl Conversation {
         // First, so that a user who is not pending is shown with every earlier change.
         let pending_users =
             if pg_catalog::needs_pending_users(statement) { users::pending(cluster).await? } else { vec![] };
+        // No name in such a query is one that is stored.
+        let text = match statement.may_have_long_names {
+            true => language::with_names_truncated(&statement.text, &language::long_names(&statement.text)).text,
+            false => statement.text.clone(),
+        };
         Ok(pg_catalog::Query {
-            text: language::with_table_spelt_out(&statement.text),
+            text: language::with_table_spelt_out(&text),
             reads_relations,
             arguments,
             user: self.session.user().clone(),

@@ -45,6 +45,11 @@ impl TextType {
         matches!(self, TextType::Character | TextType::ChosenCharacter | TextType::MaybeCharacter)
     }
 
+    /// What it is where it meets nothing to take a type from: as a query's column, or as the subject of a `CASE`.
+    pub fn settled(self) -> TextType {
+        if self == TextType::Untyped { TextType::Text } else { self }
+    }
+
     /// That of a relation's column, which is limited to so many characters.
     pub fn of(column: &TableColumn, max_chars: Option<u32>) -> TextType {
         match max_chars.map(|_| true).or(column.is_varchar) {

@@ -65,10 +65,14 @@ impl Declarations {
     /// What can be told of the type of what a name stands for, if that is text.
     pub fn text_type(&self, value: &Expr) -> TextType {
         let of_column = |column: &Column| self.text_types.get(column).copied().unwrap_or(TextType::TextOrVarchar);
+        let is_character = |part: &Expr| match part {
+            Expr::Column(column) => of_column(column).may_be_character(),
+            other => matches!(other, Expr::Call { function: Function::Unpadded, .. }),
+        };
         match value {
             Expr::Column(column) if !self.lifted.contains(column) => of_column(column),
             // `USING` has merged it with another.
-            _ if value.columns().iter().any(|column| of_column(column).may_be_character()) => TextType::MaybeCharacter,
+            _ if value.contains(&is_character) => TextType::MaybeCharacter,
             _ => TextType::TextOrVarchar,
         }
     }
@@ -76,7 +80,7 @@ impl Declarations {
     /// Notes the type of the values that a column is made of. It comes after [`Declarations::set`].
     pub fn set_text_type(&mut self, column: Column, ty: TextType) {
         if column.ty == Type::Text {
-            self.text_types.insert(column, if ty == TextType::Untyped { TextType::Text } else { ty });
+            self.text_types.insert(column, ty.settled());
         }
     }
 

@@ -318,7 +318,9 @@ impl Binder<'_> {
             conditions.push(match &subject {
                 Some((subject, written)) => {
                     let copy = self.builder.copy_expr(subject)?;
-                    let operands = self.compared_with((self.as_subject(copy).into(), written), &branch.condition)?;
+                    let (left, right) = (self.as_subject(copy).into(), self.operand(&branch.condition)?);
+                    let of_left = self.text_type(written).settled();
+                    let operands = self.comparable([(left, of_left), (right, self.text_type(&branch.condition))])?;
                     self.typing.apply(Function::Equal, operands)?
                 }
                 None => self.predicate(&branch.condition, "CASE/WHEN")?,

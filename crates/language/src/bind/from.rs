@@ -343,11 +343,9 @@ fn merge(
                 declarations.lifted.extend([left.columns(), right.columns()].into_iter().flatten());
             }
             let is_made_a_character = ty == Type::Text && of_left.may_be_character() && !of_right.may_be_character();
+            // The merged column has the left side's type, also where its value is the right side's.
+            let right = if is_made_a_character { unpadded(right)? } else { right };
             let value = match kept {
-                // The merged column has the left side's type, also where its value is the right side's.
-                Preserved::Both | Preserved::Right if is_made_a_character => {
-                    return Expr::call(Function::Coalesce, vec![left, unpadded(right)?]);
-                }
                 Preserved::Both => return Expr::call(Function::Coalesce, vec![left, right]),
                 Preserved::Right => right,
                 Preserved::Neither if ty.is_numeric() && is_right_plain && !is_left_plain => {

@@ -139,6 +139,8 @@ impl Context {
             .with_default_catalog_and_schema(DATABASE, "public")
             .with_target_partitions(1)
             .with_batch_size(bounds::BATCH_ROWS)
+            // Without one, `now()` and a `timestamptz` are taken for times that have no zone.
+            .set_str("datafusion.execution.time_zone", "+00:00")
             .set_bool("datafusion.execution.enable_recursive_ctes", false)
             // It takes room for as many groups as a LIMIT allows, at the start.
             .set_bool("datafusion.optimizer.enable_topk_aggregation", false);

@@ -1,4 +1,5 @@
 //! A time or an interval that a query on the catalog turns into text is spelt as in PostgreSQL, and not in ISO 8601.
+//! Such a text can be cast back.
 
 use arrow::datatypes::DataType;
 use datafusion::common::config::ConfigOptions;
@@ -6,6 +7,7 @@ use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::expr_rewriter::FunctionRewrite;
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator, Volatility};
+use exact::Interval;
 
 use super::functions::of_text;
 use super::results::is_temporal;
@@ -20,7 +22,17 @@ impl FunctionRewrite for SpeltTimes {
     }
 
     fn rewrite(&self, mut expr: Expr, schema: &DFSchema, _: &ConfigOptions) -> Result<Transformed<Expr>> {
-        let is_cast_to_text = matches!(expr, Expr::Cast(_)) && expr.get_type(schema).is_ok_and(|ty| ty.is_string());
+        let ty = |expr: &Expr| expr.get_type(schema).unwrap_or(DataType::Null);
+        let is_cast_to_interval = matches!(expr, Expr::Cast(_)) && matches!(ty(&expr), DataType::Interval(_));
+        if let Expr::Cast(cast) = &mut expr
+            && is_cast_to_interval
+            && ty(&cast.expr).is_string()
+        {
+            let respelt = of_text("respelt", DataType::Utf8, Volatility::Immutable, |text| Ok(Some(for_arrow(text))));
+            *cast.expr = respelt.call(vec![std::mem::take(&mut cast.expr)]);
+            return Ok(Transformed::yes(expr));
+        }
+        let is_cast_to_text = matches!(expr, Expr::Cast(_)) && ty(&expr).is_string();
         let mut operands: Vec<&mut Expr> = match &mut expr {
             Expr::Cast(cast) if is_cast_to_text => vec![&mut cast.expr],
             Expr::BinaryExpr(BinaryExpr { left, op: Operator::StringConcat, right }) => vec![left, right],
@@ -29,7 +41,7 @@ impl FunctionRewrite for SpeltTimes {
             }
             _ => vec![],
         };
-        operands.retain(|operand| operand.get_type(schema).is_ok_and(|ty| is_temporal(&ty)));
+        operands.retain(|operand| is_temporal(&ty(operand)));
         let is_changed = !operands.is_empty();
         for operand in operands {
             let spelt = of_text("spelt", DataType::Utf8, Volatility::Immutable, |text| Ok(Some(text.to_owned())));
@@ -37,4 +49,10 @@ impl FunctionRewrite for SpeltTimes {
         }
         Ok(Transformed::new_transformed(expr, is_changed))
     }
+}
+
+/// An interval in units, since Arrow reads no `01:30:00`. What is no interval is left for Arrow to refuse.
+fn for_arrow(text: &str) -> String {
+    let in_units = |Interval { months, days, micros }| format!("{months} months {days} days {micros} microseconds");
+    Interval::parse(text).map_or_else(|_| text.to_owned(), in_units)
 }

@@ -104,6 +104,10 @@ impl Visitor for Constructs {
             }
             // DataFusion reads its pattern as that of `~`.
             Expr::SimilarTo { .. } => "SIMILAR TO".into(),
+            // DataFusion only labels the moment with that zone, and we show every moment in UTC.
+            Expr::AtTimeZone { time_zone, .. } if time_zone.to_string() != "'UTC'" => {
+                "a time zone other than 'UTC'".into()
+            }
             Expr::Cube(_) | Expr::Rollup(_) | Expr::GroupingSets(_) => "grouping sets".into(),
             _ => return ControlFlow::Continue(()),
         };

@@ -259,6 +259,16 @@ fn a_prepared_statement_fails_once_its_columns_have_other_names() {
 }
 
 #[test]
+fn a_prepared_query_on_the_catalog_runs_with_a_long_alias() {
+    let service = Service::start(WHATIF, 1).unwrap();
+    let mut raw = Raw::connect(&service.addresses()[0]);
+    let sql = format!("SELECT nspname AS {} FROM pg_namespace LIMIT 1", "n".repeat(70));
+    raw.exchange(&[parse("s", &sql, &[]), describe('S', "s"), sync()], b'Z');
+    let replies = raw.exchange(&[bind("", "s", false, &[]), execute("", 0), sync()], b'Z');
+    assert!(replies.iter().any(|reply| reply.starts_with('D')), "{replies:?}");
+}
+
+#[test]
 fn a_value_in_a_query_on_the_catalog_is_never_read_as_sql() {
     let ask = |name: &str| [bind("", "s", false, &[Some(name.as_bytes())]), execute("", 0), sync()];
     assert_as_postgres(&[
@@ -307,6 +317,7 @@ fn the_catalogs_engine_is_given_only_what_it_computes_rightly_and_within_bounds(
         ("SELECT version(), 2147483647 + 1", "22003"),
         ("SELECT 16777216 * 16777216 * 16777216 FROM pg_class", "0A000"),
         ("SELECT 2.5::int FROM pg_class", "0A000"),
+        ("SELECT backend_start AT TIME ZONE 'Europe/Paris' FROM pg_stat_activity", "0A000"),
         ("SELECT lag(oid, 2000000000) OVER () FROM pg_class", "0A000"),
         ("SELECT 1 FROM pg_class GROUP BY CUBE (oid, relname)", "0A000"),
         (&nested, "53200"),
