@@ -7,7 +7,7 @@ Class: wrong
 
 **Cause.** Every part of an expression that equals a key was taken for it. PostgreSQL hands only columns to a subquery, and makes another operator of a `NOT` and what it denies.
 
-**Fix.** In those two places a key is computed from its columns, if they are keys too (`OverGroups` in `bind/group.rs`).
+**Fix.** In those two places a key is computed from its columns, if they are keys too (`OverGroups` in `bind/over_groups.rs`).
 
 **Test.** `dialect/groupings.sql`.
 

@@ -71,6 +71,12 @@ impl Expr {
             Expr::Call { function: Function::And | Function::Or | Function::Not, args, .. } => {
                 args.iter().try_for_each(Expr::estimate)
             }
+            // `IS TRUE` and `IS FALSE`.
+            Expr::Call { function: Function::Same, args, .. }
+                if matches!(args[1], Expr::Literal(Value::Bool(_), _)) =>
+            {
+                args[0].estimate()
+            }
             Expr::Call { function: Function::Case | Function::Coalesce, .. } => Ok(()),
             _ => self.args().iter().filter(is_constant).try_for_each(compute),
         }

@@ -83,7 +83,8 @@ enum Side {
 }
 
 impl WindowFrame {
-    pub(super) fn offsets(&self) -> impl Iterator<Item = &Expr> {
+    /// The `n` of each `n PRECEDING` or `n FOLLOWING`.
+    pub fn offsets(&self) -> impl Iterator<Item = &Expr> {
         [&self.start, &self.end].into_iter().filter_map(|bound| match bound {
             FrameBound::Preceding(offset) | FrameBound::Following(offset) => Some(offset),
             FrameBound::Unbounded | FrameBound::CurrentRow => None,

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use algebra::Plan;
-use exact::{Code, Error, Expr, Function, Result};
+use exact::{Code, Column, Error, Expr, Function, Result};
 use itertools::Itertools;
 use sqlparser::ast;
 
@@ -15,6 +15,8 @@ use super::over_groups::{OverGroups, Place, gather_keys};
 use super::scope::{GROUP_KEYS, Scope, find};
 use super::select::Target;
 use super::spelling::unmark;
+use super::twin_keys::WrittenKey;
+use crate::build::expr::size;
 use crate::build::grouping::{Aggregates, GroupingSets};
 use crate::limits::{MAX_COLUMNS, MAX_GROUPING_SETS, too_complex};
 
@@ -34,6 +36,8 @@ struct GroupByBinder<'b, 'a> {
     /// For each key, the [casts around it](Binder::casts_around), and whether it was given by an output column's name
     /// or number.
     casts: Vec<(usize, bool)>,
+    /// Under grouping sets, each way in which a key has been written.
+    written: Vec<WrittenKey>,
 }
 
 impl GroupByBinder<'_, '_> {
@@ -99,6 +103,9 @@ impl GroupByBinder<'_, '_> {
             None if self.binder.may_be_key_of_sets() => self.binder.casts_around(item),
             None => 0,
         };
+        if self.binder.may_be_key_of_sets() {
+            WrittenKey::new(&key, item, named, self.targets).add_to(&mut self.written).map_err(blame(item))?;
+        }
         // Two output columns are two keys even if they have one value, since a set may have one and lack the other.
         let alike = self.targets.iter().positions(|target| target.value == key);
         let output = named.or_else(|| alike.min_by_key(|place| self.targets[*place].casts != casts));
@@ -130,6 +137,7 @@ impl GroupByBinder<'_, '_> {
 
 /// The parts of a `SELECT` that are computed from its groups.
 pub(super) struct AboveGroups<'e> {
+    /// The output columns, and then what else rows are sorted or partitioned by.
     pub targets: Vec<&'e mut Expr>,
     /// The conjuncts of `HAVING`.
     pub having: &'e mut Vec<Expr>,
@@ -141,8 +149,14 @@ pub(super) struct AboveGroups<'e> {
 impl Binder<'_> {
     pub(super) fn grouping_sets(&mut self, items: &[ast::Expr], targets: &[Target]) -> Result<GroupingSets> {
         self.in_clause(GROUP_KEYS, |binder| {
-            let mut group_by =
-                GroupByBinder { binder, targets, keys: Vec::new(), outputs: Vec::new(), casts: Vec::new() };
+            let mut group_by = GroupByBinder {
+                binder,
+                targets,
+                keys: Vec::new(),
+                outputs: Vec::new(),
+                casts: Vec::new(),
+                written: Vec::new(),
+            };
             let sets = group_by.product(items)?;
             Ok(GroupingSets { keys: group_by.keys, outputs: group_by.outputs, sets })
         })
@@ -172,8 +186,14 @@ impl Binder<'_> {
         let groups_by_subquery = written.iter().any(|key| self.subqueries.has_subquery(key));
         for key in written.iter().filter(|key| self.subqueries.has_subquery(key)) {
             let arguments = aggregates.groupings.iter_mut().flat_map(|(_, arguments)| arguments);
-            let uses = targets.iter_mut().chain(&mut others).map(|expr| &mut **expr);
-            let uses = uses.chain(having.iter_mut()).chain(arguments);
+            // PostgreSQL plans each mention of a subquery apart, so inside a wider expression it finds no such key.
+            let rows = plan.columns();
+            let is_grouped = |column: &Column| !rows.contains(column) || written.contains(&Expr::from(*column));
+            let is_computed_anew = has_several_sets && self.subqueries.columns_read(key).iter().all(is_grouped);
+            let wholes = targets.iter_mut().map(|expr| &mut **expr);
+            let wholes = wholes.filter(|expr| !is_computed_anew || size(expr) == size(key));
+            let parts = others.iter_mut().map(|expr| &mut **expr).chain(having.iter_mut());
+            let uses = wholes.chain(parts.filter(|_| !is_computed_anew)).chain(arguments);
             uses.for_each(|expr| self.subqueries.recognize(key, expr));
         }
         let bit_masks = aggregates.groupings.iter().map(|(column, keys)| Ok((*column, grouping.bit_masks(keys)?)));
@@ -197,7 +217,7 @@ impl Binder<'_> {
         let uses = targets.iter_mut().map(|expr| (&mut **expr, Place::WHOLE));
         let uses = uses.chain(having.iter_mut().map(|expr| (expr, Place::CONJUNCT)));
         for (expr, place) in uses.chain(others.into_iter().map(|expr| (expr, Place::WHOLE))) {
-            over_groups.rewrite(expr, place);
+            over_groups.rewrite_outermost(expr, place);
             if has_several_sets {
                 unmark(expr);
             }
@@ -208,6 +228,10 @@ impl Binder<'_> {
         if over_groups.may_have_missed_key {
             let error = Error::unsupported("an integer beside a numeric, where its cast is a key of grouping sets");
             return Err(error.with_hint("Write the cast there too."));
+        }
+        if over_groups.has_factored_key && over_groups.stray.is_none() {
+            let error = Error::unsupported("a key of grouping sets that is spread over an OR in HAVING");
+            return Err(error.with_hint("Take what the operands of the OR have in common out of it."));
         }
         // The output column that is a key is NULL in just the sets that lack that key.
         for (output, representative) in outputs.iter().zip(&representatives).filter(|_| has_several_sets) {

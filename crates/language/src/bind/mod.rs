@@ -46,6 +46,7 @@ mod series;
 mod spelling;
 mod stable;
 mod subquery;
+mod twin_keys;
 mod types;
 mod typing;
 mod window;

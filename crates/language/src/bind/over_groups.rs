@@ -24,6 +24,10 @@ pub(super) struct OverGroups<'k> {
     has_several_sets: bool,
     /// Each key as it is planned. It is empty where that cannot matter.
     planned: Vec<Planned>,
+    /// The keys of which nothing is left in the present conjunct of `HAVING`, once that is [factored](Planned::factored).
+    factored_away: Vec<Planned>,
+    /// Whether a key stands in `HAVING` only once that is factored.
+    pub has_factored_key: bool,
     /// The first column of the rows that was read outside any key.
     pub stray: Option<Column>,
     /// Whether PostgreSQL [may find a key](may_imply_key) where we have found none.
@@ -87,10 +91,30 @@ impl<'k> OverGroups<'k> {
             ungrouped,
             has_several_sets,
             planned: keys.iter().filter(|_| matters).map(Planned::of).collect(),
+            factored_away: Vec::new(),
+            has_factored_key: false,
             stray: None,
             may_have_missed_key: false,
             merged_columns: BTreeSet::new(),
         }
+    }
+
+    /// Rewrites an expression that is no part of another.
+    pub fn rewrite_outermost(&mut self, expr: &mut Expr, place: Place) {
+        let is_conjunct = place.within.is_some();
+        if is_conjunct && self.planned.iter().any(|key| key.connective().is_some()) {
+            let planned = Planned::of(expr);
+            let factored = planned.clone().factored();
+            for key in self.planned.iter().filter(|key| key.connective().is_some()) {
+                match (planned.connects(key), factored.connects(key)) {
+                    (true, false) => self.factored_away.push(key.clone()),
+                    (false, true) => self.has_factored_key = true,
+                    _ => {}
+                }
+            }
+        }
+        self.rewrite(expr, place);
+        self.factored_away.clear();
     }
 
     pub fn rewrite(&mut self, expr: &mut Expr, place: Place) {
@@ -160,7 +184,7 @@ impl<'k> OverGroups<'k> {
     /// The same, from the key that PostgreSQL's planner finds there.
     fn as_planned(&self, part: &Expr, planned: &Planned, place: Place) -> Option<Expr> {
         let planned = if place.is_denied { planned.clone().denied() } else { planned.clone() };
-        if planned.connective().is_some_and(|own| place.within == Some(own)) {
+        if planned.connective().is_some_and(|own| place.within == Some(own)) || self.factored_away.contains(&planned) {
             return None;
         }
         let find = |planned: &Planned, is_denied: bool| {

@@ -76,6 +76,48 @@ impl Planned {
         }
     }
 
+    /// What `canonicalize_qual` makes of a condition: an `OR` loses its NULLs, and what all its operands have in common
+    /// is taken out of it.
+    pub fn factored(self) -> Planned {
+        use Connective::{And, Or};
+        governor::checkpoint();
+        let Planned::Connected(connective, operands) = self else { return self };
+        let operands = operands.into_iter().map(Planned::factored);
+        if connective == And {
+            return joined(And, operands.collect());
+        }
+        let whole = joined(Or, operands.filter(|operand| !operand.is_constant()).collect());
+        let arms: Vec<_> = whole.operands(Or).iter().map(|arm| arm.operands(And)).collect();
+        let mut common = Vec::new();
+        for test in arms.iter().copied().min_by_key(|arm| arm.len()).unwrap_or_default() {
+            governor::checkpoint();
+            if !common.contains(test) && arms.iter().all(|arm| arm.contains(test)) {
+                common.push(test.clone());
+            }
+        }
+        let rests: Vec<Vec<_>> =
+            arms.iter().map(|arm| arm.iter().filter(|test| !common.contains(test)).cloned().collect()).collect();
+        if !rests.iter().any(Vec::is_empty) {
+            common.push(joined(Or, rests.into_iter().map(|rest| joined(And, rest)).collect()));
+        }
+        joined(And, common)
+    }
+
+    /// Whether one of the conjuncts of this condition is the key, or has it among its `AND`s and `OR`s.
+    pub fn connects(&self, key: &Planned) -> bool {
+        fn has(part: &Planned, key: &Planned) -> bool {
+            part == key || matches!(part, Planned::Connected(_, inner) if inner.iter().any(|own| has(own, key)))
+        }
+        self.operands(Connective::And).iter().any(|conjunct| has(conjunct, key))
+    }
+
+    fn operands(&self, connective: Connective) -> &[Planned] {
+        match self {
+            Planned::Connected(own, operands) if *own == connective => operands,
+            _ => std::slice::from_ref(self),
+        }
+    }
+
     fn of_folded(expr: &Expr) -> Planned {
         use Function::*;
         governor::checkpoint();
@@ -118,6 +160,11 @@ impl Planned {
             _ => Planned::Call(function.clone(), planned),
         }
     }
+}
+
+/// As [`connected`], but a single operand stands for itself.
+fn joined(connective: Connective, mut operands: Vec<Planned>) -> Planned {
+    if operands.len() == 1 { operands.remove(0) } else { connected(connective, operands) }
 }
 
 fn connected(connective: Connective, operands: Vec<Planned>) -> Planned {

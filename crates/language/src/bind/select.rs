@@ -16,6 +16,7 @@ use super::peers::BoundSelect;
 use super::query::{BoundQuery, Output};
 use super::scope::{Clause, QueryLevel};
 use super::series::series_outside_from;
+use super::twin_keys::Wording;
 use super::typing::{Operand, Untyped};
 use crate::OperatorKind;
 use crate::build::inherit::{is_listed, is_ordered_through_a_join, is_sorted};
@@ -32,11 +33,21 @@ pub(super) struct Target {
     text_type: TextType,
     /// The [casts around it](Binder::casts_around), under grouping sets.
     pub casts: usize,
+    /// It is empty but under grouping sets.
+    pub wording: Wording,
 }
 
 impl Target {
     pub fn new(name: String, value: Expr) -> Target {
-        Target { name, value, untyped: None, declared: None, text_type: TextType::TextOrVarchar, casts: 0 }
+        Target {
+            name,
+            value,
+            untyped: None,
+            declared: None,
+            text_type: TextType::TextOrVarchar,
+            casts: 0,
+            wording: Wording::default(),
+        }
     }
 
     /// The target that an item of `clause` names by its number or its name, if it does.
@@ -119,9 +130,10 @@ impl Binder<'_> {
         let is_grouped = !group_by.is_empty() || select.having.is_some() || !aggregates.is_empty();
         let is_plain = !is_grouped && windows.is_empty() && series.is_none();
         if is_grouped {
-            let others = windows.exprs_mut().chain(series_exprs(&mut series)).collect();
-            let above =
-                AboveGroups { targets: values.iter_mut().collect(), having: &mut having, others, first_mention };
+            let (window_keys, mut others) = windows.keys_and_arguments_mut();
+            others.extend(series_exprs(&mut series));
+            let targets = values.iter_mut().chain(window_keys).collect();
+            let above = AboveGroups { targets, having: &mut having, others, first_mention };
             plan = self.group(plan, &scope, grouping, aggregates, above)?;
             plan = self.subqueries.filter(&mut self.builder, plan, having)?;
         }
@@ -265,8 +277,17 @@ impl Binder<'_> {
         let value = self.typing.as_text_for_now(operand)?;
         let text_type =
             if value.ty() == Type::Text { self.text_type_as_written(expr) } else { TextType::TextOrVarchar };
-        let casts = if self.may_be_key_of_sets() { self.casts_around(expr) } else { 0 };
-        Ok(Target { name: String::new(), value, untyped, declared: self.declared_type(expr), text_type, casts })
+        let (casts, wording) =
+            if self.may_be_key_of_sets() { (self.casts_around(expr), Wording::of(expr)) } else { Default::default() };
+        Ok(Target {
+            name: String::new(),
+            value,
+            untyped,
+            declared: self.declared_type(expr),
+            text_type,
+            casts,
+            wording,
+        })
     }
 
     fn expand(&mut self, star: &SelectItem) -> Result<Vec<Target>> {

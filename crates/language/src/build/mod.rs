@@ -199,6 +199,22 @@ fn defined_in(plan: &Plan) -> Vec<Column> {
     columns
 }
 
+/// What PostgreSQL computes even if the operator gets no row: the bounds of a series, the offsets of frames, and the
+/// fraction of a percentile over all rows.
+fn computed_without_rows(plan: &Plan) -> Vec<&Expr> {
+    let Plan::Window { window, .. } = plan else {
+        return if matches!(plan, Plan::Series { .. }) { plan.exprs() } else { Vec::new() };
+    };
+    let mut exprs = Vec::new();
+    for (_, call) in &window.calls {
+        exprs.extend(call.frame.offsets());
+        if matches!(call.function, exact::WindowFunction::OrderedSet(_)) && window.partition.is_empty() {
+            exprs.extend(call.arguments.iter().skip(1));
+        }
+    }
+    exprs
+}
+
 fn simplify_operator(mut plan: Plan) -> Result<Plan> {
     if let Plan::Filter { conditions, .. } | Plan::Join { on: conditions, .. } = &mut plan {
         // As one conjunction, so that a false conjunct spares those after it.
@@ -207,6 +223,9 @@ fn simplify_operator(mut plan: Plan) -> Result<Plan> {
         for expr in plan.exprs_mut() {
             *expr = std::mem::replace(expr, false.into()).simplify()?;
         }
+    }
+    for expr in computed_without_rows(&plan).into_iter().filter(|expr| expr.contains(&Expr::is_stable_call)) {
+        expr.clone().simplify_estimated()?;
     }
     Ok(match plan {
         Plan::Filter { input, conditions } => input.filter(conditions),

@@ -41,19 +41,30 @@ pub(super) fn behind_guards(plan: Plan, pullable: &BTreeSet<Column>) -> Result<P
 
 /// Fails where a condition reads a stable constant of such a subquery, and [its estimate](Expr::simplify_estimated) fails.
 pub(super) fn estimate_constants(plan: &Plan, pullable: &BTreeSet<Column>) -> Result<()> {
-    let (mut nodes, mut constants) = (Vec::new(), BTreeMap::new());
+    let (mut nodes, mut constants) = (Vec::new(), BTreeMap::<Column, Expr>::new());
     plan.walk(&mut |node| nodes.push(node));
     let reads_one =
         |expr: &Expr, constants: &BTreeMap<_, _>| expr.columns().iter().any(|own| constants.contains_key(own));
     for node in nodes.into_iter().rev() {
         match node {
             Plan::Extend { column, value, .. }
-                if pullable.contains(column)
-                    && value.contains(&Expr::is_stable_call)
-                    && value.can_fail()
-                    && value.columns().is_empty() =>
+                if (pullable.contains(column) && value.contains(&Expr::is_stable_call))
+                    || (!constants.is_empty() && reads_one(value, &constants)) =>
             {
-                constants.insert(*column, value.clone());
+                let mut value = value.clone();
+                substitute(&mut value, &constants);
+                let is_constant = value.columns().is_empty() && size(&value) <= MAX_PULLED_NODES;
+                if is_constant && value.clone().simplify_estimated().is_err() {
+                    constants.insert(*column, value);
+                }
+            }
+            // A condition is handed to each side.
+            Plan::Union { inputs, columns } if !constants.is_empty() => {
+                for (own, column) in inputs.iter().flat_map(|input| input.columns().into_iter().zip(columns)) {
+                    if let Some(value) = constants.get(&own).cloned() {
+                        constants.insert(*column, value);
+                    }
+                }
             }
             Plan::Filter { conditions, .. } | Plan::Join { on: conditions, .. } if !constants.is_empty() => {
                 for mut condition in conditions.iter().filter(|own| reads_one(own, &constants)).cloned() {

@@ -105,6 +105,16 @@ impl Windows {
         })
     }
 
+    /// The keys, and apart from them the arguments.
+    pub fn keys_and_arguments_mut(&mut self) -> (Vec<&mut Expr>, Vec<&mut Expr>) {
+        let (mut all_keys, mut arguments) = (Vec::new(), Vec::new());
+        for PendingWindow { keys, calls } in &mut self.0 {
+            all_keys.extend(keys.partition.iter_mut().chain(keys.order.iter_mut().map(|item| &mut item.value)));
+            arguments.extend(calls.iter_mut().flat_map(|pending| pending.call.exprs_mut().chain(&mut pending.default)));
+        }
+        (all_keys, arguments)
+    }
+
     /// The fractions of the percentiles among the calls.
     pub fn fractions(&self) -> Vec<Expr> {
         use OrderedSet::{PercentileCont, PercentileDisc};

@@ -103,3 +103,15 @@ SELECT date_trunc('month', d AT TIME ZONE 'UTC') AS p, timezone('UTC', d) AS q F
 SELECT k + (1 + 1) FROM a GROUP BY ROLLUP (k + 2)
 SELECT k + 2 AS p, id % 2::bigint AS q FROM b GROUP BY k, id, ROLLUP ((coalesce(NULL, k + 2), id % 2))
 SELECT id IN (1, 2) AS p, k IN (1, 2) AS q, k < 2 AS r FROM b GROUP BY id, k, ROLLUP ((id = ANY (ARRAY[1, 2]), k = ANY (ARRAY[1, 2]), k < ANY (ARRAY[2, 3])))
+-- What the operands of an OR in HAVING have in common is taken out of it before the keys are looked for.
+SELECT count(*) FROM a GROUP BY k, ROLLUP (k < 2 OR (k < 2) = true) HAVING k > 0 AND (k < 2 OR NOT k >= 2)
+SELECT k, count(*) FROM a GROUP BY k, id, ROLLUP (k = 1 AND id = 1 OR k = 1 AND id = 2) HAVING k = 1 AND id = 1 OR k = 1 AND id = 2
+SELECT k, count(*) FROM a GROUP BY k, id, ROLLUP (k = 1 AND id = 1) HAVING k = 1 AND id = 1 OR k = 1 AND id > 2
+SELECT k, count(*) FROM a GROUP BY k, id, ROLLUP (k = 1 AND id = 1 OR id = 3) HAVING k = 1 AND id = 1 OR id = 3
+-- A key that has a subquery is found only where it is all of an output column or of a sort key.
+SELECT k IN (SELECT 1) AS p, k, count(*) FROM a GROUP BY ROLLUP (1, 2) HAVING (k IN (SELECT 1)) IS NOT NULL
+SELECT k + (SELECT 1) AS p, coalesce(k + (SELECT 1), 0) AS q, k FROM a GROUP BY ROLLUP (k, k + (SELECT 1))
+SELECT k, count(*) OVER (PARTITION BY k + (SELECT 1)) AS p, count(k + (SELECT 1)) OVER () AS q FROM a GROUP BY ROLLUP (k, k + (SELECT 1))
+-- One key may be listed twice, and so may two that are planned alike.
+SELECT k + 2 AS p, count(*) FROM a GROUP BY GROUPING SETS ((k + 2, id), ((a.k + 2)), ())
+SELECT k <> 1 AS p, NOT k = 1 AS q, count(*) FROM a GROUP BY ROLLUP (k <> 1, NOT k = 1)

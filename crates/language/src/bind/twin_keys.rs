@@ -1,0 +1,103 @@
+//! Keys of grouping sets that PostgreSQL tells apart and we do not, or the reverse.
+//!
+//! It compares the items of `GROUP BY` as they are parsed, and we do as they are bound. For a float, `f + 2.0` and
+//! `f + 2.00` are two keys there and one here. `d AT TIME ZONE 'UTC'` and `timezone('UTC', d)` are one there and two
+//! here. The subtotals would differ, so such pairs are refused.
+
+use std::ops::ControlFlow;
+
+use exact::{Error, Expr, Function, Result, Value};
+use sqlparser::ast;
+
+use super::naming::unparenthesized;
+use super::planned::Planned;
+use super::select::Target;
+use super::spelling::mark;
+
+/// What of an expression's text may be lost when it is bound: its numbers, their casts, and its `NOT`s.
+#[derive(Clone, Default, PartialEq)]
+pub(super) struct Wording(Vec<String>);
+
+impl Wording {
+    pub fn of(expr: &ast::Expr) -> Wording {
+        let mut words = Vec::new();
+        let _ = ast::visit_expressions(expr, |part| {
+            match part {
+                ast::Expr::UnaryOp { op: ast::UnaryOperator::Not, .. } => words.push("NOT".to_owned()),
+                ast::Expr::Cast { expr, data_type, .. } if digits_of(unparenthesized(expr)).is_some() => {
+                    words.push(data_type.to_string());
+                }
+                _ => words.extend(digits_of(part).cloned()),
+            }
+            ControlFlow::<()>::Continue(())
+        });
+        Wording(words)
+    }
+}
+
+fn digits_of(expr: &ast::Expr) -> Option<&String> {
+    match expr {
+        ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, _), .. }) => Some(digits),
+        _ => None,
+    }
+}
+
+/// One mention of a key in `GROUP BY`.
+#[derive(PartialEq)]
+pub(super) struct WrittenKey {
+    wording: Wording,
+    bound: Expr,
+    /// With each `timezone('UTC', …)` bound as `AT TIME ZONE 'UTC'` is.
+    unified: Expr,
+    planned: Planned,
+    /// Whether it is given by an output column's name or number. Two such are two keys, however they are written.
+    is_named: bool,
+    /// Whether an output column is bound like it, but worded otherwise.
+    has_lookalike: bool,
+}
+
+impl WrittenKey {
+    /// `named` is the place of the output column that the item names.
+    pub fn new(key: &Expr, item: &ast::Expr, named: Option<usize>, targets: &[Target]) -> WrittenKey {
+        let wording = named.map_or_else(|| Wording::of(item), |place| targets[place].wording.clone());
+        let has_lookalike = targets.iter().any(|target| target.value == *key && target.wording != wording);
+        let mut unified = key.clone();
+        unify_zones(&mut unified);
+        let (bound, planned) = (key.clone(), Planned::of(key));
+        WrittenKey { wording, bound, unified, planned, is_named: named.is_some(), has_lookalike }
+    }
+
+    /// Fails if it is the twin of one that is known.
+    pub fn add_to(self, known: &mut Vec<WrittenKey>) -> Result<()> {
+        if known.iter().any(|other| self.is_twin_of(other)) {
+            let error = Error::unsupported("one key of grouping sets in two spellings");
+            return Err(error.with_hint("Write it alike each time, or group by positions."));
+        } else if !known.contains(&self) {
+            known.push(self);
+        }
+        Ok(())
+    }
+
+    fn is_twin_of(&self, other: &WrittenKey) -> bool {
+        if self.is_named && other.is_named {
+            false
+        } else if self.bound == other.bound {
+            self.wording != other.wording
+        } else {
+            // PostgreSQL gives a lookalike the value of either key.
+            let has_lookalike = self.has_lookalike || other.has_lookalike;
+            self.unified == other.unified || (has_lookalike && self.planned == other.planned)
+        }
+    }
+}
+
+fn unify_zones(expr: &mut Expr) {
+    governor::checkpoint();
+    let Expr::Call { function, args, .. } = expr else { return };
+    args.iter_mut().for_each(unify_zones);
+    if *function == Function::TimeZone && args[0].literal() == Some(&Value::Text("UTC".into())) {
+        args.remove(0);
+        mark(&mut args[0]);
+        *function = Function::Cast;
+    }
+}
