@@ -48,6 +48,8 @@ that was asked five times. It now asks forty different ones.
 | `a_catalog_that_is_only_slow_gets_a_few_looks_and_no_second_transaction` (cf6221e) | It restores what was lost. By reading, a transaction that is sent in the old term is never answered, and so fails it, as does any other number of looks. It goes by the constant, so a larger one would pass. It passed 30 times in 30. |
 
 `old_catalog_on_three_voters` and `bugs/history.py` copied a paused node's folder with one `cp`, which a rename under way can fail. Both now try up to five times, and keep only a whole copy.
+A further reader, who did not write that (1d4e29b), finds both checks as strict as before. No judge, limit, fault or random draw changed. The copy is still made while the node stands still,
+so it is as old as it was, and a retry only lengthens that pause. With a `cp` that left a file out and failed, each gave a whole copy after four failures, and ended in an error after five.
 
 ## The runs at 53c4c4a
 

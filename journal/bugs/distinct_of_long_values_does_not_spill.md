@@ -1,15 +1,17 @@
-# A `DISTINCT` aggregate of long values is refused for memory, and does not spill
+# A `DISTINCT` aggregate of long values was refused for memory, and did not spill
 
-State: open
+State: mended
 Class: refused
 
 **How it showed.** In the first check of P67. On a node of 512 MiB, `count(DISTINCT …)` of a million texts of 256 bytes got `53200`.
 Three million of 128 bytes were counted, and so was the million after `SET gather_limit_rows = 0`.
 
-**Cause.** The planner gathers a stage's rows in memory unless there are more than `gather_limit_rows`, however long they are. Gathered rows cannot spill.
+**Cause.** Gathered rows reach an operator that can spill in waves of a few shards, and each wave must fit in a quarter of the node's memory. The waves were sized
+as if every value had 12 bytes. So these rows came all at once.
 
-**Fix.** None has been tried. The planner could weigh rows by their bytes, or a query that has sent no rows could start again as a shuffle.
+**Fix.** No row of a wave is read until it is whole. So a plain query gathers one that does not fit again, a quarter of its shards at a time, down to one
+(`dataflow/src/shards.rs`). The bound is the same, and nothing changes until it refuses. [Some long rows are still refused](shuffled_long_rows_do_not_spill.md).
 
-**Test.** `bugs/open/refused/distinct_of_long_values_does_not_spill.py`.
+**Test.** `limits::rows_that_are_longer_than_was_guessed_come_in_smaller_waves` in `session`.
 
-**Cost.** None.
+**Cost.** The work for a wave that did not fit is lost. A query of which even one shard's rows do not fit is refused later than it was, and may have sent rows by then.

@@ -11,6 +11,12 @@ use term_executor::{Batch, Part, Terms};
 
 /// What a statement may hold and still be small, as an everyday scenario is.
 const SMALL_BYTES: usize = 1 << 20;
+const OVER_BUDGET: &str = "out of memory: intermediate results pass";
+
+/// Whether a budget, on whichever node, has refused rows that would not have fitted without rivals either.
+pub(crate) fn is_over_budget(error: &Error) -> bool {
+    error.code == Code::OUT_OF_MEMORY && error.message.contains(OVER_BUDGET)
+}
 
 /// The limit is soft. The largest holder is refused first and small ones last, so that if something must fail it is the largest.
 pub struct Budget {
@@ -78,7 +84,7 @@ impl Budget {
             account.note_crowded_out();
             return Err(Error::crowded_out());
         }
-        let message = format!("out of memory: intermediate results pass {} MiB", self.limit_bytes >> 20);
+        let message = format!("{OVER_BUDGET} {} MiB", self.limit_bytes >> 20);
         Err(Error::new(Code::OUT_OF_MEMORY, message)
             .with_hint("Join and group large tables on their distribution key, or ask for fewer rows."))
     }

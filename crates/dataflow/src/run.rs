@@ -134,25 +134,39 @@ impl Dataflow {
                 Runs::PerShard { combine } => {
                     let is_encoded =
                         goal == Goal::Merge && stages.len() == 1 && matches!(combine, Some(Plan::Aggregate { .. }));
-                    let task = Arc::new(ShardTask::new(step, combine, source.clone(), is_encoded));
-                    if executor == Executor::Tables
+                    let task = ShardTask::new(step, combine, source.clone(), is_encoded);
+                    // Captures and scenarios turn to other plans when memory is short.
+                    let is_plain = goal == Goal::Answer && !self.is_awaited;
+                    let task = Arc::new(if is_plain { task.with_shrinking_waves() } else { task });
+                    let may_come_in_waves = executor == Executor::Tables
                         && !is_encoded
-                        && readers.get(&source).is_some_and(|readers| readers.passes == 1)
-                        && task.is_large()
-                    {
-                        report.nodes = self.cluster.node_count();
-                        (Input::Waves(task), None)
-                    } else {
-                        let (output, nodes) = task.clone().gather(&task.shards()).await?;
-                        report.nodes = report.nodes.max(nodes);
-                        (Input::Rows(Arc::new(output.rows)), output.trace)
-                    }
+                        && readers.get(&source).is_some_and(|readers| readers.passes == 1);
+                    let (result, trace, nodes) = self.gather_or_waves(task, may_come_in_waves).await?;
+                    report.nodes = report.nodes.max(nodes);
+                    (result, trace)
                 }
             };
             report.traces.push(trace);
             inputs.retain(|source, _| readers.get(source).is_some_and(|readers| readers.last >= report.traces.len()));
             inputs.insert(source, result);
         }
+    }
+
+    /// A stage's rows, its trace, and on how many nodes it runs. Waves are for rows that are, or prove to be, too many at once.
+    async fn gather_or_waves(
+        &self,
+        task: Arc<ShardTask>,
+        may_come_in_waves: bool,
+    ) -> Result<(Input, Option<Trace>, usize)> {
+        if !(may_come_in_waves && task.is_large()) {
+            let shards = task.shards();
+            match task.clone().gather(&shards).await {
+                Ok((output, nodes)) => return Ok((Input::Rows(Arc::new(output.rows)), output.trace, nodes)),
+                Err(error) if may_come_in_waves => task.shrink_waves(shards.len(), error)?,
+                Err(error) => return Err(error),
+            }
+        }
+        Ok((Input::Waves(task), None, self.cluster.node_count()))
     }
 }
 

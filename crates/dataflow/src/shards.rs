@@ -3,23 +3,26 @@
 //! On their way up the tree, the rows of several shards are *combined* into fewer, by a plan that the stage planner gave.
 //! Two things keep them from filling a node's memory:
 //!
-//! - Many rows with a single reader are gathered in *waves* of a few shards, each when the last has been read.
+//! - Many rows with a single reader are gathered in *waves* of a few shards, each when the last has been read. Their size is
+//!   a guess, so a plain query gathers the shards of one that does not fit again in smaller ones.
 //! - Of a level that a capture merges, every node may have nearly every term, so a relay takes in a dozen times the level.
 //!   Those rows are *encoded* as segments, a tenth of their size, and are combined a batch at a time.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use algebra::{Plan, Source};
 use async_trait::async_trait;
 use bytes::Bytes;
 use cluster::{AnyTask, Shard};
-use exact::{Result, Type};
+use exact::{Error, Result, Type};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tables::{decode, encode, from_cluster, to_cluster};
 use term_executor::{Encoder, Layout, Trace};
 
-use crate::budget::Held;
+use crate::budget::{Held, is_over_budget};
 use crate::input::{Input, Inputs, statistics};
 use crate::node::Dataflow;
 use crate::pools::{Priority, coordinate};
@@ -30,6 +33,8 @@ use crate::wire::Packed;
 
 /// A wave should fill one in this many parts of the node's memory for results in transit.
 const WAVE_ONE_IN: usize = 8;
+/// After a wave that did not fit, the others have one in this many of its shards.
+const SMALLER_WAVE_ONE_IN: usize = 4;
 /// For estimates: between a number and a short text.
 pub(crate) const VALUE_BYTES: usize = 12;
 
@@ -40,6 +45,8 @@ pub struct ShardTask {
     source: Source,
     /// Whether the rows travel as segments. The table executor then combines them, since it reads a batch at a time.
     is_encoded: bool,
+    /// Unbounded until a wave has not fitted. Absent if that is to be an error.
+    wave_shards_max: Option<AtomicUsize>,
 }
 
 pub struct Output {
@@ -60,7 +67,12 @@ impl ShardTask {
         if let Some(Plan::Aggregate { additive, .. }) = by_terms {
             *additive = false;
         }
-        ShardTask { step: step.on_all_cores(), combine, source, is_encoded }
+        ShardTask { step: step.on_all_cores(), combine, source, is_encoded, wave_shards_max: None }
+    }
+
+    /// The same task, for a statement that has no other way to its answer if a gather does not fit.
+    pub(crate) fn with_shrinking_waves(self) -> ShardTask {
+        ShardTask { wave_shards_max: Some(usize::MAX.into()), ..self }
     }
 
     pub fn types(&self) -> Vec<Type> {
@@ -95,17 +107,42 @@ impl ShardTask {
         Ok((if self.is_encoded { self.combined(outputs).await? } else { self.concat(outputs) }, nodes))
     }
 
+    /// For a gather of so many shards that has failed: makes the waves smaller, or gives the error back if that cannot help.
+    pub(crate) fn shrink_waves(&self, shards: usize, error: Error) -> Result<()> {
+        let can_help = shards > 1 && is_over_budget(&error);
+        let shards_max = self.wave_shards_max.as_ref().filter(|_| can_help).ok_or(error)?;
+        shards_max.fetch_min(shards.div_ceil(SMALLER_WAVE_ONE_IN), Relaxed);
+        Ok(())
+    }
+
+    /// Gathers the first of these shards, at most so many. Gives their rows, and the shards that are left.
+    async fn next_wave(self: Arc<Self>, mut left: Vec<Shard>, shards_max: usize) -> Result<(Held, Vec<Shard>)> {
+        loop {
+            let shrunk = self.wave_shards_max.as_ref().map_or(usize::MAX, |shards| shards.load(Relaxed));
+            let shards = left.len().min(shards_max).min(shrunk);
+            match self.clone().gather(&left[..shards]).await {
+                Ok((output, _)) => return Ok((output.rows, left.split_off(shards))),
+                Err(error) => self.shrink_waves(shards, error)?,
+            }
+        }
+    }
+
     /// Gathers each wave when the one before it has been read. The scan ends only once every wave has its receipts.
     pub fn scan(self: Arc<Self>) -> table_executor::Scan {
         Arc::new(move |positions| {
             let shards = self.shards();
-            let waves: Vec<_> = shards.chunks((shards.len() / self.waves()).max(1)).map(<[_]>::to_vec).collect();
+            let shards_max = (shards.len() / self.waves()).max(1);
             let (task, positions) = (self.clone(), positions.to_vec());
-            let outputs = stream::iter(waves).then(move |wave| {
-                let gathering = task.clone();
-                coordinate(async move { gathering.gather(&wave).await })
+            let waves = stream::try_unfold(shards, move |left| {
+                let task = task.clone();
+                async move {
+                    if left.is_empty() {
+                        return Ok(None);
+                    }
+                    coordinate(task.next_wave(left, shards_max)).await.map(Some)
+                }
             });
-            let batches = outputs.map_ok(move |(Output { rows, .. }, _)| {
+            let batches = waves.map_ok(move |rows| {
                 let positions = positions.clone();
                 // The rows count against the budget until the last of them is read.
                 stream::iter(rows.parts())

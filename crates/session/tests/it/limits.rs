@@ -80,3 +80,15 @@ async fn what_cannot_spill_is_refused_and_gives_its_memory_back() {
         assert_eq!(client.run("SELECT count(*) FROM t a JOIN t b ON a.k = b.n WHERE a.k < 200000").await, "200000");
     }
 }
+
+#[tokio::test]
+async fn rows_that_are_longer_than_was_guessed_come_in_smaller_waves() {
+    let node = Node::start_with(|options| options.memory_bytes = LITTLE_MEMORY_BYTES).await;
+    let mut client = node.client();
+    // The planner would gather the first all at once, and the second in two waves.
+    for (table, rows) in [("few", 100_000), ("many", 200_000)] {
+        client.numbers(table, "BY (n)", rows, |n| n).await;
+        let texts = format!("SELECT count(DISTINCT repeat(md5(n::text), 5)) FROM {table}");
+        assert_eq!(client.run(&texts).await, rows.to_string());
+    }
+}
