@@ -11,10 +11,12 @@ from lab import *
 LEASE_S, OUTAGE_S = 8, 23
 UNDER_LEASE = ["SELECT rolname FROM pg_roles", "CREATE USER ann PASSWORD 'long enough a secret'"]
 AFTER_LEASE = ["SELECT relname FROM pg_class WHERE relname = 't'", "SELECT current_user", "SELECT * FROM t"]
+AFTER_LEASE += [ANALYSTS := "SELECT a FROM t"]  # whose rights are looked up first
 
 with Cluster(n=3) as c, ThreadPoolExecutor(len(UNDER_LEASE + AFTER_LEASE)) as pool:
     sessions = {text: c.connect(0) for text in UNDER_LEASE + AFTER_LEASE}
-    must(c.connect(0), "CREATE TABLE t (a integer) DISTRIBUTED REPLICATED")
+    must(c.connect(0), "CREATE TABLE t (a integer) DISTRIBUTED REPLICATED; CREATE USER bob PASSWORD 'long enough a secret'")
+    sessions[ANALYSTS] = c.connect(0, user="bob", password="long enough a secret")
     for session in sessions.values(): must(session, "SET unreachable_timeout = '120s'"), must(session, "SELECT rolname FROM pg_roles")
     c.kill(1, 2, sig=signal.SIGSTOP)
     sent = {}

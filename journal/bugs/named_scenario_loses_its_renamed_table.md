@@ -14,4 +14,4 @@ A question that reads the table itself gets `42P01`, with the new name.
 **Test.** `crates/whatif/tests/golden/renames_after_a_capture.slt`.
 
 **Cost.** An optional field in a table's record, of up to 64 names. A rename that an earlier version made is not known, so scenarios from before it have to be
-written anew.
+written anew. A node of an earlier version forgets the names when it writes to the table.

@@ -3,10 +3,13 @@
 //! A name is looked up each time it is used, so replacing a scenario changes those that are stacked on it. It is written
 //! out before a statement is bound; nothing after that knows of names.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
 use exact::{Code, Error, Result};
 use language::{CreateScenario, WhatIf};
 use statement::Call;
-use tables::{Body, Entry, Found, Kind, Transaction, unknown};
+use tables::{Body, Entry, Found, Kind, TableId, Transaction, unknown};
 
 use crate::stored::Capture;
 
@@ -31,13 +34,30 @@ pub async fn create(call: &Call, create: &CreateScenario) -> Result<()> {
     write_out(&call.transaction, create.what_if.clone(), Some(create)).await?;
 
     let (owner, table) = (call.user.name.clone(), language::Table::of_fields(name, &[]));
-    let entry = Entry::new(owner, table, vec![], Body::Scenario(create.text.clone()));
+    let mut entry = Entry::new(owner, table, vec![], Body::Scenario(create.text.clone()));
+    entry.not_meant = not_meant(&entries, &create.what_if);
     let may_replace = |current: Option<&Found>| match current {
         Some(found) if !create.or_replace => Err(found.entry.already_exists()),
         Some(found) => call.user.check_may_remove(&found.entry, Kind::Scenario),
         None => Ok(()),
     };
     call.publish(call.begin(Kind::Scenario, name).await?, &entry, vec![], &[], may_replace).await
+}
+
+/// The tables that once had a name which the scenario has for another. It must not pass to them if that one is dropped.
+fn not_meant(entries: &[Arc<Entry>], what_if: &WhatIf) -> Vec<(String, TableId)> {
+    let changed: BTreeSet<_> = what_if.steps().iter().filter_map(|step| Some(&step.table()?.text)).collect();
+    let mut not_meant = vec![];
+    for version in entries.iter().filter_map(|entry| entry.version()) {
+        for name in version.former_names.iter().filter(|name| changed.contains(name)) {
+            let is_taken = entries.iter().any(|entry| entry.table.name == *name);
+            let mut pinned = entries.iter().filter_map(|entry| entry.origin()).flat_map(|origin| &origin.tables);
+            if is_taken || !pinned.any(|pinned| pinned.name == *name && pinned.id == version.table) {
+                not_meant.push((name.clone(), version.table));
+            }
+        }
+    }
+    not_meant
 }
 
 /// The statements, with the named scenarios among them written out.

@@ -373,7 +373,8 @@ impl Cluster {
 
     /// One of the small values, such as users, which are cached like names.
     pub async fn value(&self, key: &str) -> Result<Option<Bytes>> {
-        Ok(self.node.catalog.binding(&format!("{}{key}", record::VALUES)).await?.map(|binding| binding.value))
+        let key = format!("{}{key}", record::VALUES);
+        Ok(self.timed(self.node.catalog.binding(&key)).await?.map(|binding| binding.value))
     }
 
     /// The values whose keys start with a prefix, under their full keys.

@@ -171,6 +171,11 @@ impl Step {
         matches!(self.origin, Origin::Scenario(_))
     }
 
+    /// The named scenario in which it was written.
+    pub fn named_scenario(&self) -> Option<&str> {
+        if let Origin::Scenario(name) = &self.origin { Some(name) } else { None }
+    }
+
     fn is_use(&self) -> bool {
         matches!(self.verb, Verb::Scenario)
     }

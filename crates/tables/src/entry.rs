@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::encoded::Encoded;
 use crate::errors::{UNREADABLE, decode, encode, from_cluster};
-use crate::records::{Origin, Purge, Version, View};
+use crate::records::{Origin, Purge, TableId, Version, View};
 use crate::relation::Relation;
 
 /// Every node keeps every manifest in memory, outside any statement's account and at several times its encoded size. So
@@ -30,6 +30,9 @@ pub struct Entry {
     /// Whether its texts are known to mean what they say to this version's parser. Those of 0.2 may not.
     #[serde(default)]
     pub(crate) is_spelled_anew: bool,
+    /// For a named scenario: the tables that had lost one of its names to another when it was made, each after that name.
+    #[serde(default)]
+    pub not_meant: Vec<(String, TableId)>,
 }
 
 /// What only one kind of entry has.
@@ -56,7 +59,7 @@ pub struct Note {
 
 impl Entry {
     pub fn new(owner: String, table: Table, relations: Vec<Arc<Relation>>, body: Body) -> Entry {
-        Entry { owner, table, relations, body, is_spelled_anew: true }
+        Entry { owner, table, relations, body, is_spelled_anew: true, not_meant: vec![] }
     }
 
     /// Decoded once for each manifest.

@@ -31,7 +31,12 @@ impl PinnedTable {
     /// Absent unless the entry is a table's.
     pub fn of(entry: &Entry) -> Option<PinnedTable> {
         let version = entry.version()?;
-        Some(PinnedTable { name: entry.table.name.clone(), id: version.table, number: version.number })
+        Some(PinnedTable {
+            name: entry.table.name.clone(),
+            id: version.table,
+            number: version.number,
+            former_names: version.former_names.clone(),
+        })
     }
 
     /// Whether the entry is that very version.

@@ -67,6 +67,9 @@ pub struct PinnedTable {
     pub name: String,
     pub id: TableId,
     pub number: u64,
+    /// Its [`Version::former_names`], for when it has been dropped.
+    #[serde(default)]
+    pub former_names: Vec<String>,
 }
 
 /// What another node needs to finish a `PURGE`.

@@ -142,8 +142,10 @@ impl Subqueries for Asker<'_> {
                 Source::Named(name) if !database.is_captured(&name) => Some(name),
                 _ => None,
             });
+            let names = names.collect();
+            check_current_names(self.scope, &self.call.transaction, &names, &what_if).await?;
             let inner = Asker { depth: self.depth + 1, ..*self };
-            let (asked, _) = inner.prepare_captures(&names.collect(), &what_if).await?;
+            let (asked, _) = inner.prepare_captures(&names, &what_if).await?;
             Ok(strategy::answer(self.call, plan, &asked, database).await?.flow.batches)
         };
         asking.boxed()

@@ -11,6 +11,7 @@
 //! ```
 //!
 //! The names that a table had before it was captured hold in the same way, since a named scenario outlasts its captures.
+//! But a named scenario that was made after a table had lost a name to another never means it by that name.
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,7 +21,7 @@ use std::sync::Arc;
 use exact::{Code, Error, Result};
 use language::{Declaration, Scenario, Step, Table, WhatIf, has_bare_word};
 use statement::{Renamed, Scope};
-use tables::{Entry, Found, PinnedTable, Transaction};
+use tables::{Entry, Found, PinnedTable, TableId, Transaction};
 
 use crate::stored::Capture;
 
@@ -102,19 +103,26 @@ async fn renamed(
         let Some(captured) = declaration.tables.get(&pinned.name) else { continue };
         let Some(now) = transaction.successor(&found.entry.table.name, pinned).await? else {
             by_name_now.entry(pinned.name.clone()).or_insert(Cow::Borrowed(captured));
+            for name in former_names_changed(transaction, pinned.id, &pinned.former_names, scenarios).await? {
+                by_former_name.push((name.to_owned(), Cow::Borrowed(captured)));
+            }
             continue;
         };
         let table = with_column_names(captured, pinned, &now, scenarios);
-        if now.table.name != pinned.name && transaction.find(&pinned.name).await?.is_none() {
+        if now.table.name != pinned.name && still_means(transaction, &pinned.name, pinned.id, scenarios).await? {
             by_name_now.insert(pinned.name.clone(), table.clone());
         }
-        for name in former_names_changed(transaction, &now, scenarios).await? {
+        let former_names = &now.version().expect("it is a table").former_names;
+        for name in former_names_changed(transaction, pinned.id, former_names, scenarios).await? {
             by_former_name.push((name.to_owned(), table.clone()));
         }
         by_name_now.insert(now.table.name.clone(), table);
     }
+    by_former_name.retain(|(name, _)| !by_name_now.contains_key(name));
     for (name, table) in by_former_name {
-        by_name_now.entry(name).or_insert(table);
+        if by_name_now.insert(name.clone(), table).is_some() {
+            return Err(ambiguous(&name));
+        }
     }
     if by_name_now.iter().map(|(name, table)| (name, &**table)).eq(&declaration.tables) {
         return Ok(None);
@@ -124,20 +132,49 @@ async fn renamed(
     Ok(Some(Renamed { declaration: Declaration { tables: tables.collect(), ..declaration.clone() }, captured_names }))
 }
 
-/// The former names of this table by which the scenarios change it, since nothing else has them now.
+/// Those of a table's former names by which the scenarios change it.
 async fn former_names_changed<'a>(
     transaction: &Transaction,
-    table: &'a Entry,
+    table: TableId,
+    former_names: &'a [String],
     scenarios: &[WhatIf],
 ) -> Result<Vec<&'a str>> {
     let mut names = vec![];
-    for name in table.version().into_iter().flat_map(|version| &version.former_names) {
-        let is_changed = |step: &Arc<Step>| step.table().is_some_and(|table| table.text == *name);
-        if scenarios.iter().flat_map(WhatIf::steps).any(is_changed) && transaction.find(name).await?.is_none() {
+    for name in former_names {
+        if !steps_changing(name, scenarios).is_empty() && still_means(transaction, name, table, scenarios).await? {
             names.push(name.as_str());
         }
     }
     Ok(names)
+}
+
+/// Whether a name that this table has lost still stands for it in these scenarios.
+async fn still_means(transaction: &Transaction, name: &str, table: TableId, scenarios: &[WhatIf]) -> Result<bool> {
+    if transaction.find(name).await?.is_some() {
+        return Ok(false);
+    }
+    let (mut means_it, mut means_another) = (false, false);
+    for step in steps_changing(name, scenarios) {
+        if let Some(scenario) = step.named_scenario()
+            && let Some(found) = transaction.find(scenario).await?
+            && found.entry.not_meant.contains(&(name.to_owned(), table))
+        {
+            means_another = true;
+        } else {
+            means_it = true;
+        }
+    }
+    if means_it && means_another { Err(ambiguous(name)) } else { Ok(!means_another) }
+}
+
+fn steps_changing<'a>(name: &str, scenarios: &'a [WhatIf]) -> Vec<&'a Arc<Step>> {
+    let steps = scenarios.iter().flat_map(WhatIf::steps);
+    steps.filter(|step| step.table().is_some_and(|table| table.text == name)).collect()
+}
+
+fn ambiguous(name: &str) -> Error {
+    let message = format!("the scenario changes \"{name}\", which several tables have been called and none is now");
+    Error::new(Code::new(b"42P09"), message).with_hint("Use the names of today, also in named scenarios.")
 }
 
 /// Fails if the scenario has an old name for a table among `read`. Only captures know those, so it would be passed over.
@@ -148,7 +185,11 @@ pub(super) async fn check_current_names(
     what_if: &WhatIf,
 ) -> Result<()> {
     for (name, found) in read.iter().filter_map(|name| scope.stored.get_key_value(name)) {
-        if let Some(former) = former_names_changed(transaction, &found.entry, slice::from_ref(what_if)).await?.first() {
+        let Some(version) = found.entry.version() else { continue };
+        let scenarios = slice::from_ref(what_if);
+        if let Some(former) =
+            former_names_changed(transaction, version.table, &version.former_names, scenarios).await?.first()
+        {
             let message = format!("the scenario changes \"{former}\", which is now called \"{name}\"");
             return Err(Error::new(Code::UNKNOWN_RELATION, message)
                 .with_hint("Use the new name, also in named scenarios. Only captures answer to the old one."));

@@ -25,6 +25,9 @@ impl Reader<'_> {
         let mut constraints = Constraints::default();
         self.enclosed(|reader| match reader.constraint(None, &mut constraints)? {
             true => Ok(()),
+            false if reader.at_word("like") => Err(Error::unsupported("LIKE in CREATE TABLE")
+                .with_hint("Use CREATE TABLE … AS TABLE … WITH NO DATA.")
+                .at(reader.position())),
             false => reader.table_column(&mut table, &mut constraints),
         })?;
         for position in constraints.primary_key.iter().map(|name| table.position(name)).collect::<Result<Vec<_>>>()? {

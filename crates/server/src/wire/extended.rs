@@ -85,8 +85,8 @@ impl Prepared {
     /// may only mean that nothing gave it one.
     fn inferred_oid(&self, index: usize) -> Option<u32> {
         let (description, _) = self.description.get().filter(|_| !self.has_scenario)?;
-        let ty = description.parameters[index];
-        (ty != Type::Text && !description.arrays.contains_key(&index)).then(|| ty.oid_and_size().0)
+        let ty = description.arrays.get(&index).unwrap_or(&description.parameters[index]);
+        (*ty != Type::Text).then(|| described_oid(description, index))
     }
 }
 

@@ -244,6 +244,18 @@ fn a_parameter_keeps_its_type_when_its_column_gets_another() {
 }
 
 #[test]
+fn an_array_keeps_its_type_when_its_column_gets_another() {
+    let with = |value| [bind("", "among", false, &[value]), execute("", 0), sync()];
+    assert_as_postgres(&[
+        (&[query("CREATE TABLE t (fee numeric(6,2)); INSERT INTO t VALUES (6)")], b'Z'),
+        (&[parse("among", "SELECT count(*) FROM t WHERE fee = ANY ($1)", &[]), sync()], b'Z'),
+        (&[query("ALTER TABLE t ALTER fee TYPE integer")], b'Z'),
+        (&with(Some(&b"{6.0,NULL}"[..])), b'Z'),
+        (&with(None), b'Z'),
+    ]);
+}
+
+#[test]
 fn a_prepared_statement_fails_once_its_columns_have_other_names() {
     let service = Service::start(WHATIF, 1).unwrap();
     let mut raw = Raw::connect(&service.addresses()[0]);

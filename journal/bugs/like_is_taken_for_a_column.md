@@ -1,0 +1,14 @@
+# `CREATE TABLE (LIKE …)` was not refused by name
+
+State: mended
+Class: refused
+
+**How it showed.** `CREATE TABLE b (LIKE a)` got `42704`, that there is no type `a`.
+
+**Cause.** `LIKE` was read as the name of a column.
+
+**Fix.** It gets `0A000`, with a hint (`language/src/parse/table.rs`).
+
+**Test.** `crates/whatif/tests/golden/create_table_like.slt`.
+
+**Cost.** A new table's column that is called `like` has to be quoted, as in PostgreSQL.
