@@ -32,7 +32,8 @@ Another [read them again](#the-second-reading) at the end of the round.
 
 At 0da803f, README.md, ARCHITECTURE.md and all of `docs/` were read again, beside the page of each bug that had changed since 494245d.
 
-- **Messages and bounds.** Each message and constant that the code had gained was listed, and looked for in the manual. It lacked six refusals, the bound on the text of
+- **Examples.** The 32 blocks of the reference, the tutorial, the pandas page and the page on classes printed what is shown, as did the README's and the HTTP page's on `whatif demo`.
+- **Messages and bounds.** Each message and constant that the code had gained was listed, and looked for in the manual. It lacked seven refusals, the bound on the text of
   a query on `pg_catalog`, and what to do about a node that reaches few of its neighbours.
 - **Sentences.** About 90 statements on a lone node tried what the fixes had changed. Of the table above, all but the recovery's list and the `WITH` were tried again, and hold.
   One of four nodes was retired, and its store had no segment afterwards.
@@ -48,7 +49,7 @@ What the program did not do:
 | A view is PostgreSQL's | Swap two columns of a replaced capture, if [an earlier version made the view](bugs/view_misreads_a_replaced_capture.md) |
 | The same errors | Miss one, in [a capture of 106cc4a](bugs/null_operand_hides_another_operands_error.md) |
 | The same rows | Keep those of 0.2, in a capture [whose text is now refused](bugs/cast_makes_no_key_of_its_own.md) |
-| What cannot be computed is refused by name | Call `TABLE pg_roles` a syntax error |
+| What cannot be computed is refused by name | Call `TABLE pg_roles` a syntax error. That is [mended](bugs/table_of_pg_catalog_is_a_syntax_error.md) |
 
 [The manual](../docs/operating.md#upgrading) has the way round the first four. That is no fix.
 
@@ -58,8 +59,10 @@ What the program did not do:
 |---|---|
 | P5 | An empty disk was "always safe". It is not for the only seed while all other nodes are off. |
 | P8, P9 | Four kinds of thing that an earlier version stored can give a wrong answer until they are made again. |
-| P9 | The exception for `MATERIALIZED` now covers some unused columns, and every `WITH` that PostgreSQL materialises. A few subqueries have one too. Some keys of grouping sets, and some trailing spaces beside a `character`, are refused. |
+| P9 | The exception for `MATERIALIZED` now covers some unused columns, and every `WITH` that PostgreSQL materialises. A few subqueries have one too. Some keys of grouping sets, and some trailing spaces beside a `character`, are refused. So is `generate_series` in the select list of `DISTINCT ON`. |
 | P13 | A subquery may lack the columns of a dropped table that no class reads. A capture whose terms are in doubt after an upgrade is refused if its tables are gone. |
+| P21 | The reference now says that a sweep's ends and values cannot be bound parameters. |
+| P30 | A view does not keep the columns of a question in its `FROM`. |
 | P31 | "Nothing waits for a lock", but commits wait for an administrator's statement that has lost three times. |
 | P38 | The disk of a node that is dead when it is retired is the operator's to empty. Values that 0.2 quoted in a failure stay in etcd's files for a day or two, or longer. |
 | P39 | A session with temporary tables ends if its node is taken for dead. |
@@ -73,6 +76,7 @@ What the program did not do:
 
 ## What was not checked
 
+The changes from 0da803f to 4d9447b were read for their messages, pages and sentences, and not run.
 The second reading did not repeat the first one's runs with TLS, lost nodes, recoveries and an own etcd. It took the new sentences about the log's reader, full disks,
 nodes that are cut off and purges without a client from the code and the bugs' pages.
 
