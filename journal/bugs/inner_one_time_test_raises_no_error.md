@@ -13,7 +13,8 @@ by their outer rows if it has more than one that can fail (`provenance/src/gates
 and no constants can contradict each other (`algebra/src/one_time.rs`).
 
 Of 6,000 random statements, nested and with failing one-time tests, version 0.2.2 missed the error in 766 that fail in each of eleven plans of PostgreSQL's (by `enable_*`). Now 708 do. Two newly fail where PostgreSQL's usual plan answers. One of them fails in other plans.
-The other has a branch with `q = 9 AND NOT (q <> 4)` beside the test. To make no test beside such a contradiction was built and not kept: PostgreSQL does make an `EXISTS` there.
+The other has a branch with `q = 9 AND NOT (q <> 4)` beside the test. That is mended by `one_time_test_fails_in_a_part_that_is_ruled_out`, which gives up part of the gain.
+With it, 5,000 other statements miss 625 errors where version 0.2.2 misses 645, and none newly fails.
 
 What is left depends on which side of a join PostgreSQL begins, and on whether the other has rows. That was not built, since to fail where it answers is the greater harm.
 

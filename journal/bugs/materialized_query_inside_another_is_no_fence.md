@@ -11,4 +11,4 @@ Class: refused
 
 **Test.** `crates/whatif/tests/golden/materialised_query_inside_another.slt`.
 
-**Cost.** That of a fence, in those places. A stored capture that says `MATERIALIZED` and now gets a fence is bound to another plan, so its terms are in doubt until it is refreshed.
+**Cost.** That of a fence, in those places. A stored capture that says `MATERIALIZED` and now gets a fence is bound to another plan, so it is rerun until it is refreshed: see `unfenced_capture_is_refused`.

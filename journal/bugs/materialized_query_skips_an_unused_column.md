@@ -4,7 +4,7 @@ State: open
 Class: wrong
 
 **How it showed.** `WITH w AS MATERIALIZED (SELECT k, 1 / q AS r FROM s) SELECT k FROM w` gave rows though some `q` is 0, and so did a query that is used twice. PostgreSQL gives `22012`.
-It still does so if `w` is read only by a subquery, under a limit without `ORDER BY`, or by a join that has no rows; beside another subquery that can fail; or in a capture. No row that we give is wrong.
+It still does so if `w` is read only by a subquery, under a limit without `ORDER BY` or with a join, or by a join that has no rows; beside another subquery that can fail; or in a capture. No row that we give is wrong.
 
 **Cause.** The query is copied in at each use. The fence of `materialized_is_no_fence` keeps conditions out of it, but unused columns are still pruned.
 
@@ -23,3 +23,4 @@ from which the plan no longer tells it apart. That was not mended.
 **Test.** `bugs/open/wrong/materialized_query_skips_an_unused_column.py`. What is mended is in `crates/whatif/tests/golden/unread_columns_of_a_materialised_query.slt`.
 
 **Cost.** Those columns are computed, and no condition is pushed into such a query. Beside a join, the query is computed once more for them.
+So a look-up of one key through such a query reads all of its table, as PostgreSQL does: 0.1 s in place of 0.01 s, at four million rows.

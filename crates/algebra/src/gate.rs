@@ -14,7 +14,7 @@
 
 use exact::{Aggregate, Expr, Function, OrderedSet, Result, Type, Value, WindowFunction};
 
-use crate::one_time::{begins_all_branches, is_one_query, test_first};
+use crate::one_time::{begins_all_branches, is_one_query, may_be_seen_empty, test_first};
 use crate::optimize::test_ahead;
 use crate::sieve::{identical, sift};
 use crate::{Fresh, JoinKind, Plan, prune};
@@ -181,12 +181,20 @@ impl Plan {
                 sure.flat_map(|input| input.branches(is_limited)).collect()
             }
             Plan::Limit { input, count, .. } if asks_for_rows(count) => input.branches(true),
-            Plan::Filter { input, .. } if self.tests_only_aggregates() => input.branches(is_limited),
-            Plan::Sort { input, keys } if keys.first().is_some_and(|key| begins_all_branches(input, key.column)) => {
+            Plan::Filter { input, .. } if self.tests_only_aggregates() && !may_be_seen_empty(input) => {
+                input.branches(is_limited)
+            }
+            Plan::Sort { input, keys }
+                if is_limited
+                    && keys.first().is_some_and(|key| begins_all_branches(input, key.column))
+                    && !may_be_seen_empty(input) =>
+            {
                 input.branches(false)
             }
             Plan::Aggregate { input, keys, .. }
-                if keys.is_empty() || keys.iter().any(|key| begins_all_branches(input, *key)) =>
+                if is_limited
+                    && (keys.is_empty() || keys.iter().any(|key| begins_all_branches(input, *key)))
+                    && !may_be_seen_empty(input) =>
             {
                 input.branches(false)
             }

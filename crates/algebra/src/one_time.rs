@@ -7,7 +7,9 @@
 //! PostgreSQL tests the second conjunct before it reads any row, and so never divides by zero. The binder joins subqueries
 //! in the order written, and each one's gate knows only what lies below it. So the test is first moved down there.
 
-use exact::{Column, Expr, Function};
+use std::collections::BTreeSet;
+
+use exact::{Column, Expr, Function, Type, Value};
 
 use crate::gate::is_subquery;
 use crate::stage::same_value_as;
@@ -104,7 +106,7 @@ fn is_constant(node: &Plan) -> bool {
 
 /// Whether PostgreSQL plans it as one join of tables, and cannot see from its constants that it has no rows.
 pub(crate) fn is_one_query(plan: &Plan) -> bool {
-    let (mut nodes, mut fixed_values) = (vec![plan], 0);
+    let mut nodes = vec![plan];
     while let Some(node) = nodes.pop() {
         match node {
             Plan::Join { kind, left, right, .. } if is_subquery(*kind, right) => nodes.push(left),
@@ -115,17 +117,41 @@ pub(crate) fn is_one_query(plan: &Plan) -> bool {
             }
             _ => return false,
         }
-        for expr in node.exprs() {
-            expr.walk(&mut |part| fixed_values += usize::from(may_fix_a_value(part)));
-        }
     }
-    fixed_values < 2
+    !may_be_seen_empty(plan)
+}
+
+/// Whether PostgreSQL might see from its constants that some part has no rows, and so make none of that part's tests.
+/// It takes two comparisons with constants to contradict each other. A `<>` counts, since it may be denied further out.
+pub(crate) fn may_be_seen_empty(plan: &Plan) -> bool {
+    let (mut constants, mut tested) = (BTreeSet::new(), BTreeSet::new());
+    let (mut comparisons, mut has_unknown) = (0, false);
+    plan.walk(&mut |node| {
+        match node {
+            Plan::Extend { column, .. } if is_constant(node) => _ = constants.insert(*column),
+            Plan::Extend { .. } => {}
+            Plan::Filter { .. } | Plan::Join { .. } => tested.extend(node.reads()),
+            _ => return,
+        }
+        for expr in node.exprs() {
+            expr.walk(&mut |part| match part {
+                Expr::Call { function: Function::Equal | Function::NotEqual, .. } => {
+                    comparisons += usize::from(compares_a_constant(part));
+                }
+                _ => has_unknown |= matches!(part, Expr::Literal(Value::Null, Type::Bool)),
+            });
+        }
+    });
+    comparisons > 1 || has_unknown || !constants.is_disjoint(&tested)
+}
+
+fn compares_a_constant(comparison: &Expr) -> bool {
+    comparison.args().iter().any(|side| side.columns().is_empty())
 }
 
 /// Whether PostgreSQL may take it to equate something with a constant. Of two such conditions it can see, while it plans,
 /// that they contradict each other.
 pub fn may_fix_a_value(condition: &Expr) -> bool {
-    let compares_a_constant = |comparison: &Expr| comparison.args().iter().any(|side| side.columns().is_empty());
     let is_inequality =
         |part: &Expr| matches!(part, Expr::Call { function: Function::NotEqual, .. }) && compares_a_constant(part);
     match condition {

@@ -23,8 +23,8 @@ pub(crate) struct Review {
     is_flawed: bool,
     /// The tables whose rows its terms may delete wrongly.
     doubtfully_unique: Vec<String>,
-    /// Whether its terms give the right rows, but may fail in a subquery that a guard should have spared. A rerun is then
-    /// the better choice, where there is one.
+    /// Whether its terms give the right rows, but may fail on a row that a guard or a fence should have spared. A rerun is
+    /// then the better choice, where there is one.
     pub lacks_guards: bool,
     /// Whether its terms for `WHY NOT` are in doubt, though its own are not.
     pub doubts_why_not: bool,
@@ -49,19 +49,22 @@ impl Review {
             }
         }
         if let Some(Definition { query, .. }) = definition
-            && !is_stored_form(capture, &query.plan)
+            && !is_stored_form(capture, &query.plan, Fences::Compared)
         {
             let types = |plan: &Plan| Vec::from_iter(plan.columns().iter().map(|column| column.ty));
+            let is_unfenced_form = |plan: &Plan| is_stored_form(capture, plan, Fences::Ignored);
             let is_unguarded_form = |plan: &Plan| {
-                let is_form = |are_tested| is_stored_form(capture, &without_guards(plan.clone(), are_tested));
+                let is_form = |are_tested| is_unfenced_form(&without_guards(plan.clone(), are_tested));
                 capture.is_of_version_0_2() && (is_form(true) || is_form(false))
             };
+            let lacks_only_fences = is_unfenced_form(&query.plan);
             // Versions 0.2 and 0.2.1 computed a subquery in `FROM` for the rows that an outer query drops, too.
-            review.lacks_guards = is_unguarded_form(&query.plan)
+            review.lacks_guards = lacks_only_fences
+                || is_unguarded_form(&query.plan)
                 || capture.bound_again(entry, |binder| binder.without_recipes()).is_ok_and(
-                    |Definition { query, .. }| is_stored_form(capture, &query.plan) || is_unguarded_form(&query.plan),
+                    |Definition { query, .. }| is_unfenced_form(&query.plan) || is_unguarded_form(&query.plan),
                 );
-            review.doubts_why_not |= review.lacks_guards;
+            review.doubts_why_not |= review.lacks_guards && !lacks_only_fences;
             review.is_flawed |= !review.lacks_guards;
             review.has_other_types = types(&query.plan) != types(&capture.plan);
             review.rebound = (!review.has_other_types).then_some(query.plan);
@@ -126,12 +129,24 @@ fn guarded(mut value: &Expr) -> (Vec<Expr>, Expr) {
     (guards, value.clone())
 }
 
+/// Whether two plans have to agree in their fences. A fence is an `OFFSET 0` over a materialised query, and changes no row.
+#[derive(Clone, Copy, PartialEq)]
+enum Fences {
+    Compared,
+    Ignored,
+}
+
 /// Whether the capture's plan is what it would keep of a query that is `bound` so, but for unused columns and their numbers.
-fn is_stored_form(capture: &Capture, bound: &Plan) -> bool {
+fn is_stored_form(capture: &Capture, bound: &Plan, fences: Fences) -> bool {
     let plain = |mut plan: Plan| {
-        // Any order of peers is right if it leaves no tie, but that of version 0.2 could.
         plan.walk_mut(&mut |node| match node {
+            // Any order of peers is right if it leaves no tie, but that of version 0.2 could.
             Plan::Window { window, .. } if !capture.is_of_version_0_2() => window.tie_breakers.clear(),
+            Plan::Limit { input, offset: Expr::Literal(Value::Int(0), _), count: Expr::Literal(Value::Null, _) }
+                if fences == Fences::Ignored =>
+            {
+                *node = input.take();
+            }
             _ => {}
         });
         algebra::prune(plan).renumbered(&mut Fresh::default())

@@ -104,7 +104,9 @@ impl PlanBuilder {
             }
         }
         let columns = plan.columns();
-        for own in unread.iter().take(SUBQUERIES_MAX) {
+        // Each input of a join or a union may get a gate of its own, and the next subquery's gate would copy them all.
+        let has_many_gates = unread.first().is_some_and(|first| first.contains(&|node| node.inputs().len() > 1));
+        for own in unread.iter().take(if has_many_gates { 1 } else { SUBQUERIES_MAX }) {
             let Ok(copy) = self.copy_plan(own) else { break };
             let (rows, unread) = (self.column(Type::Int8), copy.columns());
             let counted = computing(copy, unread).aggregate(vec![], vec![(rows, Aggregate::count_rows())]);
@@ -159,10 +161,11 @@ impl Marks {
         self.query_at(plan).is_none() && (test(plan) || plan.inputs().into_iter().any(|input| self.shows(input, test)))
     }
 
-    /// Whether PostgreSQL needs all of the rows before it can give one in the order of this key.
+    /// Whether PostgreSQL needs all of the rows before it can give one in the order of this key. A join may take
+    /// that order from one side, and stop early in the other.
     fn has_to_sort(&self, rows: &Plan, key: Column) -> bool {
         let may_be_in_order = |node: &Plan| {
-            matches!(node, Plan::Sort { .. } | Plan::Aggregate { .. } | Plan::Window { .. })
+            matches!(node, Plan::Sort { .. } | Plan::Aggregate { .. } | Plan::Window { .. } | Plan::Join { .. })
                 || node.exprs().into_iter().any(|expr| expr.contains(&may_fix_a_value))
         };
         varies(rows, key) && !self.shows(rows, &may_be_in_order)

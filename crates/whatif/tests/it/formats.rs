@@ -141,6 +141,28 @@ fn a_capture_that_computes_a_subquery_for_more_rows_outlives_its_tables() -> Res
     Ok(())
 }
 
+/// Version 0.2.2 made this folder from `unfenced-capture.sql`.
+#[test]
+fn a_capture_that_only_lacks_a_fence_outlives_its_tables() -> Result<()> {
+    let mut service = Service::start(WHATIF, 1)?;
+    service.wipe(0)?;
+    fs::create_dir(service.data(0))?;
+    tar("--extract", &archive(1).with_file_name("unfenced-capture.tar.gz"), service.data(0))?;
+    service.restart(0)?;
+    let mut client = service.connect(0)?;
+    // The condition would overflow, in a row that the join drops.
+    let fenced = "WHAT IF (UPDATE sales SET n = 2147483647 WHERE shop = 2) SELECT * FROM unfenced";
+    assert_eq!(answer(&mut client, fenced)?, "3|7");
+    client.execute("DROP TABLE shops, sales")?;
+    assert_eq!(answer(&mut client, "SELECT * FROM unfenced")?, "3|7");
+    assert_eq!(
+        answer(&mut client, "WHAT IF (UPDATE sales SET n = n * 3) SELECT * FROM unfenced ORDER BY 1")?,
+        "1|6 3|21"
+    );
+    assert_eq!(answer(&mut client, "WHY NOT unfenced WHERE shop = 1")?, r#"explained|["n * 2 > 5"]"#);
+    Ok(())
+}
+
 /// Version 0.2 wrote the folder. Its views, its capture and its scenario have spellings that PostgreSQL refuses, which
 /// the comments give, and the answers are those that it gave.
 #[test]
