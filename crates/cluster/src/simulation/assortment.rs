@@ -28,15 +28,21 @@ const NODES_MIN: usize = 5;
 
 #[test]
 fn copies_are_kept_and_health_is_true_under_faults_of_every_kind() {
-    for_each_seed(simulate);
-    assert_eq!(simulate(0), simulate(0));
+    for_each_seed(|seed| simulate(seed, false));
+    assert_eq!(simulate(0, false), simulate(0, false));
 }
 
-fn simulate(seed: u64) -> u64 {
+#[test]
+fn copies_are_kept_while_retiring_nodes_empty_their_stores() {
+    for_each_seed(|seed| simulate(seed, true));
+}
+
+fn simulate(seed: u64, empties_stores: bool) -> u64 {
     println!("seed {seed}");
     paused_runtime().block_on(async {
         let founders = if seed % 32 == 31 { 26 } else { NODES_MIN + seed as usize % 5 };
         let world = World::found_with(SeedableRng::seed_from_u64(seed), founders, seed.is_multiple_of(3)).await;
+        *world.empties_stores.lock() = empties_stores;
         let old = catalog_between_two_appends(&world).await;
         let clients = client::start(&world);
         let rounds = async {
@@ -46,7 +52,7 @@ fn simulate(seed: u64) -> u64 {
                 let twins = break_things(&world).await;
                 await_copies(&world).await;
                 twins.iter().for_each(|twin| twin.context.stop.cancel());
-                mend(&world, &twins).await;
+                mend(&world, if empties_stores { &twins } else { &[] }).await;
                 if let Some(open) = open {
                     open.await_copies(&world).await;
                 }

@@ -28,6 +28,8 @@ const CALM_AFTER: Duration = Duration::from_secs(10);
 
 pub struct World {
     pub is_wild: bool,
+    /// Whether every other retiring node lives to empty its store. If not, each loses its disk at its tombstone.
+    pub empties_stores: Mutex<bool>,
     pub machines: Mutex<Vec<Machine>>,
     pub catalog: Mutex<BTreeMap<String, Stored>>,
     /// While only a bare quorum of voters is in touch: what the others have.
@@ -118,6 +120,7 @@ impl World {
     pub async fn found_with(random: StdRng, founders: usize, is_wild: bool) -> Arc<World> {
         let world = Arc::new(World {
             is_wild,
+            empties_stores: Mutex::default(),
             machines: Mutex::default(),
             catalog: Mutex::default(),
             laggards: Mutex::default(),
@@ -257,9 +260,11 @@ impl World {
                     world.machines.lock()[index].is_serving = true;
                     tokio::select! {
                         biased;
-                        // Every other one dies before it can empty its store, so nothing may depend on that time.
-                        () = node.retired() => if index.is_multiple_of(2) { empty_store(&node.repair).await },
+                        () = node.retired() => {}
                         _ = node.context.failure.wait() => return world.kill(index),
+                    }
+                    if *world.empties_stores.lock() && index.is_multiple_of(2) {
+                        empty_store(&node.repair).await;
                     }
                 }
                 Err(_) if node.catalog.refusal().is_some() || node.context.failure.initialized() => {
