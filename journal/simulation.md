@@ -47,3 +47,8 @@ processes drew the same faults at the same instants in all of the first 100 seed
 **Twice the test was wrong.** It subtracted a reader's holding time from reads that had held nothing, and panicked.
 And its last reads could go to a node that finished retiring at that moment (about 1 run in 700); it now first waits
 for retiring nodes to leave, and fails if they do not.
+
+**A second reader held 52cd2b3 to be looser than before, and restored the check.** It let every other retiring node live to empty
+its store, in all simulations. So for those nodes no seed showed any longer that the disk can be lost at the tombstone. Now every node loses it
+there again. Emptying has runs of its own (`copies_are_kept_while_retiring_nodes_empty_their_stores`), and only they give a process to a twin
+that has joined at a retired address. That a machine with a tombstone is taken away, and not started, is as strict: its disk goes no later.

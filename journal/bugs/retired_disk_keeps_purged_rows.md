@@ -16,6 +16,6 @@ For a node that stays dead no fix is possible, since no process has its disk. On
 does not say so: the catalog cannot learn that a disk has been emptied, so every purge would fail for ever.
 
 **Test.** `a_node_that_retires_leaves_no_file_of_any_table` in `whatif/tests/it/cluster.rs`, and `only_a_retiring_node_empties_its_disk_and_only_of_what_has_three_copies_elsewhere` in `cluster/src/simulation/keeping.rs`.
-In all simulations every other retiring node empties its store, and the rest die at their tombstones.
+In `copies_are_kept_while_retiring_nodes_empty_their_stores` every other retiring node empties its store, and the rest die at their tombstones.
 
 **Cost.** A retiring node may exit up to 15 s later. Its disk is no longer a fourth copy of the replicated tables.

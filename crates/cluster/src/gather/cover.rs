@@ -35,6 +35,8 @@ const SECOND_OPINION_TIMEOUT: Duration = Duration::from_secs(1);
 const OUTPUTS_HELD_MAX: usize = 6;
 /// After so many nodes have failed a shard, only its holders are still asked.
 const TRIED_MAX: usize = 5;
+/// Each race runs inside the one before, and takes stack. One that is deeper leaves the insisting to those around it.
+const NESTED_RACES_MAX: usize = 16;
 
 impl Role {
     pub(super) fn gathers(self) -> bool {
@@ -82,6 +84,8 @@ struct History {
     passed_over: Vec<NodeId>,
     /// Those of them that fell silent, each with a handle that lives while its request is out.
     silent: Vec<(NodeId, Weak<()>)>,
+    /// How many races they are inside of.
+    races: usize,
     /// When to give up, set at the first sign of trouble.
     deadline: Option<Instant>,
     /// Whether every copy has been tried before.
@@ -369,9 +373,10 @@ impl Gather<'_> {
     ) -> Result<Partial> {
         let request_is_out = Arc::new(());
         others.silent.push((node, Arc::downgrade(&request_is_out)));
+        others.races += 1;
         let mut hedge = pin!(async {
             match self.cover(shards, others.clone()).await {
-                Err(error) => self.insist(shards, others, error).await,
+                Err(error) if others.races <= NESTED_RACES_MAX => self.insist(shards, others, error).await,
                 covered => covered,
             }
         });

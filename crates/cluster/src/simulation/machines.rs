@@ -18,6 +18,17 @@ use crate::{Error, Result, Segment};
 
 /// After this long without a packet, a connection is given up.
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(8);
+
+thread_local! {
+    /// The lowest [`stack_position`] at which a node has called another.
+    pub static DEEPEST_CALL: std::cell::Cell<usize> = const { std::cell::Cell::new(usize::MAX) };
+}
+
+/// It falls as calls nest.
+pub fn stack_position() -> usize {
+    let mark = 0_u8;
+    std::ptr::from_ref(std::hint::black_box(&mark)).addr()
+}
 const POLL: Duration = Duration::from_millis(200);
 
 /// Where one node touches the world.
@@ -87,6 +98,7 @@ impl Network for Port {
     async fn call(&self, addressee: &Addressee, request: Request) -> Result<Reply> {
         let world = self.world();
         let to = machine_at(&addressee.address);
+        DEEPEST_CALL.set(DEEPEST_CALL.get().min(stack_position()));
         world.carry(self.node, to).await?;
         let peer = world.machines.lock()[to].node.clone();
         let reply = match peer {

@@ -10,6 +10,7 @@ use tokio::time::{Instant, sleep};
 
 use super::client::{Job, Work, all_shards};
 use super::keeping::{load, node};
+use super::machines::{DEEPEST_CALL, stack_position};
 use super::world::{World, machine_at};
 use crate::context::UNREACHABLE_TIMEOUT;
 use crate::node::Node;
@@ -180,4 +181,30 @@ async fn holders_whose_connections_broke_are_asked_again_when_they_are_back() {
         let (gathered, ()) = tokio::join!(UNREACHABLE_TIMEOUT.scope(PATIENCE, gather), mend);
         assert_eq!(gathered.err().map(|error| error.to_string()), None, "{latency:?}");
     }
+}
+
+/// The links never last as long as the work, until they are mended for good.
+#[tokio::test(start_paused = true)]
+async fn links_that_keep_breaking_do_not_use_up_the_stack() {
+    const BREAKS: usize = 10;
+    let (scene, top) = (Scene::new().await, stack_position());
+    let shard = (0..).find(|&shard| scene.map.group_of(shard) == scene.group).unwrap();
+    let members = scene.map.group(scene.group, shard);
+    DEEPEST_CALL.set(top);
+    let mut stack_bytes = Vec::new();
+    let flap = async {
+        for _ in 0..BREAKS {
+            scene.world.cuts.lock().extend(members.iter().map(|&member| (scene.machine(member), 0)));
+            sleep(Duration::from_secs(12)).await;
+            scene.world.cuts.lock().clear();
+            sleep(Duration::from_secs(1)).await;
+            stack_bytes.push(top - DEEPEST_CALL.get());
+        }
+    };
+    let job = Job::Toil(vec![2; all_shards(&scene.coordinator).len()]);
+    let (work, shards) = (Arc::new(Work { node: scene.coordinator.clone(), job }), [shard]);
+    let gather = scene.coordinator.gatherer.gather(work, &shards, LatencyClass::Interactive);
+    let (gathered, ()) = tokio::join!(UNREACHABLE_TIMEOUT.scope(PATIENCE * 3, gather), flap);
+    assert_eq!(gathered.err().map(|error| error.to_string()), None);
+    assert!(stack_bytes[BREAKS - 1] <= stack_bytes[BREAKS / 2 - 1] * 5 / 4, "{stack_bytes:?}");
 }
