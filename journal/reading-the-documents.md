@@ -76,7 +76,7 @@ What the program did not do:
 
 ## What was not checked
 
-The changes from 0da803f to 4d9447b were read for their messages, pages and sentences, and not run.
+The changes from 0da803f to 4d9447b were read for their messages, pages and sentences, and those to 6492e19 for their pages and sentences. They were not run.
 The second reading did not repeat the first one's runs with TLS, lost nodes, recoveries and an own etcd. It took the new sentences about the log's reader, full disks,
 nodes that are cut off and purges without a client from the code and the bugs' pages.
 
