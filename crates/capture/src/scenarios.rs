@@ -47,13 +47,17 @@ pub async fn create(call: &Call, create: &CreateScenario) -> Result<()> {
 /// The tables that once had a name which the scenario has for another. It must not pass to them if that one is dropped.
 fn not_meant(entries: &[Arc<Entry>], what_if: &WhatIf) -> Vec<(String, TableId)> {
     let changed: BTreeSet<_> = what_if.steps().iter().filter_map(|step| Some(&step.table()?.text)).collect();
+    let versions = || entries.iter().filter_map(|entry| entry.version());
+    let pinned = || entries.iter().filter_map(|entry| entry.origin()).flat_map(|origin| &origin.tables);
+    let is_dropped = |table: TableId| versions().all(|version| version.table != table);
+    let dropped = pinned().filter(|pinned| !pinned.former_names.is_empty() && is_dropped(pinned.id));
+    let existing = versions().map(|version| (version.table, &version.former_names));
     let mut not_meant = vec![];
-    for version in entries.iter().filter_map(|entry| entry.version()) {
-        for name in version.former_names.iter().filter(|name| changed.contains(name)) {
+    for (table, former_names) in existing.chain(dropped.map(|pinned| (pinned.id, &pinned.former_names))) {
+        for name in former_names.iter().filter(|name| changed.contains(name)) {
             let is_taken = entries.iter().any(|entry| entry.table.name == *name);
-            let mut pinned = entries.iter().filter_map(|entry| entry.origin()).flat_map(|origin| &origin.tables);
-            if is_taken || !pinned.any(|pinned| pinned.name == *name && pinned.id == version.table) {
-                not_meant.push((name.clone(), version.table));
+            if is_taken || !pinned().any(|pinned| pinned.name == *name && pinned.id == table) {
+                not_meant.push((name.clone(), table));
             }
         }
     }

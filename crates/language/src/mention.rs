@@ -80,6 +80,20 @@ impl Mention {
     pub fn all_in(statement: &str) -> Result<Vec<Mention>> {
         crate::parse::mentions(statement)
     }
+
+    /// Those inside its questions in parentheses, each with whether its question asks for all columns of anything.
+    pub fn in_questions(statement: &str) -> Result<Vec<(Mention, bool)>> {
+        let mut all = vec![];
+        for (skipped, question) in crate::parse::questions(statement)? {
+            let has_star = crate::parse::has_star(&question)?;
+            let own = Mention::all_in(&question)?.into_iter().map(|mention| (mention, has_star));
+            for (mention, has_star) in own.chain(Mention::in_questions(&question)?) {
+                let span = mention.span.start + skipped..mention.span.end + skipped;
+                all.push((Mention { span, ..mention }, has_star));
+            }
+        }
+        Ok(all)
+    }
 }
 
 /// A text in which some mentions have been replaced.

@@ -97,7 +97,7 @@ pub(crate) async fn create_view(call: &Call, fields: &[Field], create: &CreateVi
         true => create.query_text.clone(),
         false => format!("SELECT * FROM ({}) AS query ({})", create.query_text, columns.join(", ")),
     };
-    let view = call.transaction.view_of(query).await?;
+    let view = call.transaction.view_of(query, &call.settings.search_path(&call.user.name)).await?;
     if !is_temporary(name) && view.inputs.iter().any(|input| is_temporary(&input.name)) {
         return Err(Error::unsupported("a lasting view over a temporary table").with_hint("Use CREATE TEMPORARY VIEW."));
     }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use dataflow::Dataflow;
 use exact::{Code, Error, Result, Type, Value};
 use futures::FutureExt;
-use language::{Argument, Command, Field, Statement, Transaction as Control};
+use language::{Argument, Command, Field, Mention, Statement, Transaction as Control};
 use load::{Loader, Loads, Precedence};
 use nix::time::{ClockId, clock_gettime};
 use parking_lot::Mutex;
@@ -38,6 +38,8 @@ pub struct Session {
     state: State,
     /// Set while a statement runs that was opened earlier.
     moment: Option<Moment>,
+    /// Tells whether a statement has run since a portal was bound.
+    statements_run: u64,
     named: Named,
     /// Whether a block's writes have been committed, or a statement has run that commits its own.
     has_committed: bool,
@@ -50,8 +52,15 @@ pub struct Session {
 
 /// What a session saw when a cursor was opened.
 pub struct Moment {
-    transaction: Arc<Transaction>,
+    seen: Seen,
     settings: Arc<Settings>,
+}
+
+enum Seen {
+    /// A query reads a frozen copy of the transaction.
+    Everything(Arc<Transaction>),
+    /// A change of rows has to run in the transaction itself. It keeps the search path, and what its names stood for.
+    Names { whole: Vec<(u32, String)>, statements_run: u64 },
 }
 
 impl Session {
@@ -72,6 +81,7 @@ impl Session {
             authority: Arc::new(user.clone()),
             user: Arc::new(user),
             moment: None,
+            statements_run: 0,
             named: Named::default(),
             has_committed: false,
             state: State::default(),
@@ -136,10 +146,15 @@ impl Session {
         self.state.take_ended_from()
     }
 
-    /// What a query that is to run later must see: what it would see now. Absent for any other statement.
+    /// What a query or a change of rows that is to run later must see: what it would see now. Absent for any other statement.
     pub async fn moment(&mut self, statement: &Statement) -> Result<Option<Moment>> {
         if !matches!(statement.command, Command::Transaction(_)) {
             self.check_not_failed()?;
+        }
+        let settings = self.state.settings().clone();
+        if matches!(statement.command, Command::Insert(_) | Command::Change(_)) {
+            let seen = Seen::Names { whole: self.whole_names(statement).await?, statements_run: self.statements_run };
+            return Ok(Some(Moment { seen, settings }));
         }
         let wanted = statement.relations();
         if Writes::of(&statement.command) != Writes::Nothing || wanted.iter().all(|name| name.starts_with("whatif.")) {
@@ -148,7 +163,27 @@ impl Session {
         self.begin_implicit_block();
         let transaction = self.transaction();
         transaction.open(&wanted).await?;
-        Ok(Some(Moment { transaction: Arc::new(transaction.frozen().await?), settings: self.state.settings().clone() }))
+        Ok(Some(Moment { seen: Seen::Everything(Arc::new(transaction.frozen().await?)), settings }))
+    }
+
+    /// The statement's names that the search path gives a schema, each after its position.
+    async fn whole_names(&self, statement: &Statement) -> Result<Vec<(u32, String)>> {
+        let Some(path) = self.transaction().search_path(&self.search_path()).await? else { return Ok(vec![]) };
+        let mut names = vec![];
+        for mention in Mention::all_in(&statement.text)? {
+            names.extend(path.qualify(&mention)?.map(|whole| (mention.position(), whole)));
+        }
+        Ok(names)
+    }
+
+    /// Fails if the statements since its portal was bound have given one of its names to something else.
+    async fn check_names_as_bound(&self, statement: &Statement) -> Result<()> {
+        let Some(Moment { seen: Seen::Names { whole, statements_run }, .. }) = &self.moment else { return Ok(()) };
+        if *statements_run == self.statements_run || *whole == self.whole_names(statement).await? {
+            return Ok(());
+        }
+        Err(Error::new(Code::new(b"55000"), "a name has come to stand for another table since the portal was bound")
+            .with_hint("Bind the statement again, or write its names with their schemas."))
     }
 
     /// Has statements run as of a moment, or else as of now again.
@@ -227,6 +262,10 @@ impl Session {
         notices: &Notices,
     ) -> Result<Outcome> {
         self.admit(&statement.command)?;
+        if self.moment.is_some() {
+            Box::pin(self.check_names_as_bound(statement)).await?;
+        }
+        self.statements_run += 1;
         let silence: Notices = Arc::new(drop);
         let notices = if self.state.settings().wants_notices() { notices } else { &silence };
         let is_for_block = matches!(
@@ -364,6 +403,9 @@ impl Session {
     /// Those that a statement runs with. The quotas are always today's.
     fn statement_settings(&self) -> Arc<Settings> {
         let Some(moment) = &self.moment else { return self.state.settings().clone() };
+        if let Seen::Names { .. } = moment.seen {
+            return Arc::new(self.state.settings().with_search_path_of(&moment.settings));
+        }
         let mut settings = Settings::clone(&moment.settings);
         settings.quotas = self.state.settings().quotas.clone();
         Arc::new(settings)
@@ -412,7 +454,10 @@ impl Session {
     /// The block's transaction, or else a new one.
     fn transaction(&self) -> Arc<Transaction> {
         let new = || Transaction::new(self.dataflow().cluster, &self.user.name, self.temporary.clone());
-        let frozen = self.moment.as_ref().map(|moment| &moment.transaction);
+        let frozen = match &self.moment {
+            Some(Moment { seen: Seen::Everything(transaction), .. }) => Some(transaction),
+            _ => None,
+        };
         let transaction =
             frozen.or_else(|| self.state.transaction(|| new().for_block())).cloned().unwrap_or_else(|| Arc::new(new()));
         transaction.note_names_in(&self.named);

@@ -160,6 +160,13 @@ impl Settings {
         Ok(())
     }
 
+    /// These, but with the search path that `other` has.
+    pub fn with_search_path_of(&self, other: &Settings) -> Settings {
+        let mut settings = self.clone();
+        settings.reset("search_path", other).expect("it is known");
+        settings
+    }
+
     /// Makes the transaction's modes those that `other` has now, whatever becomes of their defaults.
     pub fn take_modes_of(&mut self, other: &Settings) {
         for mode in TRANSACTION_MODES {

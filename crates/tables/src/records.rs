@@ -93,6 +93,9 @@ pub struct View {
     /// The captures that it names under a scenario, as `spring.takings`. They may be dropped without it.
     #[serde(default)]
     pub under_scenarios: Vec<ViewInput>,
+    /// What its questions in parentheses read. These may be dropped without it too, and are known by their names alone.
+    #[serde(default)]
+    pub in_questions: Vec<ViewInput>,
 }
 
 /// A relation that a view reads. The view goes on reading it as it was, whatever is renamed or added.

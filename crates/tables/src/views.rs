@@ -68,9 +68,58 @@ impl Transaction {
                 }
                 replacements.push((mention, item));
             }
+            if let Some(view) = view.filter(|view| !view.in_questions.is_empty()) {
+                replacements.extend(self.restore_in_questions(view).await?);
+                replacements.sort_by_key(|(mention, _)| mention.position());
+            }
             Ok(Rewritten::new(text, replacements))
         };
         writing.boxed()
+    }
+
+    /// What to write for the names in a view's questions whose columns have changed in a way that these could notice.
+    async fn restore_in_questions(&self, view: &View) -> Result<Vec<(Mention, String)>> {
+        let mut replacements = vec![];
+        for (mention, has_star) in Mention::in_questions(&view.query)? {
+            let Role::Read { has_alias } = mention.role else { continue };
+            let written = spelled(&mention);
+            let Some(input) = view.in_questions.iter().find(|input| input.written == written) else { continue };
+            let Some(found) = self.find(&input.name).await? else { continue };
+            let (now, then) = (column_names(&found.entry), &input.columns);
+            let have_moved = !now.starts_with(then) && then.iter().all(|column| now.contains(column));
+            if have_moved || (has_star && now != *then) {
+                let item = with_columns(then.iter().zip(then), &written);
+                let item = if has_alias { item } else { format!("{item} AS {}", quote(&mention.alias())) };
+                replacements.push((mention, item));
+            }
+        }
+        Ok(replacements)
+    }
+
+    /// What the questions in this query read. Their bare names are kept as written, so these need the search path.
+    async fn inputs_in_questions(&self, query: &str, search_path: &[String]) -> Result<Vec<ViewInput>> {
+        let mut inputs: Vec<ViewInput> = vec![];
+        for (mention, _) in Mention::in_questions(query)? {
+            let written = spelled(&mention);
+            if !matches!(mention.role, Role::Read { .. }) || inputs.iter().any(|input| input.written == written) {
+                continue;
+            }
+            let whole = self.search_path(search_path).await?.map_or(Ok(None), |path| path.qualify(&mention))?;
+            let name = whole.unwrap_or(mention.name);
+            let found = match (self.find(&name).await?, name.split_once('.')) {
+                (None, Some((schema, capture))) if schema != "whatif" => {
+                    self.find(capture).await?.filter(|found| found.entry.kind() == Kind::Capture)
+                }
+                (found, _) => found,
+            };
+            inputs.extend(found.map(|Found { entry, .. }| ViewInput {
+                written,
+                name: entry.table.name.clone(),
+                structure: None,
+                columns: column_names(&entry),
+            }));
+        }
+        Ok(inputs)
     }
 
     /// What to write in `FROM`, before an alias, for an entry that is to look as `input` has it.
@@ -98,8 +147,9 @@ impl Transaction {
     }
 
     /// A view of this query, over the entries that its names stand for now.
-    pub async fn view_of(&self, query: String) -> Result<View> {
-        let mut view = View { query, inputs: vec![], under_scenarios: vec![] };
+    pub async fn view_of(&self, query: String, search_path: &[String]) -> Result<View> {
+        let in_questions = self.inputs_in_questions(&query, search_path).await?;
+        let mut view = View { query, inputs: vec![], under_scenarios: vec![], in_questions };
         for Mention { name, .. } in Mention::all_in(&view.query)? {
             let (inputs, found) = match (self.find(&name).await?, name.split_once('.')) {
                 (None, Some((schema, capture))) if schema != "whatif" => {
@@ -109,7 +159,7 @@ impl Transaction {
                 (found, _) => (&mut view.inputs, found),
             };
             if let Some(Found { entry, .. }) = found.filter(|_| inputs.iter().all(|input| input.written != name)) {
-                let columns = entry.table.columns.iter().map(|column| column.name.clone()).collect();
+                let columns = column_names(&entry);
                 inputs.push(ViewInput {
                     written: name,
                     name: entry.table.name.clone(),
@@ -163,10 +213,27 @@ fn with_columns_of(input: &ViewInput, entry: &Entry, item: String) -> String {
     }
     // A table's columns keep their places, and all others their names.
     let now: Vec<_> = if entry.kind() == Kind::Table { columns.collect() } else { input.columns.iter().collect() };
+    with_columns(now.into_iter().zip(&input.columns), &item)
+}
+
+/// A subquery that has these columns of an item of `FROM`, each under the second of its names.
+fn with_columns<'a>(columns: impl Iterator<Item = (&'a String, &'a String)>, item: &str) -> String {
     // A bare name that the item has lost would be taken from a query around the view.
-    let renamed =
-        now.into_iter().zip(&input.columns).map(|(now, then)| format!("{ALIAS}.{} AS {}", quote(now), quote(then)));
+    let renamed = columns.map(|(now, then)| format!("{ALIAS}.{} AS {}", quote(now), quote(then)));
     format!("(SELECT {} FROM {item} AS {ALIAS})", renamed.collect::<Vec<_>>().join(", "))
+}
+
+fn column_names(entry: &Entry) -> Vec<String> {
+    entry.table.columns.iter().map(|column| column.name.clone()).collect()
+}
+
+/// A text that means what the mention does, under any search path.
+fn spelled(mention: &Mention) -> String {
+    match mention.is_bare {
+        true => quote(&mention.name),
+        false if mention.name.contains('.') => quote_relation(&mention.name),
+        false => format!("public.{}", quote(&mention.name)),
+    }
 }
 
 pub(crate) fn structure(entry: &Entry) -> Option<(TableId, u64)> {

@@ -93,6 +93,24 @@ pub(crate) fn mentions(text: &str) -> Result<Vec<Mention>> {
     mentions_of(text, |reader| reader.command())
 }
 
+/// The outermost questions in parentheses, each after the number of characters before it.
+pub(crate) fn questions(text: &str) -> Result<Vec<(u32, String)>> {
+    // The tokens of the call that is made of one all have the place of its opening parenthesis.
+    let question = |call: &[TokenWithSpan]| match &call[2].token {
+        Token::SingleQuotedString(question) if is_word(&call[0].token, "answer") && call[0].span == call[2].span => {
+            Some((start(call[0].span), question.clone()))
+        }
+        _ => None,
+    };
+    Ok(tokenize(text)?.windows(3).filter_map(question).collect())
+}
+
+/// Whether a select list has a `*`, which `TABLE` has too.
+pub(crate) fn has_star(text: &str) -> Result<bool> {
+    let ends_item = |token: &Token| *token == Token::Comma || is_word(token, "from");
+    Ok(tokenize(text)?.windows(2).any(|pair| pair[0].token == Token::Mul && ends_item(&pair[1].token)))
+}
+
 fn mentions_of<T>(text: &str, read: impl FnOnce(&mut Reader) -> Result<T>) -> Result<Vec<Mention>> {
     with_reader(text, |reader| {
         reader.mentions = Some(vec![]);

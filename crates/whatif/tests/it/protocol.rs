@@ -256,6 +256,30 @@ fn an_array_keeps_its_type_when_its_column_gets_another() {
 }
 
 #[test]
+fn a_portal_that_writes_keeps_the_search_path_of_its_bind() {
+    assert_as_postgres(&[
+        (&[query("CREATE SCHEMA other; CREATE TABLE other.k (i integer); CREATE TABLE k (i integer)")], b'Z'),
+        (&[query("BEGIN")], b'Z'),
+        (&[parse("add", "INSERT INTO k VALUES (1), (2)", &[]), bind("add", "add", false, &[]), sync()], b'Z'),
+        (&[parse("cut", "DELETE FROM k WHERE i = 1", &[]), bind("cut", "cut", false, &[]), sync()], b'Z'),
+        (&[query("SET LOCAL search_path = other; CREATE TABLE unrelated (i integer)")], b'Z'),
+        (&[execute("add", 0), execute("cut", 0), sync()], b'Z'),
+        (&[query("SELECT count(*) FROM k; COMMIT; SELECT sum(i) FROM public.k")], b'Z'),
+    ]);
+}
+
+#[test]
+fn a_portal_does_not_write_to_a_table_made_after_its_bind() {
+    let service = Service::start(WHATIF, 1).unwrap();
+    let mut raw = Raw::connect(&service.addresses()[0]);
+    raw.exchange(&[query("CREATE TABLE k (i integer); BEGIN")], b'Z');
+    raw.exchange(&[parse("", "INSERT INTO k VALUES (1)", &[]), bind("add", "", false, &[]), sync()], b'Z');
+    raw.exchange(&[query("CREATE TEMPORARY TABLE k (i integer)")], b'Z');
+    let replies = format!("{:?}", raw.exchange(&[execute("add", 0), sync()], b'Z'));
+    assert!(replies.contains("55000"), "{replies}");
+}
+
+#[test]
 fn a_prepared_statement_fails_once_its_columns_have_other_names() {
     let service = Service::start(WHATIF, 1).unwrap();
     let mut raw = Raw::connect(&service.addresses()[0]);
