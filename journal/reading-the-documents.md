@@ -48,7 +48,7 @@ What the program did not do:
 | Scenarios know a table by its old name | Give the baseline, if [an earlier version renamed it](bugs/named_scenario_loses_its_renamed_table.md) |
 | A view is PostgreSQL's | Swap two columns of a replaced capture, if [an earlier version made the view](bugs/view_misreads_a_replaced_capture.md) |
 | The same errors | Miss one, in [a capture of 106cc4a](bugs/null_operand_hides_another_operands_error.md) |
-| The same rows | Keep those of 0.2, in a capture [whose text is now refused](bugs/cast_makes_no_key_of_its_own.md) |
+| The same rows | Keep those of 0.2, in a capture [whose text is now refused](bugs/misread_capture_keeps_its_rows.md), since mended |
 | What cannot be computed is refused by name | Call `TABLE pg_roles` a syntax error. That is [mended](bugs/table_of_pg_catalog_is_a_syntax_error.md) |
 
 [The manual](../docs/operating.md#upgrading) has the way round the first four. That is no fix.

@@ -1,6 +1,6 @@
-"""A parameter's type and a new column's scale are settled earlier or later than PostgreSQL settles them.
+"""A parameter's type is settled later than PostgreSQL settles it.
 
-Promise (promises/list.md, P10 and P30): statements and `CREATE TABLE AS` are PostgreSQL's. Each case has the name of its page in the journal.
+Promise (promises/list.md, P10 and P30): statements are PostgreSQL's. Each case has the name of its page in the journal.
 """
 from lab import *
 
@@ -13,14 +13,9 @@ def text_parameter_is_typed_afresh(connection):
     return must(connection, "SELECT id FROM m ORDER BY 1")
 
 
-def constant_case_loses_the_declared_scale(connection):
-    must(connection, "CREATE TABLE t (fee numeric(6,2)); CREATE TABLE u AS SELECT CASE WHEN true THEN fee END AS fee FROM t")
-    return must(connection, "INSERT INTO u VALUES (1.2345); SELECT fee FROM u")
-
-
 with Cluster() as c, postgres() as oracle:
     ours = c.connect()
-    cases = text_parameter_is_typed_afresh, constant_case_loses_the_declared_scale
+    cases = [text_parameter_is_typed_afresh]
     outcomes = {case.__name__: (case(ours), case(oracle)) for case in cases}
 for name, (got, right) in outcomes.items(): print(f"{name}: we give {got}, right is {right}")
 verdict(any(got != right for got, right in outcomes.values()), "something is settled at another time than in PostgreSQL")

@@ -2,6 +2,7 @@
 //!
 //! A mistake in binding shows when the definition is bound again, and gives another plan than the stored one. That needs
 //! no list of mistakes, nor of versions. Those that version 0.2 made after binding are known by their marks.
+//! A definition that is now refused gives no plan to compare, and is in doubt only if the refusal stands for a mistake.
 //!
 //! What is in doubt counts as not declared. So it is rerun, or refused where a rerun is not allowed or not possible.
 
@@ -19,6 +20,8 @@ pub(crate) struct Review {
     pub rebound: Option<Plan>,
     /// Whether its columns would now have other types, so that not even a rerun can give its rows.
     has_other_types: bool,
+    /// Why its query is now refused, if the version that made it may have misread that.
+    misreading: Option<Error>,
     /// Whether no answer from its terms can be trusted.
     is_flawed: bool,
     /// The tables whose rows its terms may delete wrongly.
@@ -32,8 +35,18 @@ pub(crate) struct Review {
 
 impl Review {
     pub fn of(capture: &Capture, entry: &Entry) -> Review {
-        // A text that is now refused keeps the meaning that it had.
-        let definition = capture.bound_again(entry, |binder| binder).ok();
+        let definition = match capture.bound_again(entry, |binder| binder) {
+            Err(refusal) if language::refuses_a_misreading(&refusal) => {
+                return Review {
+                    misreading: Some(refusal),
+                    is_flawed: true,
+                    doubts_why_not: true,
+                    ..Review::default()
+                };
+            }
+            // A text that is refused for another reason keeps the meaning that it had.
+            bound => bound.ok(),
+        };
         let mut review = Review::default();
         if capture.is_of_version_0_2() {
             let (polynomials, declaration) = (&capture.polynomials.content, &capture.declaration);
@@ -75,7 +88,7 @@ impl Review {
     /// Fails with `WI001` unless the terms can be trusted with this scenario.
     pub fn check(&self, scenario: &Scenario) -> Result<()> {
         if self.is_flawed || provenance::deletes_from(scenario, &self.doubtfully_unique) {
-            Err(doubt())
+            Err(self.doubt())
         } else {
             Ok(())
         }
@@ -83,18 +96,24 @@ impl Review {
 
     /// The same for all scenarios.
     pub fn check_all(&self) -> Result<()> {
-        if self.is_flawed || !self.doubtfully_unique.is_empty() { Err(doubt()) } else { Ok(()) }
+        if self.is_flawed || !self.doubtfully_unique.is_empty() { Err(self.doubt()) } else { Ok(()) }
     }
 
-    /// Fails unless a rerun gives rows of the capture's types.
+    /// Fails unless there is a query to rerun, which gives rows of the capture's types.
     pub fn check_rerun(&self) -> Result<()> {
-        if self.has_other_types { Err(doubt()) } else { Ok(()) }
+        if self.has_other_types || self.misreading.is_some() { Err(self.doubt()) } else { Ok(()) }
     }
-}
 
-fn doubt() -> Error {
-    Error::new(Code::UNDECLARED, "another version made the capture's terms, and may have made them wrongly")
-        .with_hint("REFRESH CAPTURE makes them again, from the tables of today.")
+    fn doubt(&self) -> Error {
+        const DOUBT: &str = "another version made the capture's terms, and may have made them wrongly";
+        let Some(Error { message, hint, .. }) = &self.misreading else {
+            return Error::new(Code::UNDECLARED, DOUBT)
+                .with_hint("REFRESH CAPTURE makes them again, from the tables of today.");
+        };
+        let advice = hint.as_deref().unwrap_or_default();
+        Error::new(Code::UNDECLARED, format!("{DOUBT}: {message}"))
+            .with_hint(format!("Change its query, with CREATE OR REPLACE CAPTURE. {advice}"))
+    }
 }
 
 /// The plan as version 0.2 bound an `IN` or `EXISTS` behind a guard: with no gates, and with join keys for all rows. The

@@ -140,11 +140,11 @@ impl Storage {
 impl CreateTableAs {
     /// Its query, and the table to create for that.
     pub fn bind(&self, binder: &mut Binder) -> Result<(Query, CreateTable)> {
-        let query = binder.query(&self.select)?;
+        let (query, declared) = binder.query_of_new_table(&self.select)?;
         let mut table = Table::of_renamed_fields(&self.name.text, &query.fields, &self.columns)?;
-        for (column, output) in table.columns.iter_mut().zip(query.plan.columns()) {
+        for ((column, output), declared) in table.columns.iter_mut().zip(query.plan.columns()).zip(declared) {
             column.is_varchar = binder.is_varchar(output);
-            (column.ty, column.max_chars) = match (binder.declared(output), column.ty) {
+            (column.ty, column.max_chars) = match (declared, column.ty) {
                 (Some(Declared { ty, max_chars }), _) => (ty, max_chars),
                 // That all its values have one scale is true of this query, and need not be of rows that come later.
                 (None, Type::Decimal { .. }) => (Type::Numeric, None),

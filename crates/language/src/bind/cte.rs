@@ -62,6 +62,7 @@ impl Binder<'_> {
         let (outputs, unsteady) = (copy.columns(), unsteady_columns(&copy));
         for (column, original) in outputs.iter().zip(&cte.rows.outputs) {
             self.declarations.set(*column, self.declarations.of(&original.column.into()));
+            self.folded_cases.iter_mut().for_each(|folded| folded.copy(original.column, *column));
             self.declarations.set_text_type(*column, self.declarations.text_type(&original.column.into()));
         }
         let mark = self.builder.compute(&mut copy, true.into());

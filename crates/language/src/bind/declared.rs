@@ -3,6 +3,8 @@
 //! A value's type cannot tell. `net * 2` has two places in every row and so is a `Decimal`, yet a table that is made
 //! from it takes any numeric. A declaration comes from a table's column or a cast, and survives only what hands values
 //! on unchanged: a subquery, and a choice among values that are all declared alike.
+//!
+//! PostgreSQL takes a new table's columns from the plan, which has [lost the branches](super::folded_case) that constants rule out.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -116,7 +118,16 @@ impl Binder<'_> {
 
     /// The declaration of an expression that has just been bound.
     pub(super) fn declared_type(&self, expr: &ast::Expr) -> Option<Declared> {
-        let common = |choices: Vec<&ast::Expr>| Declared::common(choices.into_iter().map(|it| self.declared_type(it)));
+        self.declared_from_parts(expr, &|part| self.declared_type(part))
+    }
+
+    /// The same, given those of the values that it hands on.
+    pub(super) fn declared_from_parts(
+        &self,
+        expr: &ast::Expr,
+        of_part: &dyn Fn(&ast::Expr) -> Option<Declared>,
+    ) -> Option<Declared> {
+        let common = |choices: Vec<&ast::Expr>| Declared::common(choices.into_iter().map(of_part));
         match unparenthesized(expr) {
             ast::Expr::Identifier(name) => {
                 self.declarations.of_bare(self.scopes.look_up(std::slice::from_ref(name)).ok()?)
@@ -125,7 +136,7 @@ impl Binder<'_> {
             ast::Expr::Cast { data_type, .. } | ast::Expr::TypedString(ast::TypedString { data_type, .. }) => {
                 Declared::if_limited(declared(data_type).ok()?)
             }
-            ast::Expr::Collate { expr, .. } => self.declared_type(expr),
+            ast::Expr::Collate { expr, .. } => of_part(expr),
             ast::Expr::Subquery(query) => self.declared(self.scalars.get(&query_position(query)?)?.column),
             ast::Expr::Case { conditions, else_result: Some(otherwise), .. } => {
                 common(conditions.iter().map(|branch| &branch.result).chain([&**otherwise]).collect())
@@ -137,9 +148,7 @@ impl Binder<'_> {
                 }
                 name @ ("greatest" | "least") => common(plain_arguments(name, call).ok()?),
                 // It gives its first argument as `=` takes it, which for a `varchar` is as text.
-                name @ "nullif" => {
-                    self.declared_type(plain_arguments(name, call).ok()?.first()?).filter(|it| it.ty != Type::Text)
-                }
+                name @ "nullif" => of_part(plain_arguments(name, call).ok()?.first()?).filter(|it| it.ty != Type::Text),
                 _ => None,
             },
             _ => None,

@@ -4,6 +4,7 @@ use exact::{Code, Error, Expr, Function, Result, Type, Value};
 use sqlparser::ast::{self, BinaryOperator, UnaryOperator};
 
 use super::Binder;
+use super::misreading::Misreading;
 use super::naming::{operands_of, position, unparenthesized};
 use super::qualify::WrittenCosts;
 use super::scope::Clause;
@@ -140,7 +141,11 @@ impl Binder<'_> {
                 Ok(not_if(*negated, self.like(Function::ILike, expr, pattern, escape_char.as_ref())?))
             }
             Ast::Case { operand, conditions, else_result, .. } => {
-                self.case(operand.as_deref(), conditions, else_result.as_deref())
+                let stable_values = self.folded_cases.as_ref().map(|folded| folded.stable_values.get());
+                let case = self.case(operand.as_deref(), conditions, else_result.as_deref());
+                case.inspect(|case| {
+                    self.folded_cases.iter_mut().for_each(|folded| folded.note(expr, case, stable_values))
+                })
             }
             Ast::Cast {
                 kind: ast::CastKind::Cast | ast::CastKind::DoubleColon, expr, data_type, format: None, ..
@@ -200,7 +205,7 @@ impl Binder<'_> {
         }
         // The parser ends `LIKE` at the first string after `ESCAPE`.
         if let ast::Expr::Like { escape_char: Some(_), .. } | ast::Expr::ILike { escape_char: Some(_), .. } = left {
-            return Err(Error::unsupported("an expression after ESCAPE"));
+            return Err(Misreading::ComputedEscape.refusal());
         }
         let function = match op {
             BinaryOperator::Plus => Function::Add,

@@ -10,6 +10,7 @@ use sqlparser::ast;
 use super::Binder;
 use super::call::plain_arguments;
 use super::expr::blame;
+use super::misreading::Misreading;
 use super::naming::unparenthesized;
 use super::over_groups::{OverGroups, Place, gather_keys};
 use super::scope::{GROUP_KEYS, Scope, find};
@@ -121,8 +122,7 @@ impl GroupByBinder<'_, '_> {
         if level.aggregates.has_result_among(&read) {
             return Err(blame(item)(Error::new(Code::GROUPING, "aggregate functions are not allowed in GROUP BY")));
         } else if self.keys.iter().positions(|known| *known == key).any(is_cast_otherwise) {
-            let error = Error::unsupported("one key of grouping sets both with and without a cast");
-            return Err(blame(item)(error.with_hint("Write it alike each time, or group by positions.")));
+            return Err(blame(item)(Misreading::KeyBesideItsCast.refusal()));
         } else if let Some(place) = self.keys.iter().zip(&self.outputs).position(|known| known == (&key, &output)) {
             return Ok(place);
         } else if self.keys.len() == MAX_COLUMNS {
@@ -226,12 +226,10 @@ impl Binder<'_> {
             });
         }
         if over_groups.may_have_missed_key {
-            let error = Error::unsupported("an integer beside a numeric, where its cast is a key of grouping sets");
-            return Err(error.with_hint("Write the cast there too."));
+            return Err(Misreading::ImpliedKey.refusal());
         }
         if over_groups.has_factored_key && over_groups.stray.is_none() {
-            let error = Error::unsupported("a key of grouping sets that is spread over an OR in HAVING");
-            return Err(error.with_hint("Take what the operands of the OR have in common out of it."));
+            return Err(Misreading::FactoredKey.refusal());
         }
         // The output column that is a key is NULL in just the sets that lack that key.
         for (output, representative) in outputs.iter().zip(&representatives).filter(|_| has_several_sets) {

@@ -26,11 +26,13 @@ mod character;
 mod cte;
 mod declared;
 mod expr;
+mod folded_case;
 mod from;
 mod group;
 mod items;
 mod joined_change;
 mod membership;
+mod misreading;
 pub(crate) mod naming;
 mod order;
 mod over_groups;
@@ -61,6 +63,8 @@ pub(crate) use self::change::{assigned_from_row, column_default, free_constant, 
 use self::cte::Ctes;
 use self::declared::Declarations;
 pub use self::declared::Declared;
+use self::folded_case::FoldedCases;
+pub use self::misreading::refuses_a_misreading;
 use self::order::Consumer;
 use self::qualify::WrittenCosts;
 use self::query::{BoundQuery, Output};
@@ -118,6 +122,8 @@ pub struct Binder<'a> {
     subqueries: Subqueries,
     builder: PlanBuilder,
     declarations: Declarations,
+    /// Present while it binds the query of a new table.
+    folded_cases: Option<FoldedCases>,
     /// Each scalar subquery's column, by its position.
     scalars: BTreeMap<u32, Output>,
     written_costs: WrittenCosts,
@@ -146,6 +152,7 @@ impl<'a> Binder<'a> {
             subqueries: Subqueries::default(),
             builder: PlanBuilder::default(),
             declarations: Declarations::default(),
+            folded_cases: None,
             scalars: BTreeMap::new(),
             written_costs: WrittenCosts::default(),
             complexity: Complexity::default(),

@@ -109,6 +109,10 @@ impl<'k> OverGroups<'k> {
                 match (planned.connects(key), factored.connects(key)) {
                     (true, false) => self.factored_away.push(key.clone()),
                     (false, true) => self.has_factored_key = true,
+                    // The operands of the key are among those of the whole, which has lost all the others.
+                    (true, true) if factored == *key && planned != *key && key.connective() == Some(Connective::Or) => {
+                        self.has_factored_key = true
+                    }
                     _ => {}
                 }
             }
@@ -184,7 +188,10 @@ impl<'k> OverGroups<'k> {
     /// The same, from the key that PostgreSQL's planner finds there.
     fn as_planned(&self, part: &Expr, planned: &Planned, place: Place) -> Option<Expr> {
         let planned = if place.is_denied { planned.clone().denied() } else { planned.clone() };
-        if planned.connective().is_some_and(|own| place.within == Some(own)) || self.factored_away.contains(&planned) {
+        if place
+            .within
+            .is_some_and(|within| planned.connective() == Some(within) || self.factored_away.contains(&planned))
+        {
             return None;
         }
         let find = |planned: &Planned, is_denied: bool| {

@@ -76,17 +76,22 @@ impl Planned {
         }
     }
 
-    /// What `canonicalize_qual` makes of a condition: an `OR` loses its NULLs, and what all its operands have in common
-    /// is taken out of it.
+    /// What `canonicalize_qual` makes of a condition: an `AND` with a NULL is NULL, an `OR` loses its NULLs, and what all
+    /// its operands have in common is taken out of it.
     pub fn factored(self) -> Planned {
         use Connective::{And, Or};
         governor::checkpoint();
         let Planned::Connected(connective, operands) = self else { return self };
-        let operands = operands.into_iter().map(Planned::factored);
-        if connective == And {
-            return joined(And, operands.collect());
+        let (mut constants, tests): (Vec<_>, Vec<_>) =
+            operands.into_iter().map(Planned::factored).partition(Planned::is_constant);
+        if (connective == And || tests.is_empty())
+            && let Some(null) = constants.pop()
+        {
+            return null;
+        } else if connective == And {
+            return joined(And, tests);
         }
-        let whole = joined(Or, operands.filter(|operand| !operand.is_constant()).collect());
+        let whole = joined(Or, tests);
         let arms: Vec<_> = whole.operands(Or).iter().map(|arm| arm.operands(And)).collect();
         let mut common = Vec::new();
         for test in arms.iter().copied().min_by_key(|arm| arm.len()).unwrap_or_default() {

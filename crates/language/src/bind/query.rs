@@ -119,6 +119,9 @@ impl Binder<'_> {
         let text_types: Vec<_> = left.outputs.iter().zip(&right.outputs).map(common).collect();
         let sides = self.align([left, right], &text_types, &op.to_string())?;
         let plan = self.builder.set_operation(operation, all, sides)?;
+        if let Some(folded) = &mut self.folded_cases {
+            plan.columns().into_iter().for_each(|column| folded.set(column, None));
+        }
         plan.columns().into_iter().zip(declared).for_each(|(column, declared)| self.declarations.set(column, declared));
         plan.columns().into_iter().zip(text_types).for_each(|(column, ty)| self.declarations.set_text_type(column, ty));
         Ok(BoundQuery::named(plan, names))

@@ -30,6 +30,8 @@ pub(super) struct Target {
     pub value: Expr,
     untyped: Option<Untyped>,
     declared: Option<Declared>,
+    /// Its [declaration in the plan](Binder::planned_type), if that may be another.
+    planned: Option<Declared>,
     text_type: TextType,
     /// The [casts around it](Binder::casts_around), under grouping sets.
     pub casts: usize,
@@ -44,6 +46,7 @@ impl Target {
             value,
             untyped: None,
             declared: None,
+            planned: None,
             text_type: TextType::TextOrVarchar,
             casts: 0,
             wording: Wording::default(),
@@ -122,6 +125,8 @@ impl Binder<'_> {
             self.bind_postponed_windows()?;
         }
         let declared: Vec<_> = targets[..width].iter().map(|target| target.declared).collect();
+        let planned: Vec<_> =
+            targets[..width].iter().map(|target| target.planned.filter(|_| target.declared.is_none())).collect();
         let text_types: Vec<_> = targets[..width].iter().map(|target| target.text_type).collect();
         let QueryLevel { scope, aggregates, mut windows, mut series, .. } = self.scopes.leave();
 
@@ -198,6 +203,10 @@ impl Binder<'_> {
         self.show_padded(&mut plan, &columns, &text_types, &places, tail.consumer);
         let plan = self.finish(plan, &columns, width, &places, tail)?;
         columns.iter().zip(declared).for_each(|(column, declared)| self.declarations.set(*column, declared));
+        if let Some(folded) = &mut self.folded_cases {
+            let is_seen = has_reader || tail.consumer == Consumer::Client;
+            columns.iter().zip(planned).for_each(|(column, planned)| folded.set(*column, planned.filter(|_| is_seen)));
+        }
         columns.iter().zip(text_types).for_each(|(column, ty)| self.declarations.set_text_type(*column, ty));
         let outputs = labels.into_iter().zip(columns).map(|((name, untyped), column)| Output { name, column, untyped });
         Ok(BoundQuery { plan, outputs: outputs.take(width).collect() })
@@ -284,6 +293,7 @@ impl Binder<'_> {
             value,
             untyped,
             declared: self.declared_type(expr),
+            planned: self.planned_type(expr),
             text_type,
             casts,
             wording,
@@ -319,6 +329,7 @@ impl Binder<'_> {
         let declared = if matches!(star, SelectItem::Wildcard(_)) { Declarations::of_bare } else { Declarations::of };
         let target = |(name, value)| Target {
             declared: declared(&self.declarations, &value),
+            planned: self.gained_by(&value),
             text_type: self.declarations.text_type(&value),
             ..Target::new(name, value)
         };

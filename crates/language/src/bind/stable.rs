@@ -12,6 +12,7 @@ use super::scope::{Clause, GROUP_KEYS, GROUPING_ARGUMENT};
 impl Binder<'_> {
     /// A value that is stable in PostgreSQL, in a form that shows this where it matters.
     pub(super) fn held(&self, value: Expr) -> Expr {
+        self.folded_cases.iter().for_each(|folded| folded.stable_values.set(folded.stable_values.get() + 1));
         match self.may_be_key_of_sets() {
             true => Expr::Call { function: Function::Cast, ty: value.ty(), args: vec![value] },
             false => value,

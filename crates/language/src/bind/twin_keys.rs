@@ -6,15 +6,18 @@
 
 use std::ops::ControlFlow;
 
-use exact::{Error, Expr, Function, Result, Value};
+use exact::{Expr, Function, Result, Value};
 use sqlparser::ast;
 
+use super::misreading::Misreading;
 use super::naming::unparenthesized;
 use super::planned::Planned;
 use super::select::Target;
 use super::spelling::mark;
+use super::types::is_varchar;
 
-/// What of an expression's text may be lost when it is bound: its numbers, their casts, and its `NOT`s.
+/// What of an expression's text may be lost when it is bound: its numbers with their casts and plus signs, the casts of
+/// its strings to `varchar`, and its `NOT`s.
 #[derive(Clone, Default, PartialEq)]
 pub(super) struct Wording(Vec<String>);
 
@@ -26,6 +29,16 @@ impl Wording {
                 ast::Expr::UnaryOp { op: ast::UnaryOperator::Not, .. } => words.push("NOT".to_owned()),
                 ast::Expr::Cast { expr, data_type, .. } if digits_of(unparenthesized(expr)).is_some() => {
                     words.push(data_type.to_string());
+                }
+                ast::Expr::UnaryOp { op: ast::UnaryOperator::Plus, expr }
+                    if digits_of(unparenthesized(expr)).is_some() =>
+                {
+                    words.push("+".to_owned())
+                }
+                ast::Expr::Cast { expr, data_type, .. }
+                    if is_varchar(data_type) && matches!(unparenthesized(expr), ast::Expr::Value(_)) =>
+                {
+                    words.push("varchar".to_owned())
                 }
                 _ => words.extend(digits_of(part).cloned()),
             }
@@ -70,8 +83,7 @@ impl WrittenKey {
     /// Fails if it is the twin of one that is known.
     pub fn add_to(self, known: &mut Vec<WrittenKey>) -> Result<()> {
         if known.iter().any(|other| self.is_twin_of(other)) {
-            let error = Error::unsupported("one key of grouping sets in two spellings");
-            return Err(error.with_hint("Write it alike each time, or group by positions."));
+            return Err(Misreading::KeyInTwoSpellings.refusal());
         } else if !known.contains(&self) {
             known.push(self);
         }

@@ -4,6 +4,7 @@ use exact::{Code, Error, Expr, Function, Result, Type, Value};
 use sqlparser::ast;
 
 use super::Argument;
+use super::misreading::Misreading;
 use super::scope::Clause;
 use crate::syntax::start;
 use crate::{Coordinate, Parameter, string_literal};
@@ -150,9 +151,7 @@ impl<'a> Typing<'a> {
             ast::Value::Null => None,
             // It is of type `character`, whose trailing spaces do not count, and which we lack.
             ast::Value::NationalStringLiteral(text) if text.ends_with(' ') => {
-                return Err(
-                    Error::unsupported("N'…' with trailing spaces").with_hint("Leave out the N, or the spaces.")
-                );
+                return Err(Misreading::PaddedCharacter.refusal());
             }
             ast::Value::SingleQuotedString(text)
             | ast::Value::EscapedStringLiteral(text)

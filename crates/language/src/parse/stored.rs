@@ -90,6 +90,12 @@ impl Stored<'_> {
         words.split(' ').any(|word| is_word(self.token(at), word))
     }
 
+    /// Whether a sign of comparison stands beside the token.
+    fn is_compared(&self, at: usize) -> bool {
+        use Token::{Eq, Gt, GtEq, Lt, LtEq, Neq};
+        [at.wrapping_sub(1), at + 1].into_iter().any(|at| matches!(self.token(at), Eq | Neq | Lt | LtEq | Gt | GtEq))
+    }
+
     fn edit_at(&self, at: usize) -> Option<Edit> {
         let (from, before) = (start(self.tokens[at].span), at.wrapping_sub(1));
         let end_of = |at: usize| self.tokens[at].span.end.column as u32;
@@ -115,6 +121,8 @@ impl Stored<'_> {
             {
                 edit(end_of(at + 2), " ".to_owned())
             }
+            // A capture that compared the spaces has wrong terms. Its text is left to be refused, which puts them in doubt.
+            [Token::NationalStringLiteral(_), ..] if self.is_among(0, "create") && self.is_compared(at) => None,
             [Token::NationalStringLiteral(text), ..] if text.ends_with(' ') => edit(from + 1, " ".to_owned()),
             [Token::SingleQuotedString(alias), ..] if self.is_among(before, "as") && !self.columns.is_empty() => {
                 edit(end_of(at), format!(" {} ", quote(alias)))

@@ -115,3 +115,7 @@ SELECT k, count(*) OVER (PARTITION BY k + (SELECT 1)) AS p, count(k + (SELECT 1)
 -- One key may be listed twice, and so may two that are planned alike.
 SELECT k + 2 AS p, count(*) FROM a GROUP BY GROUPING SETS ((k + 2, id), ((a.k + 2)), ())
 SELECT k <> 1 AS p, NOT k = 1 AS q, count(*) FROM a GROUP BY ROLLUP (k <> 1, NOT k = 1)
+-- Before HAVING is factored it loses each AND that has a NULL. A key under another test is not factored.
+SELECT k, count(*) FROM a GROUP BY k, id, ROLLUP (k = 1 AND id = 1) HAVING k = 1 AND id = 1 OR id = 2 AND NULL
+SELECT k, count(*) FROM a GROUP BY k, id, ROLLUP (k = 1 AND id = 1) HAVING k = 1 AND id = 1 AND NULL OR (k = 1 AND id = 1) IS NULL
+SELECT k, count(*) FROM a GROUP BY k, id, ROLLUP (k = 1 AND id = 1) HAVING (k = 1 AND id = 1) OR (k = 1 AND (k = 1 AND id = 1) IS NULL)

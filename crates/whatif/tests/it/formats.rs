@@ -96,6 +96,17 @@ fn captures_that_0_2_made_wrongly_are_rerun_or_refused() -> Result<()> {
     bench::golden::run(&service, &archive(1).with_file_name("flawed-captures.slt"))
 }
 
+/// Version 0.2 made this folder from `misread-captures.sql`.
+#[test]
+fn captures_whose_query_0_2_misread_are_refused() -> Result<()> {
+    let mut service = Service::start(WHATIF, 1)?;
+    service.wipe(0)?;
+    fs::create_dir(service.data(0))?;
+    tar("--extract", &archive(1).with_file_name("misread-captures.tar.gz"), service.data(0))?;
+    service.restart(0)?;
+    bench::golden::run(&service, &archive(1).with_file_name("misread-captures.slt"))
+}
+
 /// Version 0.2.1 made the capture, with a gate by outer rows where this one has none, and dropped its tables. Its query is
 /// `SELECT id FROM orders WHERE NOT EXISTS (SELECT FROM parts WHERE z = 0) AND EXISTS (SELECT FROM parts WHERE 10 / z > 1)`.
 #[test]

@@ -1,0 +1,17 @@
+"""A new table's column lacks the scale of a constant `CASE` that stands in a scalar subquery or under a `UNION`.
+
+Promise (promises/list.md, P10 and P30): statements, `CREATE TABLE AS` and views are PostgreSQL's.
+"""
+from lab import *
+
+FOLDED = "SELECT CASE WHEN true THEN fee END AS fee FROM t"
+
+
+def stored(connection):
+    must(connection, "CREATE TABLE t (fee numeric(6,2))")
+    must(connection, f"CREATE TABLE u AS SELECT ({FOLDED}) AS fee FROM t; CREATE TABLE v AS {FOLDED} UNION {FOLDED}")
+    return [must(connection, f"INSERT INTO {table} VALUES (1.2345); TABLE {table}") for table in "uv"]
+
+
+with Cluster() as c, postgres() as oracle: got, right = stored(c.connect()), stored(oracle)
+verdict(got != right, f"we store {got}, PostgreSQL {right}")
