@@ -1,14 +1,14 @@
-# On `pg_catalog`, an expression without an alias has another name than in PostgreSQL
+# On `pg_catalog`, an expression without an alias had another name than in PostgreSQL
 
-State: open
+State: mended
 Class: wrong
 
-**How it showed.** The column of `SELECT backend_start::text FROM pg_stat_activity` is named `pg_catalog.pg_stat_activity.backend_start`, and in PostgreSQL `backend_start`. Its values are right. Version 0.2.2 has this too.
+**How it showed.** The column of `SELECT backend_start::text FROM pg_stat_activity` was named `pg_catalog.pg_stat_activity.backend_start`, and in PostgreSQL `backend_start`. The alias `"a(b)"` became `a`.
 
-**Cause.** DataFusion names a column by its expression, and `name` in `pg_catalog/results.rs` corrects only the name of a call.
+**Cause.** DataFusion names a column by its expression, and only the name of a call was corrected.
 
-**Fix.** None was tried. It cannot simply be given PostgreSQL's name as an alias, since DataFusion refuses two columns of one name. An alias in the query gives the name that is wanted.
+**Fix.** The finished answer is given the names that the query's text has for its columns (`pg_catalog/naming.rs`). Those that come through a `*` keep DataFusion's: see `pg_catalog_keeps_some_of_datafusions_ways`.
 
-**Test.** `bugs/open/wrong/expression_on_pg_catalog_has_another_name.py`.
+**Test.** `columns_and_arrays_on_the_catalog_are_spelt_as_in_postgres` in `whatif/tests/it/protocol.rs`.
 
-**Cost.** None.
+**Cost.** The query is parsed once more.

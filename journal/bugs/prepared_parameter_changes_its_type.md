@@ -8,8 +8,8 @@ PostgreSQL keeps the parameter a `numeric`. A prepared `DELETE … WHERE id > $1
 
 **Cause.** A value that came as text, without a declared type, was typed anew at each execution.
 
-**Fix.** It gets the type that the statement was described with (`server/src/wire/extended.rs`). One that was described as `text` or `text[]`, and those
-of a `WHAT IF`, are typed as in a statement that is prepared afresh: see `text_parameter_is_typed_afresh`.
+**Fix.** It gets the type that the statement was described with (`server/src/wire/extended.rs`). Those
+of a `WHAT IF` are typed as in a statement that is prepared afresh. For `text` see `text_parameter_is_typed_afresh`.
 
 **Test.** `a_parameter_keeps_its_type_when_its_column_gets_another` and `an_array_keeps_its_type_when_its_column_gets_another` in `whatif/tests/it/protocol.rs`.
 

@@ -49,7 +49,12 @@ async fn describe_resolved(
     let fields = fields(&mut binder, &scope, &what_if, statement)?;
     // The binder is now at a point of the sweep, if the statement is one.
     ask::check_scenario(&mut binder, &scope, &mentioned, &what_if)?;
-    Ok(Description { parameters: binder.argument_types(), arrays: binder.array_arguments(), fields })
+    Ok(Description {
+        parameters: binder.argument_types(),
+        arrays: binder.array_arguments(),
+        inferred: binder.inferred_arguments(),
+        fields,
+    })
 }
 
 /// Gives the scope the columns of these statements in `FROM`, and no rows.

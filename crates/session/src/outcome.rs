@@ -1,6 +1,6 @@
 //! What a statement gives back.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use exact::{Result, Type};
@@ -33,6 +33,8 @@ pub struct Description {
     pub parameters: Vec<Type>,
     /// The places of those that are arrays, each with the type of its members.
     pub arrays: BTreeMap<usize, Type>,
+    /// The places of those that got their type from the statement. Any other that was not declared is text for want of one.
+    pub inferred: BTreeSet<usize>,
     /// Absent if the statement returns no rows.
     pub fields: Option<Vec<Field>>,
 }

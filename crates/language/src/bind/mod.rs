@@ -53,7 +53,7 @@ mod types;
 mod typing;
 mod window;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use algebra::{Plan, SortKey, Source};
 use exact::{Code, Error, Expr, Result, Type, Value};
@@ -65,6 +65,7 @@ use self::declared::Declarations;
 pub use self::declared::Declared;
 use self::folded_case::FoldedCases;
 pub use self::misreading::refuses_a_misreading;
+pub use self::naming::{column_name_of_type, fallback_column_name, own_column_name};
 use self::order::Consumer;
 use self::qualify::WrittenCosts;
 use self::query::{BoundQuery, Output};
@@ -286,6 +287,11 @@ impl<'a> Binder<'a> {
     /// The type of each argument: as given, or else as it has been used so far, or else text.
     pub fn argument_types(&self) -> Vec<Type> {
         self.typing.argument_types()
+    }
+
+    /// The places of the arguments that some use has given a type.
+    pub fn inferred_arguments(&self) -> BTreeSet<usize> {
+        self.typing.inferred_arguments()
     }
 
     /// Those of the pending arguments that stand for an array, by their places, each with the type of its members.

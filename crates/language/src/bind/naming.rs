@@ -158,7 +158,12 @@ pub(crate) fn operands_of<'e>(expr: &'e Expr, connective: &ast::BinaryOperator) 
 
 /// `scalars` has each scalar subquery's column, by the subquery's position.
 pub(super) fn column_name(expr: &Expr, scalars: &BTreeMap<u32, Output>) -> String {
-    own_name(expr, scalars).unwrap_or_else(|| fallback_name(expr).to_owned())
+    own_name(expr, scalars).unwrap_or_else(|| fallback_column_name(expr).to_owned())
+}
+
+/// The name that an expression which has no subquery gives to its column, and that survives a cast.
+pub fn own_column_name(expr: &Expr) -> Option<String> {
+    own_name(expr, &BTreeMap::new())
 }
 
 /// A name that survives a cast, and the `ELSE` of a `CASE`.
@@ -188,9 +193,12 @@ fn own_name(expr: &Expr, scalars: &BTreeMap<u32, Output>) -> Option<String> {
     Some(name.to_owned())
 }
 
-fn fallback_name(expr: &Expr) -> &'static str {
+/// What a column is called whose expression has no name of its own.
+pub fn fallback_column_name(expr: &Expr) -> &'static str {
     match unparenthesized(expr) {
-        Expr::Cast { data_type, .. } | Expr::TypedString(ast::TypedString { data_type, .. }) => type_name(data_type),
+        Expr::Cast { data_type, .. } | Expr::TypedString(ast::TypedString { data_type, .. }) => {
+            column_name_of_type(data_type)
+        }
         Expr::Value(literal) if matches!(literal.value, ast::Value::NationalStringLiteral(_)) => "bpchar",
         Expr::Interval(_) => "interval",
         Expr::Case { .. } => "case",
@@ -199,7 +207,7 @@ fn fallback_name(expr: &Expr) -> &'static str {
 }
 
 /// The name in PostgreSQL's catalog.
-fn type_name(name: &DataType) -> &'static str {
+pub fn column_name_of_type(name: &DataType) -> &'static str {
     match declared(name) {
         Ok((Type::Text, _)) if *name != DataType::Text => "varchar",
         Ok((ty, _)) => cast_name(ty),

@@ -121,6 +121,11 @@ impl<'a> Typing<'a> {
         types.collect()
     }
 
+    /// The places of the arguments that some use has given a type.
+    pub(super) fn inferred_arguments(&self) -> std::collections::BTreeSet<usize> {
+        (0..self.inferred.len()).filter(|at| self.inferred[*at].is_some() || self.arrays.contains_key(at)).collect()
+    }
+
     /// The expression with its constant parts computed, if they can be yet.
     pub(super) fn simplified(&self, expr: Expr) -> Result<Expr> {
         if self.describing { Ok(expr) } else { expr.simplify() }

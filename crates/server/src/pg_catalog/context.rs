@@ -24,6 +24,7 @@ use futures::TryStreamExt;
 use language::TableColumn;
 use session::{Kind, Listed, Role, User};
 
+use super::intervals::ComparedIntervals;
 use super::patterns::StoppablePatterns;
 use super::results::texts;
 use super::rewrite::rewrite;
@@ -152,6 +153,7 @@ impl Context {
         bounds::guard_functions(&session);
         session.register_function_rewrite(Arc::new(StoppablePatterns))?;
         session.register_function_rewrite(Arc::new(SpeltTimes))?;
+        session.register_function_rewrite(Arc::new(ComparedIntervals))?;
         let catalog = session.catalog(DATABASE).expect("it is the default catalog");
         let library = catalog.schema("pg_catalog").expect("it was just set up");
         let parser = PostgresCompatibilityParser::new();

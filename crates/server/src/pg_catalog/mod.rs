@@ -12,6 +12,8 @@ mod bounds;
 mod calls;
 mod context;
 mod functions;
+mod intervals;
+mod naming;
 mod patterns;
 mod results;
 mod rewrite;
@@ -167,6 +169,8 @@ impl PgCatalog {
         };
         let (schema, batches) = context::collect(planned).await.map_err(results::error)?;
         let signals = std::mem::take(&mut *signals.lock());
-        Ok(Answer { rows: results::rows(&schema, &batches)?, signals })
+        let mut rows = results::rows(&schema, &batches)?;
+        naming::name_columns(&mut rows.fields, &query.text);
+        Ok(Answer { rows, signals })
     }
 }

@@ -35,6 +35,7 @@ fn ty(data_type: &DataType) -> Type {
         DataType::Int32 => Type::Int4,
         other if other.is_integer() => Type::Int8,
         DataType::Float32 | DataType::Float64 => Type::Float8,
+        DataType::Timestamp(_, None) => Type::Timestamp,
         DataType::Timestamp(..) => Type::Timestamptz,
         DataType::Duration(_) | DataType::Interval(_) => Type::Interval,
         _ => Type::Text,
@@ -65,23 +66,20 @@ pub fn texts(array: &dyn Array) -> Result<Vec<Option<String>>> {
     if !is_temporal(array.data_type()) {
         return printed_by_arrow(array);
     }
-    let values = vector(array, ty(array.data_type()))?;
-    let ty = match array.data_type() {
-        DataType::Timestamp(_, None) => Type::Timestamp,
-        other => ty(other),
-    };
+    let ty = ty(array.data_type());
+    let values = vector(array, ty)?;
     Ok((0..array.len()).map(|row| values.value(row).to_text(ty)).collect())
 }
 
 /// Whether it is a time or an interval, which Arrow prints otherwise than PostgreSQL.
 pub fn is_temporal(data_type: &DataType) -> bool {
-    matches!(ty(data_type), Type::Timestamptz | Type::Interval)
+    matches!(ty(data_type), Type::Timestamp | Type::Timestamptz | Type::Interval)
 }
 
 fn printed_by_arrow(array: &dyn Array) -> Result<Vec<Option<String>>> {
     if let Some(lists) = array.as_list_opt::<i32>() {
         let braced = |list: &dyn Array| {
-            let members: Vec<_> = texts(list)?.into_iter().map(|text| text.unwrap_or("NULL".to_owned())).collect();
+            let members: Vec<_> = texts(list)?.into_iter().map(|text| member(text, list.data_type())).collect();
             Ok(format!("{{{}}}", members.join(",")))
         };
         return lists.iter().map(|list| list.map(|list| braced(&list)).transpose()).collect();
@@ -91,6 +89,20 @@ fn printed_by_arrow(array: &dyn Array) -> Result<Vec<Option<String>>> {
     let is_valid = |row| nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row));
     let text = |row| is_valid(row).then(|| formatter.value(row).try_to_string().map_err(Error::internal)).transpose();
     (0..array.len()).map(text).collect()
+}
+
+/// As it stands in the text of an array.
+fn member(text: Option<String>, data_type: &DataType) -> String {
+    let Some(text) = text else { return "NULL".to_owned() };
+    let is_special = |c: char| c.is_ascii_whitespace() || "{},\"\\\x0b".contains(c);
+    match data_type {
+        DataType::List(_) => text,
+        DataType::Boolean => text[..1].to_owned(),
+        _ if text.is_empty() || text.eq_ignore_ascii_case("null") || text.contains(is_special) => {
+            format!("\"{}\"", text.replace('\\', "\\\\").replace('"', "\\\""))
+        }
+        _ => text,
+    }
 }
 
 /// With the nearest SQLSTATE.

@@ -1,5 +1,5 @@
-//! A time or an interval that a query on the catalog turns into text is spelt as in PostgreSQL, and not in ISO 8601.
-//! Such a text can be cast back.
+//! A time, an interval or an array that a query on the catalog turns into text is spelt as in PostgreSQL, and not as in
+//! Arrow. The text of a time or an interval can be cast back.
 
 use arrow::datatypes::DataType;
 use datafusion::common::config::ConfigOptions;
@@ -33,6 +33,8 @@ impl FunctionRewrite for SpeltTimes {
             return Ok(Transformed::yes(expr));
         }
         let is_cast_to_text = matches!(expr, Expr::Cast(_)) && ty(&expr).is_string();
+        // `||` joins arrays as they are.
+        let spells_arrays = !matches!(expr, Expr::BinaryExpr(_));
         let mut operands: Vec<&mut Expr> = match &mut expr {
             Expr::Cast(cast) if is_cast_to_text => vec![&mut cast.expr],
             Expr::BinaryExpr(BinaryExpr { left, op: Operator::StringConcat, right }) => vec![left, right],
@@ -41,7 +43,8 @@ impl FunctionRewrite for SpeltTimes {
             }
             _ => vec![],
         };
-        operands.retain(|operand| is_temporal(&ty(operand)));
+        operands
+            .retain(|operand| is_temporal(&ty(operand)) || spells_arrays && matches!(ty(operand), DataType::List(_)));
         let is_changed = !operands.is_empty();
         for operand in operands {
             let spelt = of_text("spelt", DataType::Utf8, Volatility::Immutable, |text| Ok(Some(text.to_owned())));

@@ -81,12 +81,11 @@ impl Prepared {
         self.oids.get(index).copied().filter(|oid| self.declared[index].is_some() || is_array(*oid))
     }
 
-    /// The type that a parameter was described with, which it keeps whatever has become of the columns beside it. Text
-    /// may only mean that nothing gave it one.
+    /// The type that a parameter was described with, which it keeps whatever has become of the columns beside it. Absent
+    /// if nothing gave it one.
     fn inferred_oid(&self, index: usize) -> Option<u32> {
         let (description, _) = self.description.get().filter(|_| !self.has_scenario)?;
-        let ty = description.arrays.get(&index).unwrap_or(&description.parameters[index]);
-        (*ty != Type::Text).then(|| described_oid(description, index))
+        description.inferred.contains(&index).then(|| described_oid(description, index))
     }
 }
 

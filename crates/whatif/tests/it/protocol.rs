@@ -280,6 +280,50 @@ fn a_portal_does_not_write_to_a_table_made_after_its_bind() {
 }
 
 #[test]
+fn a_text_parameter_stays_a_text_when_its_column_gets_another_type() {
+    let with = |statement, value: &[u8]| [bind("", statement, false, &[Some(value)]), execute("", 0), sync()];
+    let service = Service::start(WHATIF, 1).unwrap();
+    let mut raw = Raw::connect(&service.addresses()[0]);
+    raw.exchange(&[query("CREATE TABLE t (id text); INSERT INTO t VALUES ('9'), ('10')")], b'Z');
+    raw.exchange(&[parse("above", "DELETE FROM t WHERE id > $1", &[]), sync()], b'Z');
+    raw.exchange(&[parse("among", "DELETE FROM t WHERE id = ANY ($1)", &[]), sync()], b'Z');
+    let executions = [with("above", b"9"), with("among", b"{09}")];
+    for messages in &executions {
+        assert_eq!(raw.exchange(messages, b'Z'), ["2 ", "C DELETE 0\\x00", "Z I"]);
+    }
+    raw.exchange(&[query("ALTER TABLE t ALTER id TYPE integer USING id::integer")], b'Z');
+    for messages in &executions {
+        assert_eq!(raw.exchange(messages, b'Z'), ["2 ", "E 42883", "Z I"]);
+    }
+}
+
+#[test]
+fn columns_and_arrays_on_the_catalog_are_spelt_as_in_postgres() {
+    let ask = |items: &str| {
+        let sql = format!("SELECT {items} FROM (SELECT nspname::text AS n FROM pg_namespace) s WHERE n = 'public'");
+        [query(&sql)]
+    };
+    assert_as_postgres(&[
+        (&ask("S.N::text, n || 'a', n || 'b', 'c'::text, CASE WHEN n = '' THEN 'd' END"), b'Z'),
+        (&ask("upper(n)::text, (SELECT min('e'::text)), n AS \"f(n)\""), b'Z'),
+        (&ask("ARRAY[n, 'a b', '', NULL, 'null', '\"']::text, concat(ARRAY[true, false])"), b'Z'),
+        (&ask("'2026-03-04 05:06:07'::timestamp"), b'Z'),
+    ]);
+}
+
+#[test]
+fn intervals_on_the_catalog_are_compared_by_their_lengths() {
+    let age = "TIMESTAMPTZ '2026-03-04 00:00:00+00' - TIMESTAMPTZ '2026-03-01 00:00:00+00'";
+    let ask = |test: &str| [query(&format!("SELECT {test} FROM pg_namespace WHERE nspname = 'public'"))];
+    assert_as_postgres(&[
+        (&ask(&format!("{age} > INTERVAL '1 day'")), b'Z'),
+        (&ask(&format!("{age} BETWEEN '2 days' AND INTERVAL '4 days'")), b'Z'),
+        (&ask("'1 day'::interval IN ('24 hours'::interval, '1 hour'::interval)"), b'Z'),
+        (&ask("'1 month'::interval = '30 days'::interval"), b'Z'),
+    ]);
+}
+
+#[test]
 fn a_prepared_statement_fails_once_its_columns_have_other_names() {
     let service = Service::start(WHATIF, 1).unwrap();
     let mut raw = Raw::connect(&service.addresses()[0]);
