@@ -148,9 +148,13 @@ impl Binder<'_> {
         if !function.takes(value.ty()) {
             return Err(no_such_function(name, value.ty().name()));
         }
-        // A constant that fails does so even if the filter is never true.
-        let value = if call.filter.is_some() { self.typing.simplified(value)? } else { value };
+        let value = self.folded_if_filtered(call, value)?;
         Ok(only_where(self.aggregate_filter(call)?.as_ref(), value))
+    }
+
+    /// A constant that fails does so even if the filter is never true.
+    fn folded_if_filtered(&mut self, call: &ast::Function, value: Expr) -> Result<Expr> {
+        if call.filter.is_some() { self.typing.simplified(value) } else { Ok(value) }
     }
 
     fn aggregate_filter(&mut self, call: &ast::Function) -> Result<Option<Expr>> {
@@ -180,6 +184,7 @@ impl Binder<'_> {
         }
         let order = self.inside_aggregate(|binder| {
             let item = binder.order_item(&call.within_group[0])?;
+            binder.folded_if_filtered(call, item.value.clone())?;
             Ok(OrderItem { value: only_where(binder.aggregate_filter(call)?.as_ref(), item.value), ..item })
         })?;
         let mut arguments = vec![order.value.clone()];
@@ -233,6 +238,7 @@ impl Binder<'_> {
         }
         let filter = self.aggregate_filter(call)?;
         for value in arguments.iter_mut().chain(order.iter_mut().map(|item| &mut item.value)) {
+            self.folded_if_filtered(call, value.clone())?;
             *value = only_where(filter.as_ref(), value.clone());
         }
         Ok((order, WindowCall::new(WindowFunction::OrderedSet(function), arguments, Type::Text)))

@@ -1,0 +1,17 @@
+# A constant that fails in an aggregate's order raised no error under a filter that is never true
+
+State: mended
+Class: wrong
+
+**How it showed.** Seed 10420848 of `whatif-bench fuzz --wide`. `percentile_disc(0.9) WITHIN GROUP (ORDER BY 114 +
+2147483646) FILTER (WHERE false)` gave NULL, and in PostgreSQL `22003`. So did `string_agg`.
+
+**Cause.** The filter becomes a `CASE` around the value, which is folded away with it. Only plain aggregates folded
+their argument first.
+
+**Fix.** Ordered-set aggregates and `string_agg` do so too (`folded_if_filtered` in `language/src/bind/aggregate.rs`).
+They keep the value as it was written, so that stored captures bind to the same plans.
+
+**Test.** `crates/whatif/tests/golden/constant_in_a_filtered_order.slt`.
+
+**Cost.** None.
