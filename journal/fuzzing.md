@@ -263,3 +263,15 @@ After those changes, `--wide --seed 8600000 --cases 1300` on one node gave 25,66
 - **`long IN (SELECT N'ab')` in `trailing_spaces_beside_a_character.slt` is stricter than before.** It expects PostgreSQL's 2 in place of a refusal, and the refusal is still tested, with a `UNION ALL`.
 - **Seeds 7300061, 8600175 and 8410203 are no bugs.** Each keeps one of several equal numbers, as the README allows, and PostgreSQL 15 gave ours: for 7300061 as above, for 8600175 with the rows in another order,
   and for 8410203 with a parallel plan. That a sweep's equal points, or two runs, keep the same one is not promised. The judge still reports them.
+
+### 102,708 scenarios at 4d9447b
+
+On one node, `whatif-bench fuzz --wide --cases 1300` from seeds 10400000, 10410000, 10420000 and 10430000. Five cases differed, in 22 statements. Version 0.2.2 does the same in each.
+
+| Seed | What it was |
+|---|---|
+| 10420848 | [A missed error](bugs/filter_hides_the_error_of_a_constant_order.md), now mended. |
+| 10400058 | A stable constant that fails without a row, which is [open](bugs/current_date_fails_without_rows.md). |
+| 10431098 | An overflow in a pushed-down condition, beside a side of a join that has no rows. PostgreSQL fails so in simpler queries of that shape, but none of the judge's plans did in this one. It is not settled. |
+| 10430084 | `GROUP BY` kept 0.00 and not 0.0000, over a scalar subquery. It was not put to PostgreSQL by hand. |
+| 10400421 | The connection was lost during a scenario that takes half a minute by itself, and is then answered. The judge's limit is a minute, and the machine was busy. |

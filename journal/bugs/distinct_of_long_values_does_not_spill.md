@@ -15,3 +15,4 @@ as if every value had 12 bytes. So these rows came all at once.
 **Test.** `limits::rows_that_are_longer_than_was_guessed_come_in_smaller_waves` in `session`.
 
 **Cost.** The work for a wave that did not fit is lost. A query of which even one shard's rows do not fit is refused later than it was, and may have sent rows by then.
+One that cannot spill also gets further, and is stopped by the node's limit: a window over long values took 234 of 256 MiB, where it had taken 191, and 513 of 512. The node survived.
