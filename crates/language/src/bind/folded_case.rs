@@ -5,6 +5,7 @@
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::ops::ControlFlow;
 
 use exact::{Column, Expr, Result, Type, Value};
 use sqlparser::ast;
@@ -14,7 +15,7 @@ use super::character::TextType;
 use super::declared::Declared;
 use super::naming::{position, unparenthesized};
 use super::types::declared;
-use crate::{Query, Select};
+use crate::{Name, Query, Select};
 
 #[derive(Default)]
 pub(super) struct FoldedCases {
@@ -31,12 +32,12 @@ pub(super) struct FoldedCases {
 impl FoldedCases {
     /// Notes which branches of a bound `CASE` can be taken. `stable_values` is the count from before it was bound.
     pub fn note(&mut self, written: &ast::Expr, case: &Expr, stable_values: Option<usize>) {
-        let is_stable = stable_values != Some(self.stable_values.get());
+        let keeps_all = stable_values != Some(self.stable_values.get()) || has_row_or_array(written);
         let mut left = Vec::new();
         for (place, branch) in case.args().chunks(2).enumerate() {
             let condition = if let [condition, _] = branch { condition.clone() } else { true.into() };
             match condition.simplify_as_planned() {
-                _ if is_stable => left.push(place),
+                _ if keeps_all => left.push(place),
                 Ok(Expr::Literal(Value::Bool(true), _)) => {
                     left.push(place);
                     break;
@@ -62,6 +63,16 @@ impl FoldedCases {
             self.presumed_pullable.push(column);
         }
     }
+}
+
+/// Comparisons of rows and with arrays are bound as plain ones, which may be folded where PostgreSQL folds nothing.
+fn has_row_or_array(expr: &ast::Expr) -> bool {
+    let find = |part: &ast::Expr| match part {
+        ast::Expr::Tuple(_) | ast::Expr::AnyOp { .. } | ast::Expr::AllOp { .. } => ControlFlow::Break(()),
+        ast::Expr::Function(call) if Name::of_relation(&call.name).text == "row" => ControlFlow::Break(()),
+        _ => ControlFlow::Continue(()),
+    };
+    ast::visit_expressions(expr, find).is_break()
 }
 
 impl Binder<'_> {
@@ -106,6 +117,10 @@ impl Binder<'_> {
                     _ => ty.is_numeric(),
                 };
                 keeps_type.then_some(declared)
+            }
+            // Its second argument may make a float of the first.
+            ast::Expr::Function(call) if Name::of_relation(&call.name).text.ends_with("nullif") => {
+                self.declared_type(expr)
             }
             _ => self.declared_from_parts(expr, &|part| self.planned_type(part)),
         }

@@ -6,7 +6,7 @@
 
 use std::ops::ControlFlow;
 
-use exact::{Expr, Function, Result, Value};
+use exact::{Expr, Function, Result, Type, Value};
 use sqlparser::ast;
 
 use super::misreading::Misreading;
@@ -14,7 +14,7 @@ use super::naming::unparenthesized;
 use super::planned::Planned;
 use super::select::Target;
 use super::spelling::mark;
-use super::types::is_varchar;
+use super::types::{declared, is_varchar};
 
 /// What of an expression's text may be lost when it is bound: its numbers with their casts and plus signs, the casts of
 /// its strings to `varchar`, and its `NOT`s.
@@ -27,25 +27,38 @@ impl Wording {
         let _ = ast::visit_expressions(expr, |part| {
             match part {
                 ast::Expr::UnaryOp { op: ast::UnaryOperator::Not, .. } => words.push("NOT".to_owned()),
-                ast::Expr::Cast { expr, data_type, .. } if digits_of(unparenthesized(expr)).is_some() => {
-                    words.push(data_type.to_string());
-                }
-                ast::Expr::UnaryOp { op: ast::UnaryOperator::Plus, expr }
-                    if digits_of(unparenthesized(expr)).is_some() =>
-                {
+                _ if is_idle_cast(part) => {}
+                ast::Expr::Cast { expr, data_type, .. } if is_number(expr) => words.push(data_type.to_string()),
+                ast::Expr::UnaryOp { op: ast::UnaryOperator::Plus, expr } if is_number(expr) => {
                     words.push("+".to_owned())
+                }
+                // `-2` is a constant there, and `-2::integer` a call.
+                ast::Expr::UnaryOp { op: ast::UnaryOperator::Minus, expr } if is_idle_cast(unparenthesized(expr)) => {
+                    words.push("-".to_owned())
                 }
                 ast::Expr::Cast { expr, data_type, .. }
                     if is_varchar(data_type) && matches!(unparenthesized(expr), ast::Expr::Value(_)) =>
                 {
                     words.push("varchar".to_owned())
                 }
-                _ => words.extend(digits_of(part).cloned()),
+                _ => words.extend(digits_of(part).map(|digits| digits.trim_start_matches('0').to_owned())),
             }
             ControlFlow::<()>::Continue(())
         });
         Wording(words)
     }
+}
+
+fn is_number(expr: &ast::Expr) -> bool {
+    let expr = unparenthesized(expr);
+    digits_of(expr).is_some() || is_idle_cast(expr)
+}
+
+/// Whether it is like `2::integer`, which PostgreSQL parses as it does `2`.
+fn is_idle_cast(expr: &ast::Expr) -> bool {
+    let ast::Expr::Cast { expr, data_type, .. } = expr else { return false };
+    matches!(declared(data_type), Ok((Type::Int4, _)))
+        && digits_of(unparenthesized(expr)).is_some_and(|digits| digits.parse::<i32>().is_ok())
 }
 
 fn digits_of(expr: &ast::Expr) -> Option<&String> {
