@@ -24,6 +24,7 @@ use futures::TryStreamExt;
 use language::TableColumn;
 use session::{Kind, Listed, Role, User};
 
+use super::dates::TruncatedDates;
 use super::intervals::ComparedIntervals;
 use super::patterns::StoppablePatterns;
 use super::results::texts;
@@ -42,7 +43,7 @@ const VARCHAR_OID: i32 = 1043;
 
 /// Each relation, and the query that makes it. `declared` has a row for each column in the listing, and
 /// `users` one for each user.
-const DERIVED: [(&str, &str); 9] = [
+const DERIVED: [(&str, &str); 10] = [
     (
         "pg_catalog.pg_roles",
         "SELECT (row_number() OVER ())::int AS oid, name AS rolname, is_administrator AS rolsuper, true AS rolinherit,
@@ -79,6 +80,13 @@ const DERIVED: [(&str, &str); 9] = [
         "pg_catalog.pg_database",
         "SELECT * REPLACE ('C' AS datcollate, 'C' AS datctype, 'c' AS datlocprovider) FROM pg_catalog.pg_database
          WHERE datname = current_database()",
+    ),
+    (
+        "pg_catalog.pg_stat_user_tables",
+        "SELECT * REPLACE (NULL::timestamptz AS last_seq_scan, NULL::timestamptz AS last_idx_scan,
+                           NULL::timestamptz AS last_vacuum, NULL::timestamptz AS last_autovacuum,
+                           NULL::timestamptz AS last_analyze, NULL::timestamptz AS last_autoanalyze)
+         FROM pg_catalog.pg_stat_user_tables",
     ),
     (
         "information_schema.schemata",
@@ -152,6 +160,7 @@ impl Context {
         setup_pg_catalog(&session, DATABASE, EmptyContextProvider).map_err(|error| *error)?;
         bounds::guard_functions(&session);
         session.register_function_rewrite(Arc::new(StoppablePatterns))?;
+        session.register_function_rewrite(Arc::new(TruncatedDates))?;
         session.register_function_rewrite(Arc::new(SpeltTimes))?;
         session.register_function_rewrite(Arc::new(ComparedIntervals))?;
         let catalog = session.catalog(DATABASE).expect("it is the default catalog");

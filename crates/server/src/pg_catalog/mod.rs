@@ -11,6 +11,7 @@ mod absent;
 mod bounds;
 mod calls;
 mod context;
+mod dates;
 mod functions;
 mod intervals;
 mod naming;

@@ -36,10 +36,11 @@ fn items(query: &Query) -> &[SelectItem] {
     }
 }
 
-/// Absent for a `*`.
+/// Absent for a `*`, and for a subquery that has one.
 fn item_name(item: &SelectItem) -> Option<String> {
     match item {
         SelectItem::ExprWithAlias { alias, .. } => Some(folded(alias)),
+        SelectItem::UnnamedExpr(Expr::Subquery(query)) => item_name(items(query).first()?),
         SelectItem::UnnamedExpr(expr) => Some(own_name(expr).unwrap_or_else(|| fallback_name(expr))),
         _ => None,
     }
