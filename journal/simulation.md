@@ -52,3 +52,8 @@ for retiring nodes to leave, and fails if they do not.
 its store, in all simulations. So for those nodes no seed showed any longer that the disk can be lost at the tombstone. Now every node loses it
 there again. Emptying has runs of its own (`copies_are_kept_while_retiring_nodes_empty_their_stores`), and only they give a process to a twin
 that has joined at a retired address. That a machine with a tombstone is taken away, and not started, is as strict: its disk goes no later.
+
+**A third reader holds the harness to be as strict as in 0.2.2,** from its difference to that version. The earlier runs have their seeds, limits and
+judges, never call `replace_if_admitted`, and lose the disk of a serving node at its tombstone. The real program refuses a folder with a tombstone
+before it makes a node (`machine.rs`), so not starting one hides nothing. One case is left: a node that was retired while it was away empties its store
+inside `Node::join`, so in every run its disk goes up to 15 s later. That is the system's own behaviour, and the disk is still thrown away.

@@ -7,8 +7,9 @@ Class: wrong
 
 **Cause.** Each of Arrow's timestamps was taken to have a zone.
 
-**Fix.** One without a zone is a `timestamp` (`pg_catalog/results.rs`).
+**Fix.** One without a zone is a `timestamp` (`pg_catalog/results.rs`). That alone took the zone from the times in `pg_stat_user_tables` and from `date_trunc` of a date,
+which the library and DataFusion make without one. Both are given it (`context.rs`, `dates.rs`).
 
 **Test.** `columns_and_arrays_on_the_catalog_are_spelt_as_in_postgres` in `whatif/tests/it/protocol.rs`.
 
-**Cost.** The times in the library's views of statistics, which it declares without a zone, are now described as `timestamp` too.
+**Cost.** One more relation is derived when the listing changes.

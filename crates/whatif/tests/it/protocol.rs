@@ -310,7 +310,7 @@ fn columns_and_arrays_on_the_catalog_are_spelt_as_in_postgres() {
         (&ask("'2026-03-04 05:06:07'::timestamp"), b'Z'),
         (&ask("date_trunc('month', '2026-03-04'::date)"), b'Z'),
         (&ask("(SELECT * FROM (SELECT 'f'::text AS inner_name) i)"), b'Z'),
-        (&[query("SELECT last_vacuum AS v, last_analyze AS a FROM pg_stat_user_tables WHERE false")], b'Z'),
+        (&[query("SELECT max(last_vacuum), min(last_analyze) FROM pg_stat_user_tables")], b'Z'),
     ]);
 }
 
