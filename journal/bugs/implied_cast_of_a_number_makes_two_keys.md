@@ -1,14 +1,17 @@
-# Of a numeric, `fee + 2` and `fee + 2::numeric` are two keys of grouping sets
+# Of a numeric, `fee + 2` and `fee + 2::numeric` were two keys of grouping sets
 
-State: open
+State: mended
 Class: wrong
 
-**How it showed.** Under `GROUP BY GROUPING SETS (fee + 2, fee + 2::numeric)` each set gives NULL for the other's column. PostgreSQL has one key, and gives both columns in both sets. Version 0.2.2 was wrong too.
+**How it showed.** Under `GROUP BY GROUPING SETS (fee + 2, fee + 2::numeric)` each set gave NULL for the other's column.
+PostgreSQL has one key, and gives both columns in both sets.
 
-**Cause.** PostgreSQL casts the `2` itself, and takes a cast that is implied for one that is written. We need no cast there, so the two are bound differently, and are not [refused as twins](one_key_is_listed_in_two_spellings.md).
+**Cause.** PostgreSQL casts the `2` itself, and takes a cast that is implied for one that is written. We need no cast
+there, so the two are bound differently.
 
-**Fix.** None was tried: it was found last, in a comparison of pairs of spellings of a number. Write the key alike each time.
+**Fix.** Two keys that PostgreSQL plans alike, and whose texts differ in such casts, are [refused as
+twins](one_key_is_listed_in_two_spellings.md).
 
-**Test.** `bugs/open/wrong/implied_cast_of_a_number_makes_two_keys.py`.
+**Test.** `crates/whatif/tests/golden/keys_that_only_look_alike.slt`.
 
-**Cost.** None.
+**Cost.** Such a query gets `0A000`, and a stored capture of one `WI001`.

@@ -47,6 +47,12 @@ impl Wording {
         });
         Wording(words)
     }
+
+    /// Whether the two differ, but only in casts of numbers to `numeric`. PostgreSQL may have implied those.
+    fn differs_by_numeric_casts(&self, other: &Wording) -> bool {
+        let is_kept = |word: &&String| !matches!(word.as_str(), "NUMERIC" | "DECIMAL" | "DEC");
+        self != other && self.0.iter().filter(is_kept).eq(other.0.iter().filter(is_kept))
+    }
 }
 
 fn is_number(expr: &ast::Expr) -> bool {
@@ -111,7 +117,8 @@ impl WrittenKey {
         } else {
             // PostgreSQL gives a lookalike the value of either key.
             let has_lookalike = self.has_lookalike || other.has_lookalike;
-            self.unified == other.unified || (has_lookalike && self.planned == other.planned)
+            let may_be_one = has_lookalike || self.wording.differs_by_numeric_casts(&other.wording);
+            self.unified == other.unified || (may_be_one && self.planned == other.planned)
         }
     }
 }
