@@ -2,6 +2,15 @@
 
 [docs/promises.md](../docs/promises.md) says what the check does, and what holds now. These are its runs, the latest first, failed ones too.
 
+## Two runs on 60 nodes
+
+A developer made these, with the command of [the open bug](bugs/sixty_starved_nodes_fail_the_check.md), on 32 cores that did little else. **Both failed,** and neither got past its first episode, `two_relays_cut_off_from_their_group`.
+
+| Seed 41060 | Answers, all right | Reads refused | No reply in 60 s | Fewest counted up, of 58 | Whole within 120 s |
+|---|--:|--:|--:|--:|---|
+| At 0da803f | 17,339 | 18 | 3 captures | 55 | No |
+| With [silent holders asked again](bugs/silent_holder_is_never_asked_again.md) | 14,739 | 0 | 1 capture | 57 | No |
+
 ## The runs at 106cc4a
 
 A second reader, who wrote none of the product's code, made these, one at a time, and each only once. Builds shared the 32 cores, which loosens the bound on waits.
