@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 415 are mended, and 24 are open. Most were found by reading version 0.2.
+Each has a page: how it showed, its cause, its fix and its test. 418 are mended, and 28 are open. Most were found by reading version 0.2.
 
 ## Open
 
@@ -21,13 +21,17 @@ Each has a page: how it showed, its cause, its fix and its test. 415 are mended,
 | [After a power cut that two of five machines do not survive, a name that was being committed cannot be read](name_unreadable_after_power_cut.md) | faults |
 | [Reads are refused while something else keeps every disk full, the ballast's room too](reads_stop_while_every_disk_stays_full.md) | faults |
 | [A scenario on a capture that is being changed waits over 2 s if the catalog needs two elections](scenario_waits_out_the_catalogs_elections.md) | faults |
+| [Sixty nodes that share 32 cores with their clients do not pass the promise check](sixty_starved_nodes_fail_the_check.md) | faults |
 | [Voters that hold no room ahead all exit, if their disks fill just as a file of their logs ends](voters_without_room_ahead_outgrow_a_log_file.md) | faults |
+| [A `SELECT` with neither columns nor `FROM` is a syntax error](bare_select_is_a_syntax_error.md) | refused |
 | [A capture can fail on a row that a `WITH` query has left out, if another such query uses it](captured_query_used_twice_lacks_a_fence.md) | refused |
 | [Trailing spaces beside a `character` are refused where they change nothing](character_refuses_spaces_that_do_not_matter.md) | refused |
 | [An expression over `current_date` alone fails though there is no row](current_date_fails_without_rows.md) | refused |
+| [Grouping sets with `k + 2` beside `k + '2'` are refused](quoted_number_makes_a_twin_key.md) | refused |
 | [A few subqueries still fail on a row that PostgreSQL never computes them for](rare_subqueries_fail_on_unneeded_rows.md) | refused |
 | [`generate_series` is refused in the select list of `DISTINCT ON`](series_under_distinct_on_is_refused.md) | refused |
 | [A shuffled join or `DISTINCT` aggregate of long values is refused for memory](shuffled_long_rows_do_not_spill.md) | refused |
+| [A constant fails in a filtered aggregate that PostgreSQL drops](unneeded_aggregate_fails_on_a_constant.md) | refused |
 | [Some captures cost over ten times their query, and some scenarios are slower than their rerun](costs_pass_their_bounds.md) | slow |
 | [Writes wait a second or two when a voter stops cleanly](writes_wait_for_a_stopped_voter.md) | slow |
 
@@ -131,9 +135,10 @@ Each has a page: how it showed, its cause, its fix and its test. 415 are mended,
 | [An explanation did not hold in PostgreSQL where a window had ties, or string_agg no order](explanation_fails_on_rerun_with_tied_window.md) |  |
 | [An explanation did not hold in PostgreSQL where a window with PARTITION BY read a subquery sorted by a column that it does not give](explanation_fails_where_a_window_inherits_a_hidden_order.md) |  |
 | [On `pg_catalog`, an expression without an alias had another name than in PostgreSQL](expression_on_pg_catalog_has_another_name.md) | The query is parsed once more. |
-| [A constant that fails in an aggregate's order raised no error under a filter that is never true](filter_hides_the_error_of_a_constant_order.md) |  |
+| [A constant that fails in an aggregate's order raised no error under a filter that is never true](filter_hides_the_error_of_a_constant_order.md) | It [also fails](unneeded_aggregate_fails_on_a_constant.md) where nothing reads the aggregate, as a plain one does. |
 | [A float parameter with a large range gave wrong answers, even with no scenario](float_parameter_range_is_clamped_wrongly.md) | Such a capture has a term for each float beyond the range too. For what 0.2 made in this way, see `captures_of_0_2_keep_wrong_terms`. |
 | [Some floats were printed with other digits than PostgreSQL's](floats_are_printed_with_other_digits.md) | A float is formatted twice and read back once. |
+| [`CREATE TABLE AS` gave a scale to a `CASE` that PostgreSQL does not fold](folded_case_rounds_what_postgresql_keeps.md) | Where PostgreSQL does fold such a `CASE`, the column [has no scale](folded_case_loses_its_scale_on_the_way_up.md), as in 0.2.2. |
 | [`COPY` of `s3://bucket/calls/` loaded the object `calls` in the folder's place](folder_is_taken_for_an_object.md) |  |
 | [A folder such as `month=3` gave NULL if it was a link](folder_values_go_missing.md) | One optional field in the description of a file that nodes send each other. |
 | [Two files whose hashes share 32 bits are read with one footer](footer_cache_confuses_files.md) |  |
@@ -146,6 +151,7 @@ Each has a page: how it showed, its cause, its fix and its test. 415 are mended,
 | [CASE and WHERE did not keep a row from what a subquery in FROM computes](guard_does_not_reach_into_from.md) | Such a subquery is planned once for each guarded use. Recipes are no longer followed once a statement has copied 5,000 parts. The plan that a capture with `WHY NOT` stores is larger. See also `recipes_make_a_plan_too_large`. |
 | [An `s3://` path with `#` or `?` loaded other objects than it named](hash_or_question_mark_loads_other_files.md) | `%20` in a path is no longer decoded: write the space. |
 | [HTTP answers 503, "nothing happened", after a write of the same request has committed](http_says_nothing_happened_after_a_write.md) | A request of several statements is no longer tried again by the node after a conflict. |
+| [Of a numeric, `fee + 2` and `fee + 2::numeric` were two keys of grouping sets](implied_cast_of_a_number_makes_two_keys.md) | Such a query gets `0A000`, and a stored capture of one `WI001`. |
 | [A capture that a crash interrupted was pushed out of `whatif.captures` by other people's conflicts](interrupted_capture_is_not_listed.md) | Nodes cache up to 512 failures. |
 | [An interval on `pg_catalog` was written in ISO 8601](interval_on_pg_catalog_is_misspelt.md) |  |
 | [On `pg_catalog`, three days were not longer than one](intervals_on_pg_catalog_are_compared_by_their_parts.md) |  |
@@ -165,7 +171,7 @@ Each has a page: how it showed, its cause, its fix and its test. 415 are mended,
 | [A point that is an error by itself was answered in a sweep of eight points or more](long_sweep_hides_an_error.md) | A sweep in one plan binds its statements once for each point. |
 | [A condition failed on rows that a MATERIALIZED query had left out](materialized_is_no_fence.md) | No condition is pushed through a fence, and a capture folds no terms through one. |
 | [A `character` that `USING` had merged with a `text` was compared with its trailing spaces](merged_character_keeps_trailing_spaces.md) | That refusal, also where the value is only shown, which version 0.2.2 answered rightly. An older capture with such a join is bound to another plan, and so is rerun until it is refreshed. |
-| [A capture whose query is now refused kept the wrong rows that an earlier version gave it](misread_capture_keeps_its_rows.md) | Such a capture is refused even if its rows happen to be right, as with `k + 2` beside `k + 2::integer`, which are one key in PostgreSQL too. It has to be made again from its tables. |
+| [A capture whose query is now refused kept the wrong rows that an earlier version gave it](misread_capture_keeps_its_rows.md) | Such a capture is refused even if its rows happen to be right, as with `k + 2` beside [`k + '2'`](quoted_number_makes_a_twin_key.md), which are one key in PostgreSQL too. It has to be made again from its tables. |
 | [After a table was renamed and captured anew, its named scenarios gave the baseline](named_scenario_loses_its_renamed_table.md) | An optional field in a table's record, of up to 64 names. A rename that an earlier version made is not known, so scenarios from before it have to be written anew. A node of an earlier version forgets the names when it writes to the table. |
 | [A named scenario changed a dropped table that had lost its name before the scenario was made](named_scenario_passes_to_a_dropped_namesake.md) |  |
 | [A named scenario changed a table that had lost its name before the scenario was made](named_scenario_passes_to_a_former_namesake.md) | An optional field in every entry. A scenario that an earlier version made lacks it. A table stays ruled out if it gets the name back and loses it once more. A statement that is written in the question itself means every table that has had the name. |
@@ -239,7 +245,7 @@ Each has a page: how it showed, its cause, its fix and its test. 415 are mended,
 | [`20260301-10:30:00` was loaded as midnight](time_after_a_hyphen_is_dropped.md) |  |
 | [A time or an interval that was made a text on `pg_catalog` was misspelt](time_as_text_on_pg_catalog_is_misspelt.md) |  |
 | [`AT TIME ZONE` on `pg_catalog` gave the time in UTC](time_zone_on_pg_catalog_is_passed_over.md) | That refusal, also of a `timestamp` constant, which was answered rightly. With `'UTC'` the time is right, but is still a `timestamptz`. |
-| [A `timestamp` on `pg_catalog` was shown as a `timestamptz`](timestamp_on_pg_catalog_gets_a_zone.md) | The times in the library's views of statistics, which it declares without a zone, are now described as `timestamp` too. |
+| [A `timestamp` on `pg_catalog` was shown as a `timestamptz`](timestamp_on_pg_catalog_gets_a_zone.md) | One more relation is derived when the listing changes. |
 | [A what-if's count or sum over no matching rows gave no row at all](total_over_no_rows_has_no_row.md) |  |
 | [A long name was not found among `COMPARE`'s columns, nor in `pg_catalog`](truncated_name_is_not_found.md) | `COMPARE`'s columns for a name of 62 or 63 bytes are truncated alike, and get `42702` if a query around it names one. |
 | [Two processes of one address could both hold its lease](twin_takes_over_within_a_heartbeat.md) |  |
@@ -424,6 +430,7 @@ Each has a page: how it showed, its cause, its fix and its test. 415 are mended,
 | [A capture of version 0.2 or 0.2.1 with a subquery in a select list of FROM was refused once its tables were gone](eager_capture_of_0_2_1_is_refused.md) | One more binding of a capture whose plan differs. From its terms, a scenario may fail on a row that the outer condition drops, as it did before. Of 148 random captures of 0.2.1 with such subqueries, 72 were in doubt, and 4 still are. Those have an `IN` or `EXISTS` behind a `CASE`. That doubt is needless, and a regression that remains: such a capture is rerun until it is refreshed, and gets `WI001` once its tables are gone. Its script would need the old program. |
 | [After two names were swapped, a declared statement that failed was called undeclared](failing_statement_after_a_swap_is_refused.md) |  |
 | [`grouping` missed a key that reads the clock](grouping_misses_a_key_that_reads_the_clock.md) |  |
+| [Grouping sets with `k + 2` beside `k + 02` or `k + 2::integer` were refused](idle_cast_makes_a_twin_key.md) |  |
 | [Under several grouping sets, a key that is an `AND` got `42803` inside a wider one](key_inside_a_wider_and_is_not_found.md) | Such a query is still not answered. |
 | [A group key that is an `AND` or an `OR` was not found](key_that_is_an_and_is_not_found.md) | `x AND a AND b` is answered too, which PostgreSQL refuses. With `WHY NOT`, such a `HAVING` gets `0A000`. |
 | [`CREATE TABLE (LIKE …)` was not refused by name](like_is_taken_for_a_column.md) | A new table's column that is called `like` has to be quoted, as in PostgreSQL. |
