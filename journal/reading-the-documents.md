@@ -1,7 +1,7 @@
 # Reading the documents against the build
 
 A second reader, who wrote none of the mended code, read README.md, ARCHITECTURE.md and all of `docs/` against version 0.2.2 (494245d).
-Another [read them again](#the-second-reading) at the end of the round.
+Another [read them again](#the-second-reading) near the end of the round, and a third [read what changed after that](#the-last-reading).
 
 ## How
 
@@ -53,6 +53,25 @@ What the program did not do:
 
 [The manual](../docs/operating.md#upgrading) has the way round the first four. That is no fix.
 
+## The last reading
+
+The changes from 6492e19 to 5794cf1, which is version 0.2.3, were compared with the documents, and the changelog with the bugs' pages.
+
+- **Examples.** The 32 blocks printed what is shown. The README's three questions and the HTTP page's request were answered on `whatif demo`.
+- **The journal.** Each of the 28 open pages is among the known issues, and each script in `bugs/open` has an open page. A script found every file and name that a page
+  gives as its test. The tests were not run. No link is dead but the list's.
+- **Sentences.** About 650 statements on a lone node were compared with version 0.2.2, and all but 20 with PostgreSQL too. Most were pairs of keys of grouping sets. A folder of 0.2.2 was opened.
+- **What the documents lacked.** The `55000` of a portal, the `42703` of a view whose question has a `*`, and the `0A000` of an expression after `ESCAPE` and of an older view whose query is now refused.
+  The known issues lacked the subquery over a dropped table's other columns.
+
+What the program did not do, none of which is mended:
+
+| The documents offer | It did |
+|---|---|
+| A view keeps the columns that its question read | Swap them, if [an earlier version made the view](bugs/older_records_keep_their_mistakes.md) |
+| Grouping sets | Refuse [more pairs that are one key](bugs/quoted_number_makes_a_twin_key.md), which 0.2.2 answered |
+| PostgreSQL's rows and names | On `pg_catalog`, [leave `pg_stat_user_tables` empty, and misname a subquery with a `*` under a cast](bugs/pg_catalog_keeps_some_of_datafusions_ways.md) |
+
 ## Where the documents promise less than in 0.2
 
 | | Since 0.2 |
@@ -62,7 +81,7 @@ What the program did not do:
 | P9 | The exception for `MATERIALIZED` now covers some unused columns, and every `WITH` that PostgreSQL materialises. A few subqueries have one too. Some keys of grouping sets, and some trailing spaces beside a `character`, are refused. So is `generate_series` in the select list of `DISTINCT ON`. |
 | P13 | A subquery may lack the columns of a dropped table that no class reads. A capture whose terms are in doubt after an upgrade is refused if its tables are gone. |
 | P21 | The reference now says that a sweep's ends and values cannot be bound parameters. |
-| P30 | A view does not keep the columns of a question in its `FROM`. |
+| P30 | The bare names of a question in a view's `FROM` follow the reader's search path. If the question has a `*`, the view fails once any column of what it reads is dropped or renamed. |
 | P31 | "Nothing waits for a lock", but commits wait for an administrator's statement that has lost three times. |
 | P38 | The disk of a node that is dead when it is retired is the operator's to empty. Values that 0.2 quoted in a failure stay in etcd's files for a day or two, or longer. |
 | P39 | A session with temporary tables ends if its node is taken for dead. |
@@ -77,6 +96,7 @@ What the program did not do:
 ## What was not checked
 
 The changes from 0da803f to 4d9447b were read for their messages, pages and sentences, and those to 6492e19 for their pages and sentences. They were not run.
+The last reading ran no cluster and opened no folder of 0.2. It took the portal's `55000` from the code, and read only the parts of the manual, the reference and ARCHITECTURE.md that the changes bear on.
 The second reading did not repeat the first one's runs with TLS, lost nodes, recoveries and an own etcd. It took the new sentences about the log's reader, full disks,
 nodes that are cut off and purges without a client from the code and the bugs' pages.
 

@@ -7,6 +7,7 @@ Class: wrong
 renamed](named_scenario_loses_its_renamed_table.md) gave the baseline, [a view over a capture under a named
 scenario](view_misreads_a_replaced_capture.md) mixed up the columns of the replaced capture, and [a captured
 count](null_operand_hides_another_operands_error.md) missed a division by zero.
+A view with [a question in its `FROM`](view_does_not_bind_its_question.md) mixes up the columns likewise. That was shown by hand, and is in neither script.
 On a folder of 0.2, a view and a scenario with `code = N'a '` are silently [read as `'a '`](stored_text_of_0_2_is_refused.md), and so miss
 the `'a'` that PostgreSQL finds. So is a capture whose `N'a '` stands beside no sign of comparison.
 
