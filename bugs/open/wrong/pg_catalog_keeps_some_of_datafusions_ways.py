@@ -11,6 +11,8 @@ STATEMENTS = [
     f"SELECT * FROM (SELECT nspname::text {ONE_ROW}) s",
     f"SELECT greatest('1 day'::interval, '30 hours'::interval) {ONE_ROW}",
     f"SELECT current_schemas(true)::text {ONE_ROW}",
+    f"SELECT ((SELECT * FROM (SELECT 1 AS a) q)) {ONE_ROW}",
+    f"SELECT (SELECT * FROM (SELECT 1 AS a) q)::text {ONE_ROW}",
 ]
 
 
