@@ -8,8 +8,11 @@ use tokio::time::{sleep, timeout};
 
 use super::client;
 use super::keeping::{MINUTE, loaded, node, rack};
-use super::world::{World, machine_at};
+use super::world::{World, address, machine_at};
 use crate::Place;
+use crate::catalog::notice::Notice;
+use crate::transport::latency::PingTimeout;
+use crate::transport::message::Request;
 
 #[tokio::test(start_paused = true)]
 async fn a_holder_that_lacks_its_copies_is_asked_anyhow_once_the_other_two_are_silent() {
@@ -59,4 +62,24 @@ async fn a_node_whose_writes_have_stalled_reads_what_it_lacks_without_keeping_it
         }
     };
     assert!(timeout(Duration::from_secs(1), reading).await.is_ok());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stalled_node_is_silent_though_it_takes_notices() {
+    let world = loaded(7).await;
+    let (caller, stalled) = (node(&world, 0), address(1));
+    world.stall_disk(1);
+    sleep(Duration::from_secs(10)).await;
+    let notify = async {
+        loop {
+            assert!(caller.peers.call(&stalled, Request::Notice(Notice::default())).await.is_ok());
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    let silence = timeout(Duration::from_secs(10), caller.peers.silence(&stalled, PingTimeout::Long.duration()));
+    tokio::select! {
+        biased;
+        silence = silence => assert!(silence.is_ok(), "its notices passed for signs of life"),
+        () = notify => {}
+    }
 }

@@ -88,13 +88,15 @@ impl Peers {
             let stalled = || Error::Unreachable(format!("the disk of node {address} does not answer"));
             return local.answer(None, request).await.ok_or_else(stalled);
         }
+        // A node whose disk has stalled still takes notices, and does nothing else.
+        let shows_life = !matches!(request, Request::Notice(_));
         let reply = self.network.call(&self.addressee(address), request).await;
-        let peer = self.get(address);
-        if reply.is_ok() {
+        if reply.is_err() {
+            self.suspect(address);
+        } else if shows_life {
+            let peer = self.get(address);
             peer.replies.fetch_add(1, Relaxed);
             peer.suspect.store(false, Relaxed);
-        } else {
-            self.suspect(address);
         }
         reply
     }
