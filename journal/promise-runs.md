@@ -2,6 +2,32 @@
 
 [docs/promises.md](../docs/promises.md) says what the check does, and what holds now. These are its runs, the latest first, failed ones too.
 
+## The runs at 5794cf1, version 0.2.3
+
+A second reader, who wrote none of the product's code, made these, five at a time, and each only once. They shared the 32 cores, which loosens the bound on waits.
+**Ten passed and one failed.** The load averages are those at a run's start and end. In between they reached 285.
+
+| Nodes | Seed | Episodes | Load average | Failed |
+|---|---|---|---|---|
+| 5 | 41035 | `--upgrade-from` 0.2: `two_down` and `two_faults` twice, `blackout`, `one_fault` | 7 to 265 | |
+| 7 | 9407 | `bugs/history.py`, 200 s | 7 to 192 | |
+| 7 | 41007 | The deck, 270 s, which was seven episodes | 7 to 118 | **A load from files had no reply in 60 s,** beside a stalled disk. |
+| 12 | 508 | The deck, 300 s, which was ten episodes | 7 to 168 | |
+| 5 | 9405 | `bugs/history.py`, 200 s | 265 to 133 | |
+| 7 | 801 | `every_disk_filled_once`, 200 s, which was nine fillings | 192 to 170 | |
+| 7 | 801 | The deck, 600 s, which was 23 episodes, and ruin | 7 to 156 | |
+| 26 | 41026 | `--node-cores 2`: the three of the relays, `exchange_interrupted`, `two_faults`, `cell_down`, `two_down_in_every_cell`, once | 118 to 154 | |
+| 12 | 41012 | The deck, 200 s, which was nine episodes | 168 to 58 | |
+| 5 | 41005 | The deck, 200 s, which was six episodes, and ruin | 133 to 53 | |
+| 7 | 902 | [The nearest to its first run](#the-seeds-that-once-failed), 200 s | 170 to 33 | |
+
+**Seed 41007** broke P44, by [a bug](bugs/load_from_files_waits_for_a_stalled_disk.md) that 0.2.2 has too, and not by the machine's fault: a small script shows it.
+The run broke nothing else, and was not repeated. No other run was dealt `stalled_disk`.
+
+The nine runs of `promises/` compared 59,673 answers with PostgreSQL's, and none differed. With one or two nodes down the longest scenario took 1.5 s, on 26 nodes.
+
+Not run at this commit: more than 26 nodes, `--by-name`, `--own-etcd`, `--large-rows`, the scripts of `bugs/timed/`, and the planted bugs.
+
 ## Two runs on 60 nodes
 
 A developer made these, with the command of [the open bug](bugs/sixty_starved_nodes_fail_the_check.md), on 32 cores that did little else. **Both failed,** and neither got past its first episode, `two_relays_cut_off_from_their_group`.

@@ -10,7 +10,7 @@ node's disk froze, and had no reply in 60 s. Nothing was lost or wrong. Version 
 life. A node whose disk has stalled answers no ping, but it does answer the notice of each commit. So while the load's
 node commits other writes, it never finds the stalled one silent.
 
-**Fix.** None was built: the last run of the check found it. `statement_timeout` ends the wait.
+**Fix.** None was built: the last runs of the check found it. `statement_timeout` ends the wait.
 
 **Test.** `bugs/open/faults/load_from_files_waits_for_a_stalled_disk.py`. Its load is cancelled after 40 s. Without
 its other writer, the same load succeeds in 18 s.
