@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 418 are mended, and 28 are open. Most were found by reading version 0.2.
+Each has a page: how it showed, its cause, its fix and its test. 419 are mended, and 28 are open. Most were found by reading version 0.2.
 
 ## Open
 
@@ -151,7 +151,7 @@ Each has a page: how it showed, its cause, its fix and its test. 418 are mended,
 | [CASE and WHERE did not keep a row from what a subquery in FROM computes](guard_does_not_reach_into_from.md) | Such a subquery is planned once for each guarded use. Recipes are no longer followed once a statement has copied 5,000 parts. The plan that a capture with `WHY NOT` stores is larger. See also `recipes_make_a_plan_too_large`. |
 | [An `s3://` path with `#` or `?` loaded other objects than it named](hash_or_question_mark_loads_other_files.md) | `%20` in a path is no longer decoded: write the space. |
 | [HTTP answers 503, "nothing happened", after a write of the same request has committed](http_says_nothing_happened_after_a_write.md) | A request of several statements is no longer tried again by the node after a conflict. |
-| [Of a numeric, `fee + 2` and `fee + 2::numeric` were two keys of grouping sets](implied_cast_of_a_number_makes_two_keys.md) | Such a query gets `0A000`, and a stored capture of one `WI001`. |
+| [Of a numeric, `fee + 2` and `fee + 2::numeric` were two keys of grouping sets](implied_cast_of_a_number_makes_two_keys.md) | Such a query gets `0A000`, and a stored capture of one `WI001`. So does one that has both keys in every set, as in `GROUP BY fee + 2, fee + 2::numeric, ROLLUP (k)`, which version 0.2.2 answered rightly. |
 | [A capture that a crash interrupted was pushed out of `whatif.captures` by other people's conflicts](interrupted_capture_is_not_listed.md) | Nodes cache up to 512 failures. |
 | [An interval on `pg_catalog` was written in ISO 8601](interval_on_pg_catalog_is_misspelt.md) |  |
 | [On `pg_catalog`, three days were not longer than one](intervals_on_pg_catalog_are_compared_by_their_parts.md) |  |
@@ -376,6 +376,7 @@ Each has a page: how it showed, its cause, its fix and its test. 418 are mended,
 | [A larger cluster at one seed's address had every node of a sound cluster exit](larger_cluster_at_one_seed_turns_all_away.md) | A node on the wrong folder that meets only one of several seeds waits until it has met more, and only then exits. |
 | [A read was refused beside two stranded holders, if the third lacked any other segment of the shard](last_holder_declines_for_stranded_ones.md) | For a segment that is lost, `WI002` comes later by a search on each of the other holders, also when those know that they lack it: a second each, or the whole `unreachable_timeout` on the coordinator. |
 | [A retirement that reached the catalog late retired the next node at that address](late_retirement_retires_the_replacement.md) |  |
+| [A load from several files waited for another node's stalled disk, if others committed meanwhile](load_from_files_waits_for_a_stalled_disk.md) | A few more pings. |
 | [A lone node's sound catalog was refused for good after a spell under version 0.2](lone_catalog_is_refused_after_going_back_to_0_2.md) |  |
 | [An idle session that had lost its temporary tables kept health above 0](lost_temporary_table_keeps_health_above_0.md) |  |
 | [When many nodes retired together, the last exited while they were still listed](many_retired_nodes_exit_while_still_listed.md) |  |
