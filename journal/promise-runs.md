@@ -2,6 +2,18 @@
 
 [docs/promises.md](../docs/promises.md) says what the check does, and what holds now. These are its runs, the latest first, failed ones too.
 
+## The runs at 3f945f2
+
+A further reader made these side by side, each once, with [the wait for a stalled disk](bugs/load_from_files_waits_for_a_stalled_disk.md) mended. The load average went from 12 to 500.
+
+| Nodes | Seed | Episodes | Failed |
+|---|---|---|---|
+| 7 | 41007 | As below, where it had failed | |
+| 7 | 42107 | `stalled_disk` twice, `failed_disk`, `two_faults` | |
+| 5 | 42105 | `stalled_disk`, `two_down`, `blackout`, `limping` | |
+| 12 | 42112 | The deck, 150 s, which was four episodes | |
+| 7 | 9507 | `bugs/history.py`, 200 s | **One read [was older than an earlier one](bugs/scenario_is_read_the_old_way_after_it_was_shown.md),** while its write was under way. |
+
 ## The runs at 5794cf1, version 0.2.3
 
 A second reader, who wrote none of the product's code, made these, five at a time, and each only once. They shared the 32 cores, which loosens the bound on waits.

@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 419 are mended, and 28 are open. Most were found by reading version 0.2.
+Each has a page: how it showed, its cause, its fix and its test. 419 are mended, and 29 are open. Most were found by reading version 0.2.
 
 ## Open
 
@@ -14,6 +14,7 @@ Each has a page: how it showed, its cause, its fix and its test. 419 are mended,
 | [A scenario, a view or a capture that an earlier version stored can keep that version's mistake](older_records_keep_their_mistakes.md) | wrong |
 | [On `pg_catalog`, a subquery's unnamed column, the order of intervals and `current_schemas(true)` are not PostgreSQL's](pg_catalog_keeps_some_of_datafusions_ways.md) | wrong |
 | [A question in a view's `FROM` looks up its names each time that it is read](question_in_a_view_finds_its_tables_late.md) | wrong |
+| [While a named scenario is being replaced, a node can answer the old way after another has shown the new](scenario_is_read_the_old_way_after_it_was_shown.md) | wrong |
 | [Two old images of disks and a laggard answer without an acknowledged load while the other two voters are away](two_old_images_answer_the_old_way.md) | wrong |
 | [Values that version 0.2 quoted in a failure stay in the voters' files after `PURGE`](old_failure_texts_stay_in_the_voters_files.md) | security |
 | [Under overload a query can go for many minutes without a reply](crowded_query_goes_a_minute_without_a_reply.md) | faults |
