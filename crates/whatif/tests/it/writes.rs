@@ -185,3 +185,37 @@ fn a_purge_is_finished_though_the_controller_is_of_a_version_that_takes_none_ove
     service.restart(2)?;
     await_answer(&service, 2, "SELECT * FROM c", "2")
 }
+
+/// The writer pauses after its change has taken effect, and before it tells the other nodes.
+#[test]
+fn what_a_scenario_brings_is_not_older_than_another_node_has_shown() -> anyhow::Result<()> {
+    let mut service = Service::start(WHATIF, 3)?;
+    let set_up = "CREATE TABLE t AS SELECT 0 AS a; CREATE TABLE u AS SELECT 0 AS b;
+        CREATE CAPTURE c AS SELECT sum(a) FROM t ALLOW (UPDATE t SET a);
+        CREATE SCENARIO s AS (UPDATE t SET a = 0); CREATE SCENARIO stacked AS (SCENARIO s)";
+    service.connect(0)?.execute(set_up)?;
+    service.restart_with(0, &[("FAILPOINTS", "commit::swapped=sleep(1000)")])?;
+    await_health(&service, 0)?;
+    let (mut writer, mut first, mut second) = (service.connect(0)?, service.connect(1)?, service.connect(2)?);
+    let replace = |value: &str| format!("CREATE OR REPLACE SCENARIO s AS (UPDATE t SET a = {value})");
+    let cases = [
+        ("1", replace("1"), "WHAT IF (SCENARIO s) SELECT * FROM c"),
+        ("2", replace("2"), "SELECT * FROM what_if('c', 'SCENARIO stacked')"),
+        ("3", replace("3 + (SELECT max(b) FROM u)"), "SET scenario = stacked; SELECT * FROM c"),
+        ("4", "INSERT INTO u VALUES (1)".to_owned(), "SELECT * FROM c"),
+    ];
+    for (expected, write, question) in cases {
+        thread::scope(|scope| {
+            let writing = scope.spawn(|| writer.execute(&write));
+            // A question under a scenario's schema asks the catalog if anything is being changed.
+            let began = Instant::now();
+            while first.execute("SELECT * FROM s.c")?.scalar() != Some(expected) {
+                assert!(began.elapsed() < GIVE_UP_AFTER, "{write} does not show");
+                thread::sleep(POLL);
+            }
+            assert_eq!(second.execute(question)?.scalar(), Some(expected), "{question}");
+            writing.join().unwrap().map(drop)
+        })?;
+    }
+    Ok(())
+}
