@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 419 are mended, and 29 are open. Most were found by reading version 0.2.
+Each has a page: how it showed, its cause, its fix and its test. 420 are mended, and 28 are open. Most were found by reading version 0.2.
 
 ## Open
 
@@ -14,7 +14,6 @@ Each has a page: how it showed, its cause, its fix and its test. 419 are mended,
 | [A scenario, a view or a capture that an earlier version stored can keep that version's mistake](older_records_keep_their_mistakes.md) | wrong |
 | [On `pg_catalog`, a subquery's unnamed column, the order of intervals and `current_schemas(true)` are not PostgreSQL's](pg_catalog_keeps_some_of_datafusions_ways.md) | wrong |
 | [A question in a view's `FROM` looks up its names each time that it is read](question_in_a_view_finds_its_tables_late.md) | wrong |
-| [While a named scenario is being replaced, a node can answer the old way after another has shown the new](scenario_is_read_the_old_way_after_it_was_shown.md) | wrong |
 | [Two old images of disks and a laggard answer without an acknowledged load while the other two voters are away](two_old_images_answer_the_old_way.md) | wrong |
 | [Values that version 0.2 quoted in a failure stay in the voters' files after `PURGE`](old_failure_texts_stay_in_the_voters_files.md) | security |
 | [Under overload a query can go for many minutes without a reply](crowded_query_goes_a_minute_without_a_reply.md) | faults |
@@ -220,6 +219,7 @@ Each has a page: how it showed, its cause, its fix and its test. 419 are mended,
 | [After columns were renamed and another dropped, a scenario changed the wrong column](scenario_changes_the_wrong_column_after_renames.md) | `Version` has a new field, `renames`, which 0.2 ignores and loses. Renames that 0.2 made cannot be followed past a dropped or retyped column. |
 | [With a named scenario first in search_path, a capture answered with its baseline](scenario_in_search_path_gives_the_baseline.md) | One look-up for each schema in a path other than the default. |
 | [A named scenario was not listed among the schemas](scenario_is_not_among_the_schemas.md) |  |
+| [While a named scenario was being replaced, a node could answer the old way after another had shown the new](scenario_is_read_the_old_way_after_it_was_shown.md) | While any write commits, such a scenario is parsed twice. It waits for the catalog if the write is to a name that it brings, or if its subquery reads a view or a question. |
 | [After a table was renamed, its captures answered scenarios on it with the baseline](scenario_on_a_renamed_table_is_ignored.md) | A scenario looks up the current entry of each of its capture's tables. A sweep over a capture with renamed tables goes point by point. |
 | [With a search path, a `SELECT` finds its names in one snapshot and reads them in the next](search_path_reads_two_snapshots.md) |  |
 | [SEEK and SWEEP went by whole numbers if the input went into an INSERT or into a table that was asked directly](seek_takes_whole_steps.md) |  |

@@ -1,16 +1,18 @@
-# While a named scenario is being replaced, a node can answer the old way after another has shown the new
+# While a named scenario was being replaced, a node could answer the old way after another had shown the new
 
-State: open
+State: mended
 Class: wrong
 
 **How it showed.** Seed 9507 of `bugs/history.py`. One node answered by the new scenario before its `CREATE OR REPLACE`
 was acknowledged. 34 ms later a node that was cut off from the writer answered by the old.
 
-**Cause.** By reading: a node asks the catalog before it answers for a name that is being changed, but only for the
-names that the query mentions. Those that its scenario brings are not among them.
+**Cause.** A node asks the catalog before it answers for a name that is being changed, but did so only for the names
+that the query mentions. Named scenarios, and what a scenario's subqueries read, were not among them.
 
-**Fix.** None yet. Once the write is acknowledged, every node has it.
+**Fix.** If any name is being changed, the node first writes the scenarios out from its cache, and asks the catalog if
+they bring that name (`catch_up` in `capture/src/scenarios.rs`).
 
-**Test.** That seed, which does not replay exactly. There is no script.
+**Test.** `writes::what_a_scenario_brings_is_not_older_than_another_node_has_shown`.
 
-**Cost.** None.
+**Cost.** While any write commits, such a scenario is parsed twice. It waits for the catalog if the write is to a name
+that it brings, or if its subquery reads a view or a question.
