@@ -80,11 +80,14 @@ pub async fn catch_up(cluster: &Cluster, what_ifs: Vec<WhatIf>) -> Result<()> {
     let mut brought = BTreeSet::new();
     for mut what_if in what_ifs {
         // What cannot be written out is left for the statement itself to report.
+        let mut bytes = 0;
         for _ in 0..USES_MAX {
             let Some(name) = what_if.first_use().map(|name| name.text.clone()) else { break };
             let found = Found::among(&names, &name).await?;
             brought.insert(name);
             let text = found.as_ref().and_then(|found| found.entry.scenario_text());
+            bytes += text.map_or(0, str::len);
+            let text = text.filter(|_| bytes <= TEXT_BYTES_MAX);
             let Some(Ok(written)) = text.map(|text| what_if.with_first_use_written_out(text)) else { break };
             what_if = written;
         }
