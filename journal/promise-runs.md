@@ -2,6 +2,15 @@
 
 [docs/promises.md](../docs/promises.md) says what the check does, and what holds now. These are its runs, the latest first, failed ones too.
 
+## The runs at be7d1c3
+
+Another reader made these, each once, beside the whole test suite and at a load average of up to 275. The program has since changed only by a bound in `catch_up`.
+
+| Nodes | Seed | Episodes | Failed |
+|---|---|---|---|
+| 7 | 43007 | `two_down` twice, `two_faults` | |
+| 7 | 9507 | `bugs/history.py`, 200 s, as below | No answer was old. **[One read was refused.](bugs/long_read_is_refused_across_successive_losses.md)** |
+
 ## The runs at 3f945f2
 
 A further reader made these side by side, each once, with [the wait for a stalled disk](bugs/load_from_files_waits_for_a_stalled_disk.md) mended. The load average went from 12 to 500.

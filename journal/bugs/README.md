@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 420 are mended, and 28 are open. Most were found by reading version 0.2.
+Each has a page: how it showed, its cause, its fix and its test. 420 are mended, and 29 are open. Most were found by reading version 0.2.
 
 ## Open
 
@@ -17,6 +17,7 @@ Each has a page: how it showed, its cause, its fix and its test. 420 are mended,
 | [Two old images of disks and a laggard answer without an acknowledged load while the other two voters are away](two_old_images_answer_the_old_way.md) | wrong |
 | [Values that version 0.2 quoted in a failure stay in the voters' files after `PURGE`](old_failure_texts_stay_in_the_voters_files.md) | security |
 | [Under overload a query can go for many minutes without a reply](crowded_query_goes_a_minute_without_a_reply.md) | faults |
+| [A shuffling read was refused when two disks were emptied in turn and a third node was killed](long_read_is_refused_across_successive_losses.md) | faults |
 | [A scenario that takes seconds waits more than 2 s longer when nodes are lost](long_scenario_redoes_a_lost_nodes_share.md) | faults |
 | [After a power cut that two of five machines do not survive, a name that was being committed cannot be read](name_unreadable_after_power_cut.md) | faults |
 | [Reads are refused while something else keeps every disk full, the ballast's room too](reads_stop_while_every_disk_stays_full.md) | faults |

@@ -11,6 +11,9 @@ that the query mentions. Named scenarios, and what a scenario's subqueries read,
 
 **Fix.** If any name is being changed, the node first writes the scenarios out from its cache, and asks the catalog if
 they bring that name (`catch_up` in `capture/src/scenarios.rs`).
+The first form of it wrote them out without a bound, and a scenario of 100 KB that was named 250 times took a node past 3 GB. With the usual bound on their text it takes 0.5 GB, as before. That was shown by hand, and has no test.
+
+By reading, three ways of bringing a name may still be missed: `what_if()`, `sources()` or a scenario's schema inside a scenario's subquery; a portal that is bound long before it is executed; and a name that is truncated. None has been shown.
 
 **Test.** `writes::what_a_scenario_brings_is_not_older_than_another_node_has_shown`.
 
