@@ -135,13 +135,28 @@ def parse_arguments():
     running.add_argument("--binary", type=Path, default="target/release/whatif")
     running.add_argument("--nodes", type=int, default=7, help="five or more")
     running.add_argument("--episodes", nargs="+", choices=episodes.BY_NAME, help="only these")
+    # Checks that a loss beyond the promises gives errors and no wrong answer. Off, since it
+    # destroys the cluster. Turn it on for long runs. The gain was not measured. Runs with this and
+    # the next switches are in journal/promise-runs.md.
     running.add_argument("--ruin", action="store_true", help="end by destroying 3 or 4 disks")
+    # Makes sure that each episode is met. Off, since the run then has no set length. Turn it on
+    # with --episodes. The gain was not measured.
     once = {"dest": "seconds", "action": "store_const", "const": None, "default": argparse.SUPPRESS}
     running.add_argument("--once", help="deal each episode once, however long that takes", **once)
+    # Fits dozens of nodes on a machine: 60 without it took 69 GB. Off, since a node that shares its
+    # core starves. Turn it on for such runs, on a machine that does nothing else.
     running.add_argument("--node-cores", type=int, default=0, help="for each [default: all]")
+    # Three of its episodes catch version 0.2. Off, since it replaces the voters and their episodes.
+    # Turn it on after a change to the catalog.
     running.add_argument("--own-etcd", action="store_true", help="in place of voters on the nodes")
+    # Caught version 0.2 counting a disk twice, which no run by address did. Off, so that old seeds
+    # run as before. Turn it on after a change to how nodes know each other.
     running.add_argument("--by-name", action="store_true", help="nodes go by `localhost`")
+    # Checks a rolling upgrade. Off, since it needs a second program. Turn it on for a release. The
+    # gain was not measured.
     running.add_argument("--upgrade-from", type=Path, help="start on this program")
+    # Makes scenarios really shuffle. Off, since it takes time and memory. Turn it on after a change
+    # to shuffles or subqueries. The gain was not measured.
     running.add_argument("--large-rows", type=int, default=0, help="add a table; 5000000 shuffles")
     for flags in (recording, recovering):
         flags.add_argument("--addresses", type=lambda text: text.split(","), required=True)

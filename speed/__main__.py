@@ -115,7 +115,11 @@ def main():
     command.add_argument("--cases", type=int, default=100)
     command.add_argument("--rows", type=int, default=2_000_000, help="of the largest table")
     command.add_argument("--jobs", type=int, default=1, help="cases side by side; each takes a core")
+    # Gains a small script. Off, since it runs a case many times. Turn it on for one seed that has a finding. The gain
+    # was not measured. journal/factorised.md has runs of this command.
     command.add_argument("--shrink", action="store_true", help="make each finding as simple as it can be")
+    # Gains every case's figures. Off, so that findings stand out. Turn it on to record a distribution, as
+    # journal/factorised.md does. There is no gain to measure.
     command.add_argument("--verbose", action="store_true", help="print every case")
     command.add_argument("--findings", type=Path, default=ROOT / "target/findings/costs")
     command.set_defaults(action=costs.run)

@@ -72,6 +72,8 @@ def main():
     parser.add_argument("address", help="HOST:PORT of a running node. The tables are loaded unless it has them.")
     parser.add_argument("--scale", type=float, default=0.2)
     parser.add_argument("--only", type=lambda names: names.split(","), help="such as q1,q67")
+    # Checks explanations against PostgreSQL: of 59 queries 48 were answered, and none was contradicted. Off, since it
+    # replaces the scenarios. Turn it on after a change to the search. See journal/why-not.md.
     parser.add_argument("--why-not", action="store_true", help="ask why rows are missing, in place of the scenarios")
     parser.add_argument("--cache", type=Path, default=Path("target/tpcds"), help="for the data and the right answers")
     options = parser.parse_args()

@@ -26,6 +26,8 @@ def voters(): return sum(map(c.votes, nodes))
 c, nodes = Cluster(n=3, flags=["--memory-mib", "512"]), range(3)
 for i in nodes:
     mount_disk(c.data(i))
+    # FREE_MIB leaves the disks too little room to hold any ahead. Off, since that shows another bug, whose script sets
+    # it. There is no gain to measure. See journal/bugs/voters_without_room_ahead_outgrow_a_log_file.md.
     if free_mib := os.environ.get("FREE_MIB"):
         with open(c.data(i) + "/others", "wb") as others:
             os.posix_fallocate(others.fileno(), 0, shutil.disk_usage(c.data(i)).free - (int(free_mib) << 20))

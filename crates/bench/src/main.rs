@@ -77,15 +77,21 @@ struct FuzzFlags {
     #[command(flatten)]
     campaign: CampaignFlags,
     /// Also shrink refusals and outcomes that depend on the plan.
+    // Gains scripts by which to check the judge's excuses. Off, since these cases are not failures. Turn it on after a
+    // change to the judge. The gain was not measured. See journal/fuzzing.md.
     #[arg(long)]
     picky: bool,
     /// Really change the tables, and refresh the capture, between scenarios.
+    // Also tests writes and refreshes. Off, so that a seed keeps its case. Turn it on after a change to either. With
+    // `--wide` it found one bug in 13,472 scenarios. See journal/fuzzing.md.
     #[arg(long)]
     with_changes: bool,
     /// How many of a hundred scenarios are asked through a random query over the capture.
     #[arg(long, default_value_t = fuzz::OUTER_QUERY_PERCENT)]
     outer_percent: u32,
     /// Draw further shapes: more types, schemas, views, LATERAL, renames, bound parameters and ALTER TABLE.
+    // On version 0.2, 400 such cases showed eleven bugs, where the plain ones had shown none. Off, so that old seeds
+    // draw the cases that they drew before. Turn it on for every new campaign. See journal/fuzzing.md.
     #[arg(long)]
     wide: bool,
     /// How many findings of one kind are shrunk. The rest are only counted.
@@ -100,6 +106,8 @@ struct TpchFlags {
     #[arg(long, default_value_t = 0.01)]
     scale: f64,
     /// Ask why rows are missing, in place of the scenarios.
+    // Checks and times explanations on large queries. Off, since it replaces the scenarios. Turn it on after a change
+    // to the search. No gain was measured; journal/why-not.md has its times.
     #[arg(long)]
     why_not: bool,
     /// Such as `q1,q21`.
@@ -118,6 +126,8 @@ struct LarkspurFlags {
     #[arg(long, env = "PGPASSWORD", hide_env_values = true)]
     password: Option<String>,
     /// Use TLS, and trust the certificate authority in this PEM file.
+    // Off, since local nodes need no TLS. Give it for nodes with `--credentials`. No gain was measured, and it has no
+    // journal entry.
     #[arg(long)]
     authority: Option<PathBuf>,
     /// The name that certificates must have, if not the host's.
@@ -136,18 +146,27 @@ struct SetupFlags {
     #[command(flatten)]
     larkspur: LarkspurFlags,
     /// One customer makes 30% of all calls.
+    // Shows what skew costs: the busiest node used about 1.5 times the median's CPU time. Off, since the usual figures
+    // are for even data. Turn it on after a change to placement or shuffles. See journal/scale.md.
     #[arg(long)]
     hot_key: bool,
     /// The length of a further column of `calls` that no query reads.
+    // Shows whether columns that are not needed are read. Off, since it makes the table far larger. Set it after a
+    // change to scans: with 5,000 bytes, a first rerun read 5,015 MB before a fix and 310 to 339 after. See
+    // journal/restart.md.
     #[arg(long, default_value_t = 0)]
     padding_bytes: u32,
     /// Leave the tables as they are, and only capture.
+    // Saves the load, and keeps its memory out of the captures' figures. Off, since a new service has no tables. Turn
+    // it on after restarting nodes that have them. The gain was not measured. See journal/capture.md.
     #[arg(long)]
     keep_tables: bool,
     /// The captures to make, if not all.
     #[arg(long, value_delimiter = ',')]
     only: Vec<String>,
     /// Keep no capture. Time each `--copies` times, without and with WHY NOT, in turn with its plain query.
+    // Gives each capture's cost as a multiple of its query. Off, since it leaves no capture to ask. Turn it on after a
+    // change to capturing. It only measures; journal/capture.md has its figures.
     #[arg(long)]
     costs: bool,
 }
@@ -161,6 +180,8 @@ struct LoadFlags {
     #[arg(long, default_value_t = 40)]
     analysts: usize,
     /// Each analyst sends again as soon as it is answered. There are no bursts, and no capture is being made.
+    // Finds the highest rate, such as 24,500 scenarios a second on 198 machines. Off, since analysts pause. Turn it on
+    // to measure throughput and not waits. See journal/scale.md.
     #[arg(long)]
     flat_out: bool,
     /// The mean time between one analyst's requests.
@@ -172,6 +193,8 @@ struct LoadFlags {
     #[arg(long, default_value_t = 30, value_parser = clap::value_parser!(u64).range(1..))]
     burst_gap_s: u64,
     /// Do not make one more capture throughout. Of several senders, only one should.
+    // Keeps several senders from each making a capture. Off, since the working day has one being made. Turn it on for
+    // every sender but the first. The gain was not measured, and it has no journal entry.
     #[arg(long)]
     no_capturing: bool,
     /// Groups (everyday, others, every_term, why_not) or parts of classes' names.

@@ -112,6 +112,8 @@ fn schema() -> String {
 #[test]
 fn the_schema_is_that_of_the_code() {
     let file = Path::new(env!("CARGO_MANIFEST_DIR")).join("schema.txt");
+    // Saves writing the schema by hand. Off, since the test then checks nothing. Set it after a change to a record, and
+    // read the diff. The gain was not measured. See journal/format.md.
     if std::env::var_os("UPDATE_SCHEMA").is_some() {
         fs::write(&file, schema()).unwrap();
     }

@@ -126,6 +126,8 @@ fn plans_are_as_recorded() {
         let (script, _) = recorded.split_once("----\n").expect("a script ends in a line of four dashes");
         let outcome = run(script).now_or_never().expect("nothing waits").unwrap();
         let current = format!("{script}----\n{}\n", outcome.trim_end());
+        // Saves writing the expected terms by hand. Off, since the test then checks nothing. Set it after a change that
+        // was meant, and read the diff. The gain was not measured, and it has no journal entry.
         if std::env::var_os("UPDATE_GOLDEN").is_some() {
             std::fs::write(&path, current).unwrap();
         } else if current != recorded {

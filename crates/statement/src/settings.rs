@@ -40,24 +40,41 @@ enum Accepts {
 const KNOWN: &[(&str, &str, Accepts)] = &[
     ("application_name", "", Accepts::Anything),
     ("bytea_output", "hex", Accepts::OneOf(&["hex", "escape"])),
+    // Off, since only the operator knows a fair size; a capture is then bound by what the disks can spare. Set it where
+    // analysts share disks, so that a large capture fails early. No gain was measured. See
+    // journal/bugs/temporary_table_fills_the_disk.md.
     ("capture_budget", "0", Accepts::Bytes),
     ("client_encoding", "UTF8", Accepts::Only(&["utf8", "utf-8", "unicode", "sql_ascii"])),
     ("client_min_messages", "notice", Accepts::OneOf(MESSAGE_LEVELS)),
+    // On, a notice tells how many rows each statement of a scenario changes. Off, since that takes a scan of the table,
+    // for a scenario that may take a millisecond. Turn it on to see that a WHERE picks the rows that were meant.
+    // Neither gain nor cost was measured. See journal/questions.md.
     ("count_changes", "off", Accepts::Switch),
     ("datestyle", "ISO, MDY", Accepts::Only(&["iso", "iso,mdy", "mdy"])),
+    // This, `transaction_deferrable`, `jit` and `lock_timeout` are off and gain nothing: they are accepted because
+    // drivers set them, and change no statement. There is never a reason to turn them on, and they have no journal
+    // entry.
     ("default_transaction_deferrable", "off", Accepts::Switch),
     ("default_transaction_isolation", "read committed", Accepts::OneOf(ISOLATION_LEVELS)),
+    // On, writes are refused; `transaction_read_only` does so for one transaction. Off, as in PostgreSQL. Turn it on
+    // for a client that must change nothing. No gain in speed was measured. See
+    // journal/bugs/read_only_transaction_gets_40001.md.
     ("default_transaction_read_only", "off", Accepts::Switch),
     // All of these print the shortest digits that read back the same. Lower ones would round.
     ("extra_float_digits", "1", Accepts::OneOf(&["1", "2", "3"])),
     ("fast_paths", "on", Accepts::Switch),
     ("gather_limit_rows", "4000000", Accepts::Count),
+    // Set, it ends a forgotten transaction, whose snapshot keeps the space of all that was dropped since. Off, as in
+    // PostgreSQL, since it also ends a slow client's work. Set it where clients leave transactions open. The space
+    // gained was not measured, and it has no journal entry.
     ("idle_in_transaction_session_timeout", "0", Accepts::Milliseconds),
     ("integer_datetimes", "on", Accepts::Nothing),
     ("intervalstyle", "postgres", Accepts::Only(&["postgres"])),
+    // Gains nothing: see `default_transaction_deferrable`.
     ("jit", "off", Accepts::Switch),
     ("lc_collate", "C", Accepts::Nothing),
     ("lc_ctype", "C", Accepts::Nothing),
+    // Gains nothing: see `default_transaction_deferrable`.
     ("lock_timeout", "0", Accepts::Milliseconds),
     ("long_scan_terms", "500000", Accepts::Count),
     ("max_identifier_length", "63", Accepts::Nothing),
@@ -68,14 +85,25 @@ const KNOWN: &[(&str, &str, Accepts)] = &[
     ("server_encoding", "UTF8", Accepts::Nothing),
     ("server_version", "15.0", Accepts::Nothing),
     ("server_version_num", "150000", Accepts::Nothing),
+    // Above 1, small tables take the ways of large ones, so tests reach them. Off, since it is slower: with batches of
+    // 16 rows, one sort of 6,000 rows took over a minute. Only for tests. The gain was not measured. See
+    // journal/fuzzing.md.
     ("shrink_thresholds", "1", Accepts::Count),
     ("standard_conforming_strings", "on", Accepts::Only(&["on", "true"])),
+    // Set, it bounds a statement's wait. Off, as in PostgreSQL, since a large capture may rightly take long. Set it
+    // where an error is better than a wait of minutes under overload. No gain was measured. See
+    // journal/bugs/crowded_query_goes_a_minute_without_a_reply.md.
     ("statement_timeout", "0", Accepts::Milliseconds),
     ("synchronous_commit", "on", Accepts::Anything),
     ("timezone", "UTC", Accepts::Only(&["utc", "etc/utc", "gmt", "etc/gmt", "z", "0", "+00", "+00:00"])),
+    // Gains nothing: see `default_transaction_deferrable`.
     ("transaction_deferrable", "off", Accepts::Switch),
     ("transaction_isolation", "read committed", Accepts::OneOf(ISOLATION_LEVELS)),
+    // See `default_transaction_read_only`.
     ("transaction_read_only", "off", Accepts::Switch),
+    // With `refuse`, a scenario that the capture does not declare gets `WI001`, and spares a rerun of the query. Off,
+    // since a slow answer is as exact. Turn it on where only quick answers will do, or to test a capture's classes. The
+    // gain was not measured by itself. See journal/questions.md.
     ("undeclared", "rerun", Accepts::OneOf(&["rerun", "refuse"])),
     ("unreachable_timeout", "10s", Accepts::Milliseconds),
     ("work_mem", "4MB", Accepts::Bytes),

@@ -28,6 +28,8 @@ enum Command {
 
 fn main() -> ExitCode {
     // Tests of crashes name in FAILPOINTS where the process is to stop.
+    // That makes a crash at an exact place repeatable. Off unless the variable is set, since it breaks the node: set it
+    // only in tests. No gain was measured, and it has no journal entry.
     let _fail_points = fail::FailScenario::setup();
     let outcome = match Command::parse() {
         Command::Demo(flags) => demo::run(flags),

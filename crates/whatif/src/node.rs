@@ -29,15 +29,21 @@ pub struct NodeFlags {
     #[arg(long, value_name = "HOST:PORT")]
     pub sql: String,
     /// Where to serve the workbench, the HTTP API, metrics and health checks [default: nowhere]
+    // Off, so that a node opens no port unasked. Give it for the workbench, or for monitoring. It is no gain in speed,
+    // and none was measured. It has no journal entry.
     #[arg(long, value_name = "HOST:PORT")]
     pub http: Option<String>,
     /// The folder with the cluster's credentials. Listening off loopback needs it
+    // Gains TLS, and keeps strangers out. Off, so that a node on loopback needs no set-up; give it on any other
+    // address. TLS took 0.05 s of a capture in which a node sent 160 MB. See journal/capture.md and journal/access.md.
     #[arg(long, value_name = "DIR")]
     pub credentials: Option<PathBuf>,
     /// A file with the password of the administrator `whatif`, which holds until ALTER USER sets another
     #[arg(long, value_name = "FILE")]
     pub password_file: Option<PathBuf>,
     /// A local folder that COPY may read from (repeatable)
+    // Off, since it lets clients read the node's files. Give it when the data to load is on the nodes and not on S3. No
+    // gain was measured. See journal/bugs/import_folder_tells_of_links_that_leave_it.md.
     #[arg(long = "import-folder", value_name = "DIR")]
     pub import_folders: Vec<PathBuf>,
     /// The memory that the node should stay under [default: 3/4 of the machine's, and at most 3 GiB a core]

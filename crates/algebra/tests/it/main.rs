@@ -77,6 +77,8 @@ fn plans_are_as_recorded() {
         let script = std::fs::read_to_string(&path).unwrap();
         let (query, recorded) = script.split_once("----\n").expect("a query ends in a line of four dashes");
         let current = stages(query).unwrap();
+        // Saves writing the expected plans by hand. Off, since the test then checks nothing. Set it after a change that
+        // was meant, and read the diff. The gain was not measured, and it has no journal entry.
         if std::env::var_os("UPDATE_GOLDEN").is_some() {
             std::fs::write(&path, format!("{query}----\n{current}")).unwrap();
         } else if current != recorded {

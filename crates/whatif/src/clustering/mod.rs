@@ -13,6 +13,8 @@ use crate::node::NodeFlags;
 use crate::process;
 
 /// Set for the first start of a cluster that `up` has just made. It is no flag, since a node's command is used again.
+// It saves the 6 s for which a founder listens for voters. Off, since an emptied seed that does not listen founds a
+// second cluster: never set it by hand. See journal/bugs/wiped_seed_founds_a_second_cluster.md.
 const FRESH_VARIABLE: &str = "WHATIF_FRESH_CLUSTER";
 
 #[derive(clap::Subcommand)]
@@ -69,6 +71,8 @@ pub fn run(command: ClusterCommand) -> Result<()> {
 #[command(next_help_heading = "Cluster")]
 pub struct ClusterFlags {
     /// Where other nodes reach this one. It also uses the next two ports. Without it the node runs alone
+    // Gains copies that outlive a machine, and the cores of many. Off, so that one node needs no set-up. Give it when
+    // the data must survive a lost disk, or outgrows a machine. journal/scale.md has what was measured.
     #[arg(long, value_name = "HOST:PORT")]
     peer: Option<String>,
     /// The peer addresses of a few nodes (five is best), the same on all. The first one founds the cluster
@@ -78,6 +82,8 @@ pub struct ClusterFlags {
     #[arg(long, value_name = "N", requires = "peer")]
     nodes: Option<usize>,
     /// Use your own etcd, which must compact its history, instead of seeds and voters on the nodes
+    // Spares the nodes their voters. Off, since the operator must then keep etcd sound. Give it where an etcd is looked
+    // after anyway. No gain was measured. See journal/bugs/old_etcd_snapshot_takes_nodes_back.md.
     #[arg(long, value_name = "URL,…", value_delimiter = ',', requires_all = ["peer", "nodes"], conflicts_with = "seeds")]
     etcd: Vec<String>,
     /// The number of shards, which is fixed at the first start [default: 4 a node, and at least 8]

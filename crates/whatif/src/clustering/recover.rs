@@ -22,6 +22,9 @@ pub struct RecoverFlags {
     #[arg(long, value_name = "DIR")]
     credentials: Option<PathBuf>,
     /// If an earlier recovery has left two catalogs, a node of the one whose changes are to be given up
+    // Lets a recovery go on where two catalogs may each have acknowledged changes. Off, since it destroys one side's.
+    // Give it only after the command has refused for that reason. There is no gain to measure. See
+    // journal/bugs/recover_through_a_cut_off_minority_wins.md.
     #[arg(long, value_name = "HOST:PORT", requires = "via")]
     give_up: Option<String>,
 }

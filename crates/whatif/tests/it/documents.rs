@@ -39,6 +39,8 @@ fn check(page: &str, service: &Service) {
             }
         }
     }
+    // Saves writing the expected output by hand. Off, since the test then checks nothing. Set it after a change that
+    // was meant, and read the diff. The gain was not measured, and it has no journal entry.
     if std::env::var_os("WHATIF_BLESS").is_some() {
         return std::fs::write(path, parts.join(FENCE)).unwrap();
     }

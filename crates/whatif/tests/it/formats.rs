@@ -64,6 +64,8 @@ fn answer(client: &mut Connection, question: &str) -> Result<String> {
 #[test]
 fn a_data_folder_of_every_format_opens() -> Result<()> {
     let mut service = Service::start(WHATIF, 1)?;
+    // Saves this build's folder, for later builds to open. Off, since it writes to the tree. Set it when the format
+    // changes. There is no gain to measure. See journal/format.md.
     if std::env::var_os("UPDATE_SCHEMA").is_some() {
         let mut client = service.connect(0)?;
         CONTENT.iter().try_for_each(|statement| client.execute(statement).map(drop))?;
@@ -256,6 +258,8 @@ fn a_data_folder_of_another_format_is_refused_and_left_alone() -> Result<()> {
 #[test]
 fn a_rolling_upgrade_under_load_refuses_no_scenario_and_loses_no_write() -> Result<()> {
     const NODES: usize = 5;
+    // OLD_WHATIF makes the upgrade a real one. Off, since it needs a second program. Set it for a release. The gain was
+    // not measured. See journal/format.md.
     let mut service = start(&std::env::var("OLD_WHATIF").unwrap_or_else(|_| WHATIF.into()), NODES)?;
     service.connect(0)?.execute("CREATE TABLE log (entry bigint) DISTRIBUTED BY (entry)")?;
     let mut acknowledged = 0;
