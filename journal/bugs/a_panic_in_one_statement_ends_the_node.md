@@ -2,6 +2,7 @@
 
 State: mended
 Class: crash
+Found by: not recorded
 
 **How it showed.** Each panic in planning or executing aborted the process, on all nodes at once if the statement ran on all.
 

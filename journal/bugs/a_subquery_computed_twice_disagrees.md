@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: the readers of version 0.2
 
 **How it showed.** The two copies of a `WITH` query, or the outer rows and their domain, differed in a last digit or in 1.0 against 1.00, and were then compared.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: the readers of version 0.2
 
 **How it showed.** `0.1 + 0.2` gave `0.30000000000000004`.
 

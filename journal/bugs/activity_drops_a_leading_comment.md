@@ -2,6 +2,7 @@
 
 State: mended
 Class: refused
+Found by: the work on version 0.3
 
 **How it showed.** `/* nightly report */ SELECT …` was listed as `SELECT …`. PostgreSQL keeps the comment.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** `now() - backend_start` gave `25:00:00`, where PostgreSQL has `1 day 01:00:00`.
 

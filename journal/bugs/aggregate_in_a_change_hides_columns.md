@@ -2,6 +2,7 @@
 
 State: mended
 Class: lost
+Found by: the readers of version 0.2
 
 **How it showed.** Rows that differed only in that column got one value, or were deleted together. In a scenario the node aborted.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: security
+Found by: a second reader
 
 **How it showed.** A second reader ran, as an analyst under `SERIALIZABLE`, `DROP SCENARIO IF EXISTS` of 400 names, and kept
 replacing one of them from another session. An administrator's inserts into a table then ran until their timeout of 10 s.

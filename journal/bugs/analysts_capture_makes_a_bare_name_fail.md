@@ -2,6 +2,7 @@
 
 State: mended
 Class: security
+Found by: not recorded
 
 **How it showed.** With `search_path = public, sales`, an administrator's `SELECT * FROM pay` got `42P09` once an
 analyst had made `public.pay`. With her own schema in the path too, and a capture of that name in both, hers was read in

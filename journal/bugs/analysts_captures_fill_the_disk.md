@@ -2,6 +2,7 @@
 
 State: mended
 Class: security
+Found by: a second reader
 
 **How it showed.** With a quota of 50 MB she made 19 captures, and the administrator's load got `53100`.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: security
+Found by: not recorded
 
 **How it showed.** Under `SERIALIZABLE`, a `DROP SCENARIO IF EXISTS` with more than eight absent names depends on all names. Beside
 other writers it lost three swaps, and then had every node hold all commits back for up to ten seconds. It could be sent again and again.

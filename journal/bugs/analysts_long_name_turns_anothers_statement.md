@@ -2,6 +2,7 @@
 
 State: mended
 Class: security
+Found by: a second reader
 
 **How it showed.** An administrator had made a table under a name of over 63 bytes. An analyst made a capture with a column of that whole name, by writing the alias in single quotes,
 and then a capture of that whole name. The administrator's `SELECT` gave the analyst's rows.

@@ -2,6 +2,7 @@
 
 State: mended
 Class: security
+Found by: a second reader
 
 **How it showed.** With `search_path = reports, public` and no schema `reports`, an administrator's `CREATE TABLE … AS SELECT * FROM revenue` stored
 the numbers of an analyst's choice, once that analyst had made a scenario called `reports`.

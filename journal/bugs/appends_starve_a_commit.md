@@ -2,6 +2,7 @@
 
 State: mended
 Class: crash
+Found by: the readers of version 0.2
 
 **How it showed.** `COMMIT` tried 200 times, could not be stopped, and ended in `40001`.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: crash
+Found by: not recorded
 
 **How it showed.** Beside six inserting clients, `ALTER … SET DEFAULT` ran until its timeout, and `PURGE` got `40001`
 every time.

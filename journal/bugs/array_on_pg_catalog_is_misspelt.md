@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** `ARRAY['a b', 'c']::text` gave `[a b, c]`, where PostgreSQL gives `{"a b",c}`. As a column, the array had its braces, but no quotes.
 

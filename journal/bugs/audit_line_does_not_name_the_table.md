@@ -2,6 +2,7 @@
 
 State: mended
 Class: security
+Found by: the readers of version 0.2
 
 **How it showed.** `answer($1)`, and a padded `ALTER` or `DROP`, left no name.
 

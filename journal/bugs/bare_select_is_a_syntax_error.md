@@ -2,6 +2,7 @@
 
 State: open
 Class: refused
+Found by: not recorded
 
 **How it showed.** `SELECT EXISTS (SELECT)` gets `42601`, as it did in 0.2.2, and PostgreSQL answers it. So it is with `(SELECT)` in `FROM`, and with `SELECT WHERE true`. `SELECT FROM t` is answered.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: the readers of version 0.2
 
 **How it showed.** A scenario that changes nothing showed a difference beside refreshes.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: crash
+Found by: the readers of version 0.2
 
 **How it showed.** On 24 nodes of 512 MiB, a side of 23 MB took 400 MiB on the asking node, on no statement's account.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: crash
+Found by: the readers of version 0.2
 
 **How it showed.** Half a minute after `57014`, three nodes were still computing for it.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: crash
+Found by: the readers of version 0.2
 
 **How it showed.** `INSERT …; CREATE CAPTURE …` ignored its timeout, a cancel and `pg_terminate_backend`.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: lost
+Found by: the readers of version 0.2
 
 **How it showed.** One node was lost, a capture was made, and two more losses destroyed it.
 

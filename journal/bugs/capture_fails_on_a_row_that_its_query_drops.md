@@ -2,6 +2,7 @@
 
 State: mended
 Class: refused
+Found by: the readers of version 0.2
 
 **How it showed.** `sum(reading::numeric) … WHERE valid` ran, and its capture got `0A000`.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: refused
+Found by: not recorded
 
 **How it showed.** On a disk of 110 MiB, she replaced a capture of 10 MB again and again. The seventh got `53400`, and so did the next after she had dropped it,
 though she had no capture left and no transaction open.

@@ -2,6 +2,7 @@
 
 State: open
 Class: refused
+Found by: not recorded
 
 **How it showed.** `CREATE CAPTURE` of `WITH clean AS (SELECT * FROM t JOIN good USING (id)), high AS (SELECT id FROM clean WHERE code::int > 5) SELECT id FROM high JOIN clean USING (id)` gets `22P02`. PostgreSQL materialises `clean`, which is used twice, and answers.
 

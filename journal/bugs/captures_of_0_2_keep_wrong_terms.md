@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** 0.2 captured `count(*) FILTER (WHERE flops < $bar)` with `$bar BETWEEN 2e17 AND 3e17`. This version
 opened the folder and counted 0 rows, and the right 40 only after `REFRESH CAPTURE`. From reading, the same holds for

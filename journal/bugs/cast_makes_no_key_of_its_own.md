@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** `GROUP BY GROUPING SETS (code::text, code)` of a `varchar` showed both in both sets. In PostgreSQL each is NULL in the set of the other. So it was with `x::numeric` and `+k`.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: a second reader
 
 **How it showed.** `DELETE … WHERE s::int > 0 AND (id = 9 OR id = 2)` gave `22P02`. A second reader found it beside
 `change_skips_a_conjunct_that_fails`.

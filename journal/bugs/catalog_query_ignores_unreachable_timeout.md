@@ -2,6 +2,7 @@
 
 State: mended
 Class: faults
+Found by: the promise check
 
 **How it showed.** In seed 9107 of `bugs/history.py`, two reads of `pg_roles` got `57014` on a node that had been paused for 25 s, though no
 `statement_timeout` was set. So did a read of `pg_namespace` in seed 9305. That alone breaks no promise, since P42 speaks of the other nodes. But its cause does, on a sound node too. With two of three voters paused

@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** `UPDATE empty SET z = (SELECT sum(1 / q) FROM o)` divided by zero, and `UPDATE t … FROM (SELECT id, note::integer …) n` failed on a note that matched no row.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: the work on version 0.3
 
 **How it showed.** A later conjunct ruled out every file, so the earlier one never divided by zero. And a `real`
 compared with a `double precision` was tested later than PostgreSQL tests it. Both were found and mended in version 0.3,

@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** `code = N'ab'` missed a `varchar` that holds `'ab '`, as did a parameter of type `bpchar`. `N'a' = 'a  '` was false. PostgreSQL ignores the spaces there, though not those of a `text`.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: refused
+Found by: not recorded
 
 **How it showed.** `CASE WHEN … THEN v ELSE N'x' END`, `SELECT N'all' UNION ALL SELECT v …` and `v IN (SELECT N'zz')` got `0A000` if some `v` ended in a space. Version 0.2 answered them rightly.
 

@@ -2,6 +2,7 @@
 
 State: open
 Class: refused
+Found by: not recorded
 
 **How it showed.** `CASE WHEN … THEN v ELSE N'x' END` and `SELECT N'all' UNION ALL SELECT v …` get `0A000` if some `v` ends in a space, and the result is sorted by, grouped by, tested, stored or captured.
 Version 0.2 answered rightly where no two values differed only in those spaces.

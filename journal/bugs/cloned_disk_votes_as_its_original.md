@@ -2,6 +2,7 @@
 
 State: mended
 Class: faults
+Found by: the readers of version 0.2
 
 **How it showed.** Both resumed as one member, the original's etcd exited, and writes were refused for good.
 

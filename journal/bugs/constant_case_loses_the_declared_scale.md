@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** After `CREATE TABLE u AS SELECT CASE WHEN true THEN fee END …` over a `numeric(6,2)`, a later `INSERT` of 1.2345 kept all its digits. PostgreSQL stores 1.23. A `varchar(3)` lost its limit likewise. The rows of the query itself were right.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** `SELECT DATE '2026-01-01' + 1 IS NULL … GROUP BY ROLLUP (DATE '2026-01-01' + 1)` was true in the total, and false in PostgreSQL. With `current_date` alone as the key it was the reverse.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** `SELECT 1 + 1, (1 + 1) * 2 … GROUP BY ROLLUP (1)` gave NULL for both, and PostgreSQL gives 4 for the second.
 

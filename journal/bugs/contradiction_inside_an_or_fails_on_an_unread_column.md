@@ -2,6 +2,7 @@
 
 State: mended
 Class: refused
+Found by: not recorded
 
 **How it showed.** `WITH w AS MATERIALIZED (SELECT k, q, 1 / q AS r FROM s) SELECT k FROM w WHERE (k = 1 AND k = 2 AND q > 0) OR (k = 1 AND k = 2 AND q < 0)` got `22012`. PostgreSQL and 0.2.2 give no rows.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: refused
+Found by: not recorded
 
 **How it showed.** `WITH w AS MATERIALIZED (SELECT k, 1 / q AS r FROM s) SELECT k FROM w WHERE NOT (k <> 1 OR k <> 2)` got `22012` over a replicated table. PostgreSQL gives no rows. So did `(…) = false`, and `NOT (k > 1 OR NULL)`.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: lost
+Found by: the readers of version 0.2
 
 **How it showed.** Files or folders that start with `_`, and local files that end in `#` and digits, gave no rows, and
 `COPY` succeeded. So did a link whose target was gone.

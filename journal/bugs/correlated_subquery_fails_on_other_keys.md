@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** `(SELECT count(*) FROM o WHERE o.key = t.key AND o.value::integer > 0)` cast the values of all keys. A subquery under `LIMIT 0` was run too.
 

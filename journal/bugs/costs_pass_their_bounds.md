@@ -2,6 +2,7 @@
 
 State: open
 Class: slow
+Found by: not recorded
 
 **How it showed.** Of 1,000 random reports, 49 captures and 39 of 3,531 scenarios did. On 200 machines forty full scans
 at once took 2.4 s, and no run on 1,000 has been made.

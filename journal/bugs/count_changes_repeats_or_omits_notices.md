@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: the readers of version 0.2
 
 **How it showed.** Twice when a scenario turned into a rerun, once for two equal counts under `COMPARE`, and never under
 `WHY NOT` or in a sweep in one plan.

@@ -2,6 +2,7 @@
 
 State: mended
 Class: faults
+Found by: a reader of the documents
 
 **How it showed.** A new node had no `whatif_damaged_segments_total`. A series that begins at 1 has no `increase`, so its first damaged file raised no alert.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: the readers of version 0.2
 
 **How it showed.** A cast to `numeric(8,2)` was missed after a `*`, and in a subquery, a `WITH` or a view.
 

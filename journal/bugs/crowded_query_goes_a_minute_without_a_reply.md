@@ -2,6 +2,7 @@
 
 State: open
 Class: faults
+Found by: not recorded
 
 **How it showed.** Of forty queries that each need all the memory for 5 s, the last were answered after minutes. No statement is to go 60 s without a reply.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: refused
+Found by: not recorded
 
 **How it showed.** With 120 analysts on 16 one-core nodes of 256 MiB, 12 scenarios of 711 got `53200`.
 

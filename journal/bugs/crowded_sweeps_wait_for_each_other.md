@@ -2,6 +2,7 @@
 
 State: mended
 Class: crash
+Found by: a second reader
 
 **How it showed.** Twelve sweeps with large results ran at once on three nodes of 1 GiB. About one ended every 20 s, and the nodes were idle in between.
 

@@ -2,6 +2,7 @@
 
 State: open
 Class: refused
+Found by: not recorded
 
 **How it showed.** `SELECT 1 / (extract(year FROM current_date) * 0) FROM t` gets `22012` on an empty table, which PostgreSQL answers. So does a stable member that fails in an `IN` list of the select list,
 and a cast of a comparison with `now()` (seed 10400058 of `whatif-bench fuzz --wide`).

@@ -2,6 +2,7 @@
 
 State: mended
 Class: lost
+Found by: a second reader
 
 **How it showed.** On seven nodes, a firewall dropped all calls between one node and the others, but none to etcd. Another node was lost. Some of its
 shards went to the first, and 130 s later three files still had two copies, beside five nodes with room. If the first node's voter led the catalog,

@@ -2,6 +2,7 @@
 
 State: mended
 Class: faults
+Found by: not recorded
 
 **How it showed.** The others were serving, and its log advised a recovery with no word of the network.
 

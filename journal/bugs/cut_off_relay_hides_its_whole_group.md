@@ -2,6 +2,7 @@
 
 State: mended
 Class: faults
+Found by: the readers of version 0.2
 
 **How it showed.** Health counted twelve nodes as down, and their statements could not be stopped.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: lost
+Found by: not recorded
 
 **How it showed.** It is what remained of `rolled_back_stamp_passes_for_version_0_2`. With a name taken out of an
 operator's own etcd, and one write off both `state/stamp` and `state/countersign`, the nodes said that the table does not

@@ -2,6 +2,7 @@
 
 State: mended
 Class: security
+Found by: the readers of version 0.2
 
 **How it showed.** It was 0755, and the verifiers 0644.
 

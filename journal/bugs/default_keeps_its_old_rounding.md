@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: the readers of version 0.2
 
 **How it showed.** `numeric(5,2) DEFAULT 1.555` gave 1.560 as `numeric(6,3)`.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** After `ALTER … TYPE timestamp`, a `date DEFAULT TIMESTAMP '2026-01-01 10:00'` gave midnight, and PostgreSQL gives ten o'clock.
 

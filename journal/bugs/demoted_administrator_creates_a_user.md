@@ -2,6 +2,7 @@
 
 State: mended
 Class: security
+Found by: a second reader
 
 **How it showed.** While she sent `CREATE USER … ADMINISTRATOR` over and over, one more user appeared after her demotion had been acknowledged, in two
 rounds of ten. Nothing stops such a statement once it waits for the catalog.

@@ -2,6 +2,7 @@
 
 State: mended
 Class: security
+Found by: a second reader
 
 **How it showed.** With a pause at the failpoint `commit::manifest`, her `DROP TABLE` succeeded after her demotion had been acknowledged.
 

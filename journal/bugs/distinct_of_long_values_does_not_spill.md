@@ -2,6 +2,7 @@
 
 State: mended
 Class: refused
+Found by: the promise check
 
 **How it showed.** In the first check of P67. On a node of 512 MiB, `count(DISTINCT …)` of a million texts of 256 bytes got `53200`.
 Three million of 128 bytes were counted, and so was the million after `SET gather_limit_rows = 0`.

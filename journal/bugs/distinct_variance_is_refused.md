@@ -2,6 +2,7 @@
 
 State: mended
 Class: refused
+Found by: a reader of the documents
 
 **How it showed.** It and `stddev` got `0A000`, though the reference offers them. And `date_trunc` with a time zone was said not to exist.
 

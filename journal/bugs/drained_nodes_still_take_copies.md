@@ -2,6 +2,7 @@
 
 State: mended
 Class: lost
+Found by: the readers of version 0.2
 
 **How it showed.** A writer with an old map sent its file to three nodes that had already found themselves drained.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: lost
+Found by: the readers of version 0.2
 
 **How it showed.** A copy, `DROP` and `RENAME` in one transaction committed over an `INSERT` and an `UPDATE` of another
 session.

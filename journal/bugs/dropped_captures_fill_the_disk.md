@@ -2,6 +2,7 @@
 
 State: mended
 Class: security
+Found by: a second reader
 
 **How it showed.** She made a capture, opened a transaction on another connection, dropped the capture, and did so again until writes got `53100`.
 

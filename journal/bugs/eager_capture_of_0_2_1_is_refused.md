@@ -2,6 +2,7 @@
 
 State: mended
 Class: refused
+Found by: not recorded
 
 **How it showed.** `SELECT * FROM (SELECT id, (SELECT sum(n / id) FROM …) AS q FROM shops) t WHERE id > 1` got `WI001`, where 0.2.1 answered.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: faults
+Found by: not recorded
 
 **How it showed.** It [stays out](empty_node_is_drawn_into_another_cluster.md) until it is given the cluster's seeds, and its log did not name that remedy.
 

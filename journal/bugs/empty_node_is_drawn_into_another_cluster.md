@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** A node of three was emptied, and started for a new cluster with the same credentials and another seed. It served the old
 cluster's tables before that seed had started. The seed then followed it, so that what was written to the new cluster went into the old.

@@ -2,6 +2,7 @@
 
 State: open
 Class: wrong
+Found by: the fuzzer
 
 **How it showed.** Seed 8410954 of `whatif-bench fuzz --wide`. A sorted capture has 0.0000 and then 0.000, and `GROUP BY` over it gave 0.000. PostgreSQL keeps the first, and its `min` and `max` keep the last.
 The value is the same, and the README says that either may be kept. But with no ties in that order and so few rows, none of PostgreSQL's plans gave ours: hashed, sorted or parallel.

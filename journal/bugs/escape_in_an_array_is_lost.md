@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** `'{\NULL}'` had a NULL, and `'{a\ , b}'` had `a` without its space. A no-break space around a member was dropped too.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: lost
+Found by: the readers of version 0.2
 
 **How it showed.** With `--etcd`, the keys under `whatif/` were deleted. All nodes unlinked all their files and exited
 as retired.

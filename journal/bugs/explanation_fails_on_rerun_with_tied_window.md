@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: the readers of version 0.2
 
 **How it showed.** PostgreSQL numbered the peers otherwise, and the relaxed query lacked the row. So too for `DISTINCT
 ON` without `ORDER BY`.

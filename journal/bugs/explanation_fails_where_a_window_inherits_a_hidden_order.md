@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** We explained a row with `n = 8`, and PostgreSQL numbered it 13.
 

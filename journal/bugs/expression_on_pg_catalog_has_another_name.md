@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** The column of `SELECT backend_start::text FROM pg_stat_activity` was named `pg_catalog.pg_stat_activity.backend_start`, and in PostgreSQL `backend_start`. The alias `"a(b)"` became `a`.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: refused
+Found by: the fuzzer
 
 **How it showed.** Two tables or two columns had swapped names since the capture was made. Under `undeclared = 'refuse'`,
 a declared `UPDATE` that overflowed got `WI001` in place of `22003`. `whatif-bench fuzz --wide` found it.

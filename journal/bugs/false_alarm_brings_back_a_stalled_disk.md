@@ -2,6 +2,7 @@
 
 State: mended
 Class: faults
+Found by: a reader of the code
 
 **How it showed.** By reading. With two disks stalled, one false alarm displaced the first, which displaced the second. That made four failures, so the
 next attempt was not watched, had a stalled node, and would last until that node's watchdog gave it up, after 15 s.

@@ -2,6 +2,7 @@
 
 State: mended
 Class: faults
+Found by: not recorded
 
 **How it showed.** Five nodes whose writes each take 1.5 s, and one paused 7 s into a small query that shuffles: `WI002`. It came with the watch on a shuffle's nodes, and was never released.
 

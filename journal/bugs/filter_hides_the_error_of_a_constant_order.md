@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: the fuzzer
 
 **How it showed.** Seed 10420848 of `whatif-bench fuzz --wide`. `percentile_disc(0.9) WITHIN GROUP (ORDER BY 114 +
 2147483646) FILTER (WHERE false)` gave NULL, and in PostgreSQL `22003`. So did `string_agg`.

@@ -2,6 +2,7 @@
 
 State: mended
 Class: lost
+Found by: the readers of version 0.2
 
 **How it showed.** The first node of six was restored from when it was alone. It answered without the later loads, and took writes.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: crash
+Found by: not recorded
 
 **How it showed.** In the simulation, a coordinator's links to a group were cut for 12 s in every 13, under a long
 `unreachable_timeout`. Its gather took 32 KB more stack at each break. A node's 16 MB would last for some 500 breaks;

@@ -2,6 +2,7 @@
 
 State: mended
 Class: lost
+Found by: the readers of version 0.2
 
 **How it showed.** A bit of a key in `catalog.redb` was flipped while the node was stopped.
 

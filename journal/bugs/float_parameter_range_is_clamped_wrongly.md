@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: the readers of version 0.2
 
 **How it showed.** With `$bar BETWEEN 2e17 AND 3e17`, `flops < $bar` counted no row.
 

@@ -2,6 +2,7 @@
 
 State: open
 Class: wrong
+Found by: not recorded
 
 **How it showed.** After `CREATE TABLE u AS SELECT (SELECT CASE WHEN true THEN fee END) …` over a `numeric(6,2)`, a later value of 1.2345 keeps all its digits. PostgreSQL stores 1.23. So it is under `UNION` or `INTERSECT`, in `VALUES`, in a subquery with `LIMIT` that is read whole, and where the constant is a subquery's column. So it is, too, for the merged column of a `FULL JOIN`, under `nullif`, and in a `CASE` that has a row, an `ANY` or an `ALL`. The rows of the query itself are right.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: a second reader of a fix
 
 **How it showed.** After `CREATE TABLE u AS SELECT CASE WHEN (1, 2) < (1, 3) THEN fee END …` over a `numeric(6,2)`, a later 1.23456 was stored as 1.23. PostgreSQL and version 0.2.2 keep its digits.
 So it was with `NOT k = ANY ('{}'::integer[])`, and with `nullif(CASE WHEN true THEN fee END, f)` of a float.

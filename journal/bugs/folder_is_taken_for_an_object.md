@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: the readers of version 0.2
 
 **How it showed.** It answered `COPY 0`, or loaded that object's rows, or failed under a grant for `calls/*`.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: lost
+Found by: the readers of version 0.2
 
 **How it showed.** The other four saved its list of voters, which none of their logs belonged to.
 

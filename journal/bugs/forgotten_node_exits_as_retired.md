@@ -2,6 +2,7 @@
 
 State: mended
 Class: faults
+Found by: a second reader
 
 **How it showed.** A second reader restored etcd from a backup that lacked only the node's admission.
 

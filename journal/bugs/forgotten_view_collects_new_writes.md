@@ -2,6 +2,7 @@
 
 State: mended
 Class: lost
+Found by: a second reader
 
 **How it showed.** Found by reading, and shown in the simulation. The catalog went back by a minute, a write staged its segments,
 and each node that had yet to renew its view deleted them. A commit looks at its copies again, so this mostly fails the write,

@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** A scenario doubled `fees`, which was then renamed and captured anew. The capture gave 30 under it, and 15 once the table was dropped, against P13.
 And a later statement of the scenario, whose subquery read the table by its new name, saw it unchanged.

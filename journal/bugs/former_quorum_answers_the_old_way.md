@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: the promise check
 
 **How it showed.** Seed 508 of the promise check, on 12 nodes at cffb35e, in `forgetful_voter`. One transaction, on the node of the replaced voter, read a table as it
 was two commits earlier. The cluster then became whole, and nothing was lost.

@@ -2,6 +2,7 @@
 
 State: mended
 Class: faults
+Found by: the readers of version 0.2
 
 **How it showed.** Its etcd went on leading. Two other voters restarted, were never let back, and writes stopped.
 

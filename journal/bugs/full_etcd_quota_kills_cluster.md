@@ -2,6 +2,7 @@
 
 State: mended
 Class: lost
+Found by: the readers of version 0.2
 
 **How it showed.** `DROP CAPTURE IF EXISTS` of many absent names wrote a megabyte each time, until etcd raised its alarm
 for good.

@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** Under `GROUP BY ROLLUP (k, k % 2)`, `mod(k, 2)` was NULL in the subtotals, where PostgreSQL computes it from `k`. So it was with `substr` and `substring`, `now()` and `current_timestamp`,
 `CASE k WHEN 1` beside the key `k = 1`, and `x AND k BETWEEN 1 AND 2` beside the key `k BETWEEN 1 AND 2`. With `k + 0.5` beside the key `k::numeric` it was the reverse.

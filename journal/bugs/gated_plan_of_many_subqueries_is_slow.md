@@ -2,6 +2,7 @@
 
 State: mended
 Class: slow
+Found by: the fuzzer
 
 **How it showed.** `whatif-bench fuzz`, seed 8210326. A plain query over 39 rows took 40 s. A union of 1,024 counts took 26 s, and one of 2,048 over a minute.
 

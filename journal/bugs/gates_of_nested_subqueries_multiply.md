@@ -2,6 +2,7 @@
 
 State: mended
 Class: slow
+Found by: random queries
 
 **How it showed.** A random statement over seven rows, with a correlated subquery inside another behind a `CASE`, ran for minutes once its first try had failed. Version 0.2 failed at once.
 

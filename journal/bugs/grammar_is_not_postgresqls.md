@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: the readers of version 0.2
 
 **How it showed.** A string that went on in the next line, `1_000`, `@ a - b`, `trim(TRAILING FROM a, b)`, `NOT EXISTS (…) IS NULL` and `INTERVAL(0)`. A comparison of random expressions also found `a ~ b || c`.
 

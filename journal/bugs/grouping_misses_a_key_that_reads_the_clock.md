@@ -2,6 +2,7 @@
 
 State: mended
 Class: refused
+Found by: not recorded
 
 **How it showed.** `grouping(day < current_date)` under `ROLLUP (day < current_date)` got `42803`. It came with the fix of `constant_date_in_a_rollup`, and was in no release.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: the readers of version 0.2
 
 **How it showed.** With two output columns of one expression, and with a quoted label under `UNION`.
 

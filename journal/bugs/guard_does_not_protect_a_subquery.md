@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: the readers of version 0.2
 
 **How it showed.** `d = 0 OR EXISTS (… WHERE id = n / d)` divided by zero.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** `SELECT CASE WHEN z <> 0 THEN q END FROM (SELECT z, (SELECT … WHERE id = 30 / z) AS q FROM c) s` divided by zero. So did `SELECT q … WHERE z <> 0`, and even a plain `30 / z AS q` under `WHERE k IN (SELECT …)`, on the padded side of a left join, or inside a guarded subquery. PostgreSQL pulls the inner select list up, and answers.
 

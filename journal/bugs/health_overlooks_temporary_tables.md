@@ -2,6 +2,7 @@
 
 State: mended
 Class: faults
+Found by: a reader of the code
 
 **How it showed.** Found by reading. With a temporary table's files removed from one disk, or from all, `under_replicated` stayed 0, so
 an operator could go on to the next disk.

@@ -2,6 +2,7 @@
 
 State: mended
 Class: faults
+Found by: the readers of version 0.2
 
 **How it showed.** `whatif.health` gave 0 on that node, and more on the others.
 

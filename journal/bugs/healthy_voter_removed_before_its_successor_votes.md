@@ -2,6 +2,7 @@
 
 State: mended
 Class: lost
+Found by: the readers of version 0.2
 
 **How it showed.** Just after a retiring voter was removed, two others were lost. Two of four never made a quorum again.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: refused
+Found by: not recorded
 
 **How it showed.** `GROUP BY GROUPING SETS (k + 2, k + 2::integer)` got `0A000`, and an older capture of it got `WI001`. PostgreSQL has one key there, and version 0.2.2 answered rightly.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: crash
+Found by: the readers of version 0.2
 
 **How it showed.** After two long `Parse` messages without a `Sync`, an `IN` list of 11 KB waited 30 s and failed. Unread rows, a
 silent `COPY` and half a message did the same.

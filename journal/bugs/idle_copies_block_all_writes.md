@@ -2,6 +2,7 @@
 
 State: mended
 Class: crash
+Found by: the readers of version 0.2
 
 **How it showed.** A one-row `UPDATE` waited for as long as the eight clients stayed at their prompts.
 

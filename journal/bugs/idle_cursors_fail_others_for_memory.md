@@ -2,6 +2,7 @@
 
 State: mended
 Class: crash
+Found by: the readers of version 0.2
 
 **How it showed.** Nineteen suspended portals filled the budget for rows in transit, and a `GROUP BY` of another user got `53200`.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: security
+Found by: not recorded
 
 **How it showed.** An analyst captured under the name of a table that an administrator's script was yet to make. The script skipped its
 `CREATE TABLE IF NOT EXISTS … AS`, and went on to read her rows.

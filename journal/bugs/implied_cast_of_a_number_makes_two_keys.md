@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** Under `GROUP BY GROUPING SETS (fee + 2, fee + 2::numeric)` each set gave NULL for the other's column.
 PostgreSQL has one key, and gives both columns in both sets.

@@ -2,6 +2,7 @@
 
 State: open
 Class: wrong
+Found by: not recorded
 
 **How it showed.** `SELECT 0 UNION ALL SELECT id FROM t WHERE id > 5 AND EXISTS (SELECT FROM d WHERE 10 / z > 1) ORDER BY 1 LIMIT 1` gave a row, and in PostgreSQL divides by zero. So did such a test in a subquery of `FROM` that is joined.
 It still does if that subquery is grouped, sorted or limited, is the padded side of an outer join, or is joined to another with a test. The rows are those that it would give without the error.

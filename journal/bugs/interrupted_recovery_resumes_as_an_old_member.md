@@ -2,6 +2,7 @@
 
 State: mended
 Class: faults
+Found by: a second reader
 
 **How it showed.** A second reader killed the node at that moment, and started it again with the three lost ones. The four sound voters
 stopped for good.

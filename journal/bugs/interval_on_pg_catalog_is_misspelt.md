@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: a reader of the documents
 
 **How it showed.** `now() - query_start` gave the text `PT0.0003S`, and not the interval `00:00:00.0003`.
 

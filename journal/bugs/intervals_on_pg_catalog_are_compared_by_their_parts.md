@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** The difference of two times that are three days apart was not `> INTERVAL '1 day'`. So `now() - backend_start > INTERVAL '1 day'` could find no session. `1 month` was not equal to `30 days`.
 

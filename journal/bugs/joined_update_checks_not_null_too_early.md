@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: the fuzzer
 
 **How it showed.** `whatif-bench fuzz --wide --with-changes --seed 8000979`. A scenario sets a `NOT NULL` column to NULL through a subquery, and overflows a later column of the same row.
 It failed with `23502`, and in PostgreSQL with `22003`. So did `INSERT … SELECT`.

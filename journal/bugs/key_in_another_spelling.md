@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** Under `GROUP BY ROLLUP (k, k + 2)`, we computed `k + (1 + 1)` from `k` in the subtotals. PostgreSQL has by then rewritten it to the key, and gives NULL. So it was with `k <> 1` beside the key `NOT k = 1`.
 With `AT TIME ZONE 'UTC'` beside a cast it was the reverse.

@@ -2,6 +2,7 @@
 
 State: mended
 Class: refused
+Found by: not recorded
 
 **How it showed.** `SELECT k > 1 AND (b AND e) … GROUP BY ROLLUP (b AND e, k)` got `42803`, where PostgreSQL answers. So did `HAVING b AND e`.
 

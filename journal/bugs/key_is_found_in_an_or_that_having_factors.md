@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** Under `GROUP BY k, id, ROLLUP (k = 1 AND id = 1 OR k = 1 AND id = 2)`, a `HAVING` of the same `OR` dropped the subtotals, which PostgreSQL keeps.
 The fix of `key_in_another_spelling` spread this to an `OR` in another spelling than the key's, which had been right.

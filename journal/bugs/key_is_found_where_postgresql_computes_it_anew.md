@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** Under `GROUP BY ROLLUP (k + 1, k)`, `(SELECT a.k + 1)` had a value in the subtotals, and is NULL in PostgreSQL. Under `ROLLUP (s, s LIKE 'o%')`, `s NOT LIKE 'o%'` was NULL there, and has a value in PostgreSQL.
 

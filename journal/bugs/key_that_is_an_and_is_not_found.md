@@ -2,6 +2,7 @@
 
 State: mended
 Class: refused
+Found by: the fuzzer
 
 **How it showed.** `GROUP BY a AND b HAVING a AND b` got `42803`, as did `x OR (a OR b)` beside the key `a OR b`. The fuzzer found it, with `--wide` and seed 8100033.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** `SELECT k IN (SELECT 1), k … GROUP BY ROLLUP (1, 2) HAVING (k IN (SELECT 1)) IS NOT NULL` kept the subtotals, which PostgreSQL drops. So it was in a wider output column, and in a window function's argument.
 

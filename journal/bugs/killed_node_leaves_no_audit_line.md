@@ -2,6 +2,7 @@
 
 State: mended
 Class: security
+Found by: the readers of version 0.2
 
 **How it showed.** An analyst had read rows of a table when the node got `SIGKILL`. The log did not name her statement.
 

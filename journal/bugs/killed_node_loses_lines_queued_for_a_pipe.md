@@ -2,6 +2,7 @@
 
 State: mended
 Class: security
+Found by: not recorded
 
 **How it showed.** A node's log went to a pipe that nobody read for a while. A client read a table, the node got `SIGKILL`, and the pipe had no line of that statement.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: the readers of version 0.2
 
 **How it showed.** Behind 1,000 markers, or under a grant for the partition alone, the table's metadata was not seen,
 and nothing was said.

@@ -2,6 +2,7 @@
 
 State: mended
 Class: faults
+Found by: a second reader
 
 **How it showed.** Found by reading. A holder with a full disk had no third copy made of small segments, though other nodes had
 room for them.

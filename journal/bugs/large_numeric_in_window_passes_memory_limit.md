@@ -2,6 +2,7 @@
 
 State: mended
 Class: crash
+Found by: the readers of version 0.2
 
 **How it showed.** `max(…1e131000…) OVER ()` over 100,000 rows ended the node.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: faults
+Found by: the readers of version 0.2
 
 **How it showed.** On five nodes, one that takes about half a second took 14 s with a link cut during its shuffle, and 17 s for each disk that froze.
 With 20 million rows one of 1.2 s took 7 to 9 s when two nodes were paused, and so did the next.

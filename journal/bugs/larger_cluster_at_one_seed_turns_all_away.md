@@ -2,6 +2,7 @@
 
 State: mended
 Class: faults
+Found by: not recorded
 
 **How it showed.** Three nodes were stopped, and the address of one passed to a voter of another cluster with the same credentials. The other
 two then exited at each start, and said that their folders were another cluster's and should be put away. From reading, running voters stopped likewise.

@@ -2,6 +2,7 @@
 
 State: mended
 Class: faults
+Found by: not recorded
 
 **How it showed.** In the simulation two holders of a shard were cut off from their group, and the third had all that the read needed, but lacked a segment of another table. The read got `WI002`.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: lost
+Found by: a second reader
 
 **How it showed.** Found by reading, and shown in the simulation. Two voters are away, and a writer waits for them and is then
 paused. The other three fail its write, and its files are collected. The third voter comes back on an old disk, so the catalog

@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: the promise check
 
 **How it showed.** Seed 508 of the promise check, on 12 nodes. Former voters answered for a second with an old catalog. A
 node that had seen little took a lease from it, learned 60 ms later that it was behind, and still read from it 2.5 s after.

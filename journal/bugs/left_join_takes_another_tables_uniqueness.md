@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: the readers of version 0.2
 
 **How it showed.** With three left joins, deleting one of two partners left each order in the answer twice.
 

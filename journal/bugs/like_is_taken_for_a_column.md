@@ -2,6 +2,7 @@
 
 State: mended
 Class: refused
+Found by: not recorded
 
 **How it showed.** `CREATE TABLE b (LIKE a)` got `42704`, that there is no type `a`.
 

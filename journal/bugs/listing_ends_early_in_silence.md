@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: the readers of version 0.2
 
 **How it showed.** 1,000 of 1,200 files, with success. Pages that overlap gave a file twice.
 

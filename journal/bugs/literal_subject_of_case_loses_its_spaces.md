@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: random queries
 
 **How it showed.** `CASE 'ab ' WHEN N'ab' THEN 1 ELSE 0 END` gave 1, and PostgreSQL gives 0. Random queries of `character`s showed it.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: faults
+Found by: the promise check
 
 **How it showed.** Seed 41007 of the promise check, in `stalled_disk`. A `COPY` from eight files, on a sound node, began
 2.4 s after another node's disk froze, and had no reply in 60 s. Nothing was lost or wrong. Version 0.2.2 has it too.

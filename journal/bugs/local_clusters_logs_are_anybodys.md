@@ -2,6 +2,7 @@
 
 State: mended
 Class: security
+Found by: a second reader
 
 **How it showed.** The nodes' folders were their owner's alone, but not `node-0.log` beside them. It has the text of each statement, and so the rows of an `INSERT`.
 

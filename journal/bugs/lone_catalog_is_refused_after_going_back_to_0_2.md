@@ -2,6 +2,7 @@
 
 State: mended
 Class: faults
+Found by: a second reader
 
 **How it showed.** A lone node was killed between a proposal and its enactment, and started as version 0.2, which made another
 change. This version then called the catalog damaged.

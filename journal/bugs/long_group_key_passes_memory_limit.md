@@ -2,6 +2,7 @@
 
 State: mended
 Class: crash
+Found by: the readers of version 0.2
 
 **How it showed.** Two texts of 500 KB, as a key of 100,000 groups, ended the node.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** A result's column kept its whole name, and two names that agree in their first 63 bytes were two names. In PostgreSQL they are one.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: refused
+Found by: the readers of version 0.2
 
 **How it showed.** `58P01` after 180 s, on every try.
 

@@ -2,6 +2,7 @@
 
 State: open
 Class: faults
+Found by: the promise check
 
 **How it showed.** Once, in seed 9507 of `bugs/history.py` on seven nodes, at a load average of over 200. A sound node
 gave `WI002` after 16 s: no intact copy of a segment was reachable. The read began as the cluster became whole after one

@@ -2,6 +2,7 @@
 
 State: open
 Class: faults
+Found by: not recorded
 
 **How it showed.** One that keeps five nodes of one core busy for some seconds takes about twice as long if two are paused near its end.
 

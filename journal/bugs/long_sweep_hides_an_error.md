@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: the readers of version 0.2
 
 **How it showed.** `SET price = 1 / $x WHERE product = 'none'` passed at `$x = 0`.
 

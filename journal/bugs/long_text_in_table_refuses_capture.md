@@ -2,6 +2,7 @@
 
 State: mended
 Class: refused
+Found by: the readers of version 0.2
 
 **How it showed.** `53400`, "the definition of capture takes more than 4 MiB".
 

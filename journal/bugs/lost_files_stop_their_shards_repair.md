@@ -2,6 +2,7 @@
 
 State: mended
 Class: lost
+Found by: the readers of version 0.2
 
 **How it showed.** Three disks were replaced one at a time, and a new table lost a file that was never copied.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: lost
+Found by: a reader of the code
 
 **How it showed.** From reading, and then in the simulation: without the names and `state/stamp`, which lies next to
 them, all five disks were emptied.

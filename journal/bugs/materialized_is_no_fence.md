@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: the readers of version 0.2
 
 **How it showed.** `code::int > 1` was tested below the join inside the `WITH` query.
 

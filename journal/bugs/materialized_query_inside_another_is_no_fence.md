@@ -2,6 +2,7 @@
 
 State: mended
 Class: refused
+Found by: not recorded
 
 **How it showed.** `WITH clean AS MATERIALIZED (SELECT * FROM t JOIN good USING (id)), v AS (SELECT * FROM clean) SELECT id FROM v WHERE code::int > 5` got `22P02`, as in `materialized_is_no_fence`.
 

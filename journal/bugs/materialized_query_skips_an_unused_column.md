@@ -2,6 +2,7 @@
 
 State: open
 Class: wrong
+Found by: a reader of the documents
 
 **How it showed.** `WITH w AS MATERIALIZED (SELECT k, 1 / q AS r FROM s) SELECT k FROM w` gave rows though some `q` is 0, and so did a query that is used twice. PostgreSQL gives `22012`.
 It still does so if `w` is read only by a subquery, under a limit without `ORDER BY` or with a join, or by a join that has no rows; beside another subquery that can fail; or in a capture. No row that we give is wrong.

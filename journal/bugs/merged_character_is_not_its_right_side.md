@@ -2,6 +2,7 @@
 
 State: mended
 Class: refused
+Found by: not recorded
 
 **How it showed.** `SELECT code FROM (SELECT N'x' AS code) one RIGHT JOIN codes USING (code) GROUP BY codes.code` got `42803`. Version 0.2.2 answered it, and no release had this.
 

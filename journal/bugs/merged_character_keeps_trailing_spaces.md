@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: random queries
 
 **How it showed.** In `(SELECT N'x' AS code) one RIGHT JOIN codes USING (code) WHERE code = 'ab'`, a `text` that holds `'ab '` was missed. So it was in a `FULL JOIN`. Random queries of `character`s showed it beside PostgreSQL.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: a reader of the documents
 
 **How it showed.** Version 0.2 captured `… GROUP BY GROUPING SETS (code::text, code)` with both keys in both sets. After the upgrade the query got `0A000`, but the capture gave its old rows, with no notice. So did one with `code = N'a '`.
 

@@ -2,6 +2,7 @@
 
 State: open
 Class: faults
+Found by: the readers of version 0.2
 
 **How it showed.** Each such name got `WI002` until a fourth node was there, and so did every listing.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: refused
+Found by: the readers of version 0.2
 
 **How it showed.** It got `42809`, though the same statement ran in `WHAT IF`.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** A scenario `spring` doubled the prices in `products`. After `ALTER TABLE products RENAME TO goods` and a new capture over `goods`,
 `spring.takings` gave the baseline without a notice. So did `WHAT IF (SCENARIO spring) SELECT … FROM goods`.

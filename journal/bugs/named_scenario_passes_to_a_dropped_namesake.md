@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** `moorings` was renamed, captured and dropped. A new `moorings` was made, and a scenario for that. Once the new table was dropped too, the scenario changed the capture of the first.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** `prices` was renamed to `old_prices`, a new `prices` was made, and a scenario for that. Once the new table was dropped, the scenario changed the captures of
 `old_prices`. Version 0.2.2 did so for captures from before the rename, and the fix of `named_scenario_loses_its_renamed_table` for all. Where two tables of a capture had had the name,

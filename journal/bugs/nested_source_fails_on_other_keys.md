@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** `(SELECT sum(r) FROM (SELECT t_id, sum(10 / q) AS r FROM o GROUP BY t_id) w WHERE t_id >= t.id)` divided by zero for a key that no outer row asks for. So did one over a `DISTINCT`, a union or a window, and one whose key is computed and can fail.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: lost
+Found by: the readers of version 0.2
 
 **How it showed.** etcd restarted without its volume. The controller founded a cluster in it under the same id, which
 the folders accepted.

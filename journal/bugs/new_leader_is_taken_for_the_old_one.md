@@ -2,6 +2,7 @@
 
 State: mended
 Class: faults
+Found by: a test that failed
 
 **How it showed.** `bugs/timed/scenario_waits_for_the_catalogs_new_leader.py` once waited 2.012 s. With etcd's elections logged, 30 of 33 trials were answered
 within 0.15 s of the election. The other three took 0.41 to 0.43 s, and one of them 2.03 s in all.

@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: a second reader of a fix
 
 **How it showed.** A view of `(SELECT …) UNION SELECT INTERVAL '3' days` gave three days, and the query itself three seconds. One of `SELECT DISTINCT ON (1) (SELECT … ORDER BY id) ORDER BY 1` could be made, but not read. A second reader found both in the fix of `stored_text_of_0_2_is_refused`.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: lost
+Found by: the readers of version 0.2
 
 **How it showed.** Five nodes came back with their host names in capitals. Each joined as a new member, asked its former self whether it had a file, heard yes, and deleted it.
 

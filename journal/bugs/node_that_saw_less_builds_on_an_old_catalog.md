@@ -2,6 +2,7 @@
 
 State: mended
 Class: lost
+Found by: not recorded
 
 **How it showed.** With `--etcd`, three nodes acknowledged a row while three were off. The catalog was restored from
 before that, and those three ran and made 30 schemas. The first three then served the table without the row, though

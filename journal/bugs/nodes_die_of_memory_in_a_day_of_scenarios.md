@@ -2,6 +2,7 @@
 
 State: mended
 Class: crash
+Found by: the readers of version 0.2
 
 **How it showed.** Of 16 nodes with 256 MiB, nine died within a minute of scenarios from 120 analysts. One hostile statement also took
 a node of 768 MiB past 4/3 of that, which failed a test one time in three.

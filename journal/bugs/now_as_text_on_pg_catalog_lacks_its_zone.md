@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** `now()::text` and the text of a `timestamptz` literal lacked `+00`. And after the fix of `time_as_text_on_pg_catalog_is_misspelt`, `(a - b)::text::interval` got `0A000`, which version 0.2.2 answered.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: the fuzzer
 
 **How it showed.** `whatif-bench fuzz --wide --with-changes --seed 8001528`. `sum(CASE WHEN f > 2 THEN x END * (z % z))` gave a number though a `z` is 0, if a class may change `f`. So did `count(CASE … END + 1 / z)`.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** Later writes to that column were not rounded, and a `varchar` had no limit.
 

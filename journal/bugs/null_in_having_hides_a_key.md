@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: random queries
 
 **How it showed.** `… GROUP BY k, id, ROLLUP (k = 1 AND id = 1) HAVING k = 1 AND id = 1 OR id = 2 AND NULL` dropped subtotals that PostgreSQL keeps. Random conditions showed it in 7 of 2,500 queries.
 

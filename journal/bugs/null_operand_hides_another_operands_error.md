@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** `count(f * x * (10 / z))` gave a number though a row has `z = 0`, if `x` is NULL in that row and a class may change `f`. So did `count(10 / f + x + 10 / g)` under a scenario that makes `f` NULL and `g` zero,
 and `sum((f * x + g * y) * (10 / z))` where `x` and `y` are both NULL. PostgreSQL gives `22012`.

@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** With two windows over `(SELECT …, 10 / x AS d FROM t) s WHERE x > 0`, relaxed SQL divided by zero in PostgreSQL. With `a.t, b.t` in
 `FROM`, `a.t.*`, or `a.t.x` behind an alias or beside `b.t`, `WHY NOT` got `0A000`. Version 0.2.1 explained all of them.

@@ -2,6 +2,7 @@
 
 State: mended
 Class: lost
+Found by: the readers of version 0.2
 
 **How it showed.** Three voters were restored while two were away. The nodes without a vote followed them back in time.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: lost
+Found by: the readers of version 0.2
 
 **How it showed.** From reading. A node logged that the catalog had gone back in time, adopted it, and collected by it.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: security
+Found by: not recorded
 
 **How it showed.** `PURGE` cut the texts off, and a search of the file still found them.
 

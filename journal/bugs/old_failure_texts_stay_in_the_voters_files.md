@@ -2,6 +2,7 @@
 
 State: open
 Class: security
+Found by: not recorded
 
 **How it showed.** `PURGE` cuts the texts off, so no query shows them. A search of the disks finds them in every voter's log, and
 in some voters' databases. Only a cluster in which a capture failed on a row under version 0.2 has any.

@@ -2,6 +2,7 @@
 
 State: mended
 Class: security
+Found by: not recorded
 
 **How it showed.** It is kin to [`one_bad_file_stops_a_nodes_repair`](one_bad_file_stops_a_nodes_repair.md). In the simulation, a retiring node could not
 unlink its first replicated file, and kept the second too, where no `PURGE` reaches it. Its log would have said that files were left.

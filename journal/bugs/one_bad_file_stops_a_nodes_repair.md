@@ -2,6 +2,7 @@
 
 State: mended
 Class: lost
+Found by: a second reader
 
 **How it showed.** On one node of five, `store/quarantine` was deleted, or one file of a dropped table could not be unlinked. The node then lost
 some copies, and never fetched them. It stayed `up`, and twelve files stayed on two copies. In the simulation it could not retire either, a folder of

@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: random queries
 
 **How it showed.** Under `GROUP BY f, ROLLUP (f + 2.0, f + 2.00)` of a float, PostgreSQL has two keys and we had one, so `f + 2.00` was not NULL where only the second is left out.
 With `d AT TIME ZONE 'UTC'` and `timezone('UTC', d)` it was the reverse. These were 5 of 8,000 random queries that were aimed at `key_in_another_spelling`.

@@ -2,6 +2,7 @@
 
 State: mended
 Class: faults
+Found by: the readers of version 0.2
 
 **How it showed.** An `INSERT` waited for ever for the copy on a node that still answered pings.
 

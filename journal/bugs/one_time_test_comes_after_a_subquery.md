@@ -2,6 +2,7 @@
 
 State: mended
 Class: refused
+Found by: not recorded
 
 **How it showed.** `WHERE id < (SELECT sum(10 / z) FROM d) AND NOT EXISTS (SELECT FROM d WHERE z = 0)` divided by zero. PostgreSQL makes the second test before it reads any row, and gives none.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: refused
+Found by: not recorded
 
 **How it showed.** `SELECT 0 UNION SELECT id FROM t JOIN u USING (id) WHERE id = 9 AND (SELECT sum(10 / z) FROM d) > 1 AND NOT (id <> 4) ORDER BY 1 LIMIT 2` got `22012`. PostgreSQL answers, as version 0.2.2 did.
 So it was for `NOT (id > 1 OR NULL)` in a branch of `EXCEPT`, and for `NOT (id <> 6 OR id <> 7)` in a side of a join.

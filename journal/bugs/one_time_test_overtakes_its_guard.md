@@ -2,6 +2,7 @@
 
 State: mended
 Class: refused
+Found by: a second reader of a fix
 
 **How it showed.** `WHERE (SELECT min(z) FROM d) > (SELECT count(*) FROM t) AND (SELECT sum(10 / z) FROM d) > 1` divided by zero, where PostgreSQL and 0.2.1 give no rows. So did a guard with `OR`, `CASE` or `IS TRUE`
 around its subquery, a guard in a subquery of `FROM` or in `ON`, and a left join of no rows to a total. A second reader found it in the fix of `one_time_test_raises_no_error`.

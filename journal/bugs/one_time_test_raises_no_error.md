@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** `WHERE id > 5 AND EXISTS (SELECT FROM d WHERE 10 / z > 1)` gave no rows, and in PostgreSQL divides by zero. Version 0.2 did too.
 

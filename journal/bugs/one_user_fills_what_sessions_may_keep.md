@@ -2,6 +2,7 @@
 
 State: mended
 Class: crash
+Found by: not recorded
 
 **How it showed.** While an analyst's six connections held temporary tables, an administrator's of 100 kB got `53400`.
 

@@ -2,6 +2,7 @@
 
 State: open
 Class: lost
+Found by: not recorded
 
 **How it showed.** It gave `42P01` for one of the cluster's tables, and acknowledged a new one.
 

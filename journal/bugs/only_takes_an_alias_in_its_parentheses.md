@@ -2,6 +2,7 @@
 
 State: mended
 Class: refused
+Found by: not recorded
 
 **How it showed.** `FROM ONLY (t AS x)` ran, which PostgreSQL refuses. `INSERT INTO s.only (id) …` got `42601`.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: crash
+Found by: the readers of version 0.2
 
 **How it showed.** One idle connection with 20 suspended portals made `SELECT 1` wait a minute for everyone, and then fail.
 

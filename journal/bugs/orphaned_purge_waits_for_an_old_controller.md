@@ -2,6 +2,7 @@
 
 State: mended
 Class: security
+Found by: not recorded
 
 **How it showed.** In a cluster that was partly upgraded, a node died just after a purge's commit. Its capture kept the deleted rows, and stayed in `whatif.pending`.
 

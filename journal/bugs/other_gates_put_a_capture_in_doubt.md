@@ -2,6 +2,7 @@
 
 State: mended
 Class: refused
+Found by: not recorded
 
 **How it showed.** A capture whose subquery fails but is asked for by no row was rerun, and got `WI001` once its tables were dropped.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** As [outer_join_computes_other_spellings_twice](outer_join_computes_other_spellings_twice.md), with `min(x) OVER (PARTITION BY k)`,
 `first_value`, a running sum, or a condition on `row_number()`. Of 80,000 rows of the left side, up to 20,000 were missing.

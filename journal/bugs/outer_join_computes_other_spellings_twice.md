@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** `l LEFT JOIN (SELECT k, min(x) AS m FROM r GROUP BY k) g ON g.m::text = l.t`, with `l` replicated, `x` of type `numeric`, 32 cores and
 `shrink_thresholds = 64`. Of the 80,000 rows of `l`, between 11,000 and 18,000 were missing, and as many doubled. So with `GROUP BY k, x`.

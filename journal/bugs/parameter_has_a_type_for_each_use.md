@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: the readers of version 0.2
 
 **How it showed.** `id BETWEEN $1 AND $2 AND $1 <= $2` compared 2 with 10 as text.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: crash
+Found by: the readers of version 0.2
 
 **How it showed.** With 190,000 unclosed questions, or 110,000 named windows. Many statements in a text that is not ASCII did the same.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: security
+Found by: the readers of version 0.2
 
 **How it showed.** From reading: a stranger could take all file descriptors, for 5 s at a time.
 

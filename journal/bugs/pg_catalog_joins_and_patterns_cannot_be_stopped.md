@@ -2,6 +2,7 @@
 
 State: mended
 Class: crash
+Found by: not recorded
 
 **How it showed.** With a timeout of 0.4 s, 100 joins of `pg_type` took 3.7 s. 200 joins, 500 windows, and `LIKE` with 2,000 `_` over
 texts of 20 KB were still computing after 7 s.

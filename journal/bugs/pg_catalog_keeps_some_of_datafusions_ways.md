@@ -2,6 +2,7 @@
 
 State: open
 Class: wrong
+Found by: not recorded
 
 **How it showed.** The column of `SELECT * FROM (SELECT nspname::text FROM pg_namespace) s` is named `pg_catalog.pg_namespace.nspname`. `greatest('1 day'::interval, '30 hours'::interval)` is `1 day`. `current_schemas(true)` is `{public,information_schema,pg_catalog}`, and in PostgreSQL `{pg_catalog,public}`. Version 0.2.2 has all three.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: crash
+Found by: not recorded
 
 **How it showed.** With a long text and a pattern of thousands of states, each ran on for seconds after a timeout of 0.4 s.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: the readers of version 0.2
 
 **How it showed.** psycopg's `executemany` raised an error, and two of its four rows were in the table.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** `GROUP BY GROUPING SETS (k + 2, k + +2)` gave both columns in both sets, where PostgreSQL gives NULL for one. So did `s || 'a'` and `s || 'a'::varchar`.
 

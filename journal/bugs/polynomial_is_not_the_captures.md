@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: the readers of version 0.2
 
 **How it showed.** `100 / fee … WHERE fee > 0` got `22012`. Under `ROLLUP`, `ORDER BY`, a union or an inner aggregate,
 terms were constants.

@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** `INSERT INTO k …` was bound, `search_path` was then set to a schema with another `k`, and the portal was executed. The row went to that schema's table. PostgreSQL writes to the first.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: refused
+Found by: not recorded
 
 **How it showed.** Once it had been described, each execution got `0A000`, "cached plan must not change result type". No release had this.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** `SELECT (fee / $1)::text` was prepared over a `numeric`, and the column was then made an `integer`. The quotient was cut short, where
 PostgreSQL keeps the parameter a `numeric`. A prepared `DELETE … WHERE id > $1` compared texts once `id` was one, where PostgreSQL fails.

@@ -2,6 +2,7 @@
 
 State: mended
 Class: refused
+Found by: the promise check
 
 **How it showed.** `bugs/history.py`, seed 8001 on five nodes, at 9ab4a00: `08P01`, "bind message has 3 formats for 2
 values". PostgreSQL gives `0A000`, on which drivers prepare again. It takes a client that names a format for each

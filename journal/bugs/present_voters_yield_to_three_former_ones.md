@@ -2,6 +2,7 @@
 
 State: mended
 Class: lost
+Found by: the readers of version 0.2
 
 **How it showed.** After a power cut the three came back first. The other four then discarded their logs and joined them.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: security
+Found by: not recorded
 
 **How it showed.** A node was paused past its lease, after it had announced a purge and before it had begun the commit. The controller's node took
 the purge over, found nothing committed or pending, and withdrew it. The first node then went on, committed and was killed. Nothing was

@@ -2,6 +2,7 @@
 
 State: mended
 Class: security
+Found by: not recorded
 
 **How it showed.** It is what remained of `purge_in_doubt_stays_half_done`. A purge got `40003` and its node was restarted, or the
 node was killed between the commit and the last refresh. Nothing was pending, and the captures kept the deleted rows.

@@ -2,6 +2,7 @@
 
 State: mended
 Class: security
+Found by: the promise check
 
 **How it showed.** `bugs/history.py`, seed 8002 on seven nodes, at 9ab4a00. The table's older versions were gone, nothing was
 pending, and its capture still held the deleted row two minutes later. Only `unpurged` in `whatif.captures` would have told.

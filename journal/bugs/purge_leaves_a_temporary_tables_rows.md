@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** A block made a temporary table and deleted a row of it. After `PURGE TABLE`, the row's text was still in a segment.
 

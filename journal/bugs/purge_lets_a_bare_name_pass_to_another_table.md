@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** A capture had `FROM t WHERE EXISTS (SELECT FROM u WHERE k = 2)`, and `u.k` was renamed. After `PURGE TABLE u` its `k` was that of `t`. A `NATURAL JOIN` lost a key in the same way.
 

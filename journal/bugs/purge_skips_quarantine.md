@@ -2,6 +2,7 @@
 
 State: mended
 Class: security
+Found by: the readers of version 0.2
 
 **How it showed.** After `DELETE` and `PURGE`, the customer could still be read in `store/quarantine`.
 

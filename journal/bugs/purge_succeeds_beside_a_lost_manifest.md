@@ -2,6 +2,7 @@
 
 State: mended
 Class: security
+Found by: a second reader
 
 **How it showed.** On a lone node, the manifest of one table was removed from the disk. A row was deleted from another table, and
 `PURGE` of that table succeeded. The row stayed on the disk until the first table was dropped.

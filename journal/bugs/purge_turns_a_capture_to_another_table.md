@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** `c` captured `SELECT a FROM t`, and then `t` and `u` swapped names. `PURGE TABLE u` succeeded, and `c` gave the other table's rows from then on. Two columns that swap names did the same.
 

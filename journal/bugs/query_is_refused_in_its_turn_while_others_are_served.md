@@ -2,6 +2,7 @@
 
 State: mended
 Class: refused
+Found by: a test that failed
 
 **How it showed.** `crowding::tests::a_query_waits_for_as_long_as_those_before_it_take` failed now and then: one of its
 forty queries got `53200`. It came with the fix of `crowded_scenarios_are_still_refused`.

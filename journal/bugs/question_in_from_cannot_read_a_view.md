@@ -2,6 +2,7 @@
 
 State: mended
 Class: refused
+Found by: not recorded
 
 **How it showed.** `SELECT * FROM (WHAT IF (…) SWEEP … SELECT * FROM a_view) q` got `42809`, though it has no string. And `SO THAT (…) = '42'`, or `= $1` over HTTP, got `42804`.
 

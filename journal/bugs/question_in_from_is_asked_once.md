@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: the readers of version 0.2
 
 **How it showed.** Every row was `same`. A question inside a scenario's statement did not see the statements before it.
 

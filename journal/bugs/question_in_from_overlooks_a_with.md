@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** `WITH takings AS (…) SELECT * FROM (COMPARE SELECT * FROM takings) q` compared the capture `takings`, where a subquery would read the `WITH`.
 

@@ -2,6 +2,7 @@
 
 State: open
 Class: refused
+Found by: not recorded
 
 **How it showed.** Of an `integer`, `GROUP BY GROUPING SETS (k + 2, k + '2')` gets `0A000`, and an older capture of it gets `WI001`. PostgreSQL has one key there, and version 0.2.2 answered rightly.
 So it is with `k + 2.0` beside `k + 2.0::numeric`, and with `coalesce(fee, 2)` beside `coalesce(fee, 2::numeric)`. And so it is where [two such keys](implied_cast_of_a_number_makes_two_keys.md) are in every set.

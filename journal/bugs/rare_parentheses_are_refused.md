@@ -2,6 +2,7 @@
 
 State: mended
 Class: refused
+Found by: not recorded
 
 **How it showed.** `GROUP BY ROLLUP ((id + 1) * 2)`, `FROM ONLY (t)` and `INSERT INTO t (VALUES (DEFAULT))` get `42601`.
 

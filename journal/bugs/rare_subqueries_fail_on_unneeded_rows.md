@@ -2,6 +2,7 @@
 
 State: open
 Class: refused
+Found by: random queries
 
 **How it showed.** In random statements, after the fixes of `subquery_in_from_fails_on_a_row_dropped_later`, `nested_source_fails_on_other_keys` and `one_time_test_comes_after_a_subquery`. The outer condition is on a group key of plain `numeric`.
 Or the correlation compares a constant of the inner select list. Or an `IN` compares the very value that fails, inside a union or an outer join. Or a false one-time test stands outside a union, a limit or a join that has the subquery.

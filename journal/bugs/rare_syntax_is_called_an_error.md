@@ -2,6 +2,7 @@
 
 State: mended
 Class: refused
+Found by: not recorded
 
 **How it showed.** `BETWEEN ASYMMETRIC`, `ORDER BY … USING`, `GROUP BY DISTINCT`, nested `GROUPING SETS`, an alias after `USING (…)` and `substring(… FOR … FROM …)` got `42601`, and not `0A000`. So did `GROUP BY ALL k` and `substring(… SIMILAR …)`.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: lost
+Found by: the readers of version 0.2
 
 **How it showed.** Reads of a lone node gave EIO for the time of one query, and its tables were gone for good.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: refused
+Found by: a second reader
 
 **How it showed.** `BEGIN READ ONLY; INSERT INTO a_temporary_table …` got `25006`. PostgreSQL allows it.
 

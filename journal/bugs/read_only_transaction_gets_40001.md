@@ -2,6 +2,7 @@
 
 State: mended
 Class: faults
+Found by: the promise check
 
 **How it showed.** Seed 508 of the promise check, on 12 nodes.
 

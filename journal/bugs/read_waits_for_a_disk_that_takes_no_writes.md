@@ -2,6 +2,7 @@
 
 State: mended
 Class: faults
+Found by: the simulation
 
 **How it showed.** In 9 of 2,400 seeds of `simulation/assortment.rs`, once it had disks that stall as a frozen file system does.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: faults
+Found by: the simulation
 
 **How it showed.** Seed 287 of the first draft of `simulation/assortment.rs`, on 26 nodes.
 

@@ -2,6 +2,7 @@
 
 State: open
 Class: faults
+Found by: not recorded
 
 **How it showed.** Five disks were refilled twenty times a second. Reads went on until the catalog's log had grown by 11,000 entries, and then got `WI002`.
 

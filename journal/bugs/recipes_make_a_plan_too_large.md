@@ -2,6 +2,7 @@
 
 State: mended
 Class: refused
+Found by: a second reader of a fix
 
 **How it showed.** Nine layers of `SELECT id, total + (SELECT sum(a * b) …) FROM (…) s WHERE total >= 0` got `54001`, and 0.2.1 answered. A second reader found it in the fix of `guard_does_not_reach_into_from`.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: lost
+Found by: not recorded
 
 **How it showed.** Two voters of seven nodes were cut off and recovered. The other five acknowledged a row, and served the
 table without it once the cut had healed.

@@ -2,6 +2,7 @@
 
 State: mended
 Class: faults
+Found by: a second reader
 
 **How it showed.** A second reader found it in the code, for a catalog whose names do not match their digest, and for nodes that have seen an
 epoch from a clock that was ahead.

@@ -2,6 +2,7 @@
 
 State: mended
 Class: lost
+Found by: not recorded
 
 **How it showed.** The only voter that was left had a damaged record before its last change. The recovery succeeded, but once other voters
 had joined, the nodes refused the catalog as having gone back in time, and the one database that had the change was set aside.

@@ -2,6 +2,7 @@
 
 State: mended
 Class: lost
+Found by: not recorded
 
 **How it showed.** Three of five voters were lost, and one name was damaged in the database of the voter with the best log. The command
 said to restore a backup, and so did every later run and every statement, though the other voter's database had been sound.

@@ -2,6 +2,7 @@
 
 State: mended
 Class: refused
+Found by: a reader of the documents
 
 **How it showed.** Among the tables and captures with missing files it listed `whatif.pins.14050a32192abb6e.k`.
 

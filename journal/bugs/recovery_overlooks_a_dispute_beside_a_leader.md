@@ -2,6 +2,7 @@
 
 State: mended
 Class: faults
+Found by: not recorded
 
 **How it showed.** After a recovery, a node with later changes returned that could reach only one of the recovered nodes. That one refused
 every statement, and advised `whatif cluster recover`. The command said that the voters had a leader, and changed nothing.

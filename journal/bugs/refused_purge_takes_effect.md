@@ -2,6 +2,7 @@
 
 State: mended
 Class: security
+Found by: the readers of version 0.2
 
 **How it showed.** It gave `42P01`, and the pinned versions were gone.
 

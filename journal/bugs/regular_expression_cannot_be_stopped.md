@@ -2,6 +2,7 @@
 
 State: mended
 Class: crash
+Found by: the readers of version 0.2
 
 **How it showed.** `regexp_replace` with a million `\1` ran on after its timeout, and so did one search of a long text with a
 large pattern.

@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: a reader of the code
 
 **How it showed.** From reading. SQL that kept a relaxed conjunct, or read another table's column of the same name, passed the check.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** A window read `(sorted JOIN shops ON …) j`, where `j` has two columns of one name or a list of columns. We explained a row that PostgreSQL numbers otherwise. It showed too
 where a window reads a subquery that joins a `UNION ALL`.

@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** `row_number() OVER ()` read a subquery that is sorted by a column which it does not give, has two equal rows, and is joined to two
 shops. We numbered the pairs shop by shop, and relaxed SQL numbers them row by row.

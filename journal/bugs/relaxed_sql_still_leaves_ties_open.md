@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** We explain a row with `n = 27`, and PostgreSQL numbers it 7. The window reads a sorted subquery that is
 in a join in parentheses, on the right of a `RIGHT JOIN`, or under a `*` with two columns of one name; or its ties are

@@ -2,6 +2,7 @@
 
 State: mended
 Class: refused
+Found by: not recorded
 
 **How it showed.** A column called `"place in item 1"` or `"column number 2"`, or an alias `"no places"`, got `0A000` where rows had to be numbered.
 

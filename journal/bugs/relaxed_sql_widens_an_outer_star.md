@@ -2,6 +2,7 @@
 
 State: mended
 Class: refused
+Found by: not recorded
 
 **How it showed.** `FROM (… ORDER BY day) j, LATERAL (SELECT j.*) l` under a window got `0A000`, since `j.*` had the number too.
 

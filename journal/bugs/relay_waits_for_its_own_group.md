@@ -2,6 +2,7 @@
 
 State: mended
 Class: faults
+Found by: the promise check
 
 **How it showed.** Seed 20226 of the promise check, on 26 nodes: one scenario took 13.4 s. Its record was not kept. The simulation takes 14.1 s for the
 first cause below. There a read was also refused with `WI002`, if the two were a shard's first holders.

@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: the work on version 0.3
 
 **How it showed.** `UPDATE … SET label = NULL, weight = weight * 10000` gave `23502` in a rerun and for real, and
 `22003` in PostgreSQL. It was found and mended in version 0.3, which was never released.

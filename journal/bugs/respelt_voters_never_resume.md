@@ -2,6 +2,7 @@
 
 State: mended
 Class: faults
+Found by: a second reader
 
 **How it showed.** A second reader restarted five nodes as `LOCALHOST`. That had worked before votes were tied to addresses.
 

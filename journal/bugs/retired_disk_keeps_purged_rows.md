@@ -2,6 +2,7 @@
 
 State: mended
 Class: security
+Found by: a second reader
 
 **How it showed.** One of four nodes was retired and exited. A row of a replicated table was then deleted and purged. It left three disks
 and stayed on the fourth.

@@ -2,6 +2,7 @@
 
 State: mended
 Class: lost
+Found by: the readers of version 0.2
 
 **How it showed.** Three retired machines rebooted, got shards, and were then taken away.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: lost
+Found by: the readers of version 0.2
 
 **How it showed.** Four retirements on five nodes were all accepted, and every query then aborted its node.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: lost
+Found by: a second reader
 
 **How it showed.** A second reader retired the three holders of a shard while their reads gave EIO. All three exited, and the table was gone.
 

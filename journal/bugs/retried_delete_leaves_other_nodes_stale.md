@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: the readers of version 0.2
 
 **How it showed.** The first one's node died after the swap. The second found nothing to delete, and so announced
 nothing.

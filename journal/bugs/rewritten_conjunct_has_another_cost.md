@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** With `CASE x WHEN …`, a comparison of rows, `> ANY` of an array, `IN` over floats, `make_interval` or a unary plus in one conjunct and an error in another, the change could fail where PostgreSQL succeeds, or the reverse.
 

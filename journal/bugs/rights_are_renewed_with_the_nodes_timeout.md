@@ -2,6 +2,7 @@
 
 State: mended
 Class: faults
+Found by: not recorded
 
 **How it showed.** With two of three voters paused and `unreachable_timeout = '120s'`, an analyst's `SELECT` got `WI002` after 10 s, against P44.
 

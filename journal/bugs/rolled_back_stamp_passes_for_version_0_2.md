@@ -2,6 +2,7 @@
 
 State: mended
 Class: lost
+Found by: a second reader
 
 **How it showed.** A second reader took a name out of an operator's own etcd, and one write off `state/stamp`. The nodes
 then said that the table does not exist, and so took its files for garbage. It is what remained of

@@ -2,6 +2,7 @@
 
 State: mended
 Class: lost
+Found by: the readers of version 0.2
 
 **How it showed.** `CREATE TABLE z AS SELECT FROM t` left `z` empty.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: refused
+Found by: not recorded
 
 **How it showed.** After `SET search_path = spring`, which is what JDBC's `currentSchema` does, `SELECT * FROM takings` got `42P01` for `pg_temp.takings`.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: refused
+Found by: a reader of the documents
 
 **How it showed.** `UPDATE p SET v = (SELECT count(*) FROM s)` was answered under `undeclared = 'refuse'`, and got `WI001` after
 `DROP TABLE s`. It is what remained of `declared_scenario_fails_once_its_table_is_dropped`.

@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: a second reader
 
 **How it showed.** A second reader renamed `p` to `price` and `q` to `p`, and dropped a third. `SET p = 1` changed the
 captured `p`. A new name alone was refused, and after two tables swapped names `ALTER CAPTURE` declared a class on the

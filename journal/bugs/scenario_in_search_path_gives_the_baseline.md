@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: the readers of version 0.2
 
 **How it showed.** `SET search_path = doubled, public; SELECT * FROM total` gave the baseline.
 

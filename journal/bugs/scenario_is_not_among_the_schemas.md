@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** `spring.takings` could be read, and the tutorial says that a scenario shows as a schema, but `pg_namespace` and `\dn` did not have `spring`.
 

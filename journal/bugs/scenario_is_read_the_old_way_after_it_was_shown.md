@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: the promise check
 
 **How it showed.** Seed 9507 of `bugs/history.py`. One node answered by the new scenario before its `CREATE OR REPLACE`
 was acknowledged. 34 ms later a node that was cut off from the writer answered by the old.

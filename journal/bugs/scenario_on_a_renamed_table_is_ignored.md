@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: the readers of version 0.2
 
 **How it showed.** After `ALTER TABLE sales RENAME TO orders`, `UPDATE orders` changed nothing in the capture. Two
 columns that swapped names were taken for each other.

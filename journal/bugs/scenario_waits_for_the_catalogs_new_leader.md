@@ -2,6 +2,7 @@
 
 State: mended
 Class: faults
+Found by: the promise check
 
 **How it showed.** Once in seed 508 of the promise check, with two voters lost in the midst of commits. For long no cause was known. Aimed at, on seven
 nodes, the waits are 1.2, 2.0 and 2.8 s, while a capture that nobody changes is answered in milliseconds.

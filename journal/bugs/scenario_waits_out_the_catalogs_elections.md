@@ -2,6 +2,7 @@
 
 State: open
 Class: faults
+Found by: not recorded
 
 **How it showed.** On seven nodes the catalog's leader is paused in the midst of a commit, and its successor as soon as it leads. Scenarios on that
 capture waited 2.5 and 2.8 s. A split vote would do the same with one leader lost.

@@ -2,6 +2,7 @@
 
 State: mended
 Class: lost
+Found by: the readers of version 0.2
 
 **How it showed.** In a subquery over a table of the same name in another schema, the correlation became `id = id`.
 

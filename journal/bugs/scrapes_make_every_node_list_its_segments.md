@@ -2,6 +2,7 @@
 
 State: mended
 Class: faults
+Found by: the readers of version 0.2
 
 **How it showed.** Watching all of n nodes cost n² audits.
 

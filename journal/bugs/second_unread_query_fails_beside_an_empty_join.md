@@ -2,6 +2,7 @@
 
 State: mended
 Class: refused
+Found by: not recorded
 
 **How it showed.** `SELECT k FROM t LEFT JOIN many USING (k) LEFT JOIN one USING (k) WHERE q > 100` got `22012` if `many` was a union of 16 branches, and both had an unread column that fails. PostgreSQL gives no rows, as version 0.2.2 did.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: lost
+Found by: not recorded
 
 **How it showed.** The only seed came back first, and empty. The other four then exited, and it went on answering from its own catalog.
 

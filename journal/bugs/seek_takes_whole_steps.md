@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: the readers of version 0.2
 
 **How it showed.** `SEEK` gave `nearest 1` where 1.25 was exact.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** Two transactions each found `whatif.tables` empty and made a table. Both committed.
 

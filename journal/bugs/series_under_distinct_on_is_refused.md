@@ -2,6 +2,7 @@
 
 State: open
 Class: refused
+Found by: the fuzzer
 
 **How it showed.** Seed 8421040 of `whatif-bench fuzz --wide`. `SELECT DISTINCT ON (id) generate_series(1, id) FROM t ORDER BY id` gets `0A000`, though docs/sql.md offers both. The hint says to call it in `FROM`.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: crash
+Found by: the readers of version 0.2
 
 **How it showed.** Two thousand empty temporary tables with long defaults ended a node within a second or two.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: the readers of version 0.2
 
 **How it showed.** The `SELECT` alone gave the scenario. A capture that only a scenario's subquery read missed the
 session's scenario too.

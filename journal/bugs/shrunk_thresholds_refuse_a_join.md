@@ -2,6 +2,7 @@
 
 State: mended
 Class: refused
+Found by: the promise check
 
 **How it showed.** A join of 300,000 rows with text got `53200` under `SET shrink_thresholds = 1000`, and was answered without it.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: faults
+Found by: a test that failed
 
 **How it showed.** `a_shuffle_leaves_out_two_nodes_whose_disks_are_full` failed once with `53100`, on an overloaded machine, while the watch on a shuffle's nodes was being built.
 

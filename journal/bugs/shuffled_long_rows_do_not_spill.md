@@ -2,6 +2,7 @@
 
 State: open
 Class: refused
+Found by: the promise check
 
 **How it showed.** In the first check of P67. On a node of 512 MiB, a join and a `count(DISTINCT …)` on three million texts of 128 bytes spilled, and were right.
 On five million both got `53200`, before anything was spilled. With ten million on a node of 1 GiB the aggregate got it too, after spilling 150 MiB.

@@ -2,6 +2,7 @@
 
 State: mended
 Class: faults
+Found by: the promise check
 
 **How it showed.** On 60 nodes that shared 32 cores, reads got `shard … is unreachable` after all of their
 `unreachable_timeout`, though the holders were answering others by then. The simulation gives the same error when the

@@ -2,6 +2,7 @@
 
 State: mended
 Class: faults
+Found by: the simulation
 
 **How it showed.** `SEEDS=3049..3050 cargo test --release -p cluster the_promises`, at 9ab4a00. No answer was wrong or refused.
 

@@ -2,6 +2,7 @@
 
 State: open
 Class: faults
+Found by: the promise check
 
 **How it showed.** Seed 41060, at a load average of over 200. With two relays cut off, a node counted 57 as up and not
 58, a capture had no reply in 60 s, and for 120 s after the cut was mended the nodes never all said at once that the

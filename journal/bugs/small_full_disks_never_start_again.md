@@ -2,6 +2,7 @@
 
 State: mended
 Class: faults
+Found by: the readers of version 0.2
 
 **How it showed.** Three nodes of 400 MiB had a quarter free, and no voter started.
 

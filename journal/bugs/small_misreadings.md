@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** `INTERVAL $$3$$ days` was three days. `s.isnull` and `FROM ONLY view` were refused, and so was `INSERT INTO t (VALUES …)` without a list of columns, which with one cast its values to a common type. `ESCAPE '!' || ''` gave text. `nullif` of a `varchar` kept its length in `CREATE TABLE AS`. A `real DEFAULT 0.1` stayed rounded as a double.
 

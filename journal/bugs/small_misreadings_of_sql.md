@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: the readers of version 0.2
 
 **How it showed.** `INTERVAL '3' days` was 3 days. `N'a  '` kept its spaces. `substring(s FROM '(a){0}')` gave the match. `ORDER BY (-1)` and `ORDER BY 4294967296` were read otherwise than in PostgreSQL. `FROM ONLY t`, `TABLE view`, `COLLATE` after a cast and `((SELECT …) LIMIT 1)` as a value were refused. A name of over 1,024 bytes got `XX000`.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: a reader of the code
 
 **How it showed.** From reading, and then in the simulation. A commit leaves out the drop of a name that its snapshot
 lacks, so a block could report a `DROP TABLE` that it never made.

@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: the readers of version 0.2
 
 **How it showed.** `SELECT * FROM (SELECT * FROM league LIMIT 3) top` gave the least keys, not the top three.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: refused
+Found by: not recorded
 
 **How it showed.** `WITH w AS MATERIALIZED (SELECT k, 1 / q AS r FROM s) SELECT t.k FROM t JOIN w USING (k) WHERE t.k IN (SELECT k FROM u) ORDER BY 1 LIMIT 1` got `22012`. PostgreSQL's usual plan answers, as version 0.2.2 did.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** `LIMIT 1` took one of two rows that were alike, and both were given as sources.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: the readers of version 0.2
 
 **How it showed.** It gave bob's and cy's calls for ann's bill, since they were as long as hers.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: refused
+Found by: not recorded
 
 **How it showed.** Over three million rows on a node of 700 MiB, the sources of a test of `row_number()` got `53200`, and those of a limit over a join took 21 s. Version 0.2.1 gave them in 3 s and 1 s.
 

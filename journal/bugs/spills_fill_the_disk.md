@@ -2,6 +2,7 @@
 
 State: mended
 Class: security
+Found by: a second reader
 
 **How it showed.** A large sort took all 400 MiB of a small disk, the catalog's reserve too, and then got `58030`.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** With `1 / (extract(year FROM now()) * 0)` for `#`, `WHERE (n > #) IS TRUE` gave no rows on an empty table, where PostgreSQL and version 0.2.2 give `22012`.
 So did a condition that reaches `#` through two subqueries or a `UNION ALL`, a frame's offset, the bound of a series, and the fraction of a percentile.

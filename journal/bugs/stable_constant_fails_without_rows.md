@@ -2,6 +2,7 @@
 
 State: mended
 Class: refused
+Found by: the fuzzer
 
 **How it showed.** Seed 8200227 of `whatif-bench fuzz`. `UPDATE t SET n = 1e9 * extract(hour FROM TIMESTAMPTZ '…')` got `22003` on an empty table, and `SELECT 1 / (extract(year FROM now()) * 0) FROM t` got `22012`.
 PostgreSQL answers both, and fails as we did once there is a row.

@@ -2,6 +2,7 @@
 
 State: mended
 Class: lost
+Found by: the readers of version 0.2
 
 **How it showed.** Files that the node had not made were gone after its first start.
 

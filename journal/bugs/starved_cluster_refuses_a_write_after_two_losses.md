@@ -2,6 +2,7 @@
 
 State: mended
 Class: faults
+Found by: a test that failed
 
 **How it showed.** `cluster::two_voters_at_a_time_are_lost_for_good_and_replaced` failed once at 17f28e6, with `WI002`
 for too few voters. Other checks had the load average at several hundred on 32 cores. Version 0.1 did the same once, at

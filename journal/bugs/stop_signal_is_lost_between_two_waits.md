@@ -2,6 +2,7 @@
 
 State: mended
 Class: crash
+Found by: a test that failed
 
 **How it showed.** `demo::the_demo_shows_its_answers_and_keeps_serving` hung once: the demo had been sent SIGINT right
 after its last line, and served on.

@@ -2,6 +2,7 @@
 
 State: mended
 Class: lost
+Found by: a second reader
 
 **How it showed.** Found by reading. With `store` on a disk of its own, a node started on it although the folder around it was
 new, or was that of another cluster. To that catalog the segments are garbage. And two folders whose `store` led to one place ran

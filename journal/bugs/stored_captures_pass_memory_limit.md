@@ -2,6 +2,7 @@
 
 State: mended
 Class: crash
+Found by: the readers of version 0.2
 
 **How it showed.** A few hundred captures of one long constant took a node to twice its limit, and again after a restart.
 

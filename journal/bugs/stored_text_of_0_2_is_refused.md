@@ -2,6 +2,7 @@
 
 State: mended
 Class: refused
+Found by: not recorded
 
 **How it showed.** 0.2 stored a view and a capture with `SELECT 10k`. Reading the view got `42601`, as did `REFRESH`. Worse, a view of `day + INTERVAL '3' days` silently added three seconds.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: faults
+Found by: a second reader
 
 **How it showed.** From reading, and then in the simulation. A node is killed, emptied, and started for another cluster with the same
 credentials, while the first still has it as up. All nodes of the second then said that their catalog had gone back in time.

@@ -2,6 +2,7 @@
 
 State: mended
 Class: lost
+Found by: a second reader
 
 **How it showed.** Two of five nodes were down, and the address of one had passed to another cluster with the same credentials. The three
 acknowledged a write, which then would not have outlived two losses.

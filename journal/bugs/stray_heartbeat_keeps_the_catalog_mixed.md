@@ -2,6 +2,7 @@
 
 State: mended
 Class: lost
+Found by: a reader of the code
 
 **How it showed.** From reading, and then in the simulation. A node of version 0.2 that dies before it is let in, or sends a last heartbeat
 after it is struck off, leaves one that is no member's. It passed for a sign that this version still runs, so that cluster never had the fix of

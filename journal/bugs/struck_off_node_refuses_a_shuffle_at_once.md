@@ -2,6 +2,7 @@
 
 State: mended
 Class: faults
+Found by: the promise check
 
 **How it showed.** A retiring node woke from a pause, off the map, and took a `REFRESH CAPTURE` before it stopped.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: faults
+Found by: the promise check
 
 **How it showed.** `retiring_nodes_paused`, on five nodes with seed 10013, at b43facf.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** A failing scalar subquery in the select list of a branch of `UNION ALL`, or of the padded side of a left join, and a `LATERAL` aggregate, raised their error for a row that an outer `WHERE` or `ON` drops. PostgreSQL pushes that condition down first.
 

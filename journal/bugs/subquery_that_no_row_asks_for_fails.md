@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** `SELECT (SELECT sum(1 / z) FROM c) FROM nothing` divided by zero, and so did a scenario that left no outer row.
 

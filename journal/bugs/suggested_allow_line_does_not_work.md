@@ -2,6 +2,7 @@
 
 State: mended
 Class: refused
+Found by: the readers of version 0.2
 
 **How it showed.** For the columns `"Rate"` and `"group"` it was `UPDATE plans SET Rate BY (group)`.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: refused
+Found by: the readers of version 0.2
 
 **How it showed.** `ALTER CAPTURE … ALLOW (SET $times …)` said that the parameter is declared twice.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: refused
+Found by: the readers of version 0.2
 
 **How it showed.** `SWEEP $x IN ('2026-03-01') … WHERE paid < $x` got `42883`.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: the readers of version 0.2
 
 **How it showed.** `SWEEP $places FROM 0 TO 4 SELECT sum(round(charge, $places))` gave whole numbers.
 

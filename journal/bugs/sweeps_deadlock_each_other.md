@@ -2,6 +2,7 @@
 
 State: mended
 Class: crash
+Found by: the readers of version 0.2
 
 **How it showed.** Of twelve sweeps on one node, several got `53000` after 60 s.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: the readers of version 0.2
 
 **How it showed.** Two of five nodes were lost during commits. The proposals waited for a fourth voter, and no view
 showed them.

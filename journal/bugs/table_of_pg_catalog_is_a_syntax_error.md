@@ -2,6 +2,7 @@
 
 State: mended
 Class: refused
+Found by: a reader of the documents
 
 **How it showed.** `TABLE name` gave `42601` for every relation of `pg_catalog` and `information_schema`.
 

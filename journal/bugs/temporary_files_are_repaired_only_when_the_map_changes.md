@@ -2,6 +2,7 @@
 
 State: mended
 Class: lost
+Found by: the simulation
 
 **How it showed.** The simulation of all faults found it in 5 of its first 300 seeds. Three stores that were emptied in turn,
 each after health had returned to 0, took all copies.

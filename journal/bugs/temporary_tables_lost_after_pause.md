@@ -2,6 +2,7 @@
 
 State: mended
 Class: lost
+Found by: the readers of version 0.2
 
 **How it showed.** After 12 s of `SIGSTOP` reads got `WI002`, and new rows were acknowledged and then collected.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: crash
+Found by: the readers of version 0.2
 
 **How it showed.** A `sum` over 300,000 integers took 8 GB.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: faults
+Found by: a test that failed
 
 **How it showed.** `http::statements_run_and_numbers_come_back_as_text` once found its port closed. Whether this race
 was the reason is not known.

@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** `DELETE FROM m WHERE id > $1` was prepared while `id` was a `text`, and run once it was an `integer`. It deleted what it would if it were prepared afresh. PostgreSQL gives `42883`. So with `text[]`.
 

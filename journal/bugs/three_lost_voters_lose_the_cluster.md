@@ -2,6 +2,7 @@
 
 State: mended
 Class: lost
+Found by: the readers of version 0.2
 
 **How it showed.** The other two voters' logs had all that was acknowledged, but nothing could start from them. Nor could the nodes be told
 to accept an operator's own etcd, or a lone node's catalog, that had been restored.

@@ -2,6 +2,7 @@
 
 State: mended
 Class: refused
+Found by: the readers of version 0.2
 
 **How it showed.** 300,000 rows got `53200` on a node that used a tenth of its 3,000 MiB.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** `(now() - backend_start)::text` gave `1 days 1 hours 0 mins 0.000000 secs`, and not `1 day 01:00:00`. `backend_start::text` was in ISO 8601. So were both under `||` and `concat`.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** `backend_start AT TIME ZONE 'Europe/Paris'` gave `backend_start`, and not the time on a clock in Paris.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** `SELECT '2026-03-04 05:06:07'::timestamp FROM pg_namespace` gave `2026-03-04 05:06:07+00`.
 

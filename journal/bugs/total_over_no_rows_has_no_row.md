@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: the readers of version 0.2
 
 **How it showed.** `SELECT count(*) FROM sold WHERE region = 'W'` under an `INSERT` returned nothing, and `NOT IN` over
 it lost all rows.

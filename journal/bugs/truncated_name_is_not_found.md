@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** After `CREATE TABLE` with a name of over 63 bytes, `information_schema.tables` had no row `WHERE table_name =` that name. A column such as `…_difference`, which `COMPARE` had made longer than that,
 got `42703`. Both came with the fix of `long_names_are_not_truncated`, and were in no release.

@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: a reader of the code
 
 **How it showed.** From reading, and then in the simulation: a heartbeat renewed the lease by a map that it had read
 after a twin had taken its place.

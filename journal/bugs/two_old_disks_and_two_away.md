@@ -2,6 +2,7 @@
 
 State: mended
 Class: lost
+Found by: the readers of version 0.2
 
 **How it showed.** The three resumed after 20 s, and the logs of the two were discarded when they returned.
 

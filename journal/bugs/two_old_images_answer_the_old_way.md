@@ -2,6 +2,7 @@
 
 State: open
 Class: wrong
+Found by: not recorded
 
 **How it showed.** On five nodes, the three counted 1 row of 1,001.
 

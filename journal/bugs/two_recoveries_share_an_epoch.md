@@ -2,6 +2,7 @@
 
 State: mended
 Class: lost
+Found by: a second reader
 
 **How it showed.** A second reader found it in the code. It was not played. The command is run on two sides of a cut at once, and both wait
 out the same 20 s.

@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: the readers of version 0.2
 
 **How it showed.** Rows that were alike got their two numbers paired up differently on each route.
 

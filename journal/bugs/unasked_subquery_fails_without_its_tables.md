@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** A scenario deleted every outer row and set a subquery's divisor to 0. It got `22012`, where PostgreSQL
 gives no rows.

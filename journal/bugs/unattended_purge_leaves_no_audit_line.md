@@ -2,6 +2,7 @@
 
 State: mended
 Class: security
+Found by: not recorded
 
 **How it showed.** A node crashed just after a purge's commit. At its next start the captures were refreshed, and their answers changed, with
 nothing in the log. A refresh that failed was not logged either.

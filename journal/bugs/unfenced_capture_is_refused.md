@@ -2,6 +2,7 @@
 
 State: mended
 Class: refused
+Found by: not recorded
 
 **How it showed.** Version 0.2.2 captured `WITH known AS MATERIALIZED (SELECT * FROM sales JOIN shops USING (shop)), large AS (SELECT * FROM known WHERE n * 2 > 5) SELECT * FROM large`.
 After an upgrade and `DROP TABLE`, reading it got `WI001`. So did a capture of version 0.2 with such a condition directly on a query that is materialised, or used twice.

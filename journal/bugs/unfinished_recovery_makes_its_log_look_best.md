@@ -2,6 +2,7 @@
 
 State: mended
 Class: lost
+Found by: a second reader
 
 **How it showed.** Of five voters only one that lagged was started, and its node died in the midst of `whatif cluster recover`. A voter
 with an acknowledged row was then started too, and the command was run again. It chose the laggard, said that changes were lacking, and the row was gone.

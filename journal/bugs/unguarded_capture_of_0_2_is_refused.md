@@ -2,6 +2,7 @@
 
 State: mended
 Class: refused
+Found by: not recorded
 
 **How it showed.** `WHERE id = 1 OR id IN (SELECT n + 1 FROM sales)` got `WI001`, where 0.2.1 answered.
 

@@ -2,6 +2,7 @@
 
 State: open
 Class: refused
+Found by: not recorded
 
 **How it showed.** `CASE WHEN false THEN sum(1 / 0) FILTER (WHERE k > 0) END` gets `22012`, and NULL in PostgreSQL. So does such an aggregate in a subquery's unread column. Version 0.2.2 failed on those too.
 But it answered `string_agg((1 / 0)::text, ',') FILTER (WHERE false)` in such a `CASE`, which now fails.

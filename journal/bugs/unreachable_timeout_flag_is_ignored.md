@@ -2,6 +2,7 @@
 
 State: mended
 Class: refused
+Found by: a reader of the documents
 
 **How it showed.** With 40, a statement got `WI002` after 10 s, and `SHOW unreachable_timeout` said `10s`.
 

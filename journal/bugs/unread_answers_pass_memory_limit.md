@@ -2,6 +2,7 @@
 
 State: mended
 Class: crash
+Found by: a second reader
 
 **How it showed.** A second reader took a node of 768 MiB to 2,000 with 1,200 half-read cursors, or with 450 unread answers over
 HTTP, and to 1,300 with unread long rows. A hundred unfinished HTTP requests kept long statements out.

@@ -2,6 +2,7 @@
 
 State: mended
 Class: crash
+Found by: a second reader
 
 **How it showed.** On a socket that takes nothing, work that gives a notice never ended. It was found by reading, and no node was seen to hang by it.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: refused
+Found by: not recorded
 
 **How it showed.** The fifth `UPDATE` of 200 kB under a quota of 1 MB got `53400`. So did every write after one that had
 failed for the quota. It came with the fix of `temporary_table_fills_the_disk`.

@@ -2,6 +2,7 @@
 
 State: mended
 Class: faults
+Found by: not recorded
 
 **How it showed.** Five nodes of version 0.2 were stopped, and started as this version. One logged "the catalog is damaged: its names do not
 match their digest; restore it from a backup", and then served as usual. An operator who took that advice would have lost writes.

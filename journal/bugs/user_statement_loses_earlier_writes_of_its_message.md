@@ -2,6 +2,7 @@
 
 State: mended
 Class: lost
+Found by: the readers of version 0.2
 
 **How it showed.** After `INSERT …; ALTER USER me ANALYST` there was no error, and no row.
 

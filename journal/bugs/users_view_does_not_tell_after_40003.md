@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: the promise check
 
 **How it showed.** `bugs/history.py` with seeds 7003 on seven nodes and 7001 on five, at 17f28e6. `pg_roles` showed the
 old role, and the new one ten seconds later. Two more of its six reports were of tables, whose column `pending` that

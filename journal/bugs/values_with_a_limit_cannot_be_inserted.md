@@ -2,6 +2,7 @@
 
 State: mended
 Class: refused
+Found by: not recorded
 
 **How it showed.** So were `ORDER BY`, `OFFSET`, `FETCH` and the set operators after the list, an alias for the table, and `OVERRIDING`.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** `CREATE VIEW v (m, n) AS SELECT * FROM (WHAT IF (…) SELECT * FROM sums) q`. After `CREATE OR REPLACE CAPTURE sums` with its columns in another order, `m` and `n` had each other's values.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** A view had `SELECT * FROM sums UNION ALL SELECT * FROM spring.sums`. After `CREATE OR REPLACE CAPTURE` with the columns in another order,
 the second branch had cost and revenue the other way round. And where the capture had lost a column, a view inside a subquery took one of that name

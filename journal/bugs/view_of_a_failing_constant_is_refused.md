@@ -2,6 +2,7 @@
 
 State: mended
 Class: refused
+Found by: the fuzzer
 
 **How it showed.** `CREATE VIEW v AS SELECT 1 / 0` got `22012`. PostgreSQL makes the view, and fails whoever reads it.
 `whatif-bench fuzz --wide` found it, at seed 3024.

@@ -2,6 +2,7 @@
 
 State: mended
 Class: lost
+Found by: the readers of version 0.2
 
 **How it showed.** A bit of a table's key was flipped in one etcd's file. Nodes that asked that voter answered `42P01`,
 and collected the table.

@@ -2,6 +2,7 @@
 
 State: mended
 Class: lost
+Found by: the readers of version 0.2
 
 **How it showed.** It was removed in order to be added again, which failed. Two losses then left two of four.
 

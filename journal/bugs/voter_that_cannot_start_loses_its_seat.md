@@ -2,6 +2,7 @@
 
 State: mended
 Class: lost
+Found by: a second reader
 
 **How it showed.** A second reader took a restarting voter's port. It was removed, its learner could not start either, and two losses then
 left two of four.

@@ -2,6 +2,7 @@
 
 State: mended
 Class: faults
+Found by: not recorded
 
 **How it showed.** It is kin to `voters_all_save_a_snapshot_at_once`. With their nodes paused and their disks full, three voters took 55 MB of
 entries, and all exited at the end of the first file of their logs. Running nodes would have to meet that entry in the half second before they give

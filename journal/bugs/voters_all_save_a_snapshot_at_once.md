@@ -2,6 +2,7 @@
 
 State: mended
 Class: faults
+Found by: a test that failed
 
 **How it showed.** `voters_exit_when_every_disk_fills.py` failed once in six runs of `make test`: three of five voters
 exited in its third filling, which on an idle machine is about when the log reaches 10,000 entries. That run's etcd logs

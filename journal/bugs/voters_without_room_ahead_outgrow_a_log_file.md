@@ -2,6 +2,7 @@
 
 State: open
 Class: faults
+Found by: not recorded
 
 **How it showed.** As [on other disks before](voters_all_outgrow_a_log_file_at_once.md), on three that had under 320 MiB free from the start.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: the readers of version 0.2
 
 **How it showed.** With a region's one outlier deleted, `WHERE dearest < 1000` still left that region out. So did the
 query's own `HAVING`.

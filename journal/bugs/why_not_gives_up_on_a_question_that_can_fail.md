@@ -2,6 +2,7 @@
 
 State: mended
 Class: refused
+Found by: the readers of version 0.2
 
 **How it showed.** With 23 operators and the question `g * 2 = 2 AND s = 7`.
 

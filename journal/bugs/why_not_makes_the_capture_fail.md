@@ -2,6 +2,7 @@
 
 State: mended
 Class: refused
+Found by: the readers of version 0.2
 
 **How it showed.** It failed with a division by zero, in a group that its `WHERE` drops.
 

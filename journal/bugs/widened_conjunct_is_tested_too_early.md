@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** `DELETE … WHERE 10 / z > 1 AND id::bigint > b` raised no division by zero, since the second conjunct had dropped that row.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** `SELECT x * $1, sum(id) OVER w … WINDOW w AS (ORDER BY id + $1)` with 1.5 got `22P02`. With 2, `id / $1 IN (SELECT … WHERE price > $1)` divided integers and gave other rows. `VALUES`, `DISTINCT ON` and the `FILTER` of `string_agg` were out of order too, and beside an interval a parameter became a numeric and not a double.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: lost
+Found by: the readers of version 0.2
 
 **How it showed.** The only seed of five nodes was wiped and started. It said that no table existed, and acknowledged writes that were then
 lost.

@@ -2,6 +2,7 @@
 
 State: mended
 Class: crash
+Found by: not recorded
 
 **How it showed.** The coordinator of a long query was paused. The others kept their cores and permits for 30 s, in a gather, and in a shuffle in which the
 coordinator had no shard. Where it had one, they stopped after 8 s, when its rows failed to come.

@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** A row whose `double precision` figure changed was shown as vanishing and appearing, and no difference was given.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: lost
+Found by: the readers of version 0.2
 
 **How it showed.** A holder was lost just after the copies were counted. The commit waited for its lease, and was acknowledged on two copies.
 

@@ -2,6 +2,7 @@
 
 State: mended
 Class: lost
+Found by: not recorded
 
 **How it showed.** One of five nodes was cut off, and `whatif cluster recover` was run through it. Among the other four the lead
 was moved, and a row was inserted at once. When the cut healed there was no dispute, and the row was gone.

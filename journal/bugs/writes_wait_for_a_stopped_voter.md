@@ -2,6 +2,7 @@
 
 State: open
 Class: slow
+Found by: the promise check
 
 **How it showed.** In the first check of P48, which says that no write waits for a node that stops cleanly or limps. On seven nodes the longest insert took 0.6 s with all up,
 and 0.4 s beside such a node without a vote. It took 2.2 s beside a voter that stopped, and 2.0 s beside one that limped. [The manual](../../docs/operating.md#stopping) admits the former.
