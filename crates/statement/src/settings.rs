@@ -219,12 +219,14 @@ impl Settings {
             Accepts::Anything => value.to_owned(),
             Accepts::OneOf(values) if values.contains(&lower.as_str()) => lower,
             Accepts::OneOf(values) => return Err(refused(format!("Available values: {}.", values.join(", ")))),
-            Accepts::SearchPath
-                if schemas_in(value).any(|schema| ["whatif", "information_schema"].contains(&schema)) =>
-            {
-                return Err(refused("Name the relations of whatif and information_schema with their schema.".into()));
-            }
-            Accepts::SearchPath => value.to_owned(),
+            Accepts::SearchPath => match schemas_in(value) {
+                Some(schemas) if schemas.iter().any(|schema| schema == "whatif" || schema == "information_schema") => {
+                    let hint = "Name the relations of whatif and information_schema with their schema.";
+                    return Err(refused(hint.into()));
+                }
+                Some(_) => value.to_owned(),
+                None => return Err(invalid(&[]).with_hint("It is a list of names, with commas between them.")),
+            },
             Accepts::Milliseconds => show(amount(value, TIME_UNITS).ok_or_else(|| invalid(TIME_UNITS))?, TIME_UNITS),
             Accepts::Bytes => show(amount(value, SIZE_UNITS).ok_or_else(|| invalid(SIZE_UNITS))?, SIZE_UNITS),
             Accepts::Count => amount(value, COUNT_UNITS).ok_or_else(|| invalid(COUNT_UNITS))?.to_string(),
@@ -260,13 +262,18 @@ impl Settings {
                 .into_iter()
                 .take(1 + usize::from(language::truncated(schema) != schema))
         };
-        let schemas = schemas_in(self.get("search_path").expect("it is known")).flat_map(spellings);
-        schemas.map(|schema| schema.replace("$user", user)).collect()
+        let listed = self.listed_schemas();
+        let schemas = listed.iter().map(String::as_str).flat_map(spellings);
+        schemas.map(|schema| if schema == "$user" { user } else { schema }.to_owned()).collect()
     }
 
     /// The user's name, if it is in the search path only as `"$user"`.
     pub fn user_schema<'u>(&self, user: &'u str) -> Option<&'u str> {
-        schemas_in(self.get("search_path").expect("it is known")).all(|schema| schema != user).then_some(user)
+        self.listed_schemas().iter().all(|schema| schema != user).then_some(user)
+    }
+
+    fn listed_schemas(&self) -> Vec<String> {
+        self.get("search_path").ok().and_then(schemas_in).expect("the value was checked when it was set")
     }
 
     /// Whether writes are refused.
@@ -349,8 +356,36 @@ fn known_or_custom(name: &str) -> Result<(&'static str, &'static Accepts)> {
     if name.contains('.') && !name.starts_with("whatif.") { Ok(("", &Accepts::Anything)) } else { known(name) }
 }
 
-fn schemas_in(search_path: &str) -> impl Iterator<Item = &str> {
-    search_path.split(',').map(|schema| schema.trim().trim_matches('"'))
+/// As PostgreSQL's `SplitIdentifierString`: a name is folded unless it is quoted. Absent if this is no list of names.
+fn schemas_in(search_path: &str) -> Option<Vec<String>> {
+    let mut schemas = vec![];
+    let mut rest = search_path.trim_ascii();
+    while !rest.is_empty() {
+        if !schemas.is_empty() {
+            rest = rest.strip_prefix(',')?.trim_ascii_start();
+        }
+        let (schema, after) = leading_name(rest)?;
+        schemas.push(schema);
+        rest = after.trim_ascii_start();
+    }
+    Some(schemas)
+}
+
+/// The name with which a list begins, and what follows it.
+fn leading_name(list: &str) -> Option<(String, &str)> {
+    if !list.starts_with('"') {
+        let (name, rest) =
+            list.split_at(list.find(|c: char| c == ',' || c.is_ascii_whitespace()).unwrap_or(list.len()));
+        return (!name.is_empty()).then(|| (name.to_ascii_lowercase(), rest));
+    }
+    let mut pieces = vec![];
+    let mut rest = list;
+    while let Some(opened) = rest.strip_prefix('"') {
+        let (piece, after) = opened.split_once('"')?;
+        pieces.push(piece);
+        rest = after;
+    }
+    Some((pieces.join("\""), rest))
 }
 
 fn known(name: &str) -> Result<(&'static str, &'static Accepts)> {

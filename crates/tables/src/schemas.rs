@@ -66,7 +66,8 @@ impl Transaction {
         let mut own: BTreeMap<_, _> = self.temporary.entries.lock().keys().map(|name| (name.clone(), true)).collect();
         own.extend(self.state.lock().changes.iter().map(|(name, entry)| (name.clone(), entry.is_some())));
         let has_temporary = own.keys().any(|name| is_temporary(name));
-        let mut schemas: Vec<_> = listed.iter().filter(|schema| !is_reserved(schema)).cloned().collect();
+        let mut schemas: Vec<_> =
+            listed.iter().filter(|schema| *schema == TEMPORARY_SCHEMA || !is_reserved(schema)).cloned().collect();
         if schemas == [PUBLIC] && !has_temporary {
             return Ok(None);
         }
@@ -80,7 +81,7 @@ impl Transaction {
         let read = self.read.clone();
         let path =
             SearchPath { schemas: vec![], committed, own, contested: Mutex::default(), settled: BTreeMap::new(), read };
-        schemas.retain(|schema| schema == PUBLIC || path.exists(&schema_entry(schema)));
+        schemas.retain(|schema| schema == PUBLIC || schema == TEMPORARY_SCHEMA || path.exists(&schema_entry(schema)));
         Ok((schemas != [PUBLIC] || has_temporary).then_some(SearchPath { schemas, ..path }))
     }
 
@@ -92,7 +93,7 @@ impl Transaction {
     }
 }
 
-/// The schemas in which a bare name is looked for, after the session's own.
+/// The schemas in which a bare name is looked for. The session's own comes first, unless it is listed.
 pub struct SearchPath {
     /// Those that exist, in order.
     schemas: Vec<String>,
@@ -182,12 +183,14 @@ impl SearchPath {
         let candidates = self.candidates(bare);
         self.contested.lock().extend((candidates.len() > 1).then(|| bare.to_owned()));
         let found = candidates.into_iter().next();
-        found.unwrap_or_else(|| in_schema(self.schemas.first().map_or(TEMPORARY_SCHEMA, String::as_str), bare))
+        let lasting = self.schemas.iter().find(|schema| *schema != TEMPORARY_SCHEMA);
+        found.unwrap_or_else(|| in_schema(lasting.map_or(TEMPORARY_SCHEMA, String::as_str), bare))
     }
 
     /// All that a bare name could stand for, in the path's order.
     fn candidates(&self, bare: &str) -> Vec<String> {
-        let schemas = [TEMPORARY_SCHEMA].into_iter().chain(self.schemas.iter().map(String::as_str));
+        let implied = self.schemas.iter().all(|schema| schema != TEMPORARY_SCHEMA).then_some(TEMPORARY_SCHEMA);
+        let schemas = implied.into_iter().chain(self.schemas.iter().map(String::as_str));
         schemas.map(|schema| in_schema(schema, bare)).filter(|name| self.exists(name)).collect()
     }
 

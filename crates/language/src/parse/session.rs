@@ -4,7 +4,7 @@ use exact::Result;
 use sqlparser::tokenizer::Token;
 
 use super::Reader;
-use crate::{Command, Transaction, TransactionMode};
+use crate::{Command, Transaction, TransactionMode, quote};
 
 impl Reader<'_> {
     pub(super) fn session_command(&mut self) -> Result<Option<Command>> {
@@ -93,7 +93,12 @@ impl Reader<'_> {
             return Err(self.unexpected("= or TO"));
         }
         let is_default = self.word("default") || (name == "timezone" && self.word("local"));
-        let value = if is_default { None } else { Some(self.list(Self::setting_value)?.join(", ")) };
+        let mut values = if is_default { None } else { Some(self.list(Self::setting_value)?) };
+        // Each is one schema's name, even a string that has a comma, and has to be read back as that.
+        if name == "search_path" {
+            values.iter_mut().flatten().for_each(|schema| *schema = quote(schema));
+        }
+        let value = values.map(|values| values.join(", "));
         Ok(Command::Set { name, value, local })
     }
 

@@ -147,16 +147,31 @@ fn parameters(socket: &mut Socket, packet: &[u8]) -> Result<BTreeMap<String, Str
 
 /// The settings in `-c name=value --name=value`.
 fn command_line_settings(options: &str) -> exact::Result<Vec<(String, String)>> {
-    // No start-up parameter can hold a zero byte, so it can stand for an escaped space.
-    let options = options.replace("\\ ", "\0");
-    let settings = options.split_whitespace().filter(|&word| word != "-c").map(|word| {
+    let words = command_line_words(options);
+    let settings = words.iter().filter(|&word| word != "-c").map(|word| {
         let setting = word.strip_prefix("--").or(word.strip_prefix("-c")).unwrap_or(word);
         let (name, value) = setting.split_once('=').ok_or_else(|| {
             Error::new(Code::SYNTAX, format!("invalid command-line argument for server process: {word}"))
         })?;
-        Ok((name.replace('-', "_"), value.replace('\0', " ")))
+        Ok((name.replace('-', "_"), value.to_owned()))
     });
     settings.collect()
+}
+
+/// Spaces part them, and a backslash makes any character that follows it a plain one.
+fn command_line_words(options: &str) -> Vec<String> {
+    let mut words = vec![String::new()];
+    let mut characters = options.chars();
+    while let Some(character) = characters.next() {
+        if character.is_ascii_whitespace() {
+            words.push(String::new());
+        } else {
+            let plain = if character == '\\' { characters.next() } else { Some(character) };
+            words.last_mut().expect("there is one from the start").extend(plain);
+        }
+    }
+    words.retain(|word| !word.is_empty());
+    words
 }
 
 async fn authenticate(

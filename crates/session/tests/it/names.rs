@@ -38,6 +38,33 @@ async fn schemas_and_the_search_path_are_as_in_postgresql() {
 }
 
 #[tokio::test]
+async fn the_search_path_is_read_as_in_postgresql() {
+    agrees_with_postgresql(
+        r#"CREATE SCHEMA a; CREATE SCHEMA "A"; CREATE SCHEMA "a, ""b"
+        CREATE TABLE t AS SELECT 0 AS n; CREATE TABLE a.t AS SELECT 1 AS n
+        CREATE TABLE "A".t AS SELECT 2 AS n; CREATE TABLE "a, ""b".t AS SELECT 3 AS n
+        SET search_path = A, public
+        SELECT * FROM t
+        SET search_path = 'A', public
+        SELECT * FROM t
+        SET search_path = 'a, "b', public
+        SELECT * FROM t
+        SET search_path = 'a, public'
+        SELECT * FROM t
+        SET search_path = ''
+        SELECT * FROM t
+        SET search_path = public, pg_temp; CREATE TEMP TABLE t AS SELECT 4 AS n
+        SELECT * FROM t
+        DELETE FROM t
+        SELECT * FROM pg_temp.t
+        SET search_path = pg_temp, public; CREATE TABLE u AS SELECT * FROM t
+        SELECT * FROM pg_temp.u
+        SELECT * FROM public.u"#,
+    )
+    .await;
+}
+
+#[tokio::test]
 async fn views_are_as_in_postgresql() {
     agrees_with_postgresql(
         "CREATE TABLE t AS SELECT n AS a, n * 10 AS b FROM generate_series(1, 5) n

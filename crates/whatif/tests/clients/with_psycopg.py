@@ -84,6 +84,16 @@ class Psycopg(TestCase):
         self.assertEqual(raised.exception.sqlstate, "WI001")
         self.assertIn("DELETE FROM plans", raised.exception.diag.message_hint)
 
+    def test_a_search_path_given_at_connection_is_a_list_of_names(self):
+        self.db.execute('CREATE SCHEMA lower; CREATE SCHEMA "Lower"; CREATE TABLE place AS SELECT 0')
+        self.db.execute('CREATE TABLE lower.place AS SELECT 1; CREATE TABLE "Lower".place AS SELECT 2')
+        for path, place in ("Lower,public", 1), ('"Lower",public', 2), (r"lower\,\ public", 1):
+            with psycopg.connect(options=f"-c search_path={path}") as db:
+                self.assertEqual(db.execute("TABLE place").fetchall(), [(place,)], path)
+        for path in r"lower\ public", "lower,", '"lower':
+            with self.assertRaisesRegex(psycopg.OperationalError, "invalid value"):
+                psycopg.connect(options=f"-c search_path={path}")
+
     def test_a_pipeline(self):
         with self.db.pipeline():
             cursors = [self.db.execute("SELECT %s + 1", [n]) for n in range(50)]
