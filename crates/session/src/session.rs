@@ -216,12 +216,13 @@ impl Session {
 
     /// A setting's value, as `SHOW` gives it.
     pub fn setting(&self, name: &str) -> Result<String> {
-        self.state.settings().get(name).map(str::to_owned)
+        self.state.setting(name).map(str::to_owned)
     }
 
     /// Every setting's name and value.
     pub fn settings(&self) -> Vec<(String, String)> {
-        self.state.settings().all().map(|(name, value)| (name.to_owned(), value.to_owned())).collect()
+        let all = self.state.settings().all().chain(self.state.custom_settings());
+        all.map(|(name, value)| (name.to_owned(), value.to_owned())).collect()
     }
 
     /// Sets what the client asked for when it connected. `RESET` goes back to it.
@@ -538,7 +539,7 @@ impl Session {
         let rows = match name {
             Some(name @ "cpu_seconds") => Rows::of_values(vec![field(name)], &[vec![text(&cpu_seconds()?)]]),
             Some(name @ "heap_mib") => Rows::of_values(vec![field(name)], &[vec![text(&heap_mib()?)]]),
-            Some(name) => Rows::of_values(vec![field(name)], &[vec![text(settings.get(name)?)]]),
+            Some(name) => Rows::of_values(vec![field(name)], &[vec![text(self.state.setting(name)?)]]),
             None => {
                 let rows: Vec<_> = settings.all().map(|(name, value)| vec![text(name), text(value)]).collect();
                 Rows::of_values(vec![field("name"), field("setting")], &rows)

@@ -3,12 +3,17 @@
 //! A block is opened by `BEGIN`. As in PostgreSQL, the statements of one message, or those before one `Sync`, are an
 //! *implicit* block, which ends with them or at its first error.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
 use exact::{Code, Error, Result};
 use language::{Transaction as Control, TransactionMode};
 use statement::{Notices, Quotas, Settings, TRANSACTION_MODES};
 use tables::{Savepoint, Transaction};
+
+/// Beyond these, a setting of the client's own is unknown again once it has lost its value.
+const REMEMBERED_NAMES_MAX: usize = 256;
+const REMEMBERED_NAME_BYTES_MAX: usize = 256;
 
 const MAX_SAVEPOINTS: usize = 1024;
 
@@ -45,6 +50,8 @@ pub(crate) struct State {
     /// What the client asked for when it connected. `RESET` goes back to these.
     initial: Arc<Settings>,
     current: Layer,
+    /// The names of the client's own that it has set. As in PostgreSQL, one that has lost its value is empty.
+    once_set: BTreeSet<String>,
     /// The start of the open transaction, then its savepoints. Empty outside one.
     marks: Vec<Mark>,
     /// Made for the block's first query.
@@ -60,6 +67,19 @@ pub(crate) struct State {
 impl State {
     pub fn settings(&self) -> &Arc<Settings> {
         &self.current.now
+    }
+
+    /// A setting's value, as `SHOW` gives it.
+    pub fn setting(&self, name: &str) -> Result<&str> {
+        let is_once_set = || self.once_set.contains(&name.to_ascii_lowercase());
+        self.current.now.get(name).or_else(|unknown| if is_once_set() { Ok("") } else { Err(unknown) })
+    }
+
+    /// The settings of the client's own, which `SHOW ALL` leaves out.
+    pub fn custom_settings(&self) -> impl Iterator<Item = (&str, &str)> {
+        let names: BTreeSet<_> =
+            self.once_set.iter().map(String::as_str).chain(self.current.now.custom_names()).collect();
+        names.into_iter().map(|name| (name, self.current.now.get(name).unwrap_or("")))
     }
 
     pub fn block_status(&self) -> BlockStatus {
@@ -164,6 +184,9 @@ impl State {
         };
         let mut next = self.current.clone();
         apply(&mut next.now)?;
+        if name.contains('.') && name.len() <= REMEMBERED_NAME_BYTES_MAX && self.once_set.len() < REMEMBERED_NAMES_MAX {
+            self.once_set.insert(name.to_ascii_lowercase());
+        }
         if !local && !is_mode(name) {
             apply(&mut next.lasting)?;
         } else if self.marks.is_empty() {

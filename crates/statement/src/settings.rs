@@ -172,6 +172,11 @@ impl Settings {
         KNOWN.iter().map(|(name, default, _)| (*name, self.get(name).unwrap_or(default)))
     }
 
+    /// The names of the client's own that have a value.
+    pub fn custom_names(&self) -> impl Iterator<Item = &str> {
+        self.changed.keys().map(String::as_str).filter(|name| name.contains('.'))
+    }
+
     /// About what they take.
     pub fn size_bytes(&self) -> usize {
         self.changed.iter().map(|(name, value)| name.len() + value.len() + 2 * size_of::<String>()).sum()

@@ -10,6 +10,7 @@ use datafusion::common::{DataFusionError, Result};
 use datafusion::logical_expr::{
     ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, TypeSignature, Volatility,
 };
+use exact::{Code, Error, Type, Value};
 
 use super::Query;
 use super::context::Identities;
@@ -17,7 +18,7 @@ use super::results::texts;
 
 /// Those whose answers depend on who asks, and when.
 pub fn for_query(query: &Query, identities: &Arc<Identities>) -> Vec<ScalarUDF> {
-    let settings = query.settings.iter().map(|(name, value)| (name.to_lowercase(), value.clone()));
+    let settings = query.settings.iter().map(|(name, value)| (name.to_ascii_lowercase(), value.clone()));
     let settings: HashMap<_, _> = settings.collect();
     let version = format!(
         "PostgreSQL {} (whatif {})",
@@ -47,11 +48,26 @@ pub fn for_query(query: &Query, identities: &Arc<Identities>) -> Vec<ScalarUDF> 
         constant("pg_get_constraintdef", DataType::Utf8, None),
         constant("pg_table_size", DataType::Int64, None),
         constant("pg_size_pretty", DataType::Utf8, None),
-        lookup("current_setting", DataType::Utf8, move |name| settings.get(&name.to_lowercase()).cloned()),
+        current_setting(settings),
         lookup("pg_get_userbyid", DataType::Utf8, move |oid| Some(owners.owner(oid.parse().ok()?).to_owned())),
         lookup("obj_description", DataType::Utf8, move |oid| comments.comments.get(oid).cloned()),
         lookup("to_regtype", DataType::Int32, move |name| types.types.get(name).cloned()),
     ]
+}
+
+fn current_setting(settings: HashMap<String, String>) -> ScalarUDF {
+    of_texts("current_setting", DataType::Utf8, Volatility::Stable, move |arguments| {
+        let name = arguments.first().copied().unwrap_or_default();
+        let may_be_missing = arguments.get(1).map(|text| Value::parse(text, Type::Bool)).transpose();
+        let may_be_missing = may_be_missing.map_err(|error| DataFusionError::External(error.into()))?;
+        match settings.get(&name.to_ascii_lowercase()) {
+            None if may_be_missing != Some(Value::Bool(true)) => {
+                let message = format!("unrecognized configuration parameter \"{name}\"");
+                Err(DataFusionError::External(Error::new(Code::UNKNOWN_OBJECT, message).into()))
+            }
+            value => Ok(value.cloned()),
+        }
+    })
 }
 
 fn constant(name: &'static str, returns: DataType, value: Option<&str>) -> ScalarUDF {
@@ -67,20 +83,30 @@ fn lookup(
     of_text(name, returns, Volatility::Stable, move |text| Ok(find(text)))
 }
 
-/// A function of the text of its first argument. Its result is given as text too.
+/// A function of the text of its first argument, which is empty if there is none. Its result is given as text too.
 pub fn of_text(
     name: &'static str,
     returns: DataType,
     volatility: Volatility,
     find: impl Fn(&str) -> Result<Option<String>> + Send + Sync + 'static,
 ) -> ScalarUDF {
+    of_texts(name, returns, volatility, move |arguments| find(arguments.first().copied().unwrap_or_default()))
+}
+
+/// The same, of all its arguments.
+fn of_texts(
+    name: &'static str,
+    returns: DataType,
+    volatility: Volatility,
+    find: impl Fn(&[&str]) -> Result<Option<String>> + Send + Sync + 'static,
+) -> ScalarUDF {
     let signature = Signature::one_of(vec![TypeSignature::Nullary, TypeSignature::VariadicAny], volatility);
     ScalarUDF::new_from_impl(Lookup { name, returns, signature, find: Box::new(find) })
 }
 
-type Find = dyn Fn(&str) -> Result<Option<String>> + Send + Sync;
+type Find = dyn Fn(&[&str]) -> Result<Option<String>> + Send + Sync;
 
-/// A function of the text of its first argument, which is empty if there is none.
+/// A function of the texts of its arguments. It is null if one of them is.
 struct Lookup {
     name: &'static str,
     returns: DataType,
@@ -102,13 +128,14 @@ impl ScalarUDFImpl for Lookup {
     }
 
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
-        let keys = match call.args.first() {
-            Some(first) => {
-                texts(&first.to_array(call.number_rows)?).map_err(|e| DataFusionError::External(e.into()))?
-            }
-            None => vec![Some(String::new()); call.number_rows],
+        let column = |argument: &ColumnarValue| {
+            texts(&argument.to_array(call.number_rows)?).map_err(|error| DataFusionError::External(error.into()))
         };
-        let found = keys.iter().map(|key| key.as_deref().map_or(Ok(None), &self.find));
+        let columns = call.args.iter().map(column).collect::<Result<Vec<_>>>()?;
+        let found = (0..call.number_rows).map(|row| {
+            let arguments: Option<Vec<_>> = columns.iter().map(|column| column[row].as_deref()).collect();
+            arguments.map_or(Ok(None), |arguments| (self.find)(&arguments))
+        });
         let found: StringArray = found.collect::<Result<_>>()?;
         Ok(ColumnarValue::Array(arrow::compute::cast(&found, &self.returns)?))
     }

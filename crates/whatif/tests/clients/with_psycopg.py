@@ -75,6 +75,15 @@ class Psycopg(TestCase):
             ask(1000, column, relation)
             self.assertRaises(psycopg.errors.StatementTooComplex, ask, 1001, column, relation)
 
+    def test_current_setting_knows_the_clients_own(self):
+        value = lambda text: self.db.execute(f"SELECT {text}").fetchone()[0]
+        self.assertIsNone(value("current_setting('app.factor', true)"))
+        self.assertRaises(psycopg.errors.UndefinedObject, value, "current_setting('app.factor')")
+        self.db.execute("SET app.factor = '0.9'")
+        self.assertEqual(value("100 * current_setting('App.Factor', true)::numeric"), 90)
+        self.db.execute("RESET app.factor")
+        self.assertEqual(value("current_setting('app.factor')"), "")
+
     def test_errors_have_a_position_or_a_hint(self):
         with self.assertRaises(psycopg.errors.UndefinedColumn) as raised:
             self.db.execute("SELECT 'é', nothing FROM plans")
