@@ -116,8 +116,10 @@ const DERIVED: [(&str, &str); 10] = [
 #[derive(Default)]
 pub struct Identities {
     owners: Vec<String>,
-    /// Of each relation.
-    pub schemas: HashMap<String, String>,
+    /// The whole name of each relation.
+    pub names: HashMap<String, String>,
+    /// By whole name.
+    pub relations: HashMap<String, String>,
     pub comments: HashMap<String, String>,
     /// By name.
     pub types: HashMap<String, String>,
@@ -228,16 +230,16 @@ impl Context {
 
     async fn identify(&self, listing: &[Listed]) -> Result<Identities> {
         let relations = "FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace";
-        let schemas = self.pairs(&format!("SELECT c.oid, nspname {relations}")).await?;
         let whole_name = "CASE nspname WHEN 'public' THEN '' ELSE nspname || '.' END || relname";
         let relations = self.pairs(&format!("SELECT {whole_name}, c.oid {relations}")).await?;
         let captures = listing.iter().filter(|listed| listed.kind == Kind::Capture);
         let captures = captures.filter_map(|listed| relations.get(&listed.table.name));
         Ok(Identities {
-            schemas,
+            names: relations.iter().map(|(name, oid)| (oid.clone(), name.clone())).collect(),
             owners: listing.iter().map(|listed| listed.owner.clone()).collect(),
             comments: captures.map(|oid| (oid.clone(), "capture".to_owned())).collect(),
             types: self.pairs("SELECT typname, oid FROM pg_catalog.pg_type").await?,
+            relations,
         })
     }
 

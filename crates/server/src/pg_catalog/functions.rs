@@ -15,6 +15,7 @@ use exact::{Code, Error, Type, Value};
 use super::Query;
 use super::context::Identities;
 use super::results::texts;
+use super::visibility::Path;
 
 /// Those whose answers depend on who asks, and when.
 pub fn for_query(query: &Query, identities: &Arc<Identities>) -> Vec<ScalarUDF> {
@@ -29,8 +30,8 @@ pub fn for_query(query: &Query, identities: &Arc<Identities>) -> Vec<ScalarUDF> 
     let is_listed =
         |schema: &&String| query.contents.listing.iter().any(|it| it.table.name.strip_suffix('.') == Some(schema));
     let current_schema = query.search_path.iter().find(|schema| *schema == "public" || is_listed(schema));
-    let visible = [&query.search_path[..], &["pg_catalog".into(), language::TEMPORARY_SCHEMA.into()]].concat();
-    let is_visible = move |oid: &str| Some(visible.contains(relations.schemas.get(oid)?).to_string());
+    let path = Path::of(query);
+    let is_visible = move |oid: &str| Some(path.shows(relations.names.get(oid)?, &relations).to_string());
     vec![
         constant("current_schema", DataType::Utf8, current_schema.map(String::as_str)),
         lookup("pg_table_is_visible", DataType::Boolean, is_visible),

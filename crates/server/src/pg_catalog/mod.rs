@@ -21,6 +21,7 @@ mod rewrite;
 mod sessions;
 mod spelling;
 mod vetting;
+mod visibility;
 
 use std::future::poll_fn;
 use std::time::Duration;

@@ -10,7 +10,7 @@ use sqlparser::ast::{self, Expr, SelectItem, SetExpr, visit_expressions_mut};
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::parser::Parser;
 
-use super::{Query, absent, bounds, sessions, vetting};
+use super::{Query, absent, bounds, sessions, vetting, visibility};
 
 /// The query with its parameters filled in. It stays a tree: printed and read again, a value could turn into SQL.
 pub fn rewrite(parser: &PostgresCompatibilityParser, query: &Query) -> Result<ast::Statement> {
@@ -39,6 +39,7 @@ pub fn rewrite(parser: &PostgresCompatibilityParser, query: &Query) -> Result<as
     filled.break_value().map_or(Ok(()), Err)?;
     _ = visit_expressions_mut(&mut statements, |expr| {
         look_for_truncated_names(expr);
+        visibility::search_whole_path(expr);
         ControlFlow::<()>::Continue(())
     });
     Ok(statements.swap_remove(0))

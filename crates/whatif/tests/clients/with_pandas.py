@@ -25,6 +25,15 @@ class Pandas(TestCase):
     def test_a_capture_given_by_name(self):
         self.assertEqual(list(pandas.read_sql("revenue", self.db).name), ["Basic", "Plus"])
 
+    def test_a_table_that_hides_another_is_read_with_its_own_types(self):
+        self.db.exec_driver_sql("CREATE SCHEMA staging; CREATE TABLE staging.plans AS SELECT 9.99::numeric(6,2) AS plan_id")
+        self.db.exec_driver_sql("SET search_path = staging, public")
+        self.assertEqual(pandas.read_sql_table("plans", self.db).to_dict("list"), {"plan_id": [9.99]})
+        self.assertEqual(sorted(sqlalchemy.inspect(self.db).get_table_names()), ["calls", "plans", "revenue"])
+        for name, columns in ("plans", 1), ("calls", 3):
+            counted = f"SELECT count(*) FROM pg_attribute WHERE attrelid = '{name}'::regclass AND attnum > 0"
+            self.assertEqual(self.db.exec_driver_sql(counted).scalar(), columns)
+
     def test_inspection(self):
         inspector = sqlalchemy.inspect(self.db)
         self.assertEqual(sorted(inspector.get_table_names()), ["calls", "plans", "revenue"])
