@@ -38,6 +38,7 @@ pub fn rewrite(parser: &PostgresCompatibilityParser, query: &Query) -> Result<as
     });
     filled.break_value().map_or(Ok(()), Err)?;
     _ = visit_expressions_mut(&mut statements, |expr| {
+        compare_routines_by_name(expr);
         look_for_truncated_names(expr);
         visibility::search_whole_path(expr);
         ControlFlow::<()>::Continue(())
@@ -75,6 +76,20 @@ fn look_for_truncated_names(expr: &mut Expr) {
             list.extend(short);
         }
         _ => {}
+    }
+}
+
+/// The library looks up the id of `'array_in'::regproc`, but its `pg_type` has the names of routines and not their ids.
+fn compare_routines_by_name(expr: &mut Expr) {
+    const COLUMNS: [&str; 4] = ["typinput", "typoutput", "typreceive", "typsend"];
+    let Expr::BinaryOp { left, op: ast::BinaryOperator::Eq | ast::BinaryOperator::NotEq, right } = expr else { return };
+    if !matches!(**right, Expr::Subquery(_)) || !COLUMNS.iter().any(|column| left.to_string().ends_with(column)) {
+        return;
+    }
+    let subquery = right.to_string();
+    let name = subquery.strip_prefix("(SELECT oid FROM pg_catalog.pg_proc WHERE proname = '");
+    if let Some(name) = name.and_then(|rest| rest.strip_suffix("')")).filter(|name| !name.contains('\'')) {
+        **right = Expr::value(ast::Value::SingleQuotedString(name.trim_start_matches("pg_catalog.").to_owned()));
     }
 }
 

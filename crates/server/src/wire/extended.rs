@@ -359,6 +359,8 @@ impl Connection {
     }
 }
 
+pub(super) const RESULT_TYPE_CHANGED: &str = "cached plan must not change result type";
+
 /// A table or a capture may have been replaced since its columns were described, and the client would misread the new ones.
 fn check_unchanged(prepared: &Prepared, fields: &[Field]) -> exact::Result<()> {
     fn shown(field: &Field) -> (&str, u32) {
@@ -366,8 +368,7 @@ fn check_unchanged(prepared: &Prepared, fields: &[Field]) -> exact::Result<()> {
     }
     match prepared.description.get().and_then(|(description, _)| description.fields.as_ref()) {
         Some(described) if !described.iter().map(shown).eq(fields.iter().map(shown)) => {
-            Err(Error::new(Code::UNSUPPORTED, "cached plan must not change result type")
-                .with_hint("Prepare the statement again."))
+            Err(Error::new(Code::UNSUPPORTED, RESULT_TYPE_CHANGED).with_hint("Prepare the statement again."))
         }
         _ => Ok(()),
     }

@@ -16,6 +16,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
+use super::extended::RESULT_TYPE_CHANGED;
 use super::{Result, Stop, violation};
 use crate::Server;
 use crate::access::Stream;
@@ -348,6 +349,8 @@ fn fields(severity: &str, error: &Error) -> Vec<(u8, String)> {
     ];
     fields.extend(error.hint.as_deref().map(|hint| (b'H', sendable(hint))));
     fields.extend(error.position.map(|position| (b'P', position.to_string())));
+    // Drivers prepare a statement again only if the error names the routine in which PostgreSQL raises it.
+    fields.extend((error.message == RESULT_TYPE_CHANGED).then(|| (b'R', "RevalidateCachedQuery".to_owned())));
     fields
 }
 

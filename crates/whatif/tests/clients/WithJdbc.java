@@ -28,6 +28,20 @@ public class WithJdbc {
                 expect(List.of("1.350000", "0.200000"), column(scenario.executeQuery(), "revenue"));
             }
             db.commit();
+
+            // The driver keeps what it has prepared, and prepares it again when it is told that the columns have changed.
+            db.setAutoCommit(true);
+            for (int run = 0; run < 16; run++) {
+                if (run == 8) db.createStatement().execute("ALTER TABLE plans ADD note text");
+                try (PreparedStatement all = db.prepareStatement("SELECT * FROM plans")) {
+                    expect(run < 8 ? 3 : 4, all.executeQuery().getMetaData().getColumnCount());
+                }
+            }
+
+            // It looks this type up in pg_type.
+            ResultSet interval = db.createStatement().executeQuery("SELECT interval '1 day'");
+            interval.next();
+            expect(new org.postgresql.util.PGInterval("1 day"), interval.getObject(1));
         }
     }
 
