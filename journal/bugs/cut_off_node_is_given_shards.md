@@ -13,7 +13,7 @@ the lost voter was not replaced either.
 **Fix.** The watchdog also calls a node unsteady once most of the other nodes of its group that are up have been silent to it for 20 s. It then becomes
 ailing like any other, and so only if three well nodes are left: when all links are cut, nothing moves. A node that reaches half of its group
 or more keeps its shards, even if both other holders of one are among the rest. `under_replicated` then stays above 0 until a link is mended.
-A node that finds itself cut off also hands the catalog's lead over, once, as one that limps does.
+A node that finds itself cut off [from three or more](sound_node_hands_the_lead_to_a_stalled_one.md) also hands the catalog's lead over, once, as one that limps does.
 
 **Test.** `nodes_that_reach_only_the_catalog_are_not_left_with_the_shards_of_a_lost_one` in `cluster/src/simulation/keeping.rs`, and
 `no_shard_moves_for_a_few_cut_links_nor_when_all_are_cut` beside it.

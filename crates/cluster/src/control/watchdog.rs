@@ -20,6 +20,7 @@ use crate::Result;
 use crate::catalog::lease::CatalogClient;
 use crate::catalog::record::{Fitness, Revision};
 use crate::disk::Disk;
+use crate::placement::COPIES;
 use crate::replication::repair::Repair;
 use crate::transport::peers::Peers;
 
@@ -74,25 +75,38 @@ impl Watchdog {
                 works_since = Instant::now();
                 self.fail();
             }
-            cut_off_probes = if self.is_cut_off() { cut_off_probes + 1 } else { 0 };
+            let silent = self.silent_majority();
+            cut_off_probes = if silent.is_some() { cut_off_probes + 1 } else { 0 };
             if cut_off_probes == CUT_OFF_AFTER_PROBES {
-                tracing::error!("this node reaches the catalog but few of its neighbours, which will take its shards");
-                // Only the leader's node replaces lost voters. Once, since the heir may be cut off too.
-                self.catalog.backend.hand_over().await;
+                self.report_cut(silent.unwrap_or_default()).await;
             }
             self.catalog.context.standing.lock().is_unsteady =
                 works_since.elapsed() < STEADY_AFTER || cut_off_probes >= CUT_OFF_AFTER_PROBES;
         }
     }
 
-    /// Whether most of the other nodes of its group that hold a lease are silent to this one. Without a recent view, they
-    /// may have died with the catalog.
-    fn is_cut_off(&self) -> bool {
+    /// One or two neighbours may just as well be silent for their own stalled disks, and the catalog's lead must not go to them.
+    /// No shard leaves this node then: they are unsteady too, and so too few nodes are well.
+    async fn report_cut(&self, silent: usize) {
+        if silent < COPIES {
+            return tracing::warn!(
+                "this node reaches the catalog but few of its neighbours: either their disks have stalled, or it is cut off"
+            );
+        }
+        tracing::error!("this node reaches the catalog but few of its neighbours, which will take its shards");
+        // Only the leader's node replaces lost voters. Once, since the heir may be cut off too.
+        self.catalog.backend.hand_over().await;
+    }
+
+    /// How many of the other nodes of its group that hold a lease are silent to this one, if most are. Without a recent view,
+    /// they may have died with the catalog.
+    fn silent_majority(&self) -> Option<usize> {
         let view = self.catalog.view();
-        let Some(me) = view.me.filter(|_| self.catalog.vouches_until(Revision::MAX).is_some()) else { return false };
+        let me = view.me.filter(|_| self.catalog.vouches_until(Revision::MAX).is_some())?;
         let mut others = view.map.group(view.map.members[&me].group, 0);
         others.retain(|other| *other != me && view.map.members[other].is_up());
-        2 * others.iter().filter(|other| self.peers.suspicion(&view.map, **other) > 0).count() > others.len()
+        let silent = others.iter().filter(|other| self.peers.suspicion(&view.map, **other) > 0).count();
+        (2 * silent > others.len()).then_some(silent)
     }
 
     async fn probe(&self) -> Result<()> {

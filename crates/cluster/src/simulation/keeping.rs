@@ -400,6 +400,22 @@ async fn no_shard_moves_for_a_few_cut_links_nor_when_all_are_cut() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn sound_nodes_keep_their_shards_and_the_lead_when_half_of_the_disks_stall() {
+    for nodes in [2, 4] {
+        let world = loaded(nodes).await;
+        (nodes / 2..nodes).for_each(|index| world.stall_disk(index));
+        for _ in 0..30 {
+            sleep(MINUTE / 2).await;
+            drop(node(&world, 0).monitor.health().await);
+            assert!(ailing(&world).iter().all(|&index| index >= nodes / 2));
+        }
+        assert!(world.machines.lock().iter().all(|machine| machine.hand_overs == 0));
+        world.mend();
+        await_tidy(&world).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_node_whose_disk_has_failed_can_retire() {
     let world = loaded(6).await;
     world.fail_disk(5);
