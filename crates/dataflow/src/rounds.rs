@@ -18,7 +18,7 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use cluster::{Fault, LatencyClass, Shard, WriteId};
+use cluster::{Fault, LatencyClass, Scratch, Shard};
 use exact::{Code, Error, Result};
 use itertools::Itertools;
 use tokio::time::timeout;
@@ -51,7 +51,7 @@ const ROUND_ROWS_MIN: u64 = 10_000;
 pub(crate) struct Rounds<'a> {
     step: &'a Step,
     key: usize,
-    write: WriteId,
+    scratch: &'a Scratch,
     roll: Roll,
     unsent: BTreeSet<Shard>,
     /// How many of its shards a node sends in one round.
@@ -61,9 +61,9 @@ pub(crate) struct Rounds<'a> {
     failures: u32,
 }
 
-impl Rounds<'_> {
+impl<'a> Rounds<'a> {
     /// For moving the step's rows to the shards of their values at `key`, where this write stages them.
-    pub fn new(step: &Step, key: usize, write: WriteId) -> Rounds<'_> {
+    pub fn new(step: &'a Step, key: usize, scratch: &'a Scratch) -> Rounds<'a> {
         let unsent = BTreeSet::from_iter(step.dataflow.shards());
         let sharded = step.inputs.values().filter(|input| input.relation().is_some_and(|it| !it.is_replicated()));
         let shard_rows = sharded.map(Input::rows).sum::<u64>() / unsent.len() as u64;
@@ -73,8 +73,8 @@ impl Rounds<'_> {
             LatencyClass::Interactive if may_lose_a_node => round_rows.div_ceil(shard_rows.max(1)) as usize,
             _ => usize::MAX,
         };
-        let roll = Roll::new(write);
-        Rounds { step, key, write, roll, unsent, shards_a_round, written: Written::default(), failures: 0 }
+        let roll = Roll::new(scratch.id());
+        Rounds { step, key, scratch, roll, unsent, shards_a_round, written: Written::default(), failures: 0 }
     }
 
     /// All the rows, and the most nodes that a round had.
@@ -84,7 +84,7 @@ impl Rounds<'_> {
             match self.round().await {
                 // A node of an older version knows only whole shuffles.
                 Err(error) if error.code == Code::UNSUPPORTED && self.shards_a_round < usize::MAX => {
-                    self = Rounds { shards_a_round: usize::MAX, ..Rounds::new(self.step, self.key, self.write) };
+                    self = Rounds { shards_a_round: usize::MAX, ..Rounds::new(self.step, self.key, self.scratch) };
                 }
                 outcome => outcome?,
             }
@@ -137,6 +137,7 @@ impl Rounds<'_> {
         };
         self.roll.explain(BTreeSet::new());
         self.unsent.retain(|shard| !shards.contains(shard));
+        self.scratch.keep(reports.iter().flat_map(|report| &report.segments).map(|(staged, _)| staged.segment()));
         reports.into_iter().for_each(|report| self.written.append(report));
         Ok(())
     }
@@ -147,7 +148,8 @@ impl Rounds<'_> {
         shards: &BTreeSet<Shard>,
         latency: LatencyClass,
     ) -> Result<Vec<Written>> {
-        let Rounds { step, key, write, .. } = *self;
+        let Rounds { step, key, scratch, .. } = *self;
+        let write = scratch.id();
         let dataflow = &step.dataflow;
         let types = step.types();
         let sending = Sending { step: step.request()?, key };

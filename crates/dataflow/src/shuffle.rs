@@ -56,7 +56,7 @@ impl Dataflow {
         let scratch = Arc::new(self.cluster.begin_scratch().map_err(has_left)?);
         let types = step.types();
 
-        let (written, nodes) = Rounds::new(&step, key, scratch.id()).run().await?;
+        let (written, nodes) = Rounds::new(&step, key, &scratch).run().await?;
         metrics::counter!("whatif_shuffled_rows_total").increment(written.summary.rows);
         let distribution = Distribution::Sharded { key: Some(key), split: vec![] };
         let relation = Relation::new(types, Format::Terms, distribution, written.files().collect(), &written.summary);

@@ -40,6 +40,11 @@ impl Pin {
         }
         Ok(Snapshot(self))
     }
+
+    /// None before the manifest has been read.
+    pub fn segments(&self) -> &[Segment] {
+        self.manifest.get().map_or(&[], |manifest| &manifest.segments)
+    }
 }
 
 impl Pins {
@@ -51,6 +56,11 @@ impl Pins {
             pins.insert(id, Arc::downgrade(&pin));
             pin
         })
+    }
+
+    /// The pin of this manifest, if something holds it already.
+    pub fn find(&self, id: &Segment) -> Option<Arc<Pin>> {
+        self.0.lock().get(id).and_then(Weak::upgrade)
     }
 
     pub fn is_pinned(&self, id: &Segment) -> bool {

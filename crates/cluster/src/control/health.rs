@@ -17,7 +17,7 @@ use crate::catalog::view::View;
 use crate::disk::Disk;
 use crate::placement::{Liveness, voters_wanted};
 use crate::replication::copies::Replicator;
-use crate::replication::manifests::Manifests;
+use crate::replication::manifests::{LiveSet, Manifests};
 use crate::replication::repair::Repair;
 use crate::transport::latency::PingTimeout;
 use crate::transport::message::{Audit, Health, Reply, Request};
@@ -54,7 +54,7 @@ pub struct NodeStatus {
     pub stored_bytes: u64,
     /// What segments may still take of its disk.
     pub free_bytes: u64,
-    /// How many of the copies that it should hold, or that its sessions' temporary tables should have, are nowhere.
+    /// How many of the copies that it should hold, or that its temporary tables and what its statements read should have, are nowhere.
     pub missing_copies: u64,
 }
 
@@ -95,6 +95,8 @@ impl Monitor {
     pub async fn audit(&self, map: Revision) -> Result<Audit> {
         let view =
             if self.catalog.view().map_stamp < map { self.catalog.refresh().await? } else { self.catalog.view() };
+        let open = view.state.open_writes()?;
+        let view = view.without_names();
         let here = self.disk.list().await?;
         let mut audit = Audit {
             stored_bytes: here.iter().map(|segment| segment.bytes()).sum(),
@@ -117,9 +119,12 @@ impl Monitor {
                     audit.lacking.push(segment);
                 }
             }
+            // One, for as long as the true number is unknown.
+            audit.missing_copies += 1;
+            let of_reads = self.missing_of_reads(&live).await?;
+            audit.missing_copies = audit.missing_copies - 1 + of_reads;
             Ok::<_, Error>(())
         };
-        let open = view.state.open_writes()?;
         let (counted, of_unnamed) =
             tokio::join!(biased; timeout(AUDIT_FOR, count), self.missing_of_unnamed(&view, &open));
         counted.unwrap_or(Ok(()))?;
@@ -137,8 +142,21 @@ impl Monitor {
         // Those of a write that was given up are garbage, though an idle session has not yet been told.
         segments.retain(|segment| open.contains(&segment.write()) || segment.write().0 > view.revision);
         let Ok(short) = timeout(AUDIT_FOR, self.replicator.find_short(view, &segments, None)).await else { return 1 };
-        // A node that retires may have the copy that others lack.
-        short.values().map(|copies| view.map.copies().saturating_sub(copies.len()).max(1) as u64).sum()
+        missing_among(view, &short)
+    }
+
+    /// How many copies are missing of what this node's statements read, and no name lists.
+    async fn missing_of_reads(&self, named: &LiveSet) -> Result<u64> {
+        // A notice takes a version off its name at once, but only the next view has it as superseded.
+        let manifests = named.manifests();
+        let left = self.catalog.view().state.pins().into_iter().filter(|pin| !manifests.contains(&pin.id));
+        let left = BTreeSet::from_iter(left.flat_map(|pin| pin.segments().to_vec()));
+        if !named.unlisted(left).is_empty() {
+            self.catalog.refresh().await?;
+        }
+        let view = self.catalog.view().without_names();
+        let segments = Vec::from_iter(named.unlisted(self.replicator.being_read()));
+        Ok(missing_among(&view, &self.replicator.find_short_being_read(&view, &segments).await))
     }
 
     async fn ask_all(&self, view: &View, request: Request) -> BTreeMap<NodeId, Reply> {
@@ -177,7 +195,7 @@ impl Monitor {
     }
 
     pub async fn node_statuses(&self) -> Result<Vec<NodeStatus>> {
-        let known = self.catalog.view();
+        let known = self.catalog.view().without_names();
         let (view, audits) = tokio::join!(biased; self.catalog.refresh(), self.audits(&known));
         let view = view?;
         let mut audits = if view.map_stamp == known.map_stamp { audits } else { self.audits(&view).await };
@@ -297,4 +315,9 @@ impl Monitor {
         let median = free.get(free.len() / 2).ok_or_else(|| Error::Unreachable("no node is reachable".into()))?;
         Ok((*median as f64 * (1.0 - DISK_RESERVE) * free.len() as f64 / view.map.copies() as f64) as u64)
     }
+}
+
+/// Each lacks one at least, since a node that retires may have the copy that others lack.
+fn missing_among(view: &View, short: &BTreeMap<Segment, Vec<NodeId>>) -> u64 {
+    short.values().map(|copies| view.map.copies().saturating_sub(copies.len()).max(1) as u64).sum()
 }

@@ -166,6 +166,27 @@ impl Replicator {
         short
     }
 
+    /// What this node's statements read that no name need list: their shuffles, and versions that have been superseded.
+    /// A holder cannot know that it owes these, so the reader's node sees to their copies.
+    pub fn being_read(&self) -> BTreeSet<Segment> {
+        let mut segments = self.scratch.kept();
+        let state = self.catalog.view().state;
+        let held = state.superseded.iter().filter_map(|(.., superseded)| self.catalog.pins.find(&superseded.manifest));
+        held.for_each(|pin| segments.extend(pin.segments()));
+        segments
+    }
+
+    /// As [`Replicator::find_short`], but only those that are still being read, and have a copy to make more from.
+    pub async fn find_short_being_read(&self, view: &View, segments: &[Segment]) -> BTreeMap<Segment, Vec<NodeId>> {
+        let mut short = self.find_short(view, segments, None).await;
+        if !short.is_empty() {
+            // The statement may have ended, and the others have collected theirs.
+            let being_read = self.being_read();
+            short.retain(|segment, copies| !copies.is_empty() && being_read.contains(segment));
+        }
+        short
+    }
+
     /// Adds to `copies` until there are enough, on the holders if they answer and on substitutes if not.
     async fn replicate(
         &self,

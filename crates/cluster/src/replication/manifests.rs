@@ -1,5 +1,6 @@
 //! Reading the manifests that names stand for.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,6 +30,20 @@ impl LiveSet {
     /// Manifests included. These are the whole cluster's, so a node should keep only those that concern it.
     pub fn segments(&self) -> impl Iterator<Item = Segment> {
         self.snapshots.iter().flat_map(Snapshot::segments).chain(&self.manifests).copied()
+    }
+
+    pub fn manifests(&self) -> BTreeSet<Segment> {
+        self.manifests.iter().copied().collect()
+    }
+
+    /// Those of the segments that are not among these.
+    pub fn unlisted(&self, mut segments: BTreeSet<Segment>) -> BTreeSet<Segment> {
+        if !segments.is_empty() {
+            for segment in self.segments() {
+                segments.remove(&segment);
+            }
+        }
+        segments
     }
 }
 

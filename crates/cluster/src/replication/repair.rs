@@ -91,6 +91,8 @@ pub(crate) struct Repair {
     first_copied: AtomicUsize,
     /// The segments of running writes that were here at the last pass.
     unnamed: Mutex<BTreeSet<Segment>>,
+    /// Those that no name listed at the last pass, and that this node's statements were reading.
+    being_read: Mutex<BTreeSet<Segment>>,
     /// See [`Repair::cannot_list`].
     cannot_list: AtomicBool,
     /// Set once the node knows which shards it has.
@@ -120,6 +122,7 @@ impl Repair {
             first_fetched: AtomicUsize::default(),
             first_copied: AtomicUsize::default(),
             unnamed: Mutex::default(),
+            being_read: Mutex::default(),
             cannot_list: AtomicBool::default(),
             begun: CancellationToken::new(),
             drained: CancellationToken::new(),
@@ -167,6 +170,7 @@ impl Repair {
         let view = self.catalog.view();
         let live = self.manifests.live(view.state.pins()).await;
         let has_read_all = live.unread == 0;
+        let being_read = live.unlisted(self.replicator.being_read());
         let live = concerning(&view, live, here.iter().chain(&quarantined));
         let is_owed = |segment: &Segment| view.me.is_some_and(|me| view.map.holders_of(segment).contains(&me));
         let owed: Vec<_> = live.iter().copied().filter(is_owed).collect();
@@ -203,6 +207,7 @@ impl Repair {
 
         let unnamed = here.iter().copied().filter(|segment| open.contains(&segment.write()));
         let are_unnamed_secure = self.secure_unnamed(&view, unnamed.collect()).await?;
+        let are_read_secure = self.secure_being_read(&view, being_read).await;
 
         let is_surplus = |segment: &Segment| {
             live.contains(segment) && owed.binary_search(segment).is_err() && segment.place() != Place::Replicated
@@ -213,7 +218,8 @@ impl Repair {
         if is_leaving && self.hand_over(&view, &live, &garbage.unwrap_or_default()).await? {
             self.drained.cancel();
         }
-        let is_done = is_collected && restoration.missing.is_empty() && are_unnamed_secure && is_shed;
+        let is_done =
+            is_collected && restoration.missing.is_empty() && are_unnamed_secure && are_read_secure && is_shed;
         Ok(if restoration.is_out_of_time { Left::Work } else { Left::waiting_if(!is_done || is_leaving) })
     }
 
@@ -273,6 +279,16 @@ impl Repair {
         short.retain(|segment, _| open.contains(&segment.write()));
         self.have_copied(view, short).await;
         Ok(false)
+    }
+
+    /// See [`Replicator::being_read`]. Most statements are over before the next pass, so what is new is left to that.
+    async fn secure_being_read(&self, view: &View, segments: BTreeSet<Segment>) -> bool {
+        let before = std::mem::replace(&mut *self.being_read.lock(), segments.clone());
+        let (due, new): (Vec<_>, Vec<_>) = segments.into_iter().partition(|segment| before.contains(segment));
+        let short = self.replicator.find_short_being_read(view, &due).await;
+        let are_secure = short.is_empty() && new.is_empty();
+        self.have_copied(view, short).await;
+        are_secure
     }
 
     /// Has other nodes make the copies that these segments lack, for a while. Tells whether none was lacking.

@@ -3,7 +3,7 @@
 //! A scratch write's number says which node began it, and only that node remembers whether it still runs. Whoever has
 //! segments of one asks it now and then. A write runs before it has any segment and never runs again, so one that its
 //! node denies, after its segments were seen, is over for ever. The number is above every revision, so `repair` takes
-//! the write for one that it has yet to hear of, and leaves it alone.
+//! the write for one that it has yet to hear of, and does not collect it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -39,6 +39,11 @@ impl Scratch {
     pub fn id(&self) -> WriteId {
         self.id
     }
+
+    /// Has these segments of it repaired, and their copies counted in the cluster's health, for as long as it runs.
+    pub fn keep(&self, segments: impl IntoIterator<Item = Segment>) {
+        self.writes.running.lock().entry(self.id).or_default().extend(segments);
+    }
 }
 
 impl Drop for Scratch {
@@ -52,7 +57,8 @@ pub(crate) struct ScratchWrites {
     disk: Arc<dyn Disk>,
     catalog: Arc<CatalogClient>,
     peers: Arc<Peers>,
-    running: Mutex<BTreeSet<WriteId>>,
+    /// Each with the segments that it keeps.
+    running: Mutex<BTreeMap<WriteId, Vec<Segment>>>,
     next_number: AtomicU32,
     /// The scratch segments that are known to be on this disk, by the node that began their write.
     here: Mutex<BTreeMap<NodeId, BTreeSet<Segment>>>,
@@ -80,12 +86,17 @@ impl ScratchWrites {
         let me = self.catalog.view().me.ok_or_else(|| Error::Unreachable("this node has left the cluster".into()))?;
         let number = self.next_number.fetch_add(1, Ordering::Relaxed);
         let id = WriteId(SCRATCH_BIT | u64::from(me) << 32 | u64::from(number));
-        self.running.lock().insert(id);
+        self.running.lock().insert(id, Vec::new());
         Ok(Scratch { writes: self.clone(), id })
     }
 
     pub fn running(&self) -> BTreeSet<WriteId> {
-        self.running.lock().clone()
+        self.running.lock().keys().copied().collect()
+    }
+
+    /// See [`Scratch::keep`].
+    pub fn kept(&self) -> BTreeSet<Segment> {
+        self.running.lock().values().flatten().copied().collect()
     }
 
     /// To be told of each segment that is staged on this disk.

@@ -1,5 +1,7 @@
-//! Reads that must not wait for a node which answers pings, or wait twice for one that does not.
+//! Reads that must not wait for a node which answers pings, or wait twice for one that does not, and reads that
+//! outlast one loss after another.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -7,12 +9,15 @@ use rand::SeedableRng;
 use tokio::time::{sleep, timeout};
 
 use super::client;
-use super::keeping::{MINUTE, loaded, node, rack};
+use super::healthy;
+use super::keeping::{MINUTE, load, loaded, node, rack};
 use super::world::{World, address, machine_at};
-use crate::Place;
 use crate::catalog::notice::Notice;
+use crate::node::Node;
+use crate::placement::COPIES;
 use crate::transport::latency::PingTimeout;
 use crate::transport::message::Request;
+use crate::{Change, Decision, Place, Segment};
 
 #[tokio::test(start_paused = true)]
 async fn a_holder_that_lacks_its_copies_is_asked_anyhow_once_the_other_two_are_silent() {
@@ -81,5 +86,74 @@ async fn a_stalled_node_is_silent_though_it_takes_notices() {
         biased;
         silence = silence => assert!(silence.is_ok(), "its notices passed for signs of life"),
         () = notify => {}
+    }
+}
+
+/// One holder's disk is emptied. Once the cluster calls itself whole, the other two are lost.
+async fn outlasts_three_losses(world: &Arc<World>, rack: &[usize], reader: &Node, segment: Segment) {
+    world.wipe(rack[0]);
+    world.mend();
+    timeout(MINUTE, healthy(world)).await.expect("the cluster heals");
+    rack[1..].iter().for_each(|&index| world.wipe(index));
+    reader.fetcher.read(segment).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_superseded_version_is_repaired_while_it_is_read() {
+    let world = loaded(7).await;
+    let (rack, reader) = rack(&world);
+    let version = reader.manifests.lookup("table").await.unwrap().unwrap();
+    load(&reader, "table").await;
+    outlasts_three_losses(&world, &rack, &reader, version.segments()[0]).await;
+
+    let segments = version.segments().to_vec();
+    drop(version);
+    world.mend();
+    sleep(MINUTE).await;
+    assert!(segments.iter().all(|segment| world.copies_of(segment) == 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shuffle_is_repaired_while_it_is_read() {
+    let world = loaded(7).await;
+    let (rack, reader) = rack(&world);
+    let scratch = reader.scratch.begin().unwrap();
+    let staged = node(&world, rack[0]).replicator.stage_bytes(scratch.id(), Place::Shard(0), "rows".into()).await;
+    let segment = staged.unwrap().segment;
+    scratch.keep([segment]);
+    outlasts_three_losses(&world, &rack, &reader, segment).await;
+
+    drop(scratch);
+    world.mend();
+    sleep(2 * MINUTE).await;
+    assert_eq!(world.copies_of(&segment), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_version_that_is_read_is_repaired_though_nobody_asks_for_the_clusters_health() {
+    let world = loaded(7).await;
+    let (rack, reader) = rack(&world);
+    let version = reader.manifests.lookup("table").await.unwrap().unwrap();
+    load(&reader, "table").await;
+    world.kill(rack[0]);
+    sleep(MINUTE).await;
+    assert!(version.segments().iter().all(|segment| world.copies_of(segment) >= COPIES));
+}
+
+#[tokio::test(start_paused = true)]
+async fn superseding_a_version_that_is_read_does_not_make_the_cluster_whole() {
+    for is_read in [true, false] {
+        let world = loaded(7).await;
+        let (rack, reader) = rack(&world);
+        let version = reader.manifests.lookup("table").await.unwrap().unwrap();
+        let segment = version.segments()[0];
+        let _held = is_read.then_some(version);
+        // So that no copy can be made.
+        world.nodes().into_iter().for_each(|index| world.fill_disk(index));
+        world.harm(rack[0], |machine| drop(machine.disk.remove(&segment)));
+        let writer = node(&world, rack[1]);
+        let write = writer.committer.begin("table", Bytes::new()).await.unwrap();
+        write.commit(Vec::new(), async |_| Ok(Decision::of("table", Change::Remove))).await.unwrap();
+        assert_eq!(writer.monitor.health().await.unwrap().missing_copies, u64::from(is_read));
     }
 }
