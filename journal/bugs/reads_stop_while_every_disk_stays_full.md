@@ -17,14 +17,25 @@ when the first file of their logs had its 64 MB. And without snapshots etcd free
 No setting of etcd can do better. Its log only grows, and is never written over. So any room that is taken ahead runs out, and a block that is freed for it goes to the other program.
 Nor can a node answer without a lease merely because it cannot reach the catalog: it sees the same when it is cut off from voters that go on committing.
 
-Nor can a snapshot's room be taken ahead, as that of [the log's next file](voters_all_outgrow_a_log_file_at_once.md) is: its name depends on the entry at which it is saved.
+*Tried:* taking a snapshot's room ahead, as that of [the log's next file](voters_all_outgrow_a_log_file_at_once.md) is. Its name depends on the entry at which it is saved,
+so a file with one block was made under each name that it could have. etcd did open one of them, but with `O_TRUNC`. That freed the block, the other program took it,
+and etcd exited at its first snapshot.
+
+So no node can mend this while its leases rest on etcd 3.4, on a file system that it shares:
+
+1. Heartbeats are entries, so a catalog that renews leases takes entries without end.
+2. A voter that saves no snapshot must keep them all, and outgrows any room that it took ahead.
+3. A voter that saves one creates or truncates a file, and then needs a block. The other program can take any block first, even the one just freed.
+4. A snapshot that is linked into memory is gone after a power cut, together with the log that etcd has deleted on the strength of it. That would trade refused reads for a lost catalog.
 
 An operator can prevent it, by mounting a file system of its own at `voter` in each node's folder. *Tried:* with 2 GiB there, the script's reads go on through all its
 15,000 entries. A node cannot arrange that for itself, since it may not mount.
 
 No proof says that every design must fail. The voters' nodes could promise in memory that nothing is committed, and every voter wait out such a
-promise when it starts. That would be a second kind of lease, on which the freshness of every answer would rest. It has not been tried.
+promise when it starts. That would be a second kind of lease, on which the freshness of every answer would rest. It has not been tried: a recovery from one voter would have to wait out
+the promises of nodes that it cannot reach.
 
-**Test.** `bugs/open/faults/reads_stop_while_every_disk_stays_full.py`.
+**Test.** `bugs/open/faults/reads_stop_while_every_disk_stays_full.py`. It once said that the bug was gone, since each of its clients gave up at its first
+error, and the first voters' exits could end the entries before the third voter's snapshot. They now go on until a read is refused.
 
 **Cost.** None.
