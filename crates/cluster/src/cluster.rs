@@ -26,6 +26,7 @@ use crate::gather::task::{Handler, Task};
 use crate::machine::Machine;
 use crate::node::Node;
 use crate::placement::{losses_survived, voters_for_a_change};
+use crate::replication::given_up;
 use crate::transport::latency::{LatencyClass, PingTimeout};
 use crate::transport::message::Health;
 use crate::transport::message::{Reply, Request};
@@ -318,6 +319,11 @@ impl Cluster {
     /// etcd's do. So this gives `false` if it has cut a reason there that version 0.2 stored, which may quote a row.
     pub async fn shorten_failures(&self, shorten: fn(&str) -> &str) -> Result<bool> {
         self.timed(self.node.committer.shorten_failures(shorten)).await
+    }
+
+    /// Has the nodes delete the files of the writes that a recovery has given up, which otherwise stay for long.
+    pub async fn renounce_given_up_files(&self) -> Result<()> {
+        self.timed(given_up::renounce(&self.node.catalog)).await
     }
 
     /// A blocking `std::io::Write` for a segment to be staged.

@@ -22,6 +22,8 @@ pub const CONTROLLER: &str = "controller";
 pub const TICK: &str = "tick";
 /// A `u64`, absent for 0, that an operator raises to have the nodes accept a catalog that is behind what they saw.
 pub const EPOCH: &str = "epoch";
+/// Stamped by each purge once there is an [`EPOCH`]. See [`crate::replication::given_up`].
+pub const RENOUNCED: &str = "renounced";
 /// Stamped by each retirement, so that two cannot each count on the other's node staying.
 pub const LAST_RETIREMENT: &str = "last-retirement";
 /// A [`Heartbeat`] for each address.

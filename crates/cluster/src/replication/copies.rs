@@ -18,6 +18,7 @@ use store::SegmentId;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::fetch::Fetcher;
+use super::given_up::GivenUp;
 use super::scratch::ScratchWrites;
 use super::surplus::Surplus;
 use crate::catalog::lease::CatalogClient;
@@ -48,6 +49,7 @@ pub(crate) struct Replicator {
     fetcher: Arc<Fetcher>,
     surplus: Arc<Surplus>,
     scratch: Arc<ScratchWrites>,
+    pub given_up: GivenUp,
     /// See [`crate::Write::set_in_use`].
     pub in_use: Mutex<BTreeMap<WriteId, BTreeSet<Segment>>>,
 }
@@ -70,6 +72,7 @@ impl Replicator {
             fetcher: fetcher.clone(),
             surplus: surplus.clone(),
             scratch: scratch.clone(),
+            given_up: GivenUp::default(),
             in_use: Mutex::default(),
         })
     }
@@ -249,6 +252,7 @@ impl Replicator {
         if !self.stays() {
             return Ok(Reply::Declined);
         }
+        self.given_up.spare(&segment).await;
         match content {
             _ if self.context.pulse.watch(segment, self.disk.holds(segment)).await? => {}
             Some(content) => self.store(segment, content).await?,

@@ -1,8 +1,10 @@
 //! Where segments' bytes are: reading them from wherever they lie (`fetch`, `manifests`, `names`), giving new ones their three
 //! `copies`, and the `repair` that restores lost copies and collects garbage and `surplus`. `scratch` segments have a collector of their own.
+//! So have the files that a recovery has `given_up`.
 
 pub(crate) mod copies;
 pub(crate) mod fetch;
+pub(crate) mod given_up;
 pub(crate) mod manifests;
 pub(crate) mod names;
 pub(crate) mod repair;

@@ -26,6 +26,7 @@ use tokio_util::sync::CancellationToken;
 use super::copies::Replicator;
 use super::fetch::Fetcher;
 use super::manifests::{LiveSet, Manifests};
+use super::scratch::is_scratch;
 use super::surplus::Surplus;
 use crate::catalog::lease::CatalogClient;
 use crate::catalog::record::Revision;
@@ -93,6 +94,8 @@ pub(crate) struct Repair {
     unnamed: Mutex<BTreeSet<Segment>>,
     /// Those that no name listed at the last pass, and that this node's statements were reading.
     being_read: Mutex<BTreeSet<Segment>>,
+    /// Those whose writes were above the catalog's revision at the last pass.
+    ahead: Mutex<BTreeSet<Segment>>,
     /// See [`Repair::cannot_list`].
     cannot_list: AtomicBool,
     /// Set once the node knows which shards it has.
@@ -122,6 +125,7 @@ impl Repair {
             first_fetched: AtomicUsize::default(),
             first_copied: AtomicUsize::default(),
             unnamed: Mutex::default(),
+            ahead: Mutex::default(),
             being_read: Mutex::default(),
             cannot_list: AtomicBool::default(),
             begun: CancellationToken::new(),
@@ -194,7 +198,9 @@ impl Repair {
         for segment in garbage.iter().flatten() {
             removed = removed.and(self.disk.remove(*segment).await);
         }
-        let is_collected = tolerate(removed).is_some() && garbage.is_some() && !has_spared;
+        let files = [&here[..], &quarantined].concat();
+        let are_judged = is_proof && tolerate(self.collect_given_up(&view, &live, files).await) == Some(true);
+        let is_collected = tolerate(removed).is_some() && garbage.is_some() && !has_spared && are_judged;
         here.retain(|segment| garbage.as_ref().is_none_or(|garbage| !garbage.contains(segment)));
         let view = view.without_names();
 
@@ -351,6 +357,22 @@ impl Repair {
             }
         }
         Ok(Some(garbage))
+    }
+
+    /// See [`super::given_up`]. The view may just lag behind a write, so a file that is new here is left to the next pass. Tells
+    /// whether all were judged.
+    async fn collect_given_up(&self, view: &View, live: &BTreeSet<Segment>, files: Vec<Segment>) -> Result<bool> {
+        if self.catalog.highest_seen().epoch == 0 {
+            return Ok(true);
+        }
+        let ahead = BTreeSet::from_iter(files.into_iter().filter(|it| it.write().0 > view.revision && !is_scratch(it)));
+        let before = std::mem::replace(&mut *self.ahead.lock(), ahead.clone());
+        let (due, new): (BTreeSet<_>, BTreeSet<_>) = ahead.into_iter().partition(|segment| before.contains(segment));
+        let Some(unnamed) = self.find_garbage(view, live, due).await? else { return Ok(false) };
+        if !unnamed.is_empty() {
+            self.replicator.given_up.collect(&self.catalog, &*self.disk, unnamed).await?;
+        }
+        Ok(new.is_empty())
     }
 
     /// Takes the segments of interrupted writes out of the garbage, if the catalog could yet forget that those failed. Tells

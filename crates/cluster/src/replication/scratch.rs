@@ -145,6 +145,10 @@ impl ScratchWrites {
     }
 }
 
+pub(crate) fn is_scratch(segment: &Segment) -> bool {
+    coordinator(segment).is_some()
+}
+
 /// The node that began the segment's write, if that is a scratch write.
 fn coordinator(segment: &Segment) -> Option<NodeId> {
     let number = segment.write().0;

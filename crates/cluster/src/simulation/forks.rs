@@ -6,9 +6,13 @@ use std::time::Duration;
 use rand::SeedableRng;
 use tokio::time::sleep;
 
+use super::keeping::{MINUTE, load, loaded, node, rack, stage};
 use super::world::World;
 use crate::catalog::{Keys, Transaction, record};
 use crate::encoding::encode;
+use crate::placement::COPIES;
+use crate::replication::given_up::renounce;
+use crate::{Place, Segment, Staged};
 
 /// More than the catalog remembers of processes whose changes every member has seen.
 const PROCESSES: u64 = 80;
@@ -82,4 +86,51 @@ async fn processes_are_forgotten_once_all_have_seen_their_changes_and_an_old_dis
     world.mend();
     sleep(Duration::from_secs(30)).await;
     assert_eq!(answering(&world).await, world.nodes());
+}
+
+/// Five nodes on a catalog that was restored and accepted, and the files of a load that it lacks.
+async fn after_a_restore() -> (Arc<World>, Vec<Segment>) {
+    let world = loaded(5).await;
+    let backup = world.catalog.lock().clone();
+    sleep(20 * MINUTE).await;
+    let given_up = load(&node(&world, 0), "later").await;
+    world.nodes().into_iter().for_each(|index| world.kill(index));
+    sleep(MINUTE).await;
+    *world.catalog.lock() = backup;
+    world.catalog.lock().run(&Transaction::default().put(record::EPOCH, &1u64)).unwrap();
+    world.mend();
+    sleep(MINUTE).await;
+    (world, given_up)
+}
+
+#[tokio::test(start_paused = true)]
+async fn files_that_a_restore_has_given_up_stay_until_they_are_renounced_and_then_go_alone() {
+    let (world, given_up) = after_a_restore().await;
+    assert!(given_up.iter().all(|segment| world.copies_of(segment) == COPIES));
+    let first = node(&world, 0);
+    let (_write, staged) = stage(&first, "open").await;
+    let scratch = first.scratch.begin().unwrap();
+    let shuffled = first.replicator.stage_bytes(scratch.id(), Place::Shard(0), "rows".into()).await.unwrap();
+    world.kill(4);
+    renounce(&first.catalog).await.unwrap();
+    let named = load(&first, "later").await;
+    sleep(Duration::from_secs(5)).await;
+    assert!(given_up.iter().all(|segment| world.copies_of(segment) == 0));
+
+    world.mend();
+    sleep(MINUTE).await;
+    assert!(given_up.iter().all(|segment| world.copies_of(segment) == 0));
+    let mut needed = named.into_iter().chain(staged.iter().chain([&shuffled]).map(Staged::segment));
+    assert!(needed.all(|segment| world.copies_of(&segment) >= COPIES));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_renounced_file_stays_if_it_is_staged_again_while_it_is_judged() {
+    let (world, given_up) = after_a_restore().await;
+    let holder = node(&world, rack(&world).0[0]);
+    renounce(&holder.catalog).await.unwrap();
+    let collecting = holder.replicator.given_up.collect(&holder.catalog, &*holder.disk, [given_up[0]].into());
+    let (collected, kept) = tokio::join!(biased; collecting, holder.replicator.keep(given_up[0], Vec::new(), None));
+    assert!(collected.is_ok() && kept.is_ok());
+    assert_eq!(world.copies_of(&given_up[0]), COPIES);
 }

@@ -107,6 +107,7 @@ struct SecondHalf {
 }
 
 async fn begin_second_half(call: &Call, purged: &[PinnedTable]) -> Result<SecondHalf> {
+    call.dataflow.cluster.renounce_given_up_files().await.map_err(from_cluster)?;
     // Version 0.2 stored the whole message of a failure.
     let shortened = call.dataflow.cluster.shorten_failures(Error::before_any_value).await;
     let are_failures_erased = shortened.map_err(from_cluster)?;
