@@ -165,7 +165,9 @@ impl Connection {
     }
 
     async fn fail(&mut self, error: &Error) -> Result<()> {
-        if self.socket.terminated.is_cancelled() && error.code != Code::OUTCOME_UNKNOWN {
+        // Any other error says that nothing was written.
+        let may_have_written = [Code::OUTCOME_UNKNOWN, Code::PURGED_IN_PART].contains(&error.code);
+        if self.socket.terminated.is_cancelled() && !may_have_written {
             let reason = if error.code == backend::TERMINATED { error.clone() } else { backend::terminated() };
             return Err(Stop::Fatal(reason));
         }
