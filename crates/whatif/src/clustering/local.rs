@@ -86,8 +86,11 @@ pub async fn up(flags: &UpFlags) -> Result<()> {
         }
         return Err(error);
     }
-    println!("{} nodes serve: psql -h 127.0.0.1 -p {} -U whatif", flags.nodes, flags.port);
-    match cluster::losses_survived(flags.nodes.into()) {
+    let ports = (flags.port..).zip(&description.nodes).filter(|(_, node)| !cluster::has_retired(&node.data));
+    let ports = Vec::from_iter(ports.map(|(port, _)| port));
+    let first = ports.first().context("all its nodes have been retired")?;
+    println!("{} nodes serve: psql -h 127.0.0.1 -p {first} -U whatif", ports.len());
+    match cluster::losses_survived(ports.len()) {
         2 => println!("The loss of any two nodes is survived."),
         losses => println!("The loss of {losses} of them is survived. It takes five nodes to survive two."),
     }
@@ -127,9 +130,9 @@ async fn start(folder: &Path, description: &mut Description, children: &mut Vec<
     fs::write(folder.join(DESCRIPTION), serde_json::to_string_pretty(description)? + "\n")?;
     let deadline = Instant::now() + START_WITHIN;
     for node in &description.nodes {
-        while TcpStream::connect(&node.sql).await.is_err() {
+        while !cluster::has_retired(&node.data) && TcpStream::connect(&node.sql).await.is_err() {
             for (child, node) in children.iter_mut().zip(&description.nodes) {
-                if let Some(status) = child.try_wait()? {
+                if let Some(status) = child.try_wait()?.filter(|_| !cluster::has_retired(&node.data)) {
                     bail!("the node for {} ended ({status}):\n{}", node.sql, log_tail(node)?);
                 }
             }
