@@ -1,0 +1,18 @@
+# Whole folders at new addresses can neither start nor be recovered
+
+State: open
+Class: faults
+
+Found by: a tester of the operator's commands
+
+**How it showed.** Three nodes were stopped cleanly, and started under other `--peer` and `--seeds`. They did not serve, and `whatif cluster recover` said that no voter
+answers that has a log. Nothing is lost: at the old addresses they start again with their data.
+
+**Cause.** A vote is tied to its address, so that a copy of a folder never votes beside the original. `plan` in `cluster/src/etcd/recover.rs` takes only the log of a voter at its own.
+
+**Fix.** None, and none was tried. A log at another address could be the last resort of a recovery. But the member would also have to be renamed in etcd, and copies that
+are recovered beside their running originals would make two catalogs of one cluster. That needs trials of its own under faults.
+
+**Test.** `bugs/open/faults/no_restore_at_new_addresses.py`.
+
+**Cost.** None.
