@@ -82,7 +82,7 @@ impl Node {
             let catalog = CatalogClient::new(&context, backend, node.clone());
             let peers = Peers::new(&context, &catalog, network, node.clone());
             let fetcher = Fetcher::new(&context, &disk, &catalog, &peers);
-            let manifests = Manifests::new(&catalog, &fetcher);
+            let manifests = Manifests::new(&catalog, &peers, &fetcher);
             let scratch = ScratchWrites::new(&context, &disk, &catalog, &peers);
             let surplus = Surplus::new(&disk, &catalog, &peers);
             let replicator = Replicator::new(&context, &disk, &catalog, &peers, &fetcher, &surplus, &scratch);

@@ -4,19 +4,25 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::join_all;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::fetch::Fetcher;
 use crate::catalog::lease::CatalogClient;
 use crate::catalog::record;
 use crate::catalog::snapshot::{Pin, Snapshot};
-use crate::catalog::view::Binding;
-use crate::{Error, Result, Segment};
+use crate::catalog::view::{Binding, View};
+use crate::transport::latency::PingTimeout;
+use crate::transport::message::{Reply, Request};
+use crate::transport::peers::Peers;
+use crate::{Error, NodeId, Result, Segment};
 
 /// A manifest that no name stands for may have been collected since this node heard of it.
 const SUPERSEDED_READ_WITHIN: Duration = Duration::from_secs(1);
+/// While a manifest is searched for, so that a listing does not spend its whole timeout on each one that is lost.
+const LOOK_FOR_LOSS_EVERY: Duration = Duration::from_millis(500);
 
 /// What the names stand for.
 pub(crate) struct LiveSet {
@@ -50,12 +56,13 @@ impl LiveSet {
 /// Turns names into snapshots.
 pub(crate) struct Manifests {
     pub(super) catalog: Arc<CatalogClient>,
+    peers: Arc<Peers>,
     fetcher: Arc<Fetcher>,
 }
 
 impl Manifests {
-    pub fn new(catalog: &Arc<CatalogClient>, fetcher: &Arc<Fetcher>) -> Arc<Manifests> {
-        Arc::new(Manifests { catalog: catalog.clone(), fetcher: fetcher.clone() })
+    pub fn new(catalog: &Arc<CatalogClient>, peers: &Arc<Peers>, fetcher: &Arc<Fetcher>) -> Arc<Manifests> {
+        Arc::new(Manifests { catalog: catalog.clone(), peers: peers.clone(), fetcher: fetcher.clone() })
     }
 
     pub async fn lookup(&self, name: &str) -> Result<Option<Snapshot>> {
@@ -71,12 +78,57 @@ impl Manifests {
 
     pub async fn load(&self, pin: Arc<Pin>) -> Result<Snapshot> {
         let id = pin.id;
-        pin.load(|| self.fetcher.read(id).boxed()).await.map_err(|error| match error {
-            Error::Unreachable(_) if self.catalog.view().map.members.len() == 1 => {
-                Error::Lost(format!("its manifest, {id}, is damaged or missing"))
+        pin.load(|| self.read(id).boxed()).await
+    }
+
+    async fn read(&self, id: Segment) -> Result<Bytes> {
+        let found_lost = async {
+            sleep(LOOK_FOR_LOSS_EVERY).await;
+            while !self.is_lost(id).await {
+                sleep(LOOK_FOR_LOSS_EVERY).await;
             }
-            other => other,
-        })
+        };
+        let is_alone = || self.catalog.view().map.members.len() == 1;
+        let lost = || Error::Lost(format!("its manifest, {id}, is damaged or missing"));
+        let read = tokio::select! {
+            biased;
+            read = self.fetcher.read(id) => read,
+            () = found_lost, if !is_alone() => return Err(lost()),
+        };
+        match read {
+            Err(Error::Unreachable(_)) if is_alone() || self.is_lost(id).await => Err(lost()),
+            read => read,
+        }
+    }
+
+    /// Whether a name stands for a manifest that every member says it lacks, as after the catalog was restored from a backup.
+    /// A member that is silent may have it, unless an operator has given that one up.
+    async fn is_lost(&self, id: Segment) -> bool {
+        // The holders nearly always have it, and then nobody else is asked.
+        let view = self.catalog.view().without_names();
+        if !self.is_denied(&view, id, view.map.holders_of(&id).to_vec()).await {
+            return false;
+        }
+        // Twice, since a copy may move during one look.
+        for _ in 0..2 {
+            let Ok(view) = self.catalog.refresh().await else { return false };
+            let is_named = view.state.pins().iter().any(|pin| pin.id == id);
+            if !is_named || !self.is_denied(&view, id, view.map.members.keys().copied().collect()).await {
+                return false;
+            }
+        }
+        true
+    }
+
+    async fn is_denied(&self, view: &View, id: Segment, mut nodes: Vec<NodeId>) -> bool {
+        let is_up = |node: &NodeId| view.map.members[node].is_up();
+        nodes.retain(|node| is_up(node) || !view.map.members[node].retiring);
+        if !nodes.iter().all(is_up) {
+            return false;
+        }
+        let requests = nodes.iter().map(|&node| (node, Request::Holds { segments: vec![id], map: None }));
+        let replies = self.peers.broadcast(view, requests.collect(), PingTimeout::Ordinary.duration()).await;
+        nodes.iter().all(|node| matches!(replies.get(node), Some(Reply::Held(held)) if held[..] == [false]))
     }
 
     /// See [`crate::Cluster::superseded`].

@@ -3,16 +3,19 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use rand::SeedableRng;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
-use super::keeping::{MINUTE, load, loaded, node, rack, stage};
+use super::healthy;
+use super::keeping::{MINUTE, await_members, load, loaded, node, rack, stage};
 use super::world::World;
 use crate::catalog::{Keys, Transaction, record};
+use crate::control::retirement::retire;
 use crate::encoding::encode;
 use crate::placement::COPIES;
 use crate::replication::given_up::renounce;
-use crate::{Place, Segment, Staged};
+use crate::{Change, Decision, Error, Place, Segment, Staged};
 
 /// More than the catalog remembers of processes whose changes every member has seen.
 const PROCESSES: u64 = 80;
@@ -88,12 +91,13 @@ async fn processes_are_forgotten_once_all_have_seen_their_changes_and_an_old_dis
     assert_eq!(answering(&world).await, world.nodes());
 }
 
-/// Five nodes on a catalog that was restored and accepted, and the files of a load that it lacks.
-async fn after_a_restore() -> (Arc<World>, Vec<Segment>) {
+/// Five nodes on a catalog that was restored and accepted, and the files of a load into this name that it lacks.
+async fn after_a_restore(name: &str) -> (Arc<World>, Vec<Segment>) {
     let world = loaded(5).await;
     let backup = world.catalog.lock().clone();
     sleep(20 * MINUTE).await;
-    let given_up = load(&node(&world, 0), "later").await;
+    let given_up = load(&node(&world, 0), name).await;
+    sleep(MINUTE).await;
     world.nodes().into_iter().for_each(|index| world.kill(index));
     sleep(MINUTE).await;
     *world.catalog.lock() = backup;
@@ -105,7 +109,7 @@ async fn after_a_restore() -> (Arc<World>, Vec<Segment>) {
 
 #[tokio::test(start_paused = true)]
 async fn files_that_a_restore_has_given_up_stay_until_they_are_renounced_and_then_go_alone() {
-    let (world, given_up) = after_a_restore().await;
+    let (world, given_up) = after_a_restore("later").await;
     assert!(given_up.iter().all(|segment| world.copies_of(segment) == COPIES));
     let first = node(&world, 0);
     let (_write, staged) = stage(&first, "open").await;
@@ -126,11 +130,34 @@ async fn files_that_a_restore_has_given_up_stay_until_they_are_renounced_and_the
 
 #[tokio::test(start_paused = true)]
 async fn a_renounced_file_stays_if_it_is_staged_again_while_it_is_judged() {
-    let (world, given_up) = after_a_restore().await;
+    let (world, given_up) = after_a_restore("later").await;
     let holder = node(&world, rack(&world).0[0]);
     renounce(&holder.catalog).await.unwrap();
     let collecting = holder.replicator.given_up.collect(&holder.catalog, &*holder.disk, [given_up[0]].into());
     let (collected, kept) = tokio::join!(biased; collecting, holder.replicator.keep(given_up[0], Vec::new(), None));
     assert!(collected.is_ok() && kept.is_ok());
     assert_eq!(world.copies_of(&given_up[0]), COPIES);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_manifest_is_lost_once_every_member_lacks_it_or_has_been_given_up() {
+    // The restored name stands for a manifest that has been collected.
+    let (world, _) = after_a_restore("table").await;
+    let first = node(&world, 0);
+    let look_up = async || first.manifests.lookup("table").await.map(drop);
+    assert!(matches!(timeout(Duration::from_secs(3), look_up()).await, Ok(Err(Error::Lost(_)))));
+
+    world.pause(4);
+    for _ in 0..6 {
+        assert!(matches!(look_up().await, Err(Error::Unreachable(_))));
+    }
+    retire(&first.catalog, "4").await.unwrap();
+    sleep(MINUTE / 2).await;
+    assert!(matches!(look_up().await, Err(Error::Lost(_))));
+
+    let write = first.committer.begin("table", Bytes::new()).await.unwrap();
+    write.commit(Vec::new(), async |_| Ok(Decision::of("table", Change::Remove))).await.unwrap();
+    await_members(&first, 4).await;
+    world.mend();
+    timeout(MINUTE, healthy(&world)).await.expect("the cluster heals");
 }
