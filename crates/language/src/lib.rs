@@ -24,8 +24,8 @@ pub use alteration::{AlterTable, Alteration, CreateTableAs, Written};
 pub use answer::Answer;
 pub use axis::{Axis, Coordinate, Ticks};
 pub use bind::{
-    Argument, Binder, Declared, Relations, column_name_of_type, fallback_column_name, own_column_name,
-    refuses_a_misreading,
+    Argument, Binder, Declared, Relations, array_member, array_members, column_name_of_type, fallback_column_name,
+    own_column_name, refuses_a_misreading,
 };
 pub use declaration::{Action, Class, Declaration, Definition, Domain, Parameter};
 pub use mention::{Mention, Qualifier, Rewritten, Role};

@@ -115,7 +115,7 @@ impl Conversation {
     }
 
     /// Work that comes before a statement runs, and can be stopped like one.
-    async fn govern<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+    pub async fn govern<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
         self.new_account().govern(work).await
     }
 

@@ -15,6 +15,10 @@ pub const SIGN_IN_MESSAGE_BYTES_MAX: usize = 10_000;
 pub const HTTP_HEAD_BYTES_MAX: usize = 16 << 10;
 
 pub const STATEMENT_BYTES_MAX: usize = 2 << 20;
+/// One message's parameters once they are decoded. A few bytes can stand for a number of many thousand digits.
+pub const ARGUMENTS_BYTES_MAX: usize = 4 * STATEMENT_BYTES_MAX;
+/// Parameters that are this short in all take no time to speak of.
+pub const PARAMETERS_BYTES_SMALL: usize = 128;
 /// The messages that a node holds at a time, not counting small ones.
 pub const MESSAGES_BYTES_MAX: usize = 64 << 20;
 pub const MESSAGE_BYTES_SMALL: usize = 64 << 10;

@@ -276,8 +276,18 @@ fn opposite(comparison: Function) -> Function {
     }
 }
 
+/// A value's text as it stands in that of an array.
+pub fn array_member(text: Option<String>) -> String {
+    let Some(text) = text else { return "NULL".to_owned() };
+    let is_special = |c: char| c.is_ascii_whitespace() || "{},\"\\\x0b".contains(c);
+    match text.is_empty() || text.eq_ignore_ascii_case("null") || text.contains(is_special) {
+        true => format!("\"{}\"", text.replace('\\', "\\\\").replace('"', "\\\"")),
+        false => text,
+    }
+}
+
 /// The members of an array of one dimension in PostgreSQL's text form.
-fn array_members(text: &str) -> Option<Vec<Option<String>>> {
+pub fn array_members(text: &str) -> Option<Vec<Option<String>>> {
     let is_space = |c: char| c.is_ascii() && c.is_whitespace();
     let inside = text.trim_matches(is_space).strip_prefix('{')?.strip_suffix('}')?.trim_start_matches(is_space);
     let mut members = Vec::new();

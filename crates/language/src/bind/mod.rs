@@ -64,6 +64,7 @@ use self::cte::Ctes;
 use self::declared::Declarations;
 pub use self::declared::Declared;
 use self::folded_case::FoldedCases;
+pub use self::membership::{array_member, array_members};
 pub use self::misreading::refuses_a_misreading;
 pub use self::naming::{column_name_of_type, fallback_column_name, own_column_name};
 use self::order::Consumer;

@@ -93,15 +93,10 @@ fn printed_by_arrow(array: &dyn Array) -> Result<Vec<Option<String>>> {
 
 /// As it stands in the text of an array.
 fn member(text: Option<String>, data_type: &DataType) -> String {
-    let Some(text) = text else { return "NULL".to_owned() };
-    let is_special = |c: char| c.is_ascii_whitespace() || "{},\"\\\x0b".contains(c);
-    match data_type {
-        DataType::List(_) => text,
-        DataType::Boolean => text[..1].to_owned(),
-        _ if text.is_empty() || text.eq_ignore_ascii_case("null") || text.contains(is_special) => {
-            format!("\"{}\"", text.replace('\\', "\\\\").replace('"', "\\\""))
-        }
-        _ => text,
+    match (text, data_type) {
+        (Some(text), DataType::List(_)) => text,
+        (Some(text), DataType::Boolean) => text[..1].to_owned(),
+        (text, _) => language::array_member(text),
     }
 }
 

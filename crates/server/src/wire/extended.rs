@@ -22,12 +22,12 @@ use scheduler::{Kept, Suspended};
 use session::{Description, Moment};
 
 use super::connection::{Connection, Preface, Running};
-use super::parameters::{argument, array_oid, declared_type, is_array};
+use super::parameters::{Parameter, arguments, array_oid, declared_type, is_array};
 use super::rows::{Cursor, Formats, write_description, write_message};
 use super::{Result, violation};
 use crate::audit::Entry;
 use crate::conversation::Parsed;
-use crate::limits::{self, PORTALS_MAX, PREPARED_BYTES_MAX, PREPARED_MAX};
+use crate::limits::{self, PARAMETERS_BYTES_SMALL, PORTALS_MAX, PREPARED_BYTES_MAX, PREPARED_MAX};
 
 /// About what a prepared statement keeps for each parameter.
 const PARAMETER_BYTES: usize = 16;
@@ -204,19 +204,23 @@ impl Connection {
         if name.is_empty() {
             self.portals.remove("");
         }
-        let values_bytes: usize = bind.parameters.iter().flatten().map(|bytes| bytes.len()).sum();
-        let formats_bytes = size_of_val(&bind.result_column_format_codes[..]);
-        let bytes = name.len() + values_bytes + given * size_of::<Argument>() + formats_bytes;
-        let _kept = self.conversation.session.memory().keep(bytes)?;
-        let mut arguments = Vec::with_capacity(given);
+        let mut parameters = Vec::with_capacity(given);
         for (index, bytes) in bind.parameters.iter().enumerate() {
             let is_binary = formats.is_binary(index);
             let oid = match prepared.declared_oid(index) {
                 None if is_binary && bytes.is_some() => described_oid(self.description(&prepared).await?, index),
                 declared => declared.or_else(|| prepared.inferred_oid(index)).unwrap_or(0),
             };
-            arguments.push(argument(bytes.as_deref(), is_binary, oid)?);
+            parameters.push(Parameter { bytes: bytes.as_deref(), is_binary, oid });
         }
+        let sent_bytes: usize = bind.parameters.iter().flatten().map(|bytes| bytes.len()).sum();
+        let (arguments, values_bytes) = match sent_bytes <= PARAMETERS_BYTES_SMALL {
+            true => arguments(&parameters)?,
+            false => self.socket.attend(self.conversation.govern(async { arguments(&parameters) })).await??,
+        };
+        let formats_bytes = size_of_val(&bind.result_column_format_codes[..]);
+        let bytes = name.len() + values_bytes + given * size_of::<Argument>() + formats_bytes;
+        let _kept = self.conversation.session.memory().keep(bytes)?;
         let formats = Formats::new(bind.result_column_format_codes)?;
         let mut moment = None;
         if !self.is_about_to_execute(&name)

@@ -6,6 +6,7 @@ use language::Argument;
 use pgwire::api::Type as Named;
 
 use super::socket::not_utf8;
+use crate::limits::{self, ARGUMENTS_BYTES_MAX};
 
 /// The types that a parameter can have, each with its array's.
 const TYPES: [(Type, Named); 12] = [
@@ -48,14 +49,46 @@ pub fn array_oid(members: Type) -> u32 {
     found.map_or(Named::TEXT_ARRAY, |(_, array)| array).oid()
 }
 
+/// A parameter as it was sent.
+pub struct Parameter<'a> {
+    pub bytes: Option<&'a [u8]>,
+    pub is_binary: bool,
+    pub oid: u32,
+}
+
+/// Their values, and about what those take.
+pub fn arguments(parameters: &[Parameter]) -> Result<(Vec<Argument>, usize)> {
+    let mut arguments = Vec::with_capacity(parameters.len());
+    let mut total_bytes = 0;
+    for &Parameter { bytes, is_binary, oid } in parameters {
+        governor::checkpoint();
+        let argument = argument(bytes, is_binary, oid)?;
+        total_bytes += match &argument {
+            Argument::Typed(Value::Numeric(number), _) => number.digits.bits().div_ceil(8) as usize,
+            Argument::Array(Some(text), _) => text.len(),
+            _ => bytes.map_or(0, <[u8]>::len),
+        };
+        check_size(total_bytes)?;
+        arguments.push(argument);
+    }
+    Ok((arguments, total_bytes))
+}
+
+fn check_size(bytes: usize) -> Result<()> {
+    if bytes <= ARGUMENTS_BYTES_MAX {
+        return Ok(());
+    }
+    let message = format!("the parameters take more than {} MiB once they are decoded", ARGUMENTS_BYTES_MAX >> 20);
+    Err(limits::exceeded(message).with_hint("Send many values with COPY, or in several statements."))
+}
+
 /// The value of a parameter of the type that has this object id.
-pub fn argument(bytes: Option<&[u8]>, is_binary: bool, oid: u32) -> Result<Argument> {
+fn argument(bytes: Option<&[u8]>, is_binary: bool, oid: u32) -> Result<Argument> {
     if oid == Named::BPCHAR_ARRAY.oid() && bytes.is_some() {
         return Err(Error::unsupported("a parameter of type character[]").with_hint("Give it the type text[]."));
     } else if is_array(oid) {
         let member = Named::from_oid(oid).and_then(|array| member_oid(&array)).unwrap_or(0);
-        let text =
-            bytes.map(|bytes| if is_binary { array_text(bytes, member) } else { text(bytes).map(str::to_owned) });
+        let text = bytes.map(|bytes| if is_binary { array_text(bytes, member) } else { respelt(text(bytes)?, member) });
         return Ok(match declared_type(member) {
             Ok(Some(ty)) => Argument::Array(text.transpose()?, ty),
             _ => Argument::Untyped(text.transpose()?),
@@ -100,19 +133,48 @@ fn array_text(mut bytes: &[u8], member_oid: u32) -> Result<String> {
         return Err(Error::unsupported("this array in binary form").with_hint("Send it as text."));
     }
     let [count, _first_index] = if dimensions == 1 { [integer(&mut bytes)?, integer(&mut bytes)?] } else { [0, 1] };
-    let mut members = vec![];
+    let mut members = Members::default();
     for _ in 0..count {
         let member = match usize::try_from(integer(&mut bytes)?) {
             Ok(length) => Some(bytes.split_off(..length).ok_or_else(malformed)?),
             Err(_) => None,
         };
         let Argument::Typed(value, ty) = argument(member, true, member_oid)? else { return Err(malformed()) };
-        let quoted = |text: String| format!("\"{}\"", text.replace('\\', "\\\\").replace('"', "\\\""));
-        members.push(value.to_text(ty).map_or("NULL".to_owned(), quoted));
+        members.push(&value, ty)?;
     }
-    if oid as u32 == member_oid && bytes.is_empty() {
-        Ok(format!("{{{}}}", members.join(",")))
-    } else {
-        Err(malformed())
+    if oid as u32 == member_oid && bytes.is_empty() { Ok(members.finish()) } else { Err(malformed()) }
+}
+
+/// From the client's spelling of an array. One that cannot be read is left for the statement to refuse.
+fn respelt(text: &str, member_oid: u32) -> Result<String> {
+    let (Ok(Some(ty)), Some(given)) = (declared_type(member_oid), language::array_members(text)) else {
+        return Ok(text.to_owned());
+    };
+    let mut members = Members::default();
+    for member in given {
+        match member.map_or(Ok(Value::Null), |member| Value::parse(&member, ty)) {
+            Ok(value) => members.push(&value, ty)?,
+            Err(_) => return Ok(text.to_owned()),
+        }
+    }
+    Ok(members.finish())
+}
+
+/// Writes an array as PostgreSQL does, since a statement can take it for a text.
+#[derive(Default)]
+struct Members(String);
+
+impl Members {
+    fn push(&mut self, value: &Value, ty: Type) -> Result<()> {
+        governor::checkpoint();
+        if !self.0.is_empty() {
+            self.0.push(',');
+        }
+        self.0.push_str(&language::array_member(value.to_text(ty)));
+        check_size(self.0.len())
+    }
+
+    fn finish(self) -> String {
+        format!("{{{}}}", self.0)
     }
 }

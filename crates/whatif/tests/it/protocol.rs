@@ -526,3 +526,30 @@ fn connections_over_the_limit_are_told_so() {
     connections.pop();
     service.connect(0).unwrap();
 }
+
+#[test]
+fn parameters_are_bounded_once_they_are_decoded() {
+    let service = Service::start(WHATIF, 1).unwrap();
+    let mut client = Raw::connect(&service.addresses()[0]);
+    let mut replies = |oids: &[u32], is_binary, values: &[Option<&[u8]>]| {
+        client.exchange(&[parse("", "SELECT 1", oids), bind("", "", is_binary, values), sync()], b'Z')
+    };
+    let header = [1, 0, 1700, 1000, 1].map(i32::to_be_bytes).concat();
+    let zeros_of_a_long_scale = [header, [0, 8, 0, 0, 0, 16383].map(u16::to_be_bytes).concat().repeat(1000)].concat();
+    assert_eq!(replies(&[1231], true, &[Some(&zeros_of_a_long_scale)])[1], "E 53400");
+    assert_eq!(replies(&[1700; 200], false, &[Some(&b"1e131000"[..]); 200])[1], "E 53400");
+}
+
+#[test]
+fn an_array_that_is_taken_for_a_text_is_spelt_as_in_postgresql() {
+    let run = |oid, is_binary, array: &[u8]| {
+        let parsing = parse("", "SELECT $1::text", &[oid]);
+        [parsing, bind("", "", is_binary, &[Some(array)]), execute("", 0), sync()]
+    };
+    assert_as_postgres(&[
+        (&run(1007, true, &[1, 0, 23, 2, 1, 4, 1, 4, 2].map(i32::to_be_bytes).concat()), b'Z'),
+        (&run(1007, false, br#"{"01", 2,NULL}"#), b'Z'),
+        (&run(1009, false, br#"{"a","b c","","null"}"#), b'Z'),
+        (&run(1000, false, b"{true,no}"), b'Z'),
+    ]);
+}
