@@ -139,15 +139,15 @@ impl<'a> Scanner<'a> {
             let _utc = self.eat("z") || self.eat("utc") || self.eat("gmt");
             return Some(0);
         }
+        // Past 59 it is out of range, as a day is.
+        let sixtieths = |count: i64, unit: i64| if count < 60 { count * unit } else { DAY };
         let mut offset = match self.number()? {
-            (packed, 3..) => packed / 100 * HOUR + packed % 100 * MINUTE,
+            (packed, 3..) => packed / 100 * HOUR + sixtieths(packed % 100, MINUTE),
             (hours, _) => hours * HOUR,
         };
         for unit in [MINUTE, SECOND] {
             if self.eat(":") {
-                // Past 59 it is out of range, as a day is.
-                let count = self.number()?.0;
-                offset += if count < 60 { count * unit } else { DAY };
+                offset += sixtieths(self.number()?.0, unit);
             }
         }
         Some(if west { -offset } else { offset })

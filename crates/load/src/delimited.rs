@@ -175,7 +175,11 @@ impl<'a> Reader<'a> {
     }
 
     fn at_end_marker(&self) -> bool {
-        matches!(self.bytes[self.at..].strip_prefix(END_MARKER), Some([] | [b'\n' | b'\r', ..]))
+        match self.bytes[self.at..].strip_prefix(END_MARKER) {
+            // Without a line end, it is a value of a CSV.
+            Some([]) => self.dialect.quoting.is_none(),
+            rest => matches!(rest, Some([b'\n' | b'\r', ..])),
+        }
     }
 
     /// An error comes with the name of the column at fault, if its value is.
@@ -223,7 +227,7 @@ impl<'a> Reader<'a> {
                     self.at = end + 1;
                     match self.dialect.quoting {
                         Some(quoting) => self.quoted(quoting)?,
-                        None => self.backslashed(),
+                        None => self.backslashed()?,
                     }
                     continue;
                 }
@@ -251,14 +255,15 @@ impl<'a> Reader<'a> {
     }
 
     /// Reads what follows a backslash.
-    fn backslashed(&mut self) {
+    fn backslashed(&mut self) -> Result<()> {
         let rest = &self.bytes[self.at..];
         let number = |digits: &[u8], radix: u32, max_digits: usize| {
             let digits = digits.iter().take(max_digits).map_while(|digit| char::from(*digit).to_digit(radix));
             digits.fold((0, 0), |(value, len), digit| ((u32::from(value) * radix + digit) as u8, len + 1))
         };
         let (byte, len) = match rest {
-            [] => return,
+            [] => return Ok(()),
+            [b'.', ..] => return Err(malformed("end-of-copy marker is not alone on its line")),
             [b'0'..=b'7', ..] => number(rest, 8, 3),
             [b'x', digit, ..] if digit.is_ascii_hexdigit() => {
                 let (byte, len) = number(&rest[1..], 16, 2);
@@ -268,6 +273,7 @@ impl<'a> Reader<'a> {
         };
         self.unescaped.push(byte);
         self.at += len;
+        Ok(())
     }
 }
 

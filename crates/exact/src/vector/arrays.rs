@@ -137,7 +137,9 @@ impl Vector {
         let vector = match array.data_type() {
             DataType::Null => return Ok(Vector::constant(Value::Null, ty, array.len())),
             DataType::Dictionary(_, values) => return Vector::from_foreign(&convert(array, values)?, ty),
-            _ => nearest(array)?,
+            // Rounded up, the last instant of a day would fall on the next.
+            _ if ty == Type::Date => nearest(array, crate::Rounding::Floor)?,
+            _ => nearest(array, crate::Rounding::Nearest)?,
         };
         if vector.ty != Type::Text && vector.ty.coercion(ty).is_none_or(|coercion| coercion == Coercion::Explicit) {
             let message = format!("a column of type {} cannot hold the file's {}", ty.name(), vector.ty.name());
@@ -159,7 +161,7 @@ fn convert(array: &dyn Array, to: &DataType) -> Result<ArrayRef> {
 }
 
 /// A foreign array's values, in whichever of our types holds them.
-fn nearest(array: &dyn Array) -> Result<Vector> {
+fn nearest(array: &dyn Array, of_nanoseconds: crate::Rounding) -> Result<Vector> {
     use DataType::*;
     let own = |ty: Type| Ok::<_, Error>(Vector::from_arrow(&convert(array, &ty.arrow())?, ty));
     let nulls = array.nulls().filter(|nulls| nulls.null_count() > 0).cloned();
@@ -214,9 +216,7 @@ fn nearest(array: &dyn Array) -> Result<Vector> {
                 TimeUnit::Second => Digits::from_narrow(longs()?).shifted(6),
                 TimeUnit::Millisecond => Digits::from_narrow(longs()?).shifted(3),
                 TimeUnit::Microsecond => Some(Digits::from_narrow(longs()?)),
-                TimeUnit::Nanosecond => {
-                    Digits::from_narrow(longs()?).divide(&Digits::Constant(1000), crate::Rounding::Nearest)
-                }
+                TimeUnit::Nanosecond => Digits::from_narrow(longs()?).divide(&Digits::Constant(1000), of_nanoseconds),
             };
             moments(micros, Type::Timestamp)
         }

@@ -37,6 +37,8 @@ fn times_are_microseconds_in_utc() {
         "1970-01-01 00:00:01"
     );
     assert_eq!(stored(TimestampNanosecondArray::from(vec![1_500]), Type::Timestamp), "1970-01-01 00:00:00.000002");
+    assert_eq!(stored(TimestampNanosecondArray::from(vec![86_399_999_999_999]), Type::Date), "1970-01-01");
+    assert_eq!(stored(TimestampNanosecondArray::from(vec![-1]), Type::Date), "1969-12-31");
     assert_eq!(stored(TimestampMillisecondArray::from(vec![-1]), Type::Date), "1969-12-31");
     assert_eq!(stored(TimestampSecondArray::from(vec![i64::MAX]), Type::Timestamp), "22008");
     assert_eq!(stored(Date64Array::from(vec![86_400_000]), Type::Date), "1970-01-02");

@@ -64,6 +64,10 @@ impl Reader<'_> {
             return Err(Error::new(Code::UNSUPPORTED, "COPY quote and escape are available only in CSV mode"));
         } else if delimiter == quote || matches!(delimiter, b'\n' | b'\r') {
             return Err(Error::new(Code::BAD_ARGUMENT, "COPY delimiter cannot be the quote or a line's end"));
+        } else if format == Format::Text && matches!(delimiter, b'\\' | b'.' | b'a'..=b'z' | b'0'..=b'9') {
+            // After a backslash, these mean something else.
+            let message = format!("COPY delimiter cannot be \"{}\"", char::from(delimiter));
+            return Err(Error::new(Code::BAD_ARGUMENT, message));
         }
         let null = given.null.unwrap_or_else(|| null.to_owned());
         Ok(CopyOptions { format, header: given.header, delimiter, null, quote, escape: given.escape.unwrap_or(quote) })

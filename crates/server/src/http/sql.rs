@@ -163,7 +163,11 @@ async fn read(headers: &HeaderMap, body: Body, bytes_max: usize) -> Result<Reque
     }
     let body = tokio::time::timeout(SIGN_IN_TIMEOUT, axum::body::to_bytes(body, bytes_max)).await;
     let body = body.map_err(|error| malformed(&error))?.map_err(|error| malformed(&error))?;
-    serde_json::from_slice(&body).map_err(|error| malformed(&error))
+    let request: Request = serde_json::from_slice(&body).map_err(|error| malformed(&error))?;
+    if request.parameters.iter().flatten().chain([&request.sql]).any(|text| text.contains('\0')) {
+        return Err(Error::new(Code::new(b"22021"), "invalid byte sequence for encoding \"UTF8\": 0x00"));
+    }
+    Ok(request)
 }
 
 fn collect_into(heard: Arc<Mutex<Vec<String>>>) -> Notices {

@@ -57,6 +57,10 @@ fn statements_run_and_numbers_come_back_as_text() {
 
     let (status, response) = http.sql(json!({ "sql": "SELECT nothing FROM plans" }));
     assert_eq!((status, &response["error"]["code"], &response["error"]["position"]), (400, &json!("42703"), &json!(8)));
+
+    for request in [json!({ "sql": "SELECT 'a\0'" }), json!({ "sql": "SELECT $1", "parameters": ["a\0"] })] {
+        assert_eq!(http.sql(request).1["error"]["code"], "22021");
+    }
 }
 
 #[test]
