@@ -79,6 +79,7 @@ const KNOWN: &[(&str, &str, Accepts)] = &[
     ("long_scan_terms", "500000", Accepts::Count),
     ("max_identifier_length", "63", Accepts::Nothing),
     ("merge_limit_terms", "400000", Accepts::Count),
+    ("password_encryption", "scram-sha-256", Accepts::Only(&["scram-sha-256"])),
     ("row_security", "on", Accepts::Switch),
     ("scenario", "", Accepts::Anything),
     ("search_path", "\"$user\", public", Accepts::SearchPath),

@@ -103,6 +103,11 @@ class Psycopg(TestCase):
             with self.assertRaisesRegex(psycopg.OperationalError, "invalid value"):
                 psycopg.connect(options=f"-c search_path={path}")
 
+    def test_a_password_is_changed_as_psql_does_it(self):
+        verifier = self.db.pgconn.encrypt_password(b"new", b"ada").decode()
+        self.db.execute(f"CREATE USER ada PASSWORD 'old'; ALTER USER ada PASSWORD '{verifier}'")
+        psycopg.connect(user="ada", password="new").close()
+
     def test_a_pipeline(self):
         with self.db.pipeline():
             cursors = [self.db.execute("SELECT %s + 1", [n]) for n in range(50)]
