@@ -33,6 +33,8 @@ pub struct Account {
     reword: OnceLock<fn(Error) -> Error>,
     pub(crate) stopped: CancellationToken,
     deadline: Mutex<Option<Instant>>,
+    /// Whether it is between two fetches of its rows.
+    is_resting: AtomicBool,
     /// How much longer it may compute, while it is [`Account::within`] a bound.
     time_left: Mutex<Option<Duration>>,
     has_client_left: OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
@@ -66,6 +68,7 @@ impl Account {
             reword: OnceLock::new(),
             stopped: CancellationToken::new(),
             deadline: Mutex::default(),
+            is_resting: AtomicBool::new(false),
             time_left: Mutex::default(),
             has_client_left: OnceLock::new(),
             client_waits: Mutex::default(),
@@ -114,6 +117,18 @@ impl Account {
         let new = Instant::now() + timeout;
         let mut deadline = self.deadline.lock();
         *deadline = Some(deadline.map_or(new, |old| old.min(new)));
+    }
+
+    /// The client has all the rows that it asked for. The timeouts so far give way to `deadline`, and until
+    /// [`Account::wake`] a cancel finds nothing to stop.
+    pub fn rest(&self, deadline: Option<Instant>) {
+        *self.deadline.lock() = deadline;
+        self.is_resting.store(true, SeqCst);
+    }
+
+    /// The client asks for more rows.
+    pub fn wake(&self) {
+        self.is_resting.store(false, SeqCst);
     }
 
     /// Stops the statement if this part of it takes longer than `bound`. Unlike a timeout, that is counted in steps, so a
@@ -260,9 +275,13 @@ impl Account {
 
     /// The watchdog sees only statements that are computing. This is for one that is waiting.
     async fn stop_at_deadline<T>(&self) -> T {
-        if let Some(deadline) = self.deadline() {
+        while let Some(deadline) = self.deadline() {
             tokio::time::sleep_until(deadline.into()).await;
-            self.stop(canceled("statement timeout"));
+            // A rest may have put it off.
+            if self.deadline().is_some_and(|latest| latest <= deadline) {
+                self.stop(canceled("statement timeout"));
+                break;
+            }
         }
         std::future::pending().await
     }
@@ -293,9 +312,9 @@ impl Canceller {
         self.0.lock().upgrade()
     }
 
-    /// Stops it with `57014`.
+    /// Stops it with `57014`, unless it is at rest.
     pub fn cancel(&self) {
-        if let Some(account) = self.target() {
+        if let Some(account) = self.target().filter(|account| !account.is_resting.load(SeqCst)) {
             account.stop(canceled("user request"));
         }
     }

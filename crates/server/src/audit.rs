@@ -52,7 +52,7 @@ pub struct Entry {
     pub named: Named,
     /// The relations, as its last announcement had them.
     announced: Mutex<Option<String>>,
-    started: Instant,
+    pub started: Instant,
     rows: u64,
     outcome: Code,
 }

@@ -107,6 +107,19 @@ impl Conversation {
         entry
     }
 
+    /// As in PostgreSQL, each fetch of a portal is timed alone. But a user's quota is for the whole statement, which may go
+    /// on computing between them.
+    pub fn rest(&self, entry: &Entry) {
+        let quota = self.backend.identity.lock().quotas.time();
+        entry.account.rest(quota.map(|quota| entry.started + quota));
+    }
+
+    /// Begins another fetch.
+    pub fn wake(&self, entry: &Entry) {
+        entry.account.wake();
+        self.apply_timeout(&entry.account);
+    }
+
     /// Has a cancel request, or the client's leaving, stop this statement.
     fn make_stoppable(&self, account: &Arc<Account>) {
         self.backend.canceller.aim_at(account);

@@ -142,6 +142,11 @@ impl Quotas {
         amount(self.0.get("capture_budget")?, SIZE_UNITS)
     }
 
+    /// The quota of time.
+    pub fn time(&self) -> Option<Duration> {
+        amount(self.0.get("statement_timeout")?, TIME_UNITS).map(Duration::from_millis)
+    }
+
     /// The quota, if there is one and the value is above it.
     fn exceeded_by(&self, name: &str, value: &str) -> Option<&str> {
         let quota = self.0.get(name)?;

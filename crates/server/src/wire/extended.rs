@@ -307,6 +307,7 @@ impl Connection {
             State::Suspended(suspended) => {
                 self.conversation.session.check_not_failed()?;
                 let (cursor, mut entry) = *suspended;
+                self.conversation.wake(&entry);
                 Some(Running { cursor: cursor.resume().inspect_err(|error| entry.end(Err(error)))?, entry })
             }
             State::Spent => {
@@ -321,6 +322,7 @@ impl Connection {
         if let Some(running) = running
             && let Some(Running { cursor, entry }) = self.fetch(running, &portal.formats, limit).await?
         {
+            self.conversation.rest(&entry);
             self.socket.send(PortalSuspended::new());
             portal.state = State::Suspended(Box::new((Suspended::new(&entry.account, cursor), entry)));
         }

@@ -553,3 +553,16 @@ fn an_array_that_is_taken_for_a_text_is_spelt_as_in_postgresql() {
         (&run(1000, false, b"{true,no}"), b'Z'),
     ]);
 }
+
+#[test]
+fn neither_a_timeout_nor_a_cancel_ends_a_portal_between_its_fetches() {
+    let service = Service::start(WHATIF, 1).unwrap();
+    let mut client = Raw::connect(&service.addresses()[0]);
+    client.exchange(&[query("SET statement_timeout = '5s'; BEGIN")], b'Z');
+    let rows = parse("", "SELECT generate_series(1, 5)", &[]);
+    client.exchange(&[rows, bind("p", "", false, &[]), execute("p", 1), sync()], b'Z');
+    let pid = i32::from_be_bytes(client.key[..4].try_into().unwrap());
+    service.connect(0).unwrap().execute(&format!("SELECT pg_cancel_backend({pid})")).unwrap();
+    std::thread::sleep(std::time::Duration::from_millis(5100));
+    assert_eq!(client.exchange(&[execute("p", 0), sync()], b'Z')[4..], ["C SELECT 4\\x00", "Z T"]);
+}
