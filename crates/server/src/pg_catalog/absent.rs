@@ -11,8 +11,7 @@ use sqlparser::ast::{
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::parser::{Parser, ParserError};
 
-const ABSENT: [&str; 12] = [
-    "pg_attrdef",
+const ABSENT: [&str; 11] = [
     "pg_auth_members",
     "pg_collation",
     "pg_constraint",
@@ -97,14 +96,20 @@ fn null_column(item: &SelectItem) -> Option<String> {
     Some(format!("NULL AS {name}"))
 }
 
-fn empty_select(query: &Query) -> Option<&Select> {
+/// Its `SELECT`, if that plainly has no rows.
+pub fn empty_select(query: &Query) -> Option<&Select> {
     let SetExpr::Select(select) = &*query.body else { return None };
     let is_grouped = !matches!(&select.group_by, GroupByExpr::Expressions(keys, _) if keys.is_empty());
-    let aggregates = visit_expressions(&select.projection, |expr| match expr {
+    (select.from.iter().any(is_empty_join) && (is_grouped || !aggregates(select))).then_some(select)
+}
+
+/// Whether its select list has an aggregate.
+pub fn aggregates(select: &Select) -> bool {
+    let found = visit_expressions(&select.projection, |expr| match expr {
         Expr::Function(call) if AGGREGATES.contains(&last_part(&call.name).as_str()) => ControlFlow::Break(()),
         _ => ControlFlow::Continue(()),
     });
-    (select.from.iter().any(is_empty_join) && (is_grouped || aggregates.is_continue())).then_some(select)
+    found.is_break()
 }
 
 fn is_empty_join(tables: &TableWithJoins) -> bool {

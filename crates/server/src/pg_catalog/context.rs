@@ -19,7 +19,7 @@ use datafusion::sql::parser::Statement;
 use datafusion_pg_catalog::pg_catalog::context::EmptyContextProvider;
 use datafusion_pg_catalog::setup_pg_catalog;
 use datafusion_pg_catalog::sql::PostgresCompatibilityParser;
-use exact::Type;
+use exact::{Type, Value};
 use futures::TryStreamExt;
 use language::TableColumn;
 use session::{Kind, Listed, Role, User};
@@ -37,13 +37,15 @@ use crate::users::ADMINISTRATOR;
 
 const MEMORY_BYTES_MAX: usize = 128 << 20;
 const RESULT_BYTES_MAX: usize = 64 << 20;
+/// The most that is shown of a default. Whole, a long one would pass the bound on a value, and fail every query.
+const DEFAULT_BYTES_MAX: usize = 4096;
 /// Owners are numbered from here, as PostgreSQL's own users are.
 const FIRST_OWNER_OID: usize = 16_384;
 const VARCHAR_OID: i32 = 1043;
 
 /// Each relation, and the query that makes it. `declared` has a row for each column in the listing, and
 /// `users` one for each user.
-const DERIVED: [(&str, &str); 10] = [
+const DERIVED: [(&str, &str); 11] = [
     (
         "pg_catalog.pg_roles",
         "SELECT (row_number() OVER ())::int AS oid, name AS rolname, is_administrator AS rolsuper, true AS rolinherit,
@@ -60,10 +62,17 @@ const DERIVED: [(&str, &str); 10] = [
     ),
     (
         "pg_catalog.pg_attribute",
-        "SELECT a.* REPLACE (coalesce(d.type, a.atttypid) AS atttypid, coalesce(d.modifier, a.atttypmod) AS atttypmod)
+        "SELECT a.* REPLACE (coalesce(d.type, a.atttypid) AS atttypid, coalesce(d.modifier, a.atttypmod) AS atttypmod,
+                             coalesce(d.preset <> '', false) AS atthasdef)
          FROM pg_catalog.pg_attribute a JOIN pg_catalog.pg_class c ON c.oid = a.attrelid
          LEFT JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
          LEFT JOIN declared d ON d.namespace = n.nspname AND d.relation = c.relname AND d.position = a.attnum",
+    ),
+    (
+        "pg_catalog.pg_attrdef",
+        "SELECT (row_number() OVER ())::int AS oid, c.oid AS adrelid, d.position::smallint AS adnum, d.preset AS adbin
+         FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
+         JOIN declared d ON d.namespace = n.nspname AND d.relation = c.relname WHERE d.preset <> ''",
     ),
     (
         "pg_catalog.pg_views",
@@ -101,14 +110,15 @@ const DERIVED: [(&str, &str); 10] = [
     (
         "information_schema.columns",
         "SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS table_name,
-                attname AS column_name, attnum::int AS ordinal_position, NULL::text AS column_default,
+                attname AS column_name, attnum::int AS ordinal_position, adbin AS column_default,
                 CASE WHEN attnotnull THEN 'NO' ELSE 'YES' END AS is_nullable, format_type(atttypid, -1) AS data_type,
                 CASE WHEN atttypid = 1043 THEN atttypmod - 4 END AS character_maximum_length,
                 CASE WHEN atttypid = 1700 AND atttypmod > 0 THEN (atttypmod - 4) / 65536 END AS numeric_precision,
                 CASE WHEN atttypid = 1700 AND atttypmod > 0 THEN (atttypmod - 4) % 65536 END AS numeric_scale,
                 typname AS udt_name
          FROM pg_catalog.pg_attribute a JOIN pg_catalog.pg_class c ON c.oid = a.attrelid
-         JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace JOIN pg_catalog.pg_type t ON t.oid = a.atttypid",
+         JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace JOIN pg_catalog.pg_type t ON t.oid = a.atttypid
+         LEFT JOIN pg_catalog.pg_attrdef d ON d.adrelid = a.attrelid AND d.adnum = a.attnum",
     ),
 ];
 
@@ -121,6 +131,8 @@ pub struct Identities {
     /// By whole name.
     pub relations: HashMap<String, String>,
     pub comments: HashMap<String, String>,
+    /// By the relation's id and the column's number, with a dot between them.
+    pub defaults: HashMap<String, String>,
     /// By name.
     pub types: HashMap<String, String>,
 }
@@ -238,6 +250,7 @@ impl Context {
             names: relations.iter().map(|(name, oid)| (oid.clone(), name.clone())).collect(),
             owners: listing.iter().map(|listed| listed.owner.clone()).collect(),
             comments: captures.map(|oid| (oid.clone(), "capture".to_owned())).collect(),
+            defaults: self.pairs("SELECT concat(adrelid, '.', adnum), adbin FROM pg_catalog.pg_attrdef").await?,
             types: self.pairs("SELECT typname, oid FROM pg_catalog.pg_type").await?,
             relations,
         })
@@ -305,18 +318,42 @@ fn declared(Contents { listing, users, pending_users }: &Contents) -> String {
         let kind = if *kind == Kind::View { "'v'" } else { "'r'" };
         table.columns.iter().zip(1..).map(move |(column, position)| {
             let (oid, modifier) = oid_and_modifier(column);
-            format!(", ({}, {owner}, {position}, {oid}, {modifier}, {}, {kind})", quoted(name), quoted(schema))
+            let [name, schema, preset] = [name, schema, &shown_default(column).unwrap_or_default()].map(quoted);
+            format!(", ({name}, {owner}, {position}, {oid}, {modifier}, {schema}, {kind}, {preset})")
         })
     });
     format!(
         "WITH declared AS (
            SELECT column1 AS relation, column2::int AS owner, column3 AS position, column4::int AS type,
-                  column5::int AS modifier, column6 AS namespace, column7 AS kind
-           FROM (VALUES ('', 0, 0, 0, 0, '', ''){})),
+                  column5::int AS modifier, column6 AS namespace, column7 AS kind, column8 AS preset
+           FROM (VALUES ('', 0, 0, 0, 0, '', '', ''){})),
          users AS (SELECT column1 AS name, column2 AS is_administrator, column3 AS pending FROM (VALUES {}))",
         columns.collect::<String>(),
         users.join(", ")
     )
+}
+
+/// As PostgreSQL shows it if it is written in the column's own type.
+fn shown_default(column: &TableColumn) -> Option<String> {
+    let text = column.default.to_text(column.ty)?;
+    let is_varchar = column.max_chars.is_some() || column.is_varchar == Some(true);
+    // It is left unfinished, so that nobody can take it for the whole.
+    if text.len() > DEFAULT_BYTES_MAX {
+        return Some(format!("'{}…", text[..text.floor_char_boundary(DEFAULT_BYTES_MAX)].replace('\'', "''")));
+    }
+    Some(match column.default {
+        Value::Bool(truth) => truth.to_string(),
+        Value::Int(_) | Value::Numeric(_) | Value::Float(_)
+            if text.bytes().all(|c| c.is_ascii_digit() || c == b'.') =>
+        {
+            text
+        }
+        _ => format!(
+            "'{}'::{}",
+            text.replace('\'', "''"),
+            if is_varchar { "character varying" } else { column.ty.name() }
+        ),
+    })
 }
 
 fn oid_and_modifier(column: &TableColumn) -> (i32, i32) {

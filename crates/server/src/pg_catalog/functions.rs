@@ -15,6 +15,7 @@ use exact::{Code, Error, Type, Value};
 use super::Query;
 use super::context::Identities;
 use super::results::texts;
+use super::subqueries::{DEFAULT_OF, IS_ONE_ROW};
 use super::visibility::Path;
 
 /// Those whose answers depend on who asks, and when.
@@ -26,7 +27,7 @@ pub fn for_query(query: &Query, identities: &Arc<Identities>) -> Vec<ScalarUDF> 
         settings.get("server_version").map_or("", String::as_str),
         env!("CARGO_PKG_VERSION")
     );
-    let [owners, comments, types, relations] = [(); 4].map(|()| identities.clone());
+    let [owners, comments, types, relations, columns] = [(); 5].map(|()| identities.clone());
     let is_listed =
         |schema: &&String| query.contents.listing.iter().any(|it| it.table.name.strip_suffix('.') == Some(schema));
     let current_schema = query.search_path.iter().find(|schema| *schema == "public" || is_listed(schema));
@@ -50,6 +51,18 @@ pub fn for_query(query: &Query, identities: &Arc<Identities>) -> Vec<ScalarUDF> 
         constant("pg_table_size", DataType::Int64, None),
         constant("pg_size_pretty", DataType::Utf8, None),
         current_setting(settings),
+        // An expression is stored as its text.
+        lookup("pg_get_expr", DataType::Utf8, |stored| Some(stored.to_owned())),
+        of_texts(DEFAULT_OF, DataType::Utf8, Volatility::Stable, move |column| {
+            Ok(columns.defaults.get(&column.join(".")).cloned())
+        }),
+        of_text(IS_ONE_ROW, DataType::Boolean, Volatility::Stable, |count| match count {
+            "0" | "1" => Ok(Some("true".to_owned())),
+            _ => {
+                let message = "more than one row returned by a subquery used as an expression";
+                Err(DataFusionError::External(Error::new(Code::new(b"21000"), message).into()))
+            }
+        }),
         lookup("pg_get_userbyid", DataType::Utf8, move |oid| Some(owners.owner(oid.parse().ok()?).to_owned())),
         lookup("obj_description", DataType::Utf8, move |oid| comments.comments.get(oid).cloned()),
         lookup("to_regtype", DataType::Int32, move |name| types.types.get(name).cloned()),

@@ -20,6 +20,7 @@ mod results;
 mod rewrite;
 mod sessions;
 mod spelling;
+mod subqueries;
 mod vetting;
 mod visibility;
 

@@ -10,14 +10,15 @@ use sqlparser::ast::{self, Expr, SelectItem, SetExpr, visit_expressions_mut};
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::parser::Parser;
 
-use super::{Query, absent, bounds, sessions, vetting, visibility};
+use super::{Query, absent, bounds, sessions, subqueries, vetting, visibility};
 
 /// The query with its parameters filled in. It stays a tree: printed and read again, a value could turn into SQL.
 pub fn rewrite(parser: &PostgresCompatibilityParser, query: &Query) -> Result<ast::Statement> {
     vetting::check_nesting(&query.text)?;
     // The library rewrites as it parses, and that too makes copies.
-    vetting::check_weight(&Parser::parse_sql(&PostgreSqlDialect {}, &query.text).unwrap_or_default())?;
-    let mut statements = parser.parse(&query.text)?;
+    let written = Parser::parse_sql(&PostgreSqlDialect {}, &query.text).unwrap_or_default();
+    vetting::check_weight(&written)?;
+    let mut statements = parser.parse(subqueries::shielded(&written)?.as_ref().unwrap_or(&query.text))?;
     absent::simplify(&mut statements)?;
     vetting::check_weight(&statements)?;
     vetting::check_constructs(&statements, query.reads_relations)?;

@@ -34,6 +34,22 @@ class Pandas(TestCase):
             counted = f"SELECT count(*) FROM pg_attribute WHERE attrelid = '{name}'::regclass AND attnum > 0"
             self.assertEqual(self.db.exec_driver_sql(counted).scalar(), columns)
 
+    def test_defaults_are_reflected(self):
+        self.db.exec_driver_sql("CREATE TABLE preset (a integer DEFAULT 5, b text DEFAULT 'it''s', c integer)")
+        self.db.exec_driver_sql("CREATE TABLE lengthy (a text DEFAULT repeat('x', 200000))")
+        defaults = ["5", "'it''s'::text", None]
+        self.assertEqual([column["default"] for column in sqlalchemy.inspect(self.db).get_columns("preset")], defaults)
+        listed = "SELECT column_default FROM information_schema.columns WHERE table_name = 'preset' ORDER BY ordinal_position"
+        self.assertEqual(self.db.exec_driver_sql(listed).scalars().all(), defaults)
+
+    def test_a_subquery_on_the_catalog_has_its_value(self):
+        query = """SELECT (SELECT count(*) FROM pg_attribute a WHERE a.attrelid = c.oid AND a.attnum > 0),
+          (SELECT n.nspname FROM pg_namespace n WHERE n.oid = c.relnamespace) FROM pg_class c WHERE relname = 'plans'"""
+        self.assertEqual(self.db.exec_driver_sql(query).all(), [(3, "public")])
+        with self.assertRaises(sqlalchemy.exc.DBAPIError) as raised:
+            self.db.exec_driver_sql("SELECT (SELECT nspname FROM pg_namespace)")
+        self.assertEqual(raised.exception.orig.sqlstate, "21000")
+
     def test_inspection(self):
         inspector = sqlalchemy.inspect(self.db)
         self.assertEqual(sorted(inspector.get_table_names()), ["calls", "plans", "revenue"])

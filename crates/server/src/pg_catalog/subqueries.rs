@@ -1,0 +1,138 @@
+//! Subqueries that give one value.
+//!
+//! In a select list, the library puts NULL for one that seems to be correlated, and gives any other a `LIMIT 1`. It leaves
+//! alone one that is in parentheses of its own. DataFusion then plans a correlated one only if it aggregates. So before the
+//! library sees it:
+//!
+//! ```text
+//! SELECT (SELECT nspname FROM …)
+//! SELECT ((SELECT CASE WHEN pg_is_one_row(count(*)) THEN max(nspname) END FROM …))
+//! ```
+
+use std::ops::ControlFlow;
+
+use datafusion::common::{Result, not_impl_err};
+use sqlparser::ast::{
+    BinaryOperator, Expr, GroupByExpr, Query, Select, SelectItem, SetExpr, Statement, TableFactor, TableWithJoins,
+    Value, VisitMut, VisitorMut, visit_expressions_mut,
+};
+use sqlparser::dialect::PostgreSqlDialect;
+use sqlparser::parser::Parser;
+
+use super::absent::{aggregates, empty_select, last_part};
+
+/// Of a count of rows. It fails if that is above 1.
+pub const IS_ONE_ROW: &str = "pg_is_one_row";
+/// Of a relation's id and a column's number.
+pub const DEFAULT_OF: &str = "pg_default_of";
+
+/// The text to give the library, if it is not the one that was written.
+pub fn shielded(written: &[Statement]) -> Result<Option<String>> {
+    let mut statements = written.to_vec();
+    _ = statements.visit(&mut Shield);
+    let Some(changed) = statements.first().filter(|_| statements != written) else { return Ok(None) };
+    let text = changed.to_string();
+    // Some strings are not printed as they were read.
+    match Parser::parse_sql(&PostgreSqlDialect {}, &text) {
+        Ok(read) if read == statements => Ok(Some(text)),
+        _ => not_impl_err!("it has such a subquery"),
+    }
+}
+
+struct Shield;
+
+impl VisitorMut for Shield {
+    type Break = ();
+
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
+        if let Expr::Subquery(query) = expr
+            && let Some(call) = call_for_default(query)
+        {
+            *expr = call;
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<()> {
+        let SetExpr::Select(select) = &mut *query.body else { return ControlFlow::Continue(()) };
+        for item in &mut select.projection {
+            if let SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } = item
+                && let Expr::Subquery(subquery) = expr
+                && empty_select(subquery).is_none()
+            {
+                aggregate(subquery);
+                *expr = Expr::Nested(Box::new(expr.clone()));
+            }
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+fn aggregate(query: &mut Query) {
+    if let Some(select) = plain_select(query)
+        && let [SelectItem::UnnamedExpr(value) | SelectItem::ExprWithAlias { expr: value, .. }] =
+            &mut select.projection[..]
+        && let Some(only) = filled(&format!("CASE WHEN {IS_ONE_ROW}(count(*)) THEN max($1) END"), &[value])
+    {
+        *value = only;
+    }
+}
+
+/// How clients ask for a column's default, with a condition that DataFusion cannot take out of the subquery.
+fn call_for_default(query: &mut Query) -> Option<Expr> {
+    let select = plain_select(query)?;
+    let [TableWithJoins { relation: TableFactor::Table { name, .. }, joins }] = &select.from[..] else { return None };
+    let [SelectItem::UnnamedExpr(Expr::Function(call)) | SelectItem::ExprWithAlias { expr: Expr::Function(call), .. }] =
+        &select.projection[..]
+    else {
+        return None;
+    };
+    if last_part(name) != "pg_attrdef" || !joins.is_empty() || last_part(&call.name) != "pg_get_expr" {
+        return None;
+    }
+    let (mut relation, mut number) = (None, None);
+    let mut conditions = vec![select.selection.as_ref()?];
+    while let Some(condition) = conditions.pop() {
+        match condition {
+            Expr::BinaryOp { left, op: BinaryOperator::And, right } => conditions.extend([&**left, &**right]),
+            Expr::BinaryOp { left, op: BinaryOperator::Eq, right } => match column(left) {
+                Some("adrelid") if relation.is_none() => relation = Some(&**right),
+                Some("adnum") if number.is_none() => number = Some(&**right),
+                _ => return None,
+            },
+            other if column(other) == Some("atthasdef") => {}
+            _ => return None,
+        }
+    }
+    filled(&format!("{DEFAULT_OF}($1, $2)"), &[relation?, number?])
+}
+
+/// One that has a row for each that passes its `WHERE`.
+fn plain_select(query: &mut Query) -> Option<&mut Select> {
+    let is_cut = query.limit_clause.is_some() || query.fetch.is_some() || query.order_by.is_some();
+    let SetExpr::Select(select) = &mut *query.body else { return None };
+    let is_grouped = !matches!(&select.group_by, GroupByExpr::Expressions(keys, _) if keys.is_empty());
+    let is_reduced = is_grouped || select.distinct.is_some() || select.having.is_some() || aggregates(select);
+    (!is_cut && !is_reduced && !select.from.is_empty()).then_some(select)
+}
+
+fn column(expr: &Expr) -> Option<&str> {
+    match expr {
+        Expr::Identifier(name) => Some(&name.value),
+        Expr::CompoundIdentifier(path) => Some(&path.last()?.value),
+        _ => None,
+    }
+}
+
+/// The expression, with the parts in the places of its parameters, in order.
+fn filled(text: &str, parts: &[&Expr]) -> Option<Expr> {
+    let mut whole = Parser::new(&PostgreSqlDialect {}).try_with_sql(text).ok()?.parse_expr().ok()?;
+    let mut parts = parts.iter();
+    _ = visit_expressions_mut(&mut whole, |expr| {
+        if matches!(expr, Expr::Value(literal) if matches!(literal.value, Value::Placeholder(_))) {
+            *expr = Expr::clone(parts.next().expect("there is one for each"));
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    Some(whole)
+}
