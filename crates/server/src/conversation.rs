@@ -306,6 +306,7 @@ impl Conversation {
             user: self.session.user().clone(),
             pid: self.backend.pid,
             settings: self.session.settings(),
+            settings_in_units: self.session.settings_in_units(),
             search_path: self.session.search_path(),
             contents: Contents {
                 listing: self.session.listing().await?,

@@ -225,6 +225,11 @@ impl Session {
         all.map(|(name, value)| (name.to_owned(), value.to_owned())).collect()
     }
 
+    /// As [`Settings::in_units`].
+    pub fn settings_in_units(&self) -> Vec<(&'static str, String, Option<&'static str>)> {
+        self.state.settings().in_units().collect()
+    }
+
     /// Sets what the client asked for when it connected. `RESET` goes back to it.
     pub fn configure(&mut self, name: &str, value: &str) -> Result<()> {
         self.state.configure(name, value)

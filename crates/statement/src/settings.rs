@@ -178,6 +178,18 @@ impl Settings {
         KNOWN.iter().map(|(name, default, _)| (*name, self.get(name).unwrap_or(default)))
     }
 
+    /// As `pg_settings` has them: each one's name, its value, and the unit of that if it is a time or a size.
+    pub fn in_units(&self) -> impl Iterator<Item = (&'static str, String, Option<&'static str>)> {
+        KNOWN.iter().map(|(name, default, accepts)| match accepts {
+            Accepts::Milliseconds => (*name, self.amount(name, TIME_UNITS).to_string(), Some("ms")),
+            Accepts::Bytes if *name == "work_mem" => {
+                (*name, (self.amount(name, SIZE_UNITS) >> 10).to_string(), Some("kB"))
+            }
+            Accepts::Bytes => (*name, self.amount(name, SIZE_UNITS).to_string(), Some("B")),
+            _ => (*name, self.get(name).unwrap_or(default).to_owned(), None),
+        })
+    }
+
     /// The names of the client's own that have a value.
     pub fn custom_names(&self) -> impl Iterator<Item = &str> {
         self.changed.keys().map(String::as_str).filter(|name| name.contains('.'))

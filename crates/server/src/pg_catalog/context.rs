@@ -31,7 +31,7 @@ use super::results::texts;
 use super::rewrite::rewrite;
 use super::sessions::{self, Signals};
 use super::spelling::SpeltTimes;
-use super::{Contents, Query, bounds, functions};
+use super::{Contents, Query, bounds, functions, settings};
 use crate::access::DATABASE;
 use crate::users::ADMINISTRATOR;
 
@@ -268,6 +268,10 @@ impl Context {
             functions::for_query(query, &self.identities).into_iter().chain(sessions::functions(query, signals))
         {
             self.session.register_udf(function);
+        }
+        if let Some(library) = self.library.table("pg_settings").await? {
+            let rows = settings::view(query, library.schema())?;
+            self.replace_table("pg_catalog.pg_settings", rows.schema(), vec![rows])?;
         }
         let activity = sessions::view(query)?;
         self.replace_table(&format!("pg_catalog.{}", sessions::VIEW), activity.schema(), vec![activity])?;

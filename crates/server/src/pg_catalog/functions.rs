@@ -6,11 +6,13 @@ use std::sync::Arc;
 
 use arrow::array::StringArray;
 use arrow::datatypes::DataType;
-use datafusion::common::{DataFusionError, Result};
+use datafusion::common::{DataFusionError, Result, plan_err};
 use datafusion::logical_expr::{
     ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, TypeSignature, Volatility,
 };
 use exact::{Code, Error, Type, Value};
+use language::{TEMPORARY_SCHEMA, in_schema, is_temporary};
+use session::Role;
 
 use super::Query;
 use super::context::Identities;
@@ -51,6 +53,8 @@ pub fn for_query(query: &Query, identities: &Arc<Identities>) -> Vec<ScalarUDF> 
         constant("pg_table_size", DataType::Int64, None),
         constant("pg_size_pretty", DataType::Utf8, None),
         current_setting(settings),
+        has_privilege("has_table_privilege", query, identities.clone()),
+        has_privilege("has_any_column_privilege", query, identities.clone()),
         // An expression is stored as its text.
         lookup("pg_get_expr", DataType::Utf8, |stored| Some(stored.to_owned())),
         of_texts(DEFAULT_OF, DataType::Utf8, Volatility::Stable, move |column| {
@@ -81,6 +85,28 @@ fn current_setting(settings: HashMap<String, String>) -> ScalarUDF {
             }
             value => Ok(value.cloned()),
         }
+    })
+}
+
+/// Of an optional user, a relation and a list of privileges. Analysts can read all, and write only their temporary tables.
+fn has_privilege(name: &'static str, query: &Query, identities: Arc<Identities>) -> ScalarUDF {
+    let (asker, users) = (query.user.clone(), query.contents.users.clone());
+    let path = Path::of(query);
+    of_texts(name, DataType::Boolean, Volatility::Stable, move |arguments| {
+        let (user, relation, privileges) = match *arguments {
+            [user, relation, privileges] if user != asker.name => {
+                (users.iter().find(|other| other.name == user), relation, privileges)
+            }
+            [.., relation, privileges] => (Some(&asker), relation, privileges),
+            _ => return plan_err!("{name} takes a relation and a privilege"),
+        };
+        let Some(user) = user else { return plan_err!("{name} takes the name of a user") };
+        let whole = identities.names.get(relation).map_or(relation, String::as_str);
+        let is_hidden =
+            || !identities.names.contains_key(relation) && path.shows(&in_schema(TEMPORARY_SCHEMA, whole), &identities);
+        let is_own = user.name == asker.name && (is_temporary(whole) || is_hidden());
+        let reads = privileges.split(',').any(|privilege| privilege.trim().eq_ignore_ascii_case("select"));
+        Ok(Some((user.role == Role::Administrator || is_own || reads).to_string()))
     })
 }
 

@@ -19,6 +19,7 @@ mod patterns;
 mod results;
 mod rewrite;
 mod sessions;
+mod settings;
 mod spelling;
 mod subqueries;
 mod vetting;
@@ -106,6 +107,8 @@ pub struct Query {
     /// The process id of the session that asks.
     pub pid: i32,
     pub settings: Vec<(String, String)>,
+    /// The rows of `pg_settings`: a name, a value and its unit.
+    pub settings_in_units: Vec<(&'static str, String, Option<&'static str>)>,
     pub search_path: Vec<String>,
     pub contents: Contents,
     /// Empty unless it [needs them](needs_sessions).

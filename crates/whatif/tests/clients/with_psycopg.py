@@ -84,6 +84,13 @@ class Psycopg(TestCase):
         self.db.execute("RESET app.factor")
         self.assertEqual(value("current_setting('app.factor')"), "")
 
+    def test_the_catalog_tells_settings_and_privileges(self):
+        self.db.execute("CREATE USER grace PASSWORD 'x'; SET statement_timeout = '2min'")
+        settings = "SELECT setting, unit FROM pg_settings WHERE name IN ('TimeZone', 'statement_timeout') ORDER BY 1"
+        self.assertEqual(self.db.execute(settings).fetchall(), [("120000", "ms"), ("UTC", None)])
+        for arguments, has in ("'plans', 'INSERT'", True), ("'grace', 'plans', 'INSERT'", False), ("'grace', 'plans', 'SELECT'", True):
+            self.assertEqual(self.db.execute(f"SELECT has_table_privilege({arguments})").fetchone(), (has,))
+
     def test_errors_have_a_position_or_a_hint(self):
         with self.assertRaises(psycopg.errors.UndefinedColumn) as raised:
             self.db.execute("SELECT 'é', nothing FROM plans")
