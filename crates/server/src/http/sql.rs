@@ -211,17 +211,22 @@ async fn answer(
 
 /// All the rows or none: an answer is never cut short.
 async fn collect(mut rows: Rows, bytes: &mut usize) -> Result<Answer> {
+    let mut count = |more: usize| {
+        *bytes += more;
+        if *bytes > HTTP_ANSWER_BYTES_MAX {
+            let error = limits::exceeded(format!("the answer is over {} MiB", HTTP_ANSWER_BYTES_MAX >> 20));
+            return Err(error.with_hint("Add a LIMIT, or use psql or any driver, to which answers are streamed."));
+        }
+        Ok(())
+    };
+    count(rows.fields.iter().map(|field| size_of::<Column>() + field.name.len()).sum())?;
     let columns = rows.fields.into_iter().map(|field| Column { name: field.name, ty: field.ty.name() }).collect();
     let mut answer = Answer { columns, ..Answer::default() };
     while let Some(batch) = rows.batches.try_next().await? {
         for row in 0..batch.rows {
             let values: Vec<_> = batch.columns.iter().map(|column| column.value(row).to_text(column.ty)).collect();
-            *bytes += size_of_val(&values) + size_of_val(&values[..]);
-            *bytes += values.iter().flatten().map(String::len).sum::<usize>();
-            if *bytes > HTTP_ANSWER_BYTES_MAX {
-                let error = limits::exceeded(format!("the answer is over {} MiB", HTTP_ANSWER_BYTES_MAX >> 20));
-                return Err(error.with_hint("Add a LIMIT, or use psql or any driver, to which answers are streamed."));
-            }
+            let texts_bytes: usize = values.iter().flatten().map(String::len).sum();
+            count(size_of_val(&values) + size_of_val(&values[..]) + texts_bytes)?;
             answer.rows.push(values);
         }
     }

@@ -336,6 +336,9 @@ impl Connection {
         if let Some(header) = &copy.header {
             write_message(b'd', &mut self.socket.output, |out| out.extend_from_slice(header));
         }
+        if self.socket.is_full() {
+            self.socket.flush().await?;
+        }
         let mut rows = 0;
         while let Some(line) = self.socket.attend(copy.lines.next()).await?.transpose()? {
             write_message(b'd', &mut self.socket.output, |out| out.extend_from_slice(&line));

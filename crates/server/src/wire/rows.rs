@@ -78,6 +78,10 @@ impl Cursor {
 
     /// Sends at most `limit` rows. Gives the command tag if it came to the end.
     pub async fn send(&mut self, socket: &mut Socket, formats: &Formats, limit: u64) -> Result<Option<String>> {
+        // Or the descriptions of many results without rows would pile up.
+        if socket.is_full() {
+            socket.flush().await?;
+        }
         let mut count = 0;
         while count < limit {
             if self.next == self.batch.rows {

@@ -99,6 +99,14 @@ fn a_request_is_one_transaction_or_says_that_it_was_not() {
 }
 
 #[test]
+fn the_columns_of_empty_results_count_towards_the_limit() {
+    let mut service = Service::start(crate::WHATIF, 1).unwrap();
+    let http = Http::enable(&mut service, "127.0.0.1", &[]);
+    let sql = crate::protocol::wide_and_empty_results(&mut service.connect(0).unwrap(), 250);
+    assert_eq!(http.sql(json!({ "sql": sql })).1["error"]["code"], "53400");
+}
+
+#[test]
 fn long_headers_are_refused() {
     let mut service = Service::start(crate::WHATIF, 1).unwrap();
     let http = Http::enable(&mut service, "127.0.0.1", &[]);

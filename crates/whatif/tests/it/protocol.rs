@@ -566,3 +566,24 @@ fn neither_a_timeout_nor_a_cancel_ends_a_portal_between_its_fetches() {
     std::thread::sleep(std::time::Duration::from_millis(5100));
     assert_eq!(client.exchange(&[execute("p", 0), sync()], b'Z')[4..], ["C SELECT 4\\x00", "Z T"]);
 }
+
+/// The description of each takes 120 KB.
+pub fn wide_and_empty_results(connection: &mut Connection, count: usize) -> String {
+    let columns: Vec<_> = (0..1500).map(|number| format!("{}{number} integer", "c".repeat(58))).collect();
+    connection.execute(&format!("CREATE TABLE w ({})", columns.join(", "))).unwrap();
+    "TABLE w;".repeat(count)
+}
+
+#[test]
+fn results_without_rows_are_sent_before_their_message_ends() {
+    let service = Service::start(WHATIF, 1).unwrap();
+    let mut connection = service.connect(0).unwrap();
+    prepare_endless(&mut connection);
+    for (sql, tag) in
+        [(wide_and_empty_results(&mut connection, 10), b'T'), ("COPY w TO STDOUT (HEADER);".repeat(10), b'H')]
+    {
+        let mut client = Raw::connect(&service.addresses()[0]);
+        client.send(&[query(&(sql + ENDLESS))]);
+        assert_eq!(client.read().unwrap().0, tag);
+    }
+}
