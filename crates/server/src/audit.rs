@@ -115,6 +115,11 @@ impl Entry {
         Entry::new(label, "invalid", String::new()).outcome = error.code;
     }
 
+    /// For the commit with which a message, a pipeline or a request ends, though it has no such statement.
+    pub fn implicit_commit(label: Label) -> Entry {
+        Entry::new(label, "other", "COMMIT /* implicit */".to_owned())
+    }
+
     fn new(label: Label, kind: &'static str, text: String) -> Entry {
         metrics::gauge!("whatif_statements_running").increment(1);
         Entry {

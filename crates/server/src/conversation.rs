@@ -149,8 +149,15 @@ impl Conversation {
         if !self.session.is_in_implicit_block() {
             return Ok(());
         }
-        self.check_may_go_on().await?;
-        self.new_account().govern(self.session.end_implicit_block()).await
+        let entry = self.session.has_changes().then(|| Entry::implicit_commit(self.label()));
+        let ended = match self.check_may_go_on().await {
+            Ok(()) => self.new_account().govern(self.session.end_implicit_block()).await,
+            refused => refused,
+        };
+        if let Some(mut entry) = entry {
+            entry.end(ended.as_ref().map(|()| 0));
+        }
+        ended
     }
 
     /// Whether anything that it wrote may have been committed.

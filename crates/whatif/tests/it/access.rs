@@ -329,6 +329,18 @@ fn the_audit_line_names_what_the_names_stood_for() {
 }
 
 #[test]
+fn the_audit_log_has_an_implicit_commit_that_fails() {
+    let service = prepared_service();
+    let mut client = Raw::connect(&service.addresses()[0]);
+    let update = raw::parse("", "UPDATE plans SET rate = 1", &[]);
+    client.exchange(&[update, raw::bind("", "", false, &[]), raw::execute("", 0), raw::message(b'H', b"")], b'C');
+    service.connect(0).unwrap().execute("UPDATE plans SET rate = 2").unwrap();
+    assert_eq!(client.exchange(&[raw::sync()], b'Z')[0], "E 40001");
+    let is_logged = |line: &str| line.contains(r#""sqlstate":"40001""#) && line.contains("COMMIT");
+    eventually("the commit is logged", || service.log().lines().any(is_logged));
+}
+
+#[test]
 fn a_user_cannot_undo_her_own_dropping_by_changing_herself_meanwhile() {
     let service = Service::start(WHATIF, 1).unwrap();
     let mut administrator = service.connect(0).unwrap();
