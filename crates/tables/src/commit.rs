@@ -66,8 +66,11 @@ impl Transaction {
     /// Makes all its changes at once, or none. Gives the names that it wrote to.
     pub async fn commit(&self, statement: &dyn Committing) -> Result<Vec<String>> {
         let mut state = std::mem::take(&mut *self.state.lock());
-        let temporary = state.changes.extract_if(.., |name, _| is_temporary(name)).collect();
+        let temporary: Changes = state.changes.extract_if(.., |name, _| is_temporary(name)).collect();
         let written = self.commit_to_cluster(state, statement).await?;
+        if written.is_empty() && !temporary.is_empty() {
+            statement.pass_point_of_no_return()?;
+        }
         self.temporary_write.lock().await.take();
         self.temporary.apply(temporary).await;
         Ok(written)
