@@ -10,13 +10,16 @@ was acknowledged. 34 ms later a node that was cut off from the writer answered b
 **Cause.** A node asks the catalog before it answers for a name that is being changed, but did so only for the names
 that the query mentions. Named scenarios, and what a scenario's subqueries read, were not among them.
 
-**Fix.** If any name is being changed, the node first writes the scenarios out from its cache, and asks the catalog if
-they bring that name (`catch_up` in `capture/src/scenarios.rs`).
-The first form of it wrote them out without a bound, and a scenario of 100 KB that was named 250 times took a node past 3 GB. With the usual bound on their text it takes 0.5 GB, as before. That was shown by hand, and has no test.
+**Fix.** A snapshot from the cache knows which names are being changed. Once a statement's names are resolved, and if it has looked up one
+of those, the node takes the snapshot again from the catalog and resolves them anew (`Transaction::catch_up`). A statement with a question in its `FROM`, or one that fails there, counts as having looked up all.
 
-By reading, three ways of bringing a name may still be missed: `what_if()`, `sources()` or a scenario's schema inside a scenario's subquery; a portal that is bound long before it is executed; and a name that is truncated. None has been shown.
+The first fix foresaw the names instead, by writing the scenarios out from the cache. It missed `what_if()`, `sources()` and `s.c` in a scenario's subquery, a
+truncated name in `SET scenario`, and the new name of a capture's table or column. Each of these was shown. A portal that is bound early was never affected, since it begins a block.
+
+A write to a capture's own table is no reason to ask, or a load would make declared scenarios wait for an election. If a column is then unknown, the statement is tried again.
+So only an `ALTER TABLE` that gives one column's name to another reaches a scenario no sooner than it is acknowledged.
 
 **Test.** `writes::what_a_scenario_brings_is_not_older_than_another_node_has_shown`.
 
-**Cost.** While any write commits, such a scenario is parsed twice. It waits for the catalog if the write is to a name
-that it brings, or if its subquery reads a view or a question.
+**Cost.** While a write commits, a statement that looks its name up is resolved twice, and waits for the catalog. One with a question in its `FROM` does so for any write.
+A view no longer waits for a write to something that it does not read.

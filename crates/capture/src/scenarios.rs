@@ -6,11 +6,10 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use cluster::Cluster;
 use exact::{Code, Error, Result};
-use language::{Answer, CreateScenario, WhatIf};
+use language::{CreateScenario, WhatIf};
 use statement::Call;
-use tables::{Body, Entry, Found, Kind, TableId, Transaction, from_cluster, unknown};
+use tables::{Body, Entry, Found, Kind, TableId, Transaction, unknown};
 
 use crate::stored::Capture;
 
@@ -68,39 +67,6 @@ fn not_meant(entries: &[Arc<Entry>], what_if: &WhatIf) -> Vec<(String, TableId)>
 /// The statements, with the named scenarios among them written out.
 pub async fn written_out(transaction: &Transaction, what_if: WhatIf) -> Result<WhatIf> {
     write_out(transaction, what_if, None).await
-}
-
-/// Returns once this node has every change that another may have shown to the names that these scenarios bring. It asks
-/// the catalog only if one of those is being changed, so that other writes do not make a scenario wait for an election.
-pub async fn catch_up(cluster: &Cluster, what_ifs: Vec<WhatIf>) -> Result<()> {
-    let names = cluster.names(|_| false).await.map_err(from_cluster)?;
-    if !names.may_lag() {
-        return Ok(());
-    }
-    let mut brought = BTreeSet::new();
-    for mut what_if in what_ifs {
-        // What cannot be written out is left for the statement itself to report.
-        let mut bytes = 0;
-        for _ in 0..USES_MAX {
-            let Some(name) = what_if.first_use().map(|name| name.text.clone()) else { break };
-            let found = Found::among(&names, &name).await?;
-            brought.insert(name);
-            let text = found.as_ref().and_then(|found| found.entry.scenario_text());
-            bytes += text.map_or(0, str::len);
-            let text = text.filter(|_| bytes <= TEXT_BYTES_MAX);
-            let Some(Ok(written)) = text.map(|text| what_if.with_first_use_written_out(text)) else { break };
-            what_if = written;
-        }
-        for name in what_if.steps().iter().flat_map(|step| step.relations()) {
-            let is_view = Found::among(&names, &name).await?.is_some_and(|found| found.entry.kind() == Kind::View);
-            if is_view || Answer::is_question(&name) {
-                // It may read anything.
-                return cluster.fresh_names(|_| false).await.map(drop).map_err(from_cluster);
-            }
-            brought.insert(name);
-        }
-    }
-    cluster.names(|name| brought.contains(name)).await.map(drop).map_err(from_cluster)
 }
 
 async fn write_out(

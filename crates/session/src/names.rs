@@ -59,8 +59,7 @@ impl Names {
             scenarios: vec![],
         };
         let mut what_if = statement.command.what_if().cloned().flatten().unwrap_or_default();
-        let whole = selected.map_or_else(|| what_if.clone(), |name| what_if.after(unplaced(name)));
-        lookup.open(&mentioned, whole).await?;
+        lookup.open(&mentioned).await?;
         lookup.add(mentioned.clone()).await?;
         if statement.command.what_if().is_some() || matches!(statement.command, Command::Change(_)) {
             what_if = lookup.add_scenario(&mentioned, what_if).await?;
@@ -89,6 +88,12 @@ impl Names {
         }
         Ok(Names { scope, mentioned, what_if, inner, repeated })
     }
+
+    /// Whether the name is that of a table which one of the captures was made from, and which is not itself read.
+    pub fn is_behind_a_capture(&self, name: &str) -> bool {
+        let mut pinned = self.scope.stored.values().filter_map(|found| found.entry.origin()).flat_map(|it| &it.tables);
+        !self.scope.stored.contains_key(name) && pinned.any(|table| table.name == name)
+    }
 }
 
 struct Lookup<'a> {
@@ -107,18 +112,14 @@ struct Lookup<'a> {
 
 impl Lookup<'_> {
     /// Takes the snapshot, for the stored names that these are or stand for. It asks the catalog if one is unknown.
-    async fn open(&self, mentioned: &BTreeSet<String>, what_if: WhatIf) -> Result<()> {
-        let (mut wanted, mut what_ifs) = (BTreeSet::new(), vec![what_if]);
+    async fn open(&self, mentioned: &BTreeSet<String>) -> Result<()> {
+        let mut wanted = BTreeSet::new();
         for name in mentioned {
             match (Answer::named(name, self.arguments, self.qualifier)?, name.split_once('.')) {
-                (Some(Answer::WhatIf { capture, what_if } | Answer::Sources { capture, what_if, .. }), _) => {
-                    wanted.extend([capture.text]);
-                    what_ifs.push(what_if);
+                (Some(Answer::WhatIf { capture, .. } | Answer::Sources { capture, .. }), _) => {
+                    wanted.extend([capture.text])
                 }
-                (Some(Answer::Statement(statement)), _) => {
-                    wanted.extend(statement.relations());
-                    what_ifs.extend(statement.command.what_if().cloned().flatten());
-                }
+                (Some(Answer::Statement(statement)), _) => wanted.extend(statement.relations()),
                 (None, Some(("whatif" | "pg_catalog", _))) => {}
                 (None, Some((schema, capture))) if is_scenario(&Transaction::reading(self.cluster), schema).await? => {
                     wanted.extend([schema, capture].map(str::to_owned));
@@ -126,14 +127,7 @@ impl Lookup<'_> {
                 (None, _) => wanted.extend([name.clone()]),
             }
         }
-        if wanted.is_empty() {
-            return Ok(());
-        }
-        what_ifs.retain(|what_if| what_if.first_use().is_some() || what_if.steps().iter().any(|step| step.is_joined));
-        if !what_ifs.is_empty() && !self.transaction.has_snapshot() {
-            Box::pin(scenarios::catch_up(self.cluster, what_ifs)).await?;
-        }
-        self.transaction.open(&wanted).await
+        if wanted.is_empty() { Ok(()) } else { self.transaction.open(&wanted).await }
     }
 
     /// Looks up what the statement's own scenario brings, and gives it with named scenarios written out.

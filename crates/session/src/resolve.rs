@@ -77,8 +77,13 @@ impl Resolver<'_> {
     /// The statement is inside `depth` others. One that stands in `FROM` got its schemas when its string was read.
     pub async fn resolve<'s>(&self, statement: &'s Statement, depth: usize) -> Result<(Resolved<'s>, Names)> {
         let resolved = self.resolve_once(statement, depth).await;
-        // Which snapshot to take depends on the names, and those on the search path, so the path has to come first.
-        match self.transaction.has_outdated_search_path().await? {
+        // Which snapshot to take depends on the names, and those on the search path and on what other names stand for.
+        let names = resolved.as_ref().ok().map(|(_, names)| names);
+        let has_all = names.is_some_and(|names| names.inner.is_empty() && names.repeated.is_empty());
+        let reads_more = !has_all || statement.command.what_if().is_none();
+        let is_behind_a_capture = |name: &str| names.is_some_and(|names| names.is_behind_a_capture(name));
+        let has_caught_up = self.transaction.catch_up(reads_more, is_behind_a_capture).await?;
+        match self.transaction.has_outdated_search_path().await? || has_caught_up {
             true => Box::pin(self.resolve_once(statement, depth)).await,
             false => resolved,
         }

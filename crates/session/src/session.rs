@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use dataflow::Dataflow;
 use exact::{Code, Error, Result, Type, Value};
 use futures::FutureExt;
+use futures::future::BoxFuture;
 use language::{Argument, Command, Field, Mention, Statement, Transaction as Control};
 use load::{Loader, Loads, Precedence};
 use nix::time::{ClockId, clock_gettime};
@@ -257,7 +258,7 @@ impl Session {
             user_schema: self.state.settings().user_schema(&self.user.name),
             scenario: settings.scenario(),
         };
-        describe(resolver, statement, 0).await
+        with_columns_of_now(resolver.transaction, || describe(resolver, statement, 0)).await
     }
 
     /// Runs a statement. Dropping the future, or the outcome, frees its work on every node.
@@ -383,7 +384,8 @@ impl Session {
     }
 
     async fn attempt(&self, call: &Call, loader: &Loader, statement: &Statement) -> Result<Outcome> {
-        let outcome = run(call, loader, statement, call.settings.scenario(), 0).await?;
+        let running = || run(call, loader, statement, call.settings.scenario(), 0);
+        let outcome = with_columns_of_now(&call.transaction, running).await?;
         if Writes::of(&statement.command) == Writes::Tables
             && (!call.is_autocommit || call.transaction.has_temporary_changes())
         {
@@ -551,6 +553,20 @@ impl Session {
             }
         };
         Ok(Rows { tag: Some("SHOW"), ..rows })
+    }
+}
+
+/// Tries once more if a column is unknown while something is being written. A scenario does not wait for a write to its
+/// capture's tables, which may have given a column the name that another node has shown already.
+async fn with_columns_of_now<'a, T>(
+    transaction: &Transaction,
+    attempt: impl Fn() -> BoxFuture<'a, Result<T>>,
+) -> Result<T> {
+    match attempt().await {
+        Err(error) if error.code == Code::UNKNOWN_COLUMN && transaction.catch_up(true, |_| false).await? => {
+            attempt().await
+        }
+        outcome => outcome,
     }
 }
 

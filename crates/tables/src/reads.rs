@@ -49,6 +49,11 @@ impl Reads {
         self.listed = self.listed.max(Some(aspect));
     }
 
+    /// Whether anything was read of this name.
+    pub fn has(&self, name: &str) -> bool {
+        self.listed.is_some() || self.names.contains_key(name)
+    }
+
     /// The names that must stay as they are until the commit is made, beside those that it writes. Absent if all must.
     pub fn to_keep(&self, is_written: impl Fn(&str) -> bool) -> Option<Vec<String>> {
         let others = self.names.iter().filter(|(name, _)| !is_written(name));

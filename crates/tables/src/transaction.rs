@@ -118,25 +118,20 @@ impl Transaction {
     }
 
     /// Takes the snapshot, unless that is done, for a statement that reads these names. No I/O in the usual case.
+    /// For the names that these bring, it has to [catch up](Transaction::catch_up).
     pub async fn open(&self, wanted: &BTreeSet<String>) -> Result<()> {
         let is_wanted = |name: &str| wanted.contains(capture_of(name).unwrap_or(name));
         let take = async || {
             let names = self.cluster.names(is_wanted).await?;
             // A writer of version 0.2 that dies before telling the nodes leaves a new name unknown to some.
             let is_known = wanted.iter().all(|name| names.contains(name) || is_temporary(name));
-            if is_known && !(names.may_lag() && self.may_read_more_than(wanted, &names).await) {
+            // A block's later statements may read anything.
+            if is_known && !(self.is_block && names.may_lag()) {
                 return Ok(Mutex::new(names));
             }
             Box::pin(self.cluster.fresh_names(is_wanted)).await.map(Mutex::new)
         };
         self.snapshot.get_or_try_init(take).await.map(drop).map_err(from_cluster)
-    }
-
-    /// Whether later statements may, or a view or a scenario among these names.
-    async fn may_read_more_than(&self, wanted: &BTreeSet<String>, names: &Names) -> bool {
-        let is_plain = |found: &Found| matches!(found.entry.kind(), Kind::Table | Kind::Capture);
-        let found = join_all(wanted.iter().map(|name| Found::among(names, name))).await;
-        self.is_block || !found.iter().all(|found| matches!(found, Ok(Some(found)) if is_plain(found)))
     }
 
     /// The same for a statement that writes, and had better not start from what is known to be old.
@@ -152,6 +147,26 @@ impl Transaction {
     pub async fn open_for_pending(&self) -> Result<()> {
         let take = || self.cluster.fresh_names(|_| false).map_ok(Mutex::new);
         self.snapshot.get_or_try_init(take).await.map(drop).map_err(from_cluster)
+    }
+
+    /// Takes the snapshot anew, from the catalog, if another node may have shown a later state of a name that has been
+    /// looked up, or of any name if the statement `reads_more`. True if it did: all must then be looked up again.
+    ///
+    /// A table that `is_behind_a_capture` was looked up for its name, and not for its rows. While it is only written to,
+    /// the statement does not wait for the catalog, and so for no election.
+    pub async fn catch_up(&self, reads_more: bool, is_behind_a_capture: impl Fn(&str) -> bool) -> Result<bool> {
+        let Some(snapshot) = self.snapshot.get() else { return Ok(false) };
+        let is_behind = {
+            let (names, read) = (snapshot.lock(), self.read.lock());
+            let keeps_names = names.lagging().all(|(name, remains)| is_pin(name) || (remains && names.contains(name)));
+            let matters = |name: &str| reads_more || (read.has(name) && !(keeps_names && is_behind_a_capture(name)));
+            names.lagging().any(|(name, _)| matters(capture_of(name).unwrap_or(name)))
+        };
+        if is_behind {
+            let fresh = Box::pin(self.cluster.fresh_names(|_| false)).await.map_err(from_cluster)?;
+            *snapshot.lock() = fresh;
+        }
+        Ok(is_behind)
     }
 
     /// What this transaction sees, for a listing. That does not wait for a name that an outage has left in doubt, unless

@@ -111,8 +111,9 @@ pub(crate) struct Consistent {
     pub proposed: Vec<Proposed>,
     /// The full keys of the writes that were running then.
     pub being_written: BTreeSet<String>,
-    /// Whether a key that was not wanted may have been changed already, though its writer has yet to be told so.
-    pub may_lag: bool,
+    /// The keys of the names that may have been changed already, though their writers have yet to be told so. None of
+    /// them was wanted. Each is with whether it is to have a value.
+    pub lagging: Vec<(String, bool)>,
 }
 
 #[derive(Clone)]
@@ -135,11 +136,11 @@ impl Cache {
 
     /// Whether no node can have shown a later value of any key that is wanted.
     fn is_valid_for(&self, is_wanted: impl Fn(&str) -> bool, now: Moment) -> bool {
-        !self.is_waived && self.is_recent(now) && !self.changing().any(is_wanted)
+        !self.is_waived && self.is_recent(now) && !self.changing().any(|(key, _)| is_wanted(key))
     }
 
-    /// The keys that a proposal may have changed by now.
-    fn changing(&self) -> impl Iterator<Item = &str> {
+    /// The keys that a proposal may have changed by now, each with whether it would have a value.
+    fn changing(&self) -> impl Iterator<Item = (&str, bool)> {
         let proposals = self.view.state.proposals.values().filter(|known| !known.proposal.is_suspended);
         let viewed = proposals.flat_map(|known| known.proposal.bindings().map(|change| (known.stamp, change)));
         let warned = self.warnings.iter().flat_map(|it| it.proposed.iter().map(|change| (it.stamp, change)));
@@ -147,7 +148,7 @@ impl Cache {
             Some(binding) => binding.stamp < *stamp && Some(&binding.value) != value.as_ref(),
             None => value.is_some(),
         };
-        viewed.chain(warned).filter(is_news).map(|(_, (key, _))| key.as_str())
+        viewed.chain(warned).filter(is_news).map(|(_, (key, value))| (key.as_str(), value.is_some()))
     }
 
     fn get(&self, key: &str) -> Option<Binding> {
@@ -168,14 +169,14 @@ impl Cache {
         self.has_gap = latest.is_some_and(|latest| latest.names_digest != names_digest(values));
     }
 
-    fn consistent(&self, bindings: &Arc<Bindings>, may_lag: bool) -> Consistent {
+    fn consistent(&self, bindings: &Arc<Bindings>, lagging: Vec<(String, bool)>) -> Consistent {
         let state = &self.view.state;
         let proposed = state.proposals.iter().map(|(key, known)| Proposed {
             bindings: state.proposed.get(key).cloned().unwrap_or_default(),
             doubt: self.doubts(known).then(Arc::default),
         });
         let being_written = state.writes.values().flat_map(|write| write.record.keys()).collect();
-        Consistent { bindings: bindings.clone(), proposed: proposed.collect(), being_written, may_lag }
+        Consistent { bindings: bindings.clone(), proposed: proposed.collect(), being_written, lagging }
     }
 
     /// `None` once the catalog has had time to forget what the view has.
@@ -310,8 +311,9 @@ impl CatalogClient {
                 && !cache.has_gap
                 && !cache.view.state.proposals.values().any(is_doubted)
             {
-                let may_lag = cache.changing().any(|key| key.starts_with(record::NAMES));
-                return Ok(cache.consistent(&cache.bindings, may_lag));
+                let names = cache.changing().filter(|(key, _)| key.starts_with(record::NAMES));
+                let lagging = names.map(|(key, has_value)| (key.to_owned(), has_value)).collect();
+                return Ok(cache.consistent(&cache.bindings, lagging));
             }
         }
         Ok(Box::pin(self.fresh(is_wanted)).await?.1)
@@ -321,7 +323,7 @@ impl CatalogClient {
     pub async fn fresh(&self, is_wanted: impl Fn(&str) -> bool) -> Result<(View, Consistent)> {
         self.refresh().await?;
         let cache = self.undoubted(is_wanted).await?;
-        Ok((cache.view.clone(), cache.consistent(&cache.view.state.bindings, false)))
+        Ok((cache.view.clone(), cache.consistent(&cache.view.state.bindings, vec![])))
     }
 
     /// The cache, once no proposal for a key that is wanted is in doubt.

@@ -90,7 +90,12 @@ impl Names {
 
     /// Whether a name that was not wanted may lack a change that another node has shown, but nobody has acknowledged.
     pub fn may_lag(&self) -> bool {
-        self.keys.may_lag
+        !self.keys.lagging.is_empty()
+    }
+
+    /// The names that may, each with whether it is to stand for anything then.
+    pub fn lagging(&self) -> impl Iterator<Item = (&str, bool)> {
+        self.keys.lagging.iter().map(|(key, has_value)| (&key[record::NAMES.len()..], *has_value))
     }
 
     /// Whether a write to the name was under way, which may yet take effect whatever its client was told.

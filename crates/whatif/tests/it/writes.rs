@@ -190,26 +190,54 @@ fn a_purge_is_finished_though_the_controller_is_of_a_version_that_takes_none_ove
 #[test]
 fn what_a_scenario_brings_is_not_older_than_another_node_has_shown() -> anyhow::Result<()> {
     let mut service = Service::start(WHATIF, 3)?;
-    let set_up = "CREATE TABLE t AS SELECT 0 AS a; CREATE TABLE u AS SELECT 0 AS b;
+    let long = "n".repeat(70);
+    let set_up = format!(
+        "CREATE TABLE t AS SELECT 0 AS a; CREATE TABLE u AS SELECT 0 AS b; CREATE SCHEMA early;
         CREATE CAPTURE c AS SELECT sum(a) FROM t ALLOW (UPDATE t SET a);
-        CREATE SCENARIO s AS (UPDATE t SET a = 0); CREATE SCENARIO stacked AS (SCENARIO s)";
-    service.connect(0)?.execute(set_up)?;
+        CREATE SCENARIO s AS (UPDATE t SET a = 0); CREATE SCENARIO stacked AS (SCENARIO s);
+        CREATE SCENARIO {long} AS (SCENARIO s)"
+    );
+    service.connect(0)?.execute(&set_up)?;
     service.restart_with(0, &[("FAILPOINTS", "commit::swapped=sleep(1000)")])?;
     await_health(&service, 0)?;
-    let (mut writer, mut first, mut second) = (service.connect(0)?, service.connect(1)?, service.connect(2)?);
+    let (mut writer, mut first) = (service.connect(0)?, service.connect(1)?);
     let replace = |value: &str| format!("CREATE OR REPLACE SCENARIO s AS (UPDATE t SET a = {value})");
+    let setting = |subquery: &str| format!("WHAT IF (UPDATE t SET a = ({subquery})) TABLE c");
+    let (plain, long_scenario) = ("RESET ALL", format!("SET scenario = {long}"));
+    // A question is sent by itself, since the statements of one message are a block, which always asks the catalog.
     let cases = [
-        ("1", replace("1"), "WHAT IF (SCENARIO s) SELECT * FROM c"),
-        ("2", replace("2"), "SELECT * FROM what_if('c', 'SCENARIO stacked')"),
-        ("3", replace("3 + (SELECT max(b) FROM u)"), "SET scenario = stacked; SELECT * FROM c"),
-        ("4", "INSERT INTO u VALUES (1)".to_owned(), "SELECT * FROM c"),
+        ("1", replace("1"), "TABLE s.c", plain, "WHAT IF (SCENARIO s) SELECT * FROM c"),
+        ("2", replace("2"), "TABLE s.c", plain, "SELECT * FROM what_if('c', 'SCENARIO stacked')"),
+        ("3", replace("3"), "TABLE s.c", plain, &setting("SELECT * FROM what_if('c', 'SCENARIO s')")),
+        ("4", replace("4"), "TABLE s.c", plain, &setting("TABLE s.c")),
+        ("5", replace("5"), "TABLE s.c", plain, &setting("SELECT a FROM sources('c', 't', 'true', 'SCENARIO s')")),
+        ("6", replace("6"), "TABLE s.c", &long_scenario, "TABLE c"),
+        ("7", replace("7 + (SELECT max(b) FROM u)"), "TABLE s.c", "SET scenario = stacked", "TABLE c"),
+        ("8", "INSERT INTO u VALUES (1)".to_owned(), "TABLE s.c", "SET scenario = stacked", "TABLE c"),
+        (
+            "9",
+            "CREATE TABLE early.t AS SELECT 9".to_owned(),
+            "TABLE early.t",
+            "SET search_path = early, public",
+            "TABLE t",
+        ),
+        ("0", "ALTER TABLE t RENAME TO v".to_owned(), "TABLE v", plain, "WHAT IF (UPDATE v SET a = 0) TABLE c"),
+        (
+            "0",
+            "ALTER TABLE v RENAME a TO z".to_owned(),
+            "SELECT z FROM v",
+            plain,
+            "WHAT IF (UPDATE v SET z = 0) TABLE c",
+        ),
     ];
-    for (expected, write, question) in cases {
+    for (expected, write, witness, settings, question) in cases {
+        let mut second = service.connect(2)?;
+        second.execute(settings)?;
         thread::scope(|scope| {
             let writing = scope.spawn(|| writer.execute(&write));
-            // A question under a scenario's schema asks the catalog if anything is being changed.
+            // A name with a schema, or an unknown one, makes the node ask the catalog if anything is being changed.
             let began = Instant::now();
-            while first.execute("SELECT * FROM s.c")?.scalar() != Some(expected) {
+            while !first.execute(witness).is_ok_and(|answer| answer.scalar() == Some(expected)) {
                 assert!(began.elapsed() < GIVE_UP_AFTER, "{write} does not show");
                 thread::sleep(POLL);
             }
