@@ -42,5 +42,6 @@ pub use statement::{
 };
 pub use syntax::{
     Condition, Insert, Name, Select, Step, TEMPORARY_SCHEMA, WhatIf, in_schema, is_temporary, quote, quote_relation,
+    quote_with_schema,
 };
 pub use table::{Table, TableColumn};

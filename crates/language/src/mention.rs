@@ -27,6 +27,8 @@ pub struct Mention {
     pub role: Role,
     /// Whether the statement tells it from others by its schema: before a column, or beside a table of the same name.
     pub(crate) needs_schema: bool,
+    /// Whether it is the table of an `UPDATE` or a `DELETE`, and has no alias.
+    pub(crate) is_plain_target: bool,
     /// Positions, which count characters from 1.
     span: Range<u32>,
 }
@@ -58,7 +60,14 @@ impl Mention {
         let Name { text, position } = Name::of_relation(name);
         let last = name.0.last().and_then(ast::ObjectNamePart::as_ident);
         let end = last.map_or(position, |ident| ident.span.end.column as u32);
-        Mention { name: text, is_bare: name.0.len() == 1, role, needs_schema: false, span: position..end }
+        Mention {
+            name: text,
+            is_bare: name.0.len() == 1,
+            role,
+            needs_schema: false,
+            is_plain_target: false,
+            span: position..end,
+        }
     }
 
     /// Its name without the schema.
@@ -69,6 +78,14 @@ impl Mention {
     /// The alias under which whatever is written in its place still answers to its name.
     pub fn alias(&self) -> String {
         if self.needs_schema { format!("{IN_PLACE_OF}{}", self.name) } else { self.bare_name().to_owned() }
+    }
+
+    /// A name or an item of `FROM`, written so that it answers to this one's name in its place.
+    pub fn replaced_by(&self, item: String) -> String {
+        match self.is_plain_target || self.role == (Role::Read { has_alias: false }) {
+            true => format!("{item} AS {}", crate::quote(&self.alias())),
+            false => item,
+        }
     }
 
     /// Where it starts.
@@ -92,6 +109,7 @@ impl Mention {
                 all.push((Mention { span, ..mention }, has_star));
             }
         }
+        all.sort_by_key(|(mention, _)| mention.position());
         Ok(all)
     }
 }
@@ -134,6 +152,17 @@ impl Rewritten {
         for mention in mentions {
             let name = qualifier(&mention).map_err(|error| error.at(mention.position()))?;
             replacements.extend(name.map(|name| (mention, crate::quote_relation(&name))));
+        }
+        Ok(Rewritten::new(original, replacements))
+    }
+
+    /// With a schema before every name in its questions in parentheses, so that no search path has a say in those.
+    pub fn with_whole_names_in_questions(original: &str, qualifier: Option<Qualifier>) -> Result<Rewritten> {
+        let mut replacements = vec![];
+        for (mention, _) in Mention::in_questions(original)? {
+            let whole = qualifier.map_or(Ok(None), |qualifier| qualifier(&mention))?;
+            let whole = whole.or_else(|| mention.is_bare.then(|| mention.name.clone()));
+            replacements.extend(whole.map(|whole| (mention, crate::quote_with_schema(&whole))));
         }
         Ok(Rewritten::new(original, replacements))
     }

@@ -226,6 +226,11 @@ pub fn quote_relation(name: &str) -> String {
     name.split('.').map(quote).collect::<Vec<_>>().join(".")
 }
 
+/// The same, with its schema even if that is `public`.
+pub fn quote_with_schema(name: &str) -> String {
+    if name.contains('.') { quote_relation(name) } else { format!("public.{}", quote(name)) }
+}
+
 /// Whether PostgreSQL takes the word for no column's name, unless it is quoted.
 pub(crate) fn is_reserved(word: &str) -> bool {
     const RESERVED: &str = "all analyse analyze and any array as asc asymmetric authorization binary both case cast \

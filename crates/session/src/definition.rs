@@ -51,7 +51,7 @@ pub(crate) async fn rename(call: &Call, entry: Entry, to: &Name) -> Result<Entry
         return Err(Error::unsupported("moving a relation into or out of the temporary schema"));
     }
     claim_name(call, entry.kind(), &to.text, false).await?;
-    call.transaction.follow_rename(&entry.table.name, &to.text).await?;
+    call.transaction.follow_rename(&entry, &to.text).await?;
     call.transaction.remove(&entry.table.name);
     Ok(entry.renamed(&to.text))
 }
@@ -76,8 +76,8 @@ pub(crate) fn truncate(call: &Call, scope: &Scope, names: &[Name]) -> Result<Out
     Ok(Outcome::Done("TRUNCATE TABLE".into()))
 }
 
-/// `fields` are those of its query.
-pub(crate) async fn create_view(call: &Call, fields: &[Field], create: &CreateView) -> Result<Outcome> {
+/// `query` is its query as it is to be kept, and `fields` are that one's.
+pub(crate) async fn create_view(call: &Call, fields: &[Field], create: &CreateView, query: String) -> Result<Outcome> {
     let name = &create.name.text;
     let table = Table::of_renamed_fields(name, fields, &create.columns)?;
     let mut owner = call.user.name.clone();
@@ -94,11 +94,11 @@ pub(crate) async fn create_view(call: &Call, fields: &[Field], create: &CreateVi
     }
     let columns: Vec<_> = create.columns.iter().map(|column| language::quote(&column.text)).collect();
     let query = match columns.is_empty() {
-        true => create.query_text.clone(),
-        false => format!("SELECT * FROM ({}) AS query ({})", create.query_text, columns.join(", ")),
+        true => query,
+        false => format!("SELECT * FROM ({query}) AS query ({})", columns.join(", ")),
     };
-    let view = call.transaction.view_of(query, &call.settings.search_path(&call.user.name)).await?;
-    if !is_temporary(name) && view.inputs.iter().any(|input| is_temporary(&input.name)) {
+    let view = call.transaction.view_of(query).await?;
+    if !is_temporary(name) && view.inputs.iter().chain(&view.in_questions).any(|input| is_temporary(&input.name)) {
         return Err(Error::unsupported("a lasting view over a temporary table").with_hint("Use CREATE TEMPORARY VIEW."));
     }
     call.transaction.put(Entry::new(owner, table, vec![], Body::View(view)), vec![]);

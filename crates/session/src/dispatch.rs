@@ -224,12 +224,13 @@ async fn carry_out(
         Command::Change(step) => change::change(call, loader, scope, what_if, step).boxed().await,
         Command::CreateView(create) => {
             let Command::CreateView(written) = &resolved.qualified.command else { unreachable!("the command stays") };
+            let query = resolved.view_query.clone().expect("it is a view's statement");
             // What we cannot compute is refused now. A value that fails is an error only for whoever reads the view.
             let fields = match call.binder(&**scope).query(&create.select) {
                 Err(error) if error.code.is_about_data() => call.binder(&**scope).fields(&create.select)?,
                 bound => bound?.fields,
             };
-            definition::create_view(call, &fields, written).await
+            definition::create_view(call, &fields, written, query).await
         }
         Command::CreateSchema { name, if_not_exists } => definition::create_schema(call, name, *if_not_exists).await,
         Command::Drop(drop) => drop::drop(call, drop).await,

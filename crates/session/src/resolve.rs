@@ -18,6 +18,8 @@ pub(crate) struct Resolved<'a> {
     pub qualified: Cow<'a, Statement>,
     /// The names that were too long.
     pub truncated: BTreeSet<String>,
+    /// For `CREATE VIEW`: its query as it is to be kept, with schemas in its questions too.
+    pub view_query: Option<String>,
     over_tables: Option<Statement>,
     steps: Vec<Rewritten>,
     /// Where it starts in what the client sent.
@@ -122,6 +124,7 @@ impl Resolver<'_> {
         let mut resolved = Resolved {
             qualified,
             truncated: BTreeSet::new(),
+            view_query: None,
             over_tables: None,
             steps: vec![],
             position: statement.position,
@@ -152,6 +155,10 @@ impl Resolver<'_> {
         // Further in, and once views are written out, a `WITH` may stand around a view's question and mean nothing to it.
         if depth == 0 && !(names.inner.is_empty() && names.repeated.is_empty()) {
             resolved.statement().check_questions().map_err(|error| resolved.blame(error))?;
+        }
+        if let Command::CreateView(create) = &resolved.qualified.command {
+            let query = Rewritten::with_whole_names_in_questions(&create.query_text, qualifier);
+            resolved.view_query = Some(query.map_err(without_position)?.text);
         }
         if !names.scope.to_write_out.is_empty() && depth == 0 {
             resolved.write_out_views(self.transaction).await?;

@@ -93,7 +93,8 @@ pub struct View {
     /// The captures that it names under a scenario, as `spring.takings`. They may be dropped without it.
     #[serde(default)]
     pub under_scenarios: Vec<ViewInput>,
-    /// What its questions in parentheses read. These may be dropped without it too, and are known by their names alone.
+    /// What its questions in parentheses read or change. These may be dropped without it too, and are then known by their
+    /// names alone. A table among them keeps the name that it had, and is followed by its id.
     #[serde(default)]
     pub in_questions: Vec<ViewInput>,
 }

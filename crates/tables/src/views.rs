@@ -9,7 +9,7 @@ use std::sync::Arc;
 use exact::{Code, Error, Result};
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use language::{Kind, Mention, Rewritten, Role, quote, quote_relation};
+use language::{Kind, Mention, Rewritten, Role, quote, quote_relation, quote_with_schema};
 
 use crate::entry::{Body, Entry, Found};
 use crate::records::{TableId, View, ViewInput};
@@ -39,7 +39,7 @@ impl Transaction {
             let mut replacements = vec![];
             let mut added_bytes = 0;
             for mention in Mention::all_in(text)? {
-                let Role::Read { has_alias } = mention.role else { continue };
+                let Role::Read { .. } = mention.role else { continue };
                 let is_it = |input: &&ViewInput| input.written == mention.name;
                 let input = view.and_then(|view| view.inputs.iter().find(is_it));
                 let found = self.find(input.map_or(&mention.name, |input| &input.name)).await?;
@@ -55,10 +55,8 @@ impl Transaction {
                     }
                     (_, None) => continue,
                 };
-                let mut item = item.map_err(|error| Error { position: Some(mention.position()), ..error })?;
-                if !has_alias {
-                    item = format!("{item} AS {}", quote(&mention.alias()));
-                }
+                let item = item.map_err(|error| Error { position: Some(mention.position()), ..error })?;
+                let item = mention.replaced_by(item);
                 added_bytes += item.len();
                 if added_bytes > MAX_WRITTEN_OUT_BYTES {
                     return Err(Error::new(
@@ -68,58 +66,13 @@ impl Transaction {
                 }
                 replacements.push((mention, item));
             }
-            if let Some(view) = view.filter(|view| !view.in_questions.is_empty()) {
+            if let Some(view) = view {
                 replacements.extend(self.restore_in_questions(view).await?);
                 replacements.sort_by_key(|(mention, _)| mention.position());
             }
             Ok(Rewritten::new(text, replacements))
         };
         writing.boxed()
-    }
-
-    /// What to write for the names in a view's questions whose columns have changed in a way that these could notice.
-    async fn restore_in_questions(&self, view: &View) -> Result<Vec<(Mention, String)>> {
-        let mut replacements = vec![];
-        for (mention, has_star) in Mention::in_questions(&view.query)? {
-            let Role::Read { has_alias } = mention.role else { continue };
-            let written = spelled(&mention);
-            let Some(input) = view.in_questions.iter().find(|input| input.written == written) else { continue };
-            let Some(found) = self.find(&input.name).await? else { continue };
-            let (now, then) = (column_names(&found.entry), &input.columns);
-            let have_moved = !now.starts_with(then) && then.iter().all(|column| now.contains(column));
-            if have_moved || (has_star && now != *then) {
-                let item = with_columns(then.iter().zip(then), &written);
-                let item = if has_alias { item } else { format!("{item} AS {}", quote(&mention.alias())) };
-                replacements.push((mention, item));
-            }
-        }
-        Ok(replacements)
-    }
-
-    /// What the questions in this query read. Their bare names are kept as written, so these need the search path.
-    async fn inputs_in_questions(&self, query: &str, search_path: &[String]) -> Result<Vec<ViewInput>> {
-        let mut inputs: Vec<ViewInput> = vec![];
-        for (mention, _) in Mention::in_questions(query)? {
-            let written = spelled(&mention);
-            if !matches!(mention.role, Role::Read { .. }) || inputs.iter().any(|input| input.written == written) {
-                continue;
-            }
-            let whole = self.search_path(search_path).await?.map_or(Ok(None), |path| path.qualify(&mention))?;
-            let name = whole.unwrap_or(mention.name);
-            let found = match (self.find(&name).await?, name.split_once('.')) {
-                (None, Some((schema, capture))) if schema != "whatif" => {
-                    self.find(capture).await?.filter(|found| found.entry.kind() == Kind::Capture)
-                }
-                (found, _) => found,
-            };
-            inputs.extend(found.map(|Found { entry, .. }| ViewInput {
-                written,
-                name: entry.table.name.clone(),
-                structure: None,
-                columns: column_names(&entry),
-            }));
-        }
-        Ok(inputs)
     }
 
     /// What to write in `FROM`, before an alias, for an entry that is to look as `input` has it.
@@ -136,9 +89,8 @@ impl Transaction {
                 self.note_read(name);
                 format!("({})", self.write_out(&view.query, Some(view), depth + 1).await?.text)
             }
-            None if name.contains('.') => quote_relation(name),
             // With its schema, so that no WITH around the view can take the name for its own.
-            None => format!("public.{}", quote(name)),
+            None => quote_with_schema(name),
         };
         Ok(match input {
             Some(input) => with_columns_of(input, entry, item),
@@ -147,8 +99,8 @@ impl Transaction {
     }
 
     /// A view of this query, over the entries that its names stand for now.
-    pub async fn view_of(&self, query: String, search_path: &[String]) -> Result<View> {
-        let in_questions = self.inputs_in_questions(&query, search_path).await?;
+    pub async fn view_of(&self, query: String) -> Result<View> {
+        let in_questions = self.inputs_in_questions(&query).await?;
         let mut view = View { query, inputs: vec![], under_scenarios: vec![], in_questions };
         for Mention { name, .. } in Mention::all_in(&view.query)? {
             let (inputs, found) = match (self.find(&name).await?, name.split_once('.')) {
@@ -179,8 +131,11 @@ impl Transaction {
     }
 
     /// Has the views that read a relation find it by its new name.
-    pub async fn follow_rename(&self, old: &str, new: &str) -> Result<()> {
-        self.update_inputs(old, |input| input.name = new.to_owned()).await
+    pub async fn follow_rename(&self, old: &Entry, new: &str) -> Result<()> {
+        if old.kind() == Kind::View {
+            self.follow_rename_in_questions(&old.table.name, new).await?;
+        }
+        self.update_inputs(&old.table.name, |input| input.name = new.to_owned()).await
     }
 
     /// Has the views go on reading a table that was restructured only past the columns that they know.
@@ -217,23 +172,14 @@ fn with_columns_of(input: &ViewInput, entry: &Entry, item: String) -> String {
 }
 
 /// A subquery that has these columns of an item of `FROM`, each under the second of its names.
-fn with_columns<'a>(columns: impl Iterator<Item = (&'a String, &'a String)>, item: &str) -> String {
+pub(crate) fn with_columns<'a>(columns: impl Iterator<Item = (&'a String, &'a String)>, item: &str) -> String {
     // A bare name that the item has lost would be taken from a query around the view.
     let renamed = columns.map(|(now, then)| format!("{ALIAS}.{} AS {}", quote(now), quote(then)));
     format!("(SELECT {} FROM {item} AS {ALIAS})", renamed.collect::<Vec<_>>().join(", "))
 }
 
-fn column_names(entry: &Entry) -> Vec<String> {
+pub(crate) fn column_names(entry: &Entry) -> Vec<String> {
     entry.table.columns.iter().map(|column| column.name.clone()).collect()
-}
-
-/// A text that means what the mention does, under any search path.
-fn spelled(mention: &Mention) -> String {
-    match mention.is_bare {
-        true => quote(&mention.name),
-        false if mention.name.contains('.') => quote_relation(&mention.name),
-        false => format!("public.{}", quote(&mention.name)),
-    }
 }
 
 pub(crate) fn structure(entry: &Entry) -> Option<(TableId, u64)> {

@@ -73,6 +73,9 @@ impl Reader<'_> {
         let aliased = self.word("as")
             || matches!(self.peek(), Token::Word(_))
                 && !["set", "where", "using", "returning"].iter().any(|word| self.at_word(word));
+        if let Some(mention) = self.mentions.as_mut().and_then(|mentions| mentions.last_mut()) {
+            mention.is_plain_target = !aliased;
+        }
         Ok((table, aliased.then(|| self.name()).transpose()?))
     }
 
