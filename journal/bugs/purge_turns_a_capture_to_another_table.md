@@ -9,7 +9,7 @@ Found by: not recorded
 **Cause.** A capture follows a rename, but `PURGE` refreshed it as `REFRESH CAPTURE` does, by the names in its definition.
 
 **Fix.** `PURGE` does not refresh a capture if one of its tables or columns is still there and its name has come to mean another (`check_same_meaning` in `capture/src/ask/renamed.rs`).
-The error is `WI004`, and names both. A table that was dropped and made again, and a view that was replaced, are still read as they are today.
+The error is `WI004`, and names both. A table that was dropped and made again is still read as it is today. For views, see [`purge_follows_a_renamed_view`](purge_follows_a_renamed_view.md).
 
 **Test.** `a_purge_turns_no_capture_to_what_has_taken_a_name` in `crates/session/tests/it/versions.rs`.
 

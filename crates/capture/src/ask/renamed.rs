@@ -67,7 +67,14 @@ pub(crate) async fn check_same_meaning(transaction: &Transaction, found: &Found,
             Some(read) if read.table.name == pinned.name || !tables.stored.contains_key(&pinned.name) => read,
             _ => match transaction.entries().await?.into_iter().find(is_it) {
                 Some(now) if now.table.name != pinned.name => return taken("table", &pinned.name, &now.table.name),
-                _ => continue,
+                Some(_) => {
+                    let message = format!(
+                        "its views no longer read \"{}\", and only REFRESH CAPTURE may follow them",
+                        pinned.name
+                    );
+                    return Err(Error::new(Code::new(b"55000"), message));
+                }
+                None => continue,
             },
         };
         let Some(captured) = capture.declaration.tables.get(&pinned.name) else { continue };

@@ -4,7 +4,7 @@
 
 use dataflow::statistics;
 use exact::{Code, Error, Result};
-use language::{AlterCapture, CreateCapture, Declaration, Name};
+use language::{AlterCapture, CreateCapture, Declaration, Name, Table};
 use provenance::Size;
 use statement::{Call, Scope};
 use tables::{CONFLICT, Found, Kind, Origin};
@@ -25,8 +25,13 @@ pub enum Occasion {
 
 pub async fn refresh(call: &Call, scope: &Scope, name: &Name, occasion: Occasion) -> Result<()> {
     let (old, origin) = own_capture(call, scope, name)?;
-    let over_tables = call.transaction.write_out_views(&origin.definition).await.map_err(in_definition)?;
-    let create = CreateCapture::parse(&over_tables.text)?;
+    let (_, capture) = Capture::named(scope, name)?;
+    // Its views may have been replaced or renamed since, which is no reason for a purge to change its query.
+    let over_tables = match occasion == Occasion::Purge && has_tables_as_captured(call, origin, capture).await? {
+        true => origin.over_tables.clone(),
+        false => call.transaction.write_out_views(&origin.definition).await.map_err(in_definition)?.text,
+    };
+    let create = CreateCapture::parse(&over_tables)?;
     let mut tables = Scope::default();
     tables.add(&call.transaction, create.relations()).await?;
     if occasion == Occasion::Purge {
@@ -36,6 +41,22 @@ pub async fn refresh(call: &Call, scope: &Scope, name: &Name, occasion: Occasion
     make(&with_arguments(call, origin), &tables, &create, made, |current| is_still(old, current))
         .await
         .map_err(in_definition)
+}
+
+/// Whether each of a capture's tables still has its name and its columns.
+async fn has_tables_as_captured(call: &Call, origin: &Origin, capture: &Capture) -> Result<bool> {
+    let names = |table: &Table| Vec::from_iter(table.columns.iter().map(|column| column.name.clone()));
+    for pinned in &origin.tables {
+        let Some(Found { entry, .. }) = call.transaction.find(&pinned.name).await? else { return Ok(false) };
+        let is_it = entry.version().is_some_and(|now| {
+            now.table == pinned.id && now.renames.iter().all(|rename| rename.made_in <= pinned.number)
+        });
+        if !is_it || capture.declaration.tables.get(&pinned.name).is_some_and(|then| names(then) != names(&entry.table))
+        {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 /// `ALTER CAPTURE … ALLOW`

@@ -203,6 +203,27 @@ async fn a_purge_turns_no_capture_to_what_has_taken_a_name() {
 }
 
 #[tokio::test]
+async fn a_purge_turns_no_capture_to_another_view() {
+    let node = Node::start().await;
+    let mut client = node.client();
+    for (change, is_refused) in [
+        ("ALTER VIEW v RENAME TO x; ALTER VIEW w RENAME TO v", false),
+        ("CREATE OR REPLACE VIEW v AS SELECT a * 10 AS a FROM t", false),
+        ("ALTER TABLE t ADD b integer; ALTER VIEW v RENAME TO x; ALTER VIEW w RENAME TO v", true),
+    ] {
+        client.run("CREATE TABLE t AS SELECT generate_series(1, 2) AS a; CREATE TABLE u AS SELECT 200 AS a").await;
+        client
+            .run("CREATE VIEW v AS TABLE t; CREATE VIEW w AS TABLE u; CREATE CAPTURE c AS SELECT sum(a) FROM v")
+            .await;
+        client.run(&format!("{change}; DELETE FROM t WHERE a = 2")).await;
+        let purged = client.try_run("PURGE TABLE t").await;
+        assert_eq!(purged.is_err_and(|error| error.code.as_str() == "WI004"), is_refused, "{change}");
+        assert_eq!(client.run("TABLE c").await, if is_refused { "3" } else { "1" }, "{change}");
+        client.run("DROP CAPTURE c; DROP TABLE t, u CASCADE").await;
+    }
+}
+
+#[tokio::test]
 async fn a_purge_lets_no_bare_name_pass_to_another_table() {
     let node = Node::start().await;
     let mut client = node.client();
