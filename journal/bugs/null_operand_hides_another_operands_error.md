@@ -14,4 +14,4 @@ Of 2,400 random scenarios that were aimed at this, 22 differed from PostgreSQL b
 
 **Test.** `crates/whatif/tests/golden/errors_beside_a_null_operand.slt`.
 
-**Cost.** A fixed piece that can fail is computed twice at capture if another piece may be NULL. Captures that are already stored keep their terms, and this mistake, until they are refreshed.
+**Cost.** A fixed piece that can fail is computed twice at capture if another piece may be NULL. Captures that are already stored [are in doubt](older_records_keep_their_mistakes.md) until they are refreshed, if they may have this mistake.

@@ -1,7 +1,7 @@
 //! Whether a capture's terms can be trusted, given that another version may have made them.
 //!
 //! A mistake in binding shows when the definition is bound again, and gives another plan than the stored one. That needs
-//! no list of mistakes, nor of versions. Those that version 0.2 made after binding are known by their marks.
+//! no list of mistakes, nor of versions. Those that earlier versions made after binding are known by their marks.
 //! A definition that is now refused gives no plan to compare, and is in doubt only if the refusal stands for a mistake.
 //!
 //! What is in doubt counts as not declared. So it is rerun, or refused where a rerun is not allowed or not possible.
@@ -60,6 +60,11 @@ impl Review {
                     relaxed.may_be_flawed() || !relaxed.doubtfully_unique(&relaxable.plan, declaration).is_empty()
                 });
             }
+        }
+        if !entry.is_complete {
+            review.is_flawed |= capture.polynomials.content.may_skip_an_operand(&capture.plan);
+            let mut relaxed = capture.why_not.iter().flat_map(|it| it.baseline.iter().chain(&it.scenarios));
+            review.doubts_why_not |= relaxed.any(|kept| kept.polynomials.content.may_skip_an_operand(&capture.plan));
         }
         if let Some(Definition { query, .. }) = definition
             && !is_stored_form(capture, &query.plan, Fences::Compared)

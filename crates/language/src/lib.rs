@@ -30,7 +30,7 @@ pub use bind::{
 pub use declaration::{Action, Class, Declaration, Definition, Domain, Parameter};
 pub use mention::{Mention, Qualifier, Rewritten, Role};
 pub use parse::{
-    has_bare_word, long_names, notice_of_truncation, parse, respelled, truncated, with_names_truncated,
+    ByPosition, has_bare_word, long_names, notice_of_truncation, parse, respelled, truncated, with_names_truncated,
     with_table_spelt_out,
 };
 pub use query::{FEEDS_NOTHING, Field, Query, Recipient};

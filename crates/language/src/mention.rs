@@ -93,6 +93,11 @@ impl Mention {
         self.span.start
     }
 
+    /// The position after it.
+    pub(crate) fn end(&self) -> u32 {
+        self.span.end
+    }
+
     /// Those of one statement, in the order written.
     pub fn all_in(statement: &str) -> Result<Vec<Mention>> {
         crate::parse::mentions(statement)

@@ -1,9 +1,11 @@
-//! The marks of the mistakes that version 0.2 could make in a capture's terms.
+//! The marks of the mistakes that earlier versions could make in a capture's terms.
 //!
 //! Stored terms are otherwise trusted. Each test here errs towards doubt, which costs a rerun and no wrong answer.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use algebra::{JoinKind, Plan, Source, Vary};
-use exact::{Expr, Function, Type, Value};
+use exact::{Column, Expr, Fold, Function, Type, Value};
 use language::{Action, Declaration, Edit, Scenario};
 
 use crate::levels::Polynomials;
@@ -22,6 +24,18 @@ impl Polynomials {
             definition.contains(&|node| node.exprs().into_iter().any(|expr| expr.contains(&is_flawed)))
                 || may_lack_a_total(definition, self.registry.statistics(id).rows)
         })
+    }
+
+    /// Whether a version up to 0.2.2 may have made these terms of the `query` so that a sum or a count misses the error of
+    /// one operand, in a row where another is NULL.
+    pub fn may_skip_an_operand(&self, query: &Plan) -> bool {
+        let definitions = (0..self.registry.len()).map(|id| &self.registry.get(id).definition);
+        let mut plans = definitions.chain(self.levels.iter().map(|level| &level.residual));
+        let adds_up = |node: &Plan| {
+            matches!(node, Plan::Aggregate { aggregates, .. }
+                if aggregates.iter().any(|(_, aggregate)| matches!(aggregate.fold, Fold::Sum | Fold::Count)))
+        };
+        query.contains(&adds_up) && (fails_beside_a_null_branch(query) || plans.any(stops_at_a_null))
     }
 
     /// The tables that version 0.2 may have taken for having a unique key in a left join of this `query`, since it mixed
@@ -53,6 +67,82 @@ impl Polynomials {
 /// Whether the scenario deletes from any of these tables.
 pub fn deletes_from(scenario: &Scenario, tables: &[String]) -> bool {
     scenario.changes.iter().any(|change| matches!(change.edit, Edit::Delete { .. }) && tables.contains(&change.table))
+}
+
+/// The columns that a plan computes, with their values.
+fn computed(plan: &Plan) -> BTreeMap<Column, Expr> {
+    let mut computed = BTreeMap::new();
+    plan.walk(&mut |node| {
+        if let Plan::Extend { column, value, .. } = node {
+            computed.insert(*column, value.clone());
+        }
+    });
+    computed
+}
+
+fn has_part(plan: &Plan, test: &impl Fn(&Expr) -> bool) -> bool {
+    plan.contains(&|node| node.exprs().into_iter().any(|expr| expr.contains(test)))
+}
+
+/// Whether a `CASE` tests pieces for NULL in turn, and something that can fail is computed only after the first test.
+fn stops_at_a_null(plan: &Plan) -> bool {
+    let computed = computed(plan);
+    has_part(plan, &|part| {
+        let Expr::Call { function: Function::Case, args, .. } = part else { return false };
+        args.chunks_exact(2).any(|arm| {
+            let Some(pieces) = pieces_tested(&arm[0], &computed) else { return false };
+            let is_skipped = |part: &Expr| part.call_can_fail() && !pieces[0].contains(&|first| first == part);
+            pieces[1..].iter().chain([&&arm[1]]).any(|later| later.contains(&is_skipped))
+        })
+    })
+}
+
+/// The values that a condition tests for NULL, in order, if it does nothing else.
+fn pieces_tested<'a>(condition: &'a Expr, computed: &'a BTreeMap<Column, Expr>) -> Option<Vec<&'a Expr>> {
+    match condition {
+        Expr::Call { function: Function::IsNull, args, .. } => Some(vec![&args[0]]),
+        Expr::Call { function: Function::Not | Function::And | Function::Or, args, .. } => {
+            args.iter().map(|arg| pieces_tested(arg, computed)).collect::<Option<Vec<_>>>().map(|all| all.concat())
+        }
+        Expr::Column(column) => pieces_tested(computed.get(column).filter(|value| !value.args().is_empty())?, computed),
+        _ => None,
+    }
+}
+
+/// Whether one operand of a sum or a product has a `CASE` with a branch that is NULL, and the other can fail. That one was
+/// folded away in the branch, and left no mark.
+fn fails_beside_a_null_branch(query: &Plan) -> bool {
+    let has_null_branch = |part: &Expr| {
+        matches!(part, Expr::Call { function: Function::Case, args, .. }
+            if args.iter().any(|arg| arg.literal().is_some_and(Value::is_null)))
+    };
+    let computed = computed(query);
+    let is_null_at_times = with_columns(&computed, has_null_branch);
+    let can_fail = with_columns(&computed, Expr::call_can_fail);
+    has_part(query, &|part| match part {
+        Expr::Call { function: Function::Add | Function::Subtract | Function::Multiply, args, .. } => {
+            [(0, 1), (1, 0)].into_iter().any(|(one, other)| is_null_at_times(&args[one]) && can_fail(&args[other]))
+        }
+        _ => false,
+    })
+}
+
+/// Tells whether an expression has a part that passes the test, also by way of the columns that it reads.
+fn with_columns(computed: &BTreeMap<Column, Expr>, test: impl Fn(&Expr) -> bool) -> impl Fn(&Expr) -> bool {
+    let has =
+        move |expr: &Expr, columns: &BTreeSet<Column>| expr.contains(&test) || !expr.columns().is_disjoint(columns);
+    let mut columns = BTreeSet::new();
+    loop {
+        let known = columns.len();
+        for (column, value) in computed {
+            if has(value, &columns) {
+                columns.insert(*column);
+            }
+        }
+        if columns.len() == known {
+            return move |expr: &Expr| has(expr, &columns);
+        }
+    }
 }
 
 /// Whether it stores the floats beyond a parameter's range as a value that is the range's own end.

@@ -112,6 +112,6 @@ fn item_for(mention: &Mention, entry: &Entry) -> String {
 }
 
 /// The mention as it is written.
-fn spelled(mention: &Mention) -> String {
+pub(crate) fn spelled(mention: &Mention) -> String {
     if mention.is_bare { quote_relation(&mention.name) } else { quote_with_schema(&mention.name) }
 }

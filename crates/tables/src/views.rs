@@ -87,6 +87,8 @@ impl Transaction {
             }
             Some(view) => {
                 self.note_read(name);
+                let completed = if entry.is_complete { None } else { Some(self.completed(entry, view).await?) };
+                let view = completed.as_ref().unwrap_or(view);
                 format!("({})", self.write_out(&view.query, Some(view), depth + 1).await?.text)
             }
             // With its schema, so that no WITH around the view can take the name for its own.

@@ -192,6 +192,7 @@ pub(super) async fn check_current_names(
     what_if: &WhatIf,
 ) -> Result<()> {
     for (name, found) in read.iter().filter_map(|name| scope.stored.get_key_value(name)) {
+        check_older_scenarios(scope, transaction, found, what_if).await?;
         let Some(version) = found.entry.version() else { continue };
         let scenarios = slice::from_ref(what_if);
         if let Some(former) =
@@ -200,6 +201,40 @@ pub(super) async fn check_current_names(
             let message = format!("the scenario changes \"{former}\", which is now called \"{name}\"");
             return Err(Error::new(Code::UNKNOWN_RELATION, message)
                 .with_hint("Use the new name, also in named scenarios. Only captures answer to the old one."));
+        }
+    }
+    Ok(())
+}
+
+/// Fails if a named scenario of an earlier version changes a table by a name that may have been one of those that are
+/// `read`. That version kept no former names, so a table that it renamed cannot be told from one that is dropped.
+async fn check_older_scenarios(scope: &Scope, transaction: &Transaction, read: &Found, what_if: &WhatIf) -> Result<()> {
+    let capture = Capture::of(&read.entry)?;
+    for step in what_if.steps() {
+        let Some((scenario, name)) = step.named_scenario().zip(step.table().map(|table| &table.text)) else { continue };
+        if scope.stored.contains_key(name)
+            || capture.is_some_and(|capture| step.is_known_to(declaration_now(scope, read, capture)))
+            || transaction.find(scenario).await?.is_none_or(|found| found.entry.is_complete)
+            || transaction.find(name).await?.is_some()
+        {
+            continue;
+        }
+        let entries = transaction.entries().await?;
+        let versions = entries.iter().filter_map(|entry| entry.version());
+        let pinned = || entries.iter().filter_map(|entry| entry.origin()).flat_map(|origin| &origin.tables);
+        let mut former_names = versions.map(|it| &it.former_names).chain(pinned().map(|it| &it.former_names));
+        if former_names.any(|names| names.contains(name)) {
+            continue;
+        }
+        // A capture that was made while the table had the name tells which it is.
+        let called_so: Vec<_> = pinned().filter(|table| table.name == *name).map(|table| table.id).collect();
+        let captured = read.entry.origin().into_iter().flat_map(|origin| &origin.tables).map(|table| table.id);
+        let mut tables = captured.chain(read.entry.version().map(|version| version.table));
+        if tables.any(|table| called_so.is_empty() || called_so.contains(&table)) {
+            let message = format!("\"{name}\" has been dropped, or renamed by an earlier version");
+            return Err(step.blame(Error::new(Code::UNKNOWN_RELATION, message).with_hint(
+                "Make the scenario again, with the table's new name or without that statement. whatif.scenarios has its text.",
+            )));
         }
     }
     Ok(())

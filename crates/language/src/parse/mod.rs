@@ -1,6 +1,7 @@
 //! From text to statements. `sqlparser` reads queries, expressions and types; we drive it through the rest.
 
 mod alter;
+mod by_position;
 mod capture;
 mod copy;
 mod definition;
@@ -31,6 +32,7 @@ use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 
+pub use self::by_position::ByPosition;
 use self::dialect::Ours;
 pub(crate) use self::exclusion::{base_and_exclusion, with_exclusion_written, without_base};
 pub use self::long_names::{long_names, notice_of_truncation, truncated, with_names_truncated};

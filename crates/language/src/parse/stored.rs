@@ -7,7 +7,8 @@
 //! | `10k` | `10 k` |
 //! | `d + INTERVAL '3' days AS due` | `d + INTERVAL '3 days' AS due` |
 //! | `INTERVAL(0) '1 day'` | `INTERVAL '1 day'` |
-//! | `N'a '` | `'a '` |
+//! | `code = N'a '`, `code IN (N'a ')` | `N'a'` in its place, since the spaces do not count there |
+//! | `SELECT N'a '` | `SELECT 'a '` |
 //! | `1 AS 'one'` | `1 AS "one"` |
 //! | `(… ORDER BY a LIMIT 5) ORDER BY b` | `SELECT * FROM (… ORDER BY a LIMIT 5) ORDER BY b` |
 //! | `wrong.calls.id` | `calls.id` |
@@ -90,10 +91,32 @@ impl Stored<'_> {
         words.split(' ').any(|word| is_word(self.token(at), word))
     }
 
-    /// Whether a sign of comparison stands beside the token.
+    /// Whether the token is a side of a comparison, the value of an assignment, or a member of an `IN` list.
     fn is_compared(&self, at: usize) -> bool {
-        use Token::{Eq, Gt, GtEq, Lt, LtEq, Neq};
-        [at.wrapping_sub(1), at + 1].into_iter().any(|at| matches!(self.token(at), Eq | Neq | Lt | LtEq | Gt | GtEq))
+        use Token::{Comma, EOF, Eq, Gt, GtEq, LParen, Lt, LtEq, Neq, RParen, SemiColon};
+        let is_sign = |at: usize| matches!(self.token(at), Eq | Neq | Lt | LtEq | Gt | GtEq);
+        let before = at.wrapping_sub(1);
+        // A pattern would see the spaces.
+        let ends_here = matches!(self.token(at + 1), Comma | RParen | SemiColon | EOF | Token::Word(_))
+            && !self.is_among(at + 1, "like ilike similar not collate");
+        let starts_here = matches!(self.token(before), Comma | LParen | Token::Word(_));
+        let is_member = || {
+            let is_in_list = |at: &usize| {
+                matches!(self.token(*at), Comma | Token::NationalStringLiteral(_) | Token::SingleQuotedString(_))
+            };
+            let open = (0..at).rfind(|at| !is_in_list(at));
+            open.is_some_and(|open| *self.token(open) == LParen && self.is_among(open.wrapping_sub(1), "in"))
+        };
+        (ends_here && (is_sign(before) || is_member())) || (starts_here && is_sign(at + 1))
+    }
+
+    /// Whether the token is all of a column of the result, which no set operator compares.
+    fn is_only_shown(&self, at: usize) -> bool {
+        let before = at.wrapping_sub(1);
+        self.first_select.is_some_and(|select| self.clauses[at] == Some(select))
+            && (*self.token(before) == Token::Comma || self.is_among(before, "select"))
+            && (matches!(self.token(at + 1), Token::Comma | Token::EOF) || self.is_among(at + 1, "as from allow"))
+            && !self.onward(0).any(|at| self.is_among(at, "union intersect except"))
     }
 
     fn edit_at(&self, at: usize) -> Option<Edit> {
@@ -121,9 +144,15 @@ impl Stored<'_> {
             {
                 edit(end_of(at + 2), " ".to_owned())
             }
-            // A capture that compared the spaces has wrong terms. Its text is left to be refused, which puts them in doubt.
-            [Token::NationalStringLiteral(_), ..] if self.is_among(0, "create") && self.is_compared(at) => None,
-            [Token::NationalStringLiteral(text), ..] if text.ends_with(' ') => edit(from + 1, " ".to_owned()),
+            [Token::NationalStringLiteral(text), ..] if text.ends_with(' ') && self.is_only_shown(at) => {
+                edit(from + 1, " ".to_owned())
+            }
+            // Any other is left to be refused. So is a capture's, which puts its terms in doubt.
+            [Token::NationalStringLiteral(text), ..]
+                if text.ends_with(' ') && !self.is_among(0, "create") && self.is_compared(at) =>
+            {
+                edit(end_of(at), format!("N'{}'", text.trim_end_matches(' ').replace('\'', "''")))
+            }
             [Token::SingleQuotedString(alias), ..] if self.is_among(before, "as") && !self.columns.is_empty() => {
                 edit(end_of(at), format!(" {} ", quote(alias)))
             }

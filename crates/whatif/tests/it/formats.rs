@@ -109,6 +109,20 @@ fn captures_whose_query_0_2_misread_are_refused() -> Result<()> {
     bench::golden::run(&service, &archive(1).with_file_name("misread-captures.slt"))
 }
 
+/// Version 0.2.2 made the first of these folders, and 0.2 the second, from the statements beside them.
+#[test]
+fn what_an_earlier_version_stored_is_answered_rightly_or_refused() -> Result<()> {
+    let mut service = Service::start(WHATIF, 1)?;
+    for folder in ["incomplete-records", "padded-texts"] {
+        service.wipe(0)?;
+        fs::create_dir(service.data(0))?;
+        tar("--extract", &archive(1).with_file_name(format!("{folder}.tar.gz")), service.data(0))?;
+        service.restart(0)?;
+        bench::golden::run(&service, &archive(1).with_file_name(format!("{folder}.slt")))?;
+    }
+    Ok(())
+}
+
 /// Version 0.2.1 made the capture, with a gate by outer rows where this one has none, and dropped its tables. Its query is
 /// `SELECT id FROM orders WHERE NOT EXISTS (SELECT FROM parts WHERE z = 0) AND EXISTS (SELECT FROM parts WHERE 10 / z > 1)`.
 #[test]

@@ -1,0 +1,117 @@
+//! Views that an earlier version stored, which did not record all that they read.
+//!
+//! What is missing is worked out each time that such a view is read. Where it cannot be, and the rows may depend on it, the
+//! view is refused.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use exact::{Code, Error, Result};
+use language::{ByPosition, Kind, Mention, Rewritten, Role, in_schema, is_temporary, quote_relation};
+
+use crate::entry::Entry;
+use crate::questions::spelled;
+use crate::records::{View, ViewInput};
+use crate::transaction::Transaction;
+use crate::views::column_names;
+
+impl Transaction {
+    /// The `view` of this entry, as it would have been recorded today.
+    pub(crate) async fn completed(&self, entry: &Entry, view: &View) -> Result<View> {
+        let older = Older { entry, view };
+        let mut completed = view.clone();
+        for mention in Mention::all_in(&view.query)?.into_iter().filter(|mention| mention.name.contains('.')) {
+            if view.inputs.iter().chain(&completed.under_scenarios).all(|input| input.written != mention.name)
+                && let Some(capture) = self.relation_or_capture(&mention.name).await?
+            {
+                let columns = older.columns_then(&capture, ByPosition::of(&mention, &view.query, None)?)?;
+                let name = capture.table.name.clone();
+                completed.under_scenarios.push(ViewInput { written: mention.name, name, structure: None, columns });
+            }
+        }
+        let mentions = Mention::in_questions(&view.query)?;
+        if mentions.is_empty() {
+            return Ok(completed);
+        }
+        let entries = self.entries().await?;
+        let qualify = |mention: &Mention| older.whole_name(mention, &entries);
+        completed.query = Rewritten::with_whole_names_in_questions(&view.query, Some(&qualify))?.text;
+        completed.in_questions.clear();
+        for ((old, has_star), (new, _)) in mentions.iter().zip(Mention::in_questions(&completed.query)?) {
+            let Role::Read { .. } = old.role else { continue };
+            let Some(read) = self.relation_or_capture(&new.name).await? else { continue };
+            let columns = match view.in_questions.iter().find(|input| input.written == spelled(old)) {
+                Some(recorded) => recorded.columns.clone(),
+                None => older.columns_then(&read, ByPosition::of(old, &view.query, Some(*has_star))?)?,
+            };
+            if columns != column_names(&read) || new.name != read.table.name {
+                let name = read.table.name.clone();
+                completed.in_questions.push(ViewInput { written: spelled(&new), name, structure: None, columns });
+            }
+        }
+        Ok(completed)
+    }
+}
+
+struct Older<'a> {
+    entry: &'a Entry,
+    view: &'a View,
+}
+
+impl Older<'_> {
+    /// What a name in a question stood for, unless that is as written. Its maker's search path is not known.
+    fn whole_name(&self, mention: &Mention, entries: &[Arc<Entry>]) -> Result<Option<String>> {
+        let is_scenario = |name: &str| entries.iter().any(|it| it.kind() == Kind::Scenario && it.table.name == name);
+        match mention.name.split_once('.') {
+            _ if mention.is_bare => self.only_one_called(&mention.name, entries),
+            Some((scenario, capture)) if is_scenario(scenario) && !capture.contains('.') => {
+                Ok(self.only_one_called(capture, entries)?.map(|capture| in_schema(scenario, &capture)))
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// The whole name of the one relation that has this bare name. A table that only a capture knows counts too.
+    fn only_one_called(&self, bare: &str, entries: &[Arc<Entry>]) -> Result<Option<String>> {
+        let stored = entries.iter().filter(|entry| entry.kind() != Kind::Scenario).map(|entry| &entry.table.name);
+        let pinned = entries.iter().filter_map(|entry| entry.origin()).flat_map(|origin| &origin.tables);
+        let names = stored.chain(pinned.map(|table| &table.name));
+        let mut names: BTreeSet<_> =
+            names.filter(|name| !is_temporary(name) && name.rsplit('.').next() == Some(bare)).collect();
+        match names.len() {
+            0 | 1 => Ok(names.pop_first().cloned()),
+            _ => Err(self.refusal(&format!("which schema's \"{bare}\" it reads"))),
+        }
+    }
+
+    /// The columns that a relation had when the view was made, in an order that gives the same rows.
+    fn columns_then(&self, read: &Entry, by_position: ByPosition) -> Result<Vec<String>> {
+        let now = column_names(read);
+        let may_have_moved = read.version().map_or(read.kind() == Kind::Capture, |table| table.restructured_in > 0);
+        if !may_have_moved {
+            return Ok(now);
+        } else if let Some(input) = self.view.inputs.iter().find(|input| input.name == read.table.name) {
+            return Ok(if read.kind() == Kind::Capture { input.columns.clone() } else { now });
+        }
+        let own = column_names(self.entry);
+        match by_position {
+            ByPosition::Shown if now.iter().all(|column| own.contains(column)) => {
+                Ok(own.into_iter().filter(|column| now.contains(column)).collect())
+            }
+            ByPosition::Never | ByPosition::Shown => Ok(now),
+            ByPosition::Matched if now.is_empty() || own.windows(now.len()).any(|part| part == now) => Ok(now),
+            _ if now.len() == 1 => Ok(now),
+            _ => Err(self.refusal(&format!("the order of the columns of \"{}\"", read.table.name))),
+        }
+    }
+
+    fn refusal(&self, unknown: &str) -> Error {
+        let name = &self.entry.table.name;
+        let statement = format!("CREATE OR REPLACE VIEW {} AS {}", quote_relation(name), self.view.query);
+        Error::new(
+            Code::new(b"55000"),
+            format!("an earlier version made view \"{name}\", and did not record {unknown}"),
+        )
+        .with_hint(format!("See that its query still means what it should, and make it again: {statement}"))
+    }
+}
