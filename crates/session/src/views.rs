@@ -99,15 +99,15 @@ impl Views<'_> {
     }
 
     async fn captures(&self) -> Result<Vec<Vec<Value>>> {
+        // In this order, a capture that commits meanwhile is listed twice rather than not at all.
+        let writes = self.cluster.writes().await.map_err(from_cluster)?;
         // As fresh as `whatif.tables` needs it, which the statement may read next.
         self.transaction.open_for_pending().await?;
         self.transaction.note_listing(Aspect::Contents).await?;
-        // In this order, a capture that commits meanwhile is listed twice rather than not at all.
-        let writes = self.cluster.writes().await.map_err(from_cluster)?;
         let mut rows = vec![];
-        // Like the writes, these are as of now, whatever snapshot the client reads.
-        let now = Transaction::reading(self.cluster);
-        for entry in now.entries().await? {
+        // A copy, since the tables that it looks at are not named by the statement.
+        let seen = self.transaction.frozen().await?;
+        for entry in seen.entries().await? {
             let Some(origin) = entry.origin() else { continue };
             // The files of a table that it keeps for its variables take no more room than they did.
             let own = || entry.relations.iter().filter(|relation| relation.format == Format::Terms);
@@ -118,8 +118,8 @@ impl Views<'_> {
             row.extend([
                 text(&origin.definition),
                 origin.captured_at.clone(),
-                Value::Bool(now.is_stale(origin).await?),
-                Value::Bool(now.is_unpurged(origin).await?),
+                Value::Bool(seen.is_stale(origin).await?),
+                Value::Bool(seen.is_unpurged(origin).await?),
             ]);
             rows.push(row);
         }

@@ -230,3 +230,16 @@ async fn a_table_is_pending_while_a_write_to_it_may_yet_take_effect() {
     ann.run("COMMIT").await;
     assert_eq!(bob.run(look).await, "2|f");
 }
+
+#[tokio::test]
+async fn a_capture_is_stale_as_the_transaction_sees_it() {
+    let (_node, mut ann, mut bob) = start().await;
+    let look = "SELECT stale, (TABLE c) FROM whatif.captures";
+    ann.run("CREATE CAPTURE c AS SELECT count(*) FROM t").await;
+    ann.run("INSERT INTO t VALUES (2)").await;
+    bob.run("BEGIN; TABLE t").await;
+    ann.run("REFRESH CAPTURE c").await;
+    assert_eq!(bob.run(look).await, "t|1");
+    bob.run("COMMIT").await;
+    assert_eq!(bob.run(look).await, "f|2");
+}
