@@ -35,7 +35,10 @@ pub async fn create(call: &Call, create: &CreateScenario) -> Result<()> {
 
     let (owner, table) = (call.user.name.clone(), language::Table::of_fields(name, &[]));
     let mut entry = Entry::new(owner, table, vec![], Body::Scenario(create.text.clone()));
-    entry.not_meant = not_meant(&entries, &create.what_if);
+    let changed: BTreeSet<_> = create.what_if.steps().iter().filter_map(|step| Some(&step.table()?.text)).collect();
+    entry.not_meant = not_meant(&entries, &changed);
+    let meant = entries.iter().filter(|entry| changed.contains(&entry.table.name));
+    entry.meant = meant.filter_map(|entry| Some((entry.table.name.clone(), entry.version()?.table))).collect();
     let may_replace = |current: Option<&Found>| match current {
         Some(found) if !create.or_replace => Err(found.entry.already_exists()),
         Some(found) => call.user.check_may_remove(&found.entry, Kind::Scenario),
@@ -45,8 +48,7 @@ pub async fn create(call: &Call, create: &CreateScenario) -> Result<()> {
 }
 
 /// The tables that once had a name which the scenario has for another. It must not pass to them if that one is dropped.
-fn not_meant(entries: &[Arc<Entry>], what_if: &WhatIf) -> Vec<(String, TableId)> {
-    let changed: BTreeSet<_> = what_if.steps().iter().filter_map(|step| Some(&step.table()?.text)).collect();
+fn not_meant(entries: &[Arc<Entry>], changed: &BTreeSet<&String>) -> Vec<(String, TableId)> {
     let versions = || entries.iter().filter_map(|entry| entry.version());
     let pinned = || entries.iter().filter_map(|entry| entry.origin()).flat_map(|origin| &origin.tables);
     let is_dropped = |table: TableId| versions().all(|version| version.table != table);

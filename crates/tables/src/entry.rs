@@ -33,6 +33,9 @@ pub struct Entry {
     /// For a named scenario: the tables that had lost one of its names to another when it was made, each after that name.
     #[serde(default)]
     pub not_meant: Vec<(String, TableId)>,
+    /// For a named scenario: the tables that had its names when it was made.
+    #[serde(default)]
+    pub meant: Vec<(String, TableId)>,
     /// Whether its version followed renames in scenarios, recorded all that a view reads, and kept the errors of all
     /// operands in a capture's terms. What an earlier version made is looked at more closely.
     #[serde(default)]
@@ -63,7 +66,16 @@ pub struct Note {
 
 impl Entry {
     pub fn new(owner: String, table: Table, relations: Vec<Arc<Relation>>, body: Body) -> Entry {
-        Entry { owner, table, relations, body, is_spelled_anew: true, not_meant: vec![], is_complete: true }
+        Entry {
+            owner,
+            table,
+            relations,
+            body,
+            is_spelled_anew: true,
+            not_meant: vec![],
+            meant: vec![],
+            is_complete: true,
+        }
     }
 
     /// Decoded once for each manifest.

@@ -12,6 +12,9 @@
 //!
 //! The names that a table had before it was captured hold in the same way, since a named scenario outlasts its captures.
 //! But a named scenario that was made after a table had lost a name to another never means it by that name.
+//!
+//! A named scenario that has changed a capture goes on doing so, whatever becomes of the table: also after `CREATE TABLE sales`
+//! if it says `sales`, and after `DROP TABLE orders` if it says `orders`.
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
@@ -113,11 +116,20 @@ async fn renamed(
             for name in former_names_changed(transaction, pinned.id, &pinned.former_names, scenarios).await? {
                 by_former_name.push((name.to_owned(), Cow::Borrowed(captured)));
             }
+            for name in later_names(transaction, pinned, scenarios).await? {
+                by_former_name.push((name, Cow::Borrowed(captured)));
+            }
             continue;
         };
         let table = with_column_names(captured, pinned, &now, scenarios);
         if now.table.name != pinned.name && still_means(transaction, &pinned.name, pinned.id, scenarios).await? {
             by_name_now.insert(pinned.name.clone(), table.clone());
+        }
+        if now.table.name != pinned.name && transaction.find(&pinned.name).await?.is_some() {
+            let had_it = |scenario: &Entry| !scenario.not_meant.contains(&(pinned.name.clone(), pinned.id));
+            if is_claimed(transaction, &pinned.name, scenarios, had_it).await? {
+                by_former_name.push((pinned.name.clone(), table.clone()));
+            }
         }
         let former_names = &now.version().expect("it is a table").former_names;
         for name in former_names_changed(transaction, pinned.id, former_names, scenarios).await? {
@@ -174,13 +186,51 @@ async fn still_means(transaction: &Transaction, name: &str, table: TableId, scen
     if means_it && means_another { Err(ambiguous(name)) } else { Ok(!means_another) }
 }
 
+/// The names that a table got after it was captured and before it was dropped, by which named scenarios change it.
+async fn later_names(transaction: &Transaction, pinned: &PinnedTable, scenarios: &[WhatIf]) -> Result<Vec<String>> {
+    let steps = scenarios.iter().flat_map(WhatIf::steps).filter(|step| step.is_from_named_scenario());
+    let changed: BTreeSet<_> = steps.filter_map(|step| Some(&step.table()?.text)).collect();
+    let mut names = vec![];
+    for name in changed.into_iter().filter(|name| **name != pinned.name && !pinned.former_names.contains(name)) {
+        let is_for_it = |scenario: &Entry| scenario.meant.contains(&(name.clone(), pinned.id));
+        if is_claimed(transaction, name, scenarios, is_for_it).await? {
+            names.push(name.clone());
+        }
+    }
+    Ok(names)
+}
+
+/// Whether a named scenario that `claims` a name for a captured table changes that. The name then stands for that table
+/// in all statements, so it fails if another of them uses it.
+async fn is_claimed(
+    transaction: &Transaction,
+    name: &str,
+    scenarios: &[WhatIf],
+    claims: impl Fn(&Entry) -> bool,
+) -> Result<bool> {
+    let (mut is_claimed, mut has_rival) = (false, false);
+    for step in scenarios.iter().flat_map(WhatIf::steps) {
+        let changes_it = step.table().is_some_and(|table| table.text == name);
+        if !changes_it && !step.relations().contains(name) {
+            continue;
+        }
+        match step.named_scenario() {
+            Some(scenario) if transaction.find(scenario).await?.is_some_and(|found| claims(&found.entry)) => {
+                is_claimed |= changes_it;
+            }
+            _ => has_rival = true,
+        }
+    }
+    if is_claimed && has_rival { Err(ambiguous(name)) } else { Ok(is_claimed) }
+}
+
 fn steps_changing<'a>(name: &str, scenarios: &'a [WhatIf]) -> Vec<&'a Arc<Step>> {
     let steps = scenarios.iter().flat_map(WhatIf::steps);
     steps.filter(|step| step.table().is_some_and(|table| table.text == name)).collect()
 }
 
 fn ambiguous(name: &str) -> Error {
-    let message = format!("the scenario changes \"{name}\", which several tables have been called and none is now");
+    let message = format!("the scenario changes \"{name}\", which several tables have been called");
     Error::new(Code::new(b"42P09"), message).with_hint("Use the names of today, also in named scenarios.")
 }
 
