@@ -28,6 +28,9 @@ use tables::{Entry, Found, PinnedTable, TableId, Transaction};
 
 use crate::stored::Capture;
 
+/// Ends the name of a captured column that has been dropped, if a rename has taken its own.
+const DROPPED: &str = " (dropped)";
+
 /// Notes in the scope what has been renamed of its captures' tables, for a statement that has these scenarios.
 pub async fn follow_renames(scope: &mut Scope, transaction: &Transaction, scenarios: &[WhatIf]) -> Result<()> {
     for (name, found) in &scope.stored {
@@ -121,7 +124,7 @@ async fn renamed(
             }
             continue;
         };
-        let table = with_column_names(captured, pinned, &now, scenarios);
+        let table = with_column_names(captured, pinned, &now, scenarios)?;
         if now.table.name != pinned.name && still_means(transaction, &pinned.name, pinned.id, scenarios).await? {
             by_name_now.insert(pinned.name.clone(), table.clone());
         }
@@ -296,21 +299,25 @@ fn with_column_names<'a>(
     pinned: &PinnedTable,
     now: &Entry,
     scenarios: &[WhatIf],
-) -> Cow<'a, Table> {
+) -> Result<Cow<'a, Table>> {
     let is_written = |name: &str| scenarios.iter().any(|what_if| what_if.has_word(name));
     let names_now = names_now(captured, pinned, now);
     let mut table = Cow::Borrowed(captured);
     for (place, (old, new)) in captured.columns.iter().map(|column| &column.name).zip(&names_now).enumerate() {
-        let keeps_old_name = || {
-            now.table.columns.iter().all(|other| other.name != *old)
-                && !names_now.contains(old)
-                && (is_written(old) || !is_written(new))
-        };
+        let is_taken = old != new && names_now.contains(old);
+        if is_taken && new.ends_with(DROPPED) && is_written(old) {
+            let message =
+                format!("column \"{old}\" of \"{}\" is another than it was when it was captured", now.table.name);
+            return Err(Error::new(Code::AMBIGUOUS_COLUMN, message)
+                .with_hint("REFRESH CAPTURE makes it read the one of today."));
+        }
+        // A column that has got the name, and that the capture lacks, is what a refresh would read in its place.
+        let keeps_old_name = || !is_taken && (is_written(old) || !is_written(new));
         if old != new && !keeps_old_name() {
             table.to_mut().columns[place].name.clone_from(new);
         }
     }
-    table
+    Ok(table)
 }
 
 /// What each captured column is called now. One that has been dropped keeps its name, unless a rename has taken that.
@@ -326,7 +333,7 @@ fn names_now(captured: &Table, pinned: &PinnedTable, now: &Entry) -> Vec<String>
             if *name == rename.from {
                 name.clone_from(&rename.to);
             } else if *name == rename.to {
-                name.push_str(" (dropped)");
+                name.push_str(DROPPED);
             }
         }
     }
