@@ -27,10 +27,11 @@ impl Edits<'_> {
             return plan;
         }
         let mut fresh = Fresh::after([&plan]);
+        let may_fail = self.edits.len() > 1 || plan.contains(&|node| node.exprs().into_iter().any(Expr::can_fail));
         plan.walk_mut(&mut |node| {
             let Plan::Scan { source, columns } = node else { return };
             if *source == self.source() {
-                let Rows { plan, row } = self.rows_after(self.edits.len(), &mut fresh);
+                let Rows { plan, row } = self.rows_after(self.edits.len(), may_fail, &mut fresh);
                 let named = columns.iter().fold(plan, |plan, (position, own)| plan.extend(*own, row[*position].into()));
                 *node = named.keep(columns.iter().map(|(_, column)| *column).collect());
             }
@@ -50,7 +51,7 @@ impl Edits<'_> {
                 return Ok(Plan::Values { columns: vec![fresh.column(Type::Int8)], rows: vec![vec![count]] });
             }
         };
-        let mut rows = self.rows_after(place, &mut fresh);
+        let mut rows = self.rows_after(place, true, &mut fresh);
         // As a value and not as a filter, whose conjuncts could be tested in another order.
         let picked = rows.name(is_true(rows.over(condition)), &mut fresh);
         let mut aggregates = vec![Aggregate::new(Fold::Count, only_if(picked, true.into()), false)?];
@@ -72,14 +73,17 @@ impl Edits<'_> {
     }
 
     /// The stored rows and those of each `INSERT` go their own ways, so that the stored ones stay in their shards.
-    fn rows_after(&self, count: usize, fresh: &mut Fresh) -> Rows {
+    ///
+    /// If what reads them `may_fail`, a constant that is assigned is not known to be one. Or it would be folded, and a
+    /// NULL would take the other operands' errors with it, which a stored NULL does not.
+    fn rows_after(&self, count: usize, may_fail: bool, fresh: &mut Fresh) -> Rows {
         let row = self.fresh_row(fresh);
         let stored = Plan::Scan { source: self.source(), columns: row.iter().copied().enumerate().collect() };
         let mut branches = vec![Rows { plan: stored, row }];
         for edit in &self.edits[..count] {
             match edit {
                 Edit::Update { set, condition } => {
-                    branches.iter_mut().for_each(|rows| rows.update(set, condition, fresh))
+                    branches.iter_mut().for_each(|rows| rows.update(set, condition, may_fail, fresh))
                 }
                 Edit::Delete { condition } => branches.iter_mut().for_each(|rows| rows.delete(condition)),
                 Edit::Insert { rows } => branches.push(Rows::of_values(self.fresh_row(fresh), rows)),
@@ -113,12 +117,17 @@ impl Rows {
         column
     }
 
-    fn update(&mut self, set: &[(usize, Expr)], condition: &Expr, fresh: &mut Fresh) {
+    fn update(&mut self, set: &[(usize, Expr)], condition: &Expr, hides_constants: bool, fresh: &mut Fresh) {
         let picked = self.name(self.over(condition), fresh);
         let mut row = self.row.clone();
         for (position, value) in set {
             let old = self.row[*position];
-            let args = vec![picked.into(), self.over(unchecked(value)), old.into()];
+            let mut new = self.over(unchecked(value));
+            if hides_constants && condition.columns().is_empty() && new.columns().is_empty() {
+                let either = Expr::Call { function: Function::IsNull, args: vec![old.into()], ty: Type::Bool };
+                new = Expr::Call { function: Function::Case, args: vec![either, new.clone(), new], ty: old.ty };
+            }
+            let args = vec![picked.into(), new, old.into()];
             row[*position] = self.name(Expr::Call { function: Function::Case, args, ty: old.ty }, fresh);
         }
         for (position, value) in set {
