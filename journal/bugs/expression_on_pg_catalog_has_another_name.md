@@ -8,7 +8,7 @@ Found by: not recorded
 
 **Cause.** DataFusion names a column by its expression, and only the name of a call was corrected.
 
-**Fix.** The finished answer is given the names that the query's text has for its columns (`pg_catalog/naming.rs`). Those that come through a `*`, also that of a scalar subquery, keep DataFusion's: see `pg_catalog_keeps_some_of_datafusions_ways`.
+**Fix.** The finished answer is given the names that the query's text has for its columns (`pg_catalog/naming.rs`). For those that come through a `*`, see `pg_catalog_keeps_some_of_datafusions_ways`.
 
 **Test.** `columns_and_arrays_on_the_catalog_are_spelt_as_in_postgres` in `whatif/tests/it/protocol.rs`.
 

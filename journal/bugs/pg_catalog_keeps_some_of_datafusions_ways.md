@@ -1,6 +1,6 @@
-# On `pg_catalog`, a subquery's unnamed column, the order of intervals and `current_schemas(true)` are not PostgreSQL's
+# On `pg_catalog`, a subquery's unnamed column, the order of intervals and `current_schemas(true)` were not PostgreSQL's
 
-State: open
+State: mended
 Class: wrong
 Found by: not recorded
 
@@ -11,8 +11,13 @@ A scalar subquery with a `*` does not give its name to a cast of it, or through 
 
 **Cause.** Names are given only to the outermost query's own items. Only comparisons are given the lengths of intervals, and not what sorts, groups or chooses among them. `current_schemas` is the library's.
 
-**Fix.** The outermost names (`expression_on_pg_catalog_has_another_name`) and comparisons (`intervals_on_pg_catalog_are_compared_by_their_parts`) are mended. Nothing was built for the rest. An alias in the subquery gives the name that is wanted.
+**Fix.** Each part has its own, in `server/src/pg_catalog`.
 
-**Test.** `bugs/open/wrong/pg_catalog_keeps_some_of_datafusions_ways.py`.
+- A subquery in `FROM` or `WITH` gets PostgreSQL's names as its alias's list of columns (`naming.rs`). An alias on each item would also be found by the subquery's `HAVING`.
+- `ORDER BY`, `min`, `max`, `greatest`, `least`, `IS DISTINCT FROM` and a simple `CASE` go by the lengths of intervals. What else compares them is refused (`intervals.rs`).
+- `current_schemas` follows the search path (`functions.rs`), and `AT TIME ZONE 'UTC'` changes the type (`dates.rs`).
+- `pg_stat_user_tables` has a row for each table. No statistics are kept, so its counts are NULL.
 
-**Cost.** None.
+**Test.** `subqueries_zones_and_schemas_on_the_catalog_are_as_in_postgres` and `intervals_on_the_catalog_are_compared_by_their_lengths` in `crates/whatif/tests/it/protocol.rs`.
+
+**Cost.** There, an interval gets `0A000` under `DISTINCT`, `GROUP BY`, a set operation other than `UNION ALL`, `USING`, `nullif`, `ANY` or `IN` with a subquery, and as the key of a window or of an aggregate's order, even if the answer would have been right. The difference of two times does not.

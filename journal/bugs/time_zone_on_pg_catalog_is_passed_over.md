@@ -12,4 +12,4 @@ Found by: not recorded
 
 **Test.** `the_catalogs_engine_is_given_only_what_it_computes_rightly_and_within_bounds` in `crates/whatif/tests/it/protocol.rs`.
 
-**Cost.** That refusal, also of a `timestamp` constant, which was answered rightly. With `'UTC'` the time is right, but is still a `timestamptz`.
+**Cost.** That refusal, also of a `timestamp` constant, which was answered rightly. With `'UTC'` the type stayed `timestamptz` until [a later fix](pg_catalog_keeps_some_of_datafusions_ways.md).

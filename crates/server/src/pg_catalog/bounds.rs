@@ -93,16 +93,17 @@ pub fn guard_operators_in_sql(statements: &mut Vec<ast::Statement>) {
             other => matches!(other, ast::Expr::Overlay { .. }),
         };
         if can_grow {
-            *expr = call_of_checked(std::mem::replace(expr, ast::Expr::value(ast::Value::Null)));
+            *expr = call_of(CHECKED, std::mem::replace(expr, ast::Expr::value(ast::Value::Null)));
         }
         ControlFlow::Continue(())
     });
 }
 
-fn call_of_checked(argument: ast::Expr) -> ast::Expr {
+/// A call of the function of this name.
+pub fn call_of(name: &str, argument: ast::Expr) -> ast::Expr {
     let args = vec![ast::FunctionArg::Unnamed(argument.into())];
     ast::Expr::Function(ast::Function {
-        name: ast::Ident::new(CHECKED).into(),
+        name: ast::Ident::new(name).into(),
         args: ast::FunctionArguments::List(ast::FunctionArgumentList {
             args,
             duplicate_treatment: None,

@@ -24,8 +24,8 @@ use futures::TryStreamExt;
 use language::TableColumn;
 use session::{Kind, Listed, Role, User};
 
-use super::dates::TruncatedDates;
-use super::intervals::ComparedIntervals;
+use super::dates::{TruncatedDates, at_utc};
+use super::intervals::{ComparedIntervals, by_lengths};
 use super::patterns::StoppablePatterns;
 use super::results::texts;
 use super::rewrite::rewrite;
@@ -92,10 +92,14 @@ const DERIVED: [(&str, &str); 11] = [
     ),
     (
         "pg_catalog.pg_stat_user_tables",
-        "SELECT * REPLACE (NULL::timestamptz AS last_seq_scan, NULL::timestamptz AS last_idx_scan,
-                           NULL::timestamptz AS last_vacuum, NULL::timestamptz AS last_autovacuum,
-                           NULL::timestamptz AS last_analyze, NULL::timestamptz AS last_autoanalyze)
-         FROM pg_catalog.pg_stat_user_tables",
+        // No statistics are kept, so they are all NULL.
+        "SELECT s.* REPLACE (c.oid AS relid, n.nspname AS schemaname, c.relname AS relname,
+                             NULL::timestamptz AS last_seq_scan, NULL::timestamptz AS last_idx_scan,
+                             NULL::timestamptz AS last_vacuum, NULL::timestamptz AS last_autovacuum,
+                             NULL::timestamptz AS last_analyze, NULL::timestamptz AS last_autoanalyze)
+         FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
+         LEFT JOIN pg_catalog.pg_stat_user_tables s ON s.relid = c.oid
+         WHERE c.relkind = 'r' AND n.nspname NOT IN ('pg_catalog', 'information_schema', 'whatif')",
     ),
     (
         "information_schema.schemata",
@@ -172,6 +176,7 @@ impl Context {
             .with_disk_manager_builder(DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled));
         let mut session = SessionContext::new_with_config_rt(config, runtime.build_arc()?);
         setup_pg_catalog(&session, DATABASE, EmptyContextProvider).map_err(|error| *error)?;
+        session.register_udf(at_utc());
         bounds::guard_functions(&session);
         session.register_function_rewrite(Arc::new(StoppablePatterns))?;
         session.register_function_rewrite(Arc::new(TruncatedDates))?;
@@ -278,7 +283,7 @@ impl Context {
         let state = self.session.state();
         let plan = state.statement_to_plan(Statement::Statement(Box::new(rewrite(&self.parser, query)?))).await?;
         bounds::check_size(&plan)?;
-        Ok(DataFrame::new(state, plan))
+        Ok(DataFrame::new(state, by_lengths(plan)?))
     }
 
     async fn plan_sql(&self, sql: &str) -> Result<DataFrame> {

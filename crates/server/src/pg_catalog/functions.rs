@@ -1,20 +1,21 @@
 //! The server's functions that the library lacks, or answers with made-up values.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
-use arrow::array::StringArray;
+use arrow::array::{AsArray, ListBuilder, StringArray, StringBuilder};
 use arrow::datatypes::DataType;
 use datafusion::common::{DataFusionError, Result, plan_err};
 use datafusion::logical_expr::{
-    ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, TypeSignature, Volatility,
+    ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, TypeSignature, Volatility, create_udf,
 };
 use exact::{Code, Error, Type, Value};
 use language::{TEMPORARY_SCHEMA, in_schema, is_temporary};
 use session::Role;
 
 use super::Query;
+use super::bounds::guarded;
 use super::context::Identities;
 use super::results::texts;
 use super::subqueries::{DEFAULT_OF, IS_ONE_ROW};
@@ -30,13 +31,12 @@ pub fn for_query(query: &Query, identities: &Arc<Identities>) -> Vec<ScalarUDF> 
         env!("CARGO_PKG_VERSION")
     );
     let [owners, comments, types, relations, columns] = [(); 5].map(|()| identities.clone());
-    let is_listed =
-        |schema: &&String| query.contents.listing.iter().any(|it| it.table.name.strip_suffix('.') == Some(schema));
-    let current_schema = query.search_path.iter().find(|schema| *schema == "public" || is_listed(schema));
+    let [named, searched] = schemas_in_path(query);
     let path = Path::of(query);
     let is_visible = move |oid: &str| Some(path.shows(relations.names.get(oid)?, &relations).to_string());
     vec![
-        constant("current_schema", DataType::Utf8, current_schema.map(String::as_str)),
+        constant("current_schema", DataType::Utf8, named.first().map(String::as_str)),
+        current_schemas(named, searched),
         lookup("pg_table_is_visible", DataType::Boolean, is_visible),
         constant("version", DataType::Utf8, Some(&version)),
         constant("session_user", DataType::Utf8, Some(&query.user.name)),
@@ -108,6 +108,29 @@ fn has_privilege(name: &'static str, query: &Query, identities: Arc<Identities>)
         let reads = privileges.split(',').any(|privilege| privilege.trim().eq_ignore_ascii_case("select"));
         Ok(Some((user.role == Role::Administrator || is_own || reads).to_string()))
     })
+}
+
+/// The schemas that exist of those which the search path names, and all that are searched.
+fn schemas_in_path(query: &Query) -> [Vec<String>; 2] {
+    let listed = query.contents.listing.iter().filter_map(|it| Some(it.table.name.split_once('.')?.0));
+    let mut left: HashSet<_> = listed.chain(["public", "pg_catalog", "information_schema"]).collect();
+    let named: Vec<_> = query.search_path.iter().filter(|schema| left.remove(schema.as_str())).cloned().collect();
+    let implied = [TEMPORARY_SCHEMA, "pg_catalog"].into_iter().filter(|schema| left.contains(schema));
+    let searched = implied.map(str::to_owned).chain(named.iter().cloned()).collect();
+    [named, searched]
+}
+
+fn current_schemas(named: Vec<String>, searched: Vec<String>) -> ScalarUDF {
+    let find = move |args: &[ColumnarValue]| {
+        let mut lists = ListBuilder::new(StringBuilder::new());
+        for with_implied in ColumnarValue::values_to_arrays(args)?[0].as_boolean() {
+            let schemas = with_implied.map(|with_implied| if with_implied { &searched } else { &named });
+            lists.append_option(schemas.map(|schemas| schemas.iter().map(Some)));
+        }
+        Ok(ColumnarValue::Array(Arc::new(lists.finish())))
+    };
+    let returns = DataType::new_list(DataType::Utf8, true);
+    guarded(create_udf("current_schemas", vec![DataType::Boolean], returns, Volatility::Immutable, Arc::new(find)))
 }
 
 fn constant(name: &'static str, returns: DataType, value: Option<&str>) -> ScalarUDF {

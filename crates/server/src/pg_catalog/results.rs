@@ -25,6 +25,9 @@ pub fn rows(schema: &Schema, batches: &[RecordBatch]) -> Result<Rows> {
 
 /// DataFusion names a call by its whole text, and PostgreSQL by the function.
 fn name(name: &str) -> String {
+    if let Some((shown, _)) = name.split_once(super::naming::SUFFIX) {
+        return shown.to_owned();
+    }
     name.split_once('(').filter(|_| name.ends_with(')')).map_or(name, |(function, _)| function).to_owned()
 }
 

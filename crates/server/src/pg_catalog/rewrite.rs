@@ -10,13 +10,13 @@ use sqlparser::ast::{self, Expr, SelectItem, SetExpr, visit_expressions_mut};
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::parser::Parser;
 
-use super::{Query, absent, bounds, sessions, subqueries, vetting, visibility};
+use super::{Query, absent, bounds, dates, naming, sessions, subqueries, vetting, visibility};
 
 /// The query with its parameters filled in. It stays a tree: printed and read again, a value could turn into SQL.
 pub fn rewrite(parser: &PostgresCompatibilityParser, query: &Query) -> Result<ast::Statement> {
     vetting::check_nesting(&query.text)?;
     // The library rewrites as it parses, and that too makes copies.
-    let written = Parser::parse_sql(&PostgreSqlDialect {}, &query.text).unwrap_or_default();
+    let mut written = Parser::parse_sql(&PostgreSqlDialect {}, &query.text).unwrap_or_default();
     vetting::check_weight(&written)?;
     let mut statements = parser.parse(subqueries::shielded(&written)?.as_ref().unwrap_or(&query.text))?;
     absent::simplify(&mut statements)?;
@@ -24,6 +24,9 @@ pub fn rewrite(parser: &PostgresCompatibilityParser, query: &Query) -> Result<as
     vetting::check_constructs(&statements, query.reads_relations)?;
     sessions::qualify(&mut statements);
     let Some(ast::Statement::Query(select)) = statements.first_mut() else { return plan_err!("it is no query") };
+    if let Some(ast::Statement::Query(written)) = written.first_mut() {
+        naming::name_inner_columns(select, written);
+    }
     name_items_with_parameters(&mut select.body);
     bounds::guard_operators_in_sql(&mut statements);
     let mut bytes = 0;
@@ -42,6 +45,7 @@ pub fn rewrite(parser: &PostgresCompatibilityParser, query: &Query) -> Result<as
         compare_routines_by_name(expr);
         look_for_truncated_names(expr);
         visibility::search_whole_path(expr);
+        dates::call_for_time_zone(expr);
         ControlFlow::<()>::Continue(())
     });
     Ok(statements.swap_remove(0))

@@ -47,15 +47,19 @@ impl FunctionRewrite for SpeltTimes {
             .retain(|operand| is_temporal(&ty(operand)) || spells_arrays && matches!(ty(operand), DataType::List(_)));
         let is_changed = !operands.is_empty();
         for operand in operands {
-            let spelt = of_text("spelt", DataType::Utf8, Volatility::Immutable, |text| Ok(Some(text.to_owned())));
-            *operand = spelt.call(vec![std::mem::take(operand)]);
+            *operand = spelt(std::mem::take(operand));
         }
         Ok(Transformed::new_transformed(expr, is_changed))
     }
 }
 
+/// The value's text.
+pub fn spelt(value: Expr) -> Expr {
+    of_text("spelt", DataType::Utf8, Volatility::Immutable, |text| Ok(Some(text.to_owned()))).call(vec![value])
+}
+
 /// An interval in units, since Arrow reads no `01:30:00`. What is no interval is left for Arrow to refuse.
-fn for_arrow(text: &str) -> String {
+pub fn for_arrow(text: &str) -> String {
     let in_units = |Interval { months, days, micros }| format!("{months} months {days} days {micros} microseconds");
     Interval::parse(text).map_or_else(|_| text.to_owned(), in_units)
 }

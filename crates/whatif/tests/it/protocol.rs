@@ -315,14 +315,37 @@ fn columns_and_arrays_on_the_catalog_are_spelt_as_in_postgres() {
 }
 
 #[test]
+fn subqueries_zones_and_schemas_on_the_catalog_are_as_in_postgres() {
+    let ask = |items: &str| [query(&format!("SELECT {items} FROM pg_namespace WHERE nspname = 'public'"))];
+    let inner =
+        "SELECT nspname::text, upper(nspname)::text, 'a'::text, 'b'::text FROM pg_namespace WHERE nspname = 'public'";
+    assert_as_postgres(&[
+        (&[query(&format!("SELECT * FROM ({inner}) s"))], b'Z'),
+        (&[query(&format!("WITH w AS ({inner}) SELECT upper FROM w"))], b'Z'),
+        (&ask("(SELECT * FROM (SELECT 'f'::text AS a) q)::text"), b'Z'),
+        (&ask("TIMESTAMPTZ '2026-03-04 05:06:07+02' AT TIME ZONE 'UTC', DATE '2026-03-04' AT TIME ZONE 'UTC'"), b'Z'),
+        (&ask("TIMESTAMP '2026-03-04 05:06:07' AT TIME ZONE 'UTC'"), b'Z'),
+        (&[query("CREATE SCHEMA s; CREATE TABLE s.t (k integer); CREATE VIEW v AS SELECT 1 AS k")], b'Z'),
+        (&[query("SET search_path = s, absent, public")], b'Z'),
+        (&ask("current_schemas(true)::text, current_schemas(false)::text"), b'Z'),
+        (&[query("SELECT schemaname::text, relname::text FROM pg_stat_user_tables")], b'Z'),
+    ]);
+}
+
+#[test]
 fn intervals_on_the_catalog_are_compared_by_their_lengths() {
     let age = "TIMESTAMPTZ '2026-03-04 00:00:00+00' - TIMESTAMPTZ '2026-03-01 00:00:00+00'";
+    let both = "(SELECT '1 day'::interval AS i UNION ALL SELECT '30 hours'::interval) v, pg_namespace WHERE nspname = 'public'";
     let ask = |test: &str| [query(&format!("SELECT {test} FROM pg_namespace WHERE nspname = 'public'"))];
     assert_as_postgres(&[
         (&ask(&format!("{age} > INTERVAL '1 day'")), b'Z'),
         (&ask(&format!("{age} BETWEEN '2 days' AND INTERVAL '4 days'")), b'Z'),
         (&ask("'1 day'::interval IN ('24 hours'::interval, '1 hour'::interval)"), b'Z'),
         (&ask("'1 month'::interval = '30 days'::interval"), b'Z'),
+        (&ask("greatest('1 day'::interval, '30 hours'::interval)"), b'Z'),
+        (&ask("'1 day'::interval IS DISTINCT FROM '24 hours'::interval"), b'Z'),
+        (&[query(&format!("SELECT max(i), min(i) FROM {both}"))], b'Z'),
+        (&[query(&format!("SELECT i FROM {both} ORDER BY i"))], b'Z'),
     ]);
 }
 
@@ -401,6 +424,7 @@ fn the_catalogs_engine_is_given_only_what_it_computes_rightly_and_within_bounds(
         ("SELECT 16777216 * 16777216 * 16777216 FROM pg_class", "0A000"),
         ("SELECT 2.5::int FROM pg_class", "0A000"),
         ("SELECT backend_start AT TIME ZONE 'Europe/Paris' FROM pg_stat_activity", "0A000"),
+        ("SELECT DISTINCT '1 day'::interval FROM pg_class", "0A000"),
         ("SELECT lag(oid, 2000000000) OVER () FROM pg_class", "0A000"),
         ("SELECT 1 FROM pg_class GROUP BY CUBE (oid, relname)", "0A000"),
         (&nested, "53200"),
