@@ -13,4 +13,4 @@ So it was with `NOT k = ANY ('{}'::integer[])`, and with `nullif(CASE WHEN true 
 
 **Test.** `golden/declared_types_of_a_new_table.slt`.
 
-**Cost.** Where PostgreSQL does fold such a `CASE`, the column [has no scale](folded_case_loses_its_scale_on_the_way_up.md), as in 0.2.2.
+**Cost.** Where PostgreSQL does fold such a `CASE`, the column had no scale, as in 0.2.2. [Most of those](folded_case_loses_its_scale_on_the_way_up.md) have it now.

@@ -1,4 +1,4 @@
-"""A new table's column lacks the scale of a constant `CASE` that stands in a scalar subquery or under a `UNION`.
+"""A new table's column lacks the scale of a constant `CASE` that stands in a grouped subquery that is filtered, or in a limited `WITH` query.
 
 Promise (promises/list.md, P10 and P30): statements, `CREATE TABLE AS` and views are PostgreSQL's.
 """
@@ -9,7 +9,8 @@ FOLDED = "SELECT CASE WHEN true THEN fee END AS fee FROM t"
 
 def stored(connection):
     must(connection, "CREATE TABLE t (fee numeric(6,2))")
-    must(connection, f"CREATE TABLE u AS SELECT ({FOLDED}) AS fee FROM t; CREATE TABLE v AS {FOLDED} UNION {FOLDED}")
+    must(connection, f"CREATE TABLE u AS SELECT fee FROM ({FOLDED} GROUP BY 1) q WHERE fee > 0")
+    must(connection, f"CREATE TABLE v AS WITH w AS ({FOLDED} LIMIT 1) TABLE w")
     return [must(connection, f"INSERT INTO {table} VALUES (1.2345); TABLE {table}") for table in "uv"]
 
 

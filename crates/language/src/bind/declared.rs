@@ -142,11 +142,12 @@ impl Binder<'_> {
                 common(conditions.iter().map(|branch| &branch.result).chain([&**otherwise]).collect())
             }
             ast::Expr::Function(call) => match &*Name::of_relation(&call.name).text {
-                // PostgreSQL has dropped its NULLs by the time that it makes the table.
-                name @ "coalesce" => {
+                // PostgreSQL has dropped its NULLs by the time that it makes a table. Only a new table's own query is followed
+                // that far.
+                name @ "coalesce" if self.folded_cases.is_none() => {
                     common(plain_arguments(name, call).ok()?.into_iter().filter(|it| !is_null(it)).collect())
                 }
-                name @ ("greatest" | "least") => common(plain_arguments(name, call).ok()?),
+                name @ ("coalesce" | "greatest" | "least") => common(plain_arguments(name, call).ok()?),
                 // It gives its first argument as `=` takes it, which for a `varchar` is as text.
                 name @ "nullif" => of_part(plain_arguments(name, call).ok()?.first()?).filter(|it| it.ty != Type::Text),
                 _ => None,
@@ -156,7 +157,7 @@ impl Binder<'_> {
     }
 }
 
-fn is_null(expr: &ast::Expr) -> bool {
+pub(super) fn is_null(expr: &ast::Expr) -> bool {
     match unparenthesized(expr) {
         ast::Expr::Value(literal) => literal.value == ast::Value::Null,
         ast::Expr::Cast { expr, .. } => is_null(expr),

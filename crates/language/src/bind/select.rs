@@ -9,6 +9,7 @@ use super::Binder;
 use super::character::TextType;
 use super::declared::{Declarations, Declared};
 use super::expr::{blame, negated_number};
+use super::folded_case::{Gains, Shape};
 use super::group::{AboveGroups, has_grouping_sets};
 use super::naming::{cast_name, column_name, position, star_position, unparenthesized};
 use super::order::{Consumer, OrderAndLimit};
@@ -134,6 +135,13 @@ impl Binder<'_> {
             targets.into_iter().map(|target| (target.value, (target.name, target.untyped))).unzip();
         let is_grouped = !group_by.is_empty() || select.having.is_some() || !aggregates.is_empty();
         let is_plain = !is_grouped && windows.is_empty() && series.is_none();
+        let is_pulled_up =
+            is_plain && tail.is_empty() && !matches!(select.distinct, Some(Distinct::Distinct | Distinct::On(_)));
+        let shape = Shape {
+            only_reads_subquery: is_pulled_up && only_reads_subquery(select),
+            has_hidden_columns: values.len() > width || grouping.outputs.contains(&None) || !windows.is_empty(),
+            has_own_step: is_grouped || tail.has_written_count(),
+        };
         if is_grouped {
             let (window_keys, mut others) = windows.keys_and_arguments_mut();
             others.extend(series_exprs(&mut series));
@@ -145,8 +153,6 @@ impl Binder<'_> {
         if series.is_some() && !distinct_on.is_empty() {
             return Err(here(series_outside_from("the select list of DISTINCT ON")));
         }
-        let is_pulled_up =
-            is_plain && tail.is_empty() && !matches!(select.distinct, Some(Distinct::Distinct | Distinct::On(_)));
         let has_reader = is_pulled_up && tail.consumer == Consumer::Query;
         let recipes: Vec<_> =
             values.iter().map(|value| has_reader.then(|| self.subqueries.recipe(&self.builder, value))?).collect();
@@ -203,13 +209,15 @@ impl Binder<'_> {
         self.show_padded(&mut plan, &columns, &text_types, &places, tail.consumer);
         let plan = self.finish(plan, &columns, width, &places, tail)?;
         columns.iter().zip(declared).for_each(|(column, declared)| self.declarations.set(*column, declared));
+        let mut gains = Vec::new();
         if let Some(folded) = &mut self.folded_cases {
-            let is_seen = has_reader || tail.consumer == Consumer::Client;
-            columns.iter().zip(planned).for_each(|(column, planned)| folded.set(*column, planned.filter(|_| is_seen)));
+            gains = folded.of_select(&shape, &planned, &plan);
+            columns.iter().zip(planned).for_each(|(column, own)| folded.set(*column, own.filter(|_| has_reader)));
         }
         columns.iter().zip(text_types).for_each(|(column, ty)| self.declarations.set_text_type(*column, ty));
-        let outputs = labels.into_iter().zip(columns).map(|((name, untyped), column)| Output { name, column, untyped });
-        Ok(BoundQuery { plan, outputs: outputs.take(width).collect() })
+        let output = |((name, untyped), column)| Output { name, column, untyped, gains: Gains::default() };
+        Ok(BoundQuery { plan, outputs: labels.into_iter().zip(columns).map(output).take(width).collect() }
+            .gaining(gains))
     }
 
     fn having(&mut self, clause: Option<&ast::Expr>) -> Result<Vec<Expr>> {
@@ -340,6 +348,18 @@ impl Binder<'_> {
 /// Whether a `DISTINCT ON` the targets at these places, sorted by those, leaves its choice to the order of the rows.
 fn picks_in_inherited_order(rows: &Plan, on: &[usize], sorted_by: &[usize]) -> bool {
     sorted_by.iter().all(|place| on.contains(place)) && (is_sorted(rows) || (sorted_by.is_empty() && is_listed(rows)))
+}
+
+fn only_reads_subquery(select: &ast::Select) -> bool {
+    let is_name = |item: &SelectItem| match item {
+        SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => {
+            matches!(unparenthesized(expr), ast::Expr::Identifier(_) | ast::Expr::CompoundIdentifier(_))
+        }
+        _ => true,
+    };
+    select.projection.iter().all(is_name)
+        && select.selection.is_none()
+        && matches!(&select.from[..], [only] if only.joins.is_empty() && matches!(only.relation, ast::TableFactor::Derived { .. }))
 }
 
 fn series_exprs(series: &mut Option<(Column, Series)>) -> impl Iterator<Item = &mut Expr> {
