@@ -8,7 +8,7 @@ Found by: not recorded
 
 **Cause.** The fix of [`one_key_is_listed_in_two_spellings`](one_key_is_listed_in_two_spellings.md) counted every digit of a number, and every cast of one.
 
-**Fix.** Leading zeros do not count, nor does the cast of an `integer` to `integer` (`Wording` in `bind/twin_keys.rs`). A sign or another cast around that one does. [`k + '2'`](quoted_number_makes_a_twin_key.md) is still refused.
+**Fix.** Leading zeros do not count, nor does the cast of an `integer` to `integer` (`Wording` in `bind/twin_keys.rs`). A sign or another cast around that one does. [`k + '2'`](quoted_number_makes_a_twin_key.md) was mended later.
 
 **Test.** `golden/keys_that_only_look_alike.slt`.
 

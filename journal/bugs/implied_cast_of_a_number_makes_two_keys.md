@@ -16,4 +16,4 @@ twins](one_key_is_listed_in_two_spellings.md).
 **Test.** `crates/whatif/tests/golden/keys_that_only_look_alike.slt`.
 
 **Cost.** Such a query gets `0A000`, and a stored capture of one `WI001`. So does one that has both keys in every set, as in
-`GROUP BY fee + 2, fee + 2::numeric, ROLLUP (k)`, which version 0.2.2 answered rightly.
+`GROUP BY fee + 2, fee + 2::numeric, ROLLUP (k)`, which version 0.2.2 answered rightly. Since [a later fix](quoted_number_makes_a_twin_key.md) the plain cases are one key, and are answered.

@@ -12,4 +12,4 @@ Found by: a reader of the documents
 
 **Test.** `captures_whose_query_0_2_misread_are_refused`, over a folder that 0.2 wrote. Each of its seven refused captures has other rows than PostgreSQL gives.
 
-**Cost.** Such a capture is refused even if its rows happen to be right, as with `k + 2` beside [`k + '2'`](quoted_number_makes_a_twin_key.md), which are one key in PostgreSQL too. It has to be made again from its tables.
+**Cost.** Such a capture is refused even if its rows happen to be right. It has to be made again from its tables.

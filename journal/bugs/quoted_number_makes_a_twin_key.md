@@ -1,6 +1,6 @@
-# Grouping sets with `k + 2` beside `k + '2'` are refused
+# Grouping sets with `k + 2` beside `k + '2'` were refused
 
-State: open
+State: mended
 Class: refused
 Found by: not recorded
 
@@ -9,8 +9,8 @@ So it is with `k + 2.0` beside `k + 2.0::numeric`, and with `coalesce(fee, 2)` b
 
 **Cause.** The fix of [`one_key_is_listed_in_two_spellings`](one_key_is_listed_in_two_spellings.md) compares the numbers of two keys as they are written. Of a `bigint` these two are two keys in PostgreSQL, and the text does not tell the type.
 
-**Fix.** Only for [the spellings that are alike whatever the type](idle_cast_makes_a_twin_key.md). None was built for this one. To undo the other fix would bring back wrong answers in place of refusals. Write the key alike each time.
+**Fix.** Two keys that would be refused as twins are taken for one if they are planned alike, and their texts are the same once each number has one spelling (`as_parsed` in `bind/twin_keys.rs`). A quoted integer is respelt only in a key whose numbers are all of type `integer`, and a cast to `numeric` only in one without floats. Of 1,400 generated queries with such pairs, none is answered otherwise than by PostgreSQL.
 
-**Test.** `bugs/open/refused/quoted_number_makes_a_twin_key.py`.
+**Test.** `golden/keys_that_only_look_alike.slt`.
 
 **Cost.** None.

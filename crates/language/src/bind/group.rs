@@ -39,6 +39,7 @@ struct GroupByBinder<'b, 'a> {
     casts: Vec<(usize, bool)>,
     /// Under grouping sets, each way in which a key has been written.
     written: Vec<WrittenKey>,
+    respelt: Vec<(Expr, Expr)>,
 }
 
 impl GroupByBinder<'_, '_> {
@@ -91,7 +92,7 @@ impl GroupByBinder<'_, '_> {
         let is_input = matches!(unparenthesized(item), ast::Expr::Identifier(name)
             if find(&self.binder.scopes.current().scope.columns, &name.value).map_err(blame(item))?.is_some());
         let named = if is_input { None } else { Target::find(self.targets, item, "GROUP BY")? };
-        let key = match named {
+        let mut key = match named {
             Some(place) => self.binder.builder.copy_expr(&self.targets[place].value)?,
             None => self.binder.expr(item)?,
         };
@@ -105,7 +106,11 @@ impl GroupByBinder<'_, '_> {
             None => 0,
         };
         if self.binder.may_be_key_of_sets() {
-            WrittenKey::new(&key, item, named, self.targets).add_to(&mut self.written).map_err(blame(item))?;
+            let written = WrittenKey::new(&key, item, named, self.targets);
+            match written.same_among(&self.written) {
+                Some(same) => self.respelt.push((std::mem::replace(&mut key, same.clone()), same)),
+                None => written.add_to(&mut self.written).map_err(blame(item))?,
+            }
         }
         // Two output columns are two keys even if they have one value, since a set may have one and lack the other.
         let alike = self.targets.iter().positions(|target| target.value == key);
@@ -156,9 +161,10 @@ impl Binder<'_> {
                 outputs: Vec::new(),
                 casts: Vec::new(),
                 written: Vec::new(),
+                respelt: Vec::new(),
             };
             let sets = group_by.product(items)?;
-            Ok(GroupingSets { keys: group_by.keys, outputs: group_by.outputs, sets })
+            Ok(GroupingSets { keys: group_by.keys, outputs: group_by.outputs, respelt: group_by.respelt, sets })
         })
     }
 
@@ -181,6 +187,14 @@ impl Binder<'_> {
         let mut others: Vec<_> = others.into_iter().chain(&mut fractions).collect();
         if !has_several_sets {
             gather_keys(having, &Function::And, &grouping.keys);
+        }
+        for (spelling, key) in grouping.respelt.iter().filter(|(spelling, key)| spelling != key) {
+            let arguments = aggregates.groupings.iter_mut().flat_map(|(_, arguments)| arguments);
+            arguments.filter(|argument| *argument == spelling).for_each(|argument| *argument = key.clone());
+            let key = key.clone().cast(spelling.ty())?;
+            for expr in targets.iter_mut().chain(&mut others).map(|expr| &mut **expr).chain(having.iter_mut()) {
+                expr.replace(&mut |part| (part == spelling).then(|| key.clone()));
+            }
         }
         let (written, outputs) = (grouping.keys.clone(), grouping.outputs.clone());
         let groups_by_subquery = written.iter().any(|key| self.subqueries.has_subquery(key));

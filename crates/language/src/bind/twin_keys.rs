@@ -2,7 +2,7 @@
 //!
 //! It compares the items of `GROUP BY` as they are parsed, and we do as they are bound. For a float, `f + 2.0` and
 //! `f + 2.00` are two keys there and one here. `d AT TIME ZONE 'UTC'` and `timezone('UTC', d)` are one there and two
-//! here. The subtotals would differ, so such pairs are refused.
+//! here. The subtotals would differ, so such pairs are refused, unless their texts show that PostgreSQL parses them alike.
 
 use std::ops::ControlFlow;
 
@@ -86,6 +86,8 @@ pub(super) struct WrittenKey {
     is_named: bool,
     /// Whether an output column is bound like it, but worded otherwise.
     has_lookalike: bool,
+    /// Its text, [as PostgreSQL parses it](as_parsed).
+    parsed: ast::Expr,
 }
 
 impl WrittenKey {
@@ -96,7 +98,23 @@ impl WrittenKey {
         let mut unified = key.clone();
         unify_zones(&mut unified);
         let (bound, planned) = (key.clone(), Planned::of(key));
-        WrittenKey { wording, bound, unified, planned, is_named: named.is_some(), has_lookalike }
+        WrittenKey {
+            wording,
+            bound,
+            unified,
+            planned,
+            is_named: named.is_some(),
+            has_lookalike,
+            parsed: as_parsed(item, key),
+        }
+    }
+
+    /// How a known key is bound that would be its twin, were the two not surely one key in PostgreSQL too.
+    pub fn same_among(&self, known: &[WrittenKey]) -> Option<Expr> {
+        let is_same = |other: &&WrittenKey| {
+            !self.is_named && !other.is_named && self.parsed == other.parsed && self.planned == other.planned
+        };
+        known.iter().filter(is_same).find(|other| self.is_twin_of(other)).map(|other| other.bound.clone())
     }
 
     /// Fails if it is the twin of one that is known.
@@ -121,6 +139,68 @@ impl WrittenKey {
             self.unified == other.unified || (may_be_one && self.planned == other.planned)
         }
     }
+}
+
+/// The text of a key without parentheses, and with one spelling for a number where its other spellings are parsed alike.
+fn as_parsed(item: &ast::Expr, key: &Expr) -> ast::Expr {
+    use ast::BinaryOperator::{Divide, Eq, Gt, GtEq, Lt, LtEq, Minus, Modulo, Multiply, NotEq, Plus};
+    let is_plain = |ty: Type| matches!(ty, Type::Int4 | Type::Bool | Type::Text);
+    let has_only_integers = !key.contains(&|part| !is_plain(part.ty()));
+    let has_only_exact_numbers = !key.contains(&|part| !is_plain(part.ty()) && !part.ty().is_number());
+    let is_fraction = |text: &str| text.contains('.') && text.chars().all(|c| c == '.' || c.is_ascii_digit());
+    // Beside a column, a quoted number takes its type. And a cast that the plan has either way is implied.
+    let respell = |operand: &mut ast::Expr| match operand {
+        ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::SingleQuotedString(text), .. })
+            if (has_only_integers && text.parse::<i32>().is_ok()) || (has_only_exact_numbers && is_fraction(text)) =>
+        {
+            *operand = ast::Expr::value(ast::Value::Number(text.clone(), false));
+        }
+        _ if has_only_exact_numbers && let Some(number) = number_cast_to_numeric(operand) => *operand = number.clone(),
+        _ => {}
+    };
+    let mut parsed = item.clone();
+    _ = ast::visit_expressions_mut(&mut parsed, |part| {
+        let mut operands: Vec<&mut ast::Expr> = Vec::new();
+        match part {
+            ast::Expr::Nested(inner) => *part = (**inner).clone(),
+            _ if let Some(number) = number_cast_to_numeric(part).filter(|it| it.to_string().contains('.')) => {
+                *part = number.clone();
+            }
+            ast::Expr::BinaryOp {
+                left,
+                op: Plus | Minus | Multiply | Divide | Modulo | Eq | NotEq | Lt | LtEq | Gt | GtEq,
+                right,
+            } => operands.extend([&mut **left, &mut **right]),
+            ast::Expr::Function(ast::Function { name, args: ast::FunctionArguments::List(list), .. })
+                if ["coalesce", "greatest", "least"].contains(&name.to_string().as_str()) =>
+            {
+                operands.extend(list.args.iter_mut().filter_map(|argument| match argument {
+                    ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(argument)) => Some(argument),
+                    _ => None,
+                }));
+            }
+            _ => {}
+        }
+        if operands.iter().any(|operand| names_a_column(operand)) {
+            operands.into_iter().for_each(respell);
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    parsed
+}
+
+/// The `2` of `2::numeric`.
+fn number_cast_to_numeric(expr: &ast::Expr) -> Option<&ast::Expr> {
+    let ast::Expr::Cast { expr, data_type, .. } = expr else { return None };
+    (matches!(declared(data_type), Ok((Type::Numeric, _))) && digits_of(expr).is_some()).then_some(expr)
+}
+
+fn names_a_column(expr: &ast::Expr) -> bool {
+    let find = |part: &ast::Expr| match part {
+        ast::Expr::Identifier(_) | ast::Expr::CompoundIdentifier(_) => ControlFlow::Break(()),
+        _ => ControlFlow::Continue(()),
+    };
+    ast::visit_expressions(expr, find).is_break()
 }
 
 fn unify_zones(expr: &mut Expr) {

@@ -36,6 +36,8 @@ pub struct GroupingSets {
     pub keys: Vec<Expr>,
     /// For each key, the place of the output column that it is, if it is one. Only that tells equal keys apart.
     pub outputs: Vec<Option<usize>>,
+    /// The other spellings that keys were listed in, each with its key.
+    pub respelt: Vec<(Expr, Expr)>,
     /// There is at least one.
     pub sets: Vec<BTreeSet<usize>>,
 }
