@@ -15,4 +15,4 @@ They keep the value as it was written, so that stored captures bind to the same 
 
 **Test.** `crates/whatif/tests/golden/constant_in_a_filtered_order.slt`.
 
-**Cost.** It [also fails](unneeded_aggregate_fails_on_a_constant.md) where nothing reads the aggregate, as a plain one does.
+**Cost.** It [also failed](unneeded_aggregate_fails_on_a_constant.md) where nothing reads the aggregate, until that was mended.

@@ -1,6 +1,6 @@
-# A constant fails in a filtered aggregate that PostgreSQL drops
+# A constant failed in a filtered aggregate that PostgreSQL drops
 
-State: open
+State: mended
 Class: refused
 Found by: not recorded
 
@@ -9,8 +9,8 @@ But it answered `string_agg((1 / 0)::text, ',') FILTER (WHERE false)` in such a 
 
 **Cause.** A filtered aggregate's arguments are folded as they are bound, before it is known whether anything reads it. The fix of [`filter_hides_the_error_of_a_constant_order`](filter_hides_the_error_of_a_constant_order.md) extended that to `string_agg` and the ordered-set aggregates.
 
-**Fix.** None was tried. That fix was kept, since without it every such aggregate that is read misses its error. Leave out the aggregate.
+**Fix.** The constant that fails is moved from the argument to the aggregate's value (`function_with_failure` in `bind/aggregate.rs`), where it is folded or dropped like any other. That holds without a filter too. And a subquery's column that fails to be folded is made NULL if nothing names or needs it (`without_unread_failures` in `build/mod.rs`). For what is left see [`unread_constant_fails_under_a_limit`](unread_constant_fails_under_a_limit.md).
 
-**Test.** `bugs/open/refused/unneeded_aggregate_fails_on_a_constant.py`.
+**Test.** `golden/constant_in_a_filtered_order.slt`.
 
-**Cost.** None.
+**Cost.** Each aggregate's argument is folded once more while it is bound.

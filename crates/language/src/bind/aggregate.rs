@@ -10,6 +10,7 @@ use super::Binder;
 use super::call::{argument_list, arguments, plain_arguments};
 use super::scope::{Clause, GROUPING_ARGUMENT};
 use crate::build::aggregate::AggregateFunction;
+use crate::build::expr::is_null;
 use crate::build::window::OrderItem;
 
 /// PostgreSQL's aggregates that we lack.
@@ -148,13 +149,45 @@ impl Binder<'_> {
         if !function.takes(value.ty()) {
             return Err(no_such_function(name, value.ty().name()));
         }
-        let value = self.folded_if_filtered(call, value)?;
+        let value = self.unless_failing(value);
+        let value = if call.filter.is_some() { self.typing.simplified(value)? } else { value };
         Ok(only_where(self.aggregate_filter(call)?.as_ref(), value))
     }
 
-    /// A constant that fails does so even if the filter is never true.
-    fn folded_if_filtered(&mut self, call: &ast::Function, value: Expr) -> Result<Expr> {
-        if call.filter.is_some() { self.typing.simplified(value) } else { Ok(value) }
+    /// A call. If it is an aggregate with a constant that fails, then it is the call's value that fails to be folded. So it
+    /// does even if the filter is never true, but not in a branch that is dropped.
+    pub(super) fn function_with_failure(&mut self, call: &ast::Function) -> Result<Expr> {
+        let of_outer_call = self.failing_constant.take();
+        let value = self.function(call)?;
+        Ok(match std::mem::replace(&mut self.failing_constant, of_outer_call) {
+            Some(constant) => only_where(Some(&is_null(constant)), value),
+            None => value,
+        })
+    }
+
+    /// An aggregate's argument, or NULL if a constant in it fails. That is kept for [`Binder::function_with_failure`].
+    fn unless_failing(&mut self, value: Expr) -> Expr {
+        let Err(error) = self.typing.simplified(value.clone()) else { return value };
+        let fails_alike = |part: &&Expr| (*part).clone().simplify().is_err_and(|own| own.message == error.message);
+        let mut constant = &value;
+        while let Some(part) = constant.args().iter().find(fails_alike) {
+            constant = part;
+        }
+        if !constant.columns().is_empty() {
+            return value;
+        }
+        self.failing_aggregates += 1;
+        self.failing_constant.get_or_insert_with(|| constant.clone());
+        Expr::null(value.ty())
+    }
+
+    /// The same for an aggregate that needs an order. Its argument stays as it was written, since stored plans have it so.
+    fn ordered_argument(&mut self, call: &ast::Function, value: Expr) -> Result<Expr> {
+        let value = self.unless_failing(value);
+        if call.filter.is_some() {
+            self.typing.simplified(value.clone())?;
+        }
+        Ok(value)
     }
 
     fn aggregate_filter(&mut self, call: &ast::Function) -> Result<Option<Expr>> {
@@ -184,8 +217,8 @@ impl Binder<'_> {
         }
         let order = self.inside_aggregate(|binder| {
             let item = binder.order_item(&call.within_group[0])?;
-            binder.folded_if_filtered(call, item.value.clone())?;
-            Ok(OrderItem { value: only_where(binder.aggregate_filter(call)?.as_ref(), item.value), ..item })
+            let value = binder.ordered_argument(call, item.value)?;
+            Ok(OrderItem { value: only_where(binder.aggregate_filter(call)?.as_ref(), value), ..item })
         })?;
         let mut arguments = vec![order.value.clone()];
         for fraction in direct {
@@ -238,8 +271,7 @@ impl Binder<'_> {
         }
         let filter = self.aggregate_filter(call)?;
         for value in arguments.iter_mut().chain(order.iter_mut().map(|item| &mut item.value)) {
-            self.folded_if_filtered(call, value.clone())?;
-            *value = only_where(filter.as_ref(), value.clone());
+            *value = only_where(filter.as_ref(), self.ordered_argument(call, value.clone())?);
         }
         Ok((order, WindowCall::new(WindowFunction::OrderedSet(function), arguments, Type::Text)))
     }

@@ -158,7 +158,7 @@ impl Binder<'_> {
                 self.typing.cast(operand, declared(&typed.data_type)?)
             }
             Ast::Interval(interval) => self.interval(interval),
-            Ast::Function(function) => self.function(function).inspect(|value| {
+            Ast::Function(function) => self.function_with_failure(function).inspect(|value| {
                 self.folded_cases.iter_mut().for_each(|folded| folded.note_call(function, value.ty()))
             }),
             other => self.worded_function(other),

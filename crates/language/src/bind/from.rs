@@ -141,6 +141,7 @@ impl Binder<'_> {
                 let bind = |binder: &mut Self| binder.rows(subquery, Consumer::Query);
                 let rows = if *lateral { bind(self)? } else { self.without_lateral(bind)? };
                 let columns = rows.columns();
+                self.subquery_outputs.extend(rows.outputs.iter().map(|output| output.column));
                 self.folded_cases.iter_mut().for_each(|folded| folded.last_subquery.clone_from(&rows.outputs));
                 (rows.plan, None, columns, alias)
             }

@@ -56,7 +56,7 @@ mod window;
 use std::collections::{BTreeMap, BTreeSet};
 
 use algebra::{Plan, SortKey, Source};
-use exact::{Code, Error, Expr, Result, Type, Value};
+use exact::{Code, Column, Error, Expr, Result, Type, Value};
 
 pub(crate) use self::call::type_of_present;
 pub(crate) use self::change::{assigned_from_row, column_default, free_constant, partition_key};
@@ -74,8 +74,8 @@ use self::relax::Switches;
 use self::scope::{Clause, Scope, Scopes};
 pub(crate) use self::types::stored_column;
 use self::typing::Typing;
-use crate::build::PlanBuilder;
 use crate::build::subqueries::Subqueries;
+use crate::build::{PlanBuilder, without_unread_failures};
 use crate::syntax::Form;
 use crate::{Condition, Coordinate, Field, Name, Query, Recipient, Select, Table};
 
@@ -128,6 +128,12 @@ pub struct Binder<'a> {
     folded_cases: Option<FoldedCases>,
     /// Each scalar subquery's column, by its position.
     scalars: BTreeMap<u32, Output>,
+    /// The constant that fails among the arguments of the aggregate that is being bound.
+    failing_constant: Option<Expr>,
+    /// How many aggregates have had one.
+    failing_aggregates: usize,
+    /// The output columns of the subqueries in `FROM`.
+    subquery_outputs: BTreeSet<Column>,
     written_costs: WrittenCosts,
     complexity: Complexity,
     /// Whether it binds only to learn the types of placeholders: see [`rehearsal`].
@@ -156,6 +162,9 @@ impl<'a> Binder<'a> {
             declarations: Declarations::default(),
             folded_cases: None,
             scalars: BTreeMap::new(),
+            failing_constant: None,
+            failing_aggregates: 0,
+            subquery_outputs: BTreeSet::new(),
             written_costs: WrittenCosts::default(),
             complexity: Complexity::default(),
             is_rehearsal: false,
@@ -263,7 +272,9 @@ impl<'a> Binder<'a> {
         if self.typing.describing {
             return Ok(plan);
         }
-        let plan = self.builder.finished(plan, is_captured)?;
+        let mut unmentioned = std::mem::take(&mut self.subquery_outputs);
+        self.scopes.mentions.iter().for_each(|mention| _ = unmentioned.remove(&mention.column));
+        let plan = self.builder.finished(without_unread_failures(plan, &unmentioned), is_captured)?;
         // A capture stores its plan. One that is traced or relaxed may be asked for columns that nothing reads.
         let is_stored_as_it_is = is_captured && !self.switches.is_relaxing() && !self.builder.is_for_tracing;
         Ok(if is_stored_as_it_is && self.builder.has_followed_a_recipe { algebra::prune(plan) } else { plan })

@@ -29,7 +29,14 @@ impl Binder<'_> {
 
     pub(super) fn exists(&mut self, query: &ast::Query) -> Result<Expr> {
         let operators = self.switches.operator_count();
+        let failing_aggregates = self.failing_aggregates;
         let rows = self.subquery(query)?;
+        if self.failing_aggregates > failing_aggregates {
+            // We drop its select list, but PostgreSQL keeps one that has an aggregate.
+            let mut values = Vec::new();
+            rows.plan.walk(&mut |node| values.extend(node.exprs()));
+            values.into_iter().try_for_each(|value| value.clone().simplify().map(drop))?;
+        }
         let stand_in = self.stand_in(Type::Bool, rows.plan, SubqueryKind::Exists);
         Ok(self.spelled(stand_in, format_args!("EXISTS ({query})"), operators))
     }

@@ -193,6 +193,33 @@ impl PlanBuilder {
     }
 }
 
+/// PostgreSQL drops a subquery's column that is `unmentioned` before it folds constants, unless the subquery itself needs it.
+pub fn without_unread_failures(mut plan: Plan, unmentioned: &BTreeSet<Column>) -> Plan {
+    let fails = |node: &Plan| matches!(node, Plan::Extend { column, value, .. } if unmentioned.contains(column) && value.clone().simplify().is_err());
+    if unmentioned.is_empty() || !plan.contains(&fails) {
+        return plan;
+    }
+    let mut needed = BTreeSet::from_iter(defined_in(&algebra::prune(plan.clone())));
+    plan.walk(&mut |node| match node {
+        Plan::Sort { keys, .. } => needed.extend(keys.iter().map(|key| key.column)),
+        Plan::Aggregate { keys, .. } => needed.extend(keys),
+        _ => needed.extend(node.exprs().into_iter().flat_map(Expr::columns)),
+    });
+    // It also keeps one that may give several rows.
+    let mut series = BTreeSet::new();
+    plan.walk(&mut |node| series.extend(node.defines().into_iter().filter(|_| matches!(node, Plan::Series { .. }))));
+    plan.walk_mut(&mut |node| {
+        if fails(node)
+            && let Plan::Extend { column, value, .. } = node
+            && !needed.contains(column)
+            && value.columns().is_disjoint(&series)
+        {
+            *value = Expr::null(column.ty);
+        }
+    });
+    plan
+}
+
 fn defined_in(plan: &Plan) -> Vec<Column> {
     let mut columns = Vec::new();
     plan.walk(&mut |node| columns.extend(node.defines()));
