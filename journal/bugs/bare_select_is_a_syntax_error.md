@@ -1,6 +1,6 @@
-# A `SELECT` with neither columns nor `FROM` is a syntax error
+# A `SELECT` with neither columns nor `FROM` was a syntax error
 
-State: open
+State: mended
 Class: refused
 Found by: not recorded
 
@@ -8,8 +8,8 @@ Found by: not recorded
 
 **Cause.** The parser takes an empty select list only before `FROM`.
 
-**Fix.** None was tried. Write `SELECT 1`.
+**Fix.** Such a `SELECT` is given a `FROM` of one row before it is parsed (`parse/tokens.rs`).
 
-**Test.** `bugs/open/refused/bare_select_is_a_syntax_error.py`.
+**Test.** `golden/select_without_columns_or_tables.slt`.
 
 **Cost.** None.

@@ -54,6 +54,7 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
     super::regroup::bare_only(&mut tokens);
     super::regroup::enclose_keys(&mut tokens);
     respell(&mut tokens)?;
+    give_bare_selects_a_row(&mut tokens);
     super::printable::count_fetches(&mut tokens);
     super::exclusion::carry_in_names(&mut tokens);
     check_depth(&tokens)?;
@@ -200,6 +201,36 @@ fn respell(tokens: &mut Vec<TokenWithSpan>) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Writes `FROM (VALUES (1)) …` after a `SELECT` that has neither columns nor `FROM`, which `sqlparser` cannot read.
+fn give_bare_selects_a_row(tokens: &mut Vec<TokenWithSpan>) {
+    const AFTER_FROM: &str = "where group having window order limit offset fetch union intersect except";
+    let token = |at: usize| tokens.get(at).map_or(&Token::EOF, |it| &it.token);
+    let is_bare = |at: &usize| {
+        let [before, next] = [at.wrapping_sub(1), at + 1].map(token);
+        // Anywhere else the word may be a column's alias.
+        let starts_query = || {
+            matches!(before, Token::EOF | Token::SemiColon | Token::LParen)
+                || ["union", "intersect", "except", "all"].iter().any(|word| is_word(before, word))
+        };
+        is_word(token(*at), "select")
+            && starts_query()
+            && (matches!(next, Token::EOF | Token::SemiColon | Token::RParen)
+                || AFTER_FROM.split(' ').any(|word| is_word(next, word)))
+    };
+    let mut bare = (0..tokens.len()).filter(is_bare).collect::<Vec<_>>().into_iter().peekable();
+    if bare.peek().is_none() {
+        return;
+    }
+    for (at, token) in std::mem::take(tokens).into_iter().enumerate() {
+        let span = token.span;
+        tokens.push(token);
+        if bare.next_if_eq(&at).is_some() {
+            let row = raw_tokens(r#"from(values(1))as"no table"("no column")"#).expect("it is SQL");
+            tokens.extend(row.into_iter().map(|part| TokenWithSpan::new(part.token, span)));
+        }
+    }
 }
 
 /// Turns `FROM (WHAT IF … SWEEP …)` and the like, which `sqlparser` cannot read, into `FROM answer('WHAT IF …')`.
