@@ -271,7 +271,7 @@ On one node, `whatif-bench fuzz --wide --cases 1300` from seeds 10400000, 104100
 | Seed | What it was |
 |---|---|
 | 10420848 | [A missed error](bugs/filter_hides_the_error_of_a_constant_order.md), now mended. |
-| 10400058 | A stable constant that fails without a row, which is [open](bugs/current_date_fails_without_rows.md). |
+| 10400058 | A stable constant that fails without a row, which was [mended later](bugs/current_date_fails_without_rows.md). |
 | 10431098 | An overflow in a pushed-down condition, beside a side of a join that has no rows. PostgreSQL fails so in simpler queries of that shape, but none of the judge's plans did in this one. It is not settled. |
 | 10430084 | `GROUP BY` kept 0.00 and not 0.0000, over a scalar subquery. It was not put to PostgreSQL by hand. |
 | 10400421 | The connection was lost during a scenario that takes half a minute by itself, and is then answered. The judge's limit is a minute, and the machine was busy. |

@@ -1,6 +1,6 @@
-# An expression over `current_date` alone fails though there is no row
+# An expression over `current_date` alone failed though there was no row
 
-State: open
+State: mended
 Class: refused
 Found by: not recorded
 
@@ -10,8 +10,8 @@ It is what remains of `stable_constant_fails_without_rows`.
 
 **Cause.** The clock is bound as a literal, and so is a cast of a literal. Nothing shows that they were stable, unless a call on a `timestamptz` stands above them. The members of an `IN` list are computed as they are bound.
 
-**Fix.** None has been tried. The binder decides much by whether a value is a literal, so to mark them could change the plans of stored captures.
+**Fix.** A statement whose constants fail is bound again with its stable values marked (`bind/stable.rs`). One that binds at once keeps its plan, so stored captures are not touched. A stable member of an `IN` list that fails is left for a row to compute.
 
-**Test.** `bugs/open/refused/current_date_fails_without_rows.py`.
+**Test.** `golden/the_clock_fails_only_for_a_row.slt`.
 
-**Cost.** None.
+**Cost.** A statement that has a stable value and a constant that fails is bound twice.

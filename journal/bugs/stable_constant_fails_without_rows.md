@@ -10,7 +10,7 @@ PostgreSQL answers both, and fails as we did once there is a row.
 **Cause.** PostgreSQL's planner does not fold what depends on the clock or the time zone, and we folded most of it.
 
 **Fix.** An expression is folded as before, so stored plans are the same. Only if that fails is it folded again with its stable calls left in place (`exact/src/simplify.rs`).
-One side of a test in a condition still fails at once, as does a `LIMIT`, since PostgreSQL computes those for its estimates. What is left is `current_date_fails_without_rows`.
+One side of a test in a condition still fails at once, as does a `LIMIT`, since PostgreSQL computes those for its estimates. The rest was mended as `current_date_fails_without_rows`.
 
 **Test.** `crates/whatif/tests/golden/stable_constants_fail_only_for_a_row.slt`.
 

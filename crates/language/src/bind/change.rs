@@ -61,7 +61,8 @@ impl Binder<'_> {
             } else if step.is_setting() {
                 scenario.parameters.extend(self.setting(step, declaration)?);
             } else if let Some(table) = declaration.tables.get(&step.target.text) {
-                scenario.changes.push(self.plain_change(step, table).map_err(|error| step.blame(error))?);
+                let change = self.with_stable_values_held_if_needed(|binder| binder.plain_change(step, table));
+                scenario.changes.push(change.map_err(|error| step.blame(error))?);
             }
         }
         Ok(scenario)
@@ -69,10 +70,12 @@ impl Binder<'_> {
 
     /// What an `UPDATE`, a `DELETE` or an `INSERT` does to this table.
     pub fn change(&mut self, step: &Step, table: &Table) -> Result<BoundChange> {
-        let bound = match step.is_joined {
-            true => self.with_recipes_if_they_fit(|binder| binder.joined_change(step, table)).map(BoundChange::Joined),
-            false => self.plain_change(step, table).map(BoundChange::Plain),
-        };
+        let bound = self.with_stable_values_held_if_needed(|binder| match step.is_joined {
+            true => {
+                binder.with_recipes_if_they_fit(|binder| binder.joined_change(step, table)).map(BoundChange::Joined)
+            }
+            false => binder.plain_change(step, table).map(BoundChange::Plain),
+        });
         bound.map_err(|error| step.blame(error))
     }
 

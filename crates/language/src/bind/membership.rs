@@ -229,12 +229,17 @@ impl Binder<'_> {
         for member in members {
             let member = self.typing.typed(member, suggested)?;
             let fixed = listable && !member.contains(&|part| matches!(part, Expr::Column(_) | Expr::Parameter(..)));
-            match if fixed && !matches!(member, Expr::Literal(..)) { self.typing.estimated(member)? } else { member } {
+            match if fixed && !matches!(member, Expr::Literal(..)) { self.typing.simplified(member)? } else { member } {
                 Expr::Literal(constant, ty) if listable && constant != Value::Null => {
                     constants.push(listed(constant, ty, suggested)?);
                 }
                 other => others.push(other),
             }
+        }
+        // PostgreSQL computes the whole list for a row, so a stable member that fails is all that matters of it.
+        let fails = |member: &&Expr| member.columns().is_empty() && self.typing.estimated((*member).clone()).is_err();
+        if let Some(member) = others.iter().filter(|_| listable).find(fails) {
+            return Expr::call(comparison, vec![value, member.clone()]);
         }
         // Two NULLs are a list to PostgreSQL as well, so it computes the value.
         if listable && constants.is_empty() && others.iter().filter(|it| it.literal().is_some()).count() > 1 {

@@ -53,6 +53,7 @@ mod types;
 mod typing;
 mod window;
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use algebra::{Plan, SortKey, Source};
@@ -134,6 +135,9 @@ pub struct Binder<'a> {
     failing_aggregates: usize,
     /// The output columns of the subqueries in `FROM`.
     subquery_outputs: BTreeSet<Column>,
+    /// Whether a [stable] value has been bound, and whether each is to be held.
+    has_stable_values: Cell<bool>,
+    holds_stable_values: bool,
     written_costs: WrittenCosts,
     complexity: Complexity,
     /// Whether it binds only to learn the types of placeholders: see [`rehearsal`].
@@ -165,6 +169,8 @@ impl<'a> Binder<'a> {
             failing_constant: None,
             failing_aggregates: 0,
             subquery_outputs: BTreeSet::new(),
+            has_stable_values: Cell::new(false),
+            holds_stable_values: false,
             written_costs: WrittenCosts::default(),
             complexity: Complexity::default(),
             is_rehearsal: false,
@@ -216,7 +222,9 @@ impl<'a> Binder<'a> {
 
     /// The plan and the fields of a `SELECT`.
     pub fn query(&mut self, select: &Select) -> Result<Query> {
-        self.with_recipes_if_they_fit(|binder| binder.whole_query(select))
+        self.with_stable_values_held_if_needed(|binder| {
+            binder.with_recipes_if_they_fit(|binder| binder.whole_query(select))
+        })
     }
 
     /// Binds a whole plan. Recipes only spare some rows an error, so one that they make too large is bound again without.
@@ -224,10 +232,7 @@ impl<'a> Binder<'a> {
         let (typing, first_switch) = (self.typing.clone(), self.subqueries.first_switch);
         match bind(self) {
             Err(error) if error.code == crate::limits::TOO_COMPLEX && self.builder.has_followed_a_recipe => {
-                (self.typing, self.scopes, self.ctes) = (typing, Scopes::default(), Ctes::default());
-                self.subqueries = Subqueries::default();
-                self.subqueries.first_switch = first_switch;
-                self.switches.start_again();
+                self.start_again(typing, first_switch);
                 self.builder.ignores_recipes = true;
                 let bound = bind(self);
                 self.builder.ignores_recipes = false;
@@ -235,6 +240,15 @@ impl<'a> Binder<'a> {
             }
             bound => bound,
         }
+    }
+
+    /// Forgets an attempt that has failed. These two are from before it.
+    fn start_again(&mut self, typing: Typing<'a>, first_switch: Option<usize>) {
+        (self.typing, self.scopes, self.ctes) = (typing, Scopes::default(), Ctes::default());
+        self.subqueries = Subqueries::default();
+        self.subqueries.first_switch = first_switch;
+        self.switches.start_again();
+        self.failing_constant = None;
     }
 
     fn whole_query(&mut self, select: &Select) -> Result<Query> {

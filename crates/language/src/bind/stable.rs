@@ -3,8 +3,11 @@
 //! A set that lacks a key makes it NULL inside other expressions too, unless it has become a constant. It has not if it
 //! is *stable*: if it may depend on the clock or on a setting. We compute some of those as they are bound, `now()` among
 //! them. So among grouping sets they are *held*: each stands in a cast to its own type, which is folded away later.
+//!
+//! They are also held in a statement whose constants have failed without that, since PostgreSQL computes a stable
+//! expression only for a row. Any other keeps its literals, and so the plan that a capture may have stored.
 
-use exact::{Column, Expr, Function};
+use exact::{Column, Expr, Function, Result};
 
 use super::Binder;
 use super::scope::{Clause, GROUP_KEYS, GROUPING_ARGUMENT};
@@ -13,9 +16,25 @@ impl Binder<'_> {
     /// A value that is stable in PostgreSQL, in a form that shows this where it matters.
     pub(super) fn held(&self, value: Expr) -> Expr {
         self.folded_cases.iter().for_each(|folded| folded.stable_values.set(folded.stable_values.get() + 1));
-        match self.may_be_key_of_sets() {
+        self.has_stable_values.set(true);
+        match self.holds_stable_values || self.may_be_key_of_sets() {
             true => Expr::Call { function: Function::Cast, ty: value.ty(), args: vec![value] },
             false => value,
+        }
+    }
+
+    /// Binds a whole statement, and does so again with its stable values held if a constant fails.
+    pub(super) fn with_stable_values_held_if_needed<T>(&mut self, bind: impl Fn(&mut Self) -> Result<T>) -> Result<T> {
+        let (typing, first_switch) = (self.typing.clone(), self.subqueries.first_switch);
+        match bind(self) {
+            Err(error) if error.code.as_str().starts_with("22") && self.has_stable_values.get() => {
+                self.start_again(typing, first_switch);
+                self.holds_stable_values = true;
+                let bound = bind(self);
+                self.holds_stable_values = false;
+                bound.map_err(|_| error)
+            }
+            bound => bound,
         }
     }
 
