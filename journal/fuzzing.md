@@ -258,7 +258,7 @@ After those changes, `--wide --seed 8600000 --cases 1300` on one node gave 25,66
 - **`other_hash_tables` stands, and is no new excuse.** It changes only statistics, in a transaction that is rolled back, and what it adds are answers that PostgreSQL really gave to the same query on the same rows.
   No forgery is needed for them: on the tables of 7300061, `ANALYZE` with more rows and a `DELETE` of those gave 0.00 at three sizes and 0.000 at three, with `enable_sort` off.
   It does feed the older rule for trailing zeros, which asks only that PostgreSQL's own change in that column, and not that they become ours. Other values must still be matched exactly.
-- **`can_be_a_view` stands, but the refusal that it steps around is a bug.** The documents offer both `DISTINCT ON` and `generate_series`. It is now [open](bugs/series_under_distinct_on_is_refused.md), with an expected failure.
+- **`can_be_a_view` stands, but the refusal that it steps around is a bug.** The documents offer both `DISTINCT ON` and `generate_series`. It was [mended later](bugs/series_under_distinct_on_is_refused.md).
   The function passes over no other query, and that one is still sent.
 - **`long IN (SELECT N'ab')` in `trailing_spaces_beside_a_character.slt` is stricter than before.** It expects PostgreSQL's 2 in place of a refusal, and the refusal is still tested, with a `UNION ALL`.
 - **Seeds 7300061, 8600175 and 8410203 are no bugs.** Each keeps one of several equal numbers, as the README allows, and PostgreSQL 15 gave ours: for 7300061 as above, for 8600175 with the rows in another order,

@@ -1,6 +1,6 @@
-# `generate_series` is refused in the select list of `DISTINCT ON`
+# `generate_series` was refused in the select list of `DISTINCT ON`
 
-State: open
+State: mended
 Class: refused
 Found by: the fuzzer
 
@@ -8,8 +8,8 @@ Found by: the fuzzer
 
 **Cause.** `Binder::select` refuses it. PostgreSQL makes the series before it picks the rows if there is no `ORDER BY` or if a key reads the series, and otherwise after: that query keeps every row of each series.
 
-**Fix.** None was built. The binder would need both orders. And relaxed SQL spells out the ties of `DISTINCT ON` by adding keys to `ORDER BY`, which would move the series from one side of the pick to the other, so that an explanation would fail on rerun.
+**Fix.** The binder has both orders (`postpone_series` in `bind/series.rs`). Relaxed SQL spells out the ties of `DISTINCT ON` by adding keys to `ORDER BY`, which would move a series from after the pick to before it. So that one order is still refused in a query that `WHY NOT` relaxes.
 
-**Test.** `bugs/open/refused/series_under_distinct_on_is_refused.py`.
+**Test.** `golden/series_under_distinct_on.slt`.
 
 **Cost.** None.

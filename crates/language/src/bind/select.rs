@@ -16,7 +16,6 @@ use super::order::{Consumer, OrderAndLimit};
 use super::peers::BoundSelect;
 use super::query::{BoundQuery, Output};
 use super::scope::{Clause, QueryLevel};
-use super::series::series_outside_from;
 use super::twin_keys::Wording;
 use super::typing::{Operand, Untyped};
 use crate::OperatorKind;
@@ -150,9 +149,8 @@ impl Binder<'_> {
             plan = self.group(plan, &scope, grouping, aggregates, above)?;
             plan = self.subqueries.filter(&mut self.builder, plan, having)?;
         }
-        if series.is_some() && !distinct_on.is_empty() {
-            return Err(here(series_outside_from("the select list of DISTINCT ON")));
-        }
+        let keys = places.iter().chain(&distinct_on).filter(|_| !places.is_empty() && !distinct_on.is_empty());
+        let postponed = self.postpone_series(&mut series, &mut values, keys.copied().collect()).map_err(here)?;
         let has_reader = is_pulled_up && tail.consumer == Consumer::Query;
         let recipes: Vec<_> =
             values.iter().map(|value| has_reader.then(|| self.subqueries.recipe(&self.builder, value))?).collect();
@@ -188,6 +186,9 @@ impl Binder<'_> {
             Some(Distinct::On(_)) => {
                 self.note_unordered_picks(at, &plan, width, &distinct_on, &places, tail);
                 plan = self.distinct_on(plan, &columns, width, &distinct_on, &places, tail)?;
+                if let Some(postponed) = postponed {
+                    self.add_postponed_series(&mut plan, &mut columns, postponed);
+                }
             }
             Some(Distinct::Distinct) => {
                 if let Some(hidden) = places.iter().position(|place| *place >= width) {

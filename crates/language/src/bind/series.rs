@@ -1,7 +1,7 @@
 //! `generate_series`, in `FROM` and in the select list.
 
 use algebra::Plan;
-use exact::{Coercion, Error, Expr, Result, Series, Type, WindowFunction};
+use exact::{Coercion, Column, Error, Expr, Result, Series, Type, WindowFunction};
 use itertools::Itertools;
 use sqlparser::ast::{self, FunctionArg};
 
@@ -10,6 +10,7 @@ use super::aggregate::no_such_function;
 use super::call::{plain_arguments, positional};
 use super::scope::{Clause, Columns, Scope};
 use super::typing::Operand;
+use crate::build::expr::substitute;
 use crate::build::window::WindowKeys;
 
 /// The one function that returns a set of rows.
@@ -20,7 +21,64 @@ pub(super) fn series_outside_from(place: &str) -> Error {
         .with_hint("Call it in FROM, and refer to its column.")
 }
 
+/// A series that is made only for the rows that `DISTINCT ON` picks.
+pub(super) struct PostponedSeries {
+    column: Column,
+    series: Series,
+    /// The targets that read it, with their places.
+    targets: Vec<(usize, Expr)>,
+    /// What else those and the series read. They are the last of the query's values.
+    inputs: Vec<Column>,
+}
+
 impl Binder<'_> {
+    /// PostgreSQL makes the series last if a `DISTINCT ON` has an `ORDER BY`, and none of their `keys` reads it. Then this
+    /// takes it out of the values, with those that read it.
+    pub(super) fn postpone_series(
+        &mut self,
+        pending: &mut Option<(Column, Series)>,
+        values: &mut Vec<Expr>,
+        keys: Vec<usize>,
+    ) -> Result<Option<PostponedSeries>> {
+        let reads = |value: &Expr, column: &Column| self.subqueries.columns_read(value).contains(column);
+        let is_last = |(column, _): &mut (Column, Series)| {
+            !keys.is_empty() && keys.iter().all(|key| !reads(&values[*key], column))
+        };
+        let Some((column, series)) = pending.take_if(is_last) else { return Ok(None) };
+        let readers = values.iter_mut().enumerate().filter(|(_, value)| reads(value, &column));
+        let targets: Vec<_> = readers.map(|(place, value)| (place, std::mem::replace(value, true.into()))).collect();
+        let exprs = targets.iter().map(|(_, value)| value).chain([&series.start, &series.stop, &series.step]);
+        let inputs: Vec<_> = exprs.flat_map(Expr::columns).filter(|input| *input != column).unique().collect();
+        if self.switches.is_relaxing() {
+            // Relaxed SQL breaks ties by sorting by every column, which would have the series made first.
+            return Err(series_outside_from("the select list of a sorted DISTINCT ON that WHY NOT relaxes"));
+        } else if inputs.iter().any(|input| reads(&(*input).into(), &column)) {
+            return Err(series_outside_from("a test of a subquery in the select list of a sorted DISTINCT ON"));
+        }
+        values.extend(inputs.iter().copied().map(Expr::from));
+        Ok(Some(PostponedSeries { column, series, targets, inputs }))
+    }
+
+    /// Makes the series, and puts the targets that read it among the `columns` of the query's values.
+    pub(super) fn add_postponed_series(
+        &mut self,
+        plan: &mut Plan,
+        columns: &mut Vec<Column>,
+        postponed: PostponedSeries,
+    ) {
+        let PostponedSeries { column, mut series, targets, inputs } = postponed;
+        let computed = columns.split_off(columns.len() - inputs.len());
+        let computed = inputs.into_iter().zip(computed.into_iter().map(Expr::from)).collect();
+        let (places, mut values): (Vec<_>, Vec<_>) = targets.into_iter().unzip();
+        for expr in values.iter_mut().chain([&mut series.start, &mut series.stop, &mut series.step]) {
+            substitute(expr, &computed);
+        }
+        *plan = plan.take().series(column, series);
+        for (place, column) in places.into_iter().zip(self.builder.materialize(plan, values)) {
+            columns[place] = column;
+        }
+    }
+
     /// Its arguments may read the items to its left, with or without `LATERAL`.
     pub(super) fn series_in_from(
         &mut self,
