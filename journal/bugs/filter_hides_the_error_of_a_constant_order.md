@@ -10,7 +10,7 @@ Found by: the fuzzer
 **Cause.** The filter becomes a `CASE` around the value, which is folded away with it. Only plain aggregates folded
 their argument first.
 
-**Fix.** Ordered-set aggregates and `string_agg` do so too (`folded_if_filtered` in `language/src/bind/aggregate.rs`).
+**Fix.** Ordered-set aggregates and `string_agg` do so too (`unless_failing` in `language/src/bind/aggregate.rs`).
 They keep the value as it was written, so that stored captures bind to the same plans.
 
 **Test.** `crates/whatif/tests/golden/constant_in_a_filtered_order.slt`.
