@@ -47,23 +47,15 @@ impl Names {
     pub async fn of(resolver: &Resolver<'_>, statement: &Statement, qualifier: Option<Qualifier<'_>>) -> Result<Names> {
         let Resolver { cluster, transaction, arguments, scenario: selected, .. } = *resolver;
         let mentioned = statement.relations();
-        let mut lookup = Lookup {
-            cluster,
-            transaction,
-            arguments,
-            qualifier,
-            scope: Scope::default(),
-            seen: BTreeSet::new(),
-            inner: vec![],
-            around: BTreeMap::new(),
-            scenarios: vec![],
-        };
+        let mut lookup = Lookup::new(cluster, transaction, arguments, qualifier);
         let mut what_if = statement.command.what_if().cloned().flatten().unwrap_or_default();
         lookup.open(&mentioned).await?;
         lookup.add(mentioned.clone()).await?;
         if statement.command.what_if().is_some() || matches!(statement.command, Command::Change(_)) {
             what_if = lookup.add_scenario(&mentioned, what_if).await?;
-            if let Some(name) = selected.filter(|_| lookup.reads_capture(&mentioned, &what_if)) {
+            if let Some(name) = selected
+                && lookup.reads_capture(&mentioned, &what_if).await?
+            {
                 let is_whole = truncated(name) == name || is_scenario(transaction, name).await?;
                 let name = if is_whole { name } else { truncated(name) };
                 what_if = lookup.add_scenario(&mentioned, what_if.after(unplaced(name))).await?;
@@ -110,7 +102,26 @@ struct Lookup<'a> {
     scenarios: Vec<WhatIf>,
 }
 
-impl Lookup<'_> {
+impl<'a> Lookup<'a> {
+    fn new(
+        cluster: &'a Cluster,
+        transaction: &'a Transaction,
+        arguments: &'a [Argument],
+        qualifier: Option<Qualifier<'a>>,
+    ) -> Lookup<'a> {
+        Lookup {
+            cluster,
+            transaction,
+            arguments,
+            qualifier,
+            scope: Scope::default(),
+            seen: BTreeSet::new(),
+            inner: vec![],
+            around: BTreeMap::new(),
+            scenarios: vec![],
+        }
+    }
+
     /// Takes the snapshot, for the stored names that these are or stand for. It asks the catalog if one is unknown.
     async fn open(&self, mentioned: &BTreeSet<String>) -> Result<()> {
         let mut wanted = BTreeSet::new();
@@ -146,10 +157,35 @@ impl Lookup<'_> {
         ask::scenario_names(&self.scope, asked, what_if)
     }
 
-    /// Whether the statement or its scenario reads a capture, or a question that may.
-    fn reads_capture(&self, mentioned: &BTreeSet<String>, what_if: &WhatIf) -> bool {
-        let mut read = mentioned.iter().cloned().chain(what_if.steps().iter().flat_map(|step| step.relations()));
-        read.any(|name| self.scope.is_capture(&name) || Answer::is_question(&name))
+    /// Whether the statement or its scenario reads a capture, itself or in a question.
+    async fn reads_capture(&self, mentioned: &BTreeSet<String>, what_if: &WhatIf) -> Result<bool> {
+        let read = names_read(mentioned.clone(), what_if);
+        if read.iter().any(|name| self.scope.is_capture(name)) {
+            return Ok(true);
+        }
+        let questions = read.into_iter().filter(|name| Answer::is_question(name));
+        Box::pin(self.questions_read_capture(questions.collect())).await.map_err(without_position)
+    }
+
+    async fn questions_read_capture(&self, mut pending: BTreeSet<String>) -> Result<bool> {
+        let mut seen = BTreeSet::new();
+        while let Some(name) = pending.pop_first() {
+            if !seen.insert(name.clone()) {
+                continue;
+            }
+            // What a question reads is not in the scope of the statement around it.
+            let mut lookup = Lookup::new(self.cluster, self.transaction, self.arguments, self.qualifier);
+            lookup.add(BTreeSet::from([name.clone()])).await?;
+            if lookup.scope.is_capture(&name) {
+                return Ok(true);
+            }
+            if let Some((_, question)) = lookup.inner.first().filter(|_| Answer::is_question(&name)) {
+                let what_if = question.command.what_if().cloned().flatten().unwrap_or_default();
+                let what_if = scenarios::written_out(self.transaction, what_if).await?;
+                pending.extend(names_read(question.relations(), &what_if));
+            }
+        }
+        Ok(false)
     }
 
     /// A question in a scenario's statement sees the statements before that one.
@@ -246,6 +282,12 @@ impl Lookup<'_> {
         self.scope.answers.insert(name, (table, answer));
         Ok(further)
     }
+}
+
+/// With those that the scenario's statements read.
+fn names_read(mut mentioned: BTreeSet<String>, what_if: &WhatIf) -> BTreeSet<String> {
+    mentioned.extend(what_if.steps().iter().flat_map(|step| step.relations()));
+    mentioned
 }
 
 /// A name that is not written in the statement.
