@@ -198,6 +198,7 @@ async fn run_resolved(
         let view = run_inner(call, loader, &name, &inner, depth).await?;
         scope.views.insert(name, view);
     }
+    scope.is_in_from = depth > 0;
     let scope = Arc::new(scope);
     if let Command::Explore { how, select, .. } = &statement.command {
         let in_from = in_from(loader, repeated, depth);

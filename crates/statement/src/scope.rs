@@ -11,6 +11,8 @@ use tables::{Found, Kind, Transaction, unknown};
 /// What the names in one statement stand for. Names that stand for nothing are left for the binder to report.
 #[derive(Clone, Default)]
 pub struct Scope {
+    /// Whether the statement is a question in the `FROM` of another, whose scenario may change what only that one reads.
+    pub is_in_from: bool,
     pub stored: BTreeMap<String, Found>,
     /// System views, and other rows that are at hand.
     pub views: BTreeMap<String, (Table, Input)>,

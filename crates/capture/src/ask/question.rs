@@ -1,6 +1,7 @@
 //! What each name in a `SELECT` stands for, under a scenario.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use algebra::{Plan, Source};
@@ -8,7 +9,7 @@ use dataflow::Batches;
 use exact::{Code, Error, Expr, Result};
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use language::{Answer, Table, WhatIf};
+use language::{Answer, Step, Table, WhatIf};
 use statement::{Call, Scope};
 use tables::Found;
 
@@ -60,13 +61,20 @@ impl<'a> Asker<'a> {
         let for_tables = needed_statements(self.scope, what_if, |_, step| {
             step.table().is_some_and(|table| names.contains(&table.text))
         });
-        // A question in `FROM` has been given the statements too, and tells what it makes of them.
+        // A question in `FROM` has been given the statements before it too, and tells what it makes of them.
         let has_question = names.iter().any(|name| Answer::is_question(name));
-        for index in
-            indexes.iter().filter(|index| !has_question && !for_tables.contains(index) && !for_captures.contains(index))
+        let asks = |step: &Arc<Step>| step.relations().iter().any(|name| Answer::is_question(name));
+        let given =
+            if has_question { what_if.steps().len() } else { what_if.steps().iter().rposition(asks).unwrap_or(0) };
+        for index in indexes.range(given..).filter(|index| !for_tables.contains(index) && !for_captures.contains(index))
         {
             let table = &what_if.steps()[*index].target.text;
-            self.call.notice(format!("nothing that is asked reads \"{table}\", so changing it has no effect"));
+            self.call.notice(match self.scope.is_in_from {
+                true => format!(
+                    "a question in FROM does not read \"{table}\", so changing it has no effect on that question"
+                ),
+                false => format!("nothing that is asked reads \"{table}\", so changing it has no effect"),
+            });
         }
         let mut database = Database::new(self.call, self.scope, None);
         database.apply(what_if, &indexes, self).await?;

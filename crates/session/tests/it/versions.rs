@@ -224,6 +224,20 @@ async fn a_purge_turns_no_capture_to_another_view() {
 }
 
 #[tokio::test]
+async fn no_notice_denies_a_change_that_reaches_the_answer() {
+    let node = Node::start().await;
+    let mut client = node.client();
+    client.run("CREATE TABLE p AS SELECT 10 AS price; CREATE TABLE z AS SELECT 1 AS x").await;
+    let through_a_question =
+        "WHAT IF (UPDATE z SET x = 5; UPDATE p SET price = (SELECT x FROM answer('TABLE z'))) TABLE p";
+    assert!(client.notices_of(through_a_question).await.is_empty());
+    let notices = client.notices_of("WHAT IF (UPDATE p SET price = 5) SELECT * FROM p, answer('TABLE z')").await;
+    assert!(matches!(&notices[..], [notice] if notice.ends_with("no effect on that question")), "{notices:?}");
+    let notices = client.notices_of("WHAT IF (UPDATE z SET x = 5) TABLE p").await;
+    assert!(matches!(&notices[..], [notice] if notice.ends_with("no effect")), "{notices:?}");
+}
+
+#[tokio::test]
 async fn a_purge_lets_no_bare_name_pass_to_another_table() {
     let node = Node::start().await;
     let mut client = node.client();
