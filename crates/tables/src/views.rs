@@ -4,6 +4,7 @@
 //! and the columns that each of its inputs had then. If those have changed since, it reads a subquery that brings the old
 //! ones back.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use exact::{Code, Error, Result};
@@ -26,6 +27,23 @@ impl Transaction {
     /// The statement with a subquery in the place of each view that it reads.
     pub async fn write_out_views(&self, statement: &str) -> Result<Rewritten> {
         self.write_out(statement, None, 0).await
+    }
+
+    /// The queries of the views that a statement reads, also through others, in an order that depends on them alone.
+    pub async fn queries_of_views(&self, statement: &str) -> Result<Vec<String>> {
+        let read = Mention::all_in(statement)?.into_iter().filter(|mention| matches!(mention.role, Role::Read { .. }));
+        let mut pending: Vec<_> = read.map(|mention| mention.name).collect();
+        let (mut seen, mut queries) = (BTreeSet::new(), vec![]);
+        while let Some(name) = pending.pop() {
+            if seen.insert(name.clone())
+                && let Some(found) = self.find(&name).await?
+                && let Some(view) = found.entry.view()
+            {
+                queries.push(view.query.clone());
+                pending.extend(view.inputs.iter().map(|input| input.name.clone()));
+            }
+        }
+        Ok(queries)
     }
 
     /// `view` is given if the text is itself a view's.

@@ -41,7 +41,9 @@ pub async fn create(
         Some(found) => Err(found.entry.already_exists().with_hint("CREATE OR REPLACE CAPTURE replaces a capture.")),
         None => Ok(()),
     };
-    let made = Made { by: call.user.name.clone(), at: now(call), definition: written.definition() };
+    let definition = written.definition();
+    let views = call.transaction.queries_of_views(&definition).await?;
+    let made = Made { by: call.user.name.clone(), at: now(call), definition, views };
     make(call, scope, create, made, may_replace).await.map(|()| None)
 }
 
@@ -50,6 +52,7 @@ struct Made {
     by: String,
     at: Value,
     definition: String,
+    views: Vec<String>,
 }
 
 fn now(call: &Call) -> Value {
@@ -148,6 +151,7 @@ async fn make(
     let origin = Origin {
         definition: made.definition,
         over_tables: create.definition(),
+        views: made.views,
         arguments: call.arguments.clone(),
         captured_at: made.at,
         tables,

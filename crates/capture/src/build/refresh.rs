@@ -27,17 +27,26 @@ pub async fn refresh(call: &Call, scope: &Scope, name: &Name, occasion: Occasion
     let (old, origin) = own_capture(call, scope, name)?;
     let (_, capture) = Capture::named(scope, name)?;
     // Its views may have been replaced or renamed since, which is no reason for a purge to change its query.
-    let over_tables = match occasion == Occasion::Purge && has_tables_as_captured(call, origin, capture).await? {
-        true => origin.over_tables.clone(),
-        false => call.transaction.write_out_views(&origin.definition).await.map_err(in_definition)?.text,
-    };
+    let (over_tables, views) =
+        match occasion == Occasion::Purge && has_tables_as_captured(call, origin, capture).await? {
+            true => (origin.over_tables.clone(), origin.views.clone()),
+            false => {
+                let over_tables = call.transaction.write_out_views(&origin.definition).await.map_err(in_definition)?;
+                (over_tables.text, call.transaction.queries_of_views(&origin.definition).await?)
+            }
+        };
     let create = CreateCapture::parse(&over_tables)?;
     let mut tables = Scope::default();
     tables.add(&call.transaction, create.relations()).await?;
     if occasion == Occasion::Purge {
         check_same_meaning(&call.transaction, old, &tables).await?;
+        if origin.over_tables != origin.definition && views != origin.views {
+            let message =
+                "its tables have been altered and its views may be others, which only REFRESH CAPTURE may follow";
+            return Err(Error::new(Code::new(b"55000"), message));
+        }
     }
-    let made = Made { by: old.entry.owner.clone(), at: now(call), definition: origin.definition.clone() };
+    let made = Made { by: old.entry.owner.clone(), at: now(call), definition: origin.definition.clone(), views };
     make(&with_arguments(call, origin), &tables, &create, made, |current| is_still(old, current))
         .await
         .map_err(in_definition)
@@ -68,7 +77,8 @@ pub async fn alter(call: &Call, scope: &Scope, alter: &AlterCapture) -> Result<(
     check_names_are_as_captured(call, old, origin, alter).await?;
     let altered = bind(&with_arguments(call, origin), &tables, &create, &origin.captured_at).map_err(in_definition)?;
     check_only_domains_change(&Capture::named(scope, &alter.name)?.1.declaration, &altered.declaration)?;
-    let made = Made { by: old.entry.owner.clone(), at: origin.captured_at.clone(), definition };
+    let made =
+        Made { by: old.entry.owner.clone(), at: origin.captured_at.clone(), definition, views: origin.views.clone() };
     make(&with_arguments(call, origin), &tables, &create, made, |current| is_still(old, current))
         .await
         .map_err(in_definition)

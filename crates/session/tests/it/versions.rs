@@ -210,6 +210,12 @@ async fn a_purge_turns_no_capture_to_another_view() {
         ("ALTER VIEW v RENAME TO x; ALTER VIEW w RENAME TO v", false),
         ("CREATE OR REPLACE VIEW v AS SELECT a * 10 AS a FROM t", false),
         ("ALTER TABLE t ADD b integer; ALTER VIEW v RENAME TO x; ALTER VIEW w RENAME TO v", true),
+        ("ALTER TABLE t ADD b integer; CREATE OR REPLACE VIEW v AS SELECT a * 10 AS a FROM t", true),
+        ("ALTER TABLE t ADD b integer", false),
+        (
+            "ALTER TABLE t RENAME a TO b; ALTER TABLE t RENAME TO x; ALTER TABLE x RENAME TO t; ALTER TABLE t RENAME b TO a",
+            false,
+        ),
     ] {
         client.run("CREATE TABLE t AS SELECT generate_series(1, 2) AS a; CREATE TABLE u AS SELECT 200 AS a").await;
         client
