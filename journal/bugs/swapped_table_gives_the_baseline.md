@@ -16,4 +16,4 @@ A statement that is written in the question itself means the table of today, and
 
 **Test.** `crates/whatif/tests/golden/names_that_several_tables_had.slt`.
 
-**Cost.** An optional field in every entry. A name that a table took after both the capture and the scenario were made holds only until the table is dropped.
+**Cost.** An optional field in every entry. For a name that a table took later, see [`late_name_is_lost_with_its_table`](late_name_is_lost_with_its_table.md).

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use exact::{Code, Error, Result};
-use language::{CreateScenario, WhatIf};
+use language::{CreateScenario, Name, WhatIf};
 use statement::Call;
 use tables::{Body, Entry, Found, Kind, TableId, Transaction, unknown};
 
@@ -64,6 +64,44 @@ fn not_meant(entries: &[Arc<Entry>], changed: &BTreeSet<&String>) -> Vec<(String
         }
     }
     not_meant
+}
+
+/// For a table that is about to be dropped. Its captures do not know the names that it got after they were made, so the
+/// named scenarios that change it by those record that they mean it.
+pub async fn note_drop(transaction: &Transaction, table: &Entry) -> Result<()> {
+    let Some(version) = table.version().filter(|version| !version.former_names.is_empty()) else { return Ok(()) };
+    let entries = transaction.entries().await?;
+    let pinned = entries.iter().filter_map(|entry| entry.origin()).flat_map(|origin| &origin.tables);
+    let pinned: Vec<_> = pinned.filter(|pinned| pinned.id == version.table).collect();
+    let mut names = names_of(table, &entries);
+    names.retain(|name| pinned.iter().any(|pinned| pinned.name != **name && !pinned.former_names.contains(name)));
+    if names.is_empty() {
+        return Ok(());
+    }
+    for scenario in &entries {
+        let Some(text) = scenario.scenario_text() else { continue };
+        let used = WhatIf::default().after(Name { text: scenario.table.name.clone(), position: 1 });
+        // One that cannot be parsed changes nothing.
+        let Ok(what_if) = used.with_first_use_written_out(text) else { continue };
+        let changed: BTreeSet<_> = what_if.steps().iter().filter_map(|step| Some(&step.table()?.text)).collect();
+        let mut meant: Vec<_> = names.intersection(&changed).map(|name| ((*name).clone(), version.table)).collect();
+        meant.retain(|it| {
+            !scenario.meant.contains(it) && (it.0 == table.table.name || !scenario.not_meant.contains(it))
+        });
+        if !meant.is_empty() {
+            let mut scenario = Entry::clone(scenario);
+            scenario.meant.append(&mut meant);
+            transaction.put(scenario, vec![]);
+        }
+    }
+    Ok(())
+}
+
+/// A table's name, and those of its former ones that nothing has now.
+fn names_of<'a>(table: &'a Entry, entries: &[Arc<Entry>]) -> BTreeSet<&'a String> {
+    let former_names = table.version().into_iter().flat_map(|version| &version.former_names);
+    let free = former_names.filter(|name| entries.iter().all(|entry| entry.table.name != **name));
+    free.chain([&table.table.name]).collect()
 }
 
 /// The statements, with the named scenarios among them written out.

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use capture::scenarios;
 use exact::{Code, Error, Result};
 use language::{DropNames, Name};
 use statement::{Call, Role};
@@ -15,7 +16,8 @@ pub(crate) async fn drop(call: &Call, drop: &DropNames) -> Result<Outcome> {
     for name in &drop.names {
         match call.transaction.find(&key(name)).await {
             Ok(Some(found)) => {
-                call.user.check_may_remove(&found.entry, kind).map_err(|error| error.at(name.position))?
+                call.user.check_may_remove(&found.entry, kind).map_err(|error| error.at(name.position))?;
+                scenarios::note_drop(&call.transaction, &found.entry).await?;
             }
             Ok(None) if kind == Kind::Schema && name.text == "public" => {
                 return Err(Error::unsupported("dropping the schema public"));
@@ -39,6 +41,7 @@ pub(crate) async fn drop(call: &Call, drop: &DropNames) -> Result<Outcome> {
             }
             call.user.check_may_remove(&dependent, dependent.kind())?;
             call.notice(format!("drop cascades to {described}"));
+            scenarios::note_drop(&call.transaction, &dependent).await?;
             call.transaction.remove(&dependent.table.name);
             dropped.push(dependent.table.name.clone());
         }

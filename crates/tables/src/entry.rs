@@ -33,7 +33,7 @@ pub struct Entry {
     /// For a named scenario: the tables that had lost one of its names to another when it was made, each after that name.
     #[serde(default)]
     pub not_meant: Vec<(String, TableId)>,
-    /// For a named scenario: the tables that had its names when it was made.
+    /// For a named scenario: the tables that its names stood for when it was made, or when those were dropped.
     #[serde(default)]
     pub meant: Vec<(String, TableId)>,
     /// Whether its version followed renames in scenarios, recorded all that a view reads, and kept the errors of all
