@@ -37,8 +37,12 @@ pub async fn create(call: &Call, create: &CreateScenario) -> Result<()> {
     let mut entry = Entry::new(owner, table, vec![], Body::Scenario(create.text.clone()));
     let changed: BTreeSet<_> = create.what_if.steps().iter().filter_map(|step| Some(&step.table()?.text)).collect();
     entry.not_meant = not_meant(&entries, &changed);
-    let meant = entries.iter().filter(|entry| changed.contains(&entry.table.name));
-    entry.meant = meant.filter_map(|entry| Some((entry.table.name.clone(), entry.version()?.table))).collect();
+    for table in &entries {
+        let Some(version) = table.version() else { continue };
+        let names = names_of(table, &entries);
+        let meant = names.intersection(&changed).map(|name| ((*name).clone(), version.table));
+        entry.meant.extend(meant.filter(|it| !entry.not_meant.contains(it)));
+    }
     let may_replace = |current: Option<&Found>| match current {
         Some(found) if !create.or_replace => Err(found.entry.already_exists()),
         Some(found) => call.user.check_may_remove(&found.entry, Kind::Scenario),

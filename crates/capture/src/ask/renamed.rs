@@ -134,8 +134,8 @@ async fn renamed(
                 by_former_name.push((pinned.name.clone(), table.clone()));
             }
         }
-        let former_names = &now.version().expect("it is a table").former_names;
-        for name in former_names_changed(transaction, pinned.id, former_names, scenarios).await? {
+        let former_names = former_names(transaction, &now, scenarios).await?;
+        for name in former_names_changed(transaction, pinned.id, &former_names, scenarios).await? {
             by_former_name.push((name.to_owned(), table.clone()));
         }
         by_name_now.insert(now.table.name.clone(), table);
@@ -152,6 +152,22 @@ async fn renamed(
     let captured_names = by_name_now.iter().map(|(name, table)| (name.clone(), table.name.clone())).collect();
     let tables = by_name_now.into_iter().map(|(name, table)| (name.clone(), Table { name, ..table.into_owned() }));
     Ok(Some(Renamed { declaration: Declaration { tables: tables.collect(), ..declaration.clone() }, captured_names }))
+}
+
+/// With those that it has forgotten and these named scenarios have not. A node of an earlier version keeps none.
+async fn former_names(transaction: &Transaction, table: &Entry, scenarios: &[WhatIf]) -> Result<Vec<String>> {
+    let version = table.version().expect("it is a table");
+    let mut names = version.former_names.clone();
+    let named = scenarios.iter().flat_map(WhatIf::steps).filter_map(|step| step.named_scenario());
+    for scenario in named.collect::<BTreeSet<_>>() {
+        let Some(found) = transaction.find(scenario).await? else { continue };
+        for (name, meant) in &found.entry.meant {
+            if *meant == version.table && *name != table.table.name && !names.contains(name) {
+                names.push(name.clone());
+            }
+        }
+    }
+    Ok(names)
 }
 
 /// Those of a table's former names by which the scenarios change it.
@@ -248,8 +264,8 @@ pub(super) async fn check_current_names(
         check_older_scenarios(scope, transaction, found, what_if).await?;
         let Some(version) = found.entry.version() else { continue };
         let scenarios = slice::from_ref(what_if);
-        if let Some(former) =
-            former_names_changed(transaction, version.table, &version.former_names, scenarios).await?.first()
+        let former_names = former_names(transaction, &found.entry, scenarios).await?;
+        if let Some(former) = former_names_changed(transaction, version.table, &former_names, scenarios).await?.first()
         {
             let message = format!("the scenario changes \"{former}\", which is now called \"{name}\"");
             return Err(Error::new(Code::UNKNOWN_RELATION, message)

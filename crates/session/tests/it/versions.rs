@@ -244,6 +244,20 @@ async fn no_notice_denies_a_change_that_reaches_the_answer() {
 }
 
 #[tokio::test]
+async fn a_scenario_finds_a_table_that_has_forgotten_its_name() {
+    let node = Node::start().await;
+    let mut client = node.client();
+    client.run("CREATE TABLE t0 AS SELECT 10 AS a").await;
+    client.run("CREATE SCENARIO s AS (UPDATE t0 SET a = a * 2)").await;
+    // One more than it remembers.
+    let renames: Vec<_> = (0..65).map(|n| format!("ALTER TABLE t{n} RENAME TO t{}", n + 1)).collect();
+    client.run(&renames.join("; ")).await;
+    client.run("CREATE CAPTURE c AS SELECT sum(a) FROM t65 ALLOW (UPDATE t65 SET a)").await;
+    assert_eq!(client.run("TABLE s.c").await, "20");
+    assert_eq!(client.code("WHAT IF (SCENARIO s) TABLE t65").await, "42P01");
+}
+
+#[tokio::test]
 async fn a_purge_lets_no_bare_name_pass_to_another_table() {
     let node = Node::start().await;
     let mut client = node.client();
