@@ -17,9 +17,10 @@ The first fix foresaw the names instead, by writing the scenarios out from the c
 truncated name in `SET scenario`, and the new name of a capture's table or column. Each of these was shown. A portal that is bound early was never affected, since it begins a block.
 
 A write to a capture's own table is no reason to ask, or a load would make declared scenarios wait for an election. If a column is then unknown, the statement is tried again.
-So only an `ALTER TABLE` that gives one column's name to another reaches a scenario no sooner than it is acknowledged.
+An `ALTER TABLE` that gives one column's name to another raises no such error. So its commit also writes the captures' pins anew, which is a reason to ask (`announce_reused_column_names` in `tables/src/commit.rs`).
 
 **Test.** `writes::what_a_scenario_brings_is_not_older_than_another_node_has_shown`.
 
 **Cost.** While a write commits, a statement that looks its name up is resolved twice, and waits for the catalog. One with a question in its `FROM` does so for any write.
+Such a rename writes one more manifest for each capture of the table.
 A view no longer waits for a write to something that it does not read.

@@ -150,6 +150,7 @@ impl Merge<'_> {
                         if *name != base.entry.table.name {
                             self.check_unwritten(&base.entry, &theirs.entry)?;
                         }
+                        self.announce_reused_column_names(&base.entry, ours).await?;
                         if ours.table_version().purged_in > base.entry.table_version().number {
                             self.remove_pins_of(ours);
                         }
@@ -176,6 +177,25 @@ impl Merge<'_> {
         } else {
             Ok(())
         }
+    }
+
+    /// A scenario does not wait for a commit that changes only a table behind its capture ([`Transaction::catch_up`]).
+    /// One that gives a column a name which another has had changes what the scenario means, so it renews the pins too.
+    async fn announce_reused_column_names(&mut self, base: &Entry, ours: &Entry) -> Result<()> {
+        let Version { table, renames, .. } = ours.table_version();
+        let new: Vec<_> = renames.iter().filter(|rename| rename.made_in > base.table_version().number).collect();
+        if new.is_empty() {
+            return Ok(());
+        }
+        for pin in pins_of_table(self.now, *table) {
+            let Some(pinned) = Found::readable_among(self.now, &pin).await? else { continue };
+            let captured = pinned.entry.table.columns.iter().map(|column| &column.name);
+            let mut had = captured.chain(renames.iter().map(|rename| &rename.from));
+            if had.any(|name| new.iter().any(|rename| rename.to == *name)) {
+                self.decision.changes.entry(pin).or_insert(pinned.entry.manifest([&pinned])?);
+            }
+        }
+        Ok(())
     }
 
     fn remove_pins_of(&mut self, table: &Entry) {

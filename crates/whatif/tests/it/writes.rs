@@ -194,6 +194,8 @@ fn what_a_scenario_brings_is_not_older_than_another_node_has_shown() -> anyhow::
     let set_up = format!(
         "CREATE TABLE t AS SELECT 0 AS a; CREATE TABLE u AS SELECT 0 AS b; CREATE SCHEMA early;
         CREATE CAPTURE c AS SELECT sum(a) FROM t ALLOW (UPDATE t SET a);
+        CREATE TABLE pair AS SELECT 1 AS x, 2 AS y;
+        CREATE CAPTURE pair_sum AS SELECT sum(x + y) FROM pair ALLOW (UPDATE pair SET x, y);
         CREATE SCENARIO s AS (UPDATE t SET a = 0); CREATE SCENARIO stacked AS (SCENARIO s);
         CREATE SCENARIO {long} AS (SCENARIO s)"
     );
@@ -228,6 +230,13 @@ fn what_a_scenario_brings_is_not_older_than_another_node_has_shown() -> anyhow::
             "SELECT z FROM v",
             plain,
             "WHAT IF (UPDATE v SET z = 0) TABLE c",
+        ),
+        (
+            "2",
+            "ALTER TABLE pair RENAME x TO w; ALTER TABLE pair RENAME y TO x; ALTER TABLE pair RENAME w TO y".to_owned(),
+            "SELECT x FROM pair",
+            plain,
+            "WHAT IF (UPDATE pair SET y = 0) TABLE pair_sum",
         ),
     ];
     for (expected, write, witness, settings, question) in cases {
