@@ -221,7 +221,8 @@ fn width_bucket(args: &[Value]) -> Result<i128> {
         order if args[0].compare(&args[2]) != order => Ok(buckets + 1),
         _ => {
             let passed = Value::Numeric(offset.times(count).over(&width)?.round(0, Rounding::Floor));
-            Ok(passed.digits().expect("it is at most the count").min(buckets - 1) + 1)
+            // As in PostgreSQL 15, a quotient that is rounded up to the count gives the bucket beyond the last.
+            Ok(passed.digits().expect("it is at most the count") + 1)
         }
     }
 }

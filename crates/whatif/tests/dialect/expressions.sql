@@ -55,3 +55,4 @@ SELECT sum(1 / 0) FILTER (WHERE false) FROM a
 SELECT n, width_bucket(n * 0.25, -2, 1.5, 3), width_bucket(n * 1.0, -7, 7.001, 9999), width_bucket(n * 1.0, 5, -5, 10000), width_bucket(nullif(n, 3) * 1.0, 0, 1e14, 7) FROM generate_series(-12, 12) n
 -- What a backslash protects in an array is neither white space nor NULL. Only ASCII has white space.
 SELECT s = ANY('{ one\ , t\wo , \NULL}'), 'a ' = ANY('{a\ }'), 'a' = ANY(E'{a\u00a0}'), 1 = ANY('{ }') FROM a
+SELECT width_bucket(n::numeric, 0, 1000000000000000000, 10), width_bucket(9, -1e45, 100, 2), width_bucket(1 / 3.0 * 3, 0, 1, 10) FROM (VALUES (999999999999999999), (999999999999999000)) v (n)
