@@ -7,9 +7,15 @@ function findKeys(columns, ...results) {
   const positions = columns.map((_, position) => position);
   const keys = positions.filter((position) => ![isNumber, isFloat].some((is) => is(columns[position].type)));
   const numbers = positions.filter((position) => !keys.includes(position));
-  const isUnique = ({ rows }) => new Set(rows.map((row) => nameOf(columns, row, keys))).size === rows.length;
-  while (numbers.length && !results.every(isUnique)) keys.push(numbers.shift());
-  return { keys: keys.sort((a, b) => a - b), measures: numbers };
+  const tellApart = (names) =>
+    results.every(({ rows }) => new Set(rows.map((row) => nameOf(columns, row, names))).size === rows.length);
+  // From the first fraction on, numbers are likely figures. But no sum or count is an `integer`, and a year may be.
+  const hasFraction = (position) => results.some(({ rows }) => rows.some((row) => /\./.test(row[position])));
+  const figures = numbers.find(hasFraction) ?? columns.length;
+  const likely = numbers.filter((position) => position < figures || /^(smallint|integer)/.test(columns[position].type));
+  const candidates = tellApart([...keys, ...likely]) ? likely : [...numbers];
+  while (candidates.length && !tellApart(keys)) keys.push(candidates.shift());
+  return { keys: keys.sort((a, b) => a - b), measures: numbers.filter((position) => !keys.includes(position)) };
 }
 
 /** 2.5 and 2.50 are one key. */

@@ -76,6 +76,12 @@ class Workbench(TestCase):
         self.run_sql(f"WHAT IF (UPDATE plans SET rate = rate / 2) {tiny}")
         expect(self.page.locator(".tile", has_text="Difference")).to_contain_text("−50.00%")
 
+    def test_a_figure_before_an_integer_key_is_a_measure(self):
+        expect(self.tile("Baseline")).to_be_visible()
+        query = "SELECT name, sum(rate * year) AS revenue, year FROM plans, (VALUES (100), (200)) v (year) GROUP BY 1, 3"
+        self.run_sql(f"WHAT IF (UPDATE plans SET rate = rate * 2) {query}")
+        expect(self.tile("Difference")).to_have_text("+9.00")
+
     def test_typed_sql_runs_and_errors_have_hints(self):
         expect(self.tile("Baseline")).to_be_visible()
         self.page.get_by_label("SQL").fill("SET undeclared = 'refuse'; WHAT IF (DELETE FROM plans) SELECT * FROM usage")
