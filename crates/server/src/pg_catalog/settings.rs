@@ -13,7 +13,9 @@ const CAPITALISED: [&str; 3] = ["DateStyle", "IntervalStyle", "TimeZone"];
 
 /// The names, values and units. All else is NULL.
 pub fn view(query: &Query, schema: SchemaRef) -> Result<RecordBatch> {
-    let rows = || query.settings_in_units.iter();
+    // JDBC asks for this before it lists foreign keys.
+    let rows = [&query.settings_in_units[..], &[("max_index_keys", "32".to_owned(), None)]].concat();
+    let rows = || rows.iter();
     let spelt = |name: &'static str| CAPITALISED.into_iter().find(|it| it.eq_ignore_ascii_case(name)).unwrap_or(name);
     let column = |field: &FieldRef| -> ArrayRef {
         match field.name().as_str() {

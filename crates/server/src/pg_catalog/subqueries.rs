@@ -50,6 +50,13 @@ impl VisitorMut for Shield {
         {
             *expr = call;
         }
+        // As JDBC's list of types has one.
+        if let Expr::BinaryOp { op: BinaryOperator::Or, right, .. } = expr
+            && let Expr::Subquery(query) = &mut **right
+            && empty_select(query).is_none()
+        {
+            aggregate(query);
+        }
         ControlFlow::Continue(())
     }
 

@@ -16,6 +16,8 @@ public class WithJdbc {
             expect(List.of("calls", "plans", "revenue"), column(tables, "TABLE_NAME"));
             expect(List.of("int4", "varchar", "numeric"), column(about.getColumns(null, "public", "plans", "%"), "TYPE_NAME"));
             expect(true, column(about.getSchemas(), "TABLE_SCHEM").contains("public"));
+            expect(false, about.getImportedKeys(null, "public", "calls").next());
+            expect(true, column(about.getTypeInfo(), "TYPE_NAME").contains("numeric"));
 
             // A fetch size makes it use a portal, and from the fifth run on it prepares and asks for binary.
             db.setAutoCommit(false);
