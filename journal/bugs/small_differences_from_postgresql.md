@@ -1,0 +1,19 @@
+# Five rare requests have another outcome than in PostgreSQL
+
+State: open
+Class: refused
+Found by: a developer
+
+**How it shows, and why.** None gives a wrong value or loses one.
+
+| Request | Here | Cause |
+|---|---|---|
+| `CASE WHEN current_date > '2020-01-01' THEN 1 ELSE 1/0 END` | Answered, where PostgreSQL gives `22012`. | The clock is bound as a literal, so the branch that is not taken is folded away. PostgreSQL folds its constants first. |
+| Narrowing a column whose default is then too long | `22001` at once. PostgreSQL fails only an insert that uses the default. | A default is stored as a value of its column's type. Drop or change it first. |
+| `\d+` of a view, and `pg_get_viewdef` | `0A000`. `\d` works. | The listing that `pg_catalog` is made from has no view's text. |
+| `CREATE TABLE` under `search_path = pg_catalog, public` | Made in `public`, though `current_schema()` is `pg_catalog`. PostgreSQL gives `42501`. | The path leaves out the schemas in which nothing can be made. |
+| JDBC's `getScale` of a `numeric(6,2)` result | 0. The values have their digits, and `getColumns` has the scale. | A result's description has no type modifiers. |
+
+**What was tried.** No fix was built. The first would need the clock held in every statement, which changes the plans that captures have stored. The last needs to know which results PostgreSQL gives a modifier, and a wrong one would mislead a client more than none.
+
+**Test.** `bugs/open/refused/small_differences_from_postgresql.py`.
