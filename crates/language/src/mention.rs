@@ -40,8 +40,10 @@ pub enum Role {
     Read { has_alias: bool },
     /// It is changed, described or dropped.
     Named,
-    /// It is to be made.
+    /// It is to be made, as a table or a view.
     Created,
+    /// It is to be made, as a capture.
+    Captured,
 }
 
 /// Gives the name to write in the place of a mention, if that is another.

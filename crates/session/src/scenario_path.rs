@@ -73,7 +73,11 @@ impl PathScenario {
 
     /// The name to write for a mention, if the scenario has what the ordinary schemas have `found` for it.
     pub fn qualify(&self, mention: &Mention, found: &str, used: Use) -> Result<Option<String>> {
-        if !mention.is_bare || !self.captures.contains(found) || used == Use::Manages || mention.role == Role::Created {
+        if !mention.is_bare
+            || !self.captures.contains(found)
+            || used == Use::Manages
+            || matches!(mention.role, Role::Created | Role::Captured)
+        {
             return Ok(None);
         }
         let name = quote(&self.name);

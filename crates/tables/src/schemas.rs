@@ -112,8 +112,9 @@ impl SearchPath {
     /// The whole name that a mention stands for, unless it is as written.
     pub fn qualify(&self, mention: &Mention) -> Result<Option<String>> {
         let whole = match mention.name.split_once('.') {
-            _ if mention.is_bare && mention.role == Role::Created => {
-                let schema = self.schemas.first();
+            _ if mention.is_bare && matches!(mention.role, Role::Created | Role::Captured) => {
+                // A capture cannot be temporary.
+                let schema = self.schemas.iter().find(|it| mention.role == Role::Created || *it != TEMPORARY_SCHEMA);
                 let none = || Error::new(Code::new(b"3F000"), "no schema has been selected to create in");
                 in_schema(schema.ok_or_else(none)?, &mention.name)
             }

@@ -12,11 +12,11 @@ use super::Reader;
 use super::tokens::ALLOW;
 use crate::bind::naming::{operands_of, unparenthesized};
 use crate::syntax::{ActionLine, Allow, ClassLine, DomainLine, ParameterLine};
-use crate::{AlterCapture, CreateCapture, Name};
+use crate::{AlterCapture, CreateCapture, Name, Role};
 
 impl Reader<'_> {
     pub(super) fn create_capture(&mut self, explain: bool, or_replace: bool) -> Result<CreateCapture> {
-        let name = self.new_relation(false)?;
+        let name = self.new_whole_name(Role::Captured)?;
         self.expect_word("as")?;
         let position = self.position();
         let select = self.select()?;

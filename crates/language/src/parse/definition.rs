@@ -68,7 +68,7 @@ impl Reader<'_> {
         Ok(Command::Drop(DropNames { kind, names, if_exists, cascade }))
     }
 
-    /// The name of a table, a view or a capture that is to be made.
+    /// The name of a table or a view that is to be made.
     pub(super) fn new_relation(&mut self, is_temporary: bool) -> Result<Name> {
         if is_temporary {
             if self.word(TEMPORARY_SCHEMA) {
@@ -82,7 +82,12 @@ impl Reader<'_> {
             }
             return Ok(Name { text: in_schema(TEMPORARY_SCHEMA, &name.text), ..name });
         }
-        let written = self.object_name(Role::Created)?;
+        self.new_whole_name(Role::Created)
+    }
+
+    /// A new name that may have a schema.
+    pub(super) fn new_whole_name(&mut self, role: Role) -> Result<Name> {
+        let written = self.object_name(role)?;
         written.0.iter().filter_map(ObjectNamePart::as_ident).try_for_each(|part| check_simple(&Name::of(part)))?;
         Ok(Name::of_relation(&written))
     }
