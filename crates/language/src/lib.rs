@@ -11,6 +11,7 @@ mod build;
 mod declaration;
 mod limits;
 mod mention;
+mod name_list;
 mod parse;
 mod query;
 mod relaxable;
@@ -29,6 +30,7 @@ pub use bind::{
 };
 pub use declaration::{Action, Class, Declaration, Definition, Domain, Parameter};
 pub use mention::{Mention, Qualifier, Rewritten, Role};
+pub use name_list::split_names;
 pub use parse::{
     ByPosition, has_bare_word, long_names, notice_of_truncation, parse, respelled, truncated, with_names_truncated,
     with_table_spelt_out,

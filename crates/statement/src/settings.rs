@@ -379,36 +379,9 @@ fn known_or_custom(name: &str) -> Result<(&'static str, &'static Accepts)> {
     if name.contains('.') && !name.starts_with("whatif.") { Ok(("", &Accepts::Anything)) } else { known(name) }
 }
 
-/// As PostgreSQL's `SplitIdentifierString`: a name is folded unless it is quoted. Absent if this is no list of names.
+/// Absent if this is no list of names.
 fn schemas_in(search_path: &str) -> Option<Vec<String>> {
-    let mut schemas = vec![];
-    let mut rest = search_path.trim_ascii();
-    while !rest.is_empty() {
-        if !schemas.is_empty() {
-            rest = rest.strip_prefix(',')?.trim_ascii_start();
-        }
-        let (schema, after) = leading_name(rest)?;
-        schemas.push(schema);
-        rest = after.trim_ascii_start();
-    }
-    Some(schemas)
-}
-
-/// The name with which a list begins, and what follows it.
-fn leading_name(list: &str) -> Option<(String, &str)> {
-    if !list.starts_with('"') {
-        let (name, rest) =
-            list.split_at(list.find(|c: char| c == ',' || c.is_ascii_whitespace()).unwrap_or(list.len()));
-        return (!name.is_empty()).then(|| (name.to_ascii_lowercase(), rest));
-    }
-    let mut pieces = vec![];
-    let mut rest = list;
-    while let Some(opened) = rest.strip_prefix('"') {
-        let (piece, after) = opened.split_once('"')?;
-        pieces.push(piece);
-        rest = after;
-    }
-    Some((pieces.join("\""), rest))
+    language::split_names(search_path, ',')
 }
 
 fn known(name: &str) -> Result<(&'static str, &'static Accepts)> {

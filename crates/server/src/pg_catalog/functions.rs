@@ -19,7 +19,7 @@ use super::bounds::guarded;
 use super::context::Identities;
 use super::results::texts;
 use super::subqueries::{DEFAULT_OF, IS_ONE_ROW};
-use super::visibility::Path;
+use super::visibility::{Path, RELATION_ID};
 
 /// Those whose answers depend on who asks, and when.
 pub fn for_query(query: &Query, identities: &Arc<Identities>) -> Vec<ScalarUDF> {
@@ -53,6 +53,7 @@ pub fn for_query(query: &Query, identities: &Arc<Identities>) -> Vec<ScalarUDF> 
         constant("pg_table_size", DataType::Int64, None),
         constant("pg_size_pretty", DataType::Utf8, None),
         current_setting(settings),
+        relation_id(Path::of(query), identities.clone()),
         has_privilege("has_table_privilege", query, identities.clone()),
         has_privilege("has_any_column_privilege", query, identities.clone()),
         // An expression is stored as its text.
@@ -71,6 +72,12 @@ pub fn for_query(query: &Query, identities: &Arc<Identities>) -> Vec<ScalarUDF> 
         lookup("obj_description", DataType::Utf8, move |oid| comments.comments.get(oid).cloned()),
         lookup("to_regtype", DataType::Int32, move |name| types.types.get(name).cloned()),
     ]
+}
+
+fn relation_id(path: Path, identities: Arc<Identities>) -> ScalarUDF {
+    of_text(RELATION_ID, DataType::Int32, Volatility::Stable, move |name| {
+        path.id_of(name, &identities).map_err(|error| DataFusionError::External(error.into()))
+    })
 }
 
 fn current_setting(settings: HashMap<String, String>) -> ScalarUDF {
@@ -114,6 +121,9 @@ fn has_privilege(name: &'static str, query: &Query, identities: Arc<Identities>)
 fn schemas_in_path(query: &Query) -> [Vec<String>; 2] {
     let listed = query.contents.listing.iter().filter_map(|it| Some(it.table.name.split_once('.')?.0));
     let mut left: HashSet<_> = listed.chain(["public", "pg_catalog", "information_schema"]).collect();
+    // As the first, it is where tables are made, and so counts while it is empty.
+    let first = query.search_path.iter().find(|schema| *schema == TEMPORARY_SCHEMA || left.contains(schema.as_str()));
+    left.extend(first.map(String::as_str));
     let named: Vec<_> = query.search_path.iter().filter(|schema| left.remove(schema.as_str())).cloned().collect();
     let implied = [TEMPORARY_SCHEMA, "pg_catalog"].into_iter().filter(|schema| left.contains(schema));
     let searched = implied.map(str::to_owned).chain(named.iter().cloned()).collect();

@@ -44,7 +44,7 @@ pub fn rewrite(parser: &PostgresCompatibilityParser, query: &Query) -> Result<as
     _ = visit_expressions_mut(&mut statements, |expr| {
         compare_routines_by_name(expr);
         look_for_truncated_names(expr);
-        visibility::search_whole_path(expr);
+        visibility::call_for_regclass(expr);
         dates::call_for_time_zone(expr);
         ControlFlow::<()>::Continue(())
     });

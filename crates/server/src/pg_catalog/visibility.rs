@@ -2,15 +2,20 @@
 //! clients ask here for the types of what they then select.
 
 use std::collections::HashSet;
+use std::ops::ControlFlow;
 
-use language::{TEMPORARY_SCHEMA, in_schema};
+use exact::{Code, Error, Result};
+use language::{TEMPORARY_SCHEMA, in_schema, split_names, truncated};
 use session::{Kind, Role};
-use sqlparser::ast::{BinaryOperator, Expr};
-use sqlparser::dialect::PostgreSqlDialect;
-use sqlparser::parser::Parser;
+use sqlparser::ast::{Expr, Function, Ident, visit_expressions};
 
 use super::Query;
+use super::absent::last_part;
 use super::context::Identities;
+use crate::access::DATABASE;
+
+/// Of a relation's name, as it is cast to `regclass`.
+pub const RELATION_ID: &str = "pg_relation_id";
 
 /// A session's search path.
 pub struct Path {
@@ -36,20 +41,56 @@ impl Path {
     /// Whether the relation of this whole name is found without its schema.
     pub fn shows(&self, whole: &str, identities: &Identities) -> bool {
         let bare = whole.split_once('.').map_or(whole, |(_, bare)| bare);
+        self.find(bare, identities).is_some_and(|found| found == whole)
+    }
+
+    /// The id that `'written'::regclass` stands for. Absent for a relation of PostgreSQL's catalog that ours lacks.
+    pub fn id_of(&self, written: &str, identities: &Identities) -> Result<Option<String>> {
+        if written.parse::<i32>().is_ok_and(|id| id >= 0) {
+            return Ok(Some(written.to_owned()));
+        }
+        let parts = split_names(written, '.').unwrap_or_default();
+        let (schema, name) = match &parts[..] {
+            [name] => (None, name),
+            [schema, name] => (Some(schema.as_str()), name),
+            [database, schema, name] if database == DATABASE => (Some(schema.as_str()), name),
+            _ => return Err(Error::new(Code::new(b"42602"), "invalid name syntax")),
+        };
+        let id = |schema: Option<&str>, name: &str| {
+            let whole = schema.map_or_else(|| self.find(name, identities), |schema| Some(in_schema(schema, name)));
+            identities.relations.get(&whole?).cloned()
+        };
+        // An earlier version may have stored a long name whole.
+        let found = id(schema, name).or_else(|| id(schema.map(truncated), truncated(name)));
+        let is_catalogs =
+            schema.map_or(name.starts_with("pg_"), |it| ["pg_catalog", "information_schema"].contains(&it));
+        if found.is_none() && !is_catalogs {
+            let message = format!("relation \"{}\" does not exist", parts.join("."));
+            return Err(Error::new(Code::UNKNOWN_RELATION, message));
+        }
+        Ok(found)
+    }
+
+    /// The whole name that a bare one stands for.
+    fn find(&self, bare: &str, identities: &Identities) -> Option<String> {
         let candidates = self.schemas.iter().map(|schema| in_schema(schema, bare));
         let existing = candidates.filter(|name| identities.relations.contains_key(name));
-        existing.min_by_key(|name| self.doubted.contains(name)).is_some_and(|found| found == whole)
+        existing.min_by_key(|name| self.doubted.contains(name))
     }
 }
 
-/// The library spells `'name'::regclass` as a subquery, which looks for a bare name in the current schema alone.
-pub fn search_whole_path(expr: &mut Expr) {
-    if let Expr::BinaryOp { left, op: BinaryOperator::And, right } = expr
-        && matches!(**left, Expr::BinaryOp { op: BinaryOperator::Eq, .. })
-        && left.to_string() == "array_length(parts, 1) = 1"
-        && right.to_string() == "n.nspname = current_schema()"
-    {
-        let parser = Parser::new(&PostgreSqlDialect {}).try_with_sql("pg_table_is_visible(c.oid)");
-        **right = parser.and_then(|mut parser| parser.parse_expr()).expect("it is well formed");
+/// The library spells `'name'::regclass` as a subquery, which folds no name and looks in the current schema alone.
+pub fn call_for_regclass(expr: &mut Expr) {
+    let Expr::Subquery(query) = expr else { return };
+    let condition = query.body.as_select().and_then(|select| select.selection.as_ref());
+    if !condition.is_some_and(|it| it.to_string().starts_with("array_length(parts, 1) IN (1, 2) AND")) {
+        return;
+    }
+    let call = visit_expressions(query, |part| match part {
+        Expr::Function(call) if last_part(&call.name) == "parse_ident" => ControlFlow::Break(call.clone()),
+        _ => ControlFlow::Continue(()),
+    });
+    if let ControlFlow::Break(call) = call {
+        *expr = Expr::Function(Function { name: vec![Ident::new(RELATION_ID)].into(), ..call });
     }
 }

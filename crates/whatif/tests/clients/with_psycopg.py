@@ -110,6 +110,20 @@ class Psycopg(TestCase):
             with self.assertRaisesRegex(psycopg.OperationalError, "invalid value"):
                 psycopg.connect(options=f"-c search_path={path}")
 
+    def test_a_capture_is_made_though_the_temporary_schema_is_first(self):
+        self.db.execute("SET search_path = pg_temp, public")
+        self.assertEqual(self.db.execute("SELECT current_schema()").fetchall(), [("pg_temp",)])
+        self.db.execute("CREATE CAPTURE lasting AS SELECT count(*) FROM plans; DROP CAPTURE public.lasting")
+
+    def test_a_name_that_is_cast_to_regclass_is_read_as_any_other(self):
+        self.db.execute('CREATE TABLE mixed (lower integer); CREATE TABLE "Mixed" (upper integer)')
+        query = "SELECT attname FROM pg_attribute WHERE attrelid = {}::regclass AND attnum > 0"
+        for name, column in ("Mixed", "lower"), (" PUBLIC . mixed", "lower"), ('"Mixed"', "upper"):
+            self.assertEqual(self.db.execute(query.format(f"'{name}'")).fetchall(), [(column,)])
+            self.assertEqual(self.db.execute(query.format("%s"), [name], prepare=True).fetchall(), [(column,)])
+        with self.assertRaises(psycopg.errors.UndefinedTable):
+            self.db.execute(query.format("'absent'"))
+
     def test_a_password_is_changed_as_psql_does_it(self):
         verifier = self.db.pgconn.encrypt_password(b"new", b"ada").decode()
         self.db.execute(f"CREATE USER ada PASSWORD 'old'; ALTER USER ada PASSWORD '{verifier}'")
