@@ -30,7 +30,7 @@ use crate::replication::given_up;
 use crate::transport::latency::{LatencyClass, PingTimeout};
 use crate::transport::message::Health;
 use crate::transport::message::{Reply, Request};
-use crate::{Fault, Names, Place, Result, Scratch, Segment, Shard, Staged, WriteId};
+use crate::{Fault, Names, Place, Result, Scratch, Segment, Shard, Staged, Timeout, WriteId};
 
 const BROADCAST_PING_TIMEOUT: Duration = Duration::from_secs(1);
 /// A stalled disk must not keep a node from stopping.
@@ -41,7 +41,7 @@ const LAST_SAVE_WITHIN: Duration = Duration::from_secs(2);
 pub struct Cluster {
     pub(crate) node: Arc<Node>,
     machine: Arc<Machine>,
-    timeout: Option<Duration>,
+    timeout: Option<Timeout>,
     ping_timeout: PingTimeout,
     preferred: Arc<BTreeSet<String>>,
 }
@@ -61,6 +61,11 @@ impl Cluster {
 
     /// The same cluster, with another bound on the wait for a shard or the catalog.
     pub fn with_timeout(&self, timeout: Duration) -> Cluster {
+        self.with_shared_timeout(Timeout::new(timeout))
+    }
+
+    /// The same, with a bound that can be changed later.
+    pub fn with_shared_timeout(&self, timeout: Timeout) -> Cluster {
         Cluster { timeout: Some(timeout), ..self.clone() }
     }
 
@@ -77,7 +82,11 @@ impl Cluster {
 
     /// How long a statement waits for what it cannot reach.
     pub fn timeout(&self) -> Duration {
-        self.timeout.unwrap_or_else(|| self.node.context.unreachable_timeout())
+        self.timeout.as_ref().map_or_else(|| self.node.context.unreachable_timeout(), Timeout::get)
+    }
+
+    fn shared_timeout(&self) -> Timeout {
+        self.timeout.clone().unwrap_or_else(|| Timeout::new(self.timeout()))
     }
 
     fn timed<F: Future>(&self, work: F) -> impl Future<Output = F::Output> + use<F> {
@@ -245,12 +254,16 @@ impl Cluster {
     /// Those that are wanted also have every change that any node has shown. After an outage of the catalog, a name that
     /// was being changed cannot be read until that is settled, which this waits for if it is wanted.
     pub async fn names(&self, is_wanted: impl Fn(&str) -> bool) -> Result<Names> {
-        self.timed(self.node.manifests.names(is_wanted)).await
+        let mut names = self.timed(self.node.manifests.names(is_wanted)).await?;
+        names.timeout = self.shared_timeout();
+        Ok(names)
     }
 
     /// The same from the catalog itself, so also with the changes whose writers died before telling this node.
     pub async fn fresh_names(&self, is_wanted: impl Fn(&str) -> bool) -> Result<Names> {
-        Ok(self.timed(self.node.manifests.fresh_names(is_wanted)).await?.1)
+        let (_, mut names) = self.timed(self.node.manifests.fresh_names(is_wanted)).await?;
+        names.timeout = self.shared_timeout();
+        Ok(names)
     }
 
     /// Every name, in order.
@@ -275,7 +288,9 @@ impl Cluster {
     /// Registers a write. `name` and `note` are kept for [`Cluster::writes`].
     pub async fn begin(&self, name: &str, note: Bytes) -> Result<Write> {
         self.timed(self.node.catalog.await_margin()).await?;
-        self.timed(self.node.committer.begin(name, note)).await
+        let mut write = self.timed(self.node.committer.begin(name, note)).await?;
+        write.timeout = self.shared_timeout();
+        Ok(write)
     }
 
     /// Begins a write that will never be committed. Reads make those, so it does not touch the catalog.

@@ -43,6 +43,7 @@ mod segment;
 #[cfg(test)]
 mod simulation;
 mod statement;
+mod timeout;
 mod transport;
 
 pub use catalog::snapshot::Snapshot;
@@ -69,6 +70,7 @@ pub use replication::scratch::Scratch;
 pub use segment::{NodeId, Place, Segment, Shard, Staged, WriteId};
 pub use statement::StatementId;
 pub use store::SegmentWriter;
+pub use timeout::Timeout;
 pub use transport::address::{PEER_PORTS, listen};
 pub use transport::credentials::{has_credentials, make_credentials};
 pub use transport::latency::LatencyClass;

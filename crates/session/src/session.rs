@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use cluster::Timeout;
 use dataflow::Dataflow;
 use exact::{Code, Error, Result, Type, Value};
 use futures::FutureExt;
@@ -45,6 +46,8 @@ pub struct Session {
     /// Whether a block's writes have been committed, or a statement has run that commits its own.
     has_committed: bool,
     temporary: Arc<Temporary>,
+    /// The `unreachable_timeout` of its blocks, which may be set while one is open.
+    block_timeout: Timeout,
     canceller: Canceller,
     memory: SessionMemory,
     /// Its own part of that: the state of its block, and its entries.
@@ -87,6 +90,7 @@ impl Session {
             has_committed: false,
             state: State::default(),
             temporary: Arc::new(temporary),
+            block_timeout: Timeout::new(Duration::ZERO),
             canceller: Canceller::default(),
         }
     }
@@ -461,13 +465,17 @@ impl Session {
 
     /// The block's transaction, or else a new one.
     fn transaction(&self) -> Arc<Transaction> {
-        let new = || Transaction::new(self.dataflow().cluster, &self.user.name, self.temporary.clone());
+        self.block_timeout.set(self.unreachable_timeout());
+        let new = |cluster| Transaction::new(cluster, &self.user.name, self.temporary.clone());
+        let of_block = || new(self.dataflow.cluster.with_shared_timeout(self.block_timeout.clone())).for_block();
         let frozen = match &self.moment {
             Some(Moment { seen: Seen::Everything(transaction), .. }) => Some(transaction),
             _ => None,
         };
-        let transaction =
-            frozen.or_else(|| self.state.transaction(|| new().for_block())).cloned().unwrap_or_else(|| Arc::new(new()));
+        let transaction = frozen
+            .or_else(|| self.state.transaction(of_block))
+            .cloned()
+            .unwrap_or_else(|| Arc::new(new(self.dataflow().cluster)));
         transaction.note_names_in(&self.named);
         transaction
     }

@@ -16,6 +16,7 @@ use crate::catalog::notice::{Notice, names_digest};
 use crate::catalog::record::{INTERRUPTED, Revision, WriteRecord, WriteState};
 use crate::catalog::{Outcome, Read, Transaction, record};
 use crate::context::UNREACHABLE_TIMEOUT;
+use crate::timeout::Timeout;
 use crate::{Change, Decision, Error, Names, Result, Segment, Snapshot, Staged, WriteId};
 
 const REASON_CHARS_MAX: usize = 1000;
@@ -32,7 +33,7 @@ pub struct Write {
     record: WriteRecord,
     /// That of the record, when it was last seen running.
     stamp: Revision,
-    timeout: Duration,
+    pub(crate) timeout: Timeout,
     /// Whether the catalog has not answered its last swap, which may then still be on its way.
     is_swap_unanswered: bool,
 }
@@ -94,7 +95,7 @@ impl Write {
         let mut swapped = Sent::default();
         let decide = |names| decide(names).boxed();
         let published =
-            UNREACHABLE_TIMEOUT.scope(self.timeout, Box::pin(self.publish(staged, &decide, &mut swapped))).await;
+            UNREACHABLE_TIMEOUT.scope(self.timeout.get(), Box::pin(self.publish(staged, &decide, &mut swapped))).await;
         self.conclude(published, swapped).await
     }
 
@@ -115,7 +116,8 @@ impl Write {
                     WriteState::Proposed => return Err(unknown(error)),
                     // The swap is sure to lose only once the catalog cannot forget the failure.
                     _ if self.is_swap_unanswered => {
-                        let margin = UNREACHABLE_TIMEOUT.scope(self.timeout, self.committer.catalog.await_margin());
+                        let margin =
+                            UNREACHABLE_TIMEOUT.scope(self.timeout.get(), self.committer.catalog.await_margin());
                         return Err(Box::pin(margin).await.map_or_else(unknown, |()| error));
                     }
                     _ => return Err(error),
@@ -126,17 +128,17 @@ impl Write {
         self.committer.catalog.announce(&swapped.keys, &outcome).await;
         step("commit::announced");
         // The segments survive two more losses from now on, and so should the catalog that names them.
-        if timeout(self.timeout, self.committer.catalog.backend.at_strength()).await.is_err() {
+        if timeout(self.timeout.get(), self.committer.catalog.backend.at_strength()).await.is_err() {
             tracing::warn!(name = self.record.name, "a write is acknowledged while the catalog lacks voters");
         }
-        let margin = UNREACHABLE_TIMEOUT.scope(self.timeout, self.committer.catalog.await_margin()).await;
+        let margin = UNREACHABLE_TIMEOUT.scope(self.timeout.get(), self.committer.catalog.await_margin()).await;
         let committed = Transaction::default().expect(&self.key, outcome.stamp(&self.key));
         self.tidy(&committed.set(&self.key, None)).await;
         margin.map_err(unknown)?;
         // Last of all, since a node that held a copy may be the very one that all this has waited for.
         let segments = Vec::from_iter(self.depended_on(&swapped.manifests));
         let secured = Box::pin(self.committer.replicator.secure_at_once(&segments));
-        UNREACHABLE_TIMEOUT.scope(self.timeout, secured).await.map_err(unknown)
+        UNREACHABLE_TIMEOUT.scope(self.timeout.get(), secured).await.map_err(unknown)
     }
 
     /// Returns a transaction that found the write committed.
@@ -152,7 +154,7 @@ impl Write {
         committer.replicator.secure(&Vec::from_iter(secured.iter().copied())).await?;
         step("commit::secured");
         // Those before it may all be waiting for voters, and then they had better wait side by side.
-        let _turn = timeout(self.timeout, committer.turn(&self.record.name).lock()).await;
+        let _turn = timeout(self.timeout.get(), committer.turn(&self.record.name).lock()).await;
         for swaps in 0..SWAPS_MAX {
             let (view, names) = committer.manifests.fresh_names(|_| true).await?;
             let decision = decide(names.clone()).await?;
@@ -288,7 +290,7 @@ impl Committer {
         let record = WriteRecord { name: name.into(), note, coordinator, state: WriteState::Running, other_keys };
         let begin = Transaction::default().expect(&key, 0).put(&key, &record).read(Read::Stamp, &key);
         // Heartbeats name the write before the catalog knows it, so the controller never takes it for abandoned.
-        let timeout = self.context.unreachable_timeout();
+        let timeout = Timeout::new(self.context.unreachable_timeout());
         let mut write = Write {
             committer: self.clone(),
             key,

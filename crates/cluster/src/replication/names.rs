@@ -1,13 +1,13 @@
 //! All names, as they stood at one instant.
 
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use super::manifests::Manifests;
 use crate::catalog::lease::Consistent;
 use crate::catalog::record;
 use crate::catalog::view::{Binding, View};
 use crate::context::UNREACHABLE_TIMEOUT;
+use crate::timeout::Timeout;
 use crate::{Error, Result, Snapshot};
 
 /// What every name stood for at one revision of the catalog, so each commit shows in all its names or in none. Nothing
@@ -16,7 +16,7 @@ use crate::{Error, Result, Snapshot};
 pub struct Names {
     manifests: Arc<Manifests>,
     keys: Consistent,
-    timeout: Duration,
+    pub(crate) timeout: Timeout,
     /// See [`Names::only`].
     narrowed_to: Option<String>,
 }
@@ -34,7 +34,12 @@ impl Manifests {
     }
 
     fn with_keys(self: &Arc<Self>, keys: Consistent) -> Names {
-        Names { manifests: self.clone(), keys, timeout: self.catalog.context.unreachable_timeout(), narrowed_to: None }
+        Names {
+            manifests: self.clone(),
+            keys,
+            timeout: Timeout::new(self.catalog.context.unreachable_timeout()),
+            narrowed_to: None,
+        }
     }
 }
 
@@ -67,7 +72,7 @@ impl Names {
             }
             self.manifests.snapshot_of(binding).await
         };
-        UNREACHABLE_TIMEOUT.scope(self.timeout, getting).await
+        UNREACHABLE_TIMEOUT.scope(self.timeout.get(), getting).await
     }
 
     /// What a waiting proposal would make of a key, and its doubt.
@@ -110,8 +115,9 @@ impl Names {
         for (key, binding) in self.keys.proposed.iter().flat_map(|proposed| &proposed.bindings) {
             if let Some(name) = key.strip_prefix(record::NAMES).filter(|name| !self.contains(name)) {
                 let loading = self.manifests.snapshot_of(binding.clone());
-                snapshots
-                    .extend(UNREACHABLE_TIMEOUT.scope(self.timeout, loading).await?.map(|snapshot| (name, snapshot)));
+                snapshots.extend(
+                    UNREACHABLE_TIMEOUT.scope(self.timeout.get(), loading).await?.map(|snapshot| (name, snapshot)),
+                );
             }
         }
         Ok(snapshots)

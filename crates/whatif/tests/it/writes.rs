@@ -256,3 +256,20 @@ fn what_a_scenario_brings_is_not_older_than_another_node_has_shown() -> anyhow::
     }
     Ok(())
 }
+
+#[test]
+fn a_transaction_follows_a_timeout_that_is_set_in_its_course() {
+    let mut service = Service::start(WHATIF, 3).unwrap();
+    let [mut writer, mut committer] = [(); 2].map(|()| service.connect(0).unwrap());
+    writer.execute("CREATE TABLE t (n integer)").unwrap();
+    for (client, first) in [(&mut writer, "SELECT 1"), (&mut committer, "INSERT INTO t VALUES (1)")] {
+        client.set_timeout(crate::raw::TIMEOUT).unwrap();
+        client
+            .execute(&format!("BEGIN; SET unreachable_timeout = '1h'; {first}; SET unreachable_timeout = 200"))
+            .unwrap();
+    }
+    service.kill(1).unwrap();
+    service.kill(2).unwrap();
+    writer.run("INSERT INTO t VALUES (2)").unwrap().unwrap_err();
+    committer.run("COMMIT").unwrap().unwrap_err();
+}
