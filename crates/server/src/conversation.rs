@@ -251,6 +251,13 @@ impl Conversation {
             let message = "terminating connection, since its node was out of touch for so long that its temporary tables are gone";
             return Err(Error::new(backend::TERMINATED, message).with_hint("Connect again, and make them anew."));
         }
+        if self.session.has_temporary_tables_in_doubt() {
+            self.backend.terminated.cancel();
+            let message =
+                "terminating connection, since it is unknown whether a change of its temporary tables was committed";
+            let hint = "Connect again, look at what the transaction wrote to other tables, and make them anew.";
+            return Err(Error::new(backend::TERMINATED, message).with_hint(hint));
+        }
         if self.backend.terminated.is_cancelled() { Err(backend::terminated()) } else { Ok(()) }
     }
 

@@ -130,6 +130,11 @@ impl Session {
         self.temporary.is_lost()
     }
 
+    /// As [`Temporary::is_in_doubt`]. Then too it must end.
+    pub fn has_temporary_tables_in_doubt(&self) -> bool {
+        self.temporary.is_in_doubt()
+    }
+
     /// Whether anything that it wrote may have been committed.
     pub fn has_committed(&self) -> bool {
         self.has_committed

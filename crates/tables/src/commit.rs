@@ -19,7 +19,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use cluster::{Change, Decision, Names, WriteId};
-use exact::{Error, Result};
+use exact::{Code, Error, Result};
 use language::{Kind, is_temporary};
 
 use crate::definitions::check_room;
@@ -62,12 +62,23 @@ pub trait Committing: Sync {
     fn pass_point_of_no_return(&self) -> Result<()>;
 }
 
+fn in_doubt_at_failpoint(written: Vec<String>) -> Result<Vec<String>> {
+    fail::fail_point!("commit::in_doubt", !written.is_empty(), |_| {
+        Err(Error::new(Code::OUTCOME_UNKNOWN, "a failpoint was reached"))
+    });
+    Ok(written)
+}
+
 impl Transaction {
     /// Makes all its changes at once, or none. Gives the names that it wrote to.
     pub async fn commit(&self, statement: &dyn Committing) -> Result<Vec<String>> {
         let mut state = std::mem::take(&mut *self.state.lock());
         let temporary: Changes = state.changes.extract_if(.., |name, _| is_temporary(name)).collect();
-        let written = self.commit_to_cluster(state, statement).await?;
+        let written = self.commit_to_cluster(state, statement).await.and_then(in_doubt_at_failpoint);
+        if !temporary.is_empty() && written.as_ref().is_err_and(|error| error.code == Code::OUTCOME_UNKNOWN) {
+            self.temporary.put_in_doubt();
+        }
+        let written = written?;
         if written.is_empty() && !temporary.is_empty() {
             statement.pass_point_of_no_return()?;
         }

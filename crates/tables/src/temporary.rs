@@ -7,7 +7,7 @@
 //! A node that is out of touch for a whole lease cannot be told from a dead one, so then the session has to end.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 
 use cluster::{Cluster, Segment, Write, WriteId};
@@ -31,6 +31,7 @@ pub struct Temporary {
     users_bytes: TemporaryBytes,
     /// Each entry that the session has made, with its size. A temporary name, a block or a savepoint may still have it.
     made: Mutex<Vec<(Weak<Entry>, usize)>>,
+    is_in_doubt: AtomicBool,
 }
 
 struct Charged {
@@ -53,7 +54,13 @@ pub type TemporaryBytes = Arc<AtomicU64>;
 impl Temporary {
     /// Without any tables yet.
     pub fn new(users_bytes: TemporaryBytes) -> Temporary {
-        Temporary { entries: Mutex::default(), writes: Mutex::default(), users_bytes, made: Mutex::default() }
+        Temporary {
+            entries: Mutex::default(),
+            writes: Mutex::default(),
+            users_bytes,
+            made: Mutex::default(),
+            is_in_doubt: AtomicBool::new(false),
+        }
     }
 
     /// Counts a file that is to be staged, unless the user would then have more than `bytes_max`.
@@ -87,6 +94,16 @@ impl Temporary {
     /// Whether the cluster has given its files up, as far as this node knows.
     pub fn is_lost(&self) -> bool {
         self.writes.lock().iter().any(|charged| charged.write.is_lost())
+    }
+
+    /// Whether a transaction that changed them may or may not have committed. Neither their old rows nor their new ones
+    /// are then sure to agree with the other tables.
+    pub fn is_in_doubt(&self) -> bool {
+        self.is_in_doubt.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn put_in_doubt(&self) {
+        self.is_in_doubt.store(true, Ordering::Relaxed);
     }
 
     /// After a commit: whether the disks keep a file that no table has, because a table has another of the same write.

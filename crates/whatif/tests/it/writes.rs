@@ -273,3 +273,17 @@ fn a_transaction_follows_a_timeout_that_is_set_in_its_course() {
     writer.run("INSERT INTO t VALUES (2)").unwrap().unwrap_err();
     committer.run("COMMIT").unwrap().unwrap_err();
 }
+
+#[test]
+fn a_session_ends_if_a_change_of_its_temporary_tables_is_in_doubt() {
+    let mut service = Service::start(WHATIF, 1).unwrap();
+    service.connect(0).unwrap().execute("CREATE TABLE booked (n integer)").unwrap();
+    service.restart_with(0, &[("FAILPOINTS", "commit::in_doubt=return")]).unwrap();
+    service.wait_until_listening(0).unwrap();
+    let mut client = crate::raw::Raw::connect(&service.addresses()[0]);
+    let mut last_but_one = |sql| client.exchange(&[crate::raw::query(sql)], b'Z').into_iter().nth_back(1).unwrap();
+    last_but_one("CREATE TEMP TABLE waiting AS SELECT 1 AS n");
+    assert_eq!(last_but_one("INSERT INTO booked VALUES (0)"), "E 40003");
+    assert_eq!(last_but_one("BEGIN; INSERT INTO booked SELECT * FROM waiting; DELETE FROM waiting; COMMIT"), "E 40003");
+    assert_eq!(client.exchange(&[crate::raw::query("SELECT * FROM waiting")], b'E'), ["E 57P01"]);
+}
