@@ -26,23 +26,27 @@ const isProportional = ({ type, least, greatest }, { action }) =>
 
 const isChosen = (value) => value !== undefined && value !== "";
 
+/** A position of "" is no choice, so this stands for the empty text when that is picked. No real text has a zero byte. */
+const EMPTY_TEXT = "\0";
+const chosenLiteral = (value, type) => literal(value === EMPTY_TEXT ? "" : value, type);
+
 function statement(line, { to = {}, percent = {}, where = {}, isOn } = {}) {
   const conditions = line.by
     .filter(({ name }) => isChosen(where[name]))
-    .map(({ name, type, values }) => `${quote(name)} ${values ? "=" : "<="} ${literal(where[name], type)}`);
+    .map(({ name, type, values }) => `${quote(name)} ${values ? "=" : "<="} ${chosenLiteral(where[name], type)}`);
   if (line.scope) conditions.push(/\bor\b/i.test(line.scope) ? `(${line.scope})` : line.scope);
   const filter = conditions.length ? `\n    WHERE ${conditions.join(" AND ")}` : "";
   const assignments = line.set.flatMap(({ name, type }) => {
-    if (isChosen(to[name])) return `${quote(name)} = ${literal(to[name], type)}`;
+    if (isChosen(to[name])) return `${quote(name)} = ${chosenLiteral(to[name], type)}`;
     const change = Math.trunc(Number(percent[name]));
     return change ? `${quote(name)} = ${quote(name)} * ${fromDigits(BigInt(100 + change), 2)}` : [];
   });
   if (line.action === "delete") return isOn && `DELETE FROM ${quoteRelation(line.table)}${filter}`;
   if (!assignments.length) return null;
-  if (line.action === "set") return `SET $${line.set[0].name} = ${literal(to[line.set[0].name], line.set[0].type)}`;
+  if (line.action === "set") return `SET $${line.set[0].name} = ${chosenLiteral(to[line.set[0].name], line.set[0].type)}`;
   if (line.action === "update") return `UPDATE ${quoteRelation(line.table)} SET ${assignments.join(", ")}${filter}`;
   const given = line.set.filter(({ name }) => isChosen(to[name]));
-  const values = given.map(({ name, type }) => literal(to[name], type));
+  const values = given.map(({ name, type }) => chosenLiteral(to[name], type));
   return `INSERT INTO ${quoteRelation(line.table)} (${given.map(({ name }) => quote(name)).join(", ")})\n    VALUES (${values.join(", ")})`;
 }
 
@@ -163,7 +167,7 @@ const Picker = ({ column, value = "", unset, onChange }) =>
     onChange=${(event) => onChange(event.target.value)}
   >
     <option value="">${unset}</option>
-    ${column.values.map((option) => html`<option value=${option}>${option}</option>`)}
+    ${column.values.map((option) => html`<option value=${option === "" ? EMPTY_TEXT : option}>${option === "" ? "''" : option}</option>`)}
   </select>`;
 
 const Filter = (props) =>

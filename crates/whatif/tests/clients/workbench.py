@@ -123,6 +123,17 @@ class Workbench(TestCase):
         self.page.get_by_role("slider", name="rate").fill("10")
         expect(self.tile("Difference")).to_have_text("+3.00")
 
+    def test_a_lever_can_be_filtered_on_the_empty_text(self):
+        sql = """CREATE TABLE goods AS SELECT * FROM (VALUES ('', 100.00), ('a', 900.00)) v (kind, price);
+          CREATE CAPTURE worth AS SELECT sum(price) AS total FROM goods ALLOW (UPDATE goods SET price BY (kind))"""
+        self.assertTrue(self.page.request.post(f"{ADDRESS}api/sql", data={"sql": sql}).ok)
+        self.addCleanup(self.page.request.post, f"{ADDRESS}api/sql", data={"sql": "DROP CAPTURE worth; DROP TABLE goods"})
+        self.page.reload()
+        self.click("worth")
+        self.page.get_by_role("slider", name="price").fill("10")
+        self.page.get_by_label("kind", exact=True).select_option(index=1)
+        expect(self.tile("Difference")).to_have_text("+10.00")
+
     def test_a_saved_scenario_can_be_built_on(self):
         self.page.get_by_role("slider", name="rate").fill("-50")
         expect(self.tile("Difference")).to_have_text("−850,000,000,000,000,000.02")
