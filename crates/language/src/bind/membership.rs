@@ -236,11 +236,9 @@ impl Binder<'_> {
                 other => others.push(other),
             }
         }
-        // PostgreSQL computes the whole list for a row, so a stable member that fails is all that matters of it.
+        // PostgreSQL computes the whole list for a row, so a stable member that may fail has to come first.
         let fails = |member: &&Expr| member.columns().is_empty() && self.typing.estimated((*member).clone()).is_err();
-        if let Some(member) = others.iter().filter(|_| listable).find(fails) {
-            return Expr::call(comparison, vec![value, member.clone()]);
-        }
+        let failing: Vec<_> = others.iter().filter(|_| listable).filter(fails).cloned().collect();
         // Two NULLs are a list to PostgreSQL as well, so it computes the value.
         if listable && constants.is_empty() && others.iter().filter(|it| it.literal().is_some()).count() > 1 {
             constants.push(Value::Null);
@@ -257,6 +255,11 @@ impl Binder<'_> {
         }
         if let Some(costs) = self.costs() {
             costs.note_array(&Expr::any(matches.clone()), &matches[listed.min(1)..], listed);
+        }
+        // No member differs from itself, so this is false unless it fails.
+        for member in failing {
+            let differs = Expr::call(Function::NotEqual, vec![member.clone(), member])?;
+            matches.insert(0, boolean_call(Function::Same, vec![differs, true.into()]));
         }
         Ok(Expr::any(matches))
     }
