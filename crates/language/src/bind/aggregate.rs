@@ -159,29 +159,29 @@ impl Binder<'_> {
     pub(super) fn function_with_failure(&mut self, call: &ast::Function) -> Result<Expr> {
         let of_outer_call = self.failing_constant.take();
         let value = self.function(call)?;
-        Ok(match std::mem::replace(&mut self.failing_constant, of_outer_call) {
-            Some(constant) => only_where(Some(&is_null(constant)), value),
-            None => value,
-        })
+        Ok(with_failure(std::mem::replace(&mut self.failing_constant, of_outer_call), value))
     }
 
     /// An aggregate's argument, or NULL if a constant in it fails. That is kept for [`Binder::function_with_failure`].
     fn unless_failing(&mut self, value: Expr) -> Expr {
-        let Err(error) = self.typing.simplified(value.clone()) else { return value };
-        let fails_alike = |part: &&Expr| (*part).clone().simplify().is_err_and(|own| own.message == error.message);
-        let mut constant = &value;
-        while let Some(part) = constant.args().iter().find(fails_alike) {
-            constant = part;
-        }
-        if !constant.columns().is_empty() {
-            return value;
-        }
+        let Some(constant) = self.failing_constant_in(&value) else { return value };
         self.failing_aggregates += 1;
-        self.failing_constant.get_or_insert_with(|| constant.clone());
+        self.failing_constant.get_or_insert(constant);
         Expr::null(value.ty())
     }
 
-    /// The same for an aggregate that needs an order. Its argument stays as it was written, since stored plans have it so.
+    /// The constant on which folding this value fails.
+    pub(super) fn failing_constant_in(&self, value: &Expr) -> Option<Expr> {
+        let error = self.typing.simplified(value.clone()).err()?;
+        let fails_alike = |part: &&Expr| (*part).clone().simplify().is_err_and(|own| own.message == error.message);
+        let mut constant = value;
+        while let Some(part) = constant.args().iter().find(fails_alike) {
+            constant = part;
+        }
+        constant.columns().is_empty().then(|| constant.clone())
+    }
+
+    /// As [`Binder::unless_failing`], for an aggregate that needs an order. Its argument stays as it was written, since stored plans have it so.
     fn ordered_argument(&mut self, call: &ast::Function, value: Expr) -> Result<Expr> {
         let value = self.unless_failing(value);
         if call.filter.is_some() {
@@ -284,4 +284,9 @@ fn only_where(filter: Option<&Expr>, value: Expr) -> Expr {
         Some(filter) => Expr::Call { function: Function::Case, args: vec![filter.clone(), value, Expr::null(ty)], ty },
         None => value,
     }
+}
+
+/// A value that fails to be folded as this constant does.
+pub(super) fn with_failure(constant: Option<Expr>, value: Expr) -> Expr {
+    only_where(constant.map(is_null).as_ref(), value)
 }

@@ -7,6 +7,7 @@ use exact::{Code, Column, Error, Expr, Function, Result, Type};
 use sqlparser::ast;
 
 use super::Binder;
+use super::aggregate::with_failure;
 use super::naming::query_position;
 use super::order::Consumer;
 use super::query::BoundQuery;
@@ -31,14 +32,14 @@ impl Binder<'_> {
         let operators = self.switches.operator_count();
         let failing_aggregates = self.failing_aggregates;
         let rows = self.subquery(query)?;
+        // We drop its select list, but PostgreSQL keeps one that has an aggregate. So a failure there moves to its value.
+        let mut values = Vec::new();
         if self.failing_aggregates > failing_aggregates {
-            // We drop its select list, but PostgreSQL keeps one that has an aggregate.
-            let mut values = Vec::new();
             rows.plan.walk(&mut |node| values.extend(node.exprs()));
-            values.into_iter().try_for_each(|value| value.clone().simplify().map(drop))?;
         }
+        let failure = values.into_iter().find_map(|value| self.failing_constant_in(value));
         let stand_in = self.stand_in(Type::Bool, rows.plan, SubqueryKind::Exists);
-        Ok(self.spelled(stand_in, format_args!("EXISTS ({query})"), operators))
+        Ok(with_failure(failure, self.spelled(stand_in, format_args!("EXISTS ({query})"), operators)))
     }
 
     pub(super) fn any_row(&mut self, value: &ast::Expr, comparison: Function, query: &ast::Query) -> Result<Expr> {
