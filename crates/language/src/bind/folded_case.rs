@@ -159,8 +159,11 @@ fn is_folded_less(condition: &ast::Expr) -> bool {
         |part: &ast::Expr| matches!(part, BinaryOp { left, op: Eq | NotEq, right } if is_row(left) && is_row(right));
     // It computes a list only if all its members are constants.
     let may_vary = |part: &ast::Expr| match part {
+        Cast { expr, .. } if matches!(&**expr, Value(it) if matches!(it.value, ast::Value::SingleQuotedString(_))) => {
+            false
+        }
         Cast { data_type, .. } => !matches!(declared(data_type), Ok((ty, _)) if ty.is_number()),
-        other => matches!(other, Function(_) | Subquery(_) | Exists { .. } | InSubquery { .. } | TypedString(_)),
+        other => matches!(other, Function(_) | Subquery(_) | Exists { .. } | InSubquery { .. }),
     };
     let is_other = |part: &ast::Expr| match part {
         AnyOp { .. } | AllOp { .. } => {
