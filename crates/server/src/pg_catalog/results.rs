@@ -13,8 +13,11 @@ const NANOSECONDS_A_DAY: i64 = 86_400_000_000_000;
 
 /// Whatever type we lack becomes text.
 pub fn rows(schema: &Schema, batches: &[RecordBatch]) -> Result<Rows> {
+    // DataFusion tells a subquery's second `count` from the first as `count:1`.
+    let is_twin = |(first, number): &(&str, &str)| number.parse::<u16>().is_ok() && schema.index_of(first).is_ok();
+    let shown = |own: &str| name(own.rsplit_once(':').filter(is_twin).map_or(own, |(first, _)| first));
     let fields = schema.fields().iter();
-    let fields: Vec<_> = fields.map(|field| Field { name: name(field.name()), ty: ty(field.data_type()) }).collect();
+    let fields: Vec<_> = fields.map(|field| Field { name: shown(field.name()), ty: ty(field.data_type()) }).collect();
     let batch = |batch: &RecordBatch| {
         let columns = batch.columns().iter().zip(&fields).map(|(array, field)| vector(array, field.ty));
         Ok(Batch { rows: batch.num_rows(), columns: columns.collect::<Result<_>>()? })

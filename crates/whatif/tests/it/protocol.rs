@@ -322,6 +322,7 @@ fn subqueries_zones_and_schemas_on_the_catalog_are_as_in_postgres() {
     assert_as_postgres(&[
         (&[query(&format!("SELECT * FROM ({inner}) s"))], b'Z'),
         (&[query(&format!("WITH w AS ({inner}) SELECT upper FROM w"))], b'Z'),
+        (&[query(&format!("SELECT * FROM (SELECT * FROM ({inner}) a, ({inner}) b) s"))], b'Z'),
         (&ask("(SELECT * FROM (SELECT 'f'::text AS a) q)::text"), b'Z'),
         (&ask("TIMESTAMPTZ '2026-03-04 05:06:07+02' AT TIME ZONE 'UTC', DATE '2026-03-04' AT TIME ZONE 'UTC'"), b'Z'),
         (&ask("TIMESTAMP '2026-03-04 05:06:07' AT TIME ZONE 'UTC'"), b'Z'),
