@@ -106,6 +106,9 @@ impl GroupByBinder<'_, '_> {
             None => 0,
         };
         if self.binder.may_be_key_of_sets() {
+            if let Some(place) = self.place_of_repeated_subquery(&key, named, casts) {
+                return Ok(place);
+            }
             let written = WrittenKey::new(&key, item, named, self.targets);
             match written.same_among(&self.written) {
                 Some(same) => self.respelt.push((std::mem::replace(&mut key, same.clone()), same)),
@@ -137,6 +140,20 @@ impl GroupByBinder<'_, '_> {
         self.outputs.push(output);
         self.casts.push((casts, named.is_some()));
         Ok(self.keys.len() - 1)
+    }
+
+    /// Each mention binds a subquery anew, so a key that has one differs from itself as it was listed before.
+    fn place_of_repeated_subquery(&self, key: &Expr, named: Option<usize>, casts: usize) -> Option<usize> {
+        let subqueries = &self.binder.subqueries;
+        let is_same = |place: &usize| match (named, self.casts[*place]) {
+            (Some(_), (_, true)) => named == self.outputs[*place],
+            (_, (its_casts, _)) => {
+                let mut key = key.clone();
+                subqueries.recognize(&self.keys[*place], &mut key);
+                its_casts == casts && key == self.keys[*place]
+            }
+        };
+        subqueries.has_subquery(key).then(|| (0..self.keys.len()).find(is_same))?
     }
 }
 
