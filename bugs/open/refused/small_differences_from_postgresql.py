@@ -1,4 +1,4 @@
-'''Five rare requests have another outcome than in PostgreSQL. None gives a wrong value or loses one.
+'''A few rare requests have another outcome than in PostgreSQL. None gives a wrong value or loses one.
 
 Promise (README): the same errors as PostgreSQL, and psql and JDBC as clients.
 
@@ -9,6 +9,8 @@ from lab import Cluster, failed, must, postgres, run, verdict
 TABLES = "CREATE TABLE t (price numeric(6,2), note text DEFAULT 'long'); CREATE VIEW v AS SELECT 1 AS n"
 STATEMENTS = [
     "SELECT CASE WHEN current_date > '2020-01-01' THEN 1 ELSE 1/0 END FROM t",
+    "SELECT EXISTS (SELECT avg(1 / (current_date - current_date)) FROM v)",
+    "SELECT EXISTS (SELECT EXISTS (SELECT sum(1 / 0) FROM v))",
     "ALTER TABLE t ALTER note TYPE varchar(1)",
     "SELECT pg_get_viewdef(oid, true) FROM pg_class WHERE relname = 'v'",  # psql's \d+
     "SET search_path = pg_catalog, public; CREATE TABLE u (n integer)",
