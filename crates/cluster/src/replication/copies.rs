@@ -15,7 +15,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use store::SegmentId;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::fetch::Fetcher;
 use super::given_up::GivenUp;
@@ -36,8 +36,8 @@ const COPYING_MAX: usize = 16;
 /// One more node is asked for a copy when none has been made for so long, and the time for its bytes at this rate.
 const OVERDUE_AFTER: Duration = Duration::from_secs(5);
 const OVERDUE_BYTES_A_SECOND: f64 = 200e3;
-/// How often an acknowledgement may find that copies were lost while it made others.
-const LOOKS_MAX: usize = 5;
+/// How often an acknowledgement may find that copies were lost while it made others, even if its time is up.
+const LOOKS_MIN: usize = 5;
 static NOBODY: BTreeSet<String> = BTreeSet::new();
 
 /// Gives new segments their copies, and keeps copies for others.
@@ -128,12 +128,21 @@ impl Replicator {
 
     /// Returns only after a look that found every copy in place, since making some takes time in which others can go.
     pub async fn secure_at_once(&self, segments: &[Segment]) -> Result<()> {
-        for _ in 0..LOOKS_MAX {
-            if self.secure(segments).await? {
-                return Ok(());
+        let deadline = Instant::now() + self.context.unreachable_timeout();
+        let mut looks = 0;
+        while !self.secure(segments).await? {
+            looks += 1;
+            if looks < LOOKS_MIN {
+                continue;
             }
+            if Instant::now() >= deadline {
+                return Err(Error::Unreachable("the nodes that hold its copies keep failing".into()));
+            }
+            // A node that has just come back takes copies, but they count only once the map has it as up.
+            sleep(RETRY_AFTER).await;
+            drop(timeout_at(deadline, self.catalog.refresh()).await);
         }
-        Err(Error::Unreachable("the nodes that hold its copies keep failing".into()))
+        Ok(())
     }
 
     /// Those of the segments that lack copies on nodes which are up and keep copies, each with all who have it.

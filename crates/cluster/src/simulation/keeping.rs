@@ -130,6 +130,26 @@ pub async fn await_members(node: &Node, count: usize) {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_acknowledgement_waits_for_a_node_that_takes_copies_before_the_map_has_it_as_up() {
+    let world = loaded(3).await;
+    let writer = node(&world, 0);
+    let table = writer.manifests.lookup("table").await.unwrap().unwrap();
+    world.cut_from_catalog(&[2]);
+    sleep(MINUTE).await;
+    assert_eq!(writer.catalog.view().map.up().count(), 2);
+    let began = Instant::now();
+    assert!(writer.replicator.secure_at_once(table.segments()).await.is_err());
+    let waited = began.elapsed().checked_sub(writer.context.unreachable_timeout());
+    assert!(waited.is_some_and(|beyond| beyond < Duration::from_secs(1)), "it gave up after {:?}", began.elapsed());
+
+    let mending = async {
+        sleep(Duration::from_secs(1)).await;
+        world.mend();
+    };
+    tokio::join!(biased; load(&writer, "table"), mending);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_disk_counts_once_however_its_address_is_spelt() {
     let world = loaded(5).await;
     let segments = join_all((0..8).map(async |table| load(&node(&world, 0), &table.to_string()).await)).await.concat();
