@@ -181,6 +181,11 @@ impl Node {
             Request::FreeBytes => Reply::FreeBytes(self.disk.free_bytes().await?),
             Request::Read { segment, offset } => self.fetcher.read_chunk(segment, offset).await?,
             Request::Holds { segments, map } => Reply::Held(self.surplus.confirm(&segments, map).await),
+            Request::Lacks(segment) => {
+                // Reading it moves a damaged file to quarantine.
+                let may_have = self.disk.holds(segment).await? || self.disk.has_file(segment).await?;
+                if may_have { Reply::Declined } else { Reply::Done }
+            }
             Request::ScratchWrites => Reply::ScratchWrites(self.scratch.running()),
             Request::Watch(others) => Reply::Faults(self.lookout.watch(&others).await),
             Request::Relay { requests, ping_timeout } => {

@@ -121,6 +121,11 @@ impl Store {
         self.file(id).exists()
     }
 
+    /// The same, where an error must not pass for a no.
+    pub fn try_has_file(&self, id: &SegmentId) -> io::Result<bool> {
+        self.file(id).try_exists()
+    }
+
     /// Whether someone waits for [`Store::read`].
     pub fn has_readers(&self) -> bool {
         Arc::strong_count(&self.0.readers) > 1

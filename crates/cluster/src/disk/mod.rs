@@ -29,6 +29,8 @@ pub(crate) trait Disk: Send + Sync {
     async fn holds(&self, segment: Segment) -> Result<bool>;
     /// The same, by reading it all again.
     async fn scrub(&self, segment: Segment) -> Result<bool>;
+    /// Whether it has a file outside quarantine, even one that cannot be read just now.
+    async fn has_file(&self, segment: Segment) -> Result<bool>;
     async fn read(&self, segment: Segment) -> Result<Option<Bytes>>;
     async fn read_range(&self, segment: Segment, offset: u64, most_bytes: u64) -> Result<Option<Bytes>>;
     async fn receive(&self) -> Result<Box<dyn Receiver>>;
@@ -60,7 +62,7 @@ impl Disk for Store {
         }
         let verify = move |store: &Store| {
             // After a restart this is asked of every segment, while scenarios wait for the disk to give them a few.
-            if segment.bytes() >= CHUNK_BYTES && store.has_file(&segment.0) {
+            if segment.bytes() >= CHUNK_BYTES && Store::has_file(store, &segment.0) {
                 (0..READERS_GAPS_MAX).take_while(|_| store.has_readers()).for_each(|_| std::thread::sleep(READERS_GAP));
             }
             Ok(store.is_verified(&segment.0) || Store::scrub(store, &segment.0)?)
@@ -70,6 +72,10 @@ impl Disk for Store {
 
     async fn scrub(&self, segment: Segment) -> Result<bool> {
         in_turn(self, segment.bytes(), move |store| Store::scrub(store, &segment.0)).await
+    }
+
+    async fn has_file(&self, segment: Segment) -> Result<bool> {
+        at_once(self, move |store| store.try_has_file(&segment.0)).await
     }
 
     async fn read(&self, segment: Segment) -> Result<Option<Bytes>> {

@@ -96,18 +96,21 @@ impl Manifests {
             () = found_lost, if !is_alone() => return Err(lost()),
         };
         match read {
-            Err(Error::Unreachable(_)) if is_alone() || self.is_lost(id).await => Err(lost()),
+            Err(Error::Unreachable(_)) if self.is_lost(id).await => Err(lost()),
             read => read,
         }
     }
 
     /// Whether a name stands for a manifest that every member says it lacks, as after the catalog was restored from a backup.
-    /// A member that is silent may have it, unless an operator has given that one up.
+    /// A member that is silent may have it, unless an operator has given that one up. So may one whose disk gives errors.
     async fn is_lost(&self, id: Segment) -> bool {
         // The holders nearly always have it, and then nobody else is asked.
         let view = self.catalog.view().without_names();
         if !self.is_denied(&view, id, view.map.holders_of(&id).to_vec()).await {
             return false;
+        }
+        if view.map.members.len() == 1 {
+            return true;
         }
         // Twice, since a copy may move during one look.
         for _ in 0..2 {
@@ -126,9 +129,9 @@ impl Manifests {
         if !nodes.iter().all(is_up) {
             return false;
         }
-        let requests = nodes.iter().map(|&node| (node, Request::Holds { segments: vec![id], map: None }));
+        let requests = nodes.iter().map(|&node| (node, Request::Lacks(id)));
         let replies = self.peers.broadcast(view, requests.collect(), PingTimeout::Ordinary.duration()).await;
-        nodes.iter().all(|node| matches!(replies.get(node), Some(Reply::Held(held)) if held[..] == [false]))
+        nodes.iter().all(|node| matches!(replies.get(node), Some(Reply::Done)))
     }
 
     /// See [`crate::Cluster::superseded`].

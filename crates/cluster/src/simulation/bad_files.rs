@@ -8,7 +8,7 @@ use super::await_copies;
 use super::keeping::{MINUTE, await_members, load, loaded, node};
 use super::world::{World, address};
 use crate::control::retirement::retire;
-use crate::{Place, Segment};
+use crate::{Error, Place, Segment};
 
 const VICTIM: usize = 3;
 
@@ -91,4 +91,20 @@ async fn scrubbing_goes_on_past_a_file_that_cannot_be_opened() {
     sleep(10 * MINUTE).await;
     assert!(world.machines.lock()[VICTIM].rotten.is_empty());
     await_copies(&world).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_manifest_that_no_disk_can_read_just_now_is_not_lost() {
+    for nodes in [5, 1] {
+        let world = loaded(nodes).await;
+        world.kill(0);
+        world.nodes().into_iter().for_each(|index| world.harm(index, |machine| machine.is_unreadable = true));
+        world.start(0);
+        sleep(MINUTE / 6).await;
+        let reader = node(&world, 0);
+        let found = reader.manifests.lookup("table").await.map(drop);
+        assert!(matches!(found, Err(Error::Unreachable(_))), "{found:?}");
+        world.mend();
+        assert!(reader.manifests.lookup("table").await.unwrap().is_some());
+    }
 }

@@ -179,6 +179,10 @@ impl Disk for Port {
         self.holds(segment).await
     }
 
+    async fn has_file(&self, segment: Segment) -> Result<bool> {
+        self.on_disk(|machine| machine.disk.contains_key(&segment)).await
+    }
+
     async fn read(&self, segment: Segment) -> Result<Option<Bytes>> {
         self.on_disk(|machine| machine.disk.get(&segment).filter(|_| !machine.is_unreadable).cloned()).await
     }

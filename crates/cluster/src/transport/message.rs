@@ -91,6 +91,8 @@ pub(crate) enum Request {
     ScratchWrites,
     /// Answer with `Faults` as soon as the disk is stalled, or any of these nodes is out of reach.
     Watch(BTreeSet<String>),
+    /// Answer with `Done` only if the segment is missing or damaged here. A file that cannot be read is neither.
+    Lacks(Segment),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
