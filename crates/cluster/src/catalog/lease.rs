@@ -24,7 +24,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::clock::Moment;
 use super::notice::{Audience, Notice, names_digest};
 use super::record::{Fitness, Heartbeat, Process, Revision};
-use super::snapshot::Pins;
+use super::snapshot::{Pin, Pins};
 use super::tenure::Tenure;
 use super::trust::Trust;
 use super::view::{Binding, Bindings, KnownProposal, State, View};
@@ -398,6 +398,12 @@ impl CatalogClient {
             Ok(self.view())
         })
         .await
+    }
+
+    /// The superseded manifests that something on this node holds.
+    pub fn superseded_pins(&self) -> Vec<Arc<Pin>> {
+        let state = self.view().state;
+        state.superseded.iter().filter_map(|(.., superseded)| self.pins.find(&superseded.manifest)).collect()
     }
 
     async fn heartbeat(&self, number: u64, tenure: &mut Tenure) -> Result<()> {

@@ -41,6 +41,10 @@ impl Pin {
         Ok(Snapshot(self))
     }
 
+    pub fn is_loaded(&self) -> bool {
+        self.manifest.initialized()
+    }
+
     /// None before the manifest has been read.
     pub fn segments(&self) -> &[Segment] {
         self.manifest.get().map_or(&[], |manifest| &manifest.segments)

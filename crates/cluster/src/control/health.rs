@@ -13,6 +13,7 @@ use tokio::time::{Instant, timeout};
 use crate::catalog::lease::CatalogClient;
 use crate::catalog::record;
 use crate::catalog::record::Revision;
+use crate::catalog::snapshot::Pin;
 use crate::catalog::view::View;
 use crate::disk::Disk;
 use crate::placement::{Liveness, voters_wanted};
@@ -149,14 +150,20 @@ impl Monitor {
     async fn missing_of_reads(&self, named: &LiveSet) -> Result<u64> {
         // A notice takes a version off its name at once, but only the next view has it as superseded.
         let manifests = named.manifests();
-        let left = self.catalog.view().state.pins().into_iter().filter(|pin| !manifests.contains(&pin.id));
-        let left = BTreeSet::from_iter(left.flat_map(|pin| pin.segments().to_vec()));
-        if !named.unlisted(left).is_empty() {
+        let is_listed = |pin: &Arc<Pin>| {
+            let lists_it = || named.unlisted(pin.segments().iter().copied().collect()).is_empty();
+            manifests.contains(&pin.id) || (pin.is_loaded() && lists_it())
+        };
+        if !self.catalog.view().state.pins().iter().all(is_listed) {
             self.catalog.refresh().await?;
         }
+        let unread = self.manifests.load_held().await;
         let view = self.catalog.view().without_names();
         let segments = Vec::from_iter(named.unlisted(self.replicator.being_read()));
-        Ok(missing_among(&view, &self.replicator.find_short_being_read(&view, &segments).await))
+        let missing = missing_among(&view, &self.replicator.find_short_being_read(&view, &segments).await);
+        // What those list is unknown. One that has no copy left is beyond repair, and does not count.
+        let short = self.replicator.find_short(&view, &unread, None).await;
+        Ok(missing + unread.iter().filter(|id| !short.get(id).is_some_and(Vec::is_empty)).count() as u64)
     }
 
     async fn ask_all(&self, view: &View, request: Request) -> BTreeMap<NodeId, Reply> {

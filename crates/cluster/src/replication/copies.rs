@@ -179,12 +179,14 @@ impl Replicator {
     }
 
     /// What this node's statements read that no name need list: their shuffles, and versions that have been superseded.
-    /// A holder cannot know that it owes these, so the reader's node sees to their copies.
+    /// A holder cannot know that it owes these, so the reader's node sees to their copies. Of a manifest that is yet to be
+    /// [loaded](super::manifests::Manifests::load_held) it has only the manifest itself.
     pub fn being_read(&self) -> BTreeSet<Segment> {
         let mut segments = self.scratch.kept();
-        let state = self.catalog.view().state;
-        let held = state.superseded.iter().filter_map(|(.., superseded)| self.catalog.pins.find(&superseded.manifest));
-        held.for_each(|pin| segments.extend(pin.segments()));
+        for pin in self.catalog.superseded_pins() {
+            segments.insert(pin.id);
+            segments.extend(pin.segments());
+        }
         segments
     }
 

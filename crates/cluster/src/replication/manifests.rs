@@ -143,6 +143,15 @@ impl Manifests {
         loaded.into_iter().flatten().flatten().collect()
     }
 
+    /// Loads the superseded manifests that this node's transactions hold and may yet read. Gives those that it could not.
+    pub async fn load_held(&self) -> Vec<Segment> {
+        let load = async |pin: Arc<Pin>| {
+            let id = pin.id;
+            (!matches!(timeout(SUPERSEDED_READ_WITHIN, self.load(pin)).await, Ok(Ok(_)))).then_some(id)
+        };
+        join_all(self.catalog.superseded_pins().into_iter().map(load)).await.into_iter().flatten().collect()
+    }
+
     /// Loads all of these that can be read.
     pub async fn live(&self, pins: Vec<Arc<Pin>>) -> LiveSet {
         let manifests = pins.iter().map(|pin| pin.id).collect();

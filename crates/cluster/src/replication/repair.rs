@@ -174,6 +174,7 @@ impl Repair {
         let view = self.catalog.view();
         let live = self.manifests.live(view.state.pins()).await;
         let has_read_all = live.unread == 0;
+        let has_read_held = self.manifests.load_held().await.is_empty();
         let being_read = live.unlisted(self.replicator.being_read());
         let live = concerning(&view, live, here.iter().chain(&quarantined));
         let is_owed = |segment: &Segment| view.me.is_some_and(|me| view.map.holders_of(segment).contains(&me));
@@ -213,7 +214,7 @@ impl Repair {
 
         let unnamed = here.iter().copied().filter(|segment| open.contains(&segment.write()));
         let are_unnamed_secure = self.secure_unnamed(&view, unnamed.collect()).await?;
-        let are_read_secure = self.secure_being_read(&view, being_read).await;
+        let are_read_secure = self.secure_being_read(&view, being_read).await && has_read_held;
 
         let is_surplus = |segment: &Segment| {
             live.contains(segment) && owed.binary_search(segment).is_err() && segment.place() != Place::Replicated

@@ -13,6 +13,7 @@ use super::healthy;
 use super::keeping::{MINUTE, load, loaded, node, rack};
 use super::world::{World, address, machine_at};
 use crate::catalog::notice::Notice;
+use crate::catalog::record::name_key;
 use crate::node::Node;
 use crate::placement::COPIES;
 use crate::transport::latency::PingTimeout;
@@ -111,6 +112,26 @@ async fn a_superseded_version_is_repaired_while_it_is_read() {
     world.mend();
     sleep(MINUTE).await;
     assert!(segments.iter().all(|segment| world.copies_of(segment) == 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_superseded_version_is_repaired_while_it_is_held_though_it_is_yet_to_be_read() {
+    let world = loaded(7).await;
+    let (rack, reader) = rack(&world);
+    let writer = node(&world, rack[1]);
+    // One with too brief a life for a pass of the reader's repair to meet it.
+    let mut attempts = 0..20;
+    let (pin, segments) = loop {
+        attempts.next().expect("each version was read at once");
+        let segments = load(&writer, "table").await;
+        let pin = reader.catalog.binding(&name_key("table")).await.unwrap().unwrap().pin.unwrap();
+        load(&writer, "table").await;
+        if pin.segments().is_empty() {
+            break (pin, segments);
+        }
+    };
+    outlasts_three_losses(&world, &rack, &reader, segments[0]).await;
+    assert_eq!(reader.manifests.load(pin).await.unwrap().segments().len(), segments.len());
 }
 
 #[tokio::test(start_paused = true)]
