@@ -82,8 +82,10 @@ impl Transaction {
         if written.is_empty() && !temporary.is_empty() {
             statement.pass_point_of_no_return()?;
         }
-        self.temporary_write.lock().await.take();
+        let temporary_write = self.temporary_write.lock().await.take();
         self.temporary.apply(temporary).await;
+        // Only now do the session's tables have its files.
+        drop(temporary_write);
         Ok(written)
     }
 

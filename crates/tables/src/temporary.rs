@@ -112,7 +112,7 @@ impl Temporary {
     }
 
     /// The write for a transaction that has staged no temporary file yet.
-    pub(crate) async fn next_write(&self, cluster: &Cluster, table: &str, user: &str) -> Result<WriteId> {
+    async fn next_write(&self, cluster: &Cluster, table: &str, user: &str) -> Result<WriteId> {
         self.end_unused_writes().await;
         {
             let writes = self.writes.lock();
@@ -157,6 +157,17 @@ impl Temporary {
         join_all(unused.into_iter().map(Write::discard)).await;
     }
 
+    /// Entries change only at a commit, so one that none of them uses cannot be a later transaction's either.
+    fn end_if_unused(&self, write: WriteId) {
+        let has_file = |entry: &Arc<Entry>| {
+            entry.relations.iter().flat_map(|relation| relation.files()).any(|file| file.segment.write() == write)
+        };
+        if !self.entries.lock().values().any(has_file) {
+            let unused = self.writes.lock().extract_if(.., |charged| charged.write.id() == write).next();
+            unused.into_iter().for_each(|charged| discard_later(self.refund(charged)));
+        }
+    }
+
     fn refund(&self, charged: Charged) -> Write {
         self.users_bytes.fetch_sub(charged.bytes, Ordering::Relaxed);
         charged.write
@@ -173,6 +184,25 @@ impl Drop for Temporary {
 fn discard_later(write: Write) {
     if let Ok(runtime) = tokio::runtime::Handle::try_current() {
         runtime.spawn(write.discard());
+    }
+}
+
+/// The one of the session's writes that a transaction stages its temporary files under. It is ended with the transaction,
+/// unless a table then has a file of it.
+pub(crate) struct TemporaryWrite {
+    pub id: WriteId,
+    temporary: Arc<Temporary>,
+}
+
+impl TemporaryWrite {
+    pub async fn begin(temporary: &Arc<Temporary>, cluster: &Cluster, table: &str, user: &str) -> Result<Self> {
+        Ok(TemporaryWrite { id: temporary.next_write(cluster, table, user).await?, temporary: temporary.clone() })
+    }
+}
+
+impl Drop for TemporaryWrite {
+    fn drop(&mut self) {
+        self.temporary.end_if_unused(self.id);
     }
 }
 

@@ -20,7 +20,7 @@ use crate::entry::{Entry, Found};
 use crate::errors::{UNREADABLE, from_cluster};
 use crate::pins::{capture_of, is_pin};
 use crate::reads::{Aspect, Reads};
-use crate::temporary::{LazyWrite, Temporary};
+use crate::temporary::{LazyWrite, Temporary, TemporaryWrite};
 
 /// What each name is to stand for, if anything.
 pub(crate) type Changes = BTreeMap<String, Option<Arc<Entry>>>;
@@ -36,8 +36,7 @@ pub struct Transaction {
     snapshot: OnceCell<Mutex<Names>>,
     pub(crate) write: LazyWrite,
     pub temporary: Arc<Temporary>,
-    /// The one of the session's writes that its temporary files are staged under.
-    pub(crate) temporary_write: tokio::sync::Mutex<Option<WriteId>>,
+    pub(crate) temporary_write: tokio::sync::Mutex<Option<TemporaryWrite>>,
     pub(crate) state: Mutex<State>,
     pub(crate) read: Arc<Mutex<Reads>>,
     /// See [`Transaction::names_at_stake`].
@@ -278,9 +277,11 @@ impl Transaction {
             return self.write.id(&self.cluster, table, &self.user).await;
         }
         let mut write = self.temporary_write.lock().await;
-        match *write {
-            Some(id) => Ok(id),
-            None => Ok(*write.insert(self.temporary.next_write(&self.cluster, table, &self.user).await?)),
+        match &*write {
+            Some(write) => Ok(write.id),
+            None => {
+                Ok(write.insert(TemporaryWrite::begin(&self.temporary, &self.cluster, table, &self.user).await?).id)
+            }
         }
     }
 

@@ -247,6 +247,25 @@ fn the_temporary_tables_of_all_of_a_users_sessions_count_against_her_quota() {
 }
 
 #[test]
+fn a_temporary_table_that_is_rolled_back_gives_up_its_files_though_its_session_has_another() {
+    let service = Service::start(WHATIF, 1).unwrap();
+    let mut administrator = service.connect(0).unwrap();
+    administrator.execute("CREATE USER ada PASSWORD 'x'; ALTER USER ada SET capture_budget = '1MB'").unwrap();
+    let [mut first, mut second] = [(); 2].map(|()| sign_in(&service, "ada", Some("x")).unwrap());
+    let fill = |n| format!("CREATE TEMP TABLE t{n} AS SELECT md5(g::text) FROM generate_series(1, 25000) g");
+    first.execute("CREATE TEMP TABLE notes AS SELECT 7 AS n").unwrap();
+    let fit = (0..10).take_while(|&n| second.run(&fill(n)).unwrap().is_ok()).count();
+    assert!((1..10).contains(&fit), "{fit}");
+    second.execute("DISCARD TEMP").unwrap();
+
+    first.execute("BEGIN").unwrap();
+    first.execute(&fill(0)).unwrap();
+    first.execute("ROLLBACK").unwrap();
+    assert_eq!(first.execute("TABLE notes").unwrap().scalar(), Some("7"));
+    (0..fit).for_each(|n| drop(second.execute(&fill(n)).unwrap()));
+}
+
+#[test]
 fn rows_that_no_temporary_table_has_any_more_do_not_count_against_the_quota() {
     let service = Service::start(WHATIF, 1).unwrap();
     let mut administrator = service.connect(0).unwrap();
