@@ -6,7 +6,7 @@ Class: faults
 Found by: a tester of the operator's commands
 
 **How it showed.** Three nodes were stopped cleanly, and started under other `--peer` and `--seeds`. They did not serve, and `whatif cluster recover` said that no voter
-answers that has a log. Nothing is lost: at the old addresses they start again with their data.
+answers that has a log. (They now [wait for a seed of their cluster](restore_drill_takes_the_originals_rows.md), and say so.) Nothing is lost: at the old addresses they start again with their data.
 
 **Cause.** A vote is tied to its address, so that a copy of a folder never votes beside the original. `plan` in `cluster/src/etcd/recover.rs` takes only the log of a voter at its own.
 

@@ -142,6 +142,7 @@ impl Machine {
             None => Arc::new(self.embedded.insert(Embedded::open(&config.data)?).clone()),
             Some(peering) if peering.etcd.is_empty() => {
                 let voter = Voter::open(&config.data, peering, settings, self.connections.clone()).await?;
+                voter.settle_in().await?;
                 let voter = self.voter.insert(voter);
                 Arc::new(Etcd::new(Endpoints::Voters(voter.clone()), self.connections.tls.clone(), settings))
             }

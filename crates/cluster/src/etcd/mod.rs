@@ -23,6 +23,7 @@ mod leader;
 mod log;
 mod margin;
 mod membership;
+mod moving;
 mod process;
 pub(crate) mod recover;
 mod resume;

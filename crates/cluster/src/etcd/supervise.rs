@@ -109,6 +109,10 @@ impl Voter {
     /// Returns if this node's folder is among the nodes of another cluster, which it would wait for in vain.
     pub async fn refusal_by_strangers(&self) -> Error {
         self.outnumbered.notified().await;
+        self.among_strangers()
+    }
+
+    pub(super) fn among_strangers(&self) -> Error {
         let folder = self.folder.parent().unwrap_or(&self.folder).display();
         Error::Invalid(format!(
             "{folder} holds the data of another cluster than the one that runs; use an empty folder. {KEEP_FOLDER}"

@@ -1,0 +1,96 @@
+//! A folder that is started at another address, among other seeds.
+//!
+//! It may be a node that has moved, or a backup that is being tried out. It knows its cluster's voters either way, and they
+//! would give it shards and delete their own copies. The seeds are the operator's word on where a node belongs, so it stays
+//! silent until one of them turns out to be of its cluster. Copies that have only each other as seeds all wait.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use tokio::net::lookup_host;
+use tokio::time::sleep;
+
+use super::membership::{Membership, Question, Report, VoterState};
+use super::voter::Voter;
+use crate::Result;
+
+const HOME_FILE: &str = "voter/home";
+const SEEDS_ASKED_EVERY: Duration = Duration::from_secs(1);
+
+/// Where a folder last ran.
+#[derive(PartialEq, Serialize, Deserialize)]
+struct Home {
+    address: String,
+    seeds: Vec<String>,
+}
+
+impl Voter {
+    /// Returns once this folder may run here. Until then the node must neither listen nor call its former voters.
+    pub async fn settle_in(&self) -> Result<()> {
+        let here = Home { address: self.peering.address.clone(), seeds: self.peering.seeds.clone() };
+        let home = self.recall_home().await;
+        let cluster = self.report().membership.cluster;
+        if let Some((home, cluster)) = home.as_ref().zip(cluster)
+            && !home.seeds.iter().any(|seed| here.seeds.contains(seed))
+            && !is_same_place(&home.address, &here.address).await
+        {
+            while !self.has_seed_in(cluster).await? {
+                self.complain(format!(
+                    "this folder last ran at {} and with other seeds, so it stays out of its cluster until one of its new seeds \
+                     is a node of that. If it has moved, add a living node to --seeds. A copy cannot run apart from its cluster \
+                     at other addresses",
+                    home.address
+                ));
+                sleep(SEEDS_ASKED_EVERY).await;
+            }
+        }
+        // A node with a full disk must start all the same.
+        if home.as_ref() != Some(&here)
+            && let Err(error) = self.records.remember(HOME_FILE, &here).await
+        {
+            tracing::warn!(%error, "the folder could not remember its address and its seeds");
+        }
+        Ok(())
+    }
+
+    /// A folder of an older version has no record, but a voter's seat tells its address.
+    async fn recall_home(&self) -> Option<Home> {
+        self.records.recall(HOME_FILE).await.ok().and_then(|home| home.found()).or_else(|| {
+            let known = self.known.lock();
+            let VoterState::Stopped(own, _) = known.state else { return None };
+            let seat = known.membership.members.iter().find(|member| member.id == own)?;
+            Some(Home { address: seat.address.clone(), seeds: Vec::new() })
+        })
+    }
+
+    /// It names no voter to them, so that an empty seed does not learn the way from it. Fails if they lead only to
+    /// another cluster that runs.
+    async fn has_seed_in(&self, cluster: u64) -> Result<bool> {
+        let question = || Question::Report {
+            from: self.peering.address.clone(),
+            is_new: false,
+            membership: Membership { cluster: Some(cluster), ..Membership::default() },
+            secured: None,
+            is_led: false,
+            seeds: self.peering.seeds.clone(),
+        };
+        let reports = join_all(self.peering.seeds.iter().map(|seed| self.ask(seed, question()))).await;
+        let mut reports = reports.iter().flatten();
+        if reports.clone().any(|report| report.membership.cluster == Some(cluster)) {
+            return Ok(true);
+        }
+        let is_stranger = |report: &Report| report.membership.cluster.is_some() && report.has_leader();
+        if reports.any(is_stranger) { Err(self.among_strangers()) } else { Ok(false) }
+    }
+}
+
+/// An address may merely be spelt in another way.
+async fn is_same_place(former: &str, present: &str) -> bool {
+    async fn sockets(address: &str) -> BTreeSet<SocketAddr> {
+        lookup_host(address).await.into_iter().flatten().collect()
+    }
+    former == present || !sockets(former).await.is_disjoint(&sockets(present).await)
+}

@@ -1,0 +1,21 @@
+# Backups that were tried out at other addresses joined the original, and took its rows with them
+
+State: mended
+Class: lost
+
+Found by: a tester of the documents' leads
+
+**How it showed.** Copies of all five folders were started at new addresses, with only each other as seeds. They joined the running original and got half of its shards,
+whose old copies it deleted. When they were thrown away, two tables had lost rows, and one of them was in no backup.
+
+**Cause.** A folder called the voters that it remembered, whatever its seeds, and joined as a new node.
+
+**Fix.** A folder records its address and its seeds in `voter/home`. If it is started at another address and with none of those seeds, it neither listens nor calls a voter
+until one of its new seeds answers as a node of its cluster (`cluster/src/etcd/moving.rs`). A voter's folder without that record goes by its seat.
+If the seeds run as another cluster, the node exits and says so, as before.
+
+The folder of a node without a vote tells nothing until this version has run on it. A copy of such a folder still joins, and lets in the copies whose seed it is.
+
+**Test.** `bugs/mended/restore_drill_takes_the_originals_rows.py`.
+
+**Cost.** One small file. A node that moves, and whose seeds are all new, needs a living node among them. It once found its cluster without.
