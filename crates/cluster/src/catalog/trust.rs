@@ -31,7 +31,7 @@ use crate::context::RETRY_AFTER;
 use crate::placement::Map;
 use crate::{Error, Result};
 
-const SEEN_FILE: &str = "seen";
+pub(crate) const SEEN_FILE: &str = "seen";
 /// So many answers in a row are not those of one damaged voter.
 const REFUSALS_TO_BE_SURE: u32 = 8;
 

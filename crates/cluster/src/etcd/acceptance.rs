@@ -31,6 +31,8 @@ pub(super) struct Acceptance {
     epoch: u64,
     /// Whether a node has found it behind in its present epoch, and noted that in it (`catalog::trust`).
     pub is_needed: bool,
+    /// How many the catalog has enacted.
+    pub changes: u64,
 }
 
 impl Acceptance {
@@ -38,13 +40,15 @@ impl Acceptance {
     fn of(mut catalog: Outcome) -> Result<Acceptance> {
         let damaged = |how: String| Error::Invalid(format!("it cannot be accepted, since {}", Refusal::Damaged(how)));
         strip_checksums(&mut catalog).map_err(damaged)?;
-        if !Audit::of(&catalog).map_err(|error| damaged(error.to_string()))?.is_whole() {
+        let audit = Audit::of(&catalog).map_err(|error| damaged(error.to_string()))?;
+        if !audit.is_whole() {
             return Err(damaged("its names do not match their digest".into()));
         }
         let present = catalog.get(record::EPOCH)?.unwrap_or(0);
         // An earlier recovery may have gone by a clock that was ahead.
         let seen = catalog.get::<Progress>(record::SEEN)?.map(|seen| seen.epoch);
-        Ok(Acceptance { epoch: epoch_after(present.max(seen.unwrap_or(0))), is_needed: seen >= Some(present) })
+        let epoch = epoch_after(present.max(seen.unwrap_or(0)));
+        Ok(Acceptance { epoch, is_needed: seen >= Some(present), changes: audit.progress().changes })
     }
 
     pub async fn read(etcd: Client) -> Result<Result<Acceptance>, etcd_client::Error> {

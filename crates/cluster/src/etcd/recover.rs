@@ -27,6 +27,8 @@ use super::voter::{REPORT_WITHIN, Voter};
 use super::witness::OwnLog;
 use super::{log, process, resume};
 use crate::catalog::FORGETS_AFTER;
+use crate::catalog::record::{Progress, Seen};
+use crate::catalog::trust::SEEN_FILE;
 use crate::context::RETRY_AFTER;
 use crate::disk::blocking;
 use crate::placement::voters_for_a_change;
@@ -35,6 +37,7 @@ use crate::{Error, Result};
 
 pub(crate) const RECOVER_METHOD: &str = "/whatif.Peer/Recover";
 const LOG_METHOD: &str = "/whatif.Peer/Log";
+const SEEN_METHOD: &str = "/whatif.Peer/Seen";
 const REFOUND_METHOD: &str = "/whatif.Peer/Refound";
 /// For reading a log, or starting from it.
 const STEP_WITHIN: Duration = Duration::from_secs(60);
@@ -133,7 +136,7 @@ fn plan(membership: &Membership, logs: &BTreeMap<String, Survivor>, secured: Opt
 
 impl Voter {
     pub(super) fn recovery_router(self: Arc<Self>) -> axum::Router {
-        let [recovering, reading, refounding] = [(); 3].map(|()| self.clone());
+        let [recovering, reading, recalling, refounding] = [(); 4].map(|()| self.clone());
         let recover = move |given_up: Option<String>| {
             let voter = recovering.clone();
             async move { Some(voter.recover(given_up.as_deref()).await) }
@@ -142,13 +145,17 @@ impl Voter {
             let voter = reading.clone();
             async move { voter.survivor().await }
         };
+        let seen = move |()| {
+            let voter = recalling.clone();
+            async move { voter.records.recall::<Seen>(SEEN_FILE).await.ok()?.found() }
+        };
         let refound = move |recovery| {
             // It must not stop half way because its caller has gone.
             let refounding = tokio::spawn(refounding.clone().refound(recovery));
             async move { refounding.await.ok() }
         };
         let router = axum::Router::new().route(RECOVER_METHOD, method(recover));
-        router.route(LOG_METHOD, method(log)).route(REFOUND_METHOD, method(refound))
+        router.route(LOG_METHOD, method(log)).route(SEEN_METHOD, method(seen)).route(REFOUND_METHOD, method(refound))
     }
 
     /// `given_up` is a node of the side that is to lose a `dispute`.
@@ -189,6 +196,7 @@ impl Voter {
                 ))
             });
         }
+        let seen = self.furthest_seen(reports.keys()).await;
         let logs = reports.into_keys().map(async |address| {
             let log = timeout(STEP_WITHIN, self.connections.invoke(&address, LOG_METHOD, ())).await.ok()?.ok()?;
             Some((address, log))
@@ -219,7 +227,22 @@ impl Voter {
         };
         self.connections.invoke::<_, Result<()>>(&from, REFOUND_METHOD, recovery).await??;
         self.recheck_membership();
+        // A node that has lost its marks may still remember how many changes there were.
+        if let Some(seen) = seen.filter(|_| changes == Changes::NoneKnownLost)
+            && let Ok(Ok(recovered)) = self.with_etcd_of(&from, STEP_WITHIN, Acceptance::read).await
+            && recovered.changes < seen.changes
+        {
+            changes = Changes::SomeLost;
+        }
         Ok(Recovered::Refounded { from, lost_voters, changes })
+    }
+
+    /// How far the catalog has come, by these nodes' folders. Those of an older version do not tell.
+    async fn furthest_seen(&self, nodes: impl Iterator<Item = &String>) -> Option<Progress> {
+        let ask = |node| timeout(REPORT_WITHIN, self.connections.invoke::<_, Seen>(node, SEEN_METHOD, ()));
+        let told = join_all(Vec::from_iter(nodes.map(String::as_str).map(ask))).await.into_iter().flatten().flatten();
+        let ours = told.filter(|seen| self.cluster.get().is_none_or(|cluster| *cluster == seen.cluster));
+        ours.map(|seen| seen.progress).max_by_key(|progress| (progress.epoch, progress.changes))
     }
 
     /// None also if etcd has been unable to run on the log.
