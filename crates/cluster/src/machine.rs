@@ -111,6 +111,7 @@ impl Machine {
         if let Some(voter) = &machine.voter {
             node.context.spawn(voter.clone().run());
             node.context.spawn(voter.clone().announce());
+            node.context.spawn(voter.clone().advise_if_unanswered());
             node.context.spawn(voter.clone().keep_memory());
             node.context.spawn(voter.clone().keep_up_database());
         }

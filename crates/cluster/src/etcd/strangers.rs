@@ -4,7 +4,9 @@
 //! address may also just have passed to another cluster with the same credentials, which must disturb neither. The seeds
 //! tell which it is: they are the operator's word on where a node belongs.
 
-use tokio::time::Instant;
+use std::sync::Arc;
+
+use tokio::time::{Instant, sleep};
 
 use super::discovery::CALLED_WITHIN;
 use super::membership::Membership;
@@ -43,6 +45,17 @@ impl Voter {
         }
     }
 
+    /// An empty node knows no address but its seeds', and they may all have been retired.
+    pub async fn advise_if_unanswered(self: Arc<Self>) {
+        sleep(2 * CALLED_WITHIN).await;
+        if self.is_new() {
+            tracing::warn!(
+                "this empty node has found no cluster through its seeds. If it is to join one whose seeds are all down or \
+                 retired, add a living node to --seeds"
+            );
+        }
+    }
+
     /// For a call from a running catalog that shares no seed with this node. Only the operator knows whether an empty node
     /// is meant for it, and is told once the node's own seeds have had time to answer.
     pub(super) fn advise_seeds(&self, theirs: &[String]) {
@@ -59,7 +72,6 @@ impl Voter {
 #[cfg(test)]
 mod tests {
     use std::path::Path;
-    use std::sync::Arc;
 
     use super::super::membership::{EtcdMember, Question};
     use super::*;
