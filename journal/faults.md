@@ -219,7 +219,7 @@ These of [the list](../promises/list.md) were written into the documents after a
 | E5 | Listings no longer wait. | The name itself, [with a proof](bugs/name_unreadable_after_power_cut.md). A second reader has checked it. It needs an old disk beside two absent voters, and so shows that two promises conflict. |
 | E21 | [All of it](bugs/read_only_transaction_gets_40001.md). | |
 | E25 | [The refusals, and the waits for timeouts](bugs/large_scenario_waits_for_two_paused_nodes.md). | The work of the lost nodes, [with a proof](bugs/long_scenario_redoes_a_lost_nodes_share.md). And a shuffle is still meant for a few dozen nodes. |
-| E26 | [The stop when every disk fills once](bugs/voters_exit_when_every_disk_fills.md). | [Disks that are kept full](bugs/reads_stop_while_every_disk_stays_full.md), with a proof for leases that rest on etcd, but none for every design. |
+| E26 | [The stop when every disk fills once](bugs/voters_exit_when_every_disk_fills.md). | [Disks that are kept full](bugs/reads_stop_while_every_disk_stays_full.md), with a proof for leases that are renewed by writes to etcd. Renewal without entries has not been tried. |
 | E28 | [The likely cause of seed 508's wait](bugs/scenario_waits_for_the_catalogs_new_leader.md). | [The election itself](bugs/scenario_waits_out_the_catalogs_elections.md), with a proof that it must be waited for and that no setting of etcd bounds it, but none for a catalog without a leader. A shorter timeout was measured, and does more harm. A client whose own node is lost must connect again, which no server can do for it. The check's bound stays relative to the run's longest wait, since it cannot know what a scenario would have taken without the fault. The simulation, whose clock no load affects, holds every read to 2 s in all. |
 
 ## Changes to tests, reviewed

@@ -3,7 +3,7 @@
 State: open
 Class: faults
 
-Found by: a tester of the documents' leads
+Found by: a tester
 
 **How it showed.** Each of three nodes was replaced in turn. A further node at a new address then waited for ever, and nothing said why.
 

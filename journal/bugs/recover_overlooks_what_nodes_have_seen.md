@@ -3,7 +3,7 @@
 State: mended
 Class: faults
 
-Found by: a tester of the documents' leads
+Found by: a tester
 
 **How it showed.** Two of three nodes lost their `voter` folders, and the third came back on a backup. The recovery gave up a later table, and said "No node knows of a change that it lacks".
 

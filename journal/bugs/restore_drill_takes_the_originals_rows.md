@@ -3,7 +3,7 @@
 State: mended
 Class: lost
 
-Found by: a tester of the documents' leads
+Found by: a tester
 
 **How it showed.** Copies of all five folders were started at new addresses, with only each other as seeds. They joined the running original and got half of its shards,
 whose old copies it deleted. When they were thrown away, two tables had lost rows, and one of them was in no backup.

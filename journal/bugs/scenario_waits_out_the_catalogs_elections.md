@@ -16,9 +16,8 @@ leader can say what in them counts. Nor has the number of split votes a bound, s
 Nor would it help to read the logs of the three voters that answer. Let one of them have the entry. If both silent voters have it too, it is committed, and may have been shown.
 If one of those lacks it and is alive behind a cut, it can be elected by the other two and write over it. So somebody must decide, which in Raft takes an election.
 
-Hence no setting of etcd keeps the promise. Let its election timeout be T. No voter stands until T after it last heard a leader, so two leaders that are lost in turn cost 2T at least, and
-each split vote costs T more. That passes 2 s with certainty at T = 1 s, and with some chance at any T. Only a catalog without a leader, in which any reader can finish a commit with
-a majority, would wait for no timeout. That is another system than etcd.
+Hence no setting of etcd keeps the promise: each split vote costs another timeout, and their number has no bound. So the wait passes 2 s with some chance at any
+timeout. A catalog without a leader, in which any reader can finish a commit with a majority, might wait for none. That is another system than etcd, and has not been tried.
 
 So no proof says that the wait must be so long in every design, or so often in this one. With two voters lost, the one election that follows took 0.9 to 1.7 s in 33 trials, and etcd may draw up to 1.9 s, which
 leaves the reader next to nothing. Two ways to shorten it were tried, and neither is adopted.
