@@ -10,7 +10,7 @@ Found by: a tester of the operator's tasks
 
 **Fix.** While a capture's tables have the names and columns that they had, `PURGE` takes its query with the views as they were captured (`capture/src/build/refresh.rs`).
 Otherwise that text no longer fits, and it reads today's views, which follow such changes. It gets `WI004` if those no longer read one of the capture's tables, or have other queries than the capture has noted (`Origin::views`).
-The first fix lacked that last test, so after `ADD COLUMN` a purge still followed a view that was replaced.
+The first fix lacked that last test, so after `ADD COLUMN` a purge still followed a view that was replaced. And it went by the columns' names alone, so it read a retyped column through the view's old text.
 
 **Test.** `a_purge_turns_no_capture_to_another_view` in `crates/session/tests/it/versions.rs`.
 

@@ -58,7 +58,9 @@ async fn has_tables_as_captured(call: &Call, origin: &Origin, capture: &Capture)
     for pinned in &origin.tables {
         let Some(Found { entry, .. }) = call.transaction.find(&pinned.name).await? else { return Ok(false) };
         let is_it = entry.version().is_some_and(|now| {
-            now.table == pinned.id && now.renames.iter().all(|rename| rename.made_in <= pinned.number)
+            now.table == pinned.id
+                && now.restructured_in <= pinned.number
+                && now.renames.iter().all(|rename| rename.made_in <= pinned.number)
         });
         if !is_it || capture.declaration.tables.get(&pinned.name).is_some_and(|then| names(then) != names(&entry.table))
         {

@@ -213,6 +213,10 @@ async fn a_purge_turns_no_capture_to_another_view() {
         ("ALTER TABLE t ADD b integer; CREATE OR REPLACE VIEW v AS SELECT a * 10 AS a FROM t", true),
         ("ALTER TABLE t ADD b integer", false),
         (
+            "DROP VIEW v; ALTER TABLE t ALTER a TYPE numeric USING a * 2; CREATE VIEW v AS SELECT a / 2 AS a FROM t",
+            true,
+        ),
+        (
             "ALTER TABLE t RENAME a TO b; ALTER TABLE t RENAME TO x; ALTER TABLE x RENAME TO t; ALTER TABLE t RENAME b TO a",
             false,
         ),
