@@ -13,4 +13,4 @@ After `DROP price; RENAME next_price TO price` it changed the captured `next_pri
 
 **Test.** `crates/whatif/tests/golden/renames_after_a_capture.slt`.
 
-**Cost.** That refusal lasts until the capture is refreshed, and goes by the name anywhere in the scenario.
+**Cost.** That refusal lasts until the capture is refreshed, and goes by the name anywhere in a statement that changes or reads the table. At first it went by all statements, and so refused those about other tables.

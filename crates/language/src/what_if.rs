@@ -27,11 +27,6 @@ impl WhatIf {
         self.0.iter().map(|step| step.text.as_str())
     }
 
-    /// Whether a name is written anywhere in it.
-    pub fn has_word(&self, name: &str) -> bool {
-        self.texts().any(|text| crate::parse::has_word(text, name))
-    }
-
     pub fn first(&self, count: usize) -> WhatIf {
         WhatIf(self.0[..count].into())
     }
@@ -164,6 +159,11 @@ impl Step {
     /// What its subqueries, its `FROM` and its `USING` read, by the names of [`crate::Statement::relations`].
     pub fn relations(&self) -> BTreeSet<String> {
         if self.is_joined { relations_in(&self.verb) } else { BTreeSet::new() }
+    }
+
+    /// Whether a name is written anywhere in it.
+    pub fn has_word(&self, name: &str) -> bool {
+        crate::parse::has_word(&self.text, name)
     }
 
     /// Whether a `SCENARIO` line brought it.

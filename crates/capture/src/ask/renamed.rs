@@ -124,7 +124,13 @@ async fn renamed(
             }
             continue;
         };
-        let table = with_column_names(captured, pinned, &now, scenarios)?;
+        let former_names = former_names(transaction, &now, scenarios).await?;
+        let is_called = |name: &String| *name == now.table.name || *name == pinned.name || former_names.contains(name);
+        let steps = scenarios.iter().flat_map(WhatIf::steps).filter(|step| {
+            step.table().is_some_and(|table| is_called(&table.text)) || step.relations().iter().any(is_called)
+        });
+        let steps: Vec<_> = steps.collect();
+        let table = with_column_names(captured, pinned, &now, &steps)?;
         if now.table.name != pinned.name && still_means(transaction, &pinned.name, pinned.id, scenarios).await? {
             by_name_now.insert(pinned.name.clone(), table.clone());
         }
@@ -134,7 +140,6 @@ async fn renamed(
                 by_former_name.push((pinned.name.clone(), table.clone()));
             }
         }
-        let former_names = former_names(transaction, &now, scenarios).await?;
         for name in former_names_changed(transaction, pinned.id, &former_names, scenarios).await? {
             by_former_name.push((name.to_owned(), table.clone()));
         }
@@ -309,14 +314,14 @@ async fn check_older_scenarios(scope: &Scope, transaction: &Transaction, read: &
     Ok(())
 }
 
-/// The captured table, with its columns as these scenarios may name them.
+/// The captured table, with its columns as these statements, which change or read it, may name them.
 fn with_column_names<'a>(
     captured: &'a Table,
     pinned: &PinnedTable,
     now: &Entry,
-    scenarios: &[WhatIf],
+    steps: &[&Arc<Step>],
 ) -> Result<Cow<'a, Table>> {
-    let is_written = |name: &str| scenarios.iter().any(|what_if| what_if.has_word(name));
+    let is_written = |name: &str| steps.iter().any(|step| step.has_word(name));
     let names_now = names_now(captured, pinned, now);
     let mut table = Cow::Borrowed(captured);
     for (place, (old, new)) in captured.columns.iter().map(|column| &column.name).zip(&names_now).enumerate() {
