@@ -36,6 +36,9 @@ pub struct Entry {
     /// For a named scenario: the tables that its names stood for when it was made, or when those were dropped.
     #[serde(default)]
     pub meant: Vec<(String, TableId)>,
+    /// For a named scenario: the number that each of those tables' versions had when it was made.
+    #[serde(default)]
+    pub versions_seen: Vec<(TableId, u64)>,
     /// Whether its version followed renames in scenarios, recorded all that a view reads, and kept the errors of all
     /// operands in a capture's terms. What an earlier version made is looked at more closely.
     #[serde(default)]
@@ -74,6 +77,7 @@ impl Entry {
             is_spelled_anew: true,
             not_meant: vec![],
             meant: vec![],
+            versions_seen: vec![],
             is_complete: true,
         }
     }

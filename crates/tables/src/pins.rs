@@ -36,6 +36,7 @@ impl PinnedTable {
             id: version.table,
             number: version.number,
             former_names: version.former_names.clone(),
+            free_names: vec![],
         })
     }
 

@@ -73,6 +73,9 @@ pub struct PinnedTable {
     /// Its [`Version::former_names`], for when it has been dropped.
     #[serde(default)]
     pub former_names: Vec<String>,
+    /// Those of them that nothing else had, so that scenarios could change the capture by them.
+    #[serde(default)]
+    pub free_names: Vec<String>,
 }
 
 /// What another node needs to finish a `PURGE`.

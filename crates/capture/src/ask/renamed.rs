@@ -130,14 +130,31 @@ async fn renamed(
             step.table().is_some_and(|table| is_called(&table.text)) || step.relations().iter().any(is_called)
         });
         let steps: Vec<_> = steps.collect();
+        check_columns_are_as_meant(transaction, captured, pinned, &now, &steps).await?;
         let table = with_column_names(captured, pinned, &now, &steps)?;
         if now.table.name != pinned.name && still_means(transaction, &pinned.name, pinned.id, scenarios).await? {
             by_name_now.insert(pinned.name.clone(), table.clone());
         }
         if now.table.name != pinned.name && transaction.find(&pinned.name).await?.is_some() {
-            let had_it = |scenario: &Entry| !scenario.not_meant.contains(&(pinned.name.clone(), pinned.id));
+            // An earlier version kept no former names, so no scenario knows that the table had lost this one.
+            let is_noted = now.version().is_some_and(|version| version.former_names.contains(&pinned.name));
+            if !is_noted && is_claimed(transaction, &pinned.name, scenarios, |scenario| !scenario.is_complete).await? {
+                return Err(ambiguous(&pinned.name));
+            }
+            let had_it = |scenario: &Entry| match is_noted {
+                true => !scenario.not_meant.contains(&(pinned.name.clone(), pinned.id)),
+                false => is_for(scenario, &pinned.name, pinned) || scenario.meant.iter().all(|it| it.0 != pinned.name),
+            };
             if is_claimed(transaction, &pinned.name, scenarios, had_it).await? {
                 by_former_name.push((pinned.name.clone(), table.clone()));
+            }
+        }
+        for name in former_names.iter().filter(|name| **name != pinned.name) {
+            if !steps_changing(name, scenarios).is_empty()
+                && transaction.find(name).await?.is_some()
+                && is_claimed(transaction, name, scenarios, |scenario| is_for(scenario, name, pinned)).await?
+            {
+                by_former_name.push((name.clone(), table.clone()));
             }
         }
         for name in former_names_changed(transaction, pinned.id, &former_names, scenarios).await? {
@@ -154,9 +171,67 @@ async fn renamed(
     if by_name_now.iter().map(|(name, table)| (name, &**table)).eq(&declaration.tables) {
         return Ok(None);
     }
+    check_tables_are_as_meant(transaction, found, &by_name_now, scenarios).await?;
     let captured_names = by_name_now.iter().map(|(name, table)| (name.clone(), table.name.clone())).collect();
     let tables = by_name_now.into_iter().map(|(name, table)| (name.clone(), Table { name, ..table.into_owned() }));
     Ok(Some(Renamed { declaration: Declaration { tables: tables.collect(), ..declaration.clone() }, captured_names }))
+}
+
+/// Whether a named scenario means this table by the name, and could change the capture by it.
+fn is_for(scenario: &Entry, name: &String, pinned: &PinnedTable) -> bool {
+    scenario.meant.contains(&(name.clone(), pinned.id))
+        && (!pinned.former_names.contains(name) || pinned.free_names.contains(name))
+}
+
+/// Fails if a named scenario is for one of the capture's tables, and its name for that has passed to another of them.
+async fn check_tables_are_as_meant(
+    transaction: &Transaction,
+    capture: &Found,
+    tables: &BTreeMap<String, Cow<'_, Table>>,
+    scenarios: &[WhatIf],
+) -> Result<()> {
+    let pinned = capture.entry.origin().map_or(&[][..], |origin| &origin.tables);
+    for (name, table) in tables {
+        for scenario in steps_changing(name, scenarios).into_iter().filter_map(|step| step.named_scenario()) {
+            let Some(found) = transaction.find(scenario).await? else { continue };
+            if pinned.iter().any(|other| other.name != table.name && is_for(&found.entry, name, other)) {
+                return Err(ambiguous(name));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Fails if a named scenario has a name that one captured column has taken from another since the scenario was made.
+async fn check_columns_are_as_meant(
+    transaction: &Transaction,
+    captured: &Table,
+    pinned: &PinnedTable,
+    now: &Entry,
+    steps: &[&Arc<Step>],
+) -> Result<()> {
+    let renames = &now.version().expect("it is a table").renames;
+    if renames.is_empty() {
+        return Ok(());
+    }
+    let names_now = names_now(captured, pinned, now);
+    let names = captured.columns.iter().map(|column| &column.name).zip(&names_now);
+    for (name, _) in names.filter(|(old, new)| old != new && names_now.contains(old)) {
+        let Some(taken) = renames.iter().rfind(|rename| rename.to == *name) else { continue };
+        for step in steps.iter().filter(|step| step.has_word(name)) {
+            let Some(scenario) = step.named_scenario() else { continue };
+            let Some(Found { entry, .. }) = transaction.find(scenario).await? else { continue };
+            let is_earlier = |(table, number): &(TableId, u64)| *table == pinned.id && *number < taken.made_in;
+            if !entry.is_complete || entry.versions_seen.iter().any(is_earlier) {
+                let message = format!("column \"{name}\" of \"{}\" is another than it was", now.table.name);
+                return Err(step.blame(
+                    Error::new(Code::AMBIGUOUS_COLUMN, message)
+                        .with_hint("Make the scenario again with the names of today, or refresh the capture."),
+                ));
+            }
+        }
+    }
+    Ok(())
 }
 
 /// With those that it has forgotten and these named scenarios have not. A node of an earlier version keeps none.

@@ -55,6 +55,21 @@ struct Made {
     views: Vec<String>,
 }
 
+/// A name that was free for the capture which is `replaced` stays so.
+async fn tables_to_pin(call: &Call, scope: &Scope, replaced: Option<Found>) -> Result<Vec<PinnedTable>> {
+    let earlier = replaced.as_ref().and_then(|found| found.entry.origin()).map_or(&[][..], |origin| &origin.tables);
+    let mut tables: Vec<_> = scope.stored.values().filter_map(|found| PinnedTable::of(&found.entry)).collect();
+    for table in &mut tables {
+        for name in &table.former_names {
+            let was_free = earlier.iter().any(|it| it.id == table.id && it.free_names.contains(name));
+            if was_free || call.transaction.find(name).await?.is_none() {
+                table.free_names.push(name.clone());
+            }
+        }
+    }
+    Ok(tables)
+}
+
 fn now(call: &Call) -> Value {
     Value::Timestamp(call.transaction.began_at)
 }
@@ -107,7 +122,9 @@ async fn make(
     let mut definition = bind(call, scope, create, &made.at)?;
     let tables = statistics(&scope.inputs());
     let name = &create.name.text;
-    may_replace(call.transaction.find(name).await?.as_ref())?;
+    let current = call.transaction.find(name).await?;
+    may_replace(current.as_ref())?;
+    let pinned = tables_to_pin(call, scope, current).await?;
     // No other name is looked up from here on, so what is dropped during a long capture can give its space back.
     call.transaction.narrow_to(name);
 
@@ -147,14 +164,13 @@ async fn make(
         stored.into_iter().map(|stored| (stored.relation, stored.staged)).unzip();
     let table = Table::of_fields(name, &capture.fields);
     let versions: Vec<_> = scope.stored.values().cloned().collect();
-    let tables = versions.iter().filter_map(|found| PinnedTable::of(&found.entry)).collect();
     let origin = Origin {
         definition: made.definition,
         over_tables: create.definition(),
         views: made.views,
         arguments: call.arguments.clone(),
         captured_at: made.at,
-        tables,
+        tables: pinned,
     };
     let entry = Entry::new(made.by, table, relations, Body::Capture(origin, Encoded::new(&capture)));
     call.publish(write, &entry, staged.concat(), &versions, may_replace).await?;
