@@ -85,7 +85,29 @@ impl Tokens {
         use Token::{Eq, Gt, GtEq, Lt, LtEq, Neq};
         let compares = self.is_among(at, "in any some all") || matches!(self.at(at), Eq | Neq | Lt | LtEq | Gt | GtEq);
         self.is_among(at, "union intersect except insert")
-            || (compares && *self.at(at + 1) == Token::LParen && self.is_among(at + 2, "select table with"))
+            || (compares
+                && *self.at(at + 1) == Token::LParen
+                && self.is_among(at + 2, "select table with")
+                && (self.may_list_all(at + 2) || self.0.windows(2).any(|pair| pair == [Token::Period, Token::Mul])))
+    }
+
+    /// Whether the query that this token belongs to may have a `*` among its own columns.
+    fn may_list_all(&self, at: usize) -> bool {
+        let nesting = |at: usize| i32::from(*self.at(at) == Token::LParen) - i32::from(*self.at(at) == Token::RParen);
+        let mut depth = 0;
+        let select = (0..=at).rev().find(|at| {
+            depth += nesting(*at);
+            depth > 0 || (depth == 0 && self.is_among(*at, "select table"))
+        });
+        let Some(select) = select.filter(|at| self.is_among(*at, "select")) else { return true };
+        let mut list = (select + 1..self.0.len()).take_while(|at| {
+            depth += nesting(*at);
+            depth > 0 || (depth == 0 && (!self.is_among(*at, "from") || self.is_among(at - 1, "distinct")))
+        });
+        list.any(|at| {
+            let ends_item = *self.at(at + 1) == Token::Comma || self.is_among(at + 1, "from");
+            *self.at(at) == Token::Mul && (ends_item || *self.at(at - 1) == Token::Period)
+        })
     }
 
     /// Whether the keys of an `ORDER BY`, a `GROUP BY` or a `DISTINCT ON` follow, and one may be a position.
@@ -96,5 +118,27 @@ impl Tokens {
         };
         (self.is_among(at, "by") || (self.is_among(at, "distinct") && self.is_among(at + 1, "on")))
             && (at + 1..self.0.len()).take_while(|at| !self.is_among(*at, "select from by")).any(is_number)
+            && self.may_list_all(at)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_position_counts_only_in_a_query_with_a_star_of_its_own() {
+        for (query, expected) in [
+            ("SELECT a, count(*), b * 2 FROM (SELECT * FROM s.r) q GROUP BY 1", ByPosition::Shown),
+            ("SELECT a FROM (SELECT * FROM s.r) q WHERE b = (SELECT max(b) FROM s.r)", ByPosition::Shown),
+            ("SELECT a FROM (SELECT * FROM s.r ORDER BY 1 LIMIT 1) q", ByPosition::Matched),
+            ("SELECT a IS DISTINCT FROM b, q.* FROM s.r q ORDER BY 2", ByPosition::Matched),
+            ("SELECT DISTINCT ON (1) * FROM s.r", ByPosition::Matched),
+            ("(SELECT * FROM s.r) ORDER BY 1", ByPosition::Matched),
+            ("SELECT 1 WHERE (1, 2) IN (SELECT * FROM s.r)", ByPosition::Matched),
+        ] {
+            let mention = &Mention::all_in(query).unwrap()[0];
+            assert_eq!(ByPosition::of(mention, query, None).unwrap(), expected, "{query}");
+        }
     }
 }
