@@ -3,9 +3,10 @@
 //! A question is read as a string, whose bare names would follow the search path of whoever asks. So a view keeps it with
 //! a schema before every name, and records what each stood for. What has been renamed since is written by its new name.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use exact::Result;
+use exact::{Code, Error, Result};
 use language::{Kind, Mention, Role, quote, quote_relation, quote_with_schema, string_literal};
 
 use crate::entry::{Body, Entry, Found};
@@ -47,6 +48,20 @@ impl Transaction {
             let written = spelled(&mention);
             let Some(input) = view.in_questions.iter().find(|input| input.written == written) else { continue };
             let Some(entry) = self.followed(input, view).await? else { continue };
+            // A named scenario changes the table that has the name now, and so would have no effect on this one.
+            if matches!(mention.role, Role::Read { .. })
+                && entry.table.name != input.name
+                && view
+                    .query
+                    .split(|c: char| !c.is_alphanumeric() && c != '_')
+                    .any(|word| word.eq_ignore_ascii_case("scenario"))
+                && self.find(&input.name).await?.is_some()
+                && entry.kind() == Kind::Table
+            {
+                let message =
+                    format!("a view asks a named scenario of \"{}\", whose name another has taken", input.name);
+                return Err(Error::new(Code::new(b"42P09"), message).with_hint("Create the view again."));
+            }
             let mut item = item_for(&mention, &entry);
             let (now, then) = (column_names(&entry), &input.columns);
             let have_moved = !now.starts_with(then) && then.iter().all(|column| now.contains(column));
@@ -72,12 +87,16 @@ impl Transaction {
         if named.as_ref().is_some_and(is_it) {
             return Ok(named);
         }
-        for other in &view.in_questions {
-            if let Some(Found { entry, .. }) = self.find(&other.name).await?
-                && let Some(origin) = entry.origin()
-                && origin.tables.iter().any(|pinned| pinned.name == input.name && pinned.id != id)
-            {
+        let mut pending: Vec<_> = view.in_questions.iter().map(|other| other.name.clone()).collect();
+        let mut seen = BTreeSet::new();
+        while let Some(name) = pending.pop() {
+            let Some(Found { entry, .. }) = self.find(&name).await?.filter(|_| seen.insert(name)) else { continue };
+            let mut pinned = entry.origin().into_iter().flat_map(|origin| &origin.tables);
+            if pinned.any(|pinned| pinned.name == input.name && pinned.id != id) {
                 return Ok(named);
+            }
+            if let Some(View { inputs, in_questions, .. }) = entry.view() {
+                pending.extend(inputs.iter().chain(in_questions).map(|other| other.name.clone()));
             }
         }
         Ok(self.entries().await?.into_iter().find(is_it).or(named))
