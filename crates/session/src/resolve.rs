@@ -80,15 +80,50 @@ impl Resolver<'_> {
     pub async fn resolve<'s>(&self, statement: &'s Statement, depth: usize) -> Result<(Resolved<'s>, Names)> {
         let resolved = self.resolve_once(statement, depth).await;
         // Which snapshot to take depends on the names, and those on the search path and on what other names stand for.
-        let names = resolved.as_ref().ok().map(|(_, names)| names);
-        let has_all = names.is_some_and(|names| names.inner.is_empty() && names.repeated.is_empty());
-        let reads_more = !has_all || statement.command.what_if().is_none();
-        let is_behind_a_capture = |name: &str| names.is_some_and(|names| names.is_behind_a_capture(name));
-        let has_caught_up = self.transaction.catch_up(reads_more, is_behind_a_capture).await?;
+        let has_caught_up = depth == 0
+            && self.transaction.may_lag()
+            && Box::pin(self.catch_up(statement, resolved.as_ref().ok().map(|(_, names)| names))).await?;
         match self.transaction.has_outdated_search_path().await? || has_caught_up {
             true => Box::pin(self.resolve_once(statement, depth)).await,
             false => resolved,
         }
+    }
+
+    /// As [`Transaction::catch_up`], for a statement and all that stand in its `FROM`. Without `names` it has failed.
+    async fn catch_up(&self, statement: &Statement, names: Option<&Names>) -> Result<bool> {
+        let only_asks = statement.command.what_if().is_some()
+            || matches!(statement.command, Command::DescribeCapture(_) | Command::ShowPolynomial { .. });
+        if let Some(names) = names.filter(|_| only_asks)
+            && let Some(within) = self.names_within(names).await
+        {
+            let all = || within.iter().chain([names]);
+            let is_behind_a_capture = |name: &str| {
+                all().any(|names| names.is_behind_a_capture(name))
+                    && all().all(|names| !names.scope.stored.contains_key(name))
+            };
+            return self.transaction.catch_up(false, is_behind_a_capture).await;
+        }
+        self.transaction.catch_up(true, |_| false).await
+    }
+
+    /// Those of the statements in `FROM`, at any depth. Absent if one fails, or if there are many.
+    async fn names_within(&self, names: &Names) -> Option<Vec<Names>> {
+        const STATEMENTS_MAX: usize = 16;
+        let in_from = |names: &Names| {
+            let mut repeated: Vec<_> = names.repeated.values().cloned().collect();
+            repeated.iter_mut().for_each(|question| question.command.put_under(&names.what_if));
+            Vec::from_iter(names.inner.iter().map(|(_, inner)| inner.clone()).chain(repeated))
+        };
+        let (mut pending, mut within) = (in_from(names), vec![]);
+        while let Some(inner) = pending.pop() {
+            if within.len() == STATEMENTS_MAX {
+                return None;
+            }
+            let (_, names) = Resolver { scenario: None, ..*self }.resolve_once(&inner, 1).await.ok()?;
+            pending.extend(in_from(&names));
+            within.push(names);
+        }
+        Some(within)
     }
 
     /// Whether what this owner has made may decide what the user's bare names stand for.

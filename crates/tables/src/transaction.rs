@@ -148,6 +148,11 @@ impl Transaction {
         self.snapshot.get_or_try_init(take).await.map(drop).map_err(from_cluster)
     }
 
+    /// Whether another node may have shown a later state of some name than the snapshot has.
+    pub fn may_lag(&self) -> bool {
+        self.snapshot.get().is_some_and(|snapshot| snapshot.lock().may_lag())
+    }
+
     /// Takes the snapshot anew, from the catalog, if another node may have shown a later state of a name that has been
     /// looked up, or of any name if the statement `reads_more`. True if it did: all must then be looked up again.
     ///

@@ -218,6 +218,13 @@ fn what_a_scenario_brings_is_not_older_than_another_node_has_shown() -> anyhow::
         ("8", "INSERT INTO u VALUES (1)".to_owned(), "TABLE s.c", "SET scenario = stacked", "TABLE c"),
         (
             "9",
+            "INSERT INTO u VALUES (2)".to_owned(),
+            "TABLE s.c",
+            plain,
+            "SELECT * FROM (WHAT IF (UPDATE t SET a = 0) SELECT * FROM (WHAT IF (SCENARIO s) TABLE c) i) o",
+        ),
+        (
+            "9",
             "CREATE TABLE early.t AS SELECT 9".to_owned(),
             "TABLE early.t",
             "SET search_path = early, public",
