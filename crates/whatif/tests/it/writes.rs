@@ -253,7 +253,12 @@ fn what_a_scenario_brings_is_not_older_than_another_node_has_shown() -> anyhow::
             let writing = scope.spawn(|| writer.execute(&write));
             // A name with a schema, or an unknown one, makes the node ask the catalog if anything is being changed.
             let began = Instant::now();
-            while !first.execute(witness).is_ok_and(|answer| answer.scalar() == Some(expected)) {
+            let needs_new_name = ["TABLE early.t", "TABLE v", "SELECT z FROM v"].contains(&witness);
+            let mut is_shown = || match first.execute(witness) {
+                Err(_) if needs_new_name => false,
+                answer => answer.unwrap().scalar() == Some(expected),
+            };
+            while !is_shown() {
                 assert!(began.elapsed() < GIVE_UP_AFTER, "{write} does not show");
                 thread::sleep(POLL);
             }
