@@ -78,8 +78,12 @@ impl Older<'_> {
         let names = stored.chain(pinned.map(|table| &table.name));
         let mut names: BTreeSet<_> =
             names.filter(|name| !is_temporary(name) && name.rsplit('.').next() == Some(bare)).collect();
+        // One in another schema may only be what is left while the view's own is dropped.
+        let schema_of = |name: &'_ str| name.split_once('.').map(|(schema, _)| schema.to_owned());
+        let own = self.view.inputs.iter().map(|input| &input.name).chain([&self.entry.table.name]);
+        let schemas: Vec<_> = own.map(|name| schema_of(name)).chain([None]).collect();
         match names.len() {
-            0 | 1 => Ok(names.pop_first().cloned()),
+            0 | 1 if names.iter().all(|name| schemas.contains(&schema_of(name))) => Ok(names.pop_first().cloned()),
             _ => Err(self.refusal(&format!("which schema's \"{bare}\" it reads"))),
         }
     }
@@ -95,14 +99,23 @@ impl Older<'_> {
         }
         let own = column_names(self.entry);
         match by_position {
-            ByPosition::Shown if now.iter().all(|column| own.contains(column)) => {
-                Ok(own.into_iter().filter(|column| now.contains(column)).collect())
+            ByPosition::Shown if self.is_one_star() && own.iter().all(|column| now.contains(column)) => Ok(own),
+            ByPosition::Shown => {
+                let others = now.iter().filter(|column| !own.contains(column));
+                Ok(own.iter().filter(|column| now.contains(column)).chain(others).cloned().collect())
             }
-            ByPosition::Never | ByPosition::Shown => Ok(now),
+            ByPosition::Never => Ok(now),
             ByPosition::Matched if now.is_empty() || own.windows(now.len()).any(|part| part == now) => Ok(now),
             _ if now.len() == 1 => Ok(now),
             _ => Err(self.refusal(&format!("the order of the columns of \"{}\"", read.table.name))),
         }
+    }
+
+    /// Whether the view has all columns of what it reads, so that any other is new.
+    fn is_one_star(&self) -> bool {
+        let query = self.view.query.to_lowercase();
+        let rest = query.strip_prefix("select * from").or(query.strip_prefix("table "));
+        rest.is_some_and(|rest| !rest.contains("select"))
     }
 
     fn refusal(&self, unknown: &str) -> Error {
