@@ -12,4 +12,4 @@ Found by: the check of the promises
 
 **Test.** `a_capture_is_stale_as_the_transaction_sees_it` in `crates/session/tests/it/transactions.rs`.
 
-**Cost.** A transaction that is open does not see a capture that commits later, as it does not see a table.
+**Cost.** A transaction that is open lists a capture that commits later as `running`. At first it did not list it at all, so one that it had seen running vanished.

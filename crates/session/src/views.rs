@@ -123,6 +123,15 @@ impl Views<'_> {
             ]);
             rows.push(row);
         }
+        // For this snapshot, one that has committed since is still being made.
+        for entry in self.transaction.later_creations().await? {
+            let name = &entry.table.name;
+            if entry.kind() == Kind::Capture && writes.iter().all(|it| it.name != *name || it.failure.is_some()) {
+                let mut row = vec![text(name), text("running"), text(&entry.owner), Value::Null, fraction(1.0)];
+                row.resize(CAPTURES.len(), Value::Null);
+                rows.push(row);
+            }
+        }
         for write in writes {
             if let Ok(Note { kind: Kind::Capture, owner, .. }) = decode(&write.note) {
                 let state = text(if write.failure.is_some() { "failed" } else { "running" });

@@ -196,6 +196,21 @@ impl Transaction {
         Ok(created.filter_map(|(_, snapshot)| Some(Found::new(snapshot).ok()?.entry)).collect())
     }
 
+    /// The entries that others have made under new names since a block took its snapshot.
+    pub async fn later_creations(&self) -> Result<Vec<Arc<Entry>>> {
+        if !self.is_block {
+            return Ok(vec![]);
+        }
+        let then = self.snapshot().await?;
+        let now = self.cluster.names(|_| false).await.map_err(from_cluster)?.without_doubts();
+        let new: Vec<_> = now.starting_with("").filter(|name| !is_pin(name) && !then.contains(name)).collect();
+        let mut entries = vec![];
+        for name in new {
+            entries.extend(Found::readable_among(&now, name).await?.map(|found| found.entry));
+        }
+        Ok(entries)
+    }
+
     /// Whether the snapshot has been taken.
     pub fn has_snapshot(&self) -> bool {
         self.snapshot.initialized()

@@ -243,3 +243,14 @@ async fn a_capture_is_stale_as_the_transaction_sees_it() {
     bob.run("COMMIT").await;
     assert_eq!(bob.run(look).await, "f|2");
 }
+
+#[tokio::test]
+async fn a_capture_that_commits_after_the_snapshot_is_listed_as_running() {
+    let (_node, mut ann, mut bob) = start().await;
+    let look = "SELECT name, state FROM whatif.captures";
+    bob.run("BEGIN; TABLE t").await;
+    ann.run("CREATE CAPTURE c AS SELECT count(*) FROM t").await;
+    assert_eq!(bob.run(look).await, "c|running");
+    bob.run("COMMIT").await;
+    assert_eq!(bob.run(look).await, "c|committed");
+}
