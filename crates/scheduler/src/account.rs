@@ -19,6 +19,9 @@ use crate::restart::Restarts;
 /// The most that one stretch of time counts for in [`Account::within`].
 const STEP_MAX: Duration = Duration::from_secs(1);
 
+/// What a statement at rest may compute after its timeout or a cancel, so that an idle one is never taken for a busy one.
+const OVERTIME_MAX: Duration = Duration::from_millis(200);
+
 static ACCOUNTS: LazyLock<Mutex<HashMap<u64, Weak<Account>>>> = LazyLock::new(Mutex::default);
 
 /// One statement on one node. All that it runs here shares the account, whichever node asked for it.
@@ -33,8 +36,8 @@ pub struct Account {
     reword: OnceLock<fn(Error) -> Error>,
     pub(crate) stopped: CancellationToken,
     deadline: Mutex<Option<Instant>>,
-    /// Whether it is between two fetches of its rows.
-    is_resting: AtomicBool,
+    /// While it is between two fetches of its rows.
+    rest: Mutex<Option<Rest>>,
     /// How much longer it may compute, while it is [`Account::within`] a bound.
     time_left: Mutex<Option<Duration>>,
     has_client_left: OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
@@ -42,6 +45,13 @@ pub struct Account {
     pub(crate) restarts: Restarts,
     is_written_off: AtomicBool,
     has_panicked: AtomicBool,
+}
+
+/// Its stages may go on computing the next rows, but no longer than a fetch could.
+struct Rest {
+    idle_by: Option<Instant>,
+    is_cancelled: bool,
+    overtime: Duration,
 }
 
 #[derive(Default)]
@@ -68,7 +78,7 @@ impl Account {
             reword: OnceLock::new(),
             stopped: CancellationToken::new(),
             deadline: Mutex::default(),
-            is_resting: AtomicBool::new(false),
+            rest: Mutex::default(),
             time_left: Mutex::default(),
             has_client_left: OnceLock::new(),
             client_waits: Mutex::default(),
@@ -120,15 +130,33 @@ impl Account {
     }
 
     /// The client has all the rows that it asked for. The timeouts so far give way to `deadline`, and until
-    /// [`Account::wake`] a cancel finds nothing to stop.
-    pub fn rest(&self, deadline: Option<Instant>) {
+    /// [`Account::wake`] a cancel or the end of `timeout` stops it only if it still computes.
+    pub fn rest(&self, deadline: Option<Instant>, timeout: Option<Duration>) {
         *self.deadline.lock() = deadline;
-        self.is_resting.store(true, SeqCst);
+        let idle_by = timeout.map(|timeout| Instant::now() + timeout);
+        *self.rest.lock() = Some(Rest { idle_by, is_cancelled: false, overtime: Duration::ZERO });
     }
 
     /// The client asks for more rows.
     pub fn wake(&self) {
-        self.is_resting.store(false, SeqCst);
+        *self.rest.lock() = None;
+    }
+
+    /// It has `used` this much of a processor since the watchdog last looked.
+    pub(crate) fn stop_if_restless(&self, used: Duration) {
+        let reason = self.rest.lock().as_mut().and_then(|rest| {
+            if rest.is_cancelled || rest.idle_by.is_some_and(|by| Instant::now() >= by) {
+                rest.overtime += used;
+            }
+            (rest.overtime > OVERTIME_MAX).then_some(if rest.is_cancelled {
+                "user request"
+            } else {
+                "statement timeout"
+            })
+        });
+        if let Some(reason) = reason {
+            self.stop(canceled(reason));
+        }
     }
 
     /// Stops the statement if this part of it takes longer than `bound`. Unlike a timeout, that is counted in steps, so a
@@ -312,9 +340,11 @@ impl Canceller {
         self.0.lock().upgrade()
     }
 
-    /// Stops it with `57014`, unless it is at rest.
+    /// Stops it with `57014`, unless it is at rest and idle.
     pub fn cancel(&self) {
-        if let Some(account) = self.target().filter(|account| !account.is_resting.load(SeqCst)) {
+        let Some(account) = self.target() else { return };
+        let is_resting = account.rest.lock().as_mut().map(|rest| rest.is_cancelled = true).is_some();
+        if !is_resting {
             account.stop(canceled("user request"));
         }
     }

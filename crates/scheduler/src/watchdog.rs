@@ -116,6 +116,7 @@ fn inspect(pool: &Pool, before: &Samples, elapsed: Duration) -> Samples {
         let Some(account) = account else { continue };
         account.stop_if_late();
         account.spend(elapsed);
+        account.stop_if_restless(used);
         if is_same_poll {
             account.stop_if_client_has_left();
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use exact::{Code, Result};
 use futures::FutureExt;
 use futures::future::{join_all, select_all};
-use scheduler::{Account, Priority, Queue, spawn};
+use scheduler::{Account, Canceller, Priority, Queue, spawn};
 use tokio::sync::{mpsc, oneshot};
 
 const NEVER: Duration = Duration::from_secs(3600);
@@ -47,6 +47,20 @@ async fn a_timeout_ends_a_statement_whether_it_computes_or_waits() {
         let account = Account::current();
         account.set_timeout(Duration::from_millis(20));
         let outcome = spawn(Priority::Interactive, account.govern(work)).await;
+        assert_eq!(outcome.unwrap_err().code, Code::CANCELED);
+    }
+}
+
+#[tokio::test]
+async fn a_timeout_or_a_cancel_ends_a_statement_that_computes_at_rest() {
+    for timeout in [Some(Duration::from_millis(20)), None] {
+        let (account, canceller) = (Account::current(), Canceller::default());
+        account.rest(None, timeout);
+        if timeout.is_none() {
+            canceller.aim_at(&account);
+            canceller.cancel();
+        }
+        let outcome = spawn(Priority::Interactive, account.govern(async { spin() })).await;
         assert_eq!(outcome.unwrap_err().code, Code::CANCELED);
     }
 }

@@ -111,7 +111,7 @@ impl Conversation {
     /// on computing between them.
     pub fn rest(&self, entry: &Entry) {
         let quota = self.backend.identity.lock().quotas.time();
-        entry.account.rest(quota.map(|quota| entry.started + quota));
+        entry.account.rest(quota.map(|quota| entry.started + quota), self.session.statement_timeout());
     }
 
     /// Begins another fetch.
