@@ -8,7 +8,7 @@ Found by: not recorded
 
 **Cause.** The parser takes an empty select list only before `FROM`.
 
-**Fix.** Such a `SELECT` is given a `FROM` of one row before it is parsed (`parse/tokens.rs`).
+**Fix.** Such a `SELECT` is given a `FROM` of one row before it is parsed (`parse/tokens.rs`). [In a few places](more_small_differences_from_postgresql.md) it still needs parentheses.
 
 **Test.** `golden/select_without_columns_or_tables.slt`.
 

@@ -209,13 +209,14 @@ fn give_bare_selects_a_row(tokens: &mut Vec<TokenWithSpan>) {
     const AFTER_FROM: &str = "where group having window order limit offset fetch union intersect except";
     let token = |at: usize| tokens.get(at).map_or(&Token::EOF, |it| &it.token);
     let is_bare = |at: &usize| {
-        let [before, next] = [at.wrapping_sub(1), at + 1].map(token);
+        let word_at = at - usize::from(is_word(token(*at), "all") && *at > 0);
+        let [before, next] = [word_at.wrapping_sub(1), at + 1].map(token);
         // Anywhere else the word may be a column's alias.
         let starts_query = || {
             matches!(before, Token::EOF | Token::SemiColon | Token::LParen)
-                || ["union", "intersect", "except", "all"].iter().any(|word| is_word(before, word))
+                || ["union", "intersect", "except", "all", "distinct"].iter().any(|word| is_word(before, word))
         };
-        is_word(token(*at), "select")
+        is_word(token(word_at), "select")
             && starts_query()
             && (matches!(next, Token::EOF | Token::SemiColon | Token::RParen)
                 || AFTER_FROM.split(' ').any(|word| is_word(next, word)))
