@@ -1,6 +1,7 @@
 //! The catalog's relations. The library derives them from Arrow schemas, which know no owner, precision or length, so
 //! some are corrected here from the engine's listing.
 
+use std::cell::Cell;
 use std::collections::HashMap;
 use std::sync::Arc;
 
@@ -39,6 +40,9 @@ const MEMORY_BYTES_MAX: usize = 128 << 20;
 const RESULT_BYTES_MAX: usize = 64 << 20;
 /// The most that is shown of a default. Whole, a long one would pass the bound on a value, and fail every query.
 const DEFAULT_BYTES_MAX: usize = 4096;
+/// Of all defaults together, since they are parsed as part of one text. The rest are cut off at [`DEFAULT_BYTES_MIN`].
+const DEFAULTS_BYTES_MAX: usize = 1 << 20;
+const DEFAULT_BYTES_MIN: usize = 32;
 /// Owners are numbered from here, as PostgreSQL's own users are.
 const FIRST_OWNER_OID: usize = 16_384;
 const VARCHAR_OID: i32 = 1043;
@@ -322,12 +326,15 @@ fn declared(Contents { listing, users, pending_users }: &Contents) -> String {
         format!("({}, {}, {})", quoted(name), *role == Role::Administrator, pending_users.contains(name))
     };
     let users: Vec<_> = users.iter().map(row).collect();
+    let room_bytes = &Cell::new(DEFAULTS_BYTES_MAX);
     let columns = listing.iter().zip(FIRST_OWNER_OID..).flat_map(|(Listed { table, kind, .. }, owner)| {
         let (schema, name) = schema_and_name(&table.name);
         let kind = if *kind == Kind::View { "'v'" } else { "'r'" };
         table.columns.iter().zip(1..).map(move |(column, position)| {
             let (oid, modifier) = oid_and_modifier(column);
-            let [name, schema, preset] = [name, schema, &shown_default(column).unwrap_or_default()].map(quoted);
+            let preset = shown_default(column, room_bytes.get().clamp(DEFAULT_BYTES_MIN, DEFAULT_BYTES_MAX));
+            let [name, schema, preset] = [name, schema, &preset.unwrap_or_default()].map(quoted);
+            room_bytes.set(room_bytes.get().saturating_sub(preset.len().saturating_sub(DEFAULT_BYTES_MIN)));
             format!(", ({name}, {owner}, {position}, {oid}, {modifier}, {schema}, {kind}, {preset})")
         })
     });
@@ -343,12 +350,12 @@ fn declared(Contents { listing, users, pending_users }: &Contents) -> String {
 }
 
 /// As PostgreSQL shows it if it is written in the column's own type.
-fn shown_default(column: &TableColumn) -> Option<String> {
+fn shown_default(column: &TableColumn, bytes_max: usize) -> Option<String> {
     let text = column.default.to_text(column.ty)?;
     let is_varchar = column.max_chars.is_some() || column.is_varchar == Some(true);
     // It is left unfinished, so that nobody can take it for the whole.
-    if text.len() > DEFAULT_BYTES_MAX {
-        return Some(format!("'{}…", text[..text.floor_char_boundary(DEFAULT_BYTES_MAX)].replace('\'', "''")));
+    if text.len() > bytes_max {
+        return Some(format!("'{}…", text[..text.floor_char_boundary(bytes_max)].replace('\'', "''")));
     }
     Some(match column.default {
         Value::Bool(truth) => truth.to_string(),
