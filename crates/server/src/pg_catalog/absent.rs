@@ -112,7 +112,8 @@ pub fn aggregates(select: &Select) -> bool {
     found.is_break()
 }
 
-fn is_empty_join(tables: &TableWithJoins) -> bool {
+/// Whether it plainly has no rows.
+pub fn is_empty_join(tables: &TableWithJoins) -> bool {
     tables.joins.iter().fold(is_empty(&tables.relation), |so_far, join| match join.join_operator {
         JoinOperator::Join(_) | JoinOperator::Inner(_) | JoinOperator::CrossJoin(_) => {
             so_far || is_empty(&join.relation)

@@ -11,15 +11,15 @@ use datafusion::logical_expr::{
     ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, TypeSignature, Volatility, create_udf,
 };
 use exact::{Code, Error, Type, Value};
-use language::{TEMPORARY_SCHEMA, in_schema, is_temporary};
-use session::Role;
+use language::{TEMPORARY_SCHEMA, is_temporary};
+use session::{Role, User};
 
 use super::Query;
 use super::bounds::guarded;
 use super::context::Identities;
 use super::results::texts;
 use super::subqueries::{DEFAULT_OF, IS_ONE_ROW};
-use super::visibility::{Path, RELATION_ID};
+use super::visibility::{Path, RELATION_ID, RELATION_NAME};
 
 /// Those whose answers depend on who asks, and when.
 pub fn for_query(query: &Query, identities: &Arc<Identities>) -> Vec<ScalarUDF> {
@@ -50,10 +50,13 @@ pub fn for_query(query: &Query, identities: &Arc<Identities>) -> Vec<ScalarUDF> 
         constant("shobj_description", DataType::Utf8, None),
         constant("pg_get_indexdef", DataType::Utf8, None),
         constant("pg_get_constraintdef", DataType::Utf8, None),
+        constant("pg_get_serial_sequence", DataType::Utf8, None),
         constant("pg_table_size", DataType::Int64, None),
         constant("pg_size_pretty", DataType::Utf8, None),
         current_setting(settings),
         relation_id(Path::of(query), identities.clone()),
+        relation_name(Path::of(query), identities.clone()),
+        has_schema_privilege(query, identities.clone()),
         has_privilege("has_table_privilege", query, identities.clone()),
         has_privilege("has_any_column_privilege", query, identities.clone()),
         // An expression is stored as its text.
@@ -80,6 +83,13 @@ fn relation_id(path: Path, identities: Arc<Identities>) -> ScalarUDF {
     })
 }
 
+fn relation_name(path: Path, identities: Arc<Identities>) -> ScalarUDF {
+    of_text(RELATION_NAME, DataType::Utf8, Volatility::Stable, move |relation| {
+        let id = path.id_of(relation, &identities).map_err(|error| DataFusionError::External(error.into()))?;
+        Ok(id.map(|id| path.name_of(id, &identities)))
+    })
+}
+
 fn current_setting(settings: HashMap<String, String>) -> ScalarUDF {
     of_texts("current_setting", DataType::Utf8, Volatility::Stable, move |arguments| {
         let name = arguments.first().copied().unwrap_or_default();
@@ -97,23 +107,39 @@ fn current_setting(settings: HashMap<String, String>) -> ScalarUDF {
 
 /// Of an optional user, a relation and a list of privileges. Analysts can read all, and write only their temporary tables.
 fn has_privilege(name: &'static str, query: &Query, identities: Arc<Identities>) -> ScalarUDF {
+    let (path, asker) = (Path::of(query), query.user.name.clone());
+    privilege(name, "select", query, identities.clone(), move |user, relation| {
+        let id = path.id_of(relation, &identities).ok().flatten();
+        user.name == asker && id.and_then(|id| identities.names.get(&id)).is_some_and(|whole| is_temporary(whole))
+    })
+}
+
+/// The same, of a schema. Analysts can use any, and make tables only in their own.
+fn has_schema_privilege(query: &Query, identities: Arc<Identities>) -> ScalarUDF {
+    privilege("has_schema_privilege", "usage", query, identities, |_, schema| schema == TEMPORARY_SCHEMA)
+}
+
+/// Everybody has the `common` privilege. An administrator has all, and so has a user on an object that `is_own`.
+fn privilege(
+    name: &'static str,
+    common: &'static str,
+    query: &Query,
+    identities: Arc<Identities>,
+    is_own: impl Fn(&User, &str) -> bool + Send + Sync + 'static,
+) -> ScalarUDF {
     let (asker, users) = (query.user.clone(), query.contents.users.clone());
-    let path = Path::of(query);
     of_texts(name, DataType::Boolean, Volatility::Stable, move |arguments| {
-        let (user, relation, privileges) = match *arguments {
-            [user, relation, privileges] if user != asker.name => {
-                (users.iter().find(|other| other.name == user), relation, privileges)
-            }
-            [.., relation, privileges] => (Some(&asker), relation, privileges),
-            _ => return plan_err!("{name} takes a relation and a privilege"),
+        let named = |name: &str| [&asker].into_iter().chain(&users).find(|user| user.name == name);
+        // As `pg_roles` numbers them, or else as `pg_class` does.
+        let numbered = |oid: usize| users.get(oid.wrapping_sub(1)).or_else(|| named(identities.owner(oid)));
+        let (user, object, privileges) = match *arguments {
+            [user, object, privileges] => (named(user).or_else(|| numbered(user.parse().ok()?)), object, privileges),
+            [object, privileges] => (Some(&asker), object, privileges),
+            _ => return plan_err!("{name} takes an object and a privilege"),
         };
-        let Some(user) = user else { return plan_err!("{name} takes the name of a user") };
-        let whole = identities.names.get(relation).map_or(relation, String::as_str);
-        let is_hidden =
-            || !identities.names.contains_key(relation) && path.shows(&in_schema(TEMPORARY_SCHEMA, whole), &identities);
-        let is_own = user.name == asker.name && (is_temporary(whole) || is_hidden());
-        let reads = privileges.split(',').any(|privilege| privilege.trim().eq_ignore_ascii_case("select"));
-        Ok(Some((user.role == Role::Administrator || is_own || reads).to_string()))
+        let is_common = privileges.split(',').any(|privilege| privilege.trim().eq_ignore_ascii_case(common));
+        let has_all = |user: &User| user.role == Role::Administrator || is_own(user, object);
+        Ok(Some((is_common || user.is_some_and(has_all)).to_string()))
     })
 }
 

@@ -13,13 +13,14 @@ use std::ops::ControlFlow;
 
 use datafusion::common::{Result, not_impl_err};
 use sqlparser::ast::{
-    BinaryOperator, Expr, GroupByExpr, Query, Select, SelectItem, SetExpr, Statement, TableFactor, TableWithJoins,
-    Value, VisitMut, VisitorMut, visit_expressions_mut,
+    BinaryOperator, DataType, Expr, GroupByExpr, Query, Select, SelectItem, SetExpr, Statement, TableFactor,
+    TableWithJoins, Value, VisitMut, VisitorMut, visit_expressions_mut,
 };
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::parser::Parser;
 
-use super::absent::{aggregates, empty_select, last_part};
+use super::absent::{aggregates, empty_select, is_empty_join, last_part};
+use super::visibility::RELATION_NAME;
 
 /// Of a count of rows. It fails if that is above 1.
 pub const IS_ONE_ROW: &str = "pg_is_one_row";
@@ -50,6 +51,14 @@ impl VisitorMut for Shield {
         {
             *expr = call;
         }
+        // The library drops a cast to `regclass`, which would leave the id's digits.
+        if let Expr::Cast { expr: relation, data_type: DataType::Text | DataType::Varchar(_), .. } = expr
+            && let Expr::Cast { expr: id, data_type, .. } = &**relation
+            && data_type.to_string().to_lowercase().trim_start_matches("pg_catalog.") == "regclass"
+            && let Some(call) = filled(&format!("{RELATION_NAME}($1)"), &[id])
+        {
+            **relation = call;
+        }
         // As JDBC's list of types has one.
         if let Expr::BinaryOp { op: BinaryOperator::Or, right, .. } = expr
             && let Expr::Subquery(query) = &mut **right
@@ -67,15 +76,42 @@ impl VisitorMut for Shield {
                 && let Expr::Subquery(subquery) = expr
                 && empty_select(subquery).is_none()
             {
+                let plain = without_subquery(subquery);
                 aggregate(subquery);
-                *expr = Expr::Nested(Box::new(expr.clone()));
+                *expr = plain.unwrap_or_else(|| Expr::Nested(Box::new(expr.clone())));
             }
         }
         ControlFlow::Continue(())
     }
 }
 
+/// The value of one of those with which clients ask for comments and constraints, and which DataFusion cannot plan.
+fn without_subquery(query: &Query) -> Option<Expr> {
+    let select = query.body.as_select()?;
+    let [SelectItem::UnnamedExpr(value) | SelectItem::ExprWithAlias { expr: value, .. }] = &select.projection[..]
+    else {
+        return None;
+    };
+    let Expr::Function(call) = value else { return None };
+    match last_part(&call.name).as_str() {
+        "col_description" | "shobj_description" => Some(Expr::value(Value::Null)),
+        "obj_description" if query.to_string() == format!("SELECT {}", select.projection[0]) => Some(value.clone()),
+        "array_agg" | "max" | "min" | "string_agg" if select.from.iter().any(is_empty_join) => {
+            Some(Expr::value(Value::Null))
+        }
+        _ => None,
+    }
+}
+
 fn aggregate(query: &mut Query) {
+    // An object has one comment, so its `LIMIT 1` changes nothing.
+    if query.limit_clause.as_ref().is_some_and(|limit| limit.to_string().trim() == "LIMIT 1")
+        && query.order_by.is_none()
+        && query.body.as_select().is_some_and(|select| reads_only(select, "pg_description"))
+        && ["objoid = ", "objsubid = "].iter().all(|key| query.to_string().contains(key))
+    {
+        query.limit_clause = None;
+    }
     if let Some(select) = plain_select(query)
         && let [SelectItem::UnnamedExpr(value) | SelectItem::ExprWithAlias { expr: value, .. }] =
             &mut select.projection[..]
@@ -88,13 +124,11 @@ fn aggregate(query: &mut Query) {
 /// How clients ask for a column's default, with a condition that DataFusion cannot take out of the subquery.
 fn call_for_default(query: &mut Query) -> Option<Expr> {
     let select = plain_select(query)?;
-    let [TableWithJoins { relation: TableFactor::Table { name, .. }, joins }] = &select.from[..] else { return None };
-    let [SelectItem::UnnamedExpr(Expr::Function(call)) | SelectItem::ExprWithAlias { expr: Expr::Function(call), .. }] =
-        &select.projection[..]
+    let [SelectItem::UnnamedExpr(value) | SelectItem::ExprWithAlias { expr: value, .. }] = &select.projection[..]
     else {
         return None;
     };
-    if last_part(name) != "pg_attrdef" || !joins.is_empty() || last_part(&call.name) != "pg_get_expr" {
+    if !reads_only(select, "pg_attrdef") {
         return None;
     }
     let (mut relation, mut number) = (None, None);
@@ -102,16 +136,31 @@ fn call_for_default(query: &mut Query) -> Option<Expr> {
     while let Some(condition) = conditions.pop() {
         match condition {
             Expr::BinaryOp { left, op: BinaryOperator::And, right } => conditions.extend([&**left, &**right]),
-            Expr::BinaryOp { left, op: BinaryOperator::Eq, right } => match column(left) {
-                Some("adrelid") if relation.is_none() => relation = Some(&**right),
-                Some("adnum") if number.is_none() => number = Some(&**right),
+            Expr::BinaryOp { left, op: BinaryOperator::Eq, right } => match (column(left), column(right)) {
+                (Some("adrelid"), _) if relation.is_none() => relation = Some(&**right),
+                (Some("adnum"), _) if number.is_none() => number = Some(&**right),
+                (_, Some("adrelid")) if relation.is_none() => relation = Some(&**left),
+                (_, Some("adnum")) if number.is_none() => number = Some(&**left),
                 _ => return None,
             },
             other if column(other) == Some("atthasdef") => {}
             _ => return None,
         }
     }
-    filled(&format!("{DEFAULT_OF}($1, $2)"), &[relation?, number?])
+    let call = filled(&format!("{DEFAULT_OF}($1, $2)"), &[relation?, number?])?;
+    let is_default = |expr: &Expr| matches!(expr, Expr::Function(call) if last_part(&call.name) == "pg_get_expr");
+    let mut value = value.clone();
+    match &mut value {
+        whole if is_default(whole) => *whole = call,
+        Expr::Substring { expr, .. } if is_default(expr) => **expr = call,
+        _ => return None,
+    }
+    Some(value)
+}
+
+fn reads_only(select: &Select, relation: &str) -> bool {
+    matches!(&select.from[..], [TableWithJoins { relation: TableFactor::Table { name, .. }, joins }]
+        if last_part(name) == relation && joins.is_empty())
 }
 
 /// One that has a row for each that passes its `WHERE`.

@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use std::ops::ControlFlow;
 
 use exact::{Code, Error, Result};
-use language::{TEMPORARY_SCHEMA, in_schema, split_names, truncated};
+use language::{TEMPORARY_SCHEMA, in_schema, quote, quote_with_schema, split_names, truncated};
 use session::{Kind, Role};
 use sqlparser::ast::{Expr, Function, Ident, visit_expressions};
 
@@ -16,6 +16,8 @@ use crate::access::DATABASE;
 
 /// Of a relation's name, as it is cast to `regclass`.
 pub const RELATION_ID: &str = "pg_relation_id";
+/// Of a relation's id or name. It gives what a `regclass` is as text.
+pub const RELATION_NAME: &str = "pg_relation_name";
 
 /// A session's search path.
 pub struct Path {
@@ -69,6 +71,18 @@ impl Path {
             return Err(Error::new(Code::UNKNOWN_RELATION, message));
         }
         Ok(found)
+    }
+
+    /// The shortest name that stands for the relation, or else the id itself.
+    pub fn name_of(&self, id: String, identities: &Identities) -> String {
+        match identities.names.get(&id) {
+            Some(whole) if self.shows(whole, identities) => {
+                quote(whole.split_once('.').map_or(whole, |(_, bare)| bare))
+            }
+            Some(whole) => quote_with_schema(whole),
+            None if id == "0" => "-".to_owned(),
+            None => id,
+        }
     }
 
     /// The whole name that a bare one stands for.

@@ -90,6 +90,44 @@ class Psycopg(TestCase):
         self.assertEqual(self.db.execute(settings).fetchall(), [("120000", "ms"), ("UTC", None)])
         for arguments, has in ("'plans', 'INSERT'", True), ("'grace', 'plans', 'INSERT'", False), ("'grace', 'plans', 'SELECT'", True):
             self.assertEqual(self.db.execute(f"SELECT has_table_privilege({arguments})").fetchone(), (has,))
+        for arguments, has in ("'public', 'CREATE'", True), ("'grace', 'public', 'CREATE'", False), ("'grace', 'public', 'USAGE'", True):
+            self.assertEqual(self.db.execute(f"SELECT has_schema_privilege({arguments})").fetchone(), (has,))
+
+    def test_privileges_take_ids_and_quoted_names(self):
+        self.db.execute("CREATE USER hedy PASSWORD 'x'")
+        by_id = "SELECT has_table_privilege(oid, 'plans', 'INSERT') = rolsuper FROM pg_roles"
+        self.assertEqual(set(self.db.execute(by_id)), {(True,)})
+        of_owner = "SELECT has_table_privilege(relowner, oid, 'INSERT') FROM pg_class WHERE relname = 'plans'"
+        self.assertEqual(self.db.execute(of_owner).fetchone(), (True,))
+        with psycopg.connect(self.db.info.dsn, user="hedy", password="x", autocommit=True) as hedy:
+            hedy.execute('CREATE TEMPORARY TABLE "Mine" (n integer)')
+            self.assertEqual(hedy.execute("""SELECT has_table_privilege('"Mine"', 'INSERT')""").fetchone(), (True,))
+
+    def test_other_ways_to_ask_for_defaults_comments_and_constraints(self):
+        self.db.execute("CREATE TABLE asked (n integer DEFAULT 512)")
+        for subquery, value in [
+            ("substring(pg_get_expr(adbin, adrelid) for 2) FROM pg_attrdef d WHERE a.attrelid = d.adrelid AND a.attnum = d.adnum", "51"),
+            ("col_description(c.oid, a.attnum) FROM pg_class c WHERE c.oid = a.attrelid", None),
+            ("obj_description(a.attrelid, 'pg_class')", None),
+            ("description FROM pg_description d WHERE d.objoid = a.attrelid AND d.objsubid = 0 LIMIT 1", None),
+            ("string_agg(conname, ',') FROM pg_constraint i WHERE a.attnum = ANY(i.conkey)", None),
+            ("pg_get_serial_sequence('asked', 'n')", None),
+        ]:
+            query = f"SELECT (SELECT {subquery}) FROM pg_attribute a WHERE a.attrelid = 'asked'::regclass AND attnum > 0"
+            self.assertEqual(self.db.execute(query).fetchall(), [(value,)])
+
+    def test_the_defaults_that_are_shown_are_bounded_together(self):
+        self.db.execute(f"CREATE TEMPORARY TABLE wide ({', '.join(f'c{n} numeric DEFAULT 0e-4000' for n in range(600))})")
+        (shown,) = self.db.execute("SELECT sum(length(adbin))::bigint FROM pg_attrdef").fetchone()
+        self.assertLess(shown, 1_200_000)
+        self.db.execute("DROP TABLE wide")
+
+    def test_a_regclass_as_text_is_a_name(self):
+        self.db.execute('CREATE SCHEMA aside; CREATE TABLE aside."Notes" (n integer)')
+        names = "SELECT oid::regclass::text FROM pg_class WHERE relname IN ('plans', 'Notes') ORDER BY relname"
+        self.assertEqual(self.db.execute(names).fetchall(), [('aside."Notes"',), ("plans",)])
+        columns = "SELECT count(*) FROM pg_attribute WHERE attrelid::regclass::text = 'plans' AND attnum > 0"
+        self.assertEqual(self.db.execute(columns).fetchone(), (3,))
 
     def test_errors_have_a_position_or_a_hint(self):
         with self.assertRaises(psycopg.errors.UndefinedColumn) as raised:
