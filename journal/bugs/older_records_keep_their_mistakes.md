@@ -18,7 +18,7 @@ versions did not record it. `N'a '` was respelled so that the definition could s
 - **A scenario** gets `42P01` if it changes a name that nothing has, unless former names or a capture's pins show that this was none of the tables that are asked (`check_older_scenarios` in `capture/src/ask/renamed.rs`).
 - **A view** gets the missing records when it is read (`tables/src/older_views.rs`). A capture's order of columns comes from another mention of it, or from the view's own columns, and a bare name in a question stands for the one relation that has it.
   If the query goes by positions and the order is in doubt, or several schemas have the name, it gets `55000`.
-  So it does if that relation is neither in `public` nor in a schema that the view has or reads, since the right one may only be dropped for now. That was checked by hand.
+  So it does if that relation is neither in `public` nor in a schema that the view has or reads, since the right one may only be dropped for now (`formats/older-views.slt`).
   At first any `GROUP BY 1` or compared subquery counted as going by positions, which refused everyday views. It now does only with a `*` of its own.
 - **A capture** is in doubt if its terms compute something that can fail only after a test for NULL, or if its query has such an operand beside a `CASE` with a NULL branch (`may_skip_an_operand` in `provenance/src/flaws.rs`).
 - **`N'a '`** becomes `N'a'` where it is compared, and `'a '` where it is only shown. Any other is left to be refused, as is each that a capture does more than show (`language/src/parse/stored.rs`).
