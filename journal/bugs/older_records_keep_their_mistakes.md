@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: a reader of the documents
 
 **How it showed.** On a folder of 0.2.2, [a scenario over a table that was then
 renamed](named_scenario_loses_its_renamed_table.md) gave the baseline, [a view over a capture under a named

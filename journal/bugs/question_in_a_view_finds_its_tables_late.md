@@ -2,6 +2,7 @@
 
 State: mended
 Class: wrong
+Found by: not recorded
 
 **How it showed.** A view over `(WHAT IF (…) SELECT * FROM sums)` gave the rows of `other.sums` to a session whose `search_path` began with `other`. After a rename of a table that such a question reads, the view got `42P01`.
 

@@ -28,7 +28,10 @@ pub(crate) struct Review {
     doubtfully_unique: Vec<String>,
     /// Whether its terms give the right rows, but may fail on a row that a guard or a fence should have spared. A rerun is
     /// then the better choice, where there is one.
-    pub lacks_guards: bool,
+    lacks_guards: bool,
+    /// Whether its terms may leave out a row for a NULL, though a sum or a product in that row overflows. Everyday queries
+    /// have that mark, so without their tables they are answered all the same.
+    may_skip_an_overflow: bool,
     /// Whether its terms for `WHY NOT` are in doubt, though its own are not.
     pub doubts_why_not: bool,
 }
@@ -62,9 +65,12 @@ impl Review {
             }
         }
         if !entry.is_complete {
-            review.is_flawed |= capture.polynomials.content.may_skip_an_operand(&capture.plan);
+            let terms = &capture.polynomials.content;
+            review.is_flawed |= terms.may_skip_an_operand(&capture.plan, fails_without_overflow);
+            review.may_skip_an_overflow = terms.may_skip_an_operand(&capture.plan, Expr::call_can_fail);
             let mut relaxed = capture.why_not.iter().flat_map(|it| it.baseline.iter().chain(&it.scenarios));
-            review.doubts_why_not |= relaxed.any(|kept| kept.polynomials.content.may_skip_an_operand(&capture.plan));
+            review.doubts_why_not |=
+                relaxed.any(|kept| kept.polynomials.content.may_skip_an_operand(&capture.plan, fails_without_overflow));
         }
         if let Some(Definition { query, .. }) = definition
             && !is_stored_form(capture, &query.plan, Fences::Compared)
@@ -88,6 +94,11 @@ impl Review {
             review.rebound = (!review.has_other_types).then_some(query.plan);
         }
         review
+    }
+
+    /// Whether the terms are to be used only if a rerun is not allowed or not possible.
+    pub fn prefers_a_rerun(&self) -> bool {
+        self.lacks_guards || self.may_skip_an_overflow
     }
 
     /// Fails with `WI001` unless the terms can be trusted with this scenario.
@@ -119,6 +130,12 @@ impl Review {
         Error::new(Code::UNDECLARED, format!("{DOUBT}: {message}"))
             .with_hint(format!("Change its query, with CREATE OR REPLACE CAPTURE. {advice}"))
     }
+}
+
+/// Whether a call can fail in another way than by a sum or a product that is too large for its type.
+fn fails_without_overflow(expr: &Expr) -> bool {
+    use Function::{Add, Multiply, Negate, Subtract};
+    expr.call_can_fail() && !matches!(expr, Expr::Call { function: Add | Subtract | Multiply | Negate, .. })
 }
 
 /// The plan as version 0.2 bound an `IN` or `EXISTS` behind a guard: with no gates, and with join keys for all rows. The

@@ -27,15 +27,16 @@ impl Polynomials {
     }
 
     /// Whether a version up to 0.2.2 may have made these terms of the `query` so that a sum or a count misses the error of
-    /// one operand, in a row where another is NULL.
-    pub fn may_skip_an_operand(&self, query: &Plan) -> bool {
+    /// one operand, in a row where another is NULL. Only the calls that `can_fail` are looked for.
+    pub fn may_skip_an_operand(&self, query: &Plan, can_fail: fn(&Expr) -> bool) -> bool {
         let definitions = (0..self.registry.len()).map(|id| &self.registry.get(id).definition);
         let mut plans = definitions.chain(self.levels.iter().map(|level| &level.residual));
         let adds_up = |node: &Plan| {
             matches!(node, Plan::Aggregate { aggregates, .. }
                 if aggregates.iter().any(|(_, aggregate)| matches!(aggregate.fold, Fold::Sum | Fold::Count)))
         };
-        query.contains(&adds_up) && (fails_beside_a_null_branch(query) || plans.any(stops_at_a_null))
+        query.contains(&adds_up)
+            && (fails_beside_a_null_branch(query, can_fail) || plans.any(|plan| stops_at_a_null(plan, can_fail)))
     }
 
     /// The tables that version 0.2 may have taken for having a unique key in a left join of this `query`, since it mixed
@@ -85,13 +86,13 @@ fn has_part(plan: &Plan, test: &impl Fn(&Expr) -> bool) -> bool {
 }
 
 /// Whether a `CASE` tests pieces for NULL in turn, and something that can fail is computed only after the first test.
-fn stops_at_a_null(plan: &Plan) -> bool {
+fn stops_at_a_null(plan: &Plan, can_fail: fn(&Expr) -> bool) -> bool {
     let computed = computed(plan);
     has_part(plan, &|part| {
         let Expr::Call { function: Function::Case, args, .. } = part else { return false };
         args.chunks_exact(2).any(|arm| {
             let Some(pieces) = pieces_tested(&arm[0], &computed) else { return false };
-            let is_skipped = |part: &Expr| part.call_can_fail() && !pieces[0].contains(&|first| first == part);
+            let is_skipped = |part: &Expr| can_fail(part) && !pieces[0].contains(&|first| first == part);
             pieces[1..].iter().chain([&&arm[1]]).any(|later| later.contains(&is_skipped))
         })
     })
@@ -111,14 +112,14 @@ fn pieces_tested<'a>(condition: &'a Expr, computed: &'a BTreeMap<Column, Expr>) 
 
 /// Whether one operand of a sum or a product has a `CASE` with a branch that is NULL, and the other can fail. That one was
 /// folded away in the branch, and left no mark.
-fn fails_beside_a_null_branch(query: &Plan) -> bool {
+fn fails_beside_a_null_branch(query: &Plan, can_fail: fn(&Expr) -> bool) -> bool {
     let has_null_branch = |part: &Expr| {
         matches!(part, Expr::Call { function: Function::Case, args, .. }
             if args.iter().any(|arg| arg.literal().is_some_and(Value::is_null)))
     };
     let computed = computed(query);
     let is_null_at_times = with_columns(&computed, has_null_branch);
-    let can_fail = with_columns(&computed, Expr::call_can_fail);
+    let can_fail = with_columns(&computed, can_fail);
     has_part(query, &|part| match part {
         Expr::Call { function: Function::Add | Function::Subtract | Function::Multiply, args, .. } => {
             [(0, 1), (1, 0)].into_iter().any(|(one, other)| is_null_at_times(&args[one]) && can_fail(&args[other]))

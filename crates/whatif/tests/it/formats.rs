@@ -113,7 +113,7 @@ fn captures_whose_query_0_2_misread_are_refused() -> Result<()> {
 #[test]
 fn what_an_earlier_version_stored_is_answered_rightly_or_refused() -> Result<()> {
     let mut service = Service::start(WHATIF, 1)?;
-    for folder in ["incomplete-records", "older-views", "padded-texts"] {
+    for folder in ["incomplete-records", "older-sums", "older-views", "padded-texts"] {
         service.wipe(0)?;
         fs::create_dir(service.data(0))?;
         tar("--extract", &archive(1).with_file_name(format!("{folder}.tar.gz")), service.data(0))?;
