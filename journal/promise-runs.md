@@ -2,6 +2,26 @@
 
 [docs/promises.md](../docs/promises.md) says what the check does, and what holds now. These are its runs, the latest first, failed ones too.
 
+## The runs at 7655606
+
+A tester who wrote none of the product made these, each once, beside builds and other tests at a load average of up to 394. **Nothing that was acknowledged was lost, and no rows were wrong or partial.**
+The tester also wrote a third recorder, on the lab of `promises/`, which is not kept here. In it rivals write the same names, a third of the writes are cancelled, timed out or terminated, and questions must read one snapshot while the data moves.
+
+| Recorder | Passed, as seed (nodes) | Failed |
+|---|---|---|
+| `promises/` | 50005 (5) and 50007 (7), with ruin; 50026 (26); 50105 (5), `--own-etcd`; 50107 (7); 50205 (5), `--upgrade-from` 0.2.2; 50307 (7); 50407 (7), `--large-rows` | **50012** (12) |
+| `bugs/history.py` | 9607 (7), 9612 (12), 9617 (7) | **9605** (5) |
+| The third | | **60005** (5), **60007** and **60107** (7), **60112** (12), **60207** (7). A first draft, 60000, failed by its own mistakes. |
+
+- **The third recorder** found two bugs, which are mended: [a capture that was listed as fresh](bugs/stale_is_not_of_the_snapshot.md), and [a terminated purge](bugs/terminated_purge_hides_its_effect.md). In 60112, 16 shuffling reads also got `53100` while every disk was full.
+- **Seed 50012.** The lab's own panic, in a write to the store, failed a capture with `XX000`. The manual gives that code to a panic in a statement's work, and the judge allows it nowhere.
+- **Seed 9605.** A write in doubt was "settled, and then pending". Another client's probe was rewriting the same table just then, which `whatif.pending` rightly listed.
+
+The tester takes those two failures for the judges' own. Neither judge was changed, so both can recur.
+
+The scripts for P41, P53 and P67 passed. **That for P48 failed:** a write waited 6.1 s beside [a stopped voter](bugs/writes_wait_for_a_stopped_voter.md), at a load average of 191.
+Every promise had some check; P8, P54, P56, P60 and P62 only in part. Not run: more than 26 nodes, `--by-name`, an upgrade from 0.2, `bugs/timed/` and the planted bugs.
+
 ## The runs at be7d1c3
 
 Another reader made these, each once, beside the whole test suite and at a load average of up to 275. The program has since changed only by a bound in `catch_up`.

@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 420 are mended, and 29 are open. Most were found by reading version 0.2.
+Each has a page: how it showed, its cause, its fix and its test. 480 are mended, and 28 are open. Each page says who found it, where that was recorded.
 
 ## Open
 
@@ -8,31 +8,30 @@ Each has a page: how it showed, its cause, its fix and its test. 420 are mended,
 |---|---|
 | [The only seed, emptied while all other nodes are off, answers from an empty cluster and acknowledges writes that are then gone](only_seed_founds_anew_while_all_are_off.md) | lost |
 | [Of equal numbers in a sorted subquery, a group may keep another than PostgreSQL's](equal_numbers_ignore_a_sorted_subquerys_order.md) | wrong |
-| [`CREATE TABLE AS` gives a plain `numeric` for a constant `CASE` under a `UNION` or in a scalar subquery](folded_case_loses_its_scale_on_the_way_up.md) | wrong |
+| [`CREATE TABLE AS` gives a plain `numeric` for a constant `CASE` in some subqueries](folded_case_loses_its_scale_on_the_way_up.md) | wrong |
 | [A one-time test over no rows raises no error in some subqueries of `FROM`](inner_one_time_test_raises_no_error.md) | wrong |
+| [A key of grouping sets that is shown twice has other subtotals](key_that_is_shown_twice_has_other_subtotals.md) | wrong |
 | [A column of a materialised `WITH` query that nobody reads may raise no error](materialized_query_skips_an_unused_column.md) | wrong |
-| [A scenario, a view or a capture that an earlier version stored can keep that version's mistake](older_records_keep_their_mistakes.md) | wrong |
-| [On `pg_catalog`, a subquery's unnamed column, the order of intervals and `current_schemas(true)` are not PostgreSQL's](pg_catalog_keeps_some_of_datafusions_ways.md) | wrong |
-| [A question in a view's `FROM` looks up its names each time that it is read](question_in_a_view_finds_its_tables_late.md) | wrong |
+| [More rare requests have another outcome than in PostgreSQL](more_small_differences_from_postgresql.md) | wrong |
+| [An older capture whose tables are gone can miss an overflow beside a NULL](older_capture_skips_an_overflow.md) | wrong |
 | [Two old images of disks and a laggard answer without an acknowledged load while the other two voters are away](two_old_images_answer_the_old_way.md) | wrong |
 | [Values that version 0.2 quoted in a failure stay in the voters' files after `PURGE`](old_failure_texts_stay_in_the_voters_files.md) | security |
 | [Under overload a query can go for many minutes without a reply](crowded_query_goes_a_minute_without_a_reply.md) | faults |
-| [A shuffling read was refused when two disks were emptied in turn and a third node was killed](long_read_is_refused_across_successive_losses.md) | faults |
 | [A scenario that takes seconds waits more than 2 s longer when nodes are lost](long_scenario_redoes_a_lost_nodes_share.md) | faults |
 | [After a power cut that two of five machines do not survive, a name that was being committed cannot be read](name_unreadable_after_power_cut.md) | faults |
+| [Once every seed has been retired, a new node with the same `--seeds` never joins](no_node_joins_once_the_seeds_are_retired.md) | faults |
+| [Whole folders at new addresses can neither start nor be recovered](no_restore_at_new_addresses.md) | faults |
 | [Reads are refused while something else keeps every disk full, the ballast's room too](reads_stop_while_every_disk_stays_full.md) | faults |
 | [A scenario on a capture that is being changed waits over 2 s if the catalog needs two elections](scenario_waits_out_the_catalogs_elections.md) | faults |
 | [Sixty nodes that share 32 cores with their clients do not pass the promise check](sixty_starved_nodes_fail_the_check.md) | faults |
 | [Voters that hold no room ahead all exit, if their disks fill just as a file of their logs ends](voters_without_room_ahead_outgrow_a_log_file.md) | faults |
-| [A `SELECT` with neither columns nor `FROM` is a syntax error](bare_select_is_a_syntax_error.md) | refused |
 | [A capture can fail on a row that a `WITH` query has left out, if another such query uses it](captured_query_used_twice_lacks_a_fence.md) | refused |
 | [Trailing spaces beside a `character` are refused where they change nothing](character_refuses_spaces_that_do_not_matter.md) | refused |
-| [An expression over `current_date` alone fails though there is no row](current_date_fails_without_rows.md) | refused |
-| [Grouping sets with `k + 2` beside `k + '2'` are refused](quoted_number_makes_a_twin_key.md) | refused |
+| [An older capture that is in doubt cannot be read once its tables are dropped](older_capture_in_doubt_is_lost_with_its_tables.md) | refused |
 | [A few subqueries still fail on a row that PostgreSQL never computes them for](rare_subqueries_fail_on_unneeded_rows.md) | refused |
-| [`generate_series` is refused in the select list of `DISTINCT ON`](series_under_distinct_on_is_refused.md) | refused |
 | [A shuffled join or `DISTINCT` aggregate of long values is refused for memory](shuffled_long_rows_do_not_spill.md) | refused |
-| [A constant fails in a filtered aggregate that PostgreSQL drops](unneeded_aggregate_fails_on_a_constant.md) | refused |
+| [A few rare requests have another outcome than in PostgreSQL](small_differences_from_postgresql.md) | refused |
+| [A constant fails in the unread column of a subquery that limits or picks its rows](unread_constant_fails_under_a_limit.md) | refused |
 | [Some captures cost over ten times their query, and some scenarios are slower than their rerun](costs_pass_their_bounds.md) | slow |
 | [Writes wait a second or two when a voter stops cleanly](writes_wait_for_a_stopped_voter.md) | slow |
 
@@ -73,6 +72,7 @@ Each has a page: how it showed, its cause, its fix and its test. 420 are mended,
 | [A recovery destroys all that follows a damaged record in the log that it goes on from](recovery_cuts_off_a_damaged_log.md) |  |
 | [A recovery from a log with a damaged record leaves the voters with different databases](recovery_from_a_cut_log_splits_the_voters.md) | If the log was shorter than 10,000 entries, that voter takes snapshots more often until it next starts. |
 | [A recovery goes on from a voter with a damaged database, and gives up the sound one](recovery_goes_on_from_a_damaged_database.md) | One more read of the catalog in a recovery. After such damage the command must be run twice. |
+| [Backups that were tried out at other addresses joined the original, and took its rows with them](restore_drill_takes_the_originals_rows.md) | One small file. A node that moves, and whose seeds are all new, needs a living node among them. It once found its cluster without. |
 | [A retired node joined again when its machine next booted, and took data with it](retired_node_rejoins_at_its_next_boot.md) | Two small files in the folder. A folder that was retired under 0.2 has neither. |
 | [Retirements that were sent together left fewer than three nodes, and shards without holders](retiring_at_once_wrecks_the_map.md) | One more key in the catalog. |
 | [A retiring node whose reads failed for a time left with the only copies](retiring_node_leaves_with_files_that_it_could_not_read.md) | A node cannot retire while it has an unreadable or damaged file that no other node has, until that table is dropped. |
@@ -83,6 +83,7 @@ Each has a page: how it showed, its cause, its fix and its test. 420 are mended,
 | [A wiped seed that founds a cluster during a blackout keeps the true one from starting](seed_founds_while_its_cluster_is_off.md) |  |
 | [A log that was set aside with acknowledged changes is deleted when the next is set aside](set_aside_log_is_replaced_by_the_next.md) | Each keeps its room until an operator deletes it. |
 | [A start deleted whatever was in `DATA/scratch`](start_empties_the_scratch_folder.md) |  |
+| [A search path that was given at connection kept its capitals](startup_search_path_keeps_its_case.md) | Whoever relied on `SET search_path = 'a, b'`, or on capitals without quotes at connection, has to write what PostgreSQL wants. |
 | [A store that turned up in another folder was emptied, and two nodes could share one](store_is_judged_by_another_catalog.md) | One more small file, `store/cluster-id`. On a file system that cannot lock a folder, the store stays unlocked. |
 | [Another cluster's voter was counted as the fourth that has a write](strangers_voter_makes_a_margin.md) |  |
 | [One stray heartbeat of an earlier version excused damage for good](stray_heartbeat_keeps_the_catalog_mixed.md) |  |
@@ -107,13 +108,16 @@ Each has a page: how it showed, its cause, its fix and its test. 420 are mended,
 | [Rows vanished in some runs of a query over a float sum or over groups of a plain numeric](a_subquery_computed_twice_disagrees.md) | Only in what is computed twice: the terms of one float sum are sorted, and have to fit in one node's memory, and `min`, `max` and group keys of plain numerics, floats and intervals go through text. `Function::Spelled` is a new variant, so a node of 0.2 refuses such plans. |
 | [A query with the word `version` or `current_user` in it is computed in floats, or loses its error](a_word_sends_a_query_to_another_engine.md) | Such constructs get `0A000` beside the catalog's relations. No document offered them. |
 | [The difference of two times on `pg_catalog` had no days](age_on_pg_catalog_has_no_days.md) |  |
+| [A question in `FROM` brought the session's scenario, though it read no capture](answer_takes_the_sessions_scenario_without_a_capture.md) | Under `SET scenario`, a question's names are looked up once more. |
 | [An array on `pg_catalog` was spelt in Arrow's way](array_on_pg_catalog_is_misspelt.md) |  |
 | [The declared type of an array parameter is thrown away, so `= ANY($1)` finds the wrong rows](array_parameter_loses_its_type.md) | A capture made with such a parameter has a variant that version 0.2 does not read. |
 | [With a view in the statement, the baseline over HTTP is the scenario itself](baseline_is_the_scenario.md) | The baseline's audit line has the bare query as its text. |
 | [The baseline over HTTP is of a later snapshot, so others' writes show as the scenario's effect](baseline_reads_another_snapshot.md) |  |
+| [A write to a temporary table that was cancelled or timed out had taken effect](cancelled_temporary_write_takes_effect.md) | A cancel that comes so late waits for that call to the catalog, and the statement succeeds. |
 | [A capture that version 0.2 made with wrong terms gave wrong answers until it was refreshed](captures_of_0_2_keep_wrong_terms.md) | One more binding for each capture on each node. A capture in doubt is as slow as its query until it is refreshed, and is refused if its tables are gone, under `undeclared = 'refuse'`, if its columns would now have other types, and by `SHOW POLYNOMIAL`. The doubt may be needless: the new plan may give the same rows, and most floats were printed rightly. Of 33 common shapes of query that 0.2 captured, one was in doubt, with `lag` and `lead` over two windows. A float that is cast to text has to stay in doubt, since only its value tells whether 0.2 printed it rightly. Other casts to text are trusted, and so is TPC-H Q15 as `whatif-bench tpch` captures it. For an `IN` behind a guard see `unguarded_capture_of_0_2_is_refused`. Rows that 0.2 read wrongly (`footer_cache_confuses_files`, `resumed_read_doubles_rows`) leave no mark, and a text that no longer binds keeps its stored plan. |
 | [A key of grouping sets and its cast were one key](cast_makes_no_key_of_its_own.md) | `s::text` beside `s` is also refused where `s` is not known to be a `text`, as in an older table or a capture. |
 | [A change with a cast from or to text in its `WHERE` failed where PostgreSQL succeeds, or the reverse](cast_through_text_is_tested_too_early.md) |  |
+| [A column on `pg_catalog` was named `count:1`](catalog_name_gets_a_suffix.md) |  |
 | [An UPDATE or DELETE failed on a row of another table that none of its own rows asked for](change_fails_on_a_row_that_nothing_asks_for.md) | A change that truly fails in that way runs twice. One with `EXISTS` or `IN` may now succeed where PostgreSQL's plan, a semi join, meets the row that nothing asks for. |
 | [A real `UPDATE` or `DELETE` missed an error that PostgreSQL raises](change_skips_a_conjunct_that_fails.md) | Conjuncts that are dearer than one that can fail skip no files. |
 | [Trailing spaces counted when a `varchar` was compared with a `character`](character_compares_with_trailing_spaces.md) | Those refusals, also for an older `text` column, whose answer was right; `ALTER COLUMN … TYPE` records the type. A parameter of type `character[]` is refused. Such a comparison with a `varchar` skips no files. An older capture that has such a comparison is now bound to another plan, and so is rerun until it is refreshed. The format has a new optional field, `is_varchar`, and two new variants, `Function::Unpadded` and `Argument::Character`, which an older node refuses where they occur. |
@@ -127,6 +131,7 @@ Each has a page: how it showed, its cause, its fix and its test. 420 are mended,
 | [A correlated subquery failed on rows that match no outer row](correlated_subquery_fails_on_other_keys.md) | The second try reads the outer rows once more. An `EXISTS` may now answer where PostgreSQL's plan, a semi join, fails. |
 | [count_changes gave a notice twice, once for two statements, or not at all](count_changes_repeats_or_omits_notices.md) | With `count_changes` on, a sweep is never in one plan. |
 | [CREATE TABLE AS lost a column's declared scale, so later writes were not rounded](create_table_as_guesses_the_scale.md) | A capture has a new field, `declared`, which is safe to lose. Columns of a capture of 0.2 count as plain numerics until it is refreshed. |
+| [`current_setting` was null for a setting of the client's own](current_setting_is_null.md) | A setting that only PostgreSQL has gets `42704`, as it does from `SHOW`, and no longer null. |
 | [A cursor sees writes that came after it was opened, and gives rows that were rolled back](cursor_reads_the_wrong_moment.md) |  |
 | [Two overlapping DDL statements leave a view that reads the wrong relation, or a table without a schema](ddl_races_break_dependencies.md) | One of the two gets `40001`, or is tried again if it stands alone. |
 | [A default keeps its old rounding after `ALTER … TYPE`](default_keeps_its_old_rounding.md) | An optional field in manifests. |
@@ -136,10 +141,10 @@ Each has a page: how it showed, its cause, its fix and its test. 420 are mended,
 | [An explanation did not hold in PostgreSQL where a window had ties, or string_agg no order](explanation_fails_on_rerun_with_tied_window.md) |  |
 | [An explanation did not hold in PostgreSQL where a window with PARTITION BY read a subquery sorted by a column that it does not give](explanation_fails_where_a_window_inherits_a_hidden_order.md) |  |
 | [On `pg_catalog`, an expression without an alias had another name than in PostgreSQL](expression_on_pg_catalog_has_another_name.md) | The query is parsed once more. |
-| [A constant that fails in an aggregate's order raised no error under a filter that is never true](filter_hides_the_error_of_a_constant_order.md) | It [also fails](unneeded_aggregate_fails_on_a_constant.md) where nothing reads the aggregate, as a plain one does. |
+| [A constant that fails in an aggregate's order raised no error under a filter that is never true](filter_hides_the_error_of_a_constant_order.md) | It [also failed](unneeded_aggregate_fails_on_a_constant.md) where nothing reads the aggregate, until that was mended. |
 | [A float parameter with a large range gave wrong answers, even with no scenario](float_parameter_range_is_clamped_wrongly.md) | Such a capture has a term for each float beyond the range too. For what 0.2 made in this way, see `captures_of_0_2_keep_wrong_terms`. |
 | [Some floats were printed with other digits than PostgreSQL's](floats_are_printed_with_other_digits.md) | A float is formatted twice and read back once. |
-| [`CREATE TABLE AS` gave a scale to a `CASE` that PostgreSQL does not fold](folded_case_rounds_what_postgresql_keeps.md) | Where PostgreSQL does fold such a `CASE`, the column [has no scale](folded_case_loses_its_scale_on_the_way_up.md), as in 0.2.2. |
+| [`CREATE TABLE AS` gave a scale to a `CASE` that PostgreSQL does not fold](folded_case_rounds_what_postgresql_keeps.md) | Where PostgreSQL does fold such a `CASE`, the column had no scale, as in 0.2.2. [Most of those](folded_case_loses_its_scale_on_the_way_up.md) have it now. |
 | [`COPY` of `s3://bucket/calls/` loaded the object `calls` in the folder's place](folder_is_taken_for_an_object.md) |  |
 | [A folder such as `month=3` gave NULL if it was a link](folder_values_go_missing.md) | One optional field in the description of a file that nodes send each other. |
 | [Two files whose hashes share 32 bits are read with one footer](footer_cache_confuses_files.md) |  |
@@ -151,8 +156,10 @@ Each has a page: how it showed, its cause, its fix and its test. 420 are mended,
 | [CASE and OR did not keep a row from a subquery, which then failed on it](guard_does_not_protect_a_subquery.md) | A gate reads the outer rows a second time. Only a guarded subquery that can fail has one, and it is left out if it would have over 400 operators. |
 | [CASE and WHERE did not keep a row from what a subquery in FROM computes](guard_does_not_reach_into_from.md) | Such a subquery is planned once for each guarded use. Recipes are no longer followed once a statement has copied 5,000 parts. The plan that a capture with `WHY NOT` stores is larger. See also `recipes_make_a_plan_too_large`. |
 | [An `s3://` path with `#` or `?` loaded other objects than it named](hash_or_question_mark_loads_other_files.md) | `%20` in a path is no longer decoded: write the space. |
+| [`pg_table_is_visible` was true for a table that another hides](hidden_table_is_visible_in_pg_catalog.md) |  |
 | [HTTP answers 503, "nothing happened", after a write of the same request has committed](http_says_nothing_happened_after_a_write.md) | A request of several statements is no longer tried again by the node after a conflict. |
-| [Of a numeric, `fee + 2` and `fee + 2::numeric` were two keys of grouping sets](implied_cast_of_a_number_makes_two_keys.md) | Such a query gets `0A000`, and a stored capture of one `WI001`. So does one that has both keys in every set, as in `GROUP BY fee + 2, fee + 2::numeric, ROLLUP (k)`, which version 0.2.2 answered rightly. |
+| [Of a numeric, `fee + 2` and `fee + 2::numeric` were two keys of grouping sets](implied_cast_of_a_number_makes_two_keys.md) | Such a query gets `0A000`, and a stored capture of one `WI001`. So does one that has both keys in every set, as in `GROUP BY fee + 2, fee + 2::numeric, ROLLUP (k)`, which version 0.2.2 answered rightly. Since [a later fix](quoted_number_makes_a_twin_key.md) the plain cases are one key, and are answered. |
+| [An `IN` list lost its members to one that only seemed to fail](in_list_loses_its_members.md) |  |
 | [A capture that a crash interrupted was pushed out of `whatif.captures` by other people's conflicts](interrupted_capture_is_not_listed.md) | Nodes cache up to 512 failures. |
 | [An interval on `pg_catalog` was written in ISO 8601](interval_on_pg_catalog_is_misspelt.md) |  |
 | [On `pg_catalog`, three days were not longer than one](intervals_on_pg_catalog_are_compared_by_their_parts.md) |  |
@@ -162,9 +169,11 @@ Each has a page: how it showed, its cause, its fix and its test. 420 are mended,
 | [Under grouping sets, a subquery or a NOT took a key's value, where PostgreSQL reads its columns](key_is_found_where_postgresql_computes_it_anew.md) |  |
 | [Under grouping sets, a key that has a subquery was found where PostgreSQL computes it anew](key_with_a_subquery_is_found_in_a_wider_expression.md) | The subquery is then computed twice. A stored capture of this shape binds to another plan, so it is rerun until it is refreshed. |
 | [A partition of a lake table was loaded with its deleted rows](lake_partition_is_not_refused.md) | Every load of a folder under a narrow grant gets that notice. |
+| [A named scenario gave the baseline once a table that had taken its name was dropped](late_name_is_lost_with_its_table.md) | Such a drop also writes those scenarios' entries, so it conflicts with a statement that replaces one at the same time. |
 | [A join inside a LATERAL subquery could not see the tables to the left](lateral_loses_its_left_side.md) |  |
 | [A node went on answering from a catalog that it had found to be old](lease_outlives_a_refused_catalog.md) |  |
 | [A DELETE on a left-joined table left padded rows that a rerun does not have](left_join_takes_another_tables_uniqueness.md) | The query is planned once for each such question. For what 0.2 made in this way, see `captures_of_0_2_keep_wrong_terms`. |
+| [`CREATE TABLE AS` gave a scale out of a subquery with `LIMIT ALL`](limit_all_gives_a_scale.md) |  |
 | [Only the first page of a spoilt S3 listing was loaded](listing_ends_early_in_silence.md) |  |
 | [A literal that was the subject of a `CASE` lost its trailing spaces beside a `character`](literal_subject_of_case_loses_its_spaces.md) |  |
 | [An alias of over 63 bytes stayed whole on `pg_catalog`](long_alias_on_pg_catalog_stays_whole.md) |  |
@@ -172,36 +181,45 @@ Each has a page: how it showed, its cause, its fix and its test. 420 are mended,
 | [A point that is an error by itself was answered in a sweep of eight points or more](long_sweep_hides_an_error.md) | A sweep in one plan binds its statements once for each point. |
 | [A condition failed on rows that a MATERIALIZED query had left out](materialized_is_no_fence.md) | No condition is pushed through a fence, and a capture folds no terms through one. |
 | [A `character` that `USING` had merged with a `text` was compared with its trailing spaces](merged_character_keeps_trailing_spaces.md) | That refusal, also where the value is only shown, which version 0.2.2 answered rightly. An older capture with such a join is bound to another plan, and so is rerun until it is refreshed. |
-| [A capture whose query is now refused kept the wrong rows that an earlier version gave it](misread_capture_keeps_its_rows.md) | Such a capture is refused even if its rows happen to be right, as with `k + 2` beside [`k + '2'`](quoted_number_makes_a_twin_key.md), which are one key in PostgreSQL too. It has to be made again from its tables. |
+| [A capture whose query is now refused kept the wrong rows that an earlier version gave it](misread_capture_keeps_its_rows.md) | Such a capture is refused even if its rows happen to be right. It has to be made again from its tables. |
 | [After a table was renamed and captured anew, its named scenarios gave the baseline](named_scenario_loses_its_renamed_table.md) | An optional field in a table's record, of up to 64 names. A rename that an earlier version made is not known, so scenarios from before it have to be written anew. A node of an earlier version forgets the names when it writes to the table. |
 | [A named scenario changed a dropped table that had lost its name before the scenario was made](named_scenario_passes_to_a_dropped_namesake.md) |  |
 | [A named scenario changed a table that had lost its name before the scenario was made](named_scenario_passes_to_a_former_namesake.md) | An optional field in every entry. A scenario that an earlier version made lacks it. A table stays ruled out if it gets the name back and loses it once more. A statement that is written in the question itself means every table that has had the name. |
 | [A correlated subquery over groups, DISTINCT or a window failed on a row that matches no outer one](nested_source_fails_on_other_keys.md) | The second try reads the outer rows once more. Eleven of those 700 now answer where PostgreSQL fails, as we did: it computes the subquery for rows that the answer does not need, mostly to hash an `EXISTS`. |
 | [A view that was made today was respelled as if version 0.2 had stored it](new_view_is_respelled.md) | A manifest has a new field, `is_spelled_anew`, which is safe to lose. |
+| [A change that took effect was said to have none](no_effect_notice_is_false.md) |  |
 | [Nodes loaded their own, different files of one name, size and time](nodes_load_their_own_files_of_one_name.md) | Where every machine has its own equal copy of the files, one node now reads them all. Use a shared volume or S3 for a large load. |
 | [On `pg_catalog`, `now()::text` lacked its zone, and an interval's text could not be cast back](now_as_text_on_pg_catalog_lacks_its_zone.md) |  |
 | [A capture missed the error of an operand beside a CASE that is NULL](null_case_hides_another_operands_error.md) | What the branches of such a `CASE` read tells terms apart, so there may be more of them. Captures that are already stored keep their terms. |
 | [CREATE TABLE AS lost the declared scale of `coalesce(price, NULL)`](null_in_coalesce_loses_the_scale.md) |  |
 | [Under grouping sets, a NULL in an `AND` of `HAVING` changed which subtotals were kept](null_in_having_hides_a_key.md) | That refusal. |
-| [A capture missed the error of an operand in a row where another operand is NULL](null_operand_hides_another_operands_error.md) | A fixed piece that can fail is computed twice at capture if another piece may be NULL. Captures that are already stored keep their terms, and this mistake, until they are refreshed. |
+| [A capture missed the error of an operand in a row where another operand is NULL](null_operand_hides_another_operands_error.md) | A fixed piece that can fail is computed twice at capture if another piece may be NULL. Captures that are already stored [are in doubt](older_records_keep_their_mistakes.md) until they are refreshed, if they may have this mistake. |
 | [Numbering the items of FROM made relaxed SQL fail on rerun, or be refused](numbering_rows_spoils_relaxed_sql.md) | There, two windows may again take rows that look alike in different orders in PostgreSQL: see `relaxed_sql_numbers_rows_too_coarsely`. |
+| [A named scenario lost a renamed table that an older node had written to](older_node_forgets_former_names.md) |  |
+| [A scenario, a view or a capture that an earlier version stored could keep that version's mistake](older_records_keep_their_mistakes.md) | An optional field in every entry. Some older records that were right are refused with those that were not, and [the manual](../../docs/operating.md#upgrading) says what to make again: a scenario over a dropped table that no capture knows, a view with a list of aliases over a capture's `*`, and a capture whose operands never are NULL, which is rerun until it is refreshed and gets `WI001` if its tables are gone. |
 | [Grouping sets that listed one key in two spellings could differ in their subtotals](one_key_is_listed_in_two_spellings.md) | Such a query is not answered, even if the difference would not have shown in its rows: 15 of 4,000 such random queries are refused, of which 2 had been wrong. A stored capture of one can no longer be rerun or refreshed. |
 | [A subquery that PostgreSQL runs before it reads any row raised no error if there were none](one_time_test_raises_no_error.md) |  |
 | [An outer join lost rows if it told 1.0 from 1.00 in what a window had picked](outer_join_computes_a_window_twice.md) | Such a side is gathered, and has to fit in memory. So is one that aggregates or sorts by a `numeric`, a float or an `interval` after its rows were numbered. |
 | [An outer join lost rows if it told 1.0 from 1.00 in a minimum or a group's key](outer_join_computes_other_spellings_twice.md) | Such a side is gathered, and has to fit in memory. So is one that aggregates, sorts or limits by such a value again. A comparison by value is planned as before. |
 | [A bound parameter without a type got a new one at each use](parameter_has_a_type_for_each_use.md) |  |
 | [A damaged Parquet file was loaded with wrong values, though its checksums showed the damage](parquet_checksums_are_ignored.md) | A CRC-32 over each page that has one. |
+| [On `pg_catalog`, a subquery's unnamed column, the order of intervals and `current_schemas(true)` were not PostgreSQL's](pg_catalog_keeps_some_of_datafusions_ways.md) | There, an interval gets `0A000` under `DISTINCT`, `GROUP BY`, a set operation other than `UNION ALL`, `USING`, `nullif`, `ANY` or `IN` with a subquery, and as the key of a window or of an aggregate's order, even if the answer would have been right. The difference of two times does not. |
+| [`pg_settings` had one row, and `has_table_privilege` was always true](pg_catalog_makes_up_settings_and_privileges.md) |  |
 | [A batch that fails halfway leaves its first half committed](pipeline_half_commits.md) | A batch can get `40001` where its statements were tried again one by one. So can one statement whose `Sync` comes late. |
 | [`k + 2` and `k + +2` were one key of grouping sets](plus_sign_makes_no_key_of_its_own.md) | `coalesce(code, 'a')` beside `coalesce(code, 'a'::varchar)` is refused too, though that may be one key. |
 | [SHOW POLYNOMIAL failed on a guarded division, and printed baseline numbers for variables](polynomial_is_not_the_captures.md) | A cell with an inner aggregate has a line for each of the inner terms. |
 | [A portal that writes looked up its names when it was executed, not when it was bound](portal_that_writes_finds_its_tables_late.md) | That refusal, where PostgreSQL writes to the first table. A table that is dropped and made again in between is written to, where PostgreSQL refuses the `DROP`. With a search path or temporary tables, a `Bind` whose `Execute` has not arrived parses the statement once more. |
 | [A prepared statement's parameter changed its type along with the column beside it](prepared_parameter_changes_its_type.md) |  |
 | [A prepared `SELECT *` goes on answering after its columns have changed places](prepared_statement_swaps_its_columns.md) |  |
+| [PURGE turned a capture to the view that had taken a name](purge_follows_a_renamed_view.md) | A view that was replaced reaches a capture only by `REFRESH CAPTURE`. An optional field in a capture's entry holds the views' queries. An earlier version noted none, so its capture over views gets `WI004` once a table of it is altered, until it is refreshed. |
 | [PURGE of a temporary table succeeded, and left its deleted rows on the disk](purge_leaves_a_temporary_tables_rows.md) | The error also comes if the unused file was another temporary table's. |
 | [PURGE let a capture's bare name pass to another table](purge_lets_a_bare_name_pass_to_another_table.md) | Such a capture stays `unpurged` until it is refreshed, even if the bare name always meant the other table. |
 | [PURGE turned a capture to the table or the column that had taken a name](purge_turns_a_capture_to_another_table.md) | Such a capture stays `unpurged` until it is refreshed, replaced or dropped, as one whose table has only been renamed did already. A column counts if its old name occurs anywhere in the definition. |
+| [A question in a view's `FROM` looked up its names each time that it was read](question_in_a_view_finds_its_tables_late.md) | A lasting view whose question names a temporary table is refused, as any other is. |
 | [COMPARE over a question in FROM showed the scenario's figures on both sides](question_in_from_is_asked_once.md) | The inner question runs once for each side or point. The same text in two places that have different scenarios gets `0A000`. |
 | [A question in `FROM` read what is stored in the place of a query of the `WITH` around it](question_in_from_overlooks_a_with.md) | Whoever meant what is stored has to write its schema. |
+| [A `regclass` as text was a number, and `has_schema_privilege` was always true](regclass_as_text_is_a_number.md) | None. Without the cast to text, it is [still shown as a number](more_small_differences_from_postgresql.md). |
+| [`'Plans'::regclass` was not folded](regclass_keeps_its_case.md) | Capitals now need quotes there, and an unknown name is an error, as in PostgreSQL. |
 | [Two FETCH FIRST ROW ONLY were one operator to relaxed_sql, which dropped both](relaxed_sql_drops_two_limits_for_one.md) | A capture of 0.2 with two such limits answers `WHY NOT` by reruns until it is refreshed. |
 | [Relaxed SQL was checked to bind, but not to be the query that was searched](relaxed_sql_is_not_held_to_its_plan.md) | An explanation whose outline differs needlessly costs a run of its query. |
 | [WHY NOT named a condition on now() or current_date, but left it in relaxed_sql](relaxed_sql_keeps_a_condition_on_now.md) | Each `WHY NOT` binds the capture's query again, which also mends captures of 0.2, and binds each relaxed query. |
@@ -211,16 +229,18 @@ Each has a page: how it showed, its cause, its fix and its test. 420 are mended,
 | [When a relaxed join's conjuncts moved to WHERE, a bare name came to mean another column](relaxed_sql_rebinds_a_moved_name.md) |  |
 | [relaxed_sql did not run in PostgreSQL if a sorted branch of a UNION had NULL as a column](relaxed_sql_sorts_by_an_untyped_literal.md) |  |
 | [An explanation did not hold in PostgreSQL where relaxed SQL could not name the order of a window's ties](relaxed_sql_still_leaves_ties_open.md) | Such relaxed SQL is longer. A window with `lag` or the like computes a `row_number` too if another follows. Rows that are alike may be paired otherwise with the results of two windows than before. |
+| [Once a column was replaced by another of its name, declared scenarios failed or gave the baseline](replaced_column_refuses_declared_scenarios.md) | That refusal lasts until the capture is refreshed, and goes by the name anywhere in a statement that changes or reads the table. At first it went by all statements, and so refused those about other tables. |
 | [A machine that woke after it had been replaced shared its successor's lease, and missed writes](replaced_machine_answers_the_old_way.md) | A node that returns after a reboot, on another disk or from 0.2, while the map still has it as up, waits up to a lease (7 s) before it serves. |
 | [An object that was overwritten during its load gave rows of both versions](replaced_object_loads_a_mixture.md) | One optional field in the description of a file that nodes send each other. |
 | [A change reported a NULL in a `NOT NULL` column where PostgreSQL reports another value's overflow](rerun_checks_not_null_before_other_values.md) |  |
+| [A rerun missed an error beside a constant that its scenario had assigned](rerun_folds_an_assigned_constant.md) | Such a rerun reads the column that it overwrites, and tests conditions on it row by row. |
 | [A resumed read through a store that ignores ranges loaded its first rows twice](resumed_read_doubles_rows.md) |  |
 | [After a `DELETE` that was sent again had been acknowledged, other nodes still showed the row](retried_delete_leaves_other_nodes_stale.md) | None beyond that. |
 | [A few conjuncts of a change were tested in another order than in PostgreSQL](rewritten_conjunct_has_another_cost.md) |  |
 | [After columns were renamed and another dropped, a scenario changed the wrong column](scenario_changes_the_wrong_column_after_renames.md) | `Version` has a new field, `renames`, which 0.2 ignores and loses. Renames that 0.2 made cannot be followed past a dropped or retyped column. |
 | [With a named scenario first in search_path, a capture answered with its baseline](scenario_in_search_path_gives_the_baseline.md) | One look-up for each schema in a path other than the default. |
 | [A named scenario was not listed among the schemas](scenario_is_not_among_the_schemas.md) |  |
-| [While a named scenario was being replaced, a node could answer the old way after another had shown the new](scenario_is_read_the_old_way_after_it_was_shown.md) | While any write commits, such a scenario is parsed twice. It waits for the catalog if the write is to a name that it brings, or if its subquery reads a view or a question. |
+| [While a named scenario was being replaced, a node could answer the old way after another had shown the new](scenario_is_read_the_old_way_after_it_was_shown.md) | While a write commits, a statement that looks its name up is resolved twice, and waits for the catalog. One with over 16 questions in its `FROM` does so for any write. Such a rename writes one more manifest for each capture of the table. A view no longer waits for a write to something that it does not read. |
 | [After a table was renamed, its captures answered scenarios on it with the baseline](scenario_on_a_renamed_table_is_ignored.md) | A scenario looks up the current entry of each of its capture's tables. A sweep over a capture with renamed tables goes point by point. |
 | [With a search path, a `SELECT` finds its names in one snapshot and reads them in the next](search_path_reads_two_snapshots.md) |  |
 | [SEEK and SWEEP went by whole numbers if the input went into an INSERT or into a table that was asked directly](seek_takes_whole_steps.md) |  |
@@ -228,6 +248,7 @@ Each has a page: how it showed, its cause, its fix and its test. 420 are mended,
 | [`SERIALIZABLE` commits although a view or a named scenario that it read has been replaced](serializable_ignores_views_and_scenarios.md) |  |
 | [After SET scenario, INSERT … SELECT from a capture stored the baseline](set_scenario_is_ignored_by_writes.md) |  |
 | [Some rare spellings were misread or refused](small_misreadings.md) |  |
+| [A few rare inputs were stored otherwise than in PostgreSQL](small_misreadings_of_loads.md) | An array that is sent as text is read once more. |
 | [Several rare spellings were misread or wrongly refused](small_misreadings_of_sql.md) |  |
 | [A snapshot that was taken in doubt found a table, and yet said that there was none](snapshot_in_doubt_contradicts_itself.md) |  |
 | [A LIMIT in a subquery took the wrong rows of a sorted capture](sorted_capture_loses_its_order_in_a_subquery.md) | A `SELECT` that filters or joins a sorted capture now sorts its result, as one over a view does. |
@@ -236,17 +257,23 @@ Each has a page: how it showed, its cause, its fix and its test. 420 are mended,
 | [With a correlated subquery, sources() returned other rows of the outer table](sources_gives_rows_that_fed_nothing.md) |  |
 | [Under OR, sources() returned every row of an IN's subquery, and rows for a NOT EXISTS](sources_of_a_membership_test.md) |  |
 | [The error of a stable constant was missed where PostgreSQL computes it without a row](stable_constant_error_is_missed_without_rows.md) | A few more queries fail without a row where PostgreSQL answers, as they did in 0.2.2: 5 of 900 that were aimed at this. |
+| [`whatif.captures` called a capture fresh that the same transaction read stale](stale_is_not_of_the_snapshot.md) | A transaction that is open lists a capture that commits later as `running`. At first it did not list it at all, so one that it had seen running vanished. |
 | [A time zone in the start-up packet is ignored](start_up_time_zone_is_ignored.md) | Other clients that ask for a zone get `0A000`. |
 | [A subquery inside FROM failed on a row that the outer query drops](subquery_in_from_fails_on_a_row_dropped_later.md) | Only in a second try, which tests those conditions twice. |
+| [A key with a subquery that two grouping sets list was NULL in one](subquery_key_listed_twice.md) | A capture that was made of such a query before has to be refreshed. |
+| [On `pg_catalog`, a correlated subquery in a select list was null, and so was every default](subquery_on_pg_catalog_is_null.md) | A correlated subquery that DataFusion cannot plan even so, as one with a `LIMIT`, gets `0A000` where it gave null. |
 | [A subquery that no row asked for raised an error](subquery_that_no_row_asks_for_fails.md) | Such a statement holds back its first 100,000 rows, and one that truly fails runs twice: under a scenario, the second time as a rerun, whatever `undeclared` says. If the capture's tables are gone, or the error comes after those rows, it stands. |
 | [`substr(text, $1)` with 3 looked for the pattern "3"](substr_takes_a_number_for_a_pattern.md) |  |
 | [A node whose machine had been suspended woke with a lease that seemed valid](suspended_machine_answers_the_old_way.md) | A forward jump of the wall clock costs one heartbeat. |
+| [After a table was reloaded by a swap of names, a named scenario gave the baseline](swapped_table_gives_the_baseline.md) | Optional fields in every entry. For a name that a table took later, see [`late_name_is_lost_with_its_table`](late_name_is_lost_with_its_table.md). |
 | [A sweep over the places of round() rounded every point's result to those of the first](sweep_rounds_to_its_first_point.md) |  |
 | [After `40003` the system views said that a load had not happened, and it took effect later](system_views_do_not_tell_after_40003.md) | A new column. The view takes a heartbeat. |
+| [After `40003`, a transaction's writes to temporary tables were undone while its others took effect](temporary_half_of_a_commit_in_doubt.md) | The client has to connect again and make its temporary tables anew, even if the commit turns out to have failed. |
+| [A purge whose session was terminated gave an error that says that nothing was written](terminated_purge_hides_its_effect.md) |  |
 | [A prepared statement's `text` parameter took the new type of the column beside it](text_parameter_is_typed_afresh.md) |  |
 | [`20260301-10:30:00` was loaded as midnight](time_after_a_hyphen_is_dropped.md) |  |
 | [A time or an interval that was made a text on `pg_catalog` was misspelt](time_as_text_on_pg_catalog_is_misspelt.md) |  |
-| [`AT TIME ZONE` on `pg_catalog` gave the time in UTC](time_zone_on_pg_catalog_is_passed_over.md) | That refusal, also of a `timestamp` constant, which was answered rightly. With `'UTC'` the time is right, but is still a `timestamptz`. |
+| [`AT TIME ZONE` on `pg_catalog` gave the time in UTC](time_zone_on_pg_catalog_is_passed_over.md) | That refusal, also of a `timestamp` constant, which was answered rightly. With `'UTC'` the type stayed `timestamptz` until [a later fix](pg_catalog_keeps_some_of_datafusions_ways.md). |
 | [A `timestamp` on `pg_catalog` was shown as a `timestamptz`](timestamp_on_pg_catalog_gets_a_zone.md) | One more relation is derived when the listing changes. |
 | [A what-if's count or sum over no matching rows gave no row at all](total_over_no_rows_has_no_row.md) |  |
 | [A long name was not found among `COMPARE`'s columns, nor in `pg_catalog`](truncated_name_is_not_found.md) | `COMPARE`'s columns for a name of 62 or 63 bytes are truncated alike, and get `42702` if a query around it names one. |
@@ -259,9 +286,12 @@ Each has a page: how it showed, its cause, its fix and its test. 420 are mended,
 | [A view read other columns once its capture had been replaced](view_misreads_a_replaced_capture.md) | An optional field in a view's record. A view that an earlier version made lacks it until it is made again. |
 | [A WHERE over a large capture lost rows when the scenario was answered by a correction](where_hides_a_doubtful_correction.md) | One `CASE` for each corrected value of each group. |
 | [A change whose `WHERE` widens an integer could succeed where PostgreSQL fails](widened_conjunct_is_tested_too_early.md) |  |
+| [`width_bucket` differed from PostgreSQL 15 just below the upper bound](width_bucket_differs_near_the_upper_bound.md) | Such a value is now counted as beyond the range, which is PostgreSQL's answer and not the mathematical one. A capture that has stored the old bucket keeps it until it is refreshed. |
 | [A parameter without a type got it from a window's keys, and in PostgreSQL from the select list](window_settles_a_parameter_too_early.md) | Such a query, and a change with an untyped parameter that reads other tables, is bound twice. |
+| [A workbench lever that was filtered on the empty text changed all rows](workbench_filter_on_empty_string.md) |  |
 | [The workbench shows differences under "Values of", and a rise from a loss as a negative percentage](workbench_mislabels_figures.md) |  |
 | [The workbench took a float for a key, and sorted floats as text](workbench_takes_floats_for_keys.md) |  |
+| [The workbench took revenue for a key when a year came after it](workbench_takes_revenue_for_a_key.md) | A key with a fraction is taken for a figure if a later `min` or `max` of integers happens to tell all rows apart. |
 | [One node showed a write, and after that another answered without it](write_vanishes_after_it_was_seen.md) | One more round of messages for each write. A read of a name in the milliseconds of its commit takes a heartbeat, and so waits out an election if the catalog loses its leader just then. A write that meets a dead node takes up to a second longer. |
 
 ## Mended: crashes and hangs
@@ -271,6 +301,7 @@ Each has a page: how it showed, its cause, its fix and its test. 420 are mended,
 | [A bug in one statement ended its node, or every node](a_panic_in_one_statement_ends_the_node.md) | None. The check under faults now kills a worker in mid-task with `gather::task=return`, since a panic there no longer does. |
 | [While others insert single rows, a transaction that updates the table cannot commit](appends_starve_a_commit.md) | Other writers of those tables wait meanwhile, and for up to 10 s if the reserving node dies. There is a new broadcast, which a node of 0.2 ignores. |
 | [A stream of inserts keeps `ALTER TABLE` and `PURGE` from ever committing](appends_starve_an_alter.md) | Other writers of those names wait for such a statement: for about as long as it runs, or two seconds if its node dies. |
+| [One `Bind` took a node to many times its memory](bind_passes_memory_limit.md) | A `Bind` of more than 128 bytes opens one more account. That was not measured. |
 | [A join's small side was copied for every node, and other statements failed for that memory](broadcast_join_fails_others_for_memory.md) |  |
 | [A statement that was stopped during a shuffle ran on, unseen, on every node](cancelled_shuffle_runs_on.md) | An exchange's request has one more field, which 0.2 ignores. |
 | [A capture that followed a write in its message could not be stopped](capture_after_a_write_cannot_be_stopped.md) |  |
@@ -278,6 +309,8 @@ Each has a page: how it showed, its cause, its fix and its test. 420 are mended,
 | [Sweeps that crowded each other out waited in a circle](crowded_sweeps_wait_for_each_other.md) | Such queries make more attempts that fail. On a machine that was overloaded too, six of the twelve sweeps then ended within a minute. The others [wait longer](crowded_query_goes_a_minute_without_a_reply.md). |
 | [On a lone node, one damaged manifest stops every `DROP` and every listing](damaged_manifest_blocks_every_drop.md) |  |
 | [One wrong count in a tiny Parquet file took the node past its memory](damaged_parquet_passes_memory_limit.md) |  |
+| [Long defaults took a node past its memory limit at one query on `pg_catalog`](defaults_take_pg_catalog_past_memory_limit.md) | Those defaults are not shown whole. |
+| [A message of many empty results took a node far past its memory](empty_results_pass_memory_limit.md) |  |
 | [Links that keep breaking nest a gather without bound](flapping_link_nests_a_gather_without_bound.md) | At that depth a request is given up when its node falls silent and no other answers, so its work is repeated. |
 | [Two idle connections kept every statement over 8 KiB off their node](idle_clients_stop_long_statements.md) | A long statement is parsed again if its `Bind` or `Execute` has not arrived with its `Parse`. |
 | [Eight silent `COPY FROM STDIN` stopped every write on their node](idle_copies_block_all_writes.md) | More than eight loads from slow clients can run at once. They share the same buffers. |
@@ -287,7 +320,7 @@ Each has a page: how it showed, its cause, its fix and its test. 420 are mended,
 | [Merging small files of text that compresses well took a node far past its memory](merging_small_files_passes_memory_limit.md) | An optional field for each file in a manifest, about 20 bytes. Files that version 0.2 wrote have no size, and are not merged. |
 | [An aggregate or a window function in the wrong place before IN killed the node](misplaced_call_before_in_kills_the_node.md) |  |
 | [A node whose log is not read stops answering](node_hangs_when_its_log_is_not_read.md) | `kill -9` loses the lines that are queued, but [no statement runs before its own has left](killed_node_loses_lines_queued_for_a_pipe.md). |
-| [Many analysts' declared scenarios took nodes past their memory, where the kernel killed them](nodes_die_of_memory_in_a_day_of_scenarios.md) | A node under 1 GiB, or past half of its limit, takes no huge pages. Past three quarters it faults freed pages in again. Processor time against 0.2, as medians of three alternating rounds on one core of a busy machine, with 2 million calls. Other fixes lie between the two programs, and runs of one program differ by up to a half. \| `--memory-mib` \| The plain query \| A large `GROUP BY` \| A capture \| A scenario that scans \| An everyday scenario \| \|---\|---\|---\|---\|---\|---\| \| 768 \| 73 → 85 ms \| 345 → 393 ms \| 378 → 486 ms \| 10.2 → 8.9 ms \| 0.39 → 0.64 ms \| \| 3,072 \| 64 → 83 ms \| 336 → 286 ms \| 301 → 310 ms \| 7.7 → 8.2 ms \| 0.47 → 0.53 ms \| No node dies in that day any more, but 12 scenarios of 711 were still refused with `53200`. Nine of them had a window of 400,000 rows that hardly fits such a node alone. |
+| [Many analysts' declared scenarios took nodes past their memory, where the kernel killed them](nodes_die_of_memory_in_a_day_of_scenarios.md) | A node under 1 GiB, or past half of its limit, takes no huge pages. Past three quarters it faults freed pages in again. Processor time against 0.2, as medians of three alternating rounds on one core of a busy machine, with 2 million calls. Other fixes lie between the two programs, and runs of one program differ by up to a half. |
 | [One user's connections can take all the memory that sessions may keep](one_user_fills_what_sessions_may_keep.md) | One user's sessions keep at most a sixteenth of a node's memory, where it was an eighth. |
 | [Twenty half-read results stopped every query on their node](open_cursors_stop_every_query.md) | The number of open streams is no longer bounded by itself, only their memory. |
 | [A long statement kept a core busy for minutes, and could not be stopped](parsing_cannot_be_stopped.md) |  |
@@ -321,6 +354,7 @@ Each has a page: how it showed, its cause, its fix and its test. 420 are mended,
 | [An analyst's `DROP` could hold up every writer](analysts_commit_reserves_all_names.md) | Beside a steady stream of writes, such a `DROP` of an analyst's can fail with `40001`. |
 | [An analyst could turn others' statements away from a table with a long name](analysts_long_name_turns_anothers_statement.md) | A view that an earlier version stored with such an alias, of over 63 bytes, has to be made again, and so has such a capture before it is refreshed. A capture that already has a whole long name or column keeps it until it is dropped. |
 | [An analyst's scenario decided what an administrator's statement read](analysts_scenario_takes_a_missing_schemas_place.md) | Another analyst's scenario has to be chosen by `SET scenario`, or written as the schema. An analyst can make such a statement fail until the scenario is dropped or the path mended. |
+| [The audit log had only successes for writes whose implicit commit had failed](audit_hides_a_failed_commit.md) | One more line in the log for each such commit. |
 | [A table can be read, altered or dropped without its name reaching the audit log](audit_line_does_not_name_the_table.md) |  |
 | [Other users of the machine can read the data folder](data_folder_is_readable_by_all.md) | A backup must run as the folder's owner. |
 | [A demoted administrator can still commit a `DROP TABLE`](demoted_administrator_commits_writes.md) |  |
@@ -344,6 +378,8 @@ Each has a page: how it showed, its cause, its fix and its test. 420 are mended,
 | [A `PURGE` that gets `40003` can stay half done](purge_in_doubt_stays_half_done.md) | Two more transactions of the catalog for each capture of a purged table. A capture can be refreshed after the statement has ended. |
 | [A number that was set to NULL survives `PURGE` as a bound in the manifest](purge_keeps_nulled_number_as_bound.md) | `PURGE` reads those columns once. |
 | [An erased value stays in the catalog, in a failed capture's reason](purge_leaves_value_in_failed_capture.md) | The stored reason says less. |
+| [The files of a temporary table that was rolled back outlived a `PURGE`](purge_misses_a_rolled_back_temporary_copy.md) |  |
+| [After a catalog was restored from a backup, `PURGE` left the erased rows on the disks](purge_misses_files_after_a_restore.md) | A new key, `renounced`, which older versions pass over. A node with such files reads the catalog once more in each pass of repair. |
 | [A damaged copy kept purged rows on the disk for ever](purge_skips_quarantine.md) |  |
 | [`PURGE` succeeded and erased nothing while another table's manifest was lost](purge_succeeds_beside_a_lost_manifest.md) | No purge succeeds until what is unreadable has been restored or dropped. |
 | [While one node repaired its disk, no node removed purged or dropped files](purge_waits_for_a_repair.md) |  |
@@ -380,6 +416,7 @@ Each has a page: how it showed, its cause, its fix and its test. 420 are mended,
 | [A retirement that reached the catalog late retired the next node at that address](late_retirement_retires_the_replacement.md) |  |
 | [A load from several files waited for another node's stalled disk, if others committed meanwhile](load_from_files_waits_for_a_stalled_disk.md) | A few more pings. |
 | [A lone node's sound catalog was refused for good after a spell under version 0.2](lone_catalog_is_refused_after_going_back_to_0_2.md) |  |
+| [A shuffling read was refused when two disks were emptied in turn and a third node was killed](long_read_is_refused_across_successive_losses.md) | A node asks the holders about such segments in each audit, and in each pass of repair but the first that finds them. After a loss it copies some that are garbage a moment later. An audit just after a drop or a replacement takes a heartbeat. |
 | [An idle session that had lost its temporary tables kept health above 0](lost_temporary_table_keeps_health_above_0.md) |  |
 | [When many nodes retired together, the last exited while they were still listed](many_retired_nodes_exit_while_still_listed.md) |  |
 | [A scenario waited 0.4 s past an election if its node took the new leader for the old one](new_leader_is_taken_for_the_old_one.md) | An old leader whose first answer fails is taken for new too. It is sent the overdue transaction once more, which then waits for the voters in turn. |
@@ -390,11 +427,15 @@ Each has a page: how it showed, its cause, its fix and its test. 420 are mended,
 | [A relay that could not reach its own placement group had reads refused](read_refused_for_one_cut_off_relay.md) | While a relay is cut off, the coordinator combines that group's outputs itself. Where a task's own input is unreachable, the refusal can take twice the timeout. |
 | [A disk that could read but not write held reads up for 15 s, or had them refused](read_waits_for_a_disk_that_takes_no_writes.md) | While every sync takes over half a second, such segments are fetched for each reader. |
 | [In a cluster of several groups, one stalled disk held reads up for 15 s](read_waits_for_a_stalled_proxy.md) | If that node is merely so slow, its whole group goes to the holders. |
+| [A recovery said that no node knew of a lost change, though two had noted one](recover_overlooks_what_nodes_have_seen.md) | A new call, which older nodes do not answer, and one more read of the recovered catalog. A change that was enacted but never acknowledged is reported too. |
 | [`whatif cluster recover` says that the nodes accept a catalog which they go on refusing](recovery_claims_what_the_nodes_still_refuse.md) |  |
 | [A node in dispute says to recover again, and the command says that nothing is to be done](recovery_overlooks_a_dispute_beside_a_leader.md) |  |
 | [A scenario waited 13 s, or was refused, when two nodes were cut off from their own placement group](relay_waits_for_its_own_group.md) | A shard that takes much longer than its siblings, and over a second, may be run on all three holders and not two. Where no node can reach a segment, `WI002` comes later by one search on each of the other two holders: a second if nobody has it, and some seconds if its holders are silent. In a cluster of one group the coordinator, if it is one of those two, waits for its whole `unreachable_timeout`. With three silent holders on 26 nodes, the simulation refuses after 14 s for a scenario and 34 s for long work. Work that is not hedged still waits for `unreachable_timeout` if a stranded holder lacks a segment that only its own group has. |
 | [After all nodes' addresses are spelt anew, the catalog never starts](respelt_voters_never_resume.md) |  |
+| [A portal between two fetches computed on past its timeout and a cancel](resting_portal_computes_past_timeout_and_cancel.md) | The next fetch of such a portal gets `57014`. Only the session's own node is watched: see [what is open](more_small_differences_from_postgresql.md). |
+| [After a cluster's catalog was restored from a backup, no table could be dropped, listed or purged](restored_etcd_blocks_every_drop.md) | A node that has searched for a manifest for half a second also asks its three holders, twice a second. A statement waits that long for each lost one that it needs. |
 | [Every user but `whatif` got `WI002` after the node's timeout, whatever the session's was](rights_are_renewed_with_the_nodes_timeout.md) |  |
+| [A clean restart of one of three nodes gave writes `40003` at once](rolling_restart_puts_writes_in_doubt.md) | A write whose copies never come to count gets its `40003` later, and its node sends up to ten heartbeats a second meanwhile. |
 | [A scenario on a capture that was being changed waited up to 4.4 s when the catalog's leader was lost](scenario_waits_for_the_catalogs_new_leader.md) | One call to each voter for each 0.4 s that a transaction takes, up to five. While no leader answers, up to 40 in a search, which large clusters spread over more time. |
 | [A declared scenario with a subquery waited 8 s for two silent nodes](scenario_with_subquery_waits_for_a_silent_node.md) | A rerun's lagging shards are now hedged too, and on a very busy cluster its shuffle can be begun again up to three times. |
 | [Each scrape of `/metrics` made every node list its segments](scrapes_make_every_node_list_its_segments.md) | Three metrics may be 5 s old. One new request, without which a node asks as before. |
@@ -403,6 +444,7 @@ Each has a page: how it showed, its cause, its fix and its test. 420 are mended,
 | [With two nodes in trouble, a read in the simulation took 2.2 s](simulated_read_takes_over_two_seconds.md) |  |
 | [A voter that needs over 20 s to catch up is begun again for ever](slow_learner_never_votes.md) |  |
 | [A cluster on small disks that it has filled itself never starts again](small_full_disks_never_start_again.md) |  |
+| [A sound node took itself for cut off when half of a small cluster's disks stalled, and gave the catalog's lead away](sound_node_hands_the_lead_to_a_stalled_one.md) | A leader that is really cut off from just one or two nodes, which are most of its group, keeps the lead. |
 | [On a starved machine, a write just after the loss of two voters was refused](starved_cluster_refuses_a_write_after_two_losses.md) | While learners fail one after another, a write is refused after 50 s and not 28. |
 | [An empty node took notice of another cluster's write, and then stopped all of its own](strangers_notice_stops_a_sound_cluster.md) |  |
 | [A node that had been struck off gave `WI002` at once, for a shuffle](struck_off_node_refuses_a_shuffle_at_once.md) |  |
@@ -410,6 +452,8 @@ Each has a page: how it showed, its cause, its fix and its test. 420 are mended,
 | [No node could retire while any session had a temporary table](temporary_table_blocks_retiring.md) |  |
 | [A test could take a port's probe for its node, and fail](tests_probe_ports_by_listening.md) |  |
 | [After a restart of all nodes, two that are short of disk keep the catalog down](two_short_disks_keep_the_catalog_down.md) |  |
+| [A version that a transaction held and had yet to read was neither repaired nor counted](unread_version_is_not_repaired.md) | A node reads manifests that its transactions may never need. While it holds one that is lost, each pass and audit takes a second longer. |
+| [A manifest whose copies gave read errors was called lost](unreadable_manifest_is_called_lost.md) | A new request. An older node refuses it, so nothing is called lost until all are upgraded. A manifest whose last file can never be read again stops listings and `DROP`, on a lone node too, until an operator deletes that file. |
 | [Nodes that were upgraded together logged that their sound catalog is damaged](upgrade_logs_that_the_catalog_is_damaged.md) |  |
 | [Disks that filled just as a file of the voters' logs ended made them all exit](voters_all_outgrow_a_log_file_at_once.md) | 77 MB on a voter's disk, if that has under 8 GiB free. |
 | [Disks that fill as the catalog reaches its 10,000th change end every voter](voters_all_save_a_snapshot_at_once.md) | A voter keeps up to half as many entries again in memory and in its log. |
@@ -421,19 +465,26 @@ Each has a page: how it showed, its cause, its fix and its test. 420 are mended,
 | Bug | What the fix costs |
 |---|---|
 | [`pg_stat_activity` shows a statement without its comments](activity_drops_a_leading_comment.md) |  |
+| [A `SELECT` with neither columns nor `FROM` was a syntax error](bare_select_is_a_syntax_error.md) |  |
 | [CREATE CAPTURE failed on a NaN in a row that the query's WHERE drops](capture_fails_on_a_row_that_its_query_drops.md) | A plan that fails so for good is tried once more before its error is given. |
 | [An analyst's capture was refused just after she had dropped or replaced others](capture_is_refused_just_after_a_drop.md) | Where an open transaction keeps them, the refusal comes after the work and those 8 s. |
+| [Common queries on `pg_catalog` were refused once its subqueries and privileges were true](catalog_queries_newly_refused.md) | None. [Some subqueries still fail](more_small_differences_from_postgresql.md). To undo the first fix would bring back wrong nulls in their place. |
 | [Trailing spaces beside a `character` were refused where they were only shown](character_refuses_spaces_that_are_only_shown.md) | An older capture that compares with such a subquery's column is bound to another plan, and so is rerun until it is refreshed. |
+| [`whatif cluster up` never started its cluster again once a node had been retired](cluster_up_fails_after_a_retirement.md) |  |
 | [A materialised query failed on an unread column, though a contradiction inside an OR leaves it unread](contradiction_inside_an_or_fails_on_an_unread_column.md) | Under such a condition that is no contradiction, an unread column raises no error, as in 0.2.2. |
 | [A materialised query failed on an unread column, though a contradiction with `NOT` leaves it unread](contradiction_with_denials_fails_on_an_unread_column.md) | Under such a condition that is no contradiction, an unread column raises its error only if some row passes. |
 | [On small nodes under far too many scenarios, a few were refused for memory and not delayed](crowded_scenarios_are_still_refused.md) | Under such a load a query may [wait for minutes with no reply](crowded_query_goes_a_minute_without_a_reply.md), where it was refused within one. The operators' pool and the budget for rows in transit can be overdrawn by that one statement, so the node's own limit is reached more often. |
+| [An expression over `current_date` alone failed though there was no row](current_date_fails_without_rows.md) | A statement that has a stable value and a constant that fails is bound twice. |
 | [Once its tables were dropped, a capture refused declared scenarios with a subquery, and all under count_changes](declared_scenario_fails_once_its_table_is_dropped.md) |  |
 | [A `DISTINCT` aggregate of long values was refused for memory, and did not spill](distinct_of_long_values_does_not_spill.md) | The work for a wave that did not fit is lost. A query of which even one shard's rows do not fit is refused later than it was, and may have sent rows by then. One that cannot spill also gets further, and is stopped by the node's limit: a window over long values took 234 of 256 MiB, where it had taken 191, and 513 of 512. The node survived. |
 | [`variance(DISTINCT x)` was refused](distinct_variance_is_refused.md) |  |
 | [A capture of version 0.2 or 0.2.1 with a subquery in a select list of FROM was refused once its tables were gone](eager_capture_of_0_2_1_is_refused.md) | One more binding of a capture whose plan differs. From its terms, a scenario may fail on a row that the outer condition drops, as it did before. Of 148 random captures of 0.2.1 with such subqueries, 72 were in doubt, and 4 still are. Those have an `IN` or `EXISTS` behind a `CASE`. That doubt is needless, and a regression that remains: such a capture is rerun until it is refreshed, and gets `WI001` once its tables are gone. Its script would need the old program. |
+| [An everyday capture of an earlier version could not be read once its tables were dropped](everyday_older_capture_is_lost_with_its_tables.md) | From its terms, such a capture [can miss an overflow](older_capture_skips_an_overflow.md), as it did in the version that made it. |
 | [After two names were swapped, a declared statement that failed was called undeclared](failing_statement_after_a_swap_is_refused.md) |  |
 | [`grouping` missed a key that reads the clock](grouping_misses_a_key_that_reads_the_clock.md) |  |
 | [Grouping sets with `k + 2` beside `k + 02` or `k + 2::integer` were refused](idle_cast_makes_a_twin_key.md) |  |
+| [JDBC could list neither foreign keys nor types](jdbc_cannot_list_keys_or_types.md) |  |
+| [After its columns had changed, a JDBC connection's `SELECT *` failed for ever](jdbc_never_prepares_again.md) |  |
 | [Under several grouping sets, a key that is an `AND` got `42803` inside a wider one](key_inside_a_wider_and_is_not_found.md) | Such a query is still not answered. |
 | [A group key that is an `AND` or an `OR` was not found](key_that_is_an_and_is_not_found.md) | `x AND a AND b` is answered too, which PostgreSQL refuses. With `WHY NOT`, such a `HAVING` gets `0A000`. |
 | [`CREATE TABLE (LIKE …)` was not refused by name](like_is_taken_for_a_column.md) | A new table's column that is called `like` has to be quoted, as in PostgreSQL. |
@@ -442,6 +493,7 @@ Each has a page: how it showed, its cause, its fix and its test. 420 are mended,
 | [A condition failed on rows that a materialised query had left out, if another `WITH` query used it](materialized_query_inside_another_is_no_fence.md) | That of a fence, in those places. A stored capture that says `MATERIALIZED` and now gets a fence is bound to another plan, so it is rerun until it is refreshed: see `unfenced_capture_is_refused`. |
 | [After `RIGHT JOIN … USING` of a `character`, a query grouped by the right side could not show the merged column](merged_character_is_not_its_right_side.md) |  |
 | [A named scenario that read a view was accepted, and failed at every use](named_scenario_cannot_read_a_view.md) |  |
+| [No capture could be made while `pg_temp` was first in the search path](no_capture_while_pg_temp_is_first.md) |  |
 | [A subquery failed though a one-time test that is written after it is false](one_time_test_comes_after_a_subquery.md) |  |
 | [A one-time test failed in a branch or a side of a join that PostgreSQL rules out while it plans](one_time_test_fails_in_a_part_that_is_ruled_out.md) | Where PostgreSQL does make the test beside such conditions, it raises its error here only if some row asks for it, as in version 0.2.2. |
 | [A subquery was run though an earlier one-time test had failed](one_time_test_overtakes_its_guard.md) | Over no rows such a test raises no error, as in 0.2.1. That is part of `inner_one_time_test_raises_no_error`. |
@@ -450,8 +502,10 @@ Each has a page: how it showed, its cause, its fix and its test. 420 are mended,
 | [Parquet with a dictionary of decimals or booleans was refused](parquet_dictionaries_are_refused.md) |  |
 | [A prepared query on `pg_catalog` failed if it had an alias of over 63 bytes](prepared_long_alias_on_pg_catalog_fails.md) |  |
 | [A prepared statement gets a protocol violation after its table has gained or lost a column](prepared_statement_breaks_the_protocol_after_ddl.md) |  |
+| [psql's `\password` always failed](psql_password_is_refused.md) |  |
 | [A query was refused in its own turn, because others took the room out of theirs](query_is_refused_in_its_turn_while_others_are_served.md) | A query that can never find room is refused later while others in line do. |
 | [A question in `FROM` could not read a view, and `SEEK` took no quoted target](question_in_from_cannot_read_a_view.md) | A question in `FROM` is parsed once more. |
+| [Grouping sets with `k + 2` beside `k + '2'` were refused](quoted_number_makes_a_twin_key.md) |  |
 | [A few rare uses of parentheses are syntax errors](rare_parentheses_are_refused.md) |  |
 | [Some valid SQL was called a syntax error](rare_syntax_is_called_an_error.md) | A text that has both such a form and a real mistake gets `0A000`. A form that is not listed there still gets `42601`. |
 | [A read-only transaction could not write to temporary tables](read_only_refuses_temporary_tables.md) |  |
@@ -462,6 +516,7 @@ Each has a page: how it showed, its cause, its fix and its test. 420 are mended,
 | [With only a named scenario in the search path, no capture was found](scenario_alone_in_search_path_finds_nothing.md) |  |
 | [A declared scenario whose subquery counts a captured table's rows was refused once that table was dropped](scenario_cannot_count_a_dropped_table.md) | One more stored column for each folded table of variables. Where the counts are needed, the time grows with the dropped table's rows: 0.25 s for 12 million. Under `count_changes = on` that is so for every scenario, which was before answered at once, with a notice that its rows could not be counted. |
 | [A join without rows failed on an unread column of the second of two materialised queries](second_unread_query_fails_beside_an_empty_join.md) | Otherwise the unread columns of the second query raise no error, as in version 0.2.2. |
+| [`generate_series` was refused in the select list of `DISTINCT ON`](series_under_distinct_on_is_refused.md) |  |
 | [A large join was refused for memory under `shrink_thresholds`](shrunk_thresholds_refuse_a_join.md) | Tests that shrink the thresholds over larger tables cross fewer boundaries of batches. |
 | [A join under `ORDER BY` and `LIMIT` failed on an unread column in a row that PostgreSQL does not reach](sorted_join_under_a_limit_fails_on_an_unread_column.md) | Where PostgreSQL does sort such a join, the unread column raises no error, as in version 0.2.2. |
 | [sources() ran out of memory numbering the twins of a table that has none](sources_sorts_a_table_without_twins.md) | That aggregate. A table that has twins is still sorted. |
@@ -473,9 +528,13 @@ Each has a page: how it showed, its cause, its fix and its test. 420 are mended,
 | [`TABLE pg_stat_activity` was a syntax error](table_of_pg_catalog_is_a_syntax_error.md) | A query on `pg_catalog` is cut into tokens once more. |
 | [With `--etcd`, a table with about forty captures could be neither purged nor dropped](table_with_forty_captures_cannot_be_purged.md) | Such a commit is tried again whenever any other change comes between its two steps. |
 | [Three windows over a small table with text were refused for memory](three_windows_over_text_run_out_of_memory.md) | Text that is a small part of its buffers is copied once more before a sort. |
+| [`statement_timeout` counted the client's time between two fetches](timeout_runs_while_a_portal_rests.md) |  |
+| [`unreachable_timeout` was ignored if it was set in the course of a transaction](timeout_set_in_a_transaction_is_ignored.md) |  |
 | [A capture that an older version made without a fence was refused once its tables were gone](unfenced_capture_is_refused.md) | While its tables are there, its scenarios are rerun until it is refreshed. From its terms, a scenario may fail on a row that the join drops, as it did before. |
 | [A capture of version 0.2 with an IN behind a guard was refused once its tables were gone](unguarded_capture_of_0_2_is_refused.md) | From its terms, a scenario may fail on a row that the guard turns away, as it did in 0.2. |
+| [A constant failed in a filtered aggregate that PostgreSQL drops](unneeded_aggregate_fails_on_a_constant.md) | Each aggregate's argument is folded once more while it is bound. |
 | [`--unreachable-timeout-s` did nothing for statements](unreachable_timeout_flag_is_ignored.md) | Whoever gives the flag less than 10 now has statements refused that much sooner. |
+| [An unused `WITH` query failed on a constant under `EXISTS`](unused_with_fails_in_exists.md) |  |
 | [Updating a temporary table again and again uses up its user's quota](updated_temporary_table_fills_its_quota.md) | A transaction that writes to a temporary table usually takes two more round trips to the catalog. A replaced file counts for as long as one of the same write is in use. |
 | [`INSERT … VALUES … LIMIT` was a syntax error](values_with_a_limit_cannot_be_inserted.md) |  |
 | [Dropping or retyping a column that a view has never seen breaks the view for good](view_dies_when_later_column_changes.md) |  |
