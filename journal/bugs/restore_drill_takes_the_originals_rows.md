@@ -14,7 +14,7 @@ whose old copies it deleted. When they were thrown away, two tables had lost row
 until one of its new seeds answers as a node of its cluster (`cluster/src/etcd/moving.rs`). A voter's folder without that record goes by its seat.
 If the seeds run as another cluster, the node exits and says so, as before.
 
-The folder of a node without a vote tells nothing until this version has run on it. A copy of such a folder still joins, and lets in the copies whose seed it is.
+[An older folder of a node without a vote](older_copy_without_a_vote_joins_the_original.md) was mended later. [A copy with the original's seeds](copies_with_the_originals_seeds_take_its_rows.md) still joins.
 
 **Test.** `bugs/mended/restore_drill_takes_the_originals_rows.py`.
 

@@ -8,14 +8,20 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use etcd_client::GetOptions;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::net::lookup_host;
 use tokio::time::sleep;
 
+use super::catalog::{RESPONSE_BYTES_MAX, ROOT};
 use super::membership::{Membership, Question, Report, VoterState};
-use super::voter::Voter;
+use super::voter::{REPORT_WITHIN, Voter};
 use crate::Result;
+use crate::catalog::record;
+use crate::config::Peering;
+use crate::encoding::decode;
+use crate::placement::Map;
 
 const HOME_FILE: &str = "voter/home";
 const SEEDS_ASKED_EVERY: Duration = Duration::from_secs(1);
@@ -33,16 +39,17 @@ impl Voter {
         let here = Home { address: self.peering.address.clone(), seeds: self.peering.seeds.clone() };
         let home = self.recall_home().await;
         let cluster = self.report().membership.cluster;
-        if let Some((home, cluster)) = home.as_ref().zip(cluster)
-            && !home.seeds.iter().any(|seed| here.seeds.contains(seed))
-            && !is_same_place(&home.address, &here.address).await
+        if let Some(cluster) = cluster
+            && self.may_have_moved(home.as_ref()).await
         {
-            while !self.has_seed_in(cluster).await? {
+            let doubt = home
+                .as_ref()
+                .map_or("may have last run at another address".into(), |home| format!("last ran at {}", home.address));
+            while !((home.is_none() && self.is_on_map_of(cluster).await) || self.has_seed_in(cluster).await?) {
                 self.complain(format!(
-                    "this folder last ran at {} and with other seeds, so it stays out of its cluster until one of its new seeds \
-                     is a node of that. If it has moved, add a living node to --seeds. A copy cannot run apart from its cluster \
-                     at other addresses",
-                    home.address
+                    "this folder {doubt} and with other seeds, so it stays out of its cluster until one of its new seeds is a \
+                     node of that. If it has moved, add a living node to --seeds. A copy cannot run apart from its cluster at \
+                     other addresses"
                 ));
                 sleep(SEEDS_ASKED_EVERY).await;
             }
@@ -64,6 +71,30 @@ impl Voter {
             let seat = known.membership.members.iter().find(|member| member.id == own)?;
             Some(Home { address: seat.address.clone(), seeds: Vec::new() })
         })
+    }
+
+    /// Without a home, the voters that the folder knows stand in for its former seeds. If it knows none, it can only call its seeds.
+    async fn may_have_moved(&self, home: Option<&Home>) -> bool {
+        let Peering { address, seeds, .. } = &self.peering;
+        if let Some(home) = home {
+            return !home.seeds.iter().any(|seed| seeds.contains(seed)) && !is_same_place(&home.address, address).await;
+        }
+        let members = &self.known.lock().membership.members;
+        !members.is_empty() && !members.iter().any(|it| it.address == *address || seeds.contains(&it.address))
+    }
+
+    /// Whether the cluster has a node at this address already. To read that tells it nothing, and takes no quorum.
+    async fn is_on_map_of(&self, cluster: u64) -> bool {
+        let membership = self.known.lock().membership.clone();
+        let maps = membership.voters().map(async |voter| {
+            let stored = self.with_etcd_of(&voter.address, REPORT_WITHIN, async |etcd| {
+                let mut keys = etcd.kv_client().max_decoding_message_size(RESPONSE_BYTES_MAX);
+                keys.get(format!("{ROOT}{}", record::MAP), Some(GetOptions::new().with_serializable())).await
+            });
+            decode::<Map>(stored.await.ok()?.kvs().first()?.value()).ok()
+        });
+        let maps = join_all(maps).await;
+        maps.iter().flatten().any(|map| map.cluster == cluster && map.find(&self.peering.address).is_some())
     }
 
     /// It names no voter to them, so that an empty seed does not learn the way from it. Fails if they lead only to
