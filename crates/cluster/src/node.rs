@@ -170,6 +170,7 @@ impl Node {
             }
             // It may be from a cluster that had this address before, whose progress no catalog of ours would match.
             Request::Notice(_) if self.context.cluster().is_none() => Reply::Declined,
+            Request::Notice(notice) if self.catalog.is_from_outside(&notice) => Reply::Declined,
             Request::Notice(notice) => {
                 if self.catalog.take_notice(notice)? {
                     Reply::Done

@@ -392,6 +392,18 @@ async fn an_empty_node_takes_no_notice_of_the_cluster_that_had_its_address_befor
     await_two_appends(&world).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn no_notice_is_taken_from_a_node_that_runs_on_a_copy_of_the_catalog() {
+    let (world, _) = after_two_appends(0).await;
+    let node = world.machines.lock()[4].node.clone().unwrap();
+    let progress = record::Progress { changes: 1000, ..Default::default() };
+    let notice = Notice { progress, from: Some(address(9)), ..Notice::default() };
+    let to = Addressee { cluster: node.context.cluster(), address: address(4) };
+    node.answer(Some(&to), Request::Notice(notice)).await;
+    assert!(node.catalog.highest_seen().changes < 1000);
+    await_two_appends(&world).await;
+}
+
 #[test]
 fn a_change_by_version_0_2_that_the_catalog_forgets_is_no_damage() {
     for seed in 0..100 {
