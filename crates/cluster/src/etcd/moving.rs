@@ -110,12 +110,18 @@ impl Voter {
         };
         let reports = join_all(self.peering.seeds.iter().map(|seed| self.ask(seed, question()))).await;
         let mut reports = reports.iter().flatten();
-        if reports.clone().any(|report| report.membership.cluster == Some(cluster)) {
+        if reports.clone().any(|report| is_of(cluster, &self.known.lock().membership, &report.membership)) {
             return Ok(true);
         }
         let is_stranger = |report: &Report| report.membership.cluster.is_some() && report.has_leader();
         if reports.any(is_stranger) { Err(self.among_strangers()) } else { Ok(false) }
     }
+}
+
+/// A node of version 0.2 does not name its cluster, and is known by a voter that both have heard of.
+fn is_of(cluster: u64, ours: &Membership, theirs: &Membership) -> bool {
+    let shares_a_voter = || theirs.members.iter().any(|member| ours.members.iter().any(|own| own.id == member.id));
+    theirs.cluster.map_or_else(shares_a_voter, |theirs| theirs == cluster)
 }
 
 /// An address may merely be spelt in another way.
@@ -124,4 +130,25 @@ async fn is_same_place(former: &str, present: &str) -> bool {
         lookup_host(address).await.into_iter().flatten().collect()
     }
     former == present || !sockets(former).await.is_disjoint(&sockets(present).await)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::membership::EtcdMember;
+    use super::*;
+
+    fn membership(cluster: Option<u64>, voters: &[u64]) -> Membership {
+        let members = voters.iter().map(|&id| EtcdMember { id, address: "node".into(), learner: false }).collect();
+        Membership { cluster, members, ..Membership::default() }
+    }
+
+    #[test]
+    fn a_seed_that_names_no_cluster_is_known_by_its_voters() {
+        let is_ours = |cluster, voters| is_of(7, &membership(Some(7), &[1, 2]), &membership(cluster, voters));
+        assert!(is_ours(None, &[2, 3]));
+        assert!(!is_ours(None, &[3]));
+        assert!(!is_ours(None, &[]));
+        assert!(is_ours(Some(7), &[]));
+        assert!(!is_ours(Some(8), &[1, 2]));
+    }
 }
