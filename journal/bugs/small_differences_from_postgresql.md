@@ -16,6 +16,8 @@ Found by: a developer
 | `CREATE TABLE` under `search_path = pg_catalog, public` | Made in `public`, though `current_schema()` is `pg_catalog`. PostgreSQL gives `42501`. | The path leaves out the schemas in which nothing can be made. |
 | JDBC's `getScale` of a `numeric(6,2)` result | 0. The values have their digits, and `getColumns` has the scale. | A result's description has no type modifiers. |
 
+The fuzzer met the long default too, as `22003` at seed 11410025. At 11400816, which is not in the script, a cast fails beside a condition that is never true.
+
 **What was tried.** No fix was built. The first would need the clock held in every statement, which changes the plans that captures have stored. The last needs to know which results PostgreSQL gives a modifier, and a wrong one would mislead a client more than none.
 
 **Test.** `bugs/open/refused/small_differences_from_postgresql.py`.

@@ -71,7 +71,7 @@ pub fn deletes_from(scenario: &Scenario, tables: &[String]) -> bool {
 }
 
 /// The columns that a plan computes, with their values.
-fn computed(plan: &Plan) -> BTreeMap<Column, Expr> {
+pub(crate) fn computed(plan: &Plan) -> BTreeMap<Column, Expr> {
     let mut computed = BTreeMap::new();
     plan.walk(&mut |node| {
         if let Plan::Extend { column, value, .. } = node {
@@ -129,7 +129,10 @@ fn fails_beside_a_null_branch(query: &Plan, can_fail: fn(&Expr) -> bool) -> bool
 }
 
 /// Tells whether an expression has a part that passes the test, also by way of the columns that it reads.
-fn with_columns(computed: &BTreeMap<Column, Expr>, test: impl Fn(&Expr) -> bool) -> impl Fn(&Expr) -> bool {
+pub(crate) fn with_columns<T: Fn(&Expr) -> bool>(
+    computed: &BTreeMap<Column, Expr>,
+    test: T,
+) -> impl Fn(&Expr) -> bool + use<T> {
     let has =
         move |expr: &Expr, columns: &BTreeSet<Column>| expr.contains(&test) || !expr.columns().is_disjoint(columns);
     let mut columns = BTreeSet::new();

@@ -19,6 +19,7 @@ use super::polynomial::{Monomial, Polynomial, combine, is_lossless_cast, is_piec
 use super::region::Region;
 use crate::build::{choose, is_null, not, only_if, substituted};
 use crate::estimate::Estimates;
+use crate::flaws::{computed, with_columns};
 
 /// The most monomials into which one product is multiplied out.
 const MAX_MONOMIALS: usize = 16;
@@ -149,7 +150,7 @@ impl<'r, 's> Distributor<'r, 's> {
         let polynomial = self.expand(expr, false)?;
         if fold == Fold::Count {
             let rows = self.sum_of(None, &polynomial.fixed_pieces)?;
-            return choose(Expr::any(null_tests(polynomial.constant_pieces)?), zero(), rows).simplify();
+            return choose(Expr::any(null_tests(polynomial.constant_pieces, Expr::can_fail)?), zero(), rows).simplify();
         }
         let mut total = None;
         for Monomial { fixed, constant } in polynomial.monomials {
@@ -219,13 +220,14 @@ impl<'r, 's> Distributor<'r, 's> {
     /// The coefficient that adds up `factor`, or counts, over the rows in which none of the `pieces` is NULL.
     fn sum_of(&mut self, factor: Option<Expr>, pieces: &[Expr]) -> Result<Expr> {
         let is_covered = |piece: &Expr| factor.as_ref().is_some_and(|factor| is_piece_of(piece, factor));
-        let is_doubtful =
-            |piece: &Expr| !is_covered(piece) && (piece.can_fail() || self.estimates.expr(piece).nullable);
+        // A subquery's column is computed only where it is read, just as if it were written out.
+        let can_fail = with_columns(&computed(&self.region.parts[self.part].plan), Expr::call_can_fail);
+        let is_doubtful = |piece: &Expr| !is_covered(piece) && (can_fail(piece) || self.estimates.expr(piece).nullable);
         let counts = match pieces.iter().any(is_doubtful) {
             // The factor's own pieces must fail in the rows that are left out, too.
             true => {
-                let tested = pieces.iter().filter(|piece| piece.can_fail() || is_doubtful(piece));
-                Expr::all(null_tests(tested.cloned())?.into_iter().map(not))
+                let tested = pieces.iter().filter(|piece| can_fail(piece) || is_doubtful(piece));
+                Expr::all(null_tests(tested.cloned(), &can_fail)?.into_iter().map(not))
             }
             false => true.into(),
         };
@@ -324,8 +326,8 @@ fn intern(aggregates: &mut Vec<(Column, Aggregate)>, aggregate: Aggregate, split
 
 /// Tests of which one is true just where a piece is NULL. `AND` and `OR` stop at the test that decides, whereas a sum or
 /// a product computes all its operands. So the pieces that can fail share the first test, which computes each of them.
-fn null_tests(pieces: impl IntoIterator<Item = Expr>) -> Result<Vec<Expr>> {
-    let (mut tests, infallible): (Vec<_>, Vec<_>) = pieces.into_iter().map(is_null).partition(Expr::can_fail);
+fn null_tests(pieces: impl IntoIterator<Item = Expr>, can_fail: impl Fn(&Expr) -> bool) -> Result<Vec<Expr>> {
+    let (mut tests, infallible): (Vec<_>, Vec<_>) = pieces.into_iter().map(is_null).partition(can_fail);
     if tests.len() > 1 {
         tests = vec![Expr::call(Function::Greatest, tests)?];
     }
