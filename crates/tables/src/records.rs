@@ -53,7 +53,7 @@ pub struct Origin {
     pub definition: String,
     /// The same with the views that it reads written out, as they were then.
     pub over_tables: String,
-    /// The queries of those views, by which a purge tells that they are the same. An earlier version noted none.
+    /// The queries and inputs of those views, by which a purge tells that they are the same. An earlier version noted none.
     #[serde(default)]
     pub views: Vec<String>,
     /// The values that were bound to its `$1`, `$2` and so on.

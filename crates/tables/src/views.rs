@@ -30,6 +30,7 @@ impl Transaction {
     }
 
     /// The queries of the views that a statement reads, also through others, in an order that depends on them alone.
+    /// After each come the columns that it knows of each input. A zero ends each query and each column.
     pub async fn queries_of_views(&self, statement: &str) -> Result<Vec<String>> {
         let read = Mention::all_in(statement)?.into_iter().filter(|mention| matches!(mention.role, Role::Read { .. }));
         let mut pending: Vec<_> = read.map(|mention| mention.name).collect();
@@ -39,7 +40,8 @@ impl Transaction {
                 && let Some(found) = self.find(&name).await?
                 && let Some(view) = found.entry.view()
             {
-                queries.push(view.query.clone());
+                queries.push(format!("{}\0", view.query));
+                queries.extend(view.inputs.iter().map(|input| input.columns.join("\0") + "\0"));
                 pending.extend(view.inputs.iter().map(|input| input.name.clone()));
             }
         }

@@ -40,7 +40,13 @@ pub async fn refresh(call: &Call, scope: &Scope, name: &Name, occasion: Occasion
     tables.add(&call.transaction, create.relations()).await?;
     if occasion == Occasion::Purge {
         check_same_meaning(&call.transaction, old, &tables).await?;
-        if origin.over_tables != origin.definition && views != origin.views {
+        // A view that was made again may know more columns of its inputs.
+        let is_same = |(now, then): (&String, &String)| now.starts_with(then);
+        let are_same = match origin.over_tables == origin.definition {
+            true => views_only_show_tables(call, origin).await?,
+            false => views.len() == origin.views.len() && views.iter().zip(&origin.views).all(is_same),
+        };
+        if !are_same {
             let message =
                 "its tables have been altered and its views may be others, which only REFRESH CAPTURE may follow";
             return Err(Error::new(Code::new(b"55000"), message));
@@ -50,6 +56,24 @@ pub async fn refresh(call: &Call, scope: &Scope, name: &Name, occasion: Occasion
     make(&with_arguments(call, origin), &tables, &create, made, |current| is_still(old, current))
         .await
         .map_err(in_definition)
+}
+
+/// Whether each view that has taken a captured table's name is a plain `SELECT *` of that table.
+async fn views_only_show_tables(call: &Call, origin: &Origin) -> Result<bool> {
+    for pinned in &origin.tables {
+        let found = call.transaction.find(&pinned.name).await?;
+        let Some(view) = found.as_ref().and_then(|found| found.entry.view()) else { continue };
+        let query = view.query.to_lowercase();
+        let words: Vec<_> = query.split_whitespace().collect();
+        let (["select", "*", "from", _] | ["table", _], [input]) = (&words[..], &view.inputs[..]) else {
+            return Ok(false);
+        };
+        let read = call.transaction.find(&input.name).await?;
+        if query.contains('(') || read.is_none_or(|read| read.entry.version().is_none_or(|it| it.table != pinned.id)) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 /// Whether each of a capture's tables still has its name and its columns.

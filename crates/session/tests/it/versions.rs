@@ -212,6 +212,7 @@ async fn a_purge_turns_no_capture_to_another_view() {
         ("ALTER TABLE t ADD b integer; ALTER VIEW v RENAME TO x; ALTER VIEW w RENAME TO v", true),
         ("ALTER TABLE t ADD b integer; CREATE OR REPLACE VIEW v AS SELECT a * 10 AS a FROM t", true),
         ("ALTER TABLE t ADD b integer", false),
+        ("ALTER TABLE t ADD b integer; CREATE OR REPLACE VIEW v AS TABLE t", false),
         (
             "DROP VIEW v; ALTER TABLE t ALTER a TYPE numeric USING a * 2; CREATE VIEW v AS SELECT a / 2 AS a FROM t",
             true,
@@ -230,6 +231,29 @@ async fn a_purge_turns_no_capture_to_another_view() {
         assert_eq!(purged.is_err_and(|error| error.code.as_str() == "WI004"), is_refused, "{change}");
         assert_eq!(client.run("TABLE c").await, if is_refused { "3" } else { "1" }, "{change}");
         client.run("DROP CAPTURE c; DROP TABLE t, u CASCADE").await;
+    }
+}
+
+#[tokio::test]
+async fn a_purge_follows_no_view_that_gives_a_name_another_meaning() {
+    let cases = [
+        ("t", "ALTER TABLE t RENAME TO raw; CREATE VIEW t AS SELECT cents AS price FROM raw", "raw"),
+        (
+            "v",
+            "ALTER TABLE t RENAME price TO old; PURGE TABLE t; ALTER TABLE t RENAME cents TO price;
+             CREATE OR REPLACE VIEW v AS SELECT price FROM t",
+            "t",
+        ),
+    ];
+    for (read, change, purged) in cases {
+        let node = Node::start().await;
+        let mut client = node.client();
+        client.run("CREATE TABLE t AS SELECT 3 AS price, 300 AS cents; CREATE VIEW v AS SELECT price FROM t").await;
+        client.run(&format!("CREATE CAPTURE c AS SELECT sum(price) FROM {read}")).await;
+        client.run(change).await;
+        let purged = client.try_run(&format!("PURGE TABLE {purged}")).await;
+        assert!(purged.is_err_and(|error| error.code.as_str() == "WI004"), "{change}");
+        assert_eq!(client.run("TABLE c").await, "3", "{change}");
     }
 }
 
