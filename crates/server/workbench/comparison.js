@@ -13,9 +13,22 @@ function findKeys(columns, ...results) {
   const hasFraction = (position) => results.some(({ rows }) => rows.some((row) => /\./.test(row[position])));
   const figures = numbers.find(hasFraction) ?? columns.length;
   const likely = numbers.filter((position) => position < figures || /^(smallint|integer)/.test(columns[position].type));
-  const candidates = tellApart([...keys, ...likely]) ? likely : [...numbers];
-  while (candidates.length && !tellApart(keys)) keys.push(candidates.shift());
-  return { keys: keys.sort((a, b) => a - b), measures: numbers.filter((position) => !keys.includes(position)) };
+  const keysFrom = (candidates) => {
+    const chosen = [...keys];
+    for (const candidate of candidates) if (!tellApart(chosen)) chosen.push(candidate);
+    return chosen.sort((a, b) => a - b);
+  };
+  const matches = (names) => {
+    const [before, after] = results.map(({ rows }) => rows.map((row) => nameOf(columns, row, names)));
+    return before.length + after.length - new Set([...before, ...after]).size;
+  };
+  const [guessed, leftmost] = [keysFrom(likely), keysFrom(numbers)];
+  const withKeys = (chosen) => ({ keys: chosen, measures: numbers.filter((position) => !chosen.includes(position)) });
+  if (!tellApart(guessed) || `${guessed}` === `${leftmost}`) return withKeys(leftmost);
+  // A scenario changes figures sooner than keys. If that does not decide, and anything differs, nothing is measured.
+  const lead = matches(guessed) - matches(leftmost);
+  const isUnchanged = results.every(({ rows }) => rows.length === matches(positions));
+  return withKeys(lead < 0 ? leftmost : lead > 0 || isUnchanged ? guessed : positions);
 }
 
 /** 2.5 and 2.50 are one key. */

@@ -82,6 +82,12 @@ class Workbench(TestCase):
         self.run_sql(f"WHAT IF (UPDATE plans SET rate = rate * 2) {query}")
         expect(self.tile("Difference")).to_have_text("+9.00")
 
+    def test_an_integer_figure_after_a_key_with_a_fraction_is_a_measure(self):
+        expect(self.tile("Baseline")).to_be_visible()
+        query = "SELECT discount, max(rate * n)::integer FROM plans, (VALUES (0.1, 1000), (0.2, 3000)) v (discount, n) GROUP BY 1"
+        self.run_sql(f"WHAT IF (UPDATE plans SET rate = rate * 2) {query}")
+        expect(self.page.locator(".tile", has_text="Difference")).to_contain_text("+100.00%")
+
     def test_typed_sql_runs_and_errors_have_hints(self):
         expect(self.tile("Baseline")).to_be_visible()
         self.page.get_by_label("SQL").fill("SET undeclared = 'refuse'; WHAT IF (DELETE FROM plans) SELECT * FROM usage")
