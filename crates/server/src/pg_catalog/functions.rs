@@ -18,13 +18,14 @@ use super::Query;
 use super::bounds::guarded;
 use super::context::Identities;
 use super::results::texts;
+use super::settings::MAX_INDEX_KEYS;
 use super::subqueries::{DEFAULT_OF, IS_ONE_ROW};
 use super::visibility::{Path, RELATION_ID, RELATION_NAME};
 
 /// Those whose answers depend on who asks, and when.
 pub fn for_query(query: &Query, identities: &Arc<Identities>) -> Vec<ScalarUDF> {
     let settings = query.settings.iter().map(|(name, value)| (name.to_ascii_lowercase(), value.clone()));
-    let settings: HashMap<_, _> = settings.collect();
+    let settings: HashMap<_, _> = settings.chain([(MAX_INDEX_KEYS.0.into(), MAX_INDEX_KEYS.1.into())]).collect();
     let version = format!(
         "PostgreSQL {} (whatif {})",
         settings.get("server_version").map_or("", String::as_str),

@@ -11,10 +11,12 @@ use super::Query;
 /// PostgreSQL writes these with capitals.
 const CAPITALISED: [&str; 3] = ["DateStyle", "IntervalStyle", "TimeZone"];
 
+/// JDBC asks for this before it lists foreign keys.
+pub const MAX_INDEX_KEYS: (&str, &str) = ("max_index_keys", "32");
+
 /// The names, values and units. All else is NULL.
 pub fn view(query: &Query, schema: SchemaRef) -> Result<RecordBatch> {
-    // JDBC asks for this before it lists foreign keys.
-    let rows = [&query.settings_in_units[..], &[("max_index_keys", "32".to_owned(), None)]].concat();
+    let rows = [&query.settings_in_units[..], &[(MAX_INDEX_KEYS.0, MAX_INDEX_KEYS.1.to_owned(), None)]].concat();
     let rows = || rows.iter();
     let spelt = |name: &'static str| CAPITALISED.into_iter().find(|it| it.eq_ignore_ascii_case(name)).unwrap_or(name);
     let column = |field: &FieldRef| -> ArrayRef {

@@ -14,7 +14,7 @@ use std::ops::ControlFlow;
 use datafusion::common::{Result, not_impl_err};
 use sqlparser::ast::{
     BinaryOperator, DataType, Expr, GroupByExpr, Query, Select, SelectItem, SetExpr, Statement, TableFactor,
-    TableWithJoins, Value, VisitMut, VisitorMut, visit_expressions_mut,
+    TableWithJoins, Value, VisitMut, VisitorMut, visit_expressions, visit_expressions_mut,
 };
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::parser::Parser;
@@ -115,10 +115,20 @@ fn aggregate(query: &mut Query) {
     if let Some(select) = plain_select(query)
         && let [SelectItem::UnnamedExpr(value) | SelectItem::ExprWithAlias { expr: value, .. }] =
             &mut select.projection[..]
+        && !has_window(value)
         && let Some(only) = filled(&format!("CASE WHEN {IS_ONE_ROW}(count(*)) THEN max($1) END"), &[value])
     {
         *value = only;
     }
+}
+
+/// No aggregate can take such a value.
+fn has_window(value: &Expr) -> bool {
+    let found = visit_expressions(value, |part| match part {
+        Expr::Function(call) if call.over.is_some() => ControlFlow::Break(()),
+        _ => ControlFlow::Continue(()),
+    });
+    found.is_break()
 }
 
 /// How clients ask for a column's default, with a condition that DataFusion cannot take out of the subquery.

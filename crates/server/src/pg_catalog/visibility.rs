@@ -25,6 +25,8 @@ pub struct Path {
     schemas: Vec<String>,
     /// Other analysts' captures, which come after all else.
     doubted: HashSet<String>,
+    /// The schemas that have relations which are not listed: the system's, and each named scenario.
+    partly_listed: HashSet<String>,
 }
 
 impl Path {
@@ -34,7 +36,9 @@ impl Path {
         let administrators = contents.users.iter().filter(|other| other.role == Role::Administrator);
         let trusted: HashSet<_> = administrators.chain([user]).map(|trusted| &trusted.name).collect();
         let doubted = contents.listing.iter().filter(|it| it.kind == Kind::Capture && !trusted.contains(&it.owner));
+        let scenarios = contents.listing.iter().filter(|it| it.kind == Kind::Scenario).map(|it| it.table.name.as_str());
         Path {
+            partly_listed: scenarios.chain(["pg_catalog", "information_schema", "whatif"]).map(str::to_owned).collect(),
             schemas: implied.chain(search_path.iter().cloned()).collect(),
             doubted: doubted.map(|capture| capture.table.name.clone()).collect(),
         }
@@ -46,7 +50,7 @@ impl Path {
         self.find(bare, identities).is_some_and(|found| found == whole)
     }
 
-    /// The id that `'written'::regclass` stands for. Absent for a relation of PostgreSQL's catalog that ours lacks.
+    /// The id that `'written'::regclass` stands for. Absent for a relation that may exist without being listed.
     pub fn id_of(&self, written: &str, identities: &Identities) -> Result<Option<String>> {
         if written.parse::<i32>().is_ok_and(|id| id >= 0) {
             return Ok(Some(written.to_owned()));
@@ -64,9 +68,8 @@ impl Path {
         };
         // An earlier version may have stored a long name whole.
         let found = id(schema, name).or_else(|| id(schema.map(truncated), truncated(name)));
-        let is_catalogs =
-            schema.map_or(name.starts_with("pg_"), |it| ["pg_catalog", "information_schema"].contains(&it));
-        if found.is_none() && !is_catalogs {
+        let may_be_unlisted = schema.map_or(name.starts_with("pg_"), |it| self.partly_listed.contains(it));
+        if found.is_none() && !may_be_unlisted {
             let message = format!("relation \"{}\" does not exist", parts.join("."));
             return Err(Error::new(Code::UNKNOWN_RELATION, message));
         }

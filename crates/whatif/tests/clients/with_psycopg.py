@@ -162,6 +162,19 @@ class Psycopg(TestCase):
         with self.assertRaises(psycopg.errors.UndefinedTable):
             self.db.execute(query.format("'absent'"))
 
+    def test_what_pg_catalog_does_not_list_is_no_error(self):
+        self.db.execute("CREATE TABLE unlisted (n integer); CREATE SCENARIO emptied AS (DELETE FROM unlisted)")
+        self.db.execute("CREATE CAPTURE counted AS SELECT count(*) FROM unlisted")
+        for name in "emptied.counted", "whatif.captures":
+            query = f"SELECT attname FROM pg_attribute WHERE attrelid = '{name}'::regclass"
+            self.assertEqual(self.db.execute(query).fetchall(), [])
+        self.db.execute("DROP CAPTURE counted; DROP SCENARIO emptied; DROP TABLE unlisted")
+        self.assertEqual(self.db.execute("SELECT current_setting('max_index_keys')").fetchone(), ("32",))
+
+    def test_a_subquery_on_pg_catalog_may_have_a_window(self):
+        first = "SELECT row_number() OVER () = 1 FROM pg_namespace WHERE nspname = 'public'"
+        self.assertTrue(self.db.execute(f"SELECT count(*) > 0 FROM pg_class WHERE relname = '' OR ({first})").fetchone()[0])
+
     def test_a_password_is_changed_as_psql_does_it(self):
         verifier = self.db.pgconn.encrypt_password(b"new", b"ada").decode()
         self.db.execute(f"CREATE USER ada PASSWORD 'old'; ALTER USER ada PASSWORD '{verifier}'")
