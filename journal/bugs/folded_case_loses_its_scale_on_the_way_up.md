@@ -6,7 +6,9 @@ Found by: not recorded
 
 **How it showed.** After `CREATE TABLE u AS SELECT (SELECT CASE WHEN true THEN fee END) …` over a `numeric(6,2)`, a later value of 1.2345 kept all its digits. PostgreSQL stores 1.23. That is mended, as are most such forms. The rows of the query itself are right.
 
-What is left: a grouped or `DISTINCT` subquery that the outer query filters; a `WITH` query, a set operation or a subquery with a window that is read whole; a `UNION ALL` of which one branch is known to be empty; the merged column of an inner join; a constant that is a subquery's column; and a condition with `IN` of rows. Two more had their scale before the second fix, and lost it with the limits that were wrongly given: an `IN` list with a call such as `abs(2)`, and `coalesce(NULL, fee)` in a grouped or limited subquery that is joined or in a `WITH`.
+What is left: a grouped or `DISTINCT` subquery that the outer query filters; a `WITH` query, a set operation or a subquery with a window that is read whole; a `UNION ALL` of which one branch is known to be empty; the merged column of an inner join; a constant that is a subquery's column; and a condition with `IN` of rows. Two more had their scale before the second fix, and lost it with the limits that were wrongly given: an `IN` list with a call such as `abs(2)`, and `coalesce(NULL, fee)` in a grouped or limited subquery that is joined or in a `WITH`. So did a list with a column that is cast to `text`, and a `WITH` query with `LIMIT ALL`.
+
+One form has a scale that it should not, since the second fix, and so rounds later values: a subquery's constant `CASE` whose condition is like `1 IN (1, k)`, with a column `k` of the outer query. Its cause is not traced. A list that compares dates with a `timestamptz` did the same, and is mended (`golden/declared_types_of_a_new_table.slt`).
 
 **Cause.** PostgreSQL takes the column's type from the top of its plan. Whether a limit gets there depends on which nodes the planner leaves out: it does under `UNION` and not under `UNION ALL`, and from a subquery with `LIMIT` only if that is not joined.
 

@@ -12,4 +12,4 @@ Found by: a tester of the fixes
 
 **Test.** `golden/declared_types_of_a_new_table.slt`.
 
-**Cost.** None.
+**Cost.** A `WITH` query with `LIMIT ALL` now [loses a scale](folded_case_loses_its_scale_on_the_way_up.md), as one with any other limit does.

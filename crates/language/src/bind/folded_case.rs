@@ -165,7 +165,19 @@ fn is_folded_less(condition: &ast::Expr) -> bool {
         Cast { data_type, .. } => !matches!(declared(data_type), Ok((ty, _)) if ty.is_number()),
         other => matches!(other, Function(_) | Subquery(_) | Exists { .. } | InSubquery { .. }),
     };
+    let has_type = |whole: &ast::Expr, wanted: Type| {
+        count(whole, |part| match part {
+            Cast { data_type, .. } | TypedString(ast::TypedString { data_type, .. }) => {
+                declared(data_type).is_ok_and(|(ty, _)| ty == wanted)
+            }
+            _ => false,
+        }) > 0
+    };
+    let needs_time_zone = |part: &ast::Expr| {
+        has_type(part, Type::Timestamptz) && (has_type(part, Type::Date) || has_type(part, Type::Timestamp))
+    };
     let is_other = |part: &ast::Expr| match part {
+        InList { .. } | AnyOp { .. } | AllOp { .. } if needs_time_zone(part) => true,
         AnyOp { .. } | AllOp { .. } => {
             count(part, |it| may_vary(it) || matches!(it, Identifier(_) | CompoundIdentifier(_))) > 0
         }
