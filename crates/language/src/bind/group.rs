@@ -118,6 +118,7 @@ impl GroupByBinder<'_, '_> {
         // Two output columns are two keys even if they have one value, since a set may have one and lack the other.
         let alike = self.targets.iter().positions(|target| target.value == key);
         let output = named.or_else(|| alike.min_by_key(|place| self.targets[*place].casts != casts));
+        let output = output.or_else(|| self.output_with_subquery(&key, casts));
         // Some casts do nothing here, and yet make another key in PostgreSQL. Only output columns tell the two apart.
         let is_shown = |output: Option<usize>, casts| output.is_some_and(|place| self.targets[place].casts == casts);
         let is_cast_otherwise = |place: usize| {
@@ -142,15 +143,28 @@ impl GroupByBinder<'_, '_> {
         Ok(self.keys.len() - 1)
     }
 
+    /// Under grouping sets, the first output column that is this key but for having bound its subqueries apart.
+    fn output_with_subquery(&self, key: &Expr, casts: usize) -> Option<usize> {
+        let subqueries = &self.binder.subqueries;
+        let is_it = |target: &Target| {
+            let mut value = target.value.clone();
+            subqueries.recognize(key, &mut value);
+            target.casts == casts && value == *key
+        };
+        (self.binder.may_be_key_of_sets() && subqueries.has_subquery(key))
+            .then(|| self.targets.iter().position(is_it))?
+    }
+
     /// Each mention binds a subquery anew, so a key that has one differs from itself as it was listed before.
     fn place_of_repeated_subquery(&self, key: &Expr, named: Option<usize>, casts: usize) -> Option<usize> {
         let subqueries = &self.binder.subqueries;
+        let output = named.or_else(|| self.output_with_subquery(key, casts));
         let is_same = |place: &usize| match (named, self.casts[*place]) {
             (Some(_), (_, true)) => named == self.outputs[*place],
             (_, (its_casts, _)) => {
                 let mut key = key.clone();
                 subqueries.recognize(&self.keys[*place], &mut key);
-                its_casts == casts && key == self.keys[*place]
+                its_casts == casts && key == self.keys[*place] && output == self.outputs[*place]
             }
         };
         subqueries.has_subquery(key).then(|| (0..self.keys.len()).find(is_same))?
