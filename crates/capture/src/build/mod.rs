@@ -43,7 +43,7 @@ pub async fn create(
     };
     let definition = written.definition();
     let views = call.transaction.queries_of_views(&definition).await?;
-    let made = Made { by: call.user.name.clone(), at: now(call), definition, views };
+    let made = Made { by: call.user.name.clone(), at: now(call), definition, views, keeps_names: false };
     make(call, scope, create, made, may_replace).await.map(|()| None)
 }
 
@@ -53,6 +53,8 @@ struct Made {
     at: Value,
     definition: String,
     views: Vec<String>,
+    /// Whether scenarios go on changing it by names that others have taken. A purge and a new class change no meaning.
+    keeps_names: bool,
 }
 
 /// A name that was free for the capture which is `replaced` stays so.
@@ -124,7 +126,7 @@ async fn make(
     let name = &create.name.text;
     let current = call.transaction.find(name).await?;
     may_replace(current.as_ref())?;
-    let pinned = tables_to_pin(call, scope, current).await?;
+    let pinned = tables_to_pin(call, scope, current.filter(|_| made.keeps_names)).await?;
     // No other name is looked up from here on, so what is dropped during a long capture can give its space back.
     call.transaction.narrow_to(name);
 

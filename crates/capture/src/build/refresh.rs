@@ -52,7 +52,13 @@ pub async fn refresh(call: &Call, scope: &Scope, name: &Name, occasion: Occasion
             return Err(Error::new(Code::new(b"55000"), message));
         }
     }
-    let made = Made { by: old.entry.owner.clone(), at: now(call), definition: origin.definition.clone(), views };
+    let made = Made {
+        by: old.entry.owner.clone(),
+        at: now(call),
+        definition: origin.definition.clone(),
+        views,
+        keeps_names: occasion == Occasion::Purge,
+    };
     make(&with_arguments(call, origin), &tables, &create, made, |current| is_still(old, current))
         .await
         .map_err(in_definition)
@@ -103,8 +109,13 @@ pub async fn alter(call: &Call, scope: &Scope, alter: &AlterCapture) -> Result<(
     check_names_are_as_captured(call, old, origin, alter).await?;
     let altered = bind(&with_arguments(call, origin), &tables, &create, &origin.captured_at).map_err(in_definition)?;
     check_only_domains_change(&Capture::named(scope, &alter.name)?.1.declaration, &altered.declaration)?;
-    let made =
-        Made { by: old.entry.owner.clone(), at: origin.captured_at.clone(), definition, views: origin.views.clone() };
+    let made = Made {
+        by: old.entry.owner.clone(),
+        at: origin.captured_at.clone(),
+        definition,
+        views: origin.views.clone(),
+        keeps_names: true,
+    };
     make(&with_arguments(call, origin), &tables, &create, made, |current| is_still(old, current))
         .await
         .map_err(in_definition)
