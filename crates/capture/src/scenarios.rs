@@ -42,7 +42,7 @@ pub async fn create(call: &Call, create: &CreateScenario) -> Result<()> {
         let names = names_of(table, &entries);
         let meant = names.intersection(&changed).map(|name| ((*name).clone(), version.table));
         entry.meant.extend(meant.filter(|it| !entry.not_meant.contains(it)));
-        if entry.meant.iter().any(|(_, meant)| *meant == version.table) {
+        if !version.renames.is_empty() {
             entry.versions_seen.push((version.table, version.number));
         }
     }

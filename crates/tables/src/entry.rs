@@ -36,7 +36,7 @@ pub struct Entry {
     /// For a named scenario: the tables that its names stood for when it was made, or when those were dropped.
     #[serde(default)]
     pub meant: Vec<(String, TableId)>,
-    /// For a named scenario: the number that each of those tables' versions had when it was made.
+    /// For a named scenario: the tables that had renamed columns when it was made, with the numbers of their versions.
     #[serde(default)]
     pub versions_seen: Vec<(TableId, u64)>,
     /// Whether its version followed renames in scenarios, recorded all that a view reads, and kept the errors of all

@@ -221,8 +221,8 @@ async fn check_columns_are_as_meant(
         for step in steps.iter().filter(|step| step.has_word(name)) {
             let Some(scenario) = step.named_scenario() else { continue };
             let Some(Found { entry, .. }) = transaction.find(scenario).await? else { continue };
-            let is_earlier = |(table, number): &(TableId, u64)| *table == pinned.id && *number < taken.made_in;
-            if !entry.is_complete || entry.versions_seen.iter().any(is_earlier) {
+            let has_rename = |(table, number): &(TableId, u64)| *table == pinned.id && *number >= taken.made_in;
+            if !entry.is_complete || !entry.versions_seen.iter().any(has_rename) {
                 let message = format!("column \"{name}\" of \"{}\" is another than it was", now.table.name);
                 return Err(step.blame(
                     Error::new(Code::AMBIGUOUS_COLUMN, message)
