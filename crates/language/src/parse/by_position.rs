@@ -84,11 +84,11 @@ impl Tokens {
     fn pairs_columns(&self, at: usize) -> bool {
         use Token::{Eq, Gt, GtEq, Lt, LtEq, Neq};
         let compares = self.is_among(at, "in any some all") || matches!(self.at(at), Eq | Neq | Lt | LtEq | Gt | GtEq);
+        let inside = (at + 1..).take_while(|at| compares && *self.at(*at) == Token::LParen).count() + at + 1;
         self.is_among(at, "union intersect except insert")
-            || (compares
-                && *self.at(at + 1) == Token::LParen
-                && self.is_among(at + 2, "select table with")
-                && (self.may_list_all(at + 2) || self.0.windows(2).any(|pair| pair == [Token::Period, Token::Mul])))
+            || (inside > at + 1
+                && self.is_among(inside, "select table with")
+                && (self.may_list_all(inside) || self.0.windows(2).any(|pair| pair == [Token::Period, Token::Mul])))
     }
 
     /// Whether the query that this token belongs to may have a `*` among its own columns.
@@ -136,6 +136,7 @@ mod tests {
             ("SELECT DISTINCT ON (1) * FROM s.r", ByPosition::Matched),
             ("(SELECT * FROM s.r) ORDER BY 1", ByPosition::Matched),
             ("SELECT 1 WHERE (1, 2) IN (SELECT * FROM s.r)", ByPosition::Matched),
+            ("SELECT 1 WHERE (1, 2) IN ((SELECT * FROM s.r))", ByPosition::Matched),
         ] {
             let mention = &Mention::all_in(query).unwrap()[0];
             assert_eq!(ByPosition::of(mention, query, None).unwrap(), expected, "{query}");
