@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use exact::{Code, Error, Result};
-use language::{Kind, Mention, Role, quote, quote_relation, quote_with_schema, string_literal};
+use language::{Kind, Mention, Role, may_use_named_scenario, quote, quote_relation, quote_with_schema, string_literal};
 
 use crate::entry::{Body, Entry, Found};
 use crate::records::{View, ViewInput};
@@ -51,10 +51,7 @@ impl Transaction {
             // A named scenario changes the table that has the name now, and so would have no effect on this one.
             if matches!(mention.role, Role::Read { .. })
                 && entry.table.name != input.name
-                && view
-                    .query
-                    .split(|c: char| !c.is_alphanumeric() && c != '_')
-                    .any(|word| word.eq_ignore_ascii_case("scenario"))
+                && may_use_named_scenario(&view.query)
                 && self.find(&input.name).await?.is_some()
                 && entry.kind() == Kind::Table
             {

@@ -85,6 +85,17 @@ pub fn has_bare_word(text: &str, name: &str) -> bool {
     tokens.windows(2).any(|pair| pair[0].token != Token::Period && is_name(&pair[1].token))
 }
 
+/// Whether one of the text's questions may have the statement `SCENARIO name`.
+pub fn may_use_named_scenario(text: &str) -> bool {
+    let Ok(mut tokens) = tokens::raw_tokens(text) else { return true };
+    tokens.retain(|it| !matches!(it.token, Token::Whitespace(_)));
+    tokens.windows(3).any(|three| {
+        matches!(three[0].token, Token::LParen | Token::SemiColon)
+            && matches!(&three[1].token, Token::Word(word) if word.value.eq_ignore_ascii_case("scenario"))
+            && !matches!(three[2].token, Token::RParen | Token::Comma)
+    })
+}
+
 /// The parameter that a line of `ALLOW` declares, if it is one of those.
 pub(crate) fn parameter_declared(line: &str) -> Option<String> {
     with_reader(line, |reader| reader.expect_word("set").and_then(|()| reader.parameter())).ok().map(|name| name.text)
