@@ -119,6 +119,14 @@ async fn renamed(
             for name in former_names_changed(transaction, pinned.id, &pinned.former_names, scenarios).await? {
                 by_former_name.push((name.to_owned(), Cow::Borrowed(captured)));
             }
+            for name in pinned.free_names.iter().filter(|name| **name != pinned.name) {
+                if !steps_changing(name, scenarios).is_empty()
+                    && transaction.find(name).await?.is_some()
+                    && is_claimed(transaction, name, scenarios, |scenario| is_for(scenario, name, pinned)).await?
+                {
+                    by_former_name.push((name.clone(), Cow::Borrowed(captured)));
+                }
+            }
             for name in later_names(transaction, pinned, scenarios).await? {
                 by_former_name.push((name, Cow::Borrowed(captured)));
             }
