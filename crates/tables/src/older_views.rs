@@ -100,11 +100,11 @@ impl Older<'_> {
         let own = column_names(self.entry);
         match by_position {
             ByPosition::Shown if self.is_one_star() && own.iter().all(|column| now.contains(column)) => Ok(own),
-            ByPosition::Shown => {
+            ByPosition::Shown if self.starts_with_star() || now.iter().all(|column| own.contains(column)) => {
                 let others = now.iter().filter(|column| !own.contains(column));
                 Ok(own.iter().filter(|column| now.contains(column)).chain(others).cloned().collect())
             }
-            ByPosition::Never => Ok(now),
+            ByPosition::Never | ByPosition::Shown => Ok(now),
             ByPosition::Matched if now.is_empty() || own.windows(now.len()).any(|part| part == now) => Ok(now),
             _ if now.len() == 1 => Ok(now),
             _ => Err(self.refusal(&format!("the order of the columns of \"{}\"", read.table.name))),
@@ -115,7 +115,12 @@ impl Older<'_> {
     fn is_one_star(&self) -> bool {
         let query = self.view.query.to_lowercase();
         let rest = query.strip_prefix("select * from").or(query.strip_prefix("table "));
-        rest.is_some_and(|rest| !rest.contains("select"))
+        rest.is_some_and(|rest| !["select", "from", "using"].iter().any(|word| rest.contains(word)))
+    }
+
+    /// Whether its first select list may have a `*`, so that its own columns tell an order.
+    fn starts_with_star(&self) -> bool {
+        self.view.query.to_lowercase().split("from").next().is_some_and(|list| list.contains('*'))
     }
 
     fn refusal(&self, unknown: &str) -> Error {
