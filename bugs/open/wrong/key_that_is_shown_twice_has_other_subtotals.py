@@ -11,5 +11,6 @@ count = differences("CREATE TABLE t (k integer, d float8); INSERT INTO t VALUES 
     f"SELECT {KEY}, {KEY}, count(*) FROM t GROUP BY ROLLUP (1) ORDER BY 1",
     f"SELECT {KEY}, grouping({KEY}) FROM t GROUP BY ROLLUP (1) ORDER BY 1",
     f"SELECT {KEY}, {KEY}, count(*) FROM t GROUP BY ROLLUP ({KEY}) ORDER BY 1",
+    f"SELECT {KEY} FROM t GROUP BY GROUPING SETS (({KEY}, k), ((SELECT max(t.k) FROM t))) ORDER BY 1",
     "SELECT d + '2', d + '2'::numeric FROM t GROUP BY GROUPING SETS (d + '2', d + '2'::numeric) ORDER BY 1, 2"])
 verdict(count > 0, "a key that is shown twice has other subtotals")
