@@ -4,7 +4,7 @@ State: open
 Class: wrong
 Found by: a tester of the fixes
 
-**How it shows.** A captured table is renamed, and `PURGE` of it gets `WI004`. Until the capture is made again, a scenario that has the new name gives the baseline, with a notice unless it is a named one. One for a new table of the old name changes the capture.
+**How it shows.** A captured table is renamed, and `PURGE` of it gets `WI004`. Until the capture is made again, a scenario that has the new name gives the baseline, with a notice that nothing reads the table. One for a new table of the old name changes the capture.
 
 **Cause.** `successor` in `tables/src/pins.rs` looks for a renamed table only while the capture pins it, so a purged table passes for a dropped one.
 
