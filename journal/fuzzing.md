@@ -264,6 +264,11 @@ After those changes, `--wide --seed 8600000 --cases 1300` on one node gave 25,66
 - **Seeds 7300061, 8600175 and 8410203 are no bugs.** Each keeps one of several equal numbers, as the README allows, and PostgreSQL 15 gave ours: for 7300061 as above, for 8600175 with the rows in another order,
   and for 8410203 with a parallel plan. That a sweep's equal points, or two runs, keep the same one is not promised. The judge still reports them.
 
+### 89,738 scenarios at 12f1d52
+
+On one node, `whatif-bench fuzz --wide --cases 1300` from seeds 11400000, 11410000, 11420000 and 11430000. The machine's disk filled meanwhile, and 676 statements got `53100`.
+Two more differed, 11400816 and 11410025. Each is [an error where PostgreSQL answers](bugs/small_differences_from_postgresql.md), and older than the latest fixes.
+
 ### 102,708 scenarios at 4d9447b
 
 On one node, `whatif-bench fuzz --wide --cases 1300` from seeds 10400000, 10410000, 10420000 and 10430000. Five cases differed, in 22 statements. Version 0.2.2 does the same in each.

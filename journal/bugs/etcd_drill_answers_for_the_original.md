@@ -2,7 +2,6 @@
 
 State: mended
 Class: wrong
-
 Found by: a tester of [the fix for copied folders](restore_drill_takes_the_originals_rows.md)
 
 **How it showed.** With `--etcd`, a snapshot of etcd was started apart, with three nodes at new addresses. After an `UPDATE` there, the original's nodes gave the sum of the

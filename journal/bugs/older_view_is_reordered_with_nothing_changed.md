@@ -12,4 +12,4 @@ Found by: a tester of the fixes
 
 **Test.** `a_position_counts_only_in_a_query_with_a_star_of_its_own` in `by_position.rs` has the parentheses. The rest was checked by hand on a folder of 0.2.2.
 
-**Cost.** Such a comparison gets `55000` until the view is made again.
+**Cost.** Such a comparison gets `55000` until the view is made again. An older view that has a `t.*`, and compares with a subquery over a named scenario's capture, can get `55000` though it is right.
