@@ -70,7 +70,9 @@ impl Transaction {
             Err(error) if error.code != UNREADABLE => return Err(error),
             _ => {}
         }
-        if !self.snapshot().await?.contains(&pin_name(table.id, capture)) {
+        // A purge takes the pin as a drop does, and leaves the table.
+        let names = self.snapshot().await?;
+        if !names.contains(&pin_name(table.id, capture)) && find_table(&names, &table.name, table.id).await?.is_none() {
             return Ok(None);
         }
         Ok(self.entries().await?.into_iter().find(is_it))
