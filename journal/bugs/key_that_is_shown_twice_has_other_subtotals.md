@@ -1,13 +1,20 @@
-# A key of grouping sets that is shown twice has other subtotals
+# A subquery in two spellings is another key of grouping sets than in PostgreSQL
+
 
 State: open
 Class: wrong
 Found by: a tester of the fixes
 
-**How it shows.** If a key has a subquery and the select list shows it twice, both columns are NULL in a set that lacks the key. PostgreSQL computes the second anew. If such a key is given by its number or alias, `grouping(…)` of its text gets `42803`. And for a float, `d + '2'` and `d + '2'::numeric` are two keys there and one here. A subquery that is listed in two spellings, such as `SELECT x` and `SELECT p.x`, is two keys here and one there.
+**How it shows.** A subquery is a key, and is spelled otherwise in the select list, as `SELECT x` and `SELECT p.x`. Or it is listed twice, with different aliases inside. Another column is then NULL in the subtotals than in PostgreSQL. And `grouping(…)` of a key's subquery can get `42803`.
 
-**Cause.** We tell keys apart as they are bound, and PostgreSQL as they are parsed and planned.
+**Cause.** We tell subqueries apart by their text, and PostgreSQL as they are parsed and planned.
 
-**What was tried.** [A key that two sets list](subquery_key_listed_twice.md) was mended, and 540 generated forms compared with PostgreSQL. So was [a key inside another](subquery_key_inside_another_key.md). Of 2,325 more forms with one spelling, 924 were wrong before the two fixes and 208 are now, all of which show a key twice, or beside its cast. Three of those were right before. No fix for these was built, and none is shown to be impossible. The way round is to compute the key in a subquery in `FROM`.
+**What was tried.** [A key that two sets list](subquery_key_listed_twice.md) and [a key inside another](subquery_key_inside_another_key.md) were mended. Three more forms that had wrong subtotals now get `0A000`, as do captures that were made of them (`golden/key_that_is_shown_twice.slt`):
+
+- a key with a subquery that the select list shows twice, if a set lacks it;
+- `d + '2'` listed beside `d + '2'::numeric`, also for a numeric `d`;
+- a subquery that `GROUP BY` lists twice as text, with and without a table's name before a column.
+
+The last compares the texts of the items of `GROUP BY`. When it was run against PostgreSQL, it missed a spelling that stands only in the select list, a key that is given by its number, and different aliases. Those need subqueries to be compared by meaning, which was not built. The way round is to compute the key in a subquery in `FROM`.
 
 **Test.** `bugs/open/wrong/key_that_is_shown_twice_has_other_subtotals.py`.

@@ -155,6 +155,17 @@ impl GroupByBinder<'_, '_> {
             .then(|| self.targets.iter().position(is_it))?
     }
 
+    /// Whether the key has a subquery, and an output column that is no key repeats it. PostgreSQL computes that one anew.
+    fn is_shown_again(&self, place: usize) -> bool {
+        let (subqueries, key) = (&self.binder.subqueries, &self.keys[place]);
+        let repeats_it = |(output, target): (usize, &Target)| {
+            let mut value = target.value.clone();
+            subqueries.recognize(key, &mut value);
+            value == *key && !self.outputs.contains(&Some(output))
+        };
+        self.outputs[place].is_some() && subqueries.has_subquery(key) && self.targets.iter().enumerate().any(repeats_it)
+    }
+
     /// Each mention binds a subquery anew, so a key that has one differs from itself as it was listed before.
     fn place_of_repeated_subquery(&self, key: &Expr, named: Option<usize>, casts: usize) -> Option<usize> {
         let subqueries = &self.binder.subqueries;
@@ -195,6 +206,11 @@ impl Binder<'_> {
                 respelt: Vec::new(),
             };
             let sets = group_by.product(items)?;
+            if (0..group_by.keys.len())
+                .any(|key| sets.iter().any(|set| !set.contains(&key)) && group_by.is_shown_again(key))
+            {
+                return Err(Misreading::KeyShownTwice.refusal());
+            }
             Ok(GroupingSets { keys: group_by.keys, outputs: group_by.outputs, respelt: group_by.respelt, sets })
         })
     }

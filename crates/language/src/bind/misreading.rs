@@ -8,6 +8,7 @@ use exact::{Error, Expr, Function, Type, Value};
 pub(super) enum Misreading {
     KeyBesideItsCast,
     KeyInTwoSpellings,
+    KeyShownTwice,
     ImpliedKey,
     FactoredKey,
     ComputedEscape,
@@ -15,9 +16,10 @@ pub(super) enum Misreading {
 }
 
 impl Misreading {
-    const ALL: [Misreading; 6] = [
+    const ALL: [Misreading; 7] = [
         Self::KeyBesideItsCast,
         Self::KeyInTwoSpellings,
+        Self::KeyShownTwice,
         Self::ImpliedKey,
         Self::FactoredKey,
         Self::ComputedEscape,
@@ -29,6 +31,9 @@ impl Misreading {
         let (form, hint) = match self {
             Self::KeyBesideItsCast => ("one key of grouping sets both with and without a cast", ALIKE),
             Self::KeyInTwoSpellings => ("one key of grouping sets in two spellings", ALIKE),
+            Self::KeyShownTwice => {
+                ("showing twice a key of grouping sets that has a subquery", "Compute the key in a subquery in FROM.")
+            }
             Self::ImpliedKey => {
                 ("an integer beside a numeric, where its cast is a key of grouping sets", "Write the cast there too.")
             }

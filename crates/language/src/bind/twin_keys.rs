@@ -17,7 +17,7 @@ use super::spelling::mark;
 use super::types::{declared, is_varchar};
 
 /// What of an expression's text may be lost when it is bound: its numbers with their casts and plus signs, the casts of
-/// its strings to `varchar`, and its `NOT`s.
+/// its strings to `varchar` or `numeric`, and its `NOT`s.
 #[derive(Clone, Default, PartialEq)]
 pub(super) struct Wording(Vec<String>);
 
@@ -40,6 +40,12 @@ impl Wording {
                     if is_varchar(data_type) && matches!(unparenthesized(expr), ast::Expr::Value(_)) =>
                 {
                     words.push("varchar".to_owned())
+                }
+                ast::Expr::Cast { expr, data_type, .. }
+                    if matches!(declared(data_type), Ok((Type::Numeric, _)))
+                        && matches!(unparenthesized(expr), ast::Expr::Value(_)) =>
+                {
+                    words.push("quoted numeric".to_owned())
                 }
                 _ => words.extend(digits_of(part).map(|digits| digits.trim_start_matches('0').to_owned())),
             }
@@ -132,6 +138,8 @@ impl WrittenKey {
             false
         } else if self.bound == other.bound {
             self.wording != other.wording
+        } else if are_subqueries_qualified_otherwise(&self.parsed, &other.parsed) {
+            true
         } else {
             // PostgreSQL gives a lookalike the value of either key.
             let has_lookalike = self.has_lookalike || other.has_lookalike;
@@ -139,6 +147,17 @@ impl WrittenKey {
             self.unified == other.unified || (may_be_one && self.planned == other.planned)
         }
     }
+}
+
+/// Whether the two have subqueries, and differ only in that one has `t.k` where the other has `k`.
+fn are_subqueries_qualified_otherwise(one: &ast::Expr, other: &ast::Expr) -> bool {
+    let (one, other) = (one.to_string(), other.to_string());
+    let [these, those] = [&one, &other].map(|text| text.split([' ', '(', ')', ',', ':']));
+    let qualifies = |long: &str, short: &str| long.strip_suffix(short).is_some_and(|rest| rest.ends_with('.'));
+    one != other
+        && one.contains("(SELECT ")
+        && these.clone().count() == those.clone().count()
+        && these.zip(those).all(|(this, that)| this == that || qualifies(this, that) || qualifies(that, this))
 }
 
 /// The text of a key without parentheses, and with one spelling for a number where its other spellings are parsed alike.
