@@ -12,4 +12,4 @@ Found by: a tester of the fixes
 
 **Test.** `crates/whatif/tests/golden/names_that_several_tables_had.slt`.
 
-**Cost.** 16 bytes or so in a scenario's entry for each such table. [A view's own statements](views_question_misses_a_reload.md) are not checked.
+**Cost.** 16 bytes or so in a scenario's entry for each such table. [A view's own statements](views_question_misses_a_reload.md) have a check of their own.

@@ -12,4 +12,4 @@ Found by: a tester of the fixes
 
 **Test.** `crates/whatif/tests/golden/view_binds_its_question.slt`.
 
-**Cost.** None. [It still does not look into the scenario](views_question_misses_a_reload.md).
+**Cost.** None. [It still does not look into the scenario](view_is_refused_for_a_table_that_its_scenario_leaves.md).

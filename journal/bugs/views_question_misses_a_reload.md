@@ -1,13 +1,15 @@
 # A view's question gives the baseline after some reloads
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester of the fixes
 
-**How it shows.** A view over `(WHAT IF (SCENARIO s) TABLE v)` gives the baseline once the table behind `v` is renamed and another takes its name. So does one whose question has an `UPDATE` and reads a capture, once that column's name has passed to another. Each then answers as its question does if it is typed today. Conversely, a view with a named scenario gets `42P09` after such a reload of a table that the scenario does not change.
+**How it showed.** A view over `(WHAT IF (SCENARIO s) TABLE v)` gave the baseline once the table behind `v` was renamed and another took its name. So did one whose question has an `UPDATE` and reads a capture, once that column's name had passed to another.
 
-**Cause.** `restore_in_questions` in `tables/src/questions.rs` looks only at the tables that the question itself names, and not into its statements.
+**Cause.** `restore_in_questions` in `tables/src/questions.rs` looked only at the tables that the question itself names, and not into its statements.
 
-**What was tried.** The same was mended [for a table that the question names](question_in_a_view_finds_its_tables_late.md), and [for a named scenario's columns](column_swap_after_a_reload_gives_the_baseline.md). For these no fix was built, and none is shown to be impossible. The way round is to make the views again, and refresh the captures, after a reload.
+**Fix.** Both are refused. The first gets `42P09` if the scenario was made for the table behind `v`, and the question does not read the one that has its name now. The second gets `42702` while the capture is older than the rename.
 
-**Test.** `bugs/open/wrong/views_question_misses_a_reload.py`.
+**Test.** `golden/views_question_after_a_reload.slt`.
+
+**Cost.** Such views have to be made again, or their captures refreshed. The checks go by the view's words, so a word that only looks like the column or the scenario counts too. A scenario that version 0.2 made does not record its tables, and is not checked; nor is one that only another scenario names. [One refusal is still needless](view_is_refused_for_a_table_that_its_scenario_leaves.md).

@@ -7,7 +7,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use exact::{Code, Error, Result};
-use language::{Kind, Mention, Role, may_use_named_scenario, quote, quote_relation, quote_with_schema, string_literal};
+use language::{
+    Kind, Mention, Role, has_word_anywhere, may_use_named_scenario, quote, quote_relation, quote_with_schema,
+    string_literal,
+};
 
 use crate::entry::{Body, Entry, Found};
 use crate::records::{View, ViewInput};
@@ -59,6 +62,13 @@ impl Transaction {
                     format!("a view asks a named scenario of \"{}\", whose name another has taken", input.name);
                 return Err(Error::new(Code::new(b"42P09"), message).with_hint("Create the view again."));
             }
+            match mention.role {
+                Role::Named => self.check_captured_columns(view, input, &entry).await?,
+                _ if entry.view().is_some() && may_use_named_scenario(&view.query) => {
+                    self.check_tables_behind(view).await?
+                }
+                _ => {}
+            }
             let mut item = item_for(&mention, &entry);
             let (now, then) = (column_names(&entry), &input.columns);
             let have_moved = !now.starts_with(then) && then.iter().all(|column| now.contains(column));
@@ -73,6 +83,65 @@ impl Transaction {
         Ok(replacements)
     }
 
+    /// Fails if a named scenario is for a table that the questions read, and now changes one that they do not.
+    async fn check_tables_behind(&self, view: &View) -> Result<()> {
+        let read = self.read_by_questions(view).await?;
+        for version in read.iter().filter_map(|entry| entry.version()) {
+            for name in &version.former_names {
+                let is_for_it = |scenario: &Arc<Entry>| {
+                    scenario.meant.contains(&(name.clone(), version.table))
+                        && has_word_anywhere(&view.query, scenario.table.name.rsplit('.').next().unwrap_or_default())
+                };
+                if read.iter().all(|entry| entry.table.name != *name)
+                    && self.find(name).await?.is_some()
+                    && self.entries().await?.iter().any(is_for_it)
+                {
+                    let message = format!("a view asks a named scenario of \"{name}\", whose name another has taken");
+                    return Err(Error::new(Code::new(b"42P09"), message)
+                        .with_hint("Create the views that it reads again, or the scenario."));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if the view has a name that has passed to another column of a table that it changes, unknown to a capture.
+    async fn check_captured_columns(&self, view: &View, input: &ViewInput, table: &Entry) -> Result<()> {
+        let Some(version) = table.version() else { return Ok(()) };
+        let now = column_names(table);
+        for rename in version.renames.iter().filter(|rename| has_word_anywhere(&view.query, &rename.to)) {
+            let Some(place) = input.columns.iter().position(|column| *column == rename.to) else { continue };
+            let has_passed = match structure(table) == input.structure {
+                true => now.contains(&rename.to) && now.get(place) != Some(&rename.to),
+                false => rename.made_in > version.restructured_in,
+            };
+            let is_older = |capture: &Arc<Entry>| {
+                let mut pinned = capture.origin().into_iter().flat_map(|origin| &origin.tables);
+                pinned.any(|pinned| pinned.id == version.table && pinned.number < rename.made_in)
+            };
+            if has_passed && self.read_by_questions(view).await?.iter().any(is_older) {
+                let message = format!("column \"{}\" of \"{}\" is another than it was", rename.to, table.table.name);
+                return Err(Error::new(Code::AMBIGUOUS_COLUMN, message)
+                    .with_hint("Create the view again with the names of today, or refresh the capture."));
+            }
+        }
+        Ok(())
+    }
+
+    /// What the view's questions name, and what is behind the views among that.
+    async fn read_by_questions(&self, view: &View) -> Result<Vec<Arc<Entry>>> {
+        let mut pending: Vec<_> = view.in_questions.iter().map(|input| input.name.clone()).collect();
+        let (mut seen, mut read) = (BTreeSet::new(), vec![]);
+        while let Some(name) = pending.pop() {
+            let Some(Found { entry, .. }) = self.find(&name).await?.filter(|_| seen.insert(name)) else { continue };
+            if let Some(View { inputs, in_questions, .. }) = entry.view() {
+                pending.extend(inputs.iter().chain(in_questions).map(|input| input.name.clone()));
+            }
+            read.push(entry);
+        }
+        Ok(read)
+    }
+
     /// What an input of the view's questions is now.
     ///
     /// A capture follows a renamed table only until it is refreshed, and then reads what has the name. The view's scenario
@@ -84,16 +153,10 @@ impl Transaction {
         if named.as_ref().is_some_and(is_it) {
             return Ok(named);
         }
-        let mut pending: Vec<_> = view.in_questions.iter().map(|other| other.name.clone()).collect();
-        let mut seen = BTreeSet::new();
-        while let Some(name) = pending.pop() {
-            let Some(Found { entry, .. }) = self.find(&name).await?.filter(|_| seen.insert(name)) else { continue };
+        for entry in self.read_by_questions(view).await? {
             let mut pinned = entry.origin().into_iter().flat_map(|origin| &origin.tables);
             if pinned.any(|pinned| pinned.name == input.name && pinned.id != id) {
                 return Ok(named);
-            }
-            if let Some(View { inputs, in_questions, .. }) = entry.view() {
-                pending.extend(inputs.iter().chain(in_questions).map(|other| other.name.clone()));
             }
         }
         Ok(self.entries().await?.into_iter().find(is_it).or(named))

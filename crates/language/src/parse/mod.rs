@@ -85,6 +85,12 @@ pub fn has_bare_word(text: &str, name: &str) -> bool {
     tokens.windows(2).any(|pair| pair[0].token != Token::Period && is_name(&pair[1].token))
 }
 
+/// Whether the text has the word, be it inside one of its questions.
+pub fn has_word_anywhere(text: &str, name: &str) -> bool {
+    let is_it = |word: &str| word.eq_ignore_ascii_case(name);
+    tokens::raw_tokens(text).iter().flatten().any(|it| matches!(&it.token, Token::Word(word) if is_it(&word.value)))
+}
+
 /// Whether one of the text's questions may have the statement `SCENARIO name`.
 pub fn may_use_named_scenario(text: &str) -> bool {
     let Ok(mut tokens) = tokens::raw_tokens(text) else { return true };
