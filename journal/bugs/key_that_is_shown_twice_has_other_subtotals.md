@@ -18,3 +18,5 @@ Found by: a tester of the fixes
 The last compares the texts of the items of `GROUP BY`. When it was run against PostgreSQL, it missed a spelling that stands only in the select list, a key that is given by its number, and different aliases. Those need subqueries to be compared by meaning, which was not built. The way round is to compute the key in a subquery in `FROM`.
 
 **Test.** `bugs/open/wrong/key_that_is_shown_twice_has_other_subtotals.py`.
+
+**Cost.** Of a tester's 2,115 queries with such keys, the refusals took the place of 148 wrong answers and of 65 right ones, and 65 are still wrong. A stored capture with such a key gets `WI001`, and a view `0A000`.

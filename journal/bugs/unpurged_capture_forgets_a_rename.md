@@ -12,4 +12,4 @@ Found by: a tester of the fixes
 
 **Test.** `golden/unpurged_capture_follows_a_rename.slt`.
 
-**Cost.** A question to a capture whose table was dropped looks through the catalog's entries, once for each such table. That was not timed.
+**Cost.** A question to a capture whose table was dropped looks through the catalog's entries, once for each such table. On five busy nodes with four dropped tables, the median went from 0.8 to 2 ms, and with 950 tables from 1–3 to 6–16 ms, or 20 during commits. With two nodes paused just after a large commit, a first answer took 1.1 s in place of under 10 ms.
