@@ -264,6 +264,10 @@ After those changes, `--wide --seed 8600000 --cases 1300` on one node gave 25,66
 - **Seeds 7300061, 8600175 and 8410203 are no bugs.** Each keeps one of several equal numbers, as the README allows, and PostgreSQL 15 gave ours: for 7300061 as above, for 8600175 with the rows in another order,
   and for 8410203 with a parallel plan. That a sweep's equal points, or two runs, keep the same one is not promised. The judge still reports them.
 
+### 55,431 scenarios at 8bc537e
+
+On one node, `whatif-bench fuzz --wide --cases 700` from seeds 11500000, 11510000, 11520000 and 11530000. Only 11510176 differed: `GROUP BY` kept another of two zeros. It was not put to PostgreSQL by hand.
+
 ### 89,738 scenarios at 12f1d52
 
 On one node, `whatif-bench fuzz --wide --cases 1300` from seeds 11400000, 11410000, 11420000 and 11430000. The machine's disk filled meanwhile, and 676 statements got `53100`.

@@ -2,6 +2,21 @@
 
 [docs/promises.md](../docs/promises.md) says what the check does, and what holds now. These are its runs, the latest first, failed ones too.
 
+## The runs at d2c3f3a and 8bc537e
+
+A developer started these, each once, with the unchanged recorders of the tester below, beside the whole test suite. **All eleven passed.** The program has not changed since 8bc537e.
+
+| Commit | Recorder | Seed (nodes) |
+|---|---|---|
+| d2c3f3a | `promises/` | 51010 (7) and 51011 (5), with ruin; 51012 (12); 51013 (26): `two_relays_down`, `exchange_interrupted`, `two_faults`, `cell_down` |
+| d2c3f3a | `bugs/history.py` | 9710 (7), 9711 (5) |
+| d2c3f3a | The third | 51014 (7), 51015 (5) |
+| 8bc537e | One of each, in that order | 52007 (7), 9805 (5), 52005 (5) |
+
+**Tests that changed since 7655606.** Testers who had not written them read each. One had let a witness fail in `writes.rs`, and is as strict again. Two cases of grouping sets went from `0A000` to PostgreSQL's rows.
+In `renames_after_a_capture.slt`, `15 15` became `30 15`, with the reference's sentence: one tester doubted that, and a second approved it, since 15 was the silent baseline.
+Cases of open scripts that are now refused moved to golden scripts that expect the refusal, so nothing asks any longer that four forms of grouping sets be answered.
+
 ## The runs at 7655606
 
 A tester who wrote none of the product made these, each once, beside builds and other tests at a load average of up to 394. **Nothing that was acknowledged was lost, and no rows were wrong or partial.**
