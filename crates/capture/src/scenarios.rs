@@ -23,7 +23,7 @@ pub async fn create(call: &Call, create: &CreateScenario) -> Result<()> {
     call.transaction.check_no_schema(name).await?;
     let entries = call.transaction.entries().await?;
     let declarations: Vec<_> =
-        entries.iter().filter_map(|entry| Some(&Capture::decoded(entry).ok()??.declaration)).collect();
+        entries.iter().filter_map(|entry| Some(&Capture::of(entry).ok()??.declaration)).collect();
     create.what_if.check_parameters(&declarations)?;
     for table in create.what_if.steps().iter().filter_map(|step| step.table()) {
         let is_captured = declarations.iter().any(|declaration| declaration.tables.contains_key(&table.text));

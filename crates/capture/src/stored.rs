@@ -1,7 +1,6 @@
 //! A capture, as its manifest holds it.
 
 use std::collections::BTreeSet;
-use std::sync::OnceLock;
 
 use algebra::{Plan, Source};
 use dataflow::{Batches, Executor, Input, Inputs};
@@ -13,49 +12,46 @@ use statement::{Call, Scope};
 use tables::{Body, Entry, Found, Kind};
 use whynot::Relaxations;
 
-use crate::review::Review;
+use crate::doubts::{Doubts, Rerun};
 
 /// What a capture's manifest holds besides its relations.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Capture {
+pub struct Capture {
     pub query_text: String,
     /// The query, bound but not optimised, that the terms were made from. Reruns take [`Capture::query`].
     pub plan: Plan,
     pub fields: Vec<Field>,
-    /// The limit that each field is declared with. Empty in a capture of whatif 0.2.
-    #[serde(default)]
+    /// The limit that each field is declared with. Empty if that is not known.
     pub declared: Vec<Option<Declared>>,
     pub declaration: Declaration,
     pub polynomials: Artefact<Polynomials>,
     pub variables: Artefact<Variables>,
     /// Absent also where it is allowed, if its terms could not be computed.
     pub why_not: Option<WhyNot>,
-    /// Made when it is first read.
-    #[serde(skip)]
-    pub review: OnceLock<Review>,
+    pub doubts: Doubts,
 }
 
 /// Something that reads tables of terms, which are among a capture's relations.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Artefact<T> {
+pub struct Artefact<T> {
     pub content: T,
     /// The place of the relation that it calls `Source::Terms(0)`.
     pub first: usize,
 }
 
 impl<T> Artefact<T> {
-    pub fn input(&self, found: &Found, terms: u32) -> Input {
+    pub(crate) fn input(&self, found: &Found, terms: u32) -> Input {
         Input::Committed(found.clone(), self.first + terms as usize)
     }
 
     /// The inputs for those of the sources that are tables of terms.
-    pub fn inputs(&self, found: &Found, sources: impl IntoIterator<Item = Source>) -> Inputs {
+    pub(crate) fn inputs(&self, found: &Found, sources: impl IntoIterator<Item = Source>) -> Inputs {
         let input = |source| if let Source::Terms(id) = source { Some((source, self.input(found, id))) } else { None };
         sources.into_iter().filter_map(input).collect()
     }
 
     /// Runs a plan over its tables of terms.
-    pub async fn run(&self, call: &Call, found: &Found, plan: Plan, executor: Executor) -> Result<Batches> {
+    pub(crate) async fn run(&self, call: &Call, found: &Found, plan: Plan, executor: Executor) -> Result<Batches> {
         let inputs = self.inputs(found, plan.sources());
         Ok(call.dataflow.run_or_gather(plan, inputs, executor).await?.batches)
     }
@@ -63,7 +59,7 @@ impl<T> Artefact<T> {
 
 /// What a capture keeps for `WHY NOT`. It has at least one of the two.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct WhyNot {
+pub struct WhyNot {
     /// Absent if only some scenario lets the query run.
     pub baseline: Option<Kept>,
     /// Absent if the capture declares nothing else.
@@ -71,44 +67,33 @@ pub(crate) struct WhyNot {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Kept {
+pub struct Kept {
     pub relaxations: Relaxations,
     pub polynomials: Artefact<Polynomials>,
 }
 
 impl Capture {
     /// Absent if the entry is no capture's.
-    pub fn of(entry: &Entry) -> Result<Option<&Capture>> {
-        Ok(Capture::decoded(entry)?.inspect(|capture| _ = capture.review.get_or_init(|| Review::of(capture, entry))))
-    }
-
-    /// The same, but perhaps not yet reviewed.
-    pub fn decoded(entry: &Entry) -> Result<Option<&Capture>> {
+    pub(crate) fn of(entry: &Entry) -> Result<Option<&Capture>> {
         if let Body::Capture(_, encoded) = &entry.body { encoded.get().map(Some) } else { Ok(None) }
     }
 
-    /// How far its terms can be trusted.
-    pub fn review(&self) -> &Review {
-        self.review.get().expect("it was reviewed when it was read")
-    }
-
     /// Its query as this version binds it.
-    pub fn query(&self) -> &Plan {
-        self.review().rebound.as_ref().unwrap_or(&self.plan)
-    }
-
-    pub fn is_of_version_0_2(&self) -> bool {
-        self.declared.is_empty()
+    pub(crate) fn query(&self) -> &Plan {
+        if let Rerun::Rebound(plan) = &self.doubts.rerun { plan } else { &self.plan }
     }
 
     /// The capture of this name.
-    pub fn named<'a>(scope: &'a Scope, name: &Name) -> Result<(&'a Found, &'a Capture)> {
+    pub(crate) fn named<'a>(scope: &'a Scope, name: &Name) -> Result<(&'a Found, &'a Capture)> {
         let found = scope.get(Kind::Capture, name)?;
         Ok((found, Capture::of(&found.entry)?.expect("it is a capture")))
     }
 
     /// The captures among these names.
-    pub fn among<'a>(scope: &'a Scope, names: &BTreeSet<String>) -> Result<Vec<(&'a String, &'a Found, &'a Capture)>> {
+    pub(crate) fn among<'a>(
+        scope: &'a Scope,
+        names: &BTreeSet<String>,
+    ) -> Result<Vec<(&'a String, &'a Found, &'a Capture)>> {
         let mut captures = vec![];
         for (name, found) in names.iter().filter_map(|name| scope.stored.get_key_value(name)) {
             captures.extend(Capture::of(&found.entry)?.map(|capture| (name, found, capture)));
@@ -117,7 +102,11 @@ impl Capture {
     }
 
     /// Its definition, bound again over the tables as they were captured, by a binder that `adjust` has prepared.
-    pub fn bound_again(&self, entry: &Entry, adjust: for<'b> fn(Binder<'b>) -> Binder<'b>) -> Result<Definition> {
+    pub(crate) fn bound_again(
+        &self,
+        entry: &Entry,
+        adjust: for<'b> fn(Binder<'b>) -> Binder<'b>,
+    ) -> Result<Definition> {
         let origin = entry.origin().expect("it is a capture");
         let at = origin.captured_at.digits().expect("it is a timestamp") as i64;
         let mut binder = adjust(Binder::new(&self.declaration.tables, &origin.arguments).at_time(at));
@@ -127,8 +116,8 @@ impl Capture {
     }
 
     /// The classes that the scenario's text fits, or `WI001`, which is also what terms that are in doubt give.
-    pub fn admission<'a>(&'a self, scenario: &'a Scenario) -> Result<Admission<'a>> {
+    pub(crate) fn admission<'a>(&'a self, scenario: &'a Scenario) -> Result<Admission<'a>> {
         let admission = Admission::new(scenario, &self.declaration, &self.variables.content)?;
-        self.review().check(scenario).map(|()| admission)
+        self.doubts.check(scenario).map(|()| admission)
     }
 }

@@ -10,6 +10,7 @@ use store::SegmentWriter;
 use tonic::service::Routes;
 use tonic::transport::Channel;
 
+use crate::catalog::migration::ConvertKeys;
 use crate::catalog::record;
 use crate::catalog::snapshot::Snapshot;
 use crate::commit::committer::WriteStatus;
@@ -49,7 +50,12 @@ pub struct Cluster {
 impl Cluster {
     /// Returns when the node is a member and knows the catalog, however long that takes.
     pub async fn open(config: Config) -> Result<Cluster> {
-        let (node, machine) = Machine::start(config).await?;
+        Cluster::open_migrating(config, |_| Err("this program has no migration".into())).await
+    }
+
+    /// The same for a cluster that may be of the previous format. See [`crate::migration`].
+    pub async fn open_migrating(config: Config, convert: ConvertKeys) -> Result<Cluster> {
+        let (node, machine) = Machine::start(config, convert).await?;
         Ok(Cluster {
             node,
             machine: Arc::new(machine),
@@ -331,9 +337,24 @@ impl Cluster {
     }
 
     /// Keeps only a part of the reason of each write that has failed. A lone node's file keeps no trace of the rest, but
-    /// etcd's do. So this gives `false` if it has cut a reason there that version 0.2 stored, which may quote a row.
+    /// etcd's do. So this gives `false` if it has cut a reason there that may quote a row.
     pub async fn shorten_failures(&self, shorten: fn(&str) -> &str) -> Result<bool> {
         self.timed(self.node.committer.shorten_failures(shorten)).await
+    }
+
+    /// Whether names or values may be of the previous format, as far as this node knows. No I/O.
+    pub fn is_migrating(&self) -> bool {
+        self.node.catalog.view().state.is_migrating
+    }
+
+    /// Makes the changes that were proposed and still wait, and brings this node's view up to date.
+    pub async fn enact_proposals(&self) -> Result<()> {
+        self.timed(self.node.catalog.enact_all()).await
+    }
+
+    /// Notes that all names and values are of this format, so that nodes serve and collect again.
+    pub async fn end_migration(&self) -> Result<()> {
+        self.timed(self.node.catalog.end_migration()).await
     }
 
     /// Has the nodes delete the files of the writes that a recovery has given up, which otherwise stay for long.

@@ -46,6 +46,7 @@ mod statement;
 mod timeout;
 mod transport;
 
+pub use catalog::migration;
 pub use catalog::snapshot::Snapshot;
 pub use cluster::Cluster;
 pub use commit::change::{Change, Decision};

@@ -17,12 +17,15 @@ use tonic::service::Routes;
 
 use crate::catalog::embedded::Embedded;
 use crate::catalog::ledger::checksum;
+use crate::catalog::migration::ConvertKeys;
 use crate::catalog::{Catalog, embedded};
 use crate::config::{Config, Peering};
 use crate::context::Settings;
 use crate::control::fitness::watch_for_limping;
 use crate::control::retirement::{has_retired, retired};
-use crate::disk::folder::{STORE_FOLDER, check_format, claim_folder, claimed_cluster, lock_folder, lock_store};
+use crate::disk::folder::{
+    STORE_FOLDER, check_format, claim_folder, claimed_cluster, lock_folder, lock_store, raise_format,
+};
 use crate::disk::tend_space;
 use crate::etcd::catalog::{Endpoints, Etcd};
 use crate::etcd::voter;
@@ -60,7 +63,7 @@ pub(crate) struct Machine {
 }
 
 impl Machine {
-    pub async fn start(config: Config) -> Result<(Arc<Node>, Machine)> {
+    pub async fn start(config: Config, convert: ConvertKeys) -> Result<(Arc<Node>, Machine)> {
         let mut settings = settings(&config)?;
         let data = &config.data;
         let connections = Connections::new(config.peering.as_ref().map(tls).transpose()?.flatten());
@@ -68,7 +71,7 @@ impl Machine {
         let lock = lock_folder(data).await?;
         settings.folder_lock = config.peering.as_ref().map(|_| identify_lock(&lock).unwrap_or(settings.incarnation));
         settings.authority = connections.tls.as_ref().map_or(0, Tls::authority_digest);
-        check_format(data)?;
+        let found_format = check_format(data)?;
         if has_retired(data) {
             return Err(retired());
         }
@@ -79,6 +82,13 @@ impl Machine {
         if data.join(other_kind).exists() {
             let problem = "a node cannot change between running alone and in a cluster";
             return Err(Error::Invalid(format!("{problem}: use another folder than {}", data.display())));
+        }
+        let seeds = config.peering.iter().flat_map(|peering| &peering.seeds);
+        let others = Vec::from_iter(seeds.filter(|seed| **seed != settings.address));
+        // On an operator's etcd, nothing is written to the folder until the node has joined.
+        if found_format != format::VERSION && config.peering.iter().all(|peering| peering.etcd.is_empty()) {
+            ask_seeds(&connections, &others).await?;
+            raise_format(data)?;
         }
         let store = data.join(STORE_FOLDER);
         let locks = Mutex::new([lock].into_iter().chain(lock_store(&store).await?).collect());
@@ -99,6 +109,7 @@ impl Machine {
         let catalog = machine.open_catalog(&config, &settings).await?;
         let disk = Arc::new(machine.store.clone());
         let node = Node::new(settings, catalog, machine.connections.clone(), disk, machine.stop.clone());
+        node.catalog.migrate_by(convert);
         if let Some(peering) = &config.peering {
             let router = machine.voter.clone().map_or_else(axum::Router::new, Voter::router);
             let responder: Weak<Node> = Arc::downgrade(&node);
@@ -115,8 +126,6 @@ impl Machine {
             node.context.spawn(voter.clone().keep_memory());
             node.context.spawn(voter.clone().keep_up_database());
         }
-        let seeds = config.peering.iter().flat_map(|peering| &peering.seeds);
-        let others = Vec::from_iter(seeds.filter(|seed| **seed != node.context.settings.address));
         let strangers = OptionFuture::from(machine.voter.as_deref().map(Voter::refusal_by_strangers));
         tokio::select! {
             joined = node.join(|cluster| claim_folder(data, cluster)) => joined?,
@@ -179,16 +188,26 @@ impl Drop for Machine {
 /// Returns if the seeds that answer all have another format, since this node would then wait for them for ever.
 async fn refusal_by_seeds(connections: &Connections, seeds: &[&String]) -> Error {
     loop {
-        let pings = seeds.iter().map(|seed| timeout(SEEDS_ASKED_EVERY, connections.call_anyone(seed, Request::Ping)));
-        let replies = Vec::from_iter(join_all(pings).await.into_iter().flatten());
-        if replies.iter().any(Result::is_ok) {
-            return std::future::pending().await;
+        match ask_seeds(connections, seeds).await {
+            Ok(true) => return std::future::pending().await,
+            Ok(false) => sleep(SEEDS_ASKED_EVERY).await,
+            Err(refusal) => return refusal,
         }
-        if let Some(Err(refusal)) = replies.iter().find(|reply| matches!(reply, Err(Error::Invalid(_)))) {
-            let format = format::VERSION;
-            return Error::Invalid(format!("this node has format {format}, and its seeds have another: {refusal}"));
-        }
-        sleep(SEEDS_ASKED_EVERY).await;
+    }
+}
+
+/// Tells whether any answers. Fails if those that do all have another format.
+async fn ask_seeds(connections: &Connections, seeds: &[&String]) -> Result<bool> {
+    let pings = seeds.iter().map(|seed| timeout(SEEDS_ASKED_EVERY, connections.call_anyone(seed, Request::Ping)));
+    let replies = Vec::from_iter(join_all(pings).await.into_iter().flatten());
+    let is_answered = replies.iter().any(Result::is_ok);
+    match replies.iter().find(|reply| matches!(reply, Err(Error::Invalid(_)))) {
+        Some(Err(refusal)) if !is_answered => Err(Error::Invalid(format!(
+            "this node has format {}, and its seeds have another; stop all nodes before you start any with a new \
+             program: {refusal}",
+            format::VERSION
+        ))),
+        _ => Ok(is_answered),
     }
 }
 

@@ -10,8 +10,8 @@ use std::path::{Path, PathBuf};
 use syn::visit_mut::{self, VisitMut};
 use syn::{Attribute, Item, Visibility};
 
-/// Their records are not the service's own: workloads, and what the command line tells other programs.
-const OTHER_CRATES: [&str; 4] = ["bench", "larkspur", "oracle", "whatif"];
+/// Their records are not of this format: workloads, the previous format's, and what the command line tells other programs.
+const OTHER_CRATES: [&str; 5] = ["bench", "larkspur", "migrate", "oracle", "whatif"];
 /// The kinds of task, and the magic numbers of files.
 const CONSTANTS: [&str; 2] = ["KIND", "MAGIC"];
 /// All its constants are keys of the catalog.

@@ -32,8 +32,8 @@ pub use declaration::{Action, Class, Declaration, Definition, Domain, Parameter}
 pub use mention::{Mention, Qualifier, Rewritten, Role};
 pub use name_list::split_names;
 pub use parse::{
-    ByPosition, has_bare_word, has_word_anywhere, long_names, may_use_named_scenario, notice_of_truncation, parse,
-    respelled, truncated, with_names_truncated, with_table_spelt_out,
+    has_bare_word, has_word_anywhere, long_names, may_use_named_scenario, notice_of_truncation, parse, truncated,
+    with_names_truncated, with_table_spelt_out,
 };
 pub use query::{FEEDS_NOTHING, Field, Query, Recipient};
 pub use relaxable::{Operator, OperatorKind, Relaxable, Wording, string_literal};
@@ -47,3 +47,11 @@ pub use syntax::{
     quote_with_schema,
 };
 pub use table::{Table, TableColumn};
+
+/// For reading a text that the parser may refuse.
+pub mod tokens {
+    pub use crate::mention::name_behind_alias;
+    pub use crate::parse::has_star;
+    pub use crate::parse::tokens::{Positions, is_word, raw_tokens};
+    pub use crate::syntax::{is_reserved, start};
+}

@@ -53,7 +53,7 @@ pub type Qualifier<'a> = &'a (dyn Fn(&Mention) -> Result<Option<String>> + Sync)
 const IN_PLACE_OF: &str = "in place of ";
 
 /// The whole name that an alias made by [`Mention::alias`] stands for.
-pub(crate) fn name_behind_alias(alias: &str) -> Option<&str> {
+pub fn name_behind_alias(alias: &str) -> Option<&str> {
     alias.strip_prefix(IN_PLACE_OF)
 }
 
@@ -96,7 +96,7 @@ impl Mention {
     }
 
     /// The position after it.
-    pub(crate) fn end(&self) -> u32 {
+    pub fn end(&self) -> u32 {
         self.span.end
     }
 

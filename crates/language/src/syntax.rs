@@ -232,7 +232,7 @@ pub fn quote_with_schema(name: &str) -> String {
 }
 
 /// Whether PostgreSQL takes the word for no column's name, unless it is quoted.
-pub(crate) fn is_reserved(word: &str) -> bool {
+pub fn is_reserved(word: &str) -> bool {
     const RESERVED: &str = "all analyse analyze and any array as asc asymmetric authorization binary both case cast \
         check collate collation column concurrently constraint create cross current_catalog current_date current_role \
         current_schema current_time current_timestamp current_user default deferrable desc distinct do else end except \
@@ -244,7 +244,7 @@ pub(crate) fn is_reserved(word: &str) -> bool {
     WORDS.contains(word)
 }
 
-pub(crate) fn start(span: Span) -> u32 {
+pub fn start(span: Span) -> u32 {
     span.start.column as u32
 }
 

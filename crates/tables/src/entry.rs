@@ -27,9 +27,6 @@ pub struct Entry {
     /// A table has one. A capture's are its `Source::Terms`, by number.
     pub relations: Vec<Arc<Relation>>,
     pub body: Body,
-    /// Whether its texts are known to mean what they say to this version's parser. Those of 0.2 may not.
-    #[serde(default)]
-    pub(crate) is_spelled_anew: bool,
     /// For a named scenario: the tables that had lost one of its names to another when it was made, each after that name.
     #[serde(default)]
     pub not_meant: Vec<(String, TableId)>,
@@ -57,6 +54,14 @@ pub enum Body {
     Schema,
 }
 
+/// The body of a manifest whose entry a migration could not convert. The manifest still lists all its files.
+#[derive(Serialize, Deserialize)]
+pub struct Unconverted {
+    pub refusal: Error,
+    /// The body as it was.
+    pub original: bytes::Bytes,
+}
+
 /// What is noted in the catalog about a write while it runs.
 #[derive(Serialize, Deserialize)]
 pub struct Note {
@@ -74,7 +79,6 @@ impl Entry {
             table,
             relations,
             body,
-            is_spelled_anew: true,
             not_meant: vec![],
             meant: vec![],
             versions_seen: vec![],
@@ -86,28 +90,12 @@ impl Entry {
     pub fn of(snapshot: &Snapshot) -> Result<Arc<Entry>> {
         let hint =
             "whatif.unreadable lists it. Use the version of whatif that wrote it, or have an administrator drop it.";
-        snapshot.parsed(|snapshot| decode(snapshot.body()).map(Entry::respelled).map_err(|error| error.with_hint(hint)))
-    }
-
-    /// With its texts as they have to be written now, if an earlier version took them otherwise.
-    fn respelled(mut self) -> Entry {
-        if std::mem::replace(&mut self.is_spelled_anew, true) {
-            return self;
-        }
-        let (texts, columns) = match &mut self.body {
-            Body::View(view) => (vec![&mut view.query], &self.table.columns[..]),
-            Body::Capture(origin, _) => {
-                (vec![&mut origin.definition, &mut origin.over_tables], &self.table.columns[..])
-            }
-            Body::Scenario(text) => (vec![text], &[][..]),
-            Body::Table(_) | Body::Schema => return self,
-        };
-        for text in texts {
-            if let Some(respelled) = language::respelled(text, columns) {
-                *text = respelled;
-            }
-        }
-        self
+        snapshot.parsed(|snapshot| {
+            decode(snapshot.body()).map_err(|error| match decode(snapshot.body()) {
+                Ok(Unconverted { refusal, .. }) => refusal,
+                Err(_) => error.with_hint(hint),
+            })
+        })
     }
 
     /// A manifest for it. Its files must be staged for the commit, or be listed by `sources`.

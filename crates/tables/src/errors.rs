@@ -34,7 +34,7 @@ pub fn to_cluster(error: Error) -> cluster::Error {
     match error.code {
         Code::UNREACHABLE => cluster::Error::Unreachable(error.message),
         Code::DISK_FULL => cluster::Error::DiskFull(error.message),
-        // During an upgrade, another node may understand what this one does not.
+        // Another node may have a better copy.
         Code::IO | UNREADABLE => cluster::Error::Io(error.message),
         _ => cluster::Error::Task { detail: encode(&error), reason: error.message },
     }

@@ -9,7 +9,7 @@ use term_executor::Summary;
 
 /// Tells a table from all others that have had, or will have, its name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TableId(pub(crate) u64);
+pub struct TableId(pub u64);
 
 /// Which state of which table an entry is.
 #[derive(Clone, Serialize, Deserialize)]
@@ -103,6 +103,8 @@ pub struct View {
     /// names alone. A table among them keeps the name that it had, and is followed by its id.
     #[serde(default)]
     pub in_questions: Vec<ViewInput>,
+    /// What reading it gives, if a migration could not tell what it meant.
+    pub refusal: Option<exact::Error>,
 }
 
 /// A relation that a view reads. The view goes on reading it as it was, whatever is renamed or added.

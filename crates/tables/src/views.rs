@@ -107,8 +107,7 @@ impl Transaction {
             }
             Some(view) => {
                 self.note_read(name);
-                let completed = if entry.is_complete { None } else { Some(self.completed(entry, view).await?) };
-                let view = completed.as_ref().unwrap_or(view);
+                view.refusal.clone().map_or(Ok(()), Err)?;
                 format!("({})", self.write_out(&view.query, Some(view), depth + 1).await?.text)
             }
             // With its schema, so that no WITH around the view can take the name for its own.
@@ -123,7 +122,7 @@ impl Transaction {
     /// A view of this query, over the entries that its names stand for now.
     pub async fn view_of(&self, query: String) -> Result<View> {
         let in_questions = self.inputs_in_questions(&query).await?;
-        let mut view = View { query, inputs: vec![], under_scenarios: vec![], in_questions };
+        let mut view = View { query, inputs: vec![], under_scenarios: vec![], in_questions, refusal: None };
         for Mention { name, .. } in Mention::all_in(&view.query)? {
             let (inputs, found) = match (self.find(&name).await?, name.split_once('.')) {
                 (None, Some((schema, capture))) if schema != "whatif" => {

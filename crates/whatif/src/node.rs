@@ -8,7 +8,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use cluster::Cluster;
 use server::{Access, Server, Tls};
 use session::Engine;
 use tokio::net::TcpListener;
@@ -17,8 +16,7 @@ use crate::clustering::{self, ClusterFlags};
 use crate::generate::Larkspur;
 use crate::process;
 
-const LOG_FILTER: &str =
-    "warn,audit=info,whatif=info,server=info,session=info,capture=info,load=info,dataflow=info,cluster=info";
+const LOG_FILTER: &str = "warn,audit=info,whatif=info,server=info,session=info,capture=info,load=info,dataflow=info,cluster=info,migrate=info";
 
 #[derive(clap::Parser)]
 pub struct NodeFlags {
@@ -84,7 +82,7 @@ impl Node {
         let http = resolve(flags.http.as_ref()).await?;
         let access = access(flags, &[&sql[..], &http].concat())?;
         keep_private(&flags.data);
-        let cluster = Cluster::open(clustering::config(flags)).await?;
+        let cluster = migrate::open(clustering::config(flags)).await?;
         let options = engine_options(flags, larkspur);
         scheduler::limit_memory(options.memory_bytes);
         let engine = Engine::open(cluster, options)?;

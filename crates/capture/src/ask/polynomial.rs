@@ -31,7 +31,7 @@ pub async fn show(
 ) -> Result<Rows> {
     let (found, capture) = Capture::named(scope, name)?;
     let condition = condition(&mut call.binder(scope), scope, name, written)?;
-    capture.review().check_all()?;
+    capture.doubts.check_all()?;
     let polynomials = &capture.polynomials;
     let plan = polynomials.content.spelled(
         &capture.declaration,

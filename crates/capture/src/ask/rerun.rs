@@ -21,7 +21,7 @@ pub(super) async fn begin(call: &Call, asked: &Asked<'_>, undeclared: &Error, ha
         }
         _ => gone,
     };
-    asked.capture.review().check_rerun()?;
+    asked.capture.doubts.check_rerun()?;
     asked.database.inputs(asked.capture.query()).await.map_err(is_gone)?;
     let hint = undeclared.hint.as_deref().unwrap_or_default();
     call.notice(format!("{}, so \"{}\" is rerun. {hint}", undeclared.message, asked.found.entry.table.name));
@@ -38,7 +38,7 @@ pub(super) async fn begin(call: &Call, asked: &Asked<'_>, undeclared: &Error, ha
 /// An optimised plan for what is asked, and the tables that it reads.
 pub(super) async fn plan(call: &Call, asked: &Asked<'_>, is_gated: bool) -> Result<(Plan, Inputs)> {
     let Asked { capture, database, .. } = asked;
-    capture.review().check_rerun()?;
+    capture.doubts.check_rerun()?;
     let Some((table, condition)) = &asked.traced else {
         let query = with_parameters(capture.query().clone(), asked)?;
         let query = if is_gated { query.gated()? } else { query };

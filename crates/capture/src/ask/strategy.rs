@@ -127,7 +127,7 @@ fn plainer(strategy: Strategy) -> Option<Strategy> {
 
 /// What can be told from the scenario's text and the columns' ranges, before any validation query has run.
 async fn presume<'a>(call: &Call, asked: &'a Asked<'_>) -> Result<Verdict<'a>> {
-    let is_better_rerun = asked.capture.review().prefers_a_rerun()
+    let is_better_rerun = asked.capture.doubts.prefers_a_rerun(&asked.database.scenario)
         && !call.settings.refuses_undeclared()
         && asked.database.inputs(asked.capture.query()).boxed().await.is_ok();
     if asked.traced.is_some() || is_better_rerun {

@@ -160,7 +160,7 @@ async fn make(
         polynomials,
         variables,
         why_not,
-        review: Default::default(),
+        doubts: Default::default(),
     };
     let (relations, staged): (Vec<_>, Vec<_>) =
         stored.into_iter().map(|stored| (stored.relation, stored.staged)).unzip();

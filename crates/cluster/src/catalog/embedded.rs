@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use redb::{Database, Durability, ReadableDatabase, ReadableTable, Table, TableDefinition};
 
 use super::trust::Refusal;
-use super::{Catalog, Keys, Outcome, Stored, Transaction, record, uncounted};
+use super::{Catalog, Keys, Outcome, Stored, Transaction, record};
 use crate::disk::blocking;
 use crate::disk::folder::sync_folder;
 use crate::encoding::{decode, encode};
@@ -131,13 +131,13 @@ impl Keys for Table<'_, &str, &[u8]> {
             if !key.value().starts_with(prefix) {
                 break;
             }
-            found.push((key.value().to_owned(), read(key.value(), stored.value())?));
+            found.push((key.value().to_owned(), decode(stored.value())?));
         }
         Ok(found)
     }
 
     fn get(&self, key: &str) -> Result<Option<Stored>> {
-        ReadableTable::get(self, key).map_err(failed)?.map(|stored| read(key, stored.value())).transpose()
+        ReadableTable::get(self, key).map_err(failed)?.map(|stored| decode(stored.value())).transpose()
     }
 
     fn set(&mut self, key: &str, stored: Option<Stored>) -> Result<()> {
@@ -148,64 +148,10 @@ impl Keys for Table<'_, &str, &[u8]> {
     }
 }
 
-fn read(key: &str, bytes: &[u8]) -> Result<Stored> {
-    let mut stored: Stored = decode(bytes)?;
-    // Version 0.2 leaves every key that it writes at one count. The ledger must see this one pass the other stamps'.
-    if key == record::STATE_STAMP && stored.version == uncounted() {
-        stored.version += stored.stamp;
-    }
-    Ok(stored)
-}
-
 fn failed(error: impl Into<redb::Error>) -> Error {
     match error.into() {
         redb::Error::Io(error) => error.into(),
         redb::Error::Corrupted(how) => Error::Io(format!("{FILE}: {}", Refusal::Damaged(how))),
         error => Error::Io(format!("the catalog failed: {error}")),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use bytes::Bytes;
-
-    use super::super::Read;
-    use super::super::ledger::Audit;
-    use super::*;
-
-    /// Changes a value as version 0.2 does. With all three stamps, it is one that this version had proposed.
-    fn change_uncounted(catalog: &Embedded, stamps: &[&str], value: &'static str) {
-        let stamp = catalog.run(&Transaction::default()).unwrap().revision;
-        let stored = Stored { value: Bytes::from(value), created: 1, stamp, version: uncounted() };
-        let write = catalog.0.lock().database.as_ref().unwrap().begin_write().unwrap();
-        for key in stamps.iter().chain(&["state/values/key"]) {
-            write.open_table(KEYS).unwrap().set(key, Some(stored.clone())).unwrap();
-        }
-        write.commit().unwrap();
-    }
-
-    #[test]
-    fn changes_by_version_0_2_are_no_damage_after_it_has_enacted_a_later_versions_proposal() {
-        let folder = tempfile::tempdir().unwrap();
-        let catalog = Embedded::open(folder.path()).unwrap();
-        for value in ["first", "second"] {
-            change_uncounted(&catalog, &[record::COUNTERSIGN, record::STATE_STAMP, record::LEDGER_STAMP], "proposed");
-            change_uncounted(&catalog, &[record::STATE_STAMP], value);
-            let upgrade = Transaction::default().mixed_if(true).read(Read::Prefix, record::STATE);
-            let audit = Audit::of(&catalog.run(&upgrade.read(Read::Stamp, record::STATE_STAMP)).unwrap()).unwrap();
-            assert!(audit.is_whole(), "after the {value} time");
-            catalog.run(&audit.tidying().unwrap()).unwrap();
-        }
-    }
-
-    #[tokio::test]
-    async fn nor_are_they_to_a_recovery() {
-        let folder = tempfile::tempdir().unwrap();
-        let catalog = Embedded::open(folder.path()).unwrap();
-        catalog.run(&Transaction::default().mixed_if(true)).unwrap();
-        change_uncounted(&catalog, &[record::COUNTERSIGN, record::STATE_STAMP, record::LEDGER_STAMP], "proposed");
-        change_uncounted(&catalog, &[record::STATE_STAMP], "changed");
-        catalog.close();
-        assert_eq!(crate::etcd::acceptance::recover_lone_node(folder.path()).await, Ok(()));
     }
 }

@@ -274,7 +274,7 @@ impl CatalogClient {
     pub async fn binding(&self, key: &str) -> Result<Option<Binding>> {
         if self.cache.lock().is_valid_for(|other| other == key, self.now()) {
             let binding = self.undoubted(|other| other == key).await?.get(key);
-            // An unknown name goes to the catalog, since a writer of version 0.2 warns of nothing.
+            // An unknown name goes to the catalog, so that none is denied which exists (journal/read-leases.md).
             if binding.is_some() || !key.starts_with(record::NAMES) {
                 return Ok(binding);
             }
@@ -424,7 +424,6 @@ impl CatalogClient {
             standing: *self.context.standing.lock(),
             process: Some(Process { incarnation, folder_lock, authority }),
             number,
-            stamps_mixed: true,
         };
         self.cache.lock().is_waived |= fitness != Fitness::Fit;
         let (mut with_state, mut with_map) = (false, false);

@@ -11,24 +11,16 @@
 //!
 //! So a name that is missing, altered, or as it was before its last change shows. Every other record ends in a checksum
 //! of its key and value, which a reader of the record ignores.
-//!
-//! Version 0.2 works side by side with this one, and keeps no ledger. Its changes can be counted, though: they stamp
-//! [`record::STATE_STAMP`] without [`record::LEDGER_STAMP`]. After one, the digest says nothing until it is made anew.
-//!
-//! A stamp that has lost a write must not pass for that. So there is a third, [`record::COUNTERSIGN`], and the ledger notes how
-//! far the three were apart. Earlier versions only ever widen those gaps, while a lost write of either stamp narrows one.
-//! Once no earlier version runs, no damage to the stamps passes at all (`mixed`).
 
 use bytes::Bytes;
 
 use super::lineage::Lineage;
-use super::mixed::has_earlier_heartbeat;
 use super::record::{self, Ledger, Progress, Revision, is_binding};
-use super::{Outcome, Transaction, uncounted};
+use super::{Outcome, Transaction};
 use crate::Result;
 use crate::encoding::decode;
 
-/// Comes before a checksum. Records of version 0.2 have neither.
+/// Comes before a checksum.
 const CHECKSUM_MAGIC: &[u8; 8] = b"\xc1checked";
 const CHECKSUM_BYTES: usize = size_of::<u64>();
 /// How many entries the controller lets gather, and the most that it adds up at once.
@@ -36,7 +28,7 @@ const ENTRIES_KEPT: usize = 32;
 const ENTRIES_ADDED_MAX: usize = 100;
 
 /// The same in every version of the program.
-pub(crate) fn checksum(key: &str, value: &[u8]) -> u64 {
+pub fn checksum(key: &str, value: &[u8]) -> u64 {
     let hash =
         blake3::Hasher::new().update(&(key.len() as u64).to_le_bytes()).update(key.as_bytes()).update(value).finalize();
     u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
@@ -79,28 +71,16 @@ pub(crate) struct Audit {
     epoch: u64,
     /// Of the names and values that were found.
     digest: u64,
-    /// How often the state has been written: in all, by a version that keeps the ledger, and by one that countersigns.
-    state_writes: u64,
-    recorded_writes: u64,
-    signed_writes: u64,
-    mixed_stamp: Revision,
-    has_earlier_heartbeat: bool,
     pub lineage: Lineage,
 }
 
 impl Audit {
     /// The outcome must have the whole state, [`record::STATE_STAMP`] and [`record::EPOCH`].
     pub fn of(outcome: &Outcome) -> Result<Audit> {
-        let version = |key| outcome.found.get(key).map_or(0, |stored| stored.version);
         let mut audit = Audit {
             ledger: outcome.get(record::LEDGER)?.unwrap_or_default(),
             ledger_stamp: outcome.stamp(record::LEDGER),
             epoch: outcome.get(record::EPOCH)?.unwrap_or(0),
-            state_writes: version(record::STATE_STAMP),
-            recorded_writes: version(record::LEDGER_STAMP),
-            signed_writes: version(record::COUNTERSIGN),
-            mixed_stamp: outcome.stamp(record::MIXED),
-            has_earlier_heartbeat: has_earlier_heartbeat(outcome),
             lineage: Lineage::of(outcome)?,
             ..Audit::default()
         };
@@ -114,69 +94,28 @@ impl Audit {
         Ok(audit)
     }
 
-    /// Whether the ledger has every change, which it has not if a node of version 0.2 has made one.
-    fn is_current(&self) -> bool {
-        self.unrecorded() == self.ledger.unrecorded
-    }
-
-    fn unrecorded(&self) -> u64 {
-        self.state_writes.wrapping_sub(self.recorded_writes)
-    }
-
-    fn unsigned(&self) -> u64 {
-        self.recorded_writes.saturating_sub(self.signed_writes)
-    }
-
-    /// Whether the stamps are as a change by version 0.2 leaves them, and not as damage does.
-    pub(super) fn is_changed_by_version_0_2(&self) -> bool {
-        // A lone node of version 0.2 starts the count of each key that it writes again.
-        let unsigned = self.ledger.unsigned.filter(|_| self.signed_writes < uncounted());
-        let recorded_min = self.signed_writes + unsigned.unwrap_or(0);
-        // Version 0.2.1 may have noted changes that were since forgotten.
-        let has_lower_bound = unsigned.is_some() && self.state_writes < uncounted();
-        !self.is_current()
-            && (self.changes().max(recorded_min)..=self.state_writes).contains(&self.recorded_writes)
-            && (self.unrecorded() > self.ledger.unrecorded || !has_lower_bound)
-    }
-
     fn changes(&self) -> u64 {
         self.ledger.changes + self.entries.len() as u64
     }
 
     pub fn is_whole(&self) -> bool {
-        let is_mixed = self.mixed_stamp > 0 || self.has_earlier_heartbeat;
-        (is_mixed && self.is_changed_by_version_0_2()) || self.digest == sum(&self.entries) ^ self.ledger.digest
+        self.digest == sum(&self.entries) ^ self.ledger.digest
     }
 
     pub fn progress(&self) -> Progress {
         Progress { epoch: self.epoch, changes: self.changes(), proposers: self.lineage.enacted() }
     }
 
-    /// Adds the entries up, or makes the digest anew, if either is due. What is enacted meanwhile has its own entry. It must not
-    /// reach a catalog that has forgotten what was audited.
+    /// Adds the entries up, if that is due. What is enacted meanwhile has its own entry. It must not reach a catalog that
+    /// has forgotten what was audited.
     pub fn tidying(&self) -> Option<Transaction> {
-        let has_both_gaps = self.is_current() && self.unsigned() == self.ledger.unsigned.unwrap_or(0);
-        if has_both_gaps && self.entries.len() <= ENTRIES_KEPT {
+        if self.entries.len() <= ENTRIES_KEPT {
             return None;
         }
         let (added, left) = self.entries.split_at(self.entries.len().min(ENTRIES_ADDED_MAX));
-        // What version 0.2 did counts as one change, so that a catalog from before it is behind.
-        let changes = self.ledger.changes + added.len() as u64 + u64::from(!self.is_current());
-        let ledger = Ledger {
-            changes,
-            digest: self.digest ^ sum(left),
-            unrecorded: self.unrecorded(),
-            unsigned: Some(self.unsigned()),
-        };
+        let ledger = Ledger { changes: self.ledger.changes + added.len() as u64, digest: self.digest ^ sum(left) };
         let tidying = Transaction::default().expect(record::LEDGER, self.ledger_stamp).put(record::LEDGER, &ledger);
         Some(added.iter().fold(tidying, |tidying, (key, _)| tidying.set(key, None)))
-    }
-
-    /// Removes [`record::MIXED`], if the ledger has every change. Whatever has needed it since has stamped it again.
-    pub(super) fn unmixing(&self) -> Option<Transaction> {
-        let unchanged =
-            Transaction::default().expect(record::MIXED, self.mixed_stamp).expect(record::LEDGER, self.ledger_stamp);
-        (self.mixed_stamp > 0 && self.is_current()).then(|| unchanged.set(record::MIXED, None))
     }
 }
 

@@ -5,14 +5,14 @@
 //!
 //! `record` lists the keys. Each node caches them as a `view`, which its `lease` lets it answer from, and changes those
 //! that readers see by a `proposal`. The keys are kept by etcd or, on a node that runs alone, by an `embedded` file.
-//! `trust` decides whether those are believed.
+//! `trust` decides whether those are believed, and `migration` takes over those of the previous format.
 
 mod clock;
 pub(crate) mod embedded;
 pub(crate) mod lease;
 pub(crate) mod ledger;
 pub(crate) mod lineage;
-mod mixed;
+pub mod migration;
 pub(crate) mod notice;
 mod proposal;
 pub(crate) mod record;
@@ -152,9 +152,7 @@ impl Transaction {
     /// A change to the state also stamps [`record::STATE_STAMP`], which is all that an idle node reads.
     pub fn set(mut self, key: &str, value: Option<Bytes>) -> Transaction {
         if key.starts_with(record::STATE) && !self.changes.iter().any(|(key, _)| key == record::STATE_STAMP) {
-            // etcd stores them in this order, so no one piece of damage takes the outer two and spares the middle one.
-            let stamps = [record::COUNTERSIGN, record::STATE_STAMP, record::LEDGER_STAMP];
-            self.changes.extend(stamps.map(|key| (key.into(), Some(Bytes::new()))));
+            self.changes.push((record::STATE_STAMP.into(), Some(Bytes::new())));
         }
         self.changes.push((key.into(), value));
         self
@@ -166,20 +164,16 @@ impl Transaction {
     }
 }
 
+/// What the catalog has under a key.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Stored {
+pub struct Stored {
     pub value: Bytes,
     pub created: Revision,
     /// The revision of the last change.
     pub stamp: Revision,
-    /// How often the key has been written.
-    #[serde(default = "uncounted")]
+    /// How often the key has been written, or 0 if that was not counted.
+    #[serde(default)]
     pub version: u64,
-}
-
-/// A lone node of version 0.2 does not count. This is far from any count, so that its writes show.
-fn uncounted() -> u64 {
-    1 << 48
 }
 
 #[derive(Clone, Debug)]

@@ -172,8 +172,7 @@ impl CatalogClient {
                     self.transact(&step.put(&key, &resumed)).await?
                 }
                 (Waited::Enough, Proposal { changes, .. }) => {
-                    let enactment = Transaction { changes, ..step }.mixed_if(known.proposal.is_unrecorded());
-                    self.transact(&enactment.set(&key, None)).await?
+                    self.transact(&Transaction { changes, ..step }.set(&key, None)).await?
                 }
             };
             match outcome.found.get(&key).filter(|stored| stored.created == known.created) {

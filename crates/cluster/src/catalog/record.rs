@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
 use crate::{NodeId, Segment};
@@ -54,12 +53,8 @@ pub const RETIRING: &str = "state/retiring/";
 pub const LEDGER: &str = "state/ledger";
 /// For each enacted change that the [`Ledger`] does not count yet, what it does to the digest.
 pub const LEDGER_ENTRIES: &str = "state/ledger/";
-/// Changes with [`STATE_STAMP`], unless version 0.2 makes the change.
-pub const LEDGER_STAMP: &str = "state/stamp";
-/// Changes with [`LEDGER_STAMP`], unless version 0.2.1 makes the change.
-pub const COUNTERSIGN: &str = "state/countersign";
-/// An empty value, while version 0.2 may have made changes that the [`Ledger`] lacks (`mixed`).
-pub const MIXED: &str = "state/mixed";
+/// An empty value, while names or values may be of the previous format (`migration`).
+pub const MIGRATING: &str = "state/migrating";
 /// An empty value for each process that has proposed a change, stamped with its last proposal (`lineage`).
 pub const PROPOSERS: &str = "state/proposers/";
 /// The highest [`Revision`] that one of the [`PROPOSERS`] had when it was removed.
@@ -99,10 +94,6 @@ pub fn is_binding(key: &str) -> bool {
 pub struct Ledger {
     pub changes: u64,
     pub digest: u64,
-    /// How many changes version 0.2 had made to the state when the digest was taken.
-    pub unrecorded: u64,
-    /// How many version 0.2.1 had made. That version does not say.
-    pub unsigned: Option<u64>,
 }
 
 /// What a node's folder remembers of the catalog.
@@ -142,14 +133,10 @@ pub struct Heartbeat {
     pub writes: Vec<(String, f32)>,
     #[serde(default)]
     pub standing: Standing,
-    /// Version 0.2 does not say.
     pub process: Option<Process>,
     /// Counts the process's heartbeats.
     #[serde(default)]
     pub number: u64,
-    /// Whether the process looks after [`MIXED`], which earlier versions do not.
-    #[serde(default)]
-    pub stamps_mixed: bool,
 }
 
 /// Who sends a heartbeat. See [`crate::context::Settings`].
@@ -194,15 +181,12 @@ pub struct WriteRecord {
     /// While it runs: the full keys that a swap on its way to the catalog may change, beside that of `name`.
     #[serde(default)]
     pub other_keys: Vec<String>,
+    /// Whether the reason of its failure may quote a row. Only a migration sets it.
+    #[serde(default)]
+    pub may_quote_a_row: bool,
 }
 
 impl WriteRecord {
-    /// Whether these bytes of a record are from version 0.2, which had no `other_keys`.
-    pub fn is_of_version_0_2(stored: &[u8]) -> bool {
-        let fields = crate::encoding::decode::<BTreeMap<String, IgnoredAny>>(stored);
-        fields.is_ok_and(|fields| !fields.contains_key("other_keys"))
-    }
-
     /// The full keys that it may yet propose to change.
     pub fn keys(&self) -> impl Iterator<Item = String> {
         let named = Some(&self.name).filter(|name| !name.is_empty()).map(|name| name_key(name));

@@ -8,7 +8,6 @@
 use tokio::time::{Instant, sleep};
 
 use super::lease::CatalogClient;
-use super::mixed::has_earlier_heartbeat;
 use super::record::{self, Heartbeat, Revision};
 use super::{Outcome, Read, Transaction};
 use crate::context::RETRY_AFTER;
@@ -71,7 +70,7 @@ impl CatalogClient {
         loop {
             let outcome = self.ask(&Transaction::default().read(Read::Key, key).read(Read::Key, record::MAP)).await?;
             let stamp = outcome.stamp(key);
-            let unchanged = reads.clone().expect(key, stamp).mixed_if(has_earlier_heartbeat(&outcome));
+            let unchanged = reads.clone().expect(key, stamp);
             let found: Option<Heartbeat> = outcome.get(key).unwrap_or_default();
             let has_our_lock =
                 |found: Heartbeat| found.process.is_some_and(|it| it.folder_lock == settings.folder_lock);

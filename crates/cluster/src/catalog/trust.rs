@@ -24,7 +24,7 @@ use tokio::time::sleep;
 
 use super::lease::CatalogClient;
 use super::ledger::{Audit, strip_checksums, with_checksums};
-use super::mixed::has_earlier_heartbeat;
+use super::migration::{Takeover, is_unmigrated};
 use super::record::{self, Progress, Seen};
 use super::{Outcome, Read, Transaction};
 use crate::context::RETRY_AFTER;
@@ -42,18 +42,12 @@ pub(crate) enum Refusal {
     Foreign,
     OtherCredentials,
     Damaged(String),
-    /// Its names are as version 0.2 may have left them, but the answer has no sign of that version (`mixed`).
-    Unexcused,
+    /// It is of the previous format, and these nodes of that format are known to run (`migration`).
+    Unmigrated(Vec<String>),
     Behind {
         has: Progress,
         seen: Progress,
     },
-}
-
-impl Refusal {
-    fn unmatched() -> Refusal {
-        Refusal::Damaged("its names do not match their digest".into())
-    }
 }
 
 impl fmt::Display for Refusal {
@@ -69,7 +63,18 @@ impl fmt::Display for Refusal {
                  or an etcd of its own"
             ),
             Refusal::Damaged(how) => write!(f, "the catalog is damaged: {how}; restore it from a backup"),
-            Refusal::Unexcused => Refusal::unmatched().fmt(f),
+            Refusal::Unmigrated(running) if running.is_empty() => write!(
+                f,
+                "the catalog is in format {}; a node with a folder of this cluster migrates it, once no node of that \
+                 format has run for the length of a lease",
+                format::PREVIOUS
+            ),
+            Refusal::Unmigrated(running) => write!(
+                f,
+                "the migration waits for the nodes of format {} to be stopped: {}",
+                format::PREVIOUS,
+                running.join(", ")
+            ),
             Refusal::Behind { has, seen } if (has.epoch, has.changes) >= (seen.epoch, seen.changes) => write!(
                 f,
                 "the catalog has gone back in time and been built on: it lacks a change that was seen; bring the one \
@@ -91,6 +96,7 @@ pub(super) struct Trust {
     verdict: Mutex<Verdict>,
     highest_seen: Mutex<Progress>,
     has_risen: Notify,
+    pub takeover: Takeover,
     /// What the folder has. Held while that is written.
     saved: tokio::sync::Mutex<Option<Progress>>,
 }
@@ -112,7 +118,7 @@ impl CatalogClient {
         loop {
             if !matches!(*self.trust.verdict.lock(), Verdict::Believed) {
                 if let Err(refusal) = Box::pin(self.examine()).await? {
-                    Box::pin(self.doubt(refusal)).await?;
+                    self.refuse(refusal);
                     sleep(RETRY_AFTER).await;
                     continue;
                 }
@@ -124,11 +130,12 @@ impl CatalogClient {
                 None => transaction.clone().expect(record::MAP, 0).read(Read::Stamp, record::MAP),
             };
             match self.send(guarded).await? {
+                Ok(outcome) if is_unmigrated(&outcome) => *self.trust.verdict.lock() = Verdict::Unexamined,
                 Ok(outcome) if cluster.map_or(outcome.stamp(record::MAP) == 0, |key| outcome.stamp(&key) > 0) => {
                     return Ok(outcome);
                 }
                 Ok(_) => *self.trust.verdict.lock() = Verdict::Unexamined,
-                Err(refusal) => Box::pin(self.doubt(refusal)).await?,
+                Err(refusal) => self.refuse(refusal),
             }
         }
     }
@@ -154,6 +161,11 @@ impl CatalogClient {
         let authority = self.context.cluster().map(|_| settings.authority).or(recorded.flatten());
         if authority.is_some_and(|authority| authority != settings.authority) {
             return Ok(Err(Refusal::OtherCredentials));
+        }
+        if is_unmigrated(&outcome)
+            && let Err(refusal) = Box::pin(self.take_over()).await?
+        {
+            return Ok(Err(refusal));
         }
         let mut audit = Transaction::default().read(Read::Prefix, record::STATE);
         if recorded != Some(authority) {
@@ -182,7 +194,7 @@ impl CatalogClient {
     }
 
     /// One transaction, whose outcome is checked as far as what it has read allows.
-    async fn send(&self, mut transaction: Transaction) -> Result<Result<Outcome, Refusal>> {
+    pub(super) async fn send(&self, mut transaction: Transaction) -> Result<Result<Outcome, Refusal>> {
         let reads_state =
             transaction.reads.iter().any(|read| matches!(read, Read::Prefix(key) if key == record::STATE));
         if reads_state {
@@ -203,27 +215,6 @@ impl CatalogClient {
         })
     }
 
-    /// Refuses the catalog, unless what looks like damage may be the work of version 0.2.
-    async fn doubt(&self, refusal: Refusal) -> Result<()> {
-        match refusal {
-            Refusal::Unexcused if self.mark_as_mixed().await? => *self.trust.verdict.lock() = Verdict::Unexamined,
-            Refusal::Unexcused => self.refuse(Refusal::unmatched()),
-            refusal => self.refuse(refusal),
-        }
-        Ok(())
-    }
-
-    /// Does that if it is due, and tells whether the catalog is now marked, as it may just have been by another node.
-    async fn mark_as_mixed(&self) -> Result<bool> {
-        let Some(cluster_key) = self.context.cluster().map(record::cluster_key) else { return Ok(false) };
-        let look = Transaction::default().read(Read::Stamp, record::MIXED);
-        let mut found = self.send(look.clone().read(Read::Prefix, record::HEARTBEATS)).await?;
-        if found.as_ref().is_ok_and(|found| found.stamp(record::MIXED) == 0 && has_earlier_heartbeat(found)) {
-            found = self.send(look.require(&cluster_key).mixed_if(true)).await?;
-        }
-        Ok(found.is_ok_and(|found| found.stamp(record::MIXED) > 0))
-    }
-
     fn refuse(&self, refusal: Refusal) {
         self.backend.ask_another_voter();
         // The lease may be from this very catalog, taken before a node that had seen more could mark it.
@@ -233,6 +224,10 @@ impl CatalogClient {
         let mut verdict = self.trust.verdict.lock();
         let times = match &*verdict {
             Verdict::Refused { refusal: before, times } if *before == refusal => times.saturating_add(1),
+            _ if matches!(refusal, Refusal::Unmigrated(_)) => {
+                tracing::warn!("{refusal}");
+                1
+            }
             _ => {
                 tracing::error!(%refusal, "the catalog is not believed, and no file is deleted on its word");
                 1
@@ -256,6 +251,7 @@ impl CatalogClient {
                 (_, Some(failure)) => return failure.clone(),
                 // It may be this node's voter that the others need to mend it.
                 (Some((Refusal::Damaged(_) | Refusal::Behind { .. }, _)), _) if self.backend.voting().is_some() => {}
+                (Some((Refusal::Unmigrated(_), _)), _) => {}
                 (Some((refusal, true)), _) => return Error::Invalid(refusal.to_string()),
                 _ => {}
             }
@@ -320,7 +316,7 @@ fn check_state(outcome: &Outcome, mut seen: Progress) -> Result<Audit, Refusal> 
     let unreadable = |error: Error| Refusal::Damaged(error.to_string());
     let audit = Audit::of(outcome).map_err(unreadable)?;
     if !audit.is_whole() {
-        return Err(if audit.is_changed_by_version_0_2() { Refusal::Unexcused } else { Refusal::unmatched() });
+        return Err(Refusal::Damaged("its names do not match their digest".into()));
     }
     seen.merge(&outcome.get(record::SEEN).map_err(unreadable)?.unwrap_or_default());
     let proposals = outcome.found.keys().filter(|key| key.starts_with(record::PROPOSALS)).count() as u64;

@@ -48,6 +48,8 @@ pub(crate) struct State {
     /// Oldest first.
     pub superseded: Vec<(Revision, String, Superseded)>,
     pub retiring: BTreeSet<String>,
+    /// See [`record::MIGRATING`].
+    pub is_migrating: bool,
     pub audit: Audit,
 }
 
@@ -115,6 +117,7 @@ impl State {
                 state.retiring.insert(address.into());
             }
         }
+        state.is_migrating = outcome.stamp(record::MIGRATING) > 0;
         state.superseded.sort_by_key(|(stamp, ..)| *stamp);
         Ok(state)
     }

@@ -44,6 +44,9 @@ pub struct Decision {
     pub keeps_all: bool,
     /// The key of a value that it depends on. If that has changed since the deciding began, it is decided again.
     pub relied_on: Option<String>,
+    /// Whether each name keeps the very segments that it had. The commit then promises nothing new of those, so it waits for
+    /// none of their copies, and one that is lost does not stop it.
+    pub only_relists: bool,
 }
 
 impl Decision {

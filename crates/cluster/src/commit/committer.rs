@@ -78,18 +78,17 @@ impl Committer {
     /// See [`crate::Cluster::shorten_failures`].
     pub async fn shorten_failures(&self, shorten: fn(&str) -> &str) -> Result<bool> {
         let view = self.catalog.refresh().await?;
-        let mut were_any_of_0_2 = false;
+        let mut may_have_quoted = false;
         for (key, write) in &view.state.writes {
             if let WriteState::Failed(reason) = &write.record.state
                 && shorten(reason) != reason
             {
-                let old = self.catalog.transact(&Transaction::default().read(Read::Key, key)).await?;
-                were_any_of_0_2 |= old.found.get(key).is_some_and(|it| WriteRecord::is_of_version_0_2(&it.value));
+                may_have_quoted |= write.record.may_quote_a_row;
                 let record = WriteRecord { state: WriteState::Failed(shorten(reason).into()), ..write.record.clone() };
                 self.catalog.transact(&Transaction::default().expect(key, write.stamp).put(key, &record)).await?;
             }
         }
-        Ok(self.catalog.backend.erase_old_values().await? || !were_any_of_0_2)
+        Ok(self.catalog.backend.erase_old_values().await? || !may_have_quoted)
     }
 
     /// See [`crate::Cluster::forget_writes`].

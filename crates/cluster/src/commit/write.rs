@@ -36,6 +36,8 @@ pub struct Write {
     pub(crate) timeout: Timeout,
     /// Whether the catalog has not answered its last swap, which may then still be on its way.
     is_swap_unanswered: bool,
+    /// See [`Decision::only_relists`].
+    only_relists: bool,
 }
 
 /// The last swap that was sent.
@@ -158,6 +160,7 @@ impl Write {
         for swaps in 0..SWAPS_MAX {
             let (view, names) = committer.manifests.fresh_names(|_| true).await?;
             let decision = decide(names.clone()).await?;
+            self.only_relists = decision.only_relists;
             let staged: BTreeSet<_> = staged.iter().chain(&decision.staged).map(Staged::segment).collect();
             if decision.changes.is_empty() || staged.iter().any(|segment| segment.write() != self.id) {
                 return Err(Error::Invalid("a commit changes a name, and takes only what was staged for it".into()));
@@ -240,7 +243,7 @@ impl Write {
     fn depended_on(&self, manifests: &[Snapshot]) -> BTreeSet<Segment> {
         let is_alone = self.committer.catalog.view().map.members.len() == 1;
         let listed = manifests.iter().flat_map(|manifest| manifest.segments().iter().copied().chain([manifest.id()]));
-        listed.filter(|segment| !is_alone || segment.write() == self.id).collect()
+        listed.filter(|segment| !(is_alone || self.only_relists) || segment.write() == self.id).collect()
     }
 
     pub(super) fn leave_running(&self, state: WriteState) -> Transaction {
@@ -287,7 +290,14 @@ impl Committer {
         let number = self.begun.fetch_add(1, Ordering::Relaxed);
         let key = format!("{}{:x}-{number}", record::WRITES, self.context.settings.incarnation);
         let coordinator = self.context.settings.address.clone();
-        let record = WriteRecord { name: name.into(), note, coordinator, state: WriteState::Running, other_keys };
+        let record = WriteRecord {
+            name: name.into(),
+            note,
+            coordinator,
+            state: WriteState::Running,
+            other_keys,
+            may_quote_a_row: false,
+        };
         let begin = Transaction::default().expect(&key, 0).put(&key, &record).read(Read::Stamp, &key);
         // Heartbeats name the write before the catalog knows it, so the controller never takes it for abandoned.
         let timeout = Timeout::new(self.context.unreachable_timeout());
@@ -299,6 +309,7 @@ impl Committer {
             stamp: 0,
             timeout,
             is_swap_unanswered: false,
+            only_relists: false,
         };
         write.set_progress(0.0);
         let outcome = self.catalog.transact(&begin).await?;

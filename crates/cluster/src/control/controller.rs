@@ -173,27 +173,13 @@ impl Controller<'_> {
         // A member that is down may have seen changes that this catalog lacks, and must be able to tell.
         let are_all_up = view.map.members.values().all(Member::is_up);
         let seen_by_all = if are_all_up { self.seen_by_all(view) } else { 0 };
-        let is_mixed = self.heartbeats.values().any(|heard| heard.heartbeat.is_of_earlier_version());
-        let unmixing = view.state.unmixing().filter(|_| !is_mixed);
-        let tidyings = [unmixing, audit.tidying(), audit.lineage.tidying(seen_by_all), self.stray_removal(view)];
+        let tidyings = [audit.tidying(), audit.lineage.tidying(seen_by_all)];
         for tidying in tidyings.into_iter().flatten() {
             timeout_at(remembered_until, self.catalog.transact(&tidying))
                 .await
                 .map_err(|_| catalog_is_unreachable())??;
         }
         Ok(())
-    }
-
-    /// Removes a heartbeat that an earlier version has left without being a member, which would keep the catalog mixed for good.
-    fn stray_removal(&self, view: &View) -> Option<Transaction> {
-        let (address, heard) = self.heartbeats.iter().find(|(address, heard)| {
-            heard.heartbeat.is_of_earlier_version()
-                && heard.since.elapsed() > LOST_IN_OUTAGE_AFTER
-                && view.map.find(address).is_none()
-        })?;
-        let key = record::heartbeat_key(address);
-        let unchanged = Transaction::default().expect(&key, heard.stamp).expect(record::MAP, view.map_stamp);
-        Some(unchanged.set(&key, None).mixed_if(true))
     }
 
     async fn redraw_map(&mut self, view: &View) -> Result<()> {
@@ -342,8 +328,6 @@ impl Controller<'_> {
             member.retiring && !member.is_up() && !holders.contains(id) && (is_drained || no_copy_is_missing)
         });
         let gone: Vec<_> = gone.map(|(&id, member)| (id, member.address.clone())).take(STRUCK_OFF_MAX).collect();
-        let mut heard = gone.iter().filter_map(|(_, address)| self.heartbeats.get(address));
-        *change = std::mem::take(change).mixed_if(heard.any(|heard| heard.heartbeat.is_of_earlier_version()));
         for (id, address) in gone {
             let [heartbeat, retiring] = [record::HEARTBEATS, record::RETIRING].map(|keys| format!("{keys}{address}"));
             *change = std::mem::take(change).set(&heartbeat, None).set(&retiring, None);

@@ -1,4 +1,4 @@
-//! A node's folder belongs to one process at a time, and to one cluster and one format for good.
+//! A node's folder belongs to one process at a time, and to one cluster for good. Its format only ever rises.
 //! So does the store in it, which may be a disk of its own, and turn up in another folder.
 //!
 //! What else a node must remember of itself is a small record in a file of its own, which an older folder simply lacks.
@@ -117,16 +117,29 @@ async fn lock(file: File, folder: &Path) -> Result<File> {
     }
 }
 
-/// Refuses a folder that a program of another format has claimed, before anything in it is touched.
-pub(crate) fn check_format(folder: &Path) -> Result<()> {
-    let Some(claim) = read_claim(folder)? else { return Ok(()) };
+/// The folder's format. One that can be neither read nor migrated is refused, before anything in it is touched.
+pub(crate) fn check_format(folder: &Path) -> Result<u8> {
+    let Some(claim) = read_claim(folder)? else { return Ok(format::VERSION) };
     let version = claim.strip_prefix("format ").and_then(|rest| rest.split(' ').next()?.parse().ok()).unwrap_or(0);
-    if version == format::VERSION {
-        return Ok(());
+    if [format::PREVIOUS, format::VERSION].contains(&version) {
+        return Ok(version);
     }
     let remedy = "run the version that wrote it, or load the data again into an empty folder";
     let problem = format::Error::OtherFormat(version);
     Err(Error::Invalid(format!("{} cannot be used: {problem}; {remedy}", folder.display())))
+}
+
+/// Has the previous program refuse the folder. This comes before any record of this format is written to it.
+pub(crate) fn raise_format(folder: &Path) -> Result<()> {
+    let claim = read_claim(folder)?.unwrap_or_default();
+    if let Some(rest) = claim.strip_prefix(&format!("format {} ", format::PREVIOUS)) {
+        // In place, which needs no room on a full disk. It lies within one sector.
+        let mut file = File::options().write(true).open(folder.join(CLAIM_FILE))?;
+        file.write_all(format!("format {} {rest}", format::VERSION).repeat(2).as_bytes())?;
+        file.sync_all()?;
+        fail::fail_point!("migrate::folder", |_| std::process::abort());
+    }
+    Ok(())
 }
 
 /// The cluster that a folder or its store is tied to, unless both claims are missing or damaged.
@@ -157,6 +170,7 @@ pub(crate) fn claim_folder(folder: &Path, cluster: u64) -> Result<()> {
 
 fn claim(folder: &Path, cluster: u64) -> Result<()> {
     let claim = format!("format {} cluster {cluster:016x}\n", format::VERSION);
+    raise_format(folder)?;
     match read_claim(folder)? {
         Some(claimed) if claimed == claim => Ok(()),
         Some(_) => Err(Error::Invalid(format!(

@@ -14,7 +14,7 @@ use crate::catalog::ledger::{Audit, strip_checksums, with_checksum};
 use crate::catalog::record::Progress;
 use crate::catalog::trust::Refusal;
 use crate::catalog::{Catalog, Outcome, Read, Transaction, record};
-use crate::disk::folder::{check_format, lock_folder};
+use crate::disk::folder::{check_format, lock_folder, raise_format};
 use crate::encoding::encode;
 use crate::transport::credentials::Tls;
 use crate::{Error, Result};
@@ -86,6 +86,7 @@ pub async fn recover_lone_node(data: &Path) -> Result<()> {
     }
     let _lock = lock_folder(data).await?;
     check_format(data)?;
+    raise_format(data)?;
     let catalog = Embedded::open(data)?;
     let accepted = async {
         let acceptance = Acceptance::of(catalog.transact(&Transaction::default().read(Read::Prefix, "")).await?)?;

@@ -186,7 +186,7 @@ impl Repair {
         let open = view.state.open_writes()?;
         let is_open = |write: WriteId| write.0 > view.revision || open.contains(&write);
         let ended = here.iter().chain(&quarantined).copied().filter(|segment| !is_open(segment.write()));
-        let is_proof = has_read_all && remembered_until.is_some();
+        let is_proof = has_read_all && remembered_until.is_some() && !view.state.is_migrating;
         let mut garbage = if is_proof { self.find_garbage(&view, &live, ended.collect()).await? } else { None };
         let has_spared = match (&mut garbage, remembered_until) {
             (Some(garbage), Some(until)) => self.spare_interrupted(&view, until, garbage).await,

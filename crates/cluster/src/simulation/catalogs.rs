@@ -12,16 +12,13 @@ use super::client::{self, NAMES, read, write};
 use super::world::{World, address};
 use super::{HEALS_WITHIN, await_tidy, healthy, paused_runtime};
 use crate::catalog::notice::Notice;
-use crate::catalog::record::{self, Heartbeat, Proposal, WriteRecord, WriteState};
-use crate::catalog::{FORGETS_AFTER, Keys, Stored, Transaction};
-use crate::control::retirement::retire;
+use crate::catalog::record::{self, Heartbeat, WriteRecord, WriteState};
+use crate::catalog::{Keys, Stored, Transaction};
 use crate::encoding::{decode, encode};
 use crate::transport::message::{Addressee, Request, Responder};
 use crate::{Error, Segment};
 
 const TABLE: &str = NAMES[0];
-/// No machine has this address, so its heartbeat stays for ten minutes.
-const OTHER_NODE: &str = "99";
 
 pub type Contents = BTreeMap<String, Stored>;
 
@@ -188,51 +185,24 @@ async fn a_lease_ends_when_its_catalog_is_found_to_be_behind() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_ledger_is_added_up_and_made_anew_after_a_change_by_version_0_2() {
+async fn the_ledger_is_added_up() {
     let world = five_nodes(0).await;
     let node = world.serving(0).unwrap();
     for number in 0..100 {
         node.committer.update_value("key", None, &|_, _| Ok(Some(encode(&number)))).await.unwrap();
     }
-    let key = format!("{}other", record::VALUES);
-    beat_as_version_0_2(&world, OTHER_NODE);
-    change_with_stamps(&world, &key, &[record::STATE_STAMP]);
+    let key = format!("{}key", record::VALUES);
     sleep(Duration::from_secs(10)).await;
     assert!(node.catalog.fresh_binding(&key).await.unwrap().is_some());
-    assert_eq!(node.catalog.highest_seen().changes, 100 + 1);
-    assert!(world.catalog.lock().starting_with(record::LEDGER_ENTRIES).unwrap().is_empty());
+    assert_eq!(node.catalog.highest_seen().changes, 100);
+    assert!(world.catalog.lock().starting_with(record::LEDGER_ENTRIES).unwrap().len() <= 32);
 
     world.catalog.lock().run(&Transaction::default().set(&key, None)).unwrap();
     assert!(node.catalog.fresh_binding(&key).await.is_err());
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_catalog_that_only_version_0_2_has_changed_cannot_lose_its_state_unnoticed() {
-    let world = five_nodes(0).await;
-    let key = format!("{}key", record::VALUES);
-    beat_as_version_0_2(&world, OTHER_NODE);
-    change_with_stamps(&world, &key, &[record::STATE_STAMP]);
-    sleep(Duration::from_secs(10)).await;
-    world.catalog.lock().retain(|key, _| !key.starts_with(record::STATE));
-    world.catalog.lock().remove(record::STATE_STAMP);
-    assert!(world.serving(0).unwrap().catalog.fresh_binding(&key).await.is_err());
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_lost_stamp_is_not_taken_for_a_change_by_version_0_2() {
-    for stamp in [record::LEDGER_STAMP, record::STATE_STAMP] {
-        let (world, _) = after_two_appends(0).await;
-        let before = files(&world);
-        beat_as_version_0_2(&world, OTHER_NODE);
-        world.catalog.lock().retain(|key, _| key != stamp && !key.starts_with(record::NAMES));
-        world.catalog.lock().run(&Transaction::default().set(&format!("{}nothing", record::SUPERSEDED), None)).unwrap();
-        sleep(Duration::from_secs(120)).await;
-        assert_eq!(files(&world), before, "without {stamp}");
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_failure_of_version_0_2_is_not_said_to_have_left_the_files_of_etcd() {
+async fn a_failure_that_may_quote_a_row_is_not_said_to_have_left_the_files_of_etcd() {
     let world = five_nodes(0).await;
     let node = world.serving(0).unwrap();
     let failure = WriteRecord {
@@ -241,141 +211,14 @@ async fn a_failure_of_version_0_2_is_not_said_to_have_left_the_files_of_etcd() {
         coordinator: address(0),
         state: WriteState::Failed("bad value: Jane Roe".into()),
         other_keys: Vec::new(),
+        may_quote_a_row: false,
     };
-    let mut of_0_2 = encode(&failure).strip_suffix(b"\xaaother_keys\x90").unwrap().to_vec();
-    // The number of its fields.
-    of_0_2[2] -= 1;
-    for (stored, is_erased) in [(encode(&failure), true), (of_0_2.into(), false)] {
+    for is_erased in [true, false] {
+        let stored = encode(&WriteRecord { may_quote_a_row: !is_erased, ..failure.clone() });
         let key = format!("{}{is_erased}", record::WRITES);
         node.catalog.transact(&Transaction::default().set(&key, Some(stored))).await.unwrap();
         assert_eq!(node.committer.shorten_failures(|reason| &reason[..9]).await, Ok(is_erased));
     }
-}
-
-/// Has the heartbeat at an address be one of version 0.2.
-fn beat_as_version_0_2(world: &World, address: &str) {
-    let catalog = &mut *world.catalog.lock();
-    let (_, any) = catalog.starting_with(record::HEARTBEATS).unwrap().remove(0);
-    let heartbeat = Heartbeat { process: None, joining: false, stamps_mixed: false, ..decode(&any.value).unwrap() };
-    catalog.run(&Transaction::default().put(&record::heartbeat_key(address), &heartbeat)).unwrap();
-}
-
-/// Sets a value as an earlier version does, which writes only these stamps.
-fn change_with_stamps(world: &World, key: &str, stamps: &[&str]) {
-    let changes = stamps.iter().chain([&key]).map(|key| (key.to_string(), Some(Bytes::new()))).collect();
-    world.catalog.lock().run(&Transaction { changes, ..Transaction::default() }).unwrap();
-}
-
-#[tokio::test(start_paused = true)]
-async fn one_lost_write_of_a_stamp_is_not_taken_for_a_change_by_version_0_2() {
-    let by_0_2_1 = &[record::STATE_STAMP, record::LEDGER_STAMP][..];
-    for earlier in [&[][..], &[&[record::STATE_STAMP][..]; 2], &[by_0_2_1; 2], &[&[record::STATE_STAMP][..], by_0_2_1]]
-    {
-        for stamp in [record::LEDGER_STAMP, record::STATE_STAMP] {
-            let (world, _) = after_two_appends(0).await;
-            beat_as_version_0_2(&world, OTHER_NODE);
-            earlier.iter().for_each(|stamps| change_with_stamps(&world, "state/other", stamps));
-            sleep(Duration::from_secs(10)).await;
-            let before = files(&world);
-            world.catalog.lock().retain(|key, _| !key.starts_with(record::NAMES));
-            world.catalog.lock().get_mut(stamp).unwrap().version -= 1;
-            world.catalog.lock().run(&Transaction::default().set("state/other", None)).unwrap();
-            sleep(Duration::from_secs(120)).await;
-            assert_eq!(files(&world), before, "{stamp} after {earlier:?}");
-        }
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn no_damage_to_the_stamps_passes_for_version_0_2_once_that_has_gone() {
-    let value = format!("{}other", record::VALUES);
-    for upgraded in [0, 1, 5] {
-        let (world, _) = after_two_appends(0).await;
-        (0..upgraded).for_each(|node| world.kill(node));
-        sleep(Duration::from_secs(1)).await;
-        for node in 0..upgraded {
-            beat_as_version_0_2(&world, &address(node));
-            change_with_stamps(&world, &format!("{value}{node}"), &[record::STATE_STAMP]);
-        }
-        sleep(Duration::from_secs(10)).await;
-        await_two_appends(&world).await;
-        sleep(Duration::from_secs(20)).await;
-        await_tidy(&world).await;
-
-        let before = files(&world);
-        world.catalog.lock().retain(|key, _| !key.starts_with(record::NAMES));
-        for stamp in [record::LEDGER_STAMP, record::COUNTERSIGN] {
-            world.catalog.lock().get_mut(stamp).unwrap().version -= 1;
-        }
-        world.catalog.lock().run(&Transaction::default().set("state/other", None)).unwrap();
-        sleep(Duration::from_secs(120)).await;
-        assert_eq!(files(&world), before, "after {upgraded} nodes were upgraded");
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_change_by_version_0_2_is_no_damage_though_its_heartbeat_is_replaced_before_any_node_has_looked() {
-    let (world, _) = after_two_appends(0).await;
-    let (node, key) = (world.serving(0).unwrap(), format!("{}other", record::VALUES));
-    (1..5).for_each(|node| world.kill(node));
-    sleep(Duration::from_secs(30)).await;
-    beat_as_version_0_2(&world, &address(0));
-    change_with_stamps(&world, &key, &[record::STATE_STAMP]);
-    sleep(Duration::from_secs(30)).await;
-    assert!(node.catalog.fresh_binding(&key).await.unwrap().is_some());
-}
-
-#[tokio::test(start_paused = true)]
-async fn nodes_that_are_upgraded_together_raise_no_alarm() {
-    let world = five_nodes(0).await;
-    world.nodes().into_iter().for_each(|node| world.kill(node));
-    sleep(Duration::from_secs(1)).await;
-    world.nodes().into_iter().for_each(|node| beat_as_version_0_2(&world, &address(node)));
-    change_with_stamps(&world, &format!("{}other", record::VALUES), &[record::STATE_STAMP]);
-    world.mend();
-    for _ in 0..500 {
-        sleep(Duration::from_millis(10)).await;
-        for node in world.machines.lock().iter().filter_map(|machine| machine.node.as_ref()) {
-            assert_eq!(node.catalog.refusal(), None);
-        }
-    }
-    assert!(timeout(HEALS_WITHIN, healthy(&world)).await.is_ok(), "the cluster did not start");
-}
-
-#[tokio::test(start_paused = true)]
-async fn the_heartbeat_of_a_node_of_version_0_2_that_has_left_gives_way_to_the_sign_and_that_goes_too() {
-    for left in [&address(4), OTHER_NODE] {
-        let world = five_nodes(0).await;
-        world.kill(4);
-        sleep(Duration::from_secs(1)).await;
-        beat_as_version_0_2(&world, left);
-        retire(&world.serving(0).unwrap().catalog, &address(4)).await.unwrap();
-        let has = |key: &str| world.catalog.lock().contains_key(key);
-        let removed = async {
-            while has(&record::heartbeat_key(left)) {
-                assert!(!has(record::MIXED));
-                sleep(Duration::from_millis(100)).await;
-            }
-        };
-        timeout(Duration::from_secs(700), removed).await.expect("the heartbeat stays");
-        assert!(has(record::MIXED), "nothing is left of {left}");
-        sleep(Duration::from_secs(10)).await;
-        assert!(!has(record::MIXED));
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_proposal_that_outlives_version_0_2_is_no_damage() {
-    let (world, _) = after_two_appends(0).await;
-    let key = format!("{}other", record::VALUES);
-    let changes = [record::STATE_STAMP, &key].map(|key| (key.to_owned(), Some(Bytes::new()))).to_vec();
-    let proposal = encode(&Proposal { changes, is_suspended: false, was_resumed: false });
-    let changes =
-        vec![(record::STATE_STAMP.into(), Some(Bytes::new())), (format!("{}{key}", record::PROPOSALS), Some(proposal))];
-    world.catalog.lock().run(&Transaction { changes, ..Transaction::default() }).unwrap();
-    sleep(Duration::from_secs(20)).await;
-    assert!(world.serving(0).unwrap().catalog.fresh_binding(&key).await.unwrap().is_some());
-    assert!(!world.catalog.lock().contains_key(record::MIXED));
 }
 
 #[tokio::test(start_paused = true)]
@@ -402,29 +245,6 @@ async fn no_notice_is_taken_from_a_node_that_runs_on_a_copy_of_the_catalog() {
     node.answer(Some(&to), Request::Notice(notice)).await;
     assert!(node.catalog.highest_seen().changes < 1000);
     await_two_appends(&world).await;
-}
-
-#[test]
-fn a_change_by_version_0_2_that_the_catalog_forgets_is_no_damage() {
-    for seed in 0..100 {
-        paused_runtime().block_on(async {
-            let world = five_nodes(seed).await;
-            write(&world, 0, TABLE).await;
-            beat_as_version_0_2(&world, OTHER_NODE);
-            let remembered = world.catalog.lock().clone();
-            change_with_stamps(&world, &format!("{}other", record::VALUES), &[record::STATE_STAMP]);
-            world.pass_time(0..2000).await;
-            world.cut_from_catalog(&world.nodes());
-            let is_counted = world.catalog.lock().contains_key(record::LEDGER);
-            sleep(FORGETS_AFTER).await;
-            if !is_counted {
-                *world.catalog.lock() = remembered;
-            }
-            world.mend();
-            sleep(Duration::from_secs(10)).await;
-            assert!(timeout(HEALS_WITHIN, healthy(&world)).await.is_ok(), "seed {seed}: the cluster did not heal");
-        });
-    }
 }
 
 #[tokio::test(start_paused = true)]

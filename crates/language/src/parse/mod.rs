@@ -1,7 +1,6 @@
 //! From text to statements. `sqlparser` reads queries, expressions and types; we drive it through the rest.
 
 mod alter;
-mod by_position;
 mod capture;
 mod copy;
 mod definition;
@@ -15,9 +14,8 @@ mod printable;
 pub(crate) mod quoted;
 mod regroup;
 mod session;
-mod stored;
 mod table;
-mod tokens;
+pub(crate) mod tokens;
 mod user;
 mod what_if;
 mod written;
@@ -32,12 +30,10 @@ use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 
-pub use self::by_position::ByPosition;
 use self::dialect::Ours;
 pub(crate) use self::exclusion::{base_and_exclusion, with_exclusion_written, without_base};
 pub use self::long_names::{long_names, notice_of_truncation, truncated, with_names_truncated};
 pub(crate) use self::printable::query_to_print;
-pub use self::stored::respelled;
 pub use self::tokens::with_table_spelt_out;
 use self::tokens::{Positions, is_word, tokenize};
 pub(crate) use self::written::{as_written, using};
@@ -125,7 +121,7 @@ pub(crate) fn questions(text: &str) -> Result<Vec<(u32, String)>> {
 }
 
 /// Whether a select list has a `*`, which `TABLE` has too.
-pub(crate) fn has_star(text: &str) -> Result<bool> {
+pub fn has_star(text: &str) -> Result<bool> {
     let ends_item = |token: &Token| *token == Token::Comma || is_word(token, "from");
     Ok(tokenize(text)?.windows(2).any(|pair| pair[0].token == Token::Mul && ends_item(&pair[1].token)))
 }

@@ -13,22 +13,39 @@
 //! | `(… ORDER BY a LIMIT 5) ORDER BY b` | `SELECT * FROM (… ORDER BY a LIMIT 5) ORDER BY b` |
 //! | `wrong.calls.id` | `calls.id` |
 //!
-//! What is stored today is marked, and never comes here. But 0.2.1 did not mark its texts, so no rule may touch one that
-//! it could have stored. The rules go by tokens, since a manifest is read on threads whose stacks are too small for the
-//! parser.
+//! Later texts are marked, and are left alone. But 0.2.1 did not mark its texts, so no rule may touch one that it could
+//! have stored.
 
 use std::collections::HashSet;
 
+use exact::Result;
+use language::tokens::{Positions, is_reserved, is_word, name_behind_alias, raw_tokens, start};
+use language::{TableColumn, in_schema, quote, string_literal};
 use sqlparser::ast::DollarQuotedString;
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 
-use super::tokens::{Positions, is_word, raw_tokens};
-use crate::mention::name_behind_alias;
-use crate::syntax::{is_reserved, start};
-use crate::{TableColumn, in_schema, quote};
+use crate::v1::{Body, Entry, Old};
+
+pub(super) fn respell(entry: &mut Entry, _: &Old) -> Result<()> {
+    if entry.is_spelled_anew {
+        return Ok(());
+    }
+    let (texts, columns) = match &mut entry.body {
+        Body::View(view) => (vec![&mut view.query], &entry.table.columns[..]),
+        Body::Capture(origin, _) => (vec![&mut origin.definition, &mut origin.over_tables], &entry.table.columns[..]),
+        Body::Scenario(text) => (vec![text], &[][..]),
+        Body::Table(_) | Body::Schema => return Ok(()),
+    };
+    for text in texts {
+        if let Some(respelled) = respelled(text, columns) {
+            *text = respelled;
+        }
+    }
+    Ok(())
+}
 
 /// The text as it has to be written now, if that differs. `columns` are those of its result, and a scenario has none.
-pub fn respelled(text: &str, columns: &[TableColumn]) -> Option<String> {
+fn respelled(text: &str, columns: &[TableColumn]) -> Option<String> {
     let mut tokens = raw_tokens(text).ok()?;
     tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
     for token in &mut tokens {
@@ -137,7 +154,7 @@ impl Stored<'_> {
                 Token::Word(unit),
                 _,
             ] if self.is_among(before, "interval") && self.is_among(at + 1, UNITS) && !self.is_alias(at + 1) => {
-                edit(end_of(at + 1), crate::string_literal(&format!("{count} {}", unit.value)))
+                edit(end_of(at + 1), string_literal(&format!("{count} {}", unit.value)))
             }
             [Token::LParen, Token::Number(..), Token::RParen]
                 if self.is_among(before, "interval") && matches!(self.token(at + 3), Token::SingleQuotedString(_)) =>

@@ -1,56 +1,75 @@
-//! Views that an earlier version stored, which did not record all that they read.
+//! Views that a version up to 0.2.2 stored, which did not record all that they read.
 //!
-//! What is missing is worked out each time that such a view is read. Where it cannot be, and the rows may depend on it, the
-//! view is refused.
+//! What is missing is worked out from the other entries. Where it cannot be, and the rows may depend on it, the view is
+//! marked as refused.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
 use exact::{Code, Error, Result};
-use language::{ByPosition, Kind, Mention, Rewritten, Role, in_schema, is_temporary, quote_relation};
+use language::{Kind, Mention, Rewritten, Role, in_schema, is_temporary, quote_relation, quote_with_schema};
 
-use crate::entry::Entry;
-use crate::questions::spelled;
-use crate::records::{View, ViewInput};
-use crate::transaction::Transaction;
-use crate::views::column_names;
+use super::by_position::ByPosition;
+use crate::v1::{Body, Entry, Old, View, ViewInput, is_pin};
 
-impl Transaction {
-    /// The `view` of this entry, as it would have been recorded today.
-    pub(crate) async fn completed(&self, entry: &Entry, view: &View) -> Result<View> {
-        let older = Older { entry, view };
-        let mut completed = view.clone();
-        for mention in Mention::all_in(&view.query)?.into_iter().filter(|mention| mention.name.contains('.')) {
-            if view.inputs.iter().chain(&completed.under_scenarios).all(|input| input.written != mention.name)
-                && let Some(capture) = self.relation_or_capture(&mention.name).await?
-            {
-                let columns = older.columns_then(&capture, ByPosition::of(&mention, &view.query, None)?)?;
-                let name = capture.table.name.clone();
-                completed.under_scenarios.push(ViewInput { written: mention.name, name, structure: None, columns });
-            }
-        }
-        let mentions = Mention::in_questions(&view.query)?;
-        if mentions.is_empty() {
-            return Ok(completed);
-        }
-        let entries = self.entries().await?;
-        let qualify = |mention: &Mention| older.whole_name(mention, &entries);
-        completed.query = Rewritten::with_whole_names_in_questions(&view.query, Some(&qualify))?.text;
-        completed.in_questions.clear();
-        for ((old, has_star), (new, _)) in mentions.iter().zip(Mention::in_questions(&completed.query)?) {
-            let Role::Read { .. } = old.role else { continue };
-            let Some(read) = self.relation_or_capture(&new.name).await? else { continue };
-            let columns = match view.in_questions.iter().find(|input| input.written == spelled(old)) {
-                Some(recorded) => recorded.columns.clone(),
-                None => older.columns_then(&read, ByPosition::of(old, &view.query, Some(*has_star))?)?,
-            };
-            if columns != column_names(&read) || new.name != read.table.name {
-                let name = read.table.name.clone();
-                completed.in_questions.push(ViewInput { written: spelled(&new), name, structure: None, columns });
-            }
-        }
-        Ok(completed)
+pub(super) fn complete(entry: &mut Entry, all: &Old) -> Result<()> {
+    if let (Body::View(view), false) = (&entry.body, entry.is_complete) {
+        let refused = |error| View { refusal: Some(Error { position: None, ..error }), ..view.clone() };
+        entry.body = Body::View(completed(entry, view, all).unwrap_or_else(refused));
     }
+    Ok(())
+}
+
+/// What a name stands for, which may be a capture under a scenario.
+fn relation_or_capture<'a>(all: &'a Old, name: &str) -> Option<&'a Entry> {
+    all.get(name).or_else(|| {
+        let (_, capture) = name.split_once('.').filter(|(schema, _)| *schema != "whatif")?;
+        all.get(capture).filter(|entry| entry.kind() == Kind::Capture)
+    })
+}
+
+/// A name as [`View::in_questions`] has it.
+fn spelled(mention: &Mention) -> String {
+    if mention.is_bare { quote_relation(&mention.name) } else { quote_with_schema(&mention.name) }
+}
+
+fn column_names(entry: &Entry) -> Vec<String> {
+    entry.table.columns.iter().map(|column| column.name.clone()).collect()
+}
+
+/// The `view` of this entry, as version 0.2.3 would have recorded it.
+fn completed(entry: &Entry, view: &View, all: &Old) -> Result<View> {
+    let older = Older { entry, view };
+    let mut completed = view.clone();
+    for mention in Mention::all_in(&view.query)?.into_iter().filter(|mention| mention.name.contains('.')) {
+        if view.inputs.iter().chain(&completed.under_scenarios).all(|input| input.written != mention.name)
+            && let Some(capture) = relation_or_capture(all, &mention.name)
+        {
+            let columns = older.columns_then(capture, ByPosition::of(&mention, &view.query, None)?)?;
+            let name = capture.table.name.clone();
+            completed.under_scenarios.push(ViewInput { written: mention.name, name, structure: None, columns });
+        }
+    }
+    let mentions = Mention::in_questions(&view.query)?;
+    if mentions.is_empty() {
+        return Ok(completed);
+    }
+    let entries = Vec::from_iter(all.iter().filter(|(name, _)| !is_pin(name)).map(|(_, entry)| entry));
+    let qualify = |mention: &Mention| older.whole_name(mention, &entries);
+    completed.query = Rewritten::with_whole_names_in_questions(&view.query, Some(&qualify))?.text;
+    completed.in_questions.clear();
+    for ((old, has_star), (new, _)) in mentions.iter().zip(Mention::in_questions(&completed.query)?) {
+        let Role::Read { .. } = old.role else { continue };
+        let Some(read) = relation_or_capture(all, &new.name) else { continue };
+        let columns = match view.in_questions.iter().find(|input| input.written == spelled(old)) {
+            Some(recorded) => recorded.columns.clone(),
+            None => older.columns_then(read, ByPosition::of(old, &view.query, Some(*has_star))?)?,
+        };
+        if columns != column_names(read) || new.name != read.table.name {
+            let name = read.table.name.clone();
+            completed.in_questions.push(ViewInput { written: spelled(&new), name, structure: None, columns });
+        }
+    }
+    Ok(completed)
 }
 
 struct Older<'a> {
@@ -60,7 +79,7 @@ struct Older<'a> {
 
 impl Older<'_> {
     /// What a name in a question stood for, unless that is as written. Its maker's search path is not known.
-    fn whole_name(&self, mention: &Mention, entries: &[Arc<Entry>]) -> Result<Option<String>> {
+    fn whole_name(&self, mention: &Mention, entries: &[&Entry]) -> Result<Option<String>> {
         let is_scenario = |name: &str| entries.iter().any(|it| it.kind() == Kind::Scenario && it.table.name == name);
         match mention.name.split_once('.') {
             _ if mention.is_bare => self.only_one_called(&mention.name, entries),
@@ -72,7 +91,7 @@ impl Older<'_> {
     }
 
     /// The whole name of the one relation that has this bare name. A table that only a capture knows counts too.
-    fn only_one_called(&self, bare: &str, entries: &[Arc<Entry>]) -> Result<Option<String>> {
+    fn only_one_called(&self, bare: &str, entries: &[&Entry]) -> Result<Option<String>> {
         let stored = entries.iter().filter(|entry| entry.kind() != Kind::Scenario).map(|entry| &entry.table.name);
         let pinned = entries.iter().filter_map(|entry| entry.origin()).flat_map(|origin| &origin.tables);
         let names = stored.chain(pinned.map(|table| &table.name));

@@ -1,12 +1,9 @@
 //! How a view's query may depend on the order of a relation's columns. This goes by its tokens, and errs towards more.
 
 use exact::Result;
+use language::Mention;
+use language::tokens::{has_star, is_reserved, raw_tokens, start};
 use sqlparser::tokenizer::Token;
-
-use super::has_star;
-use super::tokens::raw_tokens;
-use crate::Mention;
-use crate::syntax::{is_reserved, start};
 
 /// What a query may do with a relation's columns by their positions.
 #[derive(Clone, Copy, Debug, PartialEq)]

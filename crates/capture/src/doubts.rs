@@ -1,0 +1,84 @@
+//! How far a capture's terms can be trusted. A migration finds that out, and a new capture has no doubts.
+//!
+//! What is in doubt counts as not declared. So it is rerun, or refused where a rerun is not allowed or not possible.
+//! Once its owner has accepted the capture, the terms answer in the place of that refusal.
+
+use algebra::Plan;
+use exact::{Code, Error, Result};
+use language::{Edit, Scenario};
+use serde::{Deserialize, Serialize};
+
+/// What may be amiss with terms that another version made.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Doubts {
+    pub rerun: Rerun,
+    /// Whether no answer from the terms can be trusted.
+    pub may_be_wrong: bool,
+    /// Whether they may leave out a row for a NULL, though another operand fails in that row.
+    pub may_miss_an_error: bool,
+    /// Whether they give the right rows, but may fail on a row that a guard or a fence should have spared.
+    pub may_fail_needlessly: bool,
+    /// The tables whose rows they may delete wrongly.
+    pub doubtfully_unique: Vec<String>,
+    /// Whether the terms for `WHY NOT` are in doubt.
+    pub why_not_may_be_wrong: bool,
+    /// Set by `ALTER CAPTURE … ACCEPT`.
+    pub is_accepted: bool,
+}
+
+/// What this version makes of a capture's query.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub enum Rerun {
+    #[default]
+    AsStored,
+    /// It binds it to this other plan.
+    Rebound(Box<Plan>),
+    /// Its columns would have other types, so that no rerun can give the capture's rows.
+    OfOtherTypes,
+    /// It refuses it, for a form that may have been misread.
+    Refused(Error),
+}
+
+impl Doubts {
+    /// Whether the terms are to be used only if a rerun is not allowed or not possible.
+    pub(crate) fn prefers_a_rerun(&self, scenario: &Scenario) -> bool {
+        (self.may_fail_needlessly || (self.is_accepted && self.concern(scenario))) && self.check_rerun().is_ok()
+    }
+
+    /// Fails with `WI001` unless the terms may answer this scenario.
+    pub(crate) fn check(&self, scenario: &Scenario) -> Result<()> {
+        if self.concern(scenario) && !self.is_accepted { Err(self.refusal()) } else { Ok(()) }
+    }
+
+    /// The same for all scenarios.
+    pub(crate) fn check_all(&self) -> Result<()> {
+        let concern_any = self.may_be_wrong || self.may_miss_an_error || !self.doubtfully_unique.is_empty();
+        if concern_any && !self.is_accepted { Err(self.refusal()) } else { Ok(()) }
+    }
+
+    /// Fails unless there is a query to rerun, which gives rows of the capture's types.
+    pub(crate) fn check_rerun(&self) -> Result<()> {
+        if matches!(self.rerun, Rerun::AsStored | Rerun::Rebound(_)) { Ok(()) } else { Err(self.refusal()) }
+    }
+
+    fn concern(&self, scenario: &Scenario) -> bool {
+        let mut deletes = scenario.changes.iter().filter(|change| matches!(change.edit, Edit::Delete { .. }));
+        self.may_be_wrong || self.may_miss_an_error || deletes.any(|it| self.doubtfully_unique.contains(&it.table))
+    }
+
+    fn refusal(&self) -> Error {
+        const ACCEPT: &str = "ALTER CAPTURE name ACCEPT has them answer as they are.";
+        let doubt = if self.may_miss_an_error && !self.may_be_wrong {
+            "another version made the capture's terms, and they may give a value where its query fails"
+        } else {
+            "another version made the capture's terms, and may have made them wrongly"
+        };
+        let Rerun::Refused(Error { message, hint, .. }) = &self.rerun else {
+            return Error::new(Code::UNDECLARED, doubt)
+                .with_hint(format!("REFRESH CAPTURE makes them again, from the tables of today. {ACCEPT}"));
+        };
+        let advice = hint.as_deref().unwrap_or_default();
+        Error::new(Code::UNDECLARED, format!("{doubt}: {message}"))
+            .with_hint(format!("Change its query, with CREATE OR REPLACE CAPTURE. {advice} {ACCEPT}"))
+    }
+}

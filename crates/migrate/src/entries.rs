@@ -1,0 +1,90 @@
+//! Giving every name its new manifest, by ordinary commits.
+//!
+//! What becomes of one entry may depend on all the others as they were, and one commit cannot change all names. So each
+//! commit but the last keeps the manifests that it replaces, under second names:
+//!
+//! ```text
+//! calls                  → format 2
+//! whatif.format1.calls   → format 1
+//! revenue                → format 1, not converted yet
+//! ```
+//!
+//! Whoever resumes finds all the old entries, under one name or the other. The second names go once no first one needs them.
+
+use std::collections::BTreeMap;
+use std::future::ready;
+
+use cluster::{Change, Cluster, Decision, Error, Names, Result, Snapshot};
+use futures::{FutureExt, StreamExt, stream};
+use tables::{Kind, Note, encode};
+
+use crate::{steps, stop_here};
+
+const KEPT: &str = "whatif.format1.";
+/// So many fit in one proposal, however long they are.
+const NAMES_A_COMMIT: usize = 48;
+const READS_AT_ONCE: usize = 16;
+
+pub(crate) async fn migrate(cluster: &Cluster) -> Result<()> {
+    let names = cluster.fresh_names(|_| true).await?;
+    let old = old_manifests(&names).await?;
+    let bodies = old.iter().map(|(name, old)| (name.strip_prefix(KEPT).unwrap_or(name).into(), old.body().clone()));
+    let bodies = BTreeMap::from_iter(bodies);
+    let mut due = Vec::from_iter(old.iter().filter(|(name, _)| !name.starts_with(KEPT)));
+    if !due.is_empty() {
+        tracing::info!(entries = due.len(), "migrating");
+        let converting = tokio::task::spawn_blocking(move || steps::convert_all(&bodies));
+        let bodies = converting.await.map_err(|error| Error::Invalid(error.to_string()))?;
+        // Names of one manifest share the new one if one commit has them. The longest may have no room for a second name.
+        due.sort_by_key(|(name, old)| (name.len() > u8::MAX.into(), old.id()));
+        let mut batches = due.chunks(NAMES_A_COMMIT).peekable();
+        while let Some(batch) = batches.next() {
+            let mut changes = BTreeMap::new();
+            for &(name, old) in batch {
+                let (body, segments) = (bodies[name].clone(), old.segments().to_vec());
+                changes.insert(name.clone(), Change::Put { body, segments, sources: vec![old.clone()] });
+                changes.extend(batches.peek().map(|_| (format!("{KEPT}{name}"), Change::Alias(old.clone()))));
+            }
+            commit(cluster, &names, changes).await?;
+            stop_here("migrate::entries");
+        }
+    }
+    let names = cluster.fresh_names(|_| true).await?;
+    for batch in Vec::from_iter(names.starting_with(KEPT)).chunks(NAMES_A_COMMIT) {
+        commit(cluster, &names, batch.iter().map(|name| (name.to_string(), Change::Remove)).collect()).await?;
+        stop_here("migrate::released");
+    }
+    Ok(())
+}
+
+/// The manifests of format 1, by name. One that is lost for good stays as it is, and `whatif.unreadable` lists it.
+async fn old_manifests(names: &Names) -> Result<BTreeMap<String, Snapshot>> {
+    let reads =
+        Vec::from_iter(names.starting_with("").map(|name| async move { (name, names.get(name).await) }.boxed()));
+    let mut reads = stream::iter(reads).buffer_unordered(READS_AT_ONCE);
+    let mut old = BTreeMap::new();
+    while let Some((name, read)) = reads.next().await {
+        match read {
+            Ok(Some(snapshot)) if format::version_of(snapshot.body()) == format::PREVIOUS => {
+                old.insert(name.to_owned(), snapshot);
+            }
+            Ok(_) => {}
+            Err(Error::Lost(cause)) => tracing::error!(name, cause, "an entry is lost, and cannot be migrated"),
+            Err(cause) => return Err(Error::Unreachable(format!("\"{name}\" cannot be read: {cause}"))),
+        }
+    }
+    Ok(old)
+}
+
+/// Fails if one of the names is no longer as it was `read`.
+async fn commit(cluster: &Cluster, read: &Names, changes: BTreeMap<String, Change>) -> Result<()> {
+    let note = Note { kind: Kind::Schema, owner: String::new(), purge: None };
+    let decide = |now: Names| {
+        ready(if changes.keys().all(|name| now.agrees_on(name, read)) {
+            Ok(Decision { changes: changes.clone(), only_relists: true, ..Decision::default() })
+        } else {
+            Err(Error::Aborted("another node is migrating too".into()))
+        })
+    };
+    cluster.begin("", encode(&note)).await?.commit(vec![], decide).await
+}

@@ -1,0 +1,96 @@
+//! The migration from format 1, which versions 0.2 to 0.2.3 wrote, to format 2. It runs when a node starts.
+//!
+//! | Stage | What happens | Where | After a kill |
+//! |---|---|---|---|
+//! | Folder | Its claim is raised, so that the previous program refuses it | `cluster` | it is raised, or untouched |
+//! | Keys | One transaction converts the catalog's own keys, and notes that a migration runs | `keys` | all of it, or none |
+//! | Entries | The controller gives each name a new manifest, over the same files | `entries` | the same is computed again |
+//! | Values | It does the same for each account | `values` | those that are left are converted |
+//! | End | The note is removed. Only now do nodes serve, or collect a file | here | |
+//!
+//! What becomes of the entries is a pure function of all of them. They are read as the frozen records of [`v1`], pass
+//! through the list of `steps`, and `convert` makes the records of today.
+//!
+//! **To change a stored record,** freeze its copy in [`v1`] and have `convert` make the new one. What has to be found out
+//! for that is a step.
+
+mod convert;
+mod entries;
+mod keys;
+mod steps;
+pub mod v1;
+mod values;
+
+use std::time::Duration;
+
+use cluster::{Cluster, Config, Result};
+use tokio::time::{Instant, sleep};
+
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+const REMIND_EVERY: Duration = Duration::from_secs(10);
+
+/// Joins the cluster, and returns once all that it stores is of this format, however long that takes.
+pub async fn open(config: Config) -> Result<Cluster> {
+    let cluster = Cluster::open_migrating(config, keys::convert).await?;
+    tokio::select! {
+        () = finish(&cluster) => {}
+        failure = cluster.failed() => {
+            cluster.close().await;
+            return Err(failure);
+        }
+    }
+    tokio::spawn(keep_watch(cluster.clone()));
+    Ok(cluster)
+}
+
+/// A catalog of the previous format may be restored under running nodes.
+async fn keep_watch(cluster: Cluster) {
+    let watch = async {
+        loop {
+            sleep(RETRY_AFTER).await;
+            finish(&cluster).await;
+        }
+    };
+    tokio::select! {
+        () = watch => {}
+        () = cluster.closed() => {}
+    }
+}
+
+/// Any node could migrate, and two at once do no harm. It is left to the controller so that the work is done once.
+async fn finish(cluster: &Cluster) {
+    let mut reminded = Instant::now();
+    while cluster.is_migrating() {
+        let controller = cluster.controller();
+        if controller.as_deref() == Some(cluster.address()) {
+            if let Err(cause) = migrate(cluster).await {
+                tracing::warn!(%cause, "the migration waits");
+                sleep(RETRY_AFTER).await;
+            }
+            continue;
+        }
+        if reminded.elapsed() > REMIND_EVERY {
+            reminded = Instant::now();
+            tracing::info!(controller, "the migration waits for the controller, whose log tells more");
+        }
+        sleep(LOOK_EVERY).await;
+    }
+}
+
+async fn migrate(cluster: &Cluster) -> Result<()> {
+    // What the previous program proposed is as good as committed.
+    cluster.enact_proposals().await?;
+    entries::migrate(cluster).await?;
+    values::migrate(cluster).await?;
+    stop_here("migrate::converted");
+    cluster.end_migration().await?;
+    stop_here("migrate::ended");
+    tracing::info!(format = format::VERSION, "the migration has ended");
+    Ok(())
+}
+
+/// Where the tests of crashes stop the process.
+fn stop_here(name: &str) {
+    fail::fail_point!(name, |_| std::process::abort());
+}

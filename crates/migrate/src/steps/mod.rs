@@ -1,0 +1,60 @@
+//! From all the entries of format 1 to all those of format 2. No I/O.
+//!
+//! A migration that is resumed computes this again, and commits what is still missing. So the same entries must give the
+//! same result: a step draws no random number, and reads no clock.
+
+mod by_position;
+mod review;
+mod spelling;
+mod views;
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use exact::{Error, Result};
+use futures::FutureExt;
+use tables::{UNREADABLE, Unconverted, encode};
+
+use crate::convert;
+use crate::v1::{self, Entry, Old};
+
+/// Mends or marks one entry. It sees all entries as the step before it left them.
+type Step = fn(&mut Entry, &Old) -> Result<()>;
+
+const STEPS: &[Step] = &[spelling::respell, views::complete, review::review];
+
+/// The new body of each name's manifest. An entry that cannot be converted is kept as it was, with the reason.
+pub(crate) fn convert_all(bodies: &BTreeMap<String, Bytes>) -> BTreeMap<String, Bytes> {
+    let (mut old, mut failures) = (Old::new(), BTreeMap::new());
+    for (name, body) in bodies {
+        match v1::decode(body) {
+            Ok(entry) => _ = old.insert(name.clone(), entry),
+            Err(error) => _ = failures.insert(name.clone(), error),
+        }
+    }
+    for step in STEPS {
+        let before = old.clone();
+        for (name, entry) in &mut old {
+            if let Err(error) = contained(|| step(entry, &before)) {
+                failures.entry(name.clone()).or_insert(error);
+            }
+        }
+    }
+    let new_body = |(name, body): (&String, &Bytes)| {
+        let entry = failures.remove(name).map_or_else(|| contained(|| convert::entry(name, &old[name], &old)), Err);
+        (name.clone(), entry.map_or_else(|cause| unconverted(name, body, &cause), |entry| encode(&entry)))
+    };
+    bodies.iter().map(new_body).collect()
+}
+
+/// A panic over one entry would otherwise keep the cluster from ever starting.
+fn contained<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
+    scheduler::contain_panics(async { work() }).now_or_never().flatten().unwrap_or_else(|| Err(Error::crashed()))
+}
+
+fn unconverted(name: &str, body: &Bytes, cause: &Error) -> Bytes {
+    tracing::error!(name, cause = cause.message, "an entry cannot be migrated, and is kept as it was");
+    let refusal = Error::new(UNREADABLE, format!("\"{name}\" could not be migrated: {}", cause.message))
+        .with_hint("whatif.unreadable lists it. Its files are kept until an administrator drops it.");
+    encode(&Unconverted { refusal, original: body.clone() })
+}
