@@ -6,7 +6,7 @@ SPEED_PYTHON := target/speed/python
 JOBS := 1
 # Most of those scripts wait for a cluster, which takes about four cores.
 BUG_JOBS = $(shell echo $$(($$(nproc) / 4 + 1)))
-REQUIREMENTS := crates/whatif/tests/clients/requirements.txt promises/requirements.txt bugs/requirements.txt
+REQUIREMENTS := crates/whatif/tests/clients/requirements.txt promises/requirements.txt bugs/requirements.txt scripts/requirements.txt
 AS_ROOT := $(if $(filter 0,$(shell id -u)),,sudo)
 
 .PHONY: build demo test promises bugs speed lint build-tools test-tools
@@ -40,9 +40,10 @@ speed: build $(SPEED_PYTHON)/requirements.txt
 	$(SPEED_PYTHON)/bin/python -B -m speed run --jobs $(JOBS)
 	$(SPEED_PYTHON)/bin/python -B -m speed render
 
-lint: build-tools
+lint: build-tools $(PYTHON)/requirements.txt
 	cargo fmt --all --check
 	cargo clippy --release --locked --workspace --all-targets -- -D warnings
+	scripts/lint-python
 
 build-tools:
 	@scripts/install cc protoc
