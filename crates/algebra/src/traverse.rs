@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use exact::{Column, Expr, Result};
+use exact::{Column, Expr, Result, ZoneRules};
 
 use crate::{Fresh, JoinKind, Plan, Source, Window};
 
@@ -125,6 +125,12 @@ impl Plan {
             }
         });
         sources
+    }
+
+    /// These rules, and those of the time zones that it may look up.
+    pub fn zone_rules(&self, mut rules: ZoneRules) -> ZoneRules {
+        self.walk(&mut |plan| plan.exprs().into_iter().for_each(|expr| rules.include(expr)));
+        rules
     }
 
     /// The same plan with new numbers for all columns that it defines, so that it can stand beside the original.

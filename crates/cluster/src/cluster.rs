@@ -419,6 +419,12 @@ impl Cluster {
         Ok(self.timed(self.node.catalog.binding(&key)).await?.map(|binding| binding.value))
     }
 
+    /// The same as this node last saw it, which may be out of date. No I/O.
+    pub fn known_value(&self, key: &str) -> Option<Bytes> {
+        let state = self.node.catalog.view().state;
+        state.bindings.get(&format!("{}{key}", record::VALUES)).map(|binding| binding.value.clone())
+    }
+
     /// The values whose keys start with a prefix, under their full keys.
     pub async fn values(&self, prefix: &str) -> Result<Vec<(String, Bytes)>> {
         let values = self.timed(self.node.catalog.bindings(record::VALUES)).await?.into_iter();

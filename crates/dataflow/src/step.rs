@@ -7,7 +7,7 @@ use std::sync::Arc;
 use algebra::{Distribution, Plan, Selection, Source, Sources, Thresholds};
 use arrow::array::RecordBatch;
 use cluster::{LatencyClass, Shard};
-use exact::{Error, Result, Type, Value, Vector};
+use exact::{Error, Result, Type, Value, Vector, ZoneRules};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tables::{Format, Found, Relation, from_cluster, hashes_of};
@@ -368,6 +368,7 @@ impl Step {
             executor: self.executor,
             priority: self.priority,
             thresholds: self.dataflow.thresholds,
+            zones: self.plan.zone_rules(ZoneRules::default()),
         })
     }
 }
@@ -479,6 +480,8 @@ pub(crate) struct StepRequest {
     executor: Executor,
     priority: Priority,
     thresholds: Thresholds,
+    /// As the sender has them.
+    zones: ZoneRules,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -490,6 +493,7 @@ enum Sent {
 
 impl StepRequest {
     pub async fn resolve(self, dataflow: &Dataflow) -> Result<Step> {
+        self.zones.check_are_ours()?;
         let mut inputs = Inputs::new();
         for (source, sent) in self.inputs {
             let input = match sent {

@@ -51,3 +51,4 @@ pub use types::{Coercion, Type};
 pub use value::Value;
 pub use vector::{Builder, Data, Scaled, SmallNumeric, Vector};
 pub use window::{Exclusion, FrameBound, FrameUnit, OrderedSet, SortedRows, WindowCall, WindowFrame, WindowFunction};
+pub use zone::{ZoneEdition, ZoneRules, load_zones};

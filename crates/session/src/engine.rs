@@ -14,8 +14,8 @@ use scheduler::{SessionMemory, UserMemory};
 use statement::{Reruns, Settings, User};
 use tables::{Kind, Temporary, TemporaryBytes};
 
-use crate::purge;
 use crate::session::Session;
+use crate::{purge, time_zones};
 
 /// By default a node takes three quarters of the machine's memory, but no more than this for each core.
 const MAX_BYTES_PER_CORE: usize = 3 << 30;
@@ -93,6 +93,7 @@ impl Engine {
         Loader::new(dataflow.clone(), loads.clone()).serve(&mut requests);
         dataflow.serve(requests, capture::prepare);
         let engine = Engine { reruns: Reruns::serve(&dataflow.cluster), dataflow, loads, held: Arc::default() };
+        tokio::spawn(time_zones::keep_agreeing(engine.cluster().clone()));
         tokio::spawn(purge::keep_taking_over(engine.clone()));
         Ok(engine)
     }

@@ -97,6 +97,7 @@ const KNOWN: &[(&str, &str, Accepts)] = &[
     ("statement_timeout", "0", Accepts::Milliseconds),
     ("synchronous_commit", "on", Accepts::Anything),
     ("timezone", "UTC", Accepts::Only(&["utc", "etc/utc", "gmt", "etc/gmt", "z", "0", "+00", "+00:00"])),
+    ("timezone_rules", "", Accepts::Nothing),
     // Gains nothing: see `default_transaction_deferrable`.
     ("transaction_deferrable", "off", Accepts::Switch),
     ("transaction_isolation", "read committed", Accepts::OneOf(ISOLATION_LEVELS)),
@@ -169,6 +170,7 @@ impl Settings {
         let value = match self.changed.get(&name) {
             Some(value) => value,
             None if TRANSACTION_MODES.contains(&name.as_str()) => self.get(&format!("default_{name}"))?,
+            None if name == "timezone_rules" => exact::ZoneEdition::our_version(),
             None => known(&name)?.0,
         };
         Ok(self.quotas.exceeded_by(&name, value).unwrap_or(value))

@@ -44,6 +44,11 @@ pub struct NodeFlags {
     // gain was measured. See journal/bugs/import_folder_tells_of_links_that_leave_it.md.
     #[arg(long = "import-folder", value_name = "DIR")]
     pub import_folders: Vec<PathBuf>,
+    /// A zoneinfo folder, such as /usr/share/zoneinfo. Its rules hold if they are later than those that are built in
+    // Off, so that a package update on one machine changes no answer. Give it when clocks are to change before you can
+    // upgrade the program. It is no gain in speed. See journal/time-zones.md.
+    #[arg(long, value_name = "DIR")]
+    pub time_zones: Option<PathBuf>,
     /// The memory that the node should stay under [default: 3/4 of the machine's, and at most 3 GiB a core]
     #[arg(long, value_name = "MIB")]
     pub memory_mib: Option<usize>,
@@ -81,6 +86,7 @@ impl Node {
         let sql = resolve(Some(&flags.sql)).await?;
         let http = resolve(flags.http.as_ref()).await?;
         let access = access(flags, &[&sql[..], &http].concat())?;
+        flags.time_zones.as_deref().map(exact::load_zones).transpose()?;
         keep_private(&flags.data);
         let cluster = migrate::open(clustering::config(flags)).await?;
         let options = engine_options(flags, larkspur);

@@ -27,6 +27,7 @@ mod pruning;
 mod raw;
 mod relaxed_sql;
 mod shuffle;
+mod time_zones;
 mod tpch;
 mod voters;
 mod waiting;

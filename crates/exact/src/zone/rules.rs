@@ -1,0 +1,73 @@
+//! Which rules a computation takes, so that another process can tell whether it has the same.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::database::ours;
+use super::{Zone, ZoneEdition};
+use crate::{Code, Error, Expr, Function, Result, Type};
+
+thread_local! {
+    /// Present within [`ZoneRules::consulted_by`].
+    static CONSULTED: RefCell<Option<ZoneRules>> = const { RefCell::new(None) };
+}
+
+/// The fingerprints of the zones that something depends on. Mostly there are none.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ZoneRules {
+    zones: BTreeMap<String, u64>,
+    /// That of the whole database, if rows or parameters say which zones are meant.
+    all: Option<u64>,
+}
+
+impl ZoneRules {
+    /// The zones that some work on this thread looks up. A constant that it computes from one shows no trace of that.
+    pub fn consulted_by<T>(work: impl FnOnce() -> T) -> (T, ZoneRules) {
+        CONSULTED.set(Some(ZoneRules::default()));
+        (work(), CONSULTED.take().expect("such work is not nested"))
+    }
+
+    /// With those that an expression may look up.
+    pub fn include(&mut self, expr: &Expr) {
+        expr.walk(&mut |part| match part {
+            Expr::Call { function: Function::TimeZone, args, .. } => match args[0].literal_text() {
+                Some(name) => ours().zone(name).into_iter().for_each(|zone| self.add(zone)),
+                None => self.all = Some(ours().fingerprint()),
+            },
+            Expr::Call { function: Function::Cast, args, ty: Type::Timestamptz } if args[0].ty() == Type::Text => {
+                self.all = Some(ours().fingerprint());
+            }
+            _ => {}
+        });
+    }
+
+    fn add(&mut self, zone: &Zone) {
+        self.zones.insert(zone.name.clone(), zone.fingerprint());
+    }
+
+    /// Names a zone for which this process has other rules, if there is one.
+    pub fn difference(&self) -> Option<String> {
+        let differs = |(name, print): &(&String, &u64)| ours().zone(name).map(Zone::fingerprint) != Some(**print);
+        match self.zones.iter().find(differs) {
+            Some((name, _)) => Some(format!("the time zone {name}")),
+            None => self.all.filter(|all| *all != ours().fingerprint()).map(|_| "some time zones".into()),
+        }
+    }
+
+    /// Fails unless this node has the rules that another one took.
+    pub fn check_are_ours(&self) -> Result<()> {
+        self.difference().map_or(Ok(()), |zones| Err(nodes_disagree(&zones)))
+    }
+}
+
+pub(super) fn note_consulted(zone: &Zone) {
+    CONSULTED.with_borrow_mut(|rules| rules.iter_mut().for_each(|rules| rules.add(zone)));
+}
+
+pub(super) fn nodes_disagree(zones: &str) -> Error {
+    let version = ZoneEdition::our_version();
+    Error::new(Code::new(b"55000"), format!("the nodes have different rules for {zones}: one has those of {version}"))
+        .with_hint("Restart every node with the latest rules, by --time-zones.")
+}
