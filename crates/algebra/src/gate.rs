@@ -12,7 +12,7 @@
 //! A conjunct that reads no column, such as an `EXISTS` without correlation, is a *one-time test*: PostgreSQL makes it
 //! before it reads any row. So its subquery is asked for whenever the tests before it pass, rows or no rows.
 
-use exact::{Aggregate, Expr, Function, OrderedSet, Result, Type, Value, WindowFunction};
+use exact::{Aggregate, Expr, Function, Result, Type, Value};
 
 use crate::one_time::{begins_all_branches, is_one_query, may_be_seen_empty, test_first};
 use crate::optimize::test_ahead;
@@ -267,28 +267,6 @@ impl Plan {
         (fails_in_join || right.can_fail()).then_some(fails_in_join)
     }
 
-    /// Whether any of its operators can fail on some row.
-    pub(crate) fn can_fail(&self) -> bool {
-        self.contains(&|node| node.rejects_some_arguments() || node.exprs().into_iter().any(Expr::can_fail))
-    }
-
-    /// Whether the operator can fail though none of its expressions can: on a step, a count or a fraction from a row.
-    pub fn rejects_some_arguments(&self) -> bool {
-        use OrderedSet::{PercentileCont, PercentileDisc};
-        let is_open = |argument: &Expr| !argument.columns().is_empty();
-        match self {
-            Plan::Series { series, .. } => is_open(&series.step),
-            Plan::Window { window, .. } => window.calls.iter().any(|(_, call)| match call.function {
-                WindowFunction::Ntile => is_open(&call.arguments[0]),
-                WindowFunction::NthValue | WindowFunction::OrderedSet(PercentileCont | PercentileDisc) => {
-                    is_open(&call.arguments[1])
-                }
-                _ => false,
-            }),
-            _ => false,
-        }
-    }
-
     /// Whether it is small enough to be copied into each gate.
     pub fn may_be_a_gate(&self) -> bool {
         operators(self) <= GATE_OPERATORS_MAX
@@ -302,7 +280,7 @@ impl Plan {
         fails: &dyn Fn(&Expr) -> bool,
         if_unasked: &mut dyn FnMut() -> Result<Plan>,
     ) -> Result<bool> {
-        let fails_here = self.rejects_some_arguments() || self.exprs().into_iter().any(fails);
+        let fails_here = self.operator_can_fail(fails);
         let inputs = self.inputs_mut().into_iter().map(|input| input.put_gates(fails_here, fails, if_unasked));
         let inputs = inputs.collect::<Result<Vec<bool>>>()?;
         let is_gated = match self {

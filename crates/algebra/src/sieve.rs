@@ -105,7 +105,7 @@ impl Sieve<'_> {
         }
         // One that can fail goes only where it meets no further rows, and never ahead of the others.
         let mut failing: Vec<_> = matches.extract_if(.., |condition| fails_within(condition, &outer)).collect();
-        let mut fails = fails_above || plan.rejects_some_arguments() || plan.exprs().into_iter().any(Expr::can_fail);
+        let mut fails = fails_above || plan.operator_can_fail(&Expr::can_fail);
         let domain_columns: Vec<_> = matches.iter().filter_map(identical).flatten().collect();
         let (mut passable, mut keeps_rows) = (vec![], true);
         match plan {

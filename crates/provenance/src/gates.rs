@@ -50,8 +50,7 @@ fn is_failing_subquery(plan: &Plan, side: usize) -> bool {
         JoinKind::Left => side == 1 && is_aggregate(input),
         _ => side == 1 && kind.is_existence_test(),
     };
-    let can_fail = |node: &Plan| node.rejects_some_arguments() || node.exprs().into_iter().any(Expr::can_fail);
-    is_subquery && (input.contains(&can_fail) || fails_in_join(plan, side))
+    is_subquery && (input.can_fail() || fails_in_join(plan, side))
 }
 
 /// Whether the join's conditions can fail on the rows of that side alone.

@@ -380,7 +380,7 @@ impl Subqueries {
 /// Whether a subquery may raise an error for one outer row and not for another.
 fn can_fail(rows: &Plan, kind: &mut SubqueryKind) -> bool {
     kind.expr_mut().is_some_and(|asked| fails_on_rows(asked))
-        || rows.contains(&|node| node.rejects_some_arguments() || node.exprs().into_iter().any(fails_on_rows))
+        || rows.contains(&|node| node.operator_can_fail(&fails_on_rows))
 }
 
 /// Whether the expression reads the column anywhere under an even number of `NOT`s, if it stands under one that `is_even`.

@@ -12,6 +12,7 @@
 
 use std::collections::BTreeSet;
 
+use algebra::SafeColumns;
 use exact::{Aggregate, Column, Expr, Fold, Function, Result, Type, Value};
 
 use super::Splitter;
@@ -19,7 +20,6 @@ use super::polynomial::{Monomial, Polynomial, combine, is_lossless_cast, is_piec
 use super::region::Region;
 use crate::build::{choose, is_null, not, only_if, substituted};
 use crate::estimate::Estimates;
-use crate::flaws::{computed, with_columns};
 
 /// The most monomials into which one product is multiplied out.
 const MAX_MONOMIALS: usize = 16;
@@ -221,13 +221,14 @@ impl<'r, 's> Distributor<'r, 's> {
     fn sum_of(&mut self, factor: Option<Expr>, pieces: &[Expr]) -> Result<Expr> {
         let is_covered = |piece: &Expr| factor.as_ref().is_some_and(|factor| is_piece_of(piece, factor));
         // A subquery's column is computed only where it is read, just as if it were written out.
-        let can_fail = with_columns(&computed(&self.region.parts[self.part].plan), Expr::call_can_fail);
+        let safe = SafeColumns::of(&self.region.parts[self.part].plan);
+        let can_fail = |piece: &Expr| safe.can_fail(piece);
         let is_doubtful = |piece: &Expr| !is_covered(piece) && (can_fail(piece) || self.estimates.expr(piece).nullable);
         let counts = match pieces.iter().any(is_doubtful) {
             // The factor's own pieces must fail in the rows that are left out, too.
             true => {
                 let tested = pieces.iter().filter(|piece| can_fail(piece) || is_doubtful(piece));
-                Expr::all(null_tests(tested.cloned(), &can_fail)?.into_iter().map(not))
+                Expr::all(null_tests(tested.cloned(), can_fail)?.into_iter().map(not))
             }
             false => true.into(),
         };

@@ -118,9 +118,7 @@ impl Decorrelator<'_> {
             expr.contains(&|part| part.call_can_fail() && !part.columns().is_empty() && !reads(part, &outer))
         };
         let is_needed_on_top = computed.iter().any(|expr| fails_alone(expr));
-        if !is_needed_on_top
-            && !rows.contains(&|node| node.rejects_some_arguments() || node.exprs().into_iter().any(fails_alone))
-        {
+        if !is_needed_on_top && !rows.contains(&|node| node.operator_can_fail(&fails_alone)) {
             return Ok(rows);
         }
         let (summary, is_asked) = self.asked_for(left, Vec::new())?;

@@ -30,7 +30,7 @@ pub fn depends(plan: &Plan, outer: &[Column]) -> bool {
 fn computes_fallibly(plan: &Plan) -> bool {
     plan.contains(&|node| {
         let computes = matches!(node, Plan::Extend { .. } | Plan::Series { .. });
-        node.rejects_some_arguments() || (computes && node.exprs().into_iter().any(fails_on_rows))
+        node.operator_can_fail(&|expr| computes && fails_on_rows(expr))
     })
 }
 
