@@ -16,7 +16,7 @@ use super::over_groups::{OverGroups, Place, gather_keys};
 use super::scope::{GROUP_KEYS, Scope, find};
 use super::select::Target;
 use super::spelling::unmark;
-use super::twin_keys::WrittenKey;
+use super::twin_keys::{WrittenKey, check_subqueries};
 use crate::build::expr::size;
 use crate::build::grouping::{Aggregates, GroupingSets};
 use crate::limits::{MAX_COLUMNS, MAX_GROUPING_SETS, too_complex};
@@ -232,7 +232,11 @@ impl Binder<'_> {
         }
         let AboveGroups { mut targets, having, others, first_mention } = above;
         let mut others: Vec<_> = others.into_iter().chain(&mut fractions).collect();
-        if !has_several_sets {
+        if has_several_sets {
+            let arguments = aggregates.groupings.iter().flat_map(|(_, arguments)| arguments);
+            let uses = targets.iter().chain(&others).map(|expr| &**expr).chain(&*having).chain(arguments);
+            check_subqueries(&self.subqueries, &grouping.keys, uses)?;
+        } else {
             gather_keys(having, &Function::And, &grouping.keys);
         }
         for (spelling, key) in grouping.respelt.iter().filter(|(spelling, key)| spelling != key) {

@@ -51,6 +51,7 @@ pub(super) struct ColumnUse {
 pub(super) struct QueryLevel {
     pub scope: Scope,
     pub clause: Clause,
+    pub has_group_by: bool,
     /// Whether its `GROUP BY` has `ROLLUP`, `CUBE` or `GROUPING SETS`.
     pub has_grouping_sets: bool,
     /// The calls found so far that are computed apart from the expressions that they stand in.
@@ -256,6 +257,7 @@ impl Scopes {
         self.levels.push(QueryLevel {
             scope,
             clause,
+            has_group_by: false,
             has_grouping_sets: false,
             aggregates: Aggregates::default(),
             windows: Windows::default(),

@@ -98,6 +98,7 @@ impl Binder<'_> {
 
         // The clauses are bound in PostgreSQL's order, since a placeholder gets its type from its first use.
         self.scopes.enter(scope, Clause::Result);
+        self.scopes.current().has_group_by = !group_by.is_empty();
         self.scopes.current().has_grouping_sets = has_grouping_sets(group_by);
         self.switches.enter_select();
         let first_mention = self.scopes.mentions.len();

@@ -1,6 +1,6 @@
 //! Subqueries in expressions. Each is bound here, and joined to the plan later: see [`crate::build::subqueries`].
 
-use std::fmt;
+use std::ops::ControlFlow;
 
 use algebra::Plan;
 use exact::{Code, Column, Error, Expr, Function, Result, Type};
@@ -11,9 +11,10 @@ use super::aggregate::with_failure;
 use super::naming::query_position;
 use super::order::Consumer;
 use super::query::BoundQuery;
-use super::scope::{Clause, GROUP_KEYS};
+use super::scope::{Clause, GROUP_KEYS, GROUPING_ARGUMENT};
 use super::typing::Operand;
 use crate::build::decorrelate::SubqueryKind;
+use crate::build::subqueries::Spelling;
 
 impl Binder<'_> {
     pub(super) fn scalar(&mut self, query: &ast::Query) -> Result<Expr> {
@@ -25,7 +26,7 @@ impl Binder<'_> {
         let column = output.column;
         self.scalars.extend(query_position(query).map(|position| (position, output.clone())));
         let stand_in = self.stand_in(column.ty, rows.plan, SubqueryKind::Scalar(column.into()));
-        Ok(self.spelled(stand_in, format_args!("({query})"), operators))
+        Ok(self.spelled(stand_in, "", None, query, operators))
     }
 
     pub(super) fn exists(&mut self, query: &ast::Query) -> Result<Expr> {
@@ -39,7 +40,7 @@ impl Binder<'_> {
         }
         let failure = values.into_iter().find_map(|value| self.failing_constant_in(value));
         let stand_in = self.stand_in(Type::Bool, rows.plan, SubqueryKind::Exists);
-        Ok(with_failure(failure, self.spelled(stand_in, format_args!("EXISTS ({query})"), operators)))
+        Ok(with_failure(failure, self.spelled(stand_in, "EXISTS", None, query, operators)))
     }
 
     pub(super) fn any_row(&mut self, value: &ast::Expr, comparison: Function, query: &ast::Query) -> Result<Expr> {
@@ -60,7 +61,7 @@ impl Binder<'_> {
         let question =
             SubqueryKind::Any(self.compare_rows(self.with_text_types(row, value), comparison.clone(), columns)?);
         let stand_in = self.stand_in(Type::Bool, rows.plan, question);
-        Ok(self.spelled(stand_in, format_args!("{value} {comparison:?} ANY ({query})"), operators))
+        Ok(self.spelled(stand_in, &format!("{comparison:?} ANY"), Some(value), query, operators))
     }
 
     fn subquery(&mut self, query: &ast::Query) -> Result<BoundQuery> {
@@ -79,12 +80,36 @@ impl Binder<'_> {
 
     /// Notes a subquery's text, by which a group key is recognised. One that has added to the count of `operators` is
     /// like no other, since `WHY NOT` could relax it alone.
-    fn spelled(&mut self, stand_in: Column, spelling: fmt::Arguments, operators: usize) -> Expr {
-        if matches!(self.scopes.current().clause, Clause::Result | GROUP_KEYS)
+    fn spelled(
+        &mut self,
+        stand_in: Column,
+        test: &str,
+        subject: Option<&ast::Expr>,
+        query: &ast::Query,
+        operators: usize,
+    ) -> Expr {
+        let level = self.scopes.current();
+        if level.has_group_by
+            && matches!(level.clause, Clause::Result | GROUP_KEYS | GROUPING_ARGUMENT)
             && self.switches.operator_count() == operators
         {
-            self.subqueries.spell(stand_in, spelling.to_string());
+            let rows = ast::Expr::Subquery(Box::new(query.clone()));
+            let mut parts = ast::Expr::Tuple(subject.cloned().into_iter().chain([rows]).collect());
+            let text = format!("{test} {parts}");
+            unqualify(&mut parts);
+            self.subqueries.spell(stand_in, Spelling { text, unqualified: format!("{test} {parts}") });
         }
         stand_in.into()
     }
+}
+
+fn unqualify(expr: &mut ast::Expr) {
+    _ = ast::visit_expressions_mut(expr, |part| {
+        if let ast::Expr::CompoundIdentifier(path) = part
+            && let Some(name) = path.pop()
+        {
+            *part = ast::Expr::Identifier(name);
+        }
+        ControlFlow::<()>::Continue(())
+    });
 }

@@ -6,15 +6,18 @@
 
 use std::ops::ControlFlow;
 
-use exact::{Expr, Function, Result, Type, Value};
+use algebra::Plan;
+use exact::{Column, Expr, Function, Result, Type, Value};
 use sqlparser::ast;
 
 use super::misreading::Misreading;
 use super::naming::unparenthesized;
 use super::planned::Planned;
 use super::select::Target;
-use super::spelling::mark;
+use super::spelling::{mark, unmark};
 use super::types::{declared, is_varchar};
+use crate::build::expr::substitute;
+use crate::build::subqueries::Subqueries;
 
 /// What of an expression's text may be lost when it is bound: its numbers with their casts and plus signs, the casts of
 /// its strings to `varchar` or `numeric`, and its `NOT`s.
@@ -138,8 +141,6 @@ impl WrittenKey {
             false
         } else if self.bound == other.bound {
             self.wording != other.wording
-        } else if are_subqueries_qualified_otherwise(&self.parsed, &other.parsed) {
-            true
         } else {
             // PostgreSQL gives a lookalike the value of either key.
             let has_lookalike = self.has_lookalike || other.has_lookalike;
@@ -149,15 +150,41 @@ impl WrittenKey {
     }
 }
 
-/// Whether the two have subqueries, and differ only in that one has `t.k` where the other has `k`.
-fn are_subqueries_qualified_otherwise(one: &ast::Expr, other: &ast::Expr) -> bool {
-    let (one, other) = (one.to_string(), other.to_string());
-    let [these, those] = [&one, &other].map(|text| text.split([' ', '(', ')', ',', ':']));
-    let qualifies = |long: &str, short: &str| long.strip_suffix(short).is_some_and(|rest| rest.ends_with('.'));
-    one != other
-        && one.contains("(SELECT ")
-        && these.clone().count() == those.clone().count()
-        && these.zip(those).all(|(this, that)| this == that || qualifies(this, that) || qualifies(that, this))
+/// Refuses a subquery among the `keys` and their `uses` that computes just what a key's subquery does, unless PostgreSQL is
+/// sure to parse the two alike. An alias or a cast can make it another key there.
+pub(super) fn check_subqueries<'e>(
+    subqueries: &Subqueries,
+    keys: &'e [Expr],
+    uses: impl Iterator<Item = &'e Expr>,
+) -> Result<()> {
+    let forms = |expr: &Expr| {
+        let stand_ins = subqueries.columns_read(expr).into_iter();
+        stand_ins.filter_map(|stand_in| Some((stand_in, normal_form(subqueries, stand_in)?))).collect::<Vec<_>>()
+    };
+    let of_keys: Vec<_> = keys.iter().flat_map(forms).collect();
+    let has_twin =
+        |(own, form): (Column, _)| of_keys.iter().any(|(key, its)| *its == form && !subqueries.are_same(*key, own));
+    if !of_keys.is_empty() && keys.iter().chain(uses).flat_map(forms).any(has_twin) {
+        return Err(Misreading::KeyInTwoSpellings.refusal());
+    }
+    Ok(())
+}
+
+/// A subquery's bare operators, and their expressions in the form in which all keys are compared.
+fn normal_form(subqueries: &Subqueries, stand_in: Column) -> Option<(Plan, Vec<Planned>)> {
+    let mut plan = subqueries.form(stand_in, |ty| if ty.is_numeric() { Type::Numeric } else { ty })?;
+    let mut planned = Vec::new();
+    plan.walk_mut(&mut |node| {
+        for expr in node.exprs_mut() {
+            // Those on the left of an `IN` are compared by themselves.
+            let inner = subqueries.stand_ins(expr).into_iter().map(|it| (it, Column { id: u32::MAX, ..it }.into()));
+            substitute(expr, &inner.collect());
+            unify_zones(expr);
+            unmark(expr);
+            planned.push(Planned::of(&std::mem::replace(expr, true.into())));
+        }
+    });
+    Some((plan, planned))
 }
 
 /// The text of a key without parentheses, and with one spelling for a number where its other spellings are parsed alike.

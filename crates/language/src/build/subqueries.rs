@@ -14,14 +14,14 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use algebra::Plan;
-use exact::{Column, Expr, Function, Result, Value};
+use exact::{Column, Expr, Function, Result, Type, Value};
 use itertools::Itertools;
 
-use super::PlanBuilder;
 use super::decorrelate::{Decorrelator, SubqueryKind, depends, find_guards, guard_from_further_out};
 use super::expr::{boolean_call, fails_on_rows, size, substitute};
 use super::pull_up::find_guarded;
 use super::recipe::{Recipe, Use};
+use super::{PlanBuilder, defined_in};
 
 /// The most conditions of one subquery for which it is planned both ways. Each doubles it.
 const MAX_SPLITS: usize = 3;
@@ -35,13 +35,20 @@ enum Subquery {
     Attached(Expr),
 }
 
+/// How a subquery is written.
+pub struct Spelling {
+    pub text: String,
+    /// With `k` for each `t.k`.
+    pub unqualified: String,
+}
+
 /// The subqueries of one statement's expressions.
 #[derive(Default)]
 pub struct Subqueries {
     /// By the column that stands in for each one's value.
     by_stand_in: BTreeMap<Column, Subquery>,
     /// The text of each that may be a group key or a use of one, by its stand-in.
-    spellings: BTreeMap<Column, String>,
+    spellings: BTreeMap<Column, Spelling>,
     /// While a query is bound for `WHY NOT`: the number of the first parameter that is a switch.
     pub first_switch: Option<usize>,
 }
@@ -54,11 +61,30 @@ impl Subqueries {
     }
 
     /// Notes a subquery's text, by which a group key is recognised.
-    pub fn spell(&mut self, stand_in: Column, spelling: String) {
+    pub fn spell(&mut self, stand_in: Column, spelling: Spelling) {
         self.spellings.insert(stand_in, spelling);
     }
 
-    fn stand_ins(&self, expr: &Expr) -> Vec<Column> {
+    /// The plan of a subquery that is not yet attached, with what is asked of it on top. Its columns are numbered from the
+    /// last number down, and have the types that `retyped` gives. It is only to be compared.
+    pub fn form(&self, stand_in: Column, retyped: fn(Type) -> Type) -> Option<Plan> {
+        let Subquery::Pending { plan, kind } = self.by_stand_in.get(&stand_in)? else { return None };
+        let mut form = plan.clone().filter(kind.clone().expr_mut().cloned().into_iter().collect());
+        let renumbered = |(old, id): (Column, u32)| (old, Column { id, ty: retyped(old.ty) });
+        form.rename(&defined_in(plan).into_iter().zip((0..u32::MAX).rev()).map(renumbered).collect());
+        Some(form)
+    }
+
+    /// Whether PostgreSQL is sure to parse two subqueries alike.
+    pub fn are_same(&self, one: Column, other: Column) -> bool {
+        let Some((this, that)) = self.spellings.get(&one).zip(self.spellings.get(&other)) else { return one == other };
+        let form = |stand_in| self.form(stand_in, |ty| ty);
+        this.text == that.text
+            || (this.unqualified == that.unqualified && form(one).is_some_and(|it| Some(it) == form(other)))
+    }
+
+    /// The columns that stand in for the expression's subqueries.
+    pub fn stand_ins(&self, expr: &Expr) -> Vec<Column> {
         if self.by_stand_in.is_empty() {
             return Vec::new();
         }
@@ -78,12 +104,11 @@ impl Subqueries {
         });
     }
 
-    /// The expression with the stand-ins of `model` for those of its own subqueries that are spelled the same.
+    /// The expression with the stand-ins of `model` for those of its own subqueries that are the same.
     fn with_subqueries_of(&self, model: &Expr, mut expr: Expr) -> Expr {
         let known = self.stand_ins(model);
         let twins = self.stand_ins(&expr).into_iter().filter(|own| !known.contains(own)).filter_map(|own| {
-            let spelling = self.spellings.get(&own)?;
-            let twin = known.iter().find(|other| self.spellings.get(other) == Some(spelling))?;
+            let twin = known.iter().find(|other| self.are_same(own, **other))?;
             Some((own, Expr::from(*twin)))
         });
         let twins = twins.collect();
