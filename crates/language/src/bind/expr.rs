@@ -141,11 +141,8 @@ impl Binder<'_> {
                 Ok(not_if(*negated, self.like(Function::ILike, expr, pattern, escape_char.as_ref())?))
             }
             Ast::Case { operand, conditions, else_result, .. } => {
-                let stable_values = self.folded_cases.as_ref().map(|folded| folded.stable_values.get());
                 let case = self.case(operand.as_deref(), conditions, else_result.as_deref());
-                case.inspect(|case| {
-                    self.folded_cases.iter_mut().for_each(|folded| folded.note(expr, case, stable_values))
-                })
+                case.inspect(|case| self.folded_cases.iter_mut().for_each(|folded| folded.note(expr, case)))
             }
             Ast::Cast {
                 kind: ast::CastKind::Cast | ast::CastKind::DoubleColon, expr, data_type, format: None, ..
@@ -158,9 +155,9 @@ impl Binder<'_> {
                 self.typing.cast(operand, declared(&typed.data_type)?)
             }
             Ast::Interval(interval) => self.interval(interval),
-            Ast::Function(function) => self.function_with_failure(function).inspect(|value| {
-                self.folded_cases.iter_mut().for_each(|folded| folded.note_call(function, value.ty()))
-            }),
+            Ast::Function(function) => self
+                .function_with_failure(function)
+                .inspect(|value| self.folded_cases.iter_mut().for_each(|folded| folded.note(expr, value))),
             other => self.worded_function(other),
         }
     }

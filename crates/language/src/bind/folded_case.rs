@@ -1,264 +1,287 @@
-//! The [declarations](super::declared) that a query's columns gain when it is planned.
+//! The [declared limits](super::declared) of the columns of `CREATE TABLE AS`.
 //!
 //! `CASE WHEN true THEN fee END` has no declared scale, since its `ELSE` has none. But PostgreSQL's planner leaves only
-//! `fee` of it, and `CREATE TABLE AS` reads its columns' types from the plan. Nothing else does, so only it keeps these notes.
+//! `fee` of it, and a new table takes its types from the plan. So that column rounds later values as `fee` does.
 //!
-//! What a query's select list has gained is seen by an outer query that pulls it up, by one that takes its only value, by
-//! a set operation that is planned branch by branch, and by a query that does nothing but show all its columns.
+//! We follow that in the top select list. Whether such a limit gets there from further down depends on the plan that
+//! PostgreSQL chooses, so then the column is *in doubt*, and is refused.
 
-use std::cell::Cell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use algebra::Plan;
-use exact::{Column, Expr, Result, Type, Value};
+use exact::{Column, Error, Expr, Function, Result, Type, Value};
+use itertools::Itertools;
 use sqlparser::ast;
 
 use super::Binder;
 use super::call::plain_arguments;
 use super::character::TextType;
-use super::declared::{Declared, is_null};
-use super::naming::{position, query_position, unparenthesized};
-use super::query::Output;
-use super::types::declared;
+use super::declared::Declared;
+use super::naming::{query_position, unparenthesized};
+use super::types::{declared, is_varchar};
+use crate::build::expr::{is_null, not, size, substitute};
 use crate::{Name, Query, Select};
 
-/// The declarations that an output column has in the plan.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Gains {
-    /// In its query's own select list.
-    pub listed: Option<Declared>,
-    /// In the list of a `UNION ALL` that is planned as part of another set operation.
-    pub in_branch: Option<Declared>,
-    /// At the top of the finished plan, where a subquery may have taken its query's place.
-    pub at_top: Option<Declared>,
-    /// There too, if its own query takes the place of one that shows all its columns.
-    pub when_shown: Option<Declared>,
+/// A larger condition is followed no further down.
+const CONDITION_NODES_MAX: usize = 200;
+
+/// The limit that a value has in PostgreSQL's plan.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Limit {
+    Known(Option<Declared>),
+    /// None, unless the planner leaves just one branch of a `UNION ALL`.
+    OfOnlyBranch,
+    InDoubt,
 }
 
-impl Gains {
-    /// Those of a column whose query never takes another's place.
-    pub fn listed(listed: Option<Declared>) -> Gains {
-        Gains { listed, in_branch: listed, at_top: listed, when_shown: None }
+impl Limit {
+    pub const NONE: Limit = Limit::Known(None);
+
+    /// That of a choice among values.
+    fn common(choices: impl IntoIterator<Item = Limit>) -> Limit {
+        let (known, open): (Vec<_>, Vec<_>) = choices.into_iter().partition(|it| matches!(it, Limit::Known(_)));
+        if known.contains(&Limit::NONE) || !known.iter().all_equal() {
+            Limit::NONE
+        } else if open.contains(&Limit::InDoubt) {
+            Limit::InDoubt
+        } else {
+            open.first().or(known.first()).copied().unwrap_or(Limit::NONE)
+        }
     }
+
+    /// That of a set operation's column.
+    pub fn of_sides(sides: [Limit; 2], is_union_all: bool) -> Limit {
+        match is_union_all && sides[0] != sides[1] {
+            true if sides.contains(&Limit::InDoubt) => Limit::InDoubt,
+            true => Limit::OfOnlyBranch,
+            false => Limit::common(sides),
+        }
+    }
+}
+
+/// A `CASE`, a `coalesce` or a `nullif` that has been bound.
+struct Choice {
+    ty: Type,
+    /// The places of the values that are left of it, if PostgreSQL folds as little and as much as it may.
+    left: [Vec<usize>; 2],
 }
 
 #[derive(Default)]
 pub(super) struct FoldedCases {
-    /// By the position of each `CASE`: its type, and the places of the branches that are left. That of `ELSE` is the last.
-    branches: BTreeMap<u32, (Type, Vec<usize>)>,
-    /// The type of each `nullif`, by its position.
-    nullifs: BTreeMap<u32, Type>,
-    /// What the output columns of the subqueries that are pulled up have gained.
-    gained: BTreeMap<Column, Declared>,
-    /// The outputs of the subquery in `FROM` that was bound last.
-    pub last_subquery: Vec<Output>,
-    /// The gains of the query that was bound last, which in the end is the whole.
-    last_gains: Vec<Gains>,
-    /// The columns of `WITH` queries that have gained something. Only at a query's end is it known whether they are pulled up.
-    presumed_pullable: Vec<Column>,
-    /// Whether one was not. Then no gain can be trusted.
-    has_presumed_wrongly: bool,
-    /// How many [stable values](super::stable) have been bound. They are constants here, but not to PostgreSQL's planner.
-    pub stable_values: Cell<usize>,
-}
-
-/// What decides whether a `SELECT` gives its place in the plan to a subquery, or takes that of the query around it.
-pub(super) struct Shape {
-    /// Whether it only names columns, and has no clause but a `FROM` with one subquery.
-    pub only_reads_subquery: bool,
-    /// Whether its plan has keys that its select list lacks.
-    pub has_hidden_columns: bool,
-    /// Whether it groups or limits its rows.
-    pub has_own_step: bool,
+    /// By the address of each one's syntax.
+    choices: BTreeMap<usize, Choice>,
+    /// The output columns whose limit in their own select list is not the declared one.
+    limits: BTreeMap<Column, Limit>,
+    /// The output columns that are constants, which an outer query may fold.
+    constants: BTreeMap<Column, Expr>,
 }
 
 impl FoldedCases {
-    /// Notes which branches of a bound `CASE` can be taken. `stable_values` is the count from before it was bound.
-    pub fn note(&mut self, written: &ast::Expr, case: &Expr, stable_values: Option<usize>) {
-        let keeps_all = stable_values != Some(self.stable_values.get());
-        let ast::Expr::Case { operand, conditions, .. } = written else { return };
-        let mut left = Vec::new();
-        for (place, branch) in case.args().chunks(2).enumerate() {
-            let condition = if let [condition, _] = branch { condition.clone() } else { true.into() };
-            match condition.simplify_as_planned() {
-                _ if keeps_all || operand.as_deref().is_some_and(is_folded_less) => left.push(place),
-                _ if conditions.get(place).is_some_and(|it| is_folded_less(&it.condition)) => left.push(place),
-                Ok(Expr::Literal(Value::Bool(true), _)) => {
-                    left.push(place);
-                    break;
-                }
-                Ok(Expr::Literal(..)) => {}
-                _ => left.push(place),
+    /// Notes how an expression was bound, if it is a choice.
+    pub fn note(&mut self, written: &ast::Expr, bound: &Expr) {
+        let tests: Vec<Expr> = match bound {
+            Expr::Call { function: Function::Case, args, .. } => {
+                args.chunks(2).map(|branch| if let [test, _] = branch { test.clone() } else { true.into() }).collect()
             }
-        }
-        self.branches.extend(position(written).map(|at| (at, (case.ty(), left))));
-    }
-
-    /// Notes the type of a call, if it is one of `nullif`.
-    pub fn note_call(&mut self, call: &ast::Function, ty: Type) {
-        let name = Name::of_relation(&call.name);
-        self.nullifs.extend(name.text.ends_with("nullif").then_some((name.position, ty)));
-    }
-
-    /// The gains of a `SELECT` whose list has those `listed`, and whose rows are this plan's.
-    pub fn of_select(&self, shape: &Shape, listed: &[Option<Declared>], plan: &Plan) -> Vec<Gains> {
-        let columns = plan.columns();
-        let shows_subquery = shape.only_reads_subquery && self.last_subquery.iter().map(|it| &it.column).eq(&columns);
-        // PostgreSQL keeps no plan of a subquery that it knows to be empty, unless something is still to be done to it.
-        let can_be_shown = !shape.has_hidden_columns && (shape.has_own_step || !may_be_known_empty(plan));
-        let gains = listed.iter().enumerate().map(|(place, &listed)| {
-            let at_top = listed.or_else(|| shows_subquery.then(|| self.last_subquery[place].gains.when_shown)?);
-            Gains { at_top, when_shown: at_top.filter(|_| can_be_shown), ..Gains::listed(listed) }
-        });
-        gains.collect()
-    }
-
-    pub fn set(&mut self, column: Column, gained: Option<Declared>) {
-        match gained {
-            Some(gained) => self.gained.insert(column, gained),
-            None => self.gained.remove(&column),
+            Expr::Call { function: Function::Coalesce, args, .. } => {
+                args.iter().cloned().map(is_null).map(not).collect()
+            }
+            Expr::Call { function: Function::NullIf, .. } => vec![true.into()],
+            _ => return,
         };
+        let is_sure = |place: usize| match written {
+            ast::Expr::Case { operand, conditions, .. } => conditions
+                .get(place)
+                .is_none_or(|branch| operand.as_deref().into_iter().chain([&branch.condition]).all(is_folded_alike)),
+            _ => values_of(written).get(place).is_some_and(|value| is_folded_alike(value)),
+        };
+        let least = tests.iter().enumerate().map(|(place, test)| folded(test.clone()).filter(|_| is_sure(place)));
+        let left = [left_by(least), left_by(tests.iter().map(|test| self.constant(test)))];
+        self.choices.insert(address(written), Choice { ty: bound.ty(), left });
     }
 
-    /// Notes that a query has been bound, and which columns are `pullable` now that its `WITH` is out of sight.
-    pub fn end_query(&mut self, outputs: &[Output], pullable: &BTreeSet<Column>) {
-        self.has_presumed_wrongly |= !self.presumed_pullable.iter().all(|column| pullable.contains(column));
-        self.last_gains = outputs.iter().map(|output| output.gains).collect();
+    /// The literal that PostgreSQL may make of a value.
+    pub fn constant(&self, value: &Expr) -> Option<Expr> {
+        let mut value = value.clone();
+        substitute(&mut value, &self.constants);
+        folded(value)
     }
 
     /// Notes that one use of a `WITH` query has this column for that one.
     pub fn copy(&mut self, original: Column, column: Column) {
-        if let Some(&gained) = self.gained.get(&original) {
-            self.gained.insert(column, gained);
-            self.presumed_pullable.push(column);
-        }
+        self.limits.extend(self.limits.get(&original).map(|limit| (column, *limit)));
+        self.constants.extend(self.constants.get(&original).map(|constant| (column, constant.clone())));
     }
 }
 
-/// Whether one of its conditions is a constant, or may become one with what subqueries give.
-fn may_be_known_empty(plan: &Plan) -> bool {
-    let mut stored = BTreeSet::new();
-    plan.walk(&mut |node| stored.extend(node.defines().into_iter().filter(|_| matches!(node, Plan::Scan { .. }))));
-    let varies = |condition: &Expr| {
-        let read = condition.clone().simplify().map(|simple| simple.columns()).unwrap_or_default();
-        !read.is_empty() && read.is_subset(&stored)
+fn address(expr: &ast::Expr) -> usize {
+    std::ptr::from_ref(unparenthesized(expr)).addr()
+}
+
+fn folded(value: Expr) -> Option<Expr> {
+    value.simplify_as_planned().ok().filter(|it| it.literal().is_some())
+}
+
+/// The places of the branches that can be taken, given those of their tests that are literals.
+fn left_by(tests: impl Iterator<Item = Option<Expr>>) -> Vec<usize> {
+    let passes = |test: &Expr| test.literal() == Some(&Value::Bool(true));
+    let reached = tests.take_while_inclusive(|test| !test.as_ref().is_some_and(passes));
+    reached.positions(|test| test.as_ref().is_none_or(passes)).collect()
+}
+
+/// What a `CASE` or a call may give.
+fn values_of(choice: &ast::Expr) -> Vec<&ast::Expr> {
+    match choice {
+        ast::Expr::Case { conditions, else_result, .. } => {
+            conditions.iter().map(|branch| &branch.result).chain(else_result.as_deref()).collect()
+        }
+        ast::Expr::Function(call) => plain_arguments("", call).unwrap_or_default(),
+        _ => Vec::new(),
+    }
+}
+
+/// Rows and lists are bound as plain comparisons, which we may fold where PostgreSQL does not. It computes a list of literals.
+fn is_folded_alike(test: &ast::Expr) -> bool {
+    use ast::Expr::*;
+    let is_literal = |part: &ast::Expr| match part {
+        Cast { data_type, .. } => declared(data_type).is_ok_and(|(ty, _)| ty == Type::Text || ty.is_number()),
+        _ => matches!(
+            part,
+            Value(_) | Nested(_) | UnaryOp { .. } | Array(_) | InList { .. } | AnyOp { .. } | AllOp { .. }
+        ),
     };
-    plan.contains(&|node| {
-        matches!(node, Plan::Filter { .. } | Plan::Join { .. }) && !node.exprs().into_iter().all(varies)
+    all_parts(test, |part| match part {
+        InList { .. } | AnyOp { .. } | AllOp { .. } => all_parts(part, is_literal),
+        Function(call) => Name::of_relation(&call.name).text != "row",
+        _ => !matches!(part, Tuple(_)),
     })
 }
 
-/// Comparisons of rows and with arrays are bound as plain ones, which may be folded where PostgreSQL folds nothing.
-fn is_folded_less(condition: &ast::Expr) -> bool {
-    use ast::BinaryOperator::{Eq, NotEq};
-    use ast::Expr::*;
-    let is_row = |part: &ast::Expr| matches!(part, Tuple(_));
-    // It makes an `AND` or an `OR` of these, as we do.
-    let equates_rows =
-        |part: &ast::Expr| matches!(part, BinaryOp { left, op: Eq | NotEq, right } if is_row(left) && is_row(right));
-    // It computes a list only if all its members are constants.
-    let may_vary = |part: &ast::Expr| match part {
-        Cast { expr, .. } if matches!(&**expr, Value(it) if matches!(it.value, ast::Value::SingleQuotedString(_))) => {
-            false
-        }
-        Cast { data_type, .. } => !matches!(declared(data_type), Ok((ty, _)) if ty.is_number()),
-        other => matches!(other, Function(_) | Subquery(_) | Exists { .. } | InSubquery { .. }),
-    };
-    let has_type = |whole: &ast::Expr, wanted: Type| {
-        count(whole, |part| match part {
-            Cast { data_type, .. } | TypedString(ast::TypedString { data_type, .. }) => {
-                declared(data_type).is_ok_and(|(ty, _)| ty == wanted)
-            }
-            _ => false,
-        }) > 0
-    };
-    let needs_time_zone = |part: &ast::Expr| {
-        has_type(part, Type::Timestamptz) && (has_type(part, Type::Date) || has_type(part, Type::Timestamp))
-    };
-    let is_other = |part: &ast::Expr| match part {
-        InList { .. } | AnyOp { .. } | AllOp { .. } if needs_time_zone(part) => true,
-        AnyOp { .. } | AllOp { .. } => {
-            count(part, |it| may_vary(it) || matches!(it, Identifier(_) | CompoundIdentifier(_))) > 0
-        }
-        InList { list, .. } => list.len() > 1 && list.iter().any(|member| count(member, may_vary) > 0),
-        Function(call) => Name::of_relation(&call.name).text == "row",
-        _ => false,
-    };
-    count(condition, is_other) > 0 || count(condition, is_row) > 2 * count(condition, equates_rows)
+fn all_parts(expr: &ast::Expr, test: impl Fn(&ast::Expr) -> bool) -> bool {
+    let visit = |part: &ast::Expr| if test(part) { ControlFlow::Continue(()) } else { ControlFlow::Break(()) };
+    ast::visit_expressions(expr, visit).is_continue()
 }
 
-/// How many parts of the expression pass the test.
-fn count(expr: &ast::Expr, test: impl Fn(&ast::Expr) -> bool) -> usize {
-    let mut count = 0;
-    _ = ast::visit_expressions(expr, |part| {
-        count += usize::from(test(part));
-        ControlFlow::<()>::Continue(())
+/// For each leaf of the plan, whether constants contradict the conditions above it.
+fn ruled_out(plan: &Plan, mut conditions: Vec<Expr>) -> Vec<bool> {
+    let with = |mut conditions: Vec<Expr>, values: BTreeMap<Column, Expr>| {
+        conditions.iter_mut().filter(|it| size(it) <= CONDITION_NODES_MAX).for_each(|it| substitute(it, &values));
+        conditions
+    };
+    match plan {
+        Plan::Filter { conditions: own, .. } | Plan::Join { on: own, .. } => conditions.extend_from_slice(own),
+        Plan::Extend { column, value, .. } => conditions = with(conditions, [(*column, value.clone())].into()),
+        Plan::Values { columns, rows } if rows.len() == 1 => {
+            conditions = with(conditions, columns.iter().copied().zip(rows[0].clone()).collect());
+        }
+        Plan::Union { inputs, columns } => {
+            let own = |input: &Plan| columns.iter().copied().zip(input.columns().into_iter().map(Expr::from)).collect();
+            return inputs.iter().flat_map(|input| ruled_out(input, with(conditions.clone(), own(input)))).collect();
+        }
+        _ => {}
+    }
+    if !plan.inputs().is_empty() {
+        return plan.inputs().into_iter().flat_map(|input| ruled_out(input, conditions.clone())).collect();
+    }
+    let fixed = conditions.iter().filter_map(|condition| match condition {
+        Expr::Call { function: Function::Equal, args, .. } => match &args[..] {
+            [Expr::Column(column), value @ Expr::Literal(..)] | [value @ Expr::Literal(..), Expr::Column(column)] => {
+                Some((*column, value.clone().cast(column.ty).ok()?))
+            }
+            _ => None,
+        },
+        _ => None,
     });
-    count
+    let decided = with(conditions.clone(), fixed.collect()).into_iter().filter_map(folded);
+    vec![decided.into_iter().any(|test| test != true.into())]
 }
 
 impl Binder<'_> {
     /// A query, and the declarations of the columns of a table that is made from it.
     pub(crate) fn query_of_new_table(&mut self, select: &Select) -> Result<(Query, Vec<Option<Declared>>)> {
-        self.folded_cases = Some(FoldedCases::default());
-        let (query, folded) = (self.query(select), self.folded_cases.take());
-        let folded = folded.filter(|it| !it.has_presumed_wrongly);
+        (self.folded_cases, self.holds_stable_values) = (Some(FoldedCases::default()), true);
+        let query = self.query(select)?;
+        self.holds_stable_values = false;
+        let limits = self.folded_cases.take().unwrap_or_default().limits;
         let declared =
-            |(place, column)| self.declared(column).or_else(|| folded.as_ref()?.last_gains.get::<usize>(place)?.at_top);
-        let query = query?;
-        let declared = query.plan.columns().into_iter().enumerate().map(declared).collect();
+            query.plan.columns().into_iter().zip(&query.fields).map(|(column, field)| match limits.get(&column) {
+                _ if !column.ty.is_numeric() && column.ty != Type::Text => Ok(None),
+                None => Ok(self.declared(column)),
+                Some(Limit::Known(declared)) => Ok(*declared),
+                Some(Limit::OfOnlyBranch) if ruled_out(&query.plan, Vec::new()).iter().all_equal() => Ok(None),
+                Some(Limit::OfOnlyBranch | Limit::InDoubt) => Err(refusal(&field.name, column.ty)),
+            });
+        let declared = declared.collect::<Result<_>>()?;
         Ok((query, declared))
     }
 
-    /// What a value has gained, if it is a column or a `FULL JOIN` has merged it of two.
-    pub(super) fn gained_by(&self, value: &Expr) -> Option<Declared> {
-        if let Expr::Call { function: exact::Function::Coalesce, args, .. } = value {
-            return Declared::common(args.iter().map(|side| self.gained_by(side)));
-        }
-        let Expr::Column(column) = value else { return None };
-        self.folded_cases.as_ref()?.gained.get(column).copied().filter(|_| !self.declarations.lifted.contains(column))
+    /// Notes the limit of an output column, once it has its declaration, and the constant that it may be.
+    pub(super) fn note_output(&mut self, column: Column, limit: Limit, constant: Option<Expr>) {
+        let is_as_declared = limit == Limit::Known(self.declared(column));
+        let Some(folded) = &mut self.folded_cases else { return };
+        folded.limits.remove(&column);
+        folded.limits.extend((!is_as_declared).then_some((column, limit)));
+        folded.constants.extend(constant.map(|constant| (column, constant)));
     }
 
-    /// The declaration that an expression, which has just been bound, has in the plan of a new table's query.
-    pub(super) fn planned_type(&self, expr: &ast::Expr) -> Option<Declared> {
-        let folded = self.folded_cases.as_ref()?;
-        let of_name =
-            |path: &[ast::Ident]| self.declared_type(expr).or_else(|| self.gained_by(self.scopes.look_up(path).ok()?));
-        match unparenthesized(expr) {
-            ast::Expr::Identifier(name) => of_name(std::slice::from_ref(name)),
-            ast::Expr::CompoundIdentifier(path) => of_name(path),
-            // No cast is made of what has no limit to lose.
-            ast::Expr::Cast { expr: inner, data_type, .. }
-                if matches!(declared(data_type), Ok((Type::Numeric, _))) && self.declared_type(inner).is_none() =>
-            {
-                self.planned_type(inner).filter(|it| it.ty.is_numeric())
-            }
-            case @ ast::Expr::Case { conditions, else_result, .. } => {
-                let (ty, left) = folded.branches.get(&position(case)?)?;
-                let result = |place: usize| conditions.get(place).map(|it| &it.result).or(else_result.as_deref());
-                let declared = Declared::common(left.iter().map(|place| self.planned_type(result(*place)?)))?;
-                // A branch that is cast to the type of the others loses its limit.
-                let keeps_type = match declared.ty {
-                    Type::Text => self.text_type_as_written(case) == TextType::Varchar,
-                    _ => ty.is_numeric(),
-                };
-                keeps_type.then_some(declared)
-            }
-            // Its second argument may make a float of the first.
-            ast::Expr::Function(call)
-                if folded.nullifs.get(&Name::of_relation(&call.name).position).is_some_and(|ty| !ty.is_numeric()) =>
-            {
-                self.declared_type(expr)
-            }
-            ast::Expr::Function(call) if Name::of_relation(&call.name).text == "coalesce" => {
-                let left = plain_arguments("coalesce", call).ok()?.into_iter().filter(|it| !is_null(it));
-                Declared::common(left.map(|it| self.planned_type(it)))
-            }
-            ast::Expr::Subquery(query) => {
-                self.declared_type(expr).or_else(|| self.scalars.get(&query_position(query)?)?.gains.listed)
-            }
-            _ => self.declared_from_parts(expr, &|part| self.planned_type(part)),
+    /// The limit of a value that a query reads from one below it, and that is `declared` so.
+    pub(super) fn limit_from_below(&self, value: &Expr, declared: Option<Declared>) -> Limit {
+        let Some(folded) = &self.folded_cases else { return Limit::Known(declared) };
+        match value.columns().iter().filter_map(|column| folded.limits.get(column)).all_equal_value() {
+            Err(None) => Limit::Known(declared),
+            Ok(Limit::OfOnlyBranch) => Limit::OfOnlyBranch,
+            _ => Limit::InDoubt,
         }
     }
+
+    /// The limit that an expression, which has just been bound, has in its own select list of a new table's query.
+    pub(super) fn planned_limit(&self, expr: &ast::Expr) -> Limit {
+        let Some(folded) = &self.folded_cases else { return Limit::NONE };
+        let from_below = |value: Option<&Expr>| match value {
+            Some(value) => self.limit_from_below(value, self.declared_type(expr)),
+            None => Limit::NONE,
+        };
+        match unparenthesized(expr) {
+            ast::Expr::Identifier(name) => from_below(self.scopes.look_up(std::slice::from_ref(name)).ok()),
+            ast::Expr::CompoundIdentifier(path) => from_below(self.scopes.look_up(path).ok()),
+            ast::Expr::Subquery(query) => {
+                let output = query_position(query).and_then(|position| self.scalars.get(&position));
+                from_below(output.map(|output| output.column.into()).as_ref())
+            }
+            ast::Expr::Collate { expr, .. } => self.planned_limit(expr),
+            // PostgreSQL makes no cast to the type and the limit that a value is declared with.
+            ast::Expr::Cast { expr: inner, data_type, .. } if self.declared_type(inner) == self.declared_type(expr) => {
+                let is_numeric = declared(data_type).is_ok_and(|(ty, _)| ty.is_numeric());
+                match self.planned_limit(inner) {
+                    _ if !is_numeric && !is_varchar(data_type) => Limit::NONE,
+                    Limit::Known(Some(own)) if own.ty.is_numeric() != is_numeric => Limit::NONE,
+                    limit => limit,
+                }
+            }
+            ast::Expr::Function(call) if matches!(&*Name::of_relation(&call.name).text, "greatest" | "least") => {
+                Limit::common(values_of(unparenthesized(expr)).into_iter().map(|value| self.planned_limit(value)))
+            }
+            choice if let Some(Choice { ty, left }) = folded.choices.get(&address(choice)) => {
+                // A value that is cast to the type of the others loses its limit.
+                if !ty.is_numeric() && (*ty != Type::Text || self.text_type_as_written(choice) == TextType::Text) {
+                    return Limit::NONE;
+                }
+                let limits: Vec<_> = values_of(choice).into_iter().map(|value| self.planned_limit(value)).collect();
+                let limit_at = |place: &usize| limits.get(*place).copied().unwrap_or(Limit::NONE);
+                let outcomes = left.iter().map(|places| Limit::common(places.iter().map(limit_at)));
+                outcomes.into_iter().all_equal_value().unwrap_or(Limit::InDoubt)
+            }
+            _ => Limit::Known(self.declared_type(expr)),
+        }
+    }
+}
+
+fn refusal(column: &str, ty: Type) -> Error {
+    let (limit, hint) = match ty {
+        Type::Text => ("length", "Cast it to varchar(n) or to text."),
+        _ => ("scale", "Cast it to numeric(p, s). For a column without a scale, add 0 to it."),
+    };
+    Error::unsupported(format_args!("a new column \"{column}\" whose {limit} depends on PostgreSQL's plan"))
+        .with_hint(hint)
 }

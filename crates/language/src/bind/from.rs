@@ -142,7 +142,6 @@ impl Binder<'_> {
                 let rows = if *lateral { bind(self)? } else { self.without_lateral(bind)? };
                 let columns = rows.columns();
                 self.subquery_outputs.extend(rows.outputs.iter().map(|output| output.column));
-                self.folded_cases.iter_mut().for_each(|folded| folded.last_subquery.clone_from(&rows.outputs));
                 (rows.plan, None, columns, alias)
             }
             TableFactor::NestedJoin { table_with_joins, alias: None } => return self.joined(table_with_joins, moved),

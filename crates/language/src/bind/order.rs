@@ -52,11 +52,6 @@ impl<'q> OrderAndLimit<'q> {
         self.offset.is_some() || self.count.is_some()
     }
 
-    /// Whether it has a `LIMIT` that is written as a number.
-    pub fn has_written_count(&self) -> bool {
-        matches!(self.count, Some(Some(ast::Expr::Value(count))) if matches!(count.value, ast::Value::Number(..)))
-    }
-
     /// Whether it has no order of its own, and the one in which these rows come shows in the result.
     fn inherits_order(&self, rows: &Plan) -> bool {
         match self.order.is_empty() {

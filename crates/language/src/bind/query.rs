@@ -7,7 +7,7 @@ use sqlparser::ast::{self, SetExpr, SetOperator, SetQuantifier};
 use super::Binder;
 use super::character::TextType;
 use super::declared::Declared;
-use super::folded_case::Gains;
+use super::folded_case::Limit;
 use super::order::{Consumer, OrderAndLimit};
 use super::scope::{Clause, Columns, Scope};
 use super::typing::{Operand, Untyped};
@@ -29,25 +29,13 @@ pub(super) struct Output {
     pub column: Column,
     /// The literal that it is, if that is text only until a set operator finds it another type.
     pub untyped: Option<Untyped>,
-    /// Only the query of a new table has any.
-    pub gains: Gains,
 }
 
 impl BoundQuery {
     pub fn named(plan: Plan, names: impl IntoIterator<Item = String>) -> BoundQuery {
-        let outputs = names.into_iter().zip(plan.columns()).map(|(name, column)| Output {
-            name,
-            column,
-            untyped: None,
-            gains: Gains::default(),
-        });
+        let outputs =
+            names.into_iter().zip(plan.columns()).map(|(name, column)| Output { name, column, untyped: None });
         BoundQuery { outputs: outputs.collect(), plan }
-    }
-
-    /// The same, with these gains for its outputs.
-    pub fn gaining(mut self, gains: impl IntoIterator<Item = Gains>) -> BoundQuery {
-        self.outputs.iter_mut().zip(gains).for_each(|(output, gains)| output.gains = gains);
-        self
     }
 
     pub fn columns(&self) -> Columns {
@@ -65,28 +53,14 @@ impl Binder<'_> {
             self.with(with, query)?;
         }
         let tail = OrderAndLimit::of(query, consumer)?;
-        let mut rows = match &*query.body {
+        let rows = match &*query.body {
             SetExpr::Select(select) => self.select(select, &tail)?,
             body => {
                 let rows = self.body(body)?;
-                if let Some(folded) = self.folded_cases.as_mut().filter(|_| !tail.is_empty()) {
-                    rows.outputs.iter().for_each(|output| folded.set(output.column, None));
-                }
-                let gains: Vec<_> = rows.outputs.iter().map(|output| output.gains).collect();
-                // A `UNION ALL` with a tail is planned by itself, and a subquery's place is not taken under one.
-                let gains = gains.into_iter().map(|it| if tail.is_empty() { it } else { Gains::listed(it.listed) });
-                self.order_result(rows, &tail)?.gaining(gains)
+                self.order_result(rows, &tail)?
             }
         };
         self.ctes.truncate(in_sight, &mut self.builder);
-        if let Some(folded) = &mut self.folded_cases {
-            // A query that has a `WITH` is planned by itself.
-            for Output { column, gains, .. } in rows.outputs.iter_mut().filter(|_| query.with.is_some()) {
-                folded.set(*column, None);
-                gains.in_branch = gains.listed;
-            }
-            folded.end_query(&rows.outputs, &self.builder.pullable);
-        }
         if depth(&rows.plan) > MAX_PLAN_DEPTH {
             return Err(too_complex("steps of computation on top of one another", MAX_PLAN_DEPTH));
         }
@@ -141,25 +115,20 @@ impl Binder<'_> {
             Declared::common(<[_; 2]>::from(outputs).map(|output| self.declared(output.column)))
         };
         let declared: Vec<_> = left.outputs.iter().zip(&right.outputs).map(declared).collect();
-        let gains = |outputs: (&Output, &Output)| {
-            let of_side = |output: &Output| self.declared(output.column).or(output.gains.in_branch);
-            let in_branch = Declared::common(<[_; 2]>::from(outputs).map(of_side));
-            // The branches of a `UNION ALL` become parts of one scan, whose columns are as they were declared.
-            let is_one_scan = all && op == SetOperator::Union;
-            Gains { in_branch, ..Gains::listed(in_branch.filter(|_| !is_one_scan)) }
+        let limit = |outputs: (&Output, &Output)| {
+            let of_side = |output: &Output| self.limit_from_below(&output.column.into(), self.declared(output.column));
+            Limit::of_sides(<[_; 2]>::from(outputs).map(of_side), all && op == SetOperator::Union)
         };
-        let gains: Vec<_> = left.outputs.iter().zip(&right.outputs).map(gains).collect();
+        let limits: Vec<_> = left.outputs.iter().zip(&right.outputs).map(limit).collect();
         let common =
             |outputs: (&Output, &Output)| TextType::common(&<[_; 2]>::from(outputs).map(|it| self.text_type_of(it)));
         let text_types: Vec<_> = left.outputs.iter().zip(&right.outputs).map(common).collect();
         let sides = self.align([left, right], &text_types, &op.to_string())?;
         let plan = self.builder.set_operation(operation, all, sides)?;
-        if let Some(folded) = &mut self.folded_cases {
-            plan.columns().into_iter().for_each(|column| folded.set(column, None));
-        }
         plan.columns().into_iter().zip(declared).for_each(|(column, declared)| self.declarations.set(column, declared));
         plan.columns().into_iter().zip(text_types).for_each(|(column, ty)| self.declarations.set_text_type(column, ty));
-        Ok(BoundQuery::named(plan, names).gaining(gains))
+        plan.columns().into_iter().zip(limits).for_each(|(column, limit)| self.note_output(column, limit, None));
+        Ok(BoundQuery::named(plan, names))
     }
 
     fn text_type_of(&self, output: &Output) -> TextType {
@@ -224,13 +193,14 @@ impl Binder<'_> {
             rows.iter_mut().zip(column).for_each(|(row, value)| row.push(value));
         }
         // PostgreSQL makes a select list of a single row.
-        let only_row = values.rows.iter().filter(|_| values.rows.len() == 1).flat_map(|row| &row.content);
-        let gains: Vec<_> = only_row.map(|value| Gains::listed(self.planned_type(value))).collect();
-        if let Some(folded) = &mut self.folded_cases {
-            columns.iter().zip(&gains).for_each(|(column, gains)| folded.set(*column, gains.listed));
+        if let ([written], [row]) = (&values.rows[..], &rows[..]) {
+            for ((column, written), value) in columns.iter().zip(&written.content).zip(row) {
+                let constant = self.folded_cases.as_ref().and_then(|folded| folded.constant(value));
+                self.note_output(*column, self.planned_limit(written), constant);
+            }
         }
         let names = (1..).map(|number| format!("column{number}"));
-        Ok(BoundQuery::named(Plan::Values { columns, rows }, names).gaining(gains))
+        Ok(BoundQuery::named(Plan::Values { columns, rows }, names))
     }
 }
 

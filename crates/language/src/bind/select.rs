@@ -9,7 +9,7 @@ use super::Binder;
 use super::character::TextType;
 use super::declared::{Declarations, Declared};
 use super::expr::{blame, negated_number};
-use super::folded_case::{Gains, Shape};
+use super::folded_case::Limit;
 use super::group::{AboveGroups, has_grouping_sets};
 use super::naming::{cast_name, column_name, position, star_position, unparenthesized};
 use super::order::{Consumer, OrderAndLimit};
@@ -30,8 +30,8 @@ pub(super) struct Target {
     pub value: Expr,
     untyped: Option<Untyped>,
     declared: Option<Declared>,
-    /// Its [declaration in the plan](Binder::planned_type), if that may be another.
-    planned: Option<Declared>,
+    /// Only the query of a new table [has any](Binder::planned_limit).
+    limit: Limit,
     text_type: TextType,
     /// The [casts around it](Binder::casts_around), under grouping sets.
     pub casts: usize,
@@ -46,7 +46,7 @@ impl Target {
             value,
             untyped: None,
             declared: None,
-            planned: None,
+            limit: Limit::NONE,
             text_type: TextType::TextOrVarchar,
             casts: 0,
             wording: Wording::default(),
@@ -126,8 +126,8 @@ impl Binder<'_> {
             self.bind_postponed_windows()?;
         }
         let declared: Vec<_> = targets[..width].iter().map(|target| target.declared).collect();
-        let planned: Vec<_> =
-            targets[..width].iter().map(|target| target.planned.filter(|_| target.declared.is_none())).collect();
+        let constant = |target: &Target| self.folded_cases.as_ref()?.constant(&target.value);
+        let planned: Vec<_> = targets[..width].iter().map(|target| (target.limit, constant(target))).collect();
         let text_types: Vec<_> = targets[..width].iter().map(|target| target.text_type).collect();
         let QueryLevel { scope, aggregates, mut windows, mut series, .. } = self.scopes.leave();
 
@@ -137,11 +137,6 @@ impl Binder<'_> {
         let is_plain = !is_grouped && windows.is_empty() && series.is_none();
         let is_pulled_up =
             is_plain && tail.is_empty() && !matches!(select.distinct, Some(Distinct::Distinct | Distinct::On(_)));
-        let shape = Shape {
-            only_reads_subquery: is_pulled_up && only_reads_subquery(select),
-            has_hidden_columns: values.len() > width || grouping.outputs.contains(&None) || !windows.is_empty(),
-            has_own_step: is_grouped || tail.has_written_count(),
-        };
         if is_grouped {
             let (window_keys, mut others) = windows.keys_and_arguments_mut();
             others.extend(series_exprs(&mut series));
@@ -211,15 +206,10 @@ impl Binder<'_> {
         self.show_padded(&mut plan, &columns, &text_types, &places, tail.consumer);
         let plan = self.finish(plan, &columns, width, &places, tail)?;
         columns.iter().zip(declared).for_each(|(column, declared)| self.declarations.set(*column, declared));
-        let mut gains = Vec::new();
-        if let Some(folded) = &mut self.folded_cases {
-            gains = folded.of_select(&shape, &planned, &plan);
-            columns.iter().zip(planned).for_each(|(column, own)| folded.set(*column, own.filter(|_| has_reader)));
-        }
+        columns.iter().zip(planned).for_each(|(column, (limit, constant))| self.note_output(*column, limit, constant));
         columns.iter().zip(text_types).for_each(|(column, ty)| self.declarations.set_text_type(*column, ty));
-        let output = |((name, untyped), column)| Output { name, column, untyped, gains: Gains::default() };
-        Ok(BoundQuery { plan, outputs: labels.into_iter().zip(columns).map(output).take(width).collect() }
-            .gaining(gains))
+        let output = |((name, untyped), column)| Output { name, column, untyped };
+        Ok(BoundQuery { plan, outputs: labels.into_iter().zip(columns).map(output).take(width).collect() })
     }
 
     fn having(&mut self, clause: Option<&ast::Expr>) -> Result<Vec<Expr>> {
@@ -303,7 +293,7 @@ impl Binder<'_> {
             value,
             untyped,
             declared: self.declared_type(expr),
-            planned: self.planned_type(expr),
+            limit: self.planned_limit(expr),
             text_type,
             casts,
             wording,
@@ -339,7 +329,7 @@ impl Binder<'_> {
         let declared = if matches!(star, SelectItem::Wildcard(_)) { Declarations::of_bare } else { Declarations::of };
         let target = |(name, value)| Target {
             declared: declared(&self.declarations, &value),
-            planned: self.gained_by(&value),
+            limit: self.limit_from_below(&value, declared(&self.declarations, &value)),
             text_type: self.declarations.text_type(&value),
             ..Target::new(name, value)
         };
@@ -350,18 +340,6 @@ impl Binder<'_> {
 /// Whether a `DISTINCT ON` the targets at these places, sorted by those, leaves its choice to the order of the rows.
 fn picks_in_inherited_order(rows: &Plan, on: &[usize], sorted_by: &[usize]) -> bool {
     sorted_by.iter().all(|place| on.contains(place)) && (is_sorted(rows) || (sorted_by.is_empty() && is_listed(rows)))
-}
-
-fn only_reads_subquery(select: &ast::Select) -> bool {
-    let is_name = |item: &SelectItem| match item {
-        SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => {
-            matches!(unparenthesized(expr), ast::Expr::Identifier(_) | ast::Expr::CompoundIdentifier(_))
-        }
-        _ => true,
-    };
-    select.projection.iter().all(is_name)
-        && select.selection.is_none()
-        && matches!(&select.from[..], [only] if only.joins.is_empty() && matches!(only.relation, ast::TableFactor::Derived { .. }))
 }
 
 fn series_exprs(series: &mut Option<(Column, Series)>) -> impl Iterator<Item = &mut Expr> {

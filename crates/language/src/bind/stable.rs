@@ -5,7 +5,8 @@
 //! them. So among grouping sets they are *held*: each stands in a cast to its own type, which is folded away later.
 //!
 //! They are also held in a statement whose constants have failed without that, since PostgreSQL computes a stable
-//! expression only for a row. Any other keeps its literals, and so the plan that a capture may have stored.
+//! expression only for a row, and in the query of a [new table](super::folded_case).
+//! Any other keeps its literals, and so the plan that a capture may have stored.
 
 use exact::{Column, Expr, Function, Result};
 
@@ -15,7 +16,6 @@ use super::scope::{Clause, GROUP_KEYS, GROUPING_ARGUMENT};
 impl Binder<'_> {
     /// A value that is stable in PostgreSQL, in a form that shows this where it matters.
     pub(super) fn held(&self, value: Expr) -> Expr {
-        self.folded_cases.iter().for_each(|folded| folded.stable_values.set(folded.stable_values.get() + 1));
         self.has_stable_values.set(true);
         match self.holds_stable_values || self.may_be_key_of_sets() {
             true => Expr::Call { function: Function::Cast, ty: value.ty(), args: vec![value] },
