@@ -1,6 +1,7 @@
 //! Values of type `character`, which we lack, and which yet come as `N'…'` and as a client's parameters.
 //!
-//! They are text here, and never end in a space. What is left to do is to ignore the trailing spaces of the other side of
+//! They are text here, and end in no space, [with few exceptions](super::padding).
+//! What is left to do is to ignore the trailing spaces of the other side of
 //! a comparison, as PostgreSQL does unless that side is a `text`:
 //!
 //! | `N'ab' = …` | PostgreSQL | Here |

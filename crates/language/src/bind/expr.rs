@@ -87,7 +87,7 @@ impl Binder<'_> {
         function: Function,
         args: impl IntoIterator<Item = &'e ast::Expr>,
     ) -> Result<Expr> {
-        let operands = args.into_iter().map(|arg| self.operand(arg)).collect::<Result<Vec<_>>>()?;
+        let operands = self.operands(&function, args)?;
         let types: Vec<_> = operands.iter().map(Operand::ty).collect();
         let mut call = self.typing.apply(function, operands)?;
         if let Expr::Call { args, .. } = &mut call {
@@ -217,18 +217,19 @@ impl Binder<'_> {
             BinaryOperator::PGStartsWith => Function::StartsWith,
             BinaryOperator::PGLikeMatch | BinaryOperator::PGNotLikeMatch => Function::Like,
             BinaryOperator::PGILikeMatch | BinaryOperator::PGNotILikeMatch => Function::ILike,
-            BinaryOperator::PGRegexMatch | BinaryOperator::PGRegexNotMatch => Function::RegexLike,
+            BinaryOperator::PGRegexMatch | BinaryOperator::PGRegexNotMatch => {
+                let operands = vec![self.padded(left)?, self.operand(right)?];
+                let matches = self.typing.apply(Function::RegexLike, operands)?;
+                return Ok(not_if(*op == BinaryOperator::PGRegexNotMatch, matches));
+            }
             BinaryOperator::PGRegexIMatch | BinaryOperator::PGRegexNotIMatch => {
-                let operands = vec![self.operand(left)?, self.operand(right)?, Expr::quoted("i", Type::Text)?.into()];
+                let operands = vec![self.padded(left)?, self.operand(right)?, Expr::quoted("i", Type::Text)?.into()];
                 let matches = self.typing.apply(Function::RegexLike, operands)?;
                 return Ok(not_if(*op == BinaryOperator::PGRegexNotIMatch, matches));
             }
             other => return Err(Error::unsupported(format_args!("operator {other}"))),
         };
-        let negated = matches!(
-            op,
-            BinaryOperator::PGNotLikeMatch | BinaryOperator::PGNotILikeMatch | BinaryOperator::PGRegexNotMatch
-        );
+        let negated = matches!(op, BinaryOperator::PGNotLikeMatch | BinaryOperator::PGNotILikeMatch);
         Ok(not_if(negated, self.call(function, [left, right])?))
     }
 
@@ -305,7 +306,7 @@ impl Binder<'_> {
         {
             return Err(Error::unsupported("LIKE with ANY or ALL").with_hint("Write a LIKE for each pattern."));
         }
-        let mut operands = vec![self.operand(text)?, self.operand(pattern)?];
+        let mut operands = vec![self.padded(text)?, self.operand(pattern)?];
         operands.extend(escape.map(|escape| self.literal(escape)).transpose()?);
         self.typing.apply(function, operands)
     }

@@ -36,6 +36,7 @@ mod misreading;
 pub(crate) mod naming;
 mod order;
 mod over_groups;
+mod padding;
 pub(crate) mod peers;
 mod planned;
 mod qualify;
@@ -111,7 +112,7 @@ pub enum Argument {
     Pending(Option<Type>),
     /// An array in its text form, or NULL, whose members the client has given a type.
     Array(Option<String>, Type),
-    /// A value of type `character`, without its trailing spaces.
+    /// A value of type `character`, with its trailing spaces.
     Character(String),
 }
 
@@ -261,7 +262,8 @@ impl<'a> Binder<'a> {
             self.rehearse(|binder| binder.rows(tree, Consumer::Query));
         }
         let consumer = if self.typing.parameters.is_some() { Consumer::Capture } else { Consumer::Client };
-        let BoundQuery { plan, outputs } = self.rows(tree, consumer)?;
+        let rows = self.rows(tree, consumer)?;
+        let BoundQuery { plan, outputs } = self.with_padded_outputs(tree, rows)?;
         let plan = self.finish_plan(plan)?;
         let fields = outputs.into_iter().map(|output| Field { name: output.name, ty: output.column.ty }).collect();
         Ok(Query { plan, fields })

@@ -61,6 +61,8 @@ pub(super) struct Typing<'a> {
     pub now: Option<i64>,
     /// Whether a value of type `character` has been met: see [`super::character`].
     pub has_characters: bool,
+    /// Whether the trailing spaces of one have been kept somewhere.
+    pub shows_padding: bool,
 }
 
 impl<'a> Typing<'a> {
@@ -76,6 +78,7 @@ impl<'a> Typing<'a> {
             parameters: None,
             now: None,
             has_characters: false,
+            shows_padding: false,
         }
     }
 
@@ -103,7 +106,10 @@ impl<'a> Typing<'a> {
                     let literal = text.as_deref().map_or("NULL".to_owned(), string_literal);
                     return format!("CAST({literal} AS {}[])", ty.name());
                 }
-                Argument::Character(text) => return format!("N{}", string_literal(text)),
+                Argument::Character(text) => {
+                    let text = if self.shows_padding { text } else { text.trim_end_matches(' ') };
+                    return format!("N{}", string_literal(text));
+                }
                 Argument::Untyped(Some(text)) => string_literal(text),
                 Argument::Untyped(None) | Argument::Pending(_) => "NULL".to_owned(),
             };
@@ -209,7 +215,7 @@ impl<'a> Typing<'a> {
             Argument::Typed(value, ty) => Expr::Literal(value.clone(), *ty).into(),
             Argument::Character(text) => {
                 self.has_characters = true;
-                Expr::quoted(text, Type::Text)?.into()
+                Expr::quoted(text.trim_end_matches(' '), Type::Text)?.into()
             }
             Argument::Pending(Some(ty)) => Expr::null(*ty).into(),
             Argument::Untyped(text) | Argument::Array(text, _) => {

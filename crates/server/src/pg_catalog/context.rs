@@ -349,9 +349,15 @@ fn declared(Contents { listing, users, pending_users }: &Contents) -> String {
     )
 }
 
-/// As PostgreSQL shows it if it is written in the column's own type.
+/// As PostgreSQL shows it if it is a bare number, or is written in the column's own type.
 fn shown_default(column: &TableColumn, bytes_max: usize) -> Option<String> {
-    let text = column.default.to_text(column.ty)?;
+    // A number is shown as it was written, in the narrowest of PostgreSQL's types for a literal.
+    let (text, ty) = match column.unrounded_default.as_ref().and_then(|number| number.to_text(Type::Numeric)) {
+        Some(text) if text.parse::<i32>().is_ok() => (text, Type::Int4),
+        Some(text) if text.parse::<i64>().is_ok() => (text, Type::Int8),
+        Some(text) => (text, Type::Numeric),
+        None => (column.default.to_text(column.ty)?, column.ty),
+    };
     let is_varchar = column.max_chars.is_some() || column.is_varchar == Some(true);
     // It is left unfinished, so that nobody can take it for the whole.
     if text.len() > bytes_max {
@@ -360,15 +366,11 @@ fn shown_default(column: &TableColumn, bytes_max: usize) -> Option<String> {
     Some(match column.default {
         Value::Bool(truth) => truth.to_string(),
         Value::Int(_) | Value::Numeric(_) | Value::Float(_)
-            if text.bytes().all(|c| c.is_ascii_digit() || c == b'.') =>
+            if text.bytes().all(|c| c.is_ascii_digit() || c == b'.') && (ty == Type::Int4 || text.contains('.')) =>
         {
             text
         }
-        _ => format!(
-            "'{}'::{}",
-            text.replace('\'', "''"),
-            if is_varchar { "character varying" } else { column.ty.name() }
-        ),
+        _ => format!("'{}'::{}", text.replace('\'', "''"), if is_varchar { "character varying" } else { ty.name() }),
     })
 }
 

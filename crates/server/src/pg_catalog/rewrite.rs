@@ -122,7 +122,7 @@ fn parameter(name: &str, arguments: &[Argument]) -> Result<Expr> {
     let quoted = |text: Option<String>| Expr::value(text.map_or(ast::Value::Null, ast::Value::SingleQuotedString));
     let (literal, ty) = match number.and_then(|number| arguments.get(number.checked_sub(1)?)) {
         Some(Argument::Untyped(text) | Argument::Array(text, _)) => return Ok(quoted(text.clone())),
-        Some(Argument::Character(text)) => (quoted(Some(text.clone())), &exact::Type::Text),
+        Some(Argument::Character(text)) => (quoted(Some(text.trim_end_matches(' ').to_owned())), &exact::Type::Text),
         Some(Argument::Typed(value, ty)) => (quoted(value.to_text(*ty)), ty),
         Some(Argument::Pending(_)) | None => return plan_err!("there is no parameter {name}"),
     };

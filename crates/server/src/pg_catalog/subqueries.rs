@@ -30,6 +30,9 @@ pub const DEFAULT_OF: &str = "pg_default_of";
 /// The text to give the library, if it is not the one that was written.
 pub fn shielded(written: &[Statement]) -> Result<Option<String>> {
     let mut statements = written.to_vec();
+    if let Some(Statement::Query(query)) = statements.first_mut() {
+        show_regclass_as_name(&mut query.body);
+    }
     _ = statements.visit(&mut Shield);
     let Some(changed) = statements.first().filter(|_| statements != written) else { return Ok(None) };
     let text = changed.to_string();
@@ -37,6 +40,37 @@ pub fn shielded(written: &[Statement]) -> Result<Option<String>> {
     match Parser::parse_sql(&PostgreSqlDialect {}, &text) {
         Ok(read) if read == statements => Ok(Some(text)),
         _ => not_impl_err!("it has such a subquery"),
+    }
+}
+
+/// A `regclass` is an id to the query, and a name to the client.
+fn show_regclass_as_name(body: &mut SetExpr) {
+    match body {
+        SetExpr::Select(select) => {
+            for item in &mut select.projection {
+                let (SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. }) = item else { continue };
+                if let Some(name) = name_of_regclass(expr) {
+                    *expr = name;
+                } else if let Expr::Subquery(query) = expr {
+                    show_regclass_as_name(&mut query.body);
+                }
+            }
+        }
+        SetExpr::Query(query) => show_regclass_as_name(&mut query.body),
+        SetExpr::SetOperation { left, right, .. } => [left, right].into_iter().for_each(|it| show_regclass_as_name(it)),
+        _ => {}
+    }
+}
+
+fn name_of_regclass(expr: &Expr) -> Option<Expr> {
+    match expr {
+        Expr::Nested(inner) => name_of_regclass(inner),
+        Expr::Cast { expr: id, data_type, .. }
+            if data_type.to_string().to_lowercase().trim_start_matches("pg_catalog.") == "regclass" =>
+        {
+            filled(&format!("{RELATION_NAME}($1)"), &[id])
+        }
+        _ => None,
     }
 }
 
@@ -53,9 +87,7 @@ impl VisitorMut for Shield {
         }
         // The library drops a cast to `regclass`, which would leave the id's digits.
         if let Expr::Cast { expr: relation, data_type: DataType::Text | DataType::Varchar(_), .. } = expr
-            && let Expr::Cast { expr: id, data_type, .. } = &**relation
-            && data_type.to_string().to_lowercase().trim_start_matches("pg_catalog.") == "regclass"
-            && let Some(call) = filled(&format!("{RELATION_NAME}($1)"), &[id])
+            && let Some(call) = name_of_regclass(relation)
         {
             **relation = call;
         }

@@ -97,10 +97,7 @@ fn argument(bytes: Option<&[u8]>, is_binary: bool, oid: u32) -> Result<Argument>
     Ok(match (bytes, declared_type(oid)?) {
         (_, None) => Argument::Untyped(bytes.map(text).transpose()?.map(str::to_owned)),
         (None, Some(ty)) => Argument::Typed(Value::Null, ty),
-        // The trailing spaces of a `character` do not count.
-        (Some(bytes), Some(_)) if oid == Named::BPCHAR.oid() => {
-            Argument::Character(text(bytes)?.trim_end_matches(' ').into())
-        }
+        (Some(bytes), Some(_)) if oid == Named::BPCHAR.oid() => Argument::Character(text(bytes)?.into()),
         (Some(bytes), Some(ty)) if oid == Named::OID.oid() => {
             let number = match bytes.try_into().ok().filter(|_| is_binary) {
                 Some(bytes) => Value::Int(u32::from_be_bytes(bytes).into()),

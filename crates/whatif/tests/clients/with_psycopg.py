@@ -129,6 +129,29 @@ class Psycopg(TestCase):
         columns = "SELECT count(*) FROM pg_attribute WHERE attrelid::regclass::text = 'plans' AND attnum > 0"
         self.assertEqual(self.db.execute(columns).fetchone(), (3,))
 
+    def test_a_selected_regclass_is_a_name(self):
+        for item in "oid::regclass", "CAST(oid AS pg_catalog.regclass) AS name", "('plans'::regclass)":
+            query = f"SELECT {item} FROM pg_class WHERE oid = 'plans'::regclass"
+            self.assertEqual(self.db.execute(query).fetchall(), [("plans",)])
+
+    def test_a_default_is_shown_as_it_was_written(self):
+        self.db.execute(
+            "CREATE TABLE preset (a numeric(6,2) DEFAULT 3, b numeric(6,2) DEFAULT 1.005, c integer DEFAULT 2.5,"
+            " d numeric(6,2) DEFAULT -3, e bigint DEFAULT 7, f bigint DEFAULT 3000000000, g numeric DEFAULT -1.50)"
+        )
+        query = "SELECT column_default FROM information_schema.columns WHERE table_name = 'preset' ORDER BY column_name"
+        shown = ["3", "1.005", "2.5", "'-3'::integer", "7", "'3000000000'::bigint", "'-1.50'::numeric"]
+        self.assertEqual([default for (default,) in self.db.execute(query)], shown)
+        self.db.execute("DROP TABLE preset")
+
+    def test_a_character_is_shown_with_its_spaces_or_refused(self):
+        def ask(query):
+            return self.db.pgconn.exec_params(query, [b"a  "], [1042])
+
+        self.assertEqual(ask(b"SELECT $1 FROM plans ORDER BY 1").get_value(0, 0), b"a  ")
+        for query in b"SELECT coalesce($1, 'b')", b"SELECT concat(c, 'b') FROM (SELECT $1 AS c) s":
+            self.assertEqual(ask(query).error_field(psycopg.pq.DiagnosticField.SQLSTATE), b"0A000")
+
     def test_errors_have_a_position_or_a_hint(self):
         with self.assertRaises(psycopg.errors.UndefinedColumn) as raised:
             self.db.execute("SELECT 'é', nothing FROM plans")

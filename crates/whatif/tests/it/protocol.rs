@@ -202,6 +202,16 @@ fn an_array_keeps_the_type_of_its_members() {
 }
 
 #[test]
+fn a_character_parameter_keeps_its_spaces_where_they_count() {
+    let text = "SELECT concat($1, 'b'), concat_ws($1, $1, 'b'), $1 || 'b', length($1), $1 LIKE 'a', $1 ~~ 'a  ', \
+                $1 ILIKE 'A _', $1 ~ 'a$', $1 ~* 'A $', regexp_like($1, 'a$'), 'a' LIKE $1, $1 = 'a'";
+    assert_as_postgres(&[(
+        &[parse("", text, &[1042]), bind("", "", false, &[Some(b"a  ")]), execute("", 0), sync()],
+        b'Z',
+    )]);
+}
+
+#[test]
 fn a_chained_block_has_the_modes_of_the_last() {
     assert_as_postgres(&[
         (&[query("COMMIT AND CHAIN")], b'Z'),

@@ -1,4 +1,4 @@
-"""More rare requests have another outcome than in PostgreSQL.
+"""More rare requests fail where PostgreSQL answers.
 
 Promise (README): the same answers and errors as PostgreSQL.
 
@@ -8,8 +8,6 @@ from lab import Cluster, must, postgres, run, verdict
 
 TABLES = "CREATE TABLE u (price numeric(6,2) DEFAULT 3); CREATE TABLE t (k integer); CREATE SCHEMA s; CREATE TABLE s.t (k integer)"
 STATEMENTS = [
-    "SELECT oid::regclass FROM pg_class WHERE relname = 'u'",
-    "SELECT column_default FROM information_schema.columns WHERE table_name = 'u'",
     "SELECT count(*) FROM (WITH a AS (SELECT 1) SELECT) q",
     "CREATE VIEW v AS SELECT",
     "INSERT INTO t SELECT",
@@ -17,12 +15,10 @@ STATEMENTS = [
     "SELECT (SELECT attname FROM pg_attribute a WHERE a.attrelid = c.oid AND attnum > 0 LIMIT 1) FROM pg_class c WHERE relname = 'u'",
     "SELECT (SELECT c.relkind FROM pg_class c WHERE c.relname = t.table_name) FROM information_schema.tables t WHERE table_name = 'u'",
 ]
-CHARACTER = 1042
 
 with postgres() as oracle, Cluster() as cluster:
     sides = [cluster.connect(), oracle]
     for side in sides: must(side, TABLES)
     outcomes = {statement: [run(side, statement) for side in sides] for statement in STATEMENTS}
-    outcomes["concat"] = [side.pgconn.exec_params(b"SELECT concat($1, 'b')", [b"a  "], [CHARACTER]).get_value(0, 0) for side in sides]
 for statement, (given, right) in outcomes.items(): print(f"{statement}\n  we give {given}\n  right   {right}")
 verdict(any(given != right for given, right in outcomes.values()), "a rare request has another outcome than in PostgreSQL")
