@@ -13,3 +13,5 @@ Found by: not recorded
 **Test.** `crates/whatif/tests/golden/unread_columns_of_a_materialised_query.slt`.
 
 **Cost.** Under such a condition that is no contradiction, an unread column raises its error only if some row passes.
+
+**Later.** The code that raised such errors [was deleted](../where-we-stop-following-postgresql.md).

@@ -1,6 +1,6 @@
 # A one-time test over no rows raises no error in some subqueries of `FROM`
 
-State: open
+State: closed
 Class: wrong
 Found by: not recorded
 
@@ -19,6 +19,4 @@ With it, 5,000 other statements miss 625 errors where version 0.2.2 misses 645, 
 
 What is left depends on which side of a join PostgreSQL begins, and on whether the other has rows. That was not built, since to fail where it answers is the greater harm.
 
-**Test.** `bugs/open/wrong/inner_one_time_test_raises_no_error.py`. What is mended is in `crates/whatif/tests/golden/subquery_tested_before_any_row.slt`.
-
-**Cost.** None.
+**Outcome.** It was not mended. [The promise was narrowed](../where-we-stop-following-postgresql.md) to [allow it](../../docs/sql.md#how-exact-an-answer-is), and the partial fix was deleted.

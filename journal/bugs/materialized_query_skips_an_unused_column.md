@@ -1,6 +1,6 @@
 # A column of a materialised `WITH` query that nobody reads may raise no error
 
-State: open
+State: closed
 Class: wrong
 Found by: a reader of the documents
 
@@ -21,7 +21,4 @@ A column that is read can likewise miss its error, in a file that a condition ou
 The fuzzer's seed 8410570, with `--wide`, is akin: `k IN (SELECT … GROUP BY k HAVING sum(a * b) IS NOT NULL)` gave no error for a group that matches no `k`, where PostgreSQL overflows. From reading, the second try sieves it as it does a correlated subquery,
 from which the plan no longer tells it apart. That was not mended.
 
-**Test.** `bugs/open/wrong/materialized_query_skips_an_unused_column.py`. What is mended is in `crates/whatif/tests/golden/unread_columns_of_a_materialised_query.slt`.
-
-**Cost.** Those columns are computed, and no condition is pushed into such a query. Beside a join, the query is computed once more for them.
-So a look-up of one key through such a query reads all of its table, as PostgreSQL does: 0.1 s in place of 0.01 s, at four million rows.
+**Outcome.** It was not mended. [The promise was narrowed](../where-we-stop-following-postgresql.md) to [allow it](../../docs/sql.md#how-exact-an-answer-is), and the partial fix was deleted.

@@ -14,3 +14,5 @@ So it was for `NOT (id > 1 OR NULL)` in a branch of `EXCEPT`, and for `NOT (id <
 **Test.** `crates/whatif/tests/golden/subquery_tested_before_any_row.slt`.
 
 **Cost.** Where PostgreSQL does make the test beside such conditions, it raises its error here only if some row asks for it, as in version 0.2.2.
+
+**Later.** The code that raised such errors [was deleted](../where-we-stop-following-postgresql.md).

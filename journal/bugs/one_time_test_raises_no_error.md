@@ -14,3 +14,5 @@ The rest is `inner_one_time_test_raises_no_error`.
 **Test.** `crates/whatif/tests/golden/subquery_tested_before_any_row.slt`.
 
 **Cost.** None.
+
+**Later.** The code that raised such errors [was deleted](../where-we-stop-following-postgresql.md).

@@ -13,3 +13,5 @@ Found by: not recorded
 **Test.** `crates/whatif/tests/golden/unread_columns_of_a_materialised_query.slt`.
 
 **Cost.** Otherwise the unread columns of the second query raise no error, as in version 0.2.2.
+
+**Later.** The code that raised such errors [was deleted](../where-we-stop-following-postgresql.md).

@@ -28,7 +28,6 @@ pub use estimate::{Estimate, cycle_of, estimate_rows};
 pub use existence::condense;
 pub use fallible::SafeColumns;
 pub use join_keys::{JoinKey, join_keys};
-pub use one_time::may_fix_a_value;
 pub use optimize::{optimize, prune};
 pub use plan::{Fresh, JoinKind, Plan, SortKey, Vary, Window};
 pub use selection::Selection;

@@ -1,5 +1,7 @@
 //! Making one-time tests before the subqueries that rows ask for.
 //!
+//! A *one-time test* is a conjunct that reads no column, such as an `EXISTS` without correlation.
+//!
 //! ```sql
 //! SELECT id FROM t WHERE id < (SELECT sum(10 / z) FROM u) AND NOT EXISTS (SELECT FROM u WHERE z = 0)
 //! ```
@@ -7,12 +9,11 @@
 //! PostgreSQL tests the second conjunct before it reads any row, and so never divides by zero. The binder joins subqueries
 //! in the order written, and each one's gate knows only what lies below it. So the test is first moved down there.
 
-use std::collections::BTreeSet;
+use std::iter::successors;
 
-use exact::{Column, Expr, Function, Type, Value};
+use exact::{Column, Expr};
 
 use crate::gate::is_subquery;
-use crate::stage::same_value_as;
 use crate::{JoinKind, Plan};
 
 /// Moves each one-time test below the joins of its query that `can_fail`. The columns stay as they are.
@@ -82,83 +83,40 @@ fn depth_of_last(plan: &Plan, can_fail: &impl Fn(&Plan) -> bool) -> Option<usize
     depth_of_last(plan.inputs()[0], can_fail).or(can_fail(plan).then_some(0)).map(|depth| depth + 1)
 }
 
-/// Whether PostgreSQL has to begin all branches of a union before it can give a row in the order of this key. A key that is
-/// constant in each may only be the branch's number, by which we keep the order that PostgreSQL has without sorting.
-pub(crate) fn begins_all_branches(plan: &Plan, key: Column) -> bool {
-    match plan {
-        Plan::Extend { input, column, value } if *column == key => {
-            same_value_as(value).is_some_and(|key| begins_all_branches(input, key))
-        }
-        Plan::Keep { input, .. } | Plan::Extend { input, .. } => begins_all_branches(input, key),
-        Plan::Union { inputs, columns } => columns.iter().position(|column| *column == key).is_some_and(|place| {
-            inputs.iter().any(|branch| {
-                let own = branch.columns()[place];
-                !branch.contains(&|node| is_constant(node) && node.defines() == [own])
-            })
-        }),
-        _ => false,
-    }
-}
-
-fn is_constant(node: &Plan) -> bool {
-    matches!(node, Plan::Extend { value, .. } if value.columns().is_empty())
-}
-
-/// Whether PostgreSQL plans it as one join of tables, and cannot see from its constants that it has no rows.
-pub(crate) fn is_one_query(plan: &Plan) -> bool {
-    let mut nodes = vec![plan];
-    while let Some(node) = nodes.pop() {
-        match node {
-            Plan::Join { kind, left, right, .. } if is_subquery(*kind, right) => nodes.push(left),
-            Plan::Join { kind: JoinKind::Full, .. } => return false,
-            _ if is_constant(node) => return false,
-            Plan::Scan { .. } | Plan::Keep { .. } | Plan::Extend { .. } | Plan::Filter { .. } | Plan::Join { .. } => {
-                nodes.extend(node.inputs());
-            }
-            _ => return false,
-        }
-    }
-    !may_be_seen_empty(plan)
-}
-
-/// Whether PostgreSQL might see from its constants that some part has no rows, and so make none of that part's tests.
-/// It takes two comparisons with constants to contradict each other. A `<>` counts, since it may be denied further out.
-pub(crate) fn may_be_seen_empty(plan: &Plan) -> bool {
-    let (mut constants, mut tested) = (BTreeSet::new(), BTreeSet::new());
-    let (mut comparisons, mut has_unknown) = (0, false);
-    plan.walk(&mut |node| {
-        match node {
-            Plan::Extend { column, .. } if is_constant(node) => _ = constants.insert(*column),
-            Plan::Extend { .. } => {}
-            Plan::Filter { .. } | Plan::Join { .. } => tested.extend(node.reads()),
-            _ => return,
-        }
-        for expr in node.exprs() {
-            expr.walk(&mut |part| match part {
-                Expr::Call { function: Function::Equal | Function::NotEqual, .. } => {
-                    comparisons += usize::from(compares_a_constant(part));
-                }
-                _ => has_unknown |= matches!(part, Expr::Literal(Value::Null, Type::Bool)),
-            });
-        }
+/// The columns of each subquery that belongs to a one-time test.
+pub(crate) fn subqueries_of_tests(plan: &Plan) -> Vec<Vec<Column>> {
+    let mut found = Vec::new();
+    plan.walk(&mut |top| {
+        let own = successors(Some(top), |node| node.inputs().first().copied()).take(length_of_test(top).unwrap_or(0));
+        found.extend(own.filter_map(|node| match node {
+            Plan::Join { kind, right, .. } if *kind != JoinKind::Left => Some(right.columns()),
+            _ => None,
+        }));
     });
-    comparisons > 1 || has_unknown || !constants.is_disjoint(&tested)
+    found.retain(|columns| !columns.is_empty());
+    found
 }
 
-fn compares_a_constant(comparison: &Expr) -> bool {
-    comparison.args().iter().any(|side| side.columns().is_empty())
-}
-
-/// Whether PostgreSQL may take it to equate something with a constant. Of two such conditions it can see, while it plans,
-/// that they contradict each other.
-pub fn may_fix_a_value(condition: &Expr) -> bool {
-    let is_inequality =
-        |part: &Expr| matches!(part, Expr::Call { function: Function::NotEqual, .. }) && compares_a_constant(part);
-    match condition {
-        Expr::Call { function: Function::Equal, .. } => compares_a_constant(condition),
-        Expr::Call { function: Function::Not | Function::NotEqual, args, .. } => {
-            args.iter().any(|arg| arg.contains(&is_inequality))
+/// A plan that has a row if this one does, and in which only one-time tests can fail. It is what gates a further test, since
+/// that may be what spares the rows an error.
+pub(crate) fn at_least_the_rows(mut plan: Plan) -> Plan {
+    if !plan.can_fail() {
+        return plan;
+    } else if let Some(length) = length_of_test(&plan) {
+        let rows = below(&mut plan, length);
+        *rows = at_least_the_rows(rows.take());
+        return plan;
+    }
+    match plan {
+        Plan::Filter { input, mut conditions } => {
+            let rows = at_least_the_rows(*input);
+            let known = rows.columns().into_iter().collect();
+            conditions.retain(|condition| !condition.can_fail() && condition.columns().is_subset(&known));
+            rows.filter(conditions)
         }
-        _ => false,
+        Plan::Keep { input, .. } | Plan::Extend { input, .. } => at_least_the_rows(*input),
+        Plan::Join { kind, left, .. } if kind != JoinKind::Full => at_least_the_rows(*left),
+        Plan::Aggregate { input, keys, .. } if !keys.is_empty() => at_least_the_rows(*input),
+        _ => Plan::unit(),
     }
 }

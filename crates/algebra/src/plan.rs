@@ -191,14 +191,6 @@ impl Plan {
         }
     }
 
-    /// Whether it is a filter of groups by their aggregates, as `EXCEPT` has. No planner can move that any lower.
-    pub fn tests_only_aggregates(&self) -> bool {
-        let Plan::Filter { input, conditions } = self else { return false };
-        let own = input.defines().into_iter().collect();
-        matches!(**input, Plan::Aggregate { .. })
-            && conditions.iter().map(Expr::columns).all(|read| !read.is_empty() && read.is_subset(&own))
-    }
-
     /// The columns that this operator itself brings into being.
     pub fn defines(&self) -> Vec<Column> {
         match self {

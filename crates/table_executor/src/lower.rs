@@ -220,9 +220,6 @@ impl<'a> Lowering<'a> {
 
     async fn filter(&mut self, input: &Plan, conditions: &[Expr], mut demand: Demand) -> Result<Rows> {
         conditions.iter().for_each(|condition| demand.tests.push(RowTest::is_true(condition.clone())));
-        if conditions.iter().any(only_computes) {
-            demand.tests = RowTests::default();
-        }
         let mut rows = self.lower(input, Demand { first_rows: None, ..demand }).await?;
         conditions.iter().for_each(|condition| rows.pending.filter(condition.clone(), &mut self.fresh));
         Ok(rows)
@@ -251,11 +248,6 @@ impl<'a> Lowering<'a> {
         let input = self.lower(input, Demand { first_rows, ..Demand::of(demand.columns) }).await?.finish(&columns);
         Ok(Rows::new(Arc::new(GlobalLimitExec::new(one_partition(input), offset, count)), columns))
     }
-}
-
-/// Whether it compares a column with itself, which is how a plan asks for that column's errors. No row may be skipped below it.
-fn only_computes(condition: &Expr) -> bool {
-    matches!(condition, Expr::Call { function: Function::Same, args, .. } if args[0] == args[1])
 }
 
 /// The value in a form that is identical wherever it is equal.

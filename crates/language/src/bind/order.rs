@@ -231,7 +231,6 @@ impl Binder<'_> {
             count = Expr::null(Type::Int8);
         }
         let mut keys = Vec::new();
-        let is_written = !order.is_empty();
         let is_inherited = tail.inherits_order(&plan);
         if is_inherited {
             if tail.consumer == Consumer::Client && tail.count.is_some() && tail.offset.is_none() {
@@ -253,9 +252,6 @@ impl Binder<'_> {
             } else if !is_inherited && !tail.with_ties && (tail.limits() || tail.consumer == Consumer::Query) {
                 self.switches.note_ties(tail.position, width);
             }
-        }
-        if is_written && !is_inherited && tail.limits() {
-            self.builder.keys_before_limits.insert(keys[0].column);
         }
         if !keys.is_empty() {
             plan = Plan::Sort { input: Box::new(plan), keys: keys.into_iter().unique_by(|key| key.column).collect() };

@@ -6,9 +6,9 @@
 //!
 //! The optimiser would test `code::int` on all of `t`, before the join. A *fence* stops it: `OFFSET 0`, which nothing
 //! moves through. That also stops the conditions that would only have saved work, so a fence is put up only where it
-//! can make a difference to errors.
+//! can prevent an error.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use algebra::Plan;
 use exact::{Column, Expr, Type};
@@ -23,35 +23,24 @@ struct Tested {
 }
 
 /// Puts up the fences that are needed. `marks` has the column that is computed at the top of each use of a materialised
-/// query, and whether `MATERIALIZED` is written. A capture folds no terms through a fence, so it gets none that would
-/// only add errors.
-pub(super) fn put_up(plan: &mut Plan, marks: &BTreeMap<Column, bool>, is_captured: bool) {
-    if marks.is_empty() {
-        return;
+/// query.
+pub(super) fn put_up(plan: &mut Plan, marks: &BTreeSet<Column>) {
+    if !marks.is_empty() {
+        descend(plan, Tested::default(), marks);
     }
-    descend(plan, Tested::default(), &|mark| marks.get(&mark).map(|is_said| *is_said && !is_captured));
 }
 
-/// The same rows, behind `OFFSET 0`.
-pub(super) fn fenced(plan: Plan) -> Plan {
-    Plan::Limit { input: Box::new(plan), offset: bigint(0), count: Expr::null(Type::Int8) }
-}
-
-/// `fence_at` tells of a mark whether the query below it has to raise all of its own errors.
-fn descend(plan: &mut Plan, mut tested: Tested, fence_at: &dyn Fn(Column) -> Option<bool>) {
+fn descend(plan: &mut Plan, mut tested: Tested, marks: &BTreeSet<Column>) {
     if let Plan::Extend { input, column, .. } = plan
-        && let Some(keeps_errors) = fence_at(*column)
+        && marks.contains(column)
+        && may_pass_a_join(input, &tested.by_failing)
     {
-        let is_tested = input.columns().iter().any(|column| tested.by_any.contains(column));
-        let computes_fallibly = input.contains(&|node| node.exprs().into_iter().any(fails_on_rows));
-        if may_pass_a_join(input, &tested.by_failing) || (keeps_errors && is_tested && computes_fallibly) {
-            **input = fenced(input.take());
-            tested = Tested::default();
-        }
+        **input = Plan::Limit { input: Box::new(input.take()), offset: bigint(0), count: Expr::null(Type::Int8) };
+        tested = Tested::default();
     }
     let tested = tested.below(plan);
     for (input, tested) in plan.inputs_mut().into_iter().zip(tested) {
-        descend(input, tested, fence_at);
+        descend(input, tested, marks);
     }
 }
 

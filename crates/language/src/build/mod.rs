@@ -8,7 +8,6 @@
 //! | `set` | `UNION`, `INTERSECT` and `EXCEPT` as unions and aggregates |
 //! | `inherit` | the order that rows bring with them, spelled out where it shows |
 //! | `fence` | no failing condition inside a query that PostgreSQL would materialise |
-//! | `unread` | the errors of such a query's columns that nobody reads |
 //! | `repeatable` | the same rows from each copy of a part that is computed twice |
 //! | `pull_up` | a subquery's column computed only where PostgreSQL would compute it |
 //! | `recipe` | the same for a column that has a subquery of its own |
@@ -24,7 +23,6 @@ mod recipe;
 pub mod repeatable;
 pub mod set;
 pub mod subqueries;
-mod unread;
 pub mod window;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -53,8 +51,6 @@ pub struct PlanBuilder {
     /// The marks on the uses of all `WITH` queries and their copies, each with the use's own. A use may be copied before
     /// it is known whether its query is materialised.
     pub marks: BTreeMap<Column, Column>,
-    /// The first key of each `ORDER BY` that is written together with a limit.
-    pub keys_before_limits: BTreeSet<Column>,
     /// The columns whose values have to be the same in several copies of a plan.
     pub computed_twice: BTreeSet<Column>,
     /// The keys by which windows take their rows in the order that those inherit.
@@ -185,10 +181,7 @@ impl PlanBuilder {
         // A capture folds no terms through a fence, so its copies get one only if `MATERIALIZED` is written.
         let copies = self.marks.iter().filter_map(|(copy, first)| Some((*copy, *self.fences.get(first)?)));
         self.fences.extend(Vec::from_iter(copies.filter(|(_, is_said)| *is_said || !is_captured)));
-        if !is_captured {
-            self.keep_unread_errors(&mut plan);
-        }
-        fence::put_up(&mut plan, &self.fences, is_captured);
+        fence::put_up(&mut plan, &self.fences.keys().copied().collect());
         self.repeatable(plan)
     }
 }
