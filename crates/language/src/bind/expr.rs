@@ -128,7 +128,7 @@ impl Binder<'_> {
             Ast::Between { expr, negated, low, high } => self.between(expr, *negated, low, high),
             Ast::InList { expr, list, negated } => Ok(not_if(*negated, self.in_list(expr, list)?)),
             Ast::InSubquery { expr, subquery, negated } => {
-                Ok(not_if(*negated, self.any_row(expr, Function::Equal, subquery)?))
+                Ok(not_if(*negated, self.any_row(expr, Function::Equal, subquery, "ANY")?))
             }
             Ast::AnyOp { left, compare_op, right, .. } => self.quantified(left, compare_op, right, false),
             Ast::AllOp { left, compare_op, right } => self.quantified(left, compare_op, right, true),

@@ -206,9 +206,7 @@ impl Binder<'_> {
                 respelt: Vec::new(),
             };
             let sets = group_by.product(items)?;
-            if (0..group_by.keys.len())
-                .any(|key| sets.iter().any(|set| !set.contains(&key)) && group_by.is_shown_again(key))
-            {
+            if sets.len() > 1 && (0..group_by.keys.len()).any(|key| group_by.is_shown_again(key)) {
                 return Err(Misreading::KeyShownTwice.refusal());
             }
             Ok(GroupingSets { keys: group_by.keys, outputs: group_by.outputs, respelt: group_by.respelt, sets })

@@ -146,7 +146,7 @@ impl Binder<'_> {
         let comparison = comparison(op).ok_or_else(|| Error::unsupported(format_args!("{op} with ANY or ALL")))?;
         let comparison = if all { opposite(comparison) } else { comparison };
         let any = match unparenthesized(set) {
-            ast::Expr::Subquery(query) => self.any_row(value, comparison, query)?,
+            ast::Expr::Subquery(query) => self.any_row(value, comparison, query, if all { "ALL" } else { "ANY" })?,
             array => {
                 let written = value;
                 let mut value = self.operand(written)?;

@@ -43,7 +43,14 @@ impl Binder<'_> {
         Ok(with_failure(failure, self.spelled(stand_in, "EXISTS", None, query, operators)))
     }
 
-    pub(super) fn any_row(&mut self, value: &ast::Expr, comparison: Function, query: &ast::Query) -> Result<Expr> {
+    /// The `quantifier` that was written only tells group keys apart.
+    pub(super) fn any_row(
+        &mut self,
+        value: &ast::Expr,
+        comparison: Function,
+        query: &ast::Query,
+        quantifier: &str,
+    ) -> Result<Expr> {
         let operators = self.switches.operator_count();
         // PostgreSQL binds the subquery first.
         let early = self.is_rehearsal.then(|| self.subquery(query)).transpose()?;
@@ -61,7 +68,7 @@ impl Binder<'_> {
         let question =
             SubqueryKind::Any(self.compare_rows(self.with_text_types(row, value), comparison.clone(), columns)?);
         let stand_in = self.stand_in(Type::Bool, rows.plan, question);
-        Ok(self.spelled(stand_in, &format!("{comparison:?} ANY"), Some(value), query, operators))
+        Ok(self.spelled(stand_in, &format!("{comparison:?} {quantifier}"), Some(value), query, operators))
     }
 
     fn subquery(&mut self, query: &ast::Query) -> Result<BoundQuery> {

@@ -175,16 +175,31 @@ fn normal_form(subqueries: &Subqueries, stand_in: Column) -> Option<(Plan, Vec<P
     let mut plan = subqueries.form(stand_in, |ty| if ty.is_numeric() { Type::Numeric } else { ty })?;
     let mut planned = Vec::new();
     plan.walk_mut(&mut |node| {
+        if let Plan::Filter { conditions, .. } | Plan::Join { on: conditions, .. } = node {
+            *conditions = vec![Expr::all(std::mem::take(conditions))];
+        }
         for expr in node.exprs_mut() {
             // Those on the left of an `IN` are compared by themselves.
             let inner = subqueries.stand_ins(expr).into_iter().map(|it| (it, Column { id: u32::MAX, ..it }.into()));
             substitute(expr, &inner.collect());
             unify_zones(expr);
             unmark(expr);
+            drop_widening_casts(expr);
             planned.push(Planned::of(&std::mem::replace(expr, true.into())));
         }
     });
     Some((plan, planned))
+}
+
+/// PostgreSQL implies some that we do without.
+fn drop_widening_casts(expr: &mut Expr) {
+    governor::checkpoint();
+    let can_fail = expr.call_can_fail();
+    let Expr::Call { function, args, ty } = expr else { return };
+    args.iter_mut().for_each(drop_widening_casts);
+    if *function == Function::Cast && ty.is_number() && !can_fail && !args[0].columns().is_empty() {
+        *expr = args.remove(0);
+    }
 }
 
 /// The text of a key without parentheses, and with one spelling for a number where its other spellings are parsed alike.

@@ -50,6 +50,7 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
         true
     });
     mark_allow(&mut tokens);
+    keep_limit_all(&mut tokens);
     quote_questions(&mut tokens, text);
     super::regroup::bare_only(&mut tokens);
     super::regroup::enclose_keys(&mut tokens);
@@ -277,6 +278,20 @@ fn closing_parenthesis(tokens: &[TokenWithSpan]) -> Option<usize> {
         depth += i32::from(token.token == Token::LParen) - i32::from(token.token == Token::RParen);
         depth == 0
     })
+}
+
+/// `sqlparser` drops `LIMIT ALL`, which to PostgreSQL is `LIMIT NULL`, and makes a subquery another key of grouping sets.
+fn keep_limit_all(tokens: &mut [TokenWithSpan]) {
+    for statement in tokens.split_mut(|it| it.token == Token::SemiColon) {
+        if !statement.iter().any(|it| ["rollup", "cube", "sets"].iter().any(|word| is_word(&it.token, word))) {
+            continue;
+        }
+        for at in 1..statement.len() {
+            if is_word(&statement[at - 1].token, "limit") && is_word(&statement[at].token, "all") {
+                statement[at].token = Token::make_keyword("null");
+            }
+        }
+    }
 }
 
 fn mark_allow(tokens: &mut [TokenWithSpan]) {
