@@ -7,9 +7,9 @@ Cause: such a folder has neither a record of its address nor a seat that tells i
 from lab import *
 
 
-def start(cluster, i, seeds):
+def start(cluster, i, seeds, *flags):
     command = [WHATIF, "node", "--data", cluster.data(i), "--sql", f"127.0.0.1:{cluster.port + i}", "--peer", cluster.peer(i),
-               "--seeds", seeds, "--credentials", f"{c.dir}/credentials"]
+               "--seeds", seeds, "--credentials", f"{c.dir}/credentials", *flags]
     log = open(cluster.data(i) + ".log", "a")
     cluster.procs[i] = subprocess.Popen(command, stdout=log, stderr=log, start_new_session=True)
 
@@ -30,7 +30,7 @@ with Cluster("original", 6) as c:
     if not has_joined:
         assert c.sql(i, "SELECT count(*) FROM whatif.nodes") == [(6,)]
         # So does one that has moved, with a living seed.
-        drill.kill(i), start(drill, i, c.peer(i))
+        c.kill(i), drill.kill(i), start(drill, i, c.peer((i + 1) % 6), "--moved-from", c.peer(i))
         assert drill.wait(i) and drill.sql(i, "TABLE t") == [(1,)]
     drill.__exit__()
 verdict(has_joined, "the copy has joined the original")

@@ -25,8 +25,12 @@ with Cluster("original", 3) as c:
     has_joined = any([drill.wait(i, within=4) for i in NODES])
     if not has_joined:
         assert members() == 3
-        # A copy does join once a node of its cluster is its seed.
-        drill.kill(*NODES)
+        drill.kill(*NODES), c.kill(0)
+        drill.flags += ["--moved-from", c.peer(0)]
+        drill.start(0)
+        assert not drill.wait(0, within=15), "a moved copy joins a cluster that none of its seeds is of"
+        # It does join once a node of its cluster is its seed.
+        drill.kill(0)
         drill.peer = lambda i, own=drill.peer: c.peer(i) if i == 1 else own(i)
         drill.start(0)
         assert drill.wait(0) and drill.sql(0, "TABLE t") == [(1,)]

@@ -1,4 +1,4 @@
-"""The only seed comes back empty while all other nodes are off, and founds a cluster. The others then cannot start.
+"""The only seed comes back empty while all other nodes are off, and is told to found a cluster. The others then cannot start.
 
 Promise (docs/operating.md): "If its disk is in doubt, empty it: that is always safe".
 
@@ -11,6 +11,8 @@ from lab import Cluster, WHATIF, failed, verdict
 
 
 class OneSeed(Cluster):
+    has_one_founder = True
+
     def start(self, *nodes):
         for i in nodes:
             log = open(self.data(i) + ".log", "a")
@@ -24,7 +26,7 @@ COUNT = "SELECT count(*) FROM t"
 with OneSeed(n=5, flags=["--memory-mib", "512"]) as c:
     while c.sql(0, "SELECT count(*) FROM whatif.nodes WHERE voter") != [(5,)]: c.whole()
     assert not failed(c.sql(0, "CREATE TABLE t (id int) DISTRIBUTED BY (id); INSERT INTO t SELECT generate_series(1, 1000)"))
-    c.kill(*range(5)), c.wipe(0), c.start(0), c.wait(0)
+    c.kill(*range(5)), c.wipe(0), c.start(0), c.order("init"), c.wait(0)
     c.start(1, 2, 3, 4), c.wait(1, 2, 3, 4, within=120)
     others, seed = c.sql(1, COUNT), c.sql(0, COUNT)
     c.kill(0), c.wipe(0), c.start(0), c.wait(0)

@@ -9,11 +9,8 @@ updated rows. Afterwards they refused writes until `whatif cluster recover`, sin
 
 **Cause.** The copy has the cluster's id, and its map has the original's nodes as up. So they got its notices, and believed them.
 
-**Fix.** A notice names its sender. A node on the user's etcd declines one from an address that its own map lacks (`cluster/src/catalog/notice.rs`). To the sender that
-is as if the notice were lost.
+**Fix.** At first a notice was declined if the map lacked its sender's address. That [was not enough](etcd_drill_at_a_dead_nodes_address.md), and its incarnation counts now.
 
-Both sides need this version. Until the copy has marked the original's nodes as down, it still sends them files and work.
+**Test.** `simulation::senders::no_notice_is_taken_from_a_node_that_runs_on_a_copy_of_the_catalog`.
 
-**Test.** `simulation::catalogs::no_notice_is_taken_from_a_node_that_runs_on_a_copy_of_the_catalog`.
-
-**Cost.** One optional field in a notice. With `--etcd`, a write through a node that has only just joined can wait until the others' next heartbeat, 1.5 s in a small cluster.
+**Cost.** See there.

@@ -8,17 +8,9 @@ Found by: the readers of version 0.2
 
 **Cause.** Three voters beside two silent ones always resumed.
 
-**Fix.** They do not if the silent, the wiped and those that may be old are four together. A log may be old if its folder is a copy (the
-file system gives it another time of birth than the voter noted), or if it ends over 100 entries before the best. Nor do they resume behind
-any node's mark.
+**Fix.** At first a log was taken for old if its folder had another time of birth than the voter had noted, or if it ended over 100 entries before the
+best. [Images of a device show neither](two_old_images_answer_the_old_way.md), so voters now resume [only on proof](../cold-start.md).
 
-What is left cannot be told apart. Let C be down, and take images of the block devices of A and B. In one history the power fails at that
-instant, and D and E never return. In the other A, B, D and E first acknowledge a write, and then A and B get their images back. A, B and C
-have the same bytes in both, and hear from nobody else. The first is two losses and must resume, so the second does too, and answers without
-the write until a node that saw it is heard. On five nodes it acknowledges nothing meanwhile. When D or E returns, the three stop for good,
-nothing of the true logs is discarded, and the operator is told to run `whatif cluster recover`.
+**Test.** `three_voters_resume_only_if_two_have_run_throughout`, and `an_old_catalog_gives_way_to_a_witness`.
 
-**Test.** `beside_two_silent_voters_one_disk_may_be_old_but_not_two`, and `an_old_catalog_gives_way_to_a_witness`.
-
-**Cost.** Three voters beside two silent ones wait for a fourth, or for the operator, if two of them stopped long before the third or were
-moved to other disks.
+**Cost.** Three voters that have restarted wait for a fourth, or for the operator.

@@ -49,6 +49,7 @@ class Node:
             **(environment or {}),
         }
         with self._log.open("ab") as log:
+            self._log_start = log.tell()
             self._process = subprocess.Popen(
                 [*confinement, *self._command, *flags],
                 env=environment,
@@ -63,7 +64,7 @@ class Node:
         """Other values for flags of its command, whenever it is started. None leaves one out."""
         usual, self._command = self._command, list(self._command)
         for flag, value in flags.items():
-            at = self._command.index(f"--{flag}")
+            at = [*self._command, f"--{flag}"].index(f"--{flag}")
             self._command[at : at + 2] = [] if value is None else [f"--{flag}", value]
         yield
         self._command = usual
@@ -80,6 +81,12 @@ class Node:
         with twin.configured(data=str(folder)):
             yield twin
         shutil.rmtree(folder)
+
+    def has_logged(self, words: str) -> bool:
+        """Since its last start."""
+        with self._log.open("rb") as log:
+            log.seek(self._log_start)
+            return words.encode() in log.read()
 
     def install(self, binary):
         """The program that it runs from its next start."""
@@ -218,6 +225,10 @@ class Cluster:
     def retire_dead(self, address):
         flags = ["--via", self.nodes[0].peer, "--credentials", self._credentials]
         run(self._binary, "cluster", "retire", address, *flags)
+
+    def recover(self, via: Node) -> None:
+        flags = ["--via", via.peer, "--credentials", self._credentials]
+        run(self._binary, "cluster", "recover", *flags)
 
     def foreign_folder(self, node):
         """What this node's disk held in an earlier cluster, with the same addresses and credentials."""

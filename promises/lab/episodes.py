@@ -195,8 +195,10 @@ def blackout_that_ruins_two_disks(stage, rng):
     stage.await_commit()
     stage.note("blackout", stage.cluster.nodes)
     with faults.blackout(stage.cluster, rng):
-        for node in stage.cluster.most_precious_pair(rng):
+        ruined = stage.cluster.most_precious_pair(rng)
+        for node in ruined:
             stage.swap_disk(node, old=rng.random() < 0.5)
+    stage.recover_if_asked(stage.cluster.others(*ruined))
 
 
 def forgetful_voter(stage, rng):
@@ -374,6 +376,7 @@ def two_voters_lost_in_commits_then_a_blackout(stage, rng):
         with ExitStack() as stack:
             for node in rest:
                 stack.enter_context(stage.inflict(faults.power_loss, node, rng))
+        stage.recover_if_asked(rest)
 
     _read_after_losses(stage, rng, restart)
 

@@ -100,7 +100,8 @@ def clone_races_its_original(stage, rng):
         for node in cluster.others(original):
             node.kill()
         time.sleep(0.5)
-        with faults.all_down(cluster):
+        # Without the flag it would only exit.
+        with clone.configured(**{"moved-from": original.peer}), faults.all_down(cluster):
             clone.disk.replace_with_copy_of(original.disk.folder)
         votes = set()
         with repeating(lambda votes=votes: votes.add(_vote_of(clone)), every_s=0.05):

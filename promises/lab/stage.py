@@ -8,6 +8,7 @@ import time
 from ..record import ANSWERING, CALM, COPIES, PROMPT, SAFE, Census, now
 from ..session import ask, seems_whole_to
 from . import episodes
+from .cluster import Node
 
 RECOVERY_S = 120
 FIRST_CALM_S, CALM_S, COLLECTING_S = 5, 1, 3
@@ -207,6 +208,16 @@ class Stage:
             time.sleep(0.3)
         self.breach(f"no catalog after {RECOVERY_S} s, with only two nodes down")
         return False
+
+    def recover_if_asked(self, sound: list[Node]) -> None:
+        """The operator's step, after a blackout that only these nodes' disks have come through."""
+        deadline = now() + RECOVERY_S
+        while now() < deadline and not ask(sound[0].address, "SELECT * FROM whatif.health"):
+            for node in sound:
+                if node.has_logged("cannot prove that they have its latest changes"):
+                    self.note("recovery by the operator", [node])
+                    return self.cluster.recover(via=node)
+            time.sleep(0.3)
 
     def await_learner(self, nodes):
         """Returns the instant that one of the nodes is a learner that has found its leader."""

@@ -12,8 +12,9 @@ def rows(): return c.sql(0, "SET unreachable_timeout = '60s'; TABLE t")
 
 def move(port):
     c.kill(0, 1, 2, sig=signal.SIGTERM)
-    c.port = port
-    c.start(0, 1, 2)
+    former, c.port = [c.peer(i) for i in range(3)], port
+    for i in range(3):
+        c.start(i, extra=["--moved-from", former[i]])
 
 
 with Cluster(n=3) as c:

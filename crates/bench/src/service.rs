@@ -158,6 +158,15 @@ impl Service {
         Ok(())
     }
 
+    /// Gives a flag of the node's command this value, from its next start on.
+    pub fn set_flag(&mut self, node: usize, flag: &str, value: &str) {
+        let command = &mut self.nodes[node].command;
+        match command.iter().position(|word| word == flag) {
+            Some(at) => command[at + 1] = value.into(),
+            None => command.extend([flag, value].map(str::to_owned)),
+        }
+    }
+
     /// [`Service::restart`] with more flags, which it keeps from then on.
     pub fn restart_with_flags(&mut self, node: usize, flags: &[&str]) -> Result<()> {
         self.nodes[node].command.extend(flags.iter().map(|&flag| flag.to_owned()));

@@ -3,6 +3,11 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
+use tokio::sync::watch;
+
+/// Fewer founders wait for `whatif cluster init`, since two lost disks look just like a first start.
+pub const FOUNDERS_WITHOUT_INIT_MIN: usize = 3;
+
 /// What a node is started with.
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -16,18 +21,27 @@ pub struct Config {
     pub label: String,
     /// Without it the node runs alone, on an embedded catalog, and opens no port.
     pub peering: Option<Peering>,
+    /// Has what clients are to be told, while the node waits for `whatif cluster init`.
+    pub advice: watch::Sender<Option<String>>,
 }
 
 impl Config {
     /// A node that runs alone in this folder, with the default settings.
     pub fn alone(data: impl Into<PathBuf>) -> Config {
         let unreachable_timeout = Duration::from_secs(10);
-        Config { data: data.into(), shards: None, unreachable_timeout, label: String::new(), peering: None }
+        Config {
+            data: data.into(),
+            shards: None,
+            unreachable_timeout,
+            label: String::new(),
+            peering: None,
+            advice: watch::Sender::default(),
+        }
     }
 }
 
 /// How a node finds its cluster.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Peering {
     /// `HOST:PORT` at which the other nodes reach this one, and its identity. A voter uses the next two ports too.
     pub address: String,
@@ -37,8 +51,22 @@ pub struct Peering {
     pub founders: usize,
     /// Whether the cluster is known not to exist yet. Otherwise its founder first listens for voters that may be running.
     pub is_fresh: bool,
+    /// The address that the folder had, if the operator says that its node has moved.
+    pub moved_from: Option<String>,
     /// The folder with the cluster's credentials. Only a node on loopback may do without.
     pub credentials: Option<PathBuf>,
     /// The URLs of the user's own etcd. If there are none, the nodes run the voters.
     pub etcd: Vec<String>,
+}
+
+impl Peering {
+    pub(crate) fn needs_init(&self) -> bool {
+        self.founders < FOUNDERS_WITHOUT_INIT_MIN
+    }
+
+    /// What an operator types to aim one of the cluster's commands at this node.
+    pub(crate) fn command(&self, name: &str) -> String {
+        let credentials = self.credentials.as_ref().map(|folder| format!(" --credentials {}", folder.display()));
+        format!("`whatif cluster {name} --via {}{}`", self.address, credentials.unwrap_or_default())
+    }
 }

@@ -1,10 +1,11 @@
 //! What every part of a node shares: its settings, and the signal to stop.
 
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::SetOnce;
+use tokio::sync::{SetOnce, watch};
 use tokio_util::sync::CancellationToken;
 
 use crate::Error;
@@ -38,11 +39,43 @@ pub(crate) struct Settings {
     /// With `shard_count`, what the cluster is founded with, if it does not exist yet.
     pub founders: usize,
     pub shard_count: u32,
+    pub founding: Arc<Founding>,
     pub unreachable_timeout: Duration,
     /// The processor time that the node has used so far, for each of its cores.
     pub busy_for: Arc<dyn Fn() -> Duration + Send + Sync>,
     /// The time since boot and since 1970, which go on while the machine is suspended.
     pub other_clocks: Arc<dyn Fn() -> [Duration; 2] + Send + Sync>,
+}
+
+/// Whether this node may found a cluster, if it finds none. See [`crate::founding`].
+#[derive(Default)]
+pub(crate) struct Founding {
+    needs_order: bool,
+    orders: watch::Sender<()>,
+    has_begun: AtomicBool,
+}
+
+impl Founding {
+    pub fn new(needs_order: bool) -> Arc<Founding> {
+        Arc::new(Founding { needs_order, ..Founding::default() })
+    }
+
+    /// Allows it until the order is dropped.
+    pub fn order(&self) -> watch::Receiver<()> {
+        self.orders.subscribe()
+    }
+
+    pub fn is_allowed(&self) -> bool {
+        !self.needs_order || !self.orders.is_closed()
+    }
+
+    pub fn begin(&self) {
+        self.has_begun.store(true, SeqCst);
+    }
+
+    pub fn has_begun(&self) -> bool {
+        self.has_begun.load(SeqCst)
+    }
 }
 
 pub(crate) struct Context {

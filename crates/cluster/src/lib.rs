@@ -20,7 +20,8 @@
 //! | `etcd` | the catalog outlives its voters |
 //!
 //! `node` puts the parts together, `machine` gives them a real disk and network, `simulation` gives them false ones,
-//! and [`Cluster`] is the handle through which the engine uses it all.
+//! and [`Cluster`] is the handle through which the engine uses it all. `founding` and `moving` take an operator's word
+//! where a starting node could only guess.
 
 mod catalog;
 mod cluster;
@@ -33,8 +34,10 @@ mod encoding;
 mod error;
 mod etcd;
 mod file;
+mod founding;
 mod gather;
 mod machine;
+mod moving;
 mod node;
 mod placement;
 mod remote;
@@ -53,7 +56,7 @@ pub use commit::change::{Change, Decision};
 pub use commit::committer::WriteStatus;
 pub use commit::pending::{InterruptedWrite, Pending};
 pub use commit::write::Write;
-pub use config::{Config, Peering};
+pub use config::{Config, FOUNDERS_WITHOUT_INIT_MIN, Peering};
 pub use control::health::NodeStatus;
 pub use control::lookout::Fault;
 pub use control::retirement::has_retired;
@@ -62,6 +65,7 @@ pub use error::{Error, Result};
 pub use etcd::acceptance::{recover_lone_node, recover_own_etcd};
 pub use etcd::recover::{Changes, Recovered};
 pub use file::SegmentFile;
+pub use founding::Initialised;
 pub use gather::receipt::Complete;
 pub use gather::task::{AnyTask, Handler, Task};
 pub use placement::losses_survived;

@@ -20,7 +20,7 @@ use crate::catalog::ledger::checksum;
 use crate::catalog::migration::ConvertKeys;
 use crate::catalog::{Catalog, embedded};
 use crate::config::{Config, Peering};
-use crate::context::Settings;
+use crate::context::{Founding, Settings};
 use crate::control::fitness::watch_for_limping;
 use crate::control::retirement::{has_retired, retired};
 use crate::disk::folder::{
@@ -30,6 +30,8 @@ use crate::disk::tend_space;
 use crate::etcd::catalog::{Endpoints, Etcd};
 use crate::etcd::voter;
 use crate::etcd::voter::Voter;
+use crate::founding::Founder;
+use crate::moving::Arrival;
 use crate::node::Node;
 use crate::placement::{SHARDS_MAX, dedicated_voters, losses_survived};
 use crate::transport::address::Address;
@@ -83,6 +85,8 @@ impl Machine {
             let problem = "a node cannot change between running alone and in a cluster";
             return Err(Error::Invalid(format!("{problem}: use another folder than {}", data.display())));
         }
+        let arrival = config.peering.as_ref().map(|peering| Arrival::check(data, peering, &settings));
+        let arrival = OptionFuture::from(arrival).await.transpose()?;
         let seeds = config.peering.iter().flat_map(|peering| &peering.seeds);
         let others = Vec::from_iter(seeds.filter(|seed| **seed != settings.address));
         // On an operator's etcd, nothing is written to the folder until the node has joined.
@@ -107,11 +111,22 @@ impl Machine {
             locks,
         };
         let catalog = machine.open_catalog(&config, &settings).await?;
+        if let Some(voter) = machine.voter.as_ref().filter(|_| arrival.iter().any(Arrival::is_among_other_seeds)) {
+            voter.await_seed_of_own_cluster().await?;
+        }
         let disk = Arc::new(machine.store.clone());
         let node = Node::new(settings, catalog, machine.connections.clone(), disk, machine.stop.clone());
         node.catalog.migrate_by(convert);
         if let Some(peering) = &config.peering {
             let router = machine.voter.clone().map_or_else(axum::Router::new, Voter::router);
+            let founder = Founder {
+                node: Arc::downgrade(&node),
+                voter: machine.voter.clone(),
+                peering: peering.clone(),
+                connections: machine.connections.clone(),
+            };
+            node.context.spawn(founder.clone().ask_for_order(config.advice.clone()));
+            let router = router.merge(founder.router());
             let responder: Weak<Node> = Arc::downgrade(&node);
             let address = peering.address.parse()?;
             let tls = machine.connections.tls.as_ref();
@@ -127,8 +142,14 @@ impl Machine {
             node.context.spawn(voter.clone().keep_up_database());
         }
         let strangers = OptionFuture::from(machine.voter.as_deref().map(Voter::refusal_by_strangers));
+        let joining = async {
+            if let Some(arrival) = &arrival {
+                arrival.settle_in(&node.catalog).await?;
+            }
+            node.join(|cluster| claim_folder(data, cluster)).await
+        };
         tokio::select! {
-            joined = node.join(|cluster| claim_folder(data, cluster)) => joined?,
+            joined = joining => joined?,
             refusal = refusal_by_seeds(&machine.connections, &others) => return Err(refusal),
             Some(refusal) = strangers => return Err(refusal),
         }
@@ -152,7 +173,6 @@ impl Machine {
             None => Arc::new(self.embedded.insert(Embedded::open(&config.data)?).clone()),
             Some(peering) if peering.etcd.is_empty() => {
                 let voter = Voter::open(&config.data, peering, settings, self.connections.clone()).await?;
-                voter.settle_in().await?;
                 let voter = self.voter.insert(voter);
                 Arc::new(Etcd::new(Endpoints::Voters(voter.clone()), self.connections.tls.clone(), settings))
             }
@@ -231,6 +251,7 @@ pub(crate) fn settings(config: &Config) -> Result<Settings> {
         other_clocks: Arc::new(other_clocks),
         founders,
         shard_count,
+        founding: Founding::new(config.peering.iter().any(Peering::needs_init)),
     })
 }
 

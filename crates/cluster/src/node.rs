@@ -37,8 +37,9 @@ use crate::replication::repair::Repair;
 use crate::replication::scratch::ScratchWrites;
 use crate::replication::surplus::Surplus;
 use crate::transport::latency::PingTimeout;
-use crate::transport::message::{Addressee, Network, Reply, Request, Responder};
+use crate::transport::message::{Envelope, Network, Reply, Request, Responder};
 use crate::transport::peers::Peers;
+use crate::transport::senders::{Senders, Verdict};
 use crate::{NodeId, Result};
 
 /// How many nodes are asked whether the catalog can have forgotten anything.
@@ -49,6 +50,7 @@ pub(crate) struct Node {
     pub context: Arc<Context>,
     pub disk: Arc<dyn Disk>,
     pub catalog: Arc<CatalogClient>,
+    pub senders: Arc<Senders>,
     pub peers: Arc<Peers>,
     pub fetcher: Arc<Fetcher>,
     pub manifests: Arc<Manifests>,
@@ -80,6 +82,7 @@ impl Node {
             let context =
                 Arc::new(Context { settings, stop, standing, pulse: Pulse::default(), failure: SetOnce::new() });
             let catalog = CatalogClient::new(&context, backend, node.clone());
+            let senders = Senders::new(&catalog);
             let peers = Peers::new(&context, &catalog, network, node.clone());
             let fetcher = Fetcher::new(&context, &disk, &catalog, &peers);
             let manifests = Manifests::new(&catalog, &peers, &fetcher);
@@ -96,6 +99,7 @@ impl Node {
                 context,
                 disk,
                 catalog,
+                senders,
                 peers,
                 fetcher,
                 manifests,
@@ -168,9 +172,6 @@ impl Node {
                 self.context.pulse.beat().await;
                 Reply::Done
             }
-            // It may be from a cluster that had this address before, whose progress no catalog of ours would match.
-            Request::Notice(_) if self.context.cluster().is_none() => Reply::Declined,
-            Request::Notice(notice) if self.catalog.is_from_outside(&notice) => Reply::Declined,
             Request::Notice(notice) => {
                 if self.catalog.take_notice(notice)? {
                     Reply::Done
@@ -214,10 +215,20 @@ impl Node {
 
 #[async_trait]
 impl Responder for Node {
-    async fn answer(&self, to: Option<&Addressee>, request: Request) -> Option<Reply> {
-        let is_foreign = |to: &Addressee| to.cluster.zip(self.context.cluster()).is_some_and(|(its, ours)| its != ours);
-        if to.is_some_and(|to| to.address != self.context.settings.address || is_foreign(to)) {
+    async fn answer(&self, envelope: Option<&Envelope>, request: Request) -> Option<Reply> {
+        let is_foreign = |to: &Envelope| to.cluster.zip(self.context.cluster()).is_some_and(|(its, ours)| its != ours);
+        if envelope.is_some_and(|to| to.address != self.context.settings.address || is_foreign(to)) {
             return None;
+        }
+        // A node without a view has yet to recall what it holds the catalog to, and so must not ask that.
+        let verdict = match envelope.and_then(|it| it.sender.as_ref()).filter(|_| self.catalog.view().revision > 0) {
+            Some(sender) => self.senders.judge(sender, !matches!(request, Request::Ping)).await,
+            None => Verdict::Unchecked,
+        };
+        match verdict {
+            Verdict::Stranger => return None,
+            Verdict::Unchecked if request.is_hearsay() => return Some(Reply::Declined),
+            Verdict::Ours | Verdict::Unchecked => {}
         }
         // A node keeps its lease while its disk is stalled, so every write waits for it to take notice.
         let reply = match request {

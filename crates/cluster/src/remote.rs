@@ -2,12 +2,20 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
-use crate::Result;
+use tokio::time::{Instant, sleep};
+
+use crate::context::RETRY_AFTER;
 use crate::etcd::recover::{RECOVER_METHOD, Recovered};
+use crate::founding::{INIT_METHOD, Initialised};
 use crate::transport::credentials::Tls;
 use crate::transport::grpc::Connections;
 use crate::transport::message::{Health, Reply, Request};
+use crate::{Error, Result};
+
+/// How long nodes that have just been started may take to listen.
+const LISTENS_WITHIN: Duration = Duration::from_secs(15);
 
 /// A connection to one node's peer port.
 pub struct Remote {
@@ -20,6 +28,17 @@ impl Remote {
     pub fn new(address: &str, credentials: Option<&Path>) -> Result<Remote> {
         let tls = credentials.map(|folder| Tls::for_host(folder, "localhost")).transpose()?;
         Ok(Remote { connections: Connections::new(tls), address: address.into() })
+    }
+
+    /// Has the nodes found their cluster, unless there is one. See `founding`.
+    pub async fn init(&self) -> Result<Initialised> {
+        let deadline = Instant::now() + LISTENS_WITHIN;
+        loop {
+            match self.connections.invoke(&self.address, INIT_METHOD, false).await.and_then(|outcome| outcome) {
+                Err(Error::Unreachable(_)) if Instant::now() < deadline => sleep(RETRY_AFTER).await,
+                outcome => return outcome,
+            }
+        }
     }
 
     /// How the cluster is, as that node finds.

@@ -34,3 +34,4 @@ pub use limits::CONNECTIONS_DEFAULT;
 pub use log::Log;
 pub use server::{Options, Server};
 pub use users::administrator;
+pub use wire::turn_away;

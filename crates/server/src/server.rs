@@ -22,7 +22,7 @@ use crate::quota::Quota;
 use crate::{Access, activity, http, wire};
 
 /// How long to wait after `accept` fails, which it does when files run out.
-const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+pub(crate) const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 /// A client whose machine has died says nothing. Probes find that out, and so free its place and its work.
 const KEEPALIVE: Duration = Duration::from_secs(15);
 

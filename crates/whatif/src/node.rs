@@ -11,6 +11,7 @@ use anyhow::{Context, Result, ensure};
 use server::{Access, Server, Tls};
 use session::Engine;
 use tokio::net::TcpListener;
+use tokio::sync::watch;
 
 use crate::clustering::{self, ClusterFlags};
 use crate::generate::Larkspur;
@@ -88,7 +89,12 @@ impl Node {
         let access = access(flags, &[&sql[..], &http].concat())?;
         flags.time_zones.as_deref().map(exact::load_zones).transpose()?;
         keep_private(&flags.data);
-        let cluster = migrate::open(clustering::config(flags)).await?;
+        let config = clustering::config(flags);
+        let advice = config.advice.subscribe();
+        let cluster = tokio::select! {
+            cluster = migrate::open(config) => cluster?,
+            Err(error) = advise_clients(advice, &sql, &access) => return Err(error),
+        };
         let options = engine_options(flags, larkspur);
         scheduler::limit_memory(options.memory_bytes);
         let engine = Engine::open(cluster, options)?;
@@ -142,6 +148,22 @@ impl Node {
         }
         Ok(())
     }
+}
+
+/// While the cluster waits to be founded, its clients are told how.
+async fn advise_clients(
+    mut advice: watch::Receiver<Option<String>>,
+    sql: &[SocketAddr],
+    access: &Access,
+) -> Result<()> {
+    while let Ok(Some(words)) = advice.wait_for(Option::is_some).await.map(|words| words.clone()) {
+        let listener = listen(sql).await?;
+        tokio::select! {
+            () = server::turn_away(listener, access, &words) => {}
+            _ = advice.wait_for(Option::is_none) => {}
+        }
+    }
+    Ok(())
 }
 
 /// The data folder has rows and verifiers, so it is its owner's alone, and so is all that the node and its voter make.

@@ -495,7 +495,7 @@ impl CatalogClient {
     /// Tells whether the notice can be confirmed in the name of whoever holds this node's lease.
     pub fn take_notice(
         &self,
-        Notice { revision, keys, names_digest, proposed, progress, secured, from: _ }: Notice,
+        Notice { revision, keys, names_digest, proposed, progress, secured }: Notice,
     ) -> Result<bool> {
         self.note_seen(&progress);
         self.backend.witness(secured);

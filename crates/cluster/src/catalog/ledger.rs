@@ -40,7 +40,7 @@ pub(crate) fn with_checksum(key: &str, value: &[u8]) -> Bytes {
 }
 
 /// The transaction as it is sent.
-pub(super) fn with_checksums(mut transaction: Transaction) -> Transaction {
+pub(crate) fn with_checksums(mut transaction: Transaction) -> Transaction {
     for (key, value) in transaction.changes.iter_mut().filter(|(key, _)| !is_binding(key)) {
         if let Some(value) = value {
             *value = with_checksum(key, value);

@@ -52,8 +52,6 @@ pub(crate) struct Notice {
     pub progress: Progress,
     /// Every node that has shown the change can then tell a catalog that has lost it.
     pub secured: Option<Mark>,
-    /// Its sender's address, which older versions do not tell.
-    pub from: Option<String>,
 }
 
 /// The nodes, as far as the catalog needs them.
@@ -103,7 +101,6 @@ impl CatalogClient {
             proposed: Vec::new(),
             progress,
             secured: self.backend.secured(),
-            from: None,
         };
         // A catalog without voters of ours has no other witness, should all nodes stop now and an old one be put back.
         let saved = async {
@@ -114,15 +111,8 @@ impl CatalogClient {
         join(self.make_known(notice, outcome.stamp(record::MAP)), saved).await;
     }
 
-    /// A copy of the user's etcd has this cluster's id and map, so nodes that run on it send their changes here. Only their
-    /// addresses tell them apart. A member that is too new for this node's map tells it again.
-    pub fn is_from_outside(&self, notice: &Notice) -> bool {
-        self.backend.voting().is_none() && notice.from.as_ref().is_some_and(|from| self.view().map.find(from).is_none())
-    }
-
     /// `map_stamp` is that of the map at the notice's revision, or of a later one.
     async fn make_known(&self, notice: Notice, map_stamp: Revision) {
-        let notice = Notice { from: Some(self.context.settings.address.clone()), ..notice };
         let everyone_knows = async {
             while self.view().map_stamp < map_stamp && self.refresh().await.is_err() {
                 sleep(RETRY_AFTER).await;

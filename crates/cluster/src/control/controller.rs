@@ -210,12 +210,15 @@ impl Controller<'_> {
     /// never comes here, since it does not believe a catalog without one.
     fn found(&self) -> Option<Map> {
         let settings = self.settings;
-        let lacks_voters = self.catalog.backend.voting().is_some_and(|voting| {
+        // The voters' own catalog exists only if its founding was allowed.
+        let is_ready = self.catalog.backend.voting().map_or(settings.founding.is_allowed(), |voting| {
             let heard = self.heartbeats.values().filter(|heard| heard.heartbeat.votes).count();
-            voting.voters < voters_wanted(settings.founders) || heard < dedicated_voters(settings.founders)
+            voting.voters >= voters_wanted(settings.founders) && heard >= dedicated_voters(settings.founders)
         });
-        (self.heartbeats.len() >= settings.founders && !lacks_voters)
-            .then(|| Map::found(settings.incarnation, settings.shard_count, settings.founders))
+        (self.heartbeats.len() >= settings.founders && is_ready).then(|| {
+            settings.founding.begin();
+            Map::found(settings.incarnation, settings.shard_count, settings.founders)
+        })
     }
 
     /// Marks members up, down, lost and retiring. Tells whether shards must move.

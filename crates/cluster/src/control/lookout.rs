@@ -67,7 +67,7 @@ impl Lookout {
         let report = async {
             match self.peers.call(node, Request::Watch(linked.clone())).await {
                 Ok(Reply::Faults(faults)) => faults,
-                // An older version does not watch.
+                // A call that fails is left to the ping.
                 _ => pending().await,
             }
         };

@@ -31,7 +31,7 @@ pub(super) struct Acceptance {
     epoch: u64,
     /// Whether a node has found it behind in its present epoch, and noted that in it (`catalog::trust`).
     pub is_needed: bool,
-    /// How many the catalog has enacted.
+    /// How many the catalog has enacted or will enact.
     pub changes: u64,
 }
 
@@ -48,7 +48,8 @@ impl Acceptance {
         // An earlier recovery may have gone by a clock that was ahead.
         let seen = catalog.get::<Progress>(record::SEEN)?.map(|seen| seen.epoch);
         let epoch = epoch_after(present.max(seen.unwrap_or(0)));
-        Ok(Acceptance { epoch, is_needed: seen >= Some(present), changes: audit.progress().changes })
+        let proposals = catalog.found.keys().filter(|key| key.starts_with(record::PROPOSALS)).count() as u64;
+        Ok(Acceptance { epoch, is_needed: seen >= Some(present), changes: audit.progress().changes + proposals })
     }
 
     pub async fn read(etcd: Client) -> Result<Result<Acceptance>, etcd_client::Error> {

@@ -13,6 +13,7 @@ use async_trait::async_trait;
 use etcd_client::{Compare, CompareOp, GetOptions, KeyValue, Txn, TxnOp, TxnOpResponse};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::clients::Clients;
@@ -59,6 +60,8 @@ pub(crate) struct Etcd {
     look_for_leader_every: Duration,
     /// The Raft term of the last answer. It is 0 before the first.
     term: AtomicU64,
+    /// The last one since an answer.
+    failure: Mutex<Option<Error>>,
 }
 
 impl Etcd {
@@ -67,8 +70,16 @@ impl Etcd {
         let favourite = AtomicUsize::new(settings.incarnation as u16 as usize);
         let send_again_after = SEND_AGAIN_AFTER.max(polling_interval(settings.founders) / 8);
         let look_for_leader_every = LOOK_FOR_LEADER_EVERY.max(polling_interval(settings.founders) / 2);
-        let term = AtomicU64::default();
-        Etcd { endpoints, clients: Clients::new(tls), favourite, send_again_after, look_for_leader_every, term }
+        let (term, failure) = Default::default();
+        Etcd {
+            endpoints,
+            clients: Clients::new(tls),
+            favourite,
+            send_again_after,
+            look_for_leader_every,
+            term,
+            failure,
+        }
     }
 
     fn urls(&self) -> Vec<String> {
@@ -82,7 +93,7 @@ impl Etcd {
         let txn = translate(transaction, &self.endpoints);
         let urls = self.urls();
         let url = urls.get(turn % urls.len().max(1)).ok_or_else(|| Error::Unreachable("no voter is known".into()))?;
-        let failed = |error| Error::Unreachable(format!("{url}: {error}"));
+        let failed = |error| Error::Unreachable(format!("{url}: {}", cause_of(&error)));
         let client = self.clients.get(url).await.map_err(failed)?;
         let response =
             client.kv_client().max_decoding_message_size(RESPONSE_BYTES_MAX).txn(txn).await.map_err(failed)?;
@@ -95,6 +106,7 @@ impl Etcd {
             return Err(Error::Unreachable(format!("{url} is of a recovery that this node has not accepted")));
         }
         self.favourite.store(turn, Relaxed);
+        *self.failure.lock() = None;
         let header = response.header().ok_or_else(|| Error::Unreachable(format!("{url} sent no revision")))?;
         self.term.store(header.raft_term(), Relaxed);
         Ok(Outcome { revision: header.revision() as Revision, found })
@@ -131,6 +143,7 @@ impl Etcd {
                         tracing::warn!(%error, "etcd must be compacted and defragmented, and its alarm disarmed");
                     }
                     tracing::debug!(%error, "the catalog failed to answer");
+                    *self.failure.lock() = Some(error);
                     tokio::time::sleep_until(began + self.send_again_after / 8).await;
                 }
                 _ => {}
@@ -179,7 +192,10 @@ impl Catalog for Etcd {
     }
 
     fn obstacle(&self) -> Option<String> {
-        if let Endpoints::Voters(voter) = &self.endpoints { voter.known.lock().dispute() } else { None }
+        match &self.endpoints {
+            Endpoints::Voters(voter) => voter.obstacle(),
+            Endpoints::Given(_) => self.failure.lock().as_ref().map(|it| format!("the catalog is unreachable: {it}")),
+        }
     }
 
     fn succession(&self) -> u64 {
@@ -236,6 +252,12 @@ impl Catalog for Etcd {
             voter.follow(map);
         }
     }
+}
+
+fn cause_of(error: &etcd_client::Error) -> String {
+    let etcd_client::Error::GRpcStatus(status) = error else { return error.to_string() };
+    let causes = std::iter::successors(std::error::Error::source(status), |cause| cause.source());
+    causes.last().map_or_else(|| status.message().into(), ToString::to_string)
 }
 
 pub(super) fn unrooted(pair: KeyValue) -> (String, Stored) {
@@ -319,6 +341,7 @@ mod tests {
 
     fn in_old_term(urls: Vec<String>) -> Etcd {
         Etcd {
+            failure: Mutex::default(),
             endpoints: Endpoints::Given(urls),
             clients: Clients::new(None),
             favourite: AtomicUsize::new(0),
@@ -334,6 +357,18 @@ mod tests {
         let outcome = tokio::time::timeout(Duration::from_secs(60), etcd.transact(&Transaction::default())).await;
         assert_eq!(outcome.expect("the new leader was not asked").unwrap().revision, u64::from(REVISION));
         assert_eq!(etcd.term.load(Relaxed), u64::from(OLD_TERM) + 1);
+    }
+
+    #[tokio::test]
+    async fn the_failure_of_an_operators_etcd_is_told() {
+        // Its port is taken, but nothing listens.
+        let socket = tokio::net::TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let etcd = in_old_term(vec![format!("http://{}", socket.local_addr().unwrap())]);
+        for _ in (0..300).take_while(|_| etcd.obstacle().is_none()) {
+            assert!(tokio::time::timeout(RETRY_AFTER, etcd.transact(&Transaction::default())).await.is_err());
+        }
+        assert!(etcd.obstacle().is_some_and(|it| it.contains("refused")), "{:?}", etcd.obstacle());
     }
 
     #[tokio::test]

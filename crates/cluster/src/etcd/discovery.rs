@@ -17,7 +17,7 @@ const DOWN_NODES_TOLD: usize = 32;
 const ANNOUNCE_EVERY: Duration = Duration::from_secs(1);
 /// A node that has listened for so long has been called by the voters, if any run that can reach it. That allows for a
 /// connection which was being tried while its machine was off.
-pub(super) const CALLED_WITHIN: Duration = Duration::from_secs(6);
+pub(crate) const CALLED_WITHIN: Duration = Duration::from_secs(6);
 
 impl Voter {
     /// Tells the membership to every node that might return with an older one or with none: the seeds, and those that are
@@ -86,11 +86,13 @@ impl Voter {
                 is_led: own.has_leader(),
                 seeds: self.peering.seeds.clone(),
                 secured: own.secured,
+                testimony: own.testimony,
                 membership: own.membership,
             };
             let report = self.ask(&address, question).await?;
             let is_ours = self.hear(&address, report.membership.clone(), report.secured, report.has_leader()).await;
-            is_ours.then_some((address, report))
+            is_ours.then(|| self.known.lock().roster.hear(&address, report.testimony))?;
+            Some((address, report))
         });
         join_all(reports).await.into_iter().flatten().collect()
     }
@@ -99,14 +101,20 @@ impl Voter {
         let known = self.known.lock();
         let cluster = self.cluster.get().copied().or(known.membership.cluster);
         Report {
-            node: Some(self.peering.address.clone()),
+            node: self.peering.address.clone(),
             state: known.state,
             membership: Membership { cluster, ..known.membership.clone() },
             secured: known.memory.secured,
             disk: known.disk,
-            reach: Some(known.reach),
+            reach: known.reach,
             is_returning: known.could_return(&known.membership.history),
             electorate: known.memory.log.electorate.clone(),
+            members_changed_at: known.members_changed_at.unwrap_or(u64::MAX),
+            testimony: known.testimony(),
+            nodes: match known.roster.nodes.len() {
+                0 => self.peering.founders.max(known.membership.voters().count()),
+                nodes => nodes,
+            },
         }
     }
 

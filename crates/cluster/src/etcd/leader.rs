@@ -159,15 +159,15 @@ impl Leader {
         // Writes wait for a full set of voters, so a silent one whose node is down already is not waited for.
         let has_left = seen.report.is_none() && node.is_some_and(|node| !node.is_up());
         let is_absent = has_left || now - trouble.since > ABSENT_FOR_MAX;
-        let condition = match seen.report.as_ref().map(|report| (report.state, report)) {
-            Some((VoterState::Stopped(id, _), report)) if id == member.id && !report.disk.is_copy => {
+        let condition = match seen.report.as_ref().map(|report| report.state) {
+            Some(VoterState::Stopped(id, _)) if id == member.id => {
                 if !member.learner && trouble.is_about_to_return(now) {
                     Condition::Troubled
                 } else {
                     Condition::Stopped
                 }
             }
-            Some((VoterState::Idle | VoterState::Stopped(..), _)) => Condition::Wiped,
+            Some(VoterState::Idle | VoterState::Stopped(..)) => Condition::Wiped,
             _ if member.learner && trouble.is_hopeless_learner(now) => Condition::Absent,
             _ if seen.works => Condition::Works,
             _ if is_absent && !member.learner => Condition::Absent,

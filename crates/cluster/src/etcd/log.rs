@@ -58,6 +58,9 @@ struct Numbers {
 
 #[derive(Message)]
 struct Entry {
+    /// All kinds but 0 change the members.
+    #[prost(uint64, tag = "1")]
+    kind: u64,
     #[prost(uint64, tag = "2")]
     term: u64,
     #[prost(uint64, tag = "3")]
@@ -87,7 +90,7 @@ pub(super) fn read_end(folder: &Path) -> Option<(MemberId, LogEnd)> {
             match (kind, Numbers::decode(&data[..]), Entry::decode(&data[..])) {
                 (METADATA, Ok(metadata), _) => id = Some(metadata.first),
                 // An entry replaces those from its index on, so the last one written is the last.
-                (ENTRY, _, Ok(Entry { term, index })) => last_entry = Some(LogEnd { term, index }),
+                (ENTRY, _, Ok(Entry { term, index, .. })) => last_entry = Some(LogEnd { term, index }),
                 (SNAPSHOT, Ok(at), _) => snapshot = snapshot.max(LogEnd { term: at.second, index: at.first }),
                 _ => {}
             }
@@ -98,10 +101,18 @@ pub(super) fn read_end(folder: &Path) -> Option<(MemberId, LogEnd)> {
 
 /// The index after which the entries of a term begin, if the newest file shows that.
 pub(super) fn term_began_after(folder: &Path, term: u64) -> Option<u64> {
-    let content = fs::read(files(folder, "wal").pop()?).ok()?;
+    newest_entries(folder).into_iter().find(|entry| entry.term == term)?.index.checked_sub(1)
+}
+
+/// The index of the last change of members in the newest file, or 0.
+pub(super) fn members_changed_at(folder: &Path) -> u64 {
+    newest_entries(folder).into_iter().rfind(|entry| entry.kind != 0).map_or(0, |entry| entry.index)
+}
+
+fn newest_entries(folder: &Path) -> Vec<Entry> {
+    let content = files(folder, "wal").pop().and_then(|file| fs::read(file).ok()).unwrap_or_default();
     let entries = records(&content).filter(|(record, _)| record.kind == ENTRY);
-    let first = entries.filter_map(|(record, _)| Entry::decode(&record.data[..]).ok()).find(|it| it.term == term)?;
-    first.index.checked_sub(1)
+    entries.filter_map(|(record, _)| Entry::decode(&record.data[..]).ok()).collect()
 }
 
 /// Writes the empty log of a new member. Left to do that itself, etcd would first call on every other member, and wait

@@ -7,7 +7,6 @@ use futures::stream::FuturesUnordered;
 use tokio::time::Instant;
 
 use super::history::{HISTORY_KEY, History, Mark};
-use super::log::MemberId;
 use super::voter::{Known, REPORT_WITHIN, Voter};
 use crate::placement::{voters_for_a_change, voters_wanted};
 
@@ -20,7 +19,6 @@ pub(super) struct CaughtUp {
     /// None while its leader has yet to note its reign.
     pub applied: Option<Mark>,
     term: u64,
-    leader: MemberId,
     etcd_cluster: Option<u64>,
 }
 
@@ -45,23 +43,12 @@ impl Voter {
         let Some(voters) = self.caught_up(voters_for_a_change(nodes.unwrap_or(0))).await else { return false };
         // Without a mark, nothing would stop a recovery that has overlooked what is acknowledged now.
         if let Some(unmarked) = voters.iter().find(|voter| voter.applied.is_none() && nodes.is_some())
-            && self.expects_reign_of(unmarked).await
+            && self.known.lock().awaits_reign_since(unmarked.term).elapsed() < REIGN_NOTED_WITHIN
         {
             return false;
         }
         self.witness(voters.iter().map(|voter| voter.applied).min().flatten().filter(|_| nodes.is_some()));
         true
-    }
-
-    /// Whether that voter's leader may yet note its reign. A node of version 0.2, whose reports name no node, notes none.
-    async fn expects_reign_of(&self, voter: &CaughtUp) -> bool {
-        let (since, leader) = {
-            let known = &mut *self.known.lock();
-            let since = known.awaits_reign_since(voter.term);
-            (since, known.membership.voters().find(|member| member.id == voter.leader).map(|it| it.address.clone()))
-        };
-        since.elapsed() < REIGN_NOTED_WITHIN
-            && self.reports(leader.into_iter().collect()).await.values().all(|report| report.node.is_some())
     }
 
     /// The first so many voters to be caught up, unless there are fewer.
@@ -75,7 +62,7 @@ impl Voter {
             let reign = history.latest().filter(|reign| reign.term == status.raft_term());
             let applied = reign.map(|reign| Mark { epoch: history.epoch, index: status.raft_applied_index(), reign });
             let etcd_cluster = status.header().map(|header| header.cluster_id());
-            Ok(CaughtUp { history, applied, term: status.raft_term(), leader: status.leader(), etcd_cluster })
+            Ok(CaughtUp { history, applied, term: status.raft_term(), etcd_cluster })
         };
         let mut reads: FuturesUnordered<_> =
             membership.voters().map(|member| self.with_etcd_of(&member.address, REPORT_WITHIN, read)).collect();
@@ -120,8 +107,7 @@ mod tests {
                 seeds: addresses.to_vec(),
                 founders: addresses.len(),
                 is_fresh: true,
-                credentials: None,
-                etcd: Vec::new(),
+                ..Peering::default()
             };
             Cluster::open(Config { peering: Some(peering), ..Config::alone(folder.join(address)) })
         };

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::history::{History, Mark};
 use super::log::{LogEnd, MemberId};
+use super::proof::Testimony;
 use crate::encoding::{decode, encode};
 
 pub(super) const MEMBERSHIP_FILE: &str = "membership";
@@ -57,6 +58,12 @@ impl Membership {
         (self.history.epoch, self.as_of)
     }
 
+    /// Where a log must end at least, to have all that was decided before these members.
+    pub(super) fn end(&self) -> LogEnd {
+        let reign = self.history.reigns.iter().rfind(|reign| reign.after < self.as_of);
+        LogEnd { term: reign.map_or(0, |reign| reign.term), index: self.as_of }
+    }
+
     pub(super) fn lacks(&self, mark: Option<Mark>) -> bool {
         mark.is_some_and(|mark| self.history.lacks(mark, self.as_of))
     }
@@ -83,10 +90,9 @@ pub(crate) enum Question {
         membership: Membership,
         secured: Option<Mark>,
         /// Whether the caller is a voter that is in touch with a leader.
-        #[serde(default)]
         is_led: bool,
-        #[serde(default)]
         seeds: Vec<String>,
+        testimony: Testimony,
     },
     /// Start as the learner that this membership has at your address.
     JoinAsLearner(Membership),
@@ -95,21 +101,23 @@ pub(crate) enum Question {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Report {
     /// The address that the node goes by, which need not be spelt as the one that led to it.
-    pub(super) node: Option<String>,
+    pub(super) node: String,
     pub(super) state: VoterState,
     pub(super) membership: Membership,
     /// The latest mark that the node is a witness of.
     pub(super) secured: Option<Mark>,
-    #[serde(default)]
     pub(super) disk: DiskReport,
     /// The index that a running voter's log reaches at least.
-    pub(super) reach: Option<u64>,
+    pub(super) reach: u64,
     /// Whether a stopped voter means to start beside the leader, with the log that it has.
-    #[serde(default)]
     pub(super) is_returning: bool,
     /// The voters that its log has, if that is known.
-    #[serde(default)]
     pub(super) electorate: Vec<MemberId>,
+    /// The index of the last change of members in its log. It is the highest of all until the log has been read.
+    pub(super) members_changed_at: u64,
+    pub(super) testimony: Testimony,
+    /// How many nodes it remembers the cluster to have.
+    pub(super) nodes: usize,
 }
 
 /// What a look at a voter's folder tells.
@@ -118,8 +126,6 @@ pub(super) struct DiskReport {
     /// For want of room, or because no etcd can run there.
     pub cannot_resume: bool,
     pub cannot_join: bool,
-    /// The log is not the folder that the voter last ran in, so it may be a backup.
-    pub is_copy: bool,
     /// Changes whenever etcd stores something.
     pub progress: u64,
 }

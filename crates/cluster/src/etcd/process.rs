@@ -137,6 +137,15 @@ fn program() -> Command {
     command
 }
 
+/// etcd 3.6 renamed it. `version` is what `etcd --version` says.
+fn flag_to_skip_peers_names(version: &str) -> &'static str {
+    let numbers = version.split(|it: char| !it.is_ascii_digit()).filter_map(|number| number.parse::<u32>().ok());
+    match numbers.ge([3, 6]) {
+        true => "--peer-skip-client-san-verification=true",
+        false => "--experimental-peer-skip-client-san-verification=true",
+    }
+}
+
 fn command(folder: &Path, address: &Address, connections: &Connections, start: &Start) -> Result<Command> {
     let entry = |address: &Address| format!("{address}={}", connections.url(address.raft()));
     let (members, state) = match start {
@@ -177,7 +186,8 @@ fn command(folder: &Path, address: &Address, connections: &Connections, start: &
             command.arg(format!("{side}client-cert-auth=true"));
         }
         // The authority is proof enough, and a packet's source need not be the address that a node goes by.
-        command.arg("--experimental-peer-skip-client-san-verification=true");
+        let version = program().arg("--version").output().map(|output| output.stdout).unwrap_or_default();
+        command.arg(flag_to_skip_peers_names(&String::from_utf8_lossy(&version)));
     }
     let log = File::create(log_file(folder))?;
     command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
@@ -246,12 +256,6 @@ pub(super) fn allocate_ahead(folder: &Path) -> Result<()> {
     Ok(())
 }
 
-/// When etcd's folder was made, which no copy of it shares. Not every file system tells.
-pub(super) fn birth(folder: &Path) -> Option<u64> {
-    let created = fs::metadata(data_folder(folder)).ok()?.created().ok()?;
-    Some(created.duration_since(UNIX_EPOCH).ok()?.as_nanos() as u64)
-}
-
 /// What would keep any etcd from running here, whatever its log. None may be running.
 pub(super) fn hindrance(address: &Address) -> Option<String> {
     let ports = [address.catalog(), address.raft()].map(|port| port.socket());
@@ -267,8 +271,7 @@ pub(super) fn is_short_of_room(folder: &Path) -> bool {
     Space::of(folder).is_ok_and(|space| space.usable_bytes() == 0)
 }
 
-/// `born` is the [`birth`] of the folder that the voter last ran in.
-pub(super) fn look(folder: &Path, born: Option<u64>) -> DiskReport {
+pub(super) fn look(folder: &Path) -> DiskReport {
     let free_bytes = Space::of(folder).map_or(u64::MAX / 2, |space| space.free_bytes);
     let held_bytes = |file: PathBuf| fs::metadata(file).map_or(0, |file| file.blocks() * 512);
     let next_bytes: u64 = log::files(&log_folder(folder), "tmp").into_iter().map(held_bytes).sum();
@@ -279,7 +282,6 @@ pub(super) fn look(folder: &Path, born: Option<u64>) -> DiskReport {
         cannot_resume: free_bytes + next_bytes < log::FILE_BYTES + SPARE_BYTES,
         // A log that is set aside gives back only what it has not used.
         cannot_join: free_bytes + next_bytes + log_bytes / 2 < 2 * log::FILE_BYTES + SPARE_BYTES,
-        is_copy: born.zip(birth(folder)).is_some_and(|(born, birth)| born != birth),
         progress: changed.max().and_then(|at| at.duration_since(UNIX_EPOCH).ok()).map_or(0, |at| at.as_nanos() as u64),
     }
 }
@@ -301,6 +303,13 @@ pub(super) fn log_file(folder: &Path) -> PathBuf {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_flag_has_the_name_that_the_installed_etcd_knows() {
+        let flag = |version| flag_to_skip_peers_names(&format!("etcd Version: {version}\nGo Version: go1.19.8"));
+        let are_experimental = ["3.4.23", "3.5.9", "3.6.0", "3.10.1"].map(|it| flag(it).contains("experimental"));
+        assert_eq!(are_experimental, [true, true, false, false]);
+    }
 
     #[test]
     fn a_refuted_log_does_not_take_the_place_of_another() {

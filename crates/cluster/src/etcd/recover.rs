@@ -66,7 +66,7 @@ pub enum Recovered {
 /// What has become of the changes that were acknowledged.
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub enum Changes {
-    /// Too few voters were lost to take one with them, and no node knows of one.
+    /// Too few voters were lost to take one with them, unless the disks that are left are old. No node knows of one.
     AllKept,
     /// No node that answers knows of one that is lost, but the lost voters may have had more.
     NoneKnownLost,
@@ -80,13 +80,12 @@ struct Survivor {
     id: MemberId,
     end: LogEnd,
     own: OwnLog,
-    is_copy: bool,
 }
 
 impl Survivor {
     /// The entries of a recovery that did not finish must not make a log look better than one with more changes.
-    fn new(id: MemberId, end: LogEnd, own: OwnLog, is_copy: bool) -> Survivor {
-        Survivor { id, end: own.ended.map_or(end, |ended| ended.min(end)), own, is_copy }
+    fn new(id: MemberId, end: LogEnd, own: OwnLog) -> Survivor {
+        Survivor { id, end: own.ended.map_or(end, |ended| ended.min(end)), own }
     }
 }
 
@@ -124,7 +123,7 @@ fn plan(membership: &Membership, logs: &BTreeMap<String, Survivor>, secured: Opt
     let (from, best) = usable.clone().max_by_key(|(_, log)| (!log.own.is_refuted, log.own.epoch, log.end))?;
     let is_left = |address: &String| usable.clone().any(|(other, log)| other == address && !log.own.is_refuted);
     let voters = Vec::from_iter(membership.voters().map(|voter| voter.address.clone()));
-    let sound = voters.iter().filter(|address| is_left(address) && !logs[*address].is_copy).count();
+    let sound = voters.iter().filter(|address| is_left(address)).count();
     let changes = match secured {
         Some(mark) if best.own.is_refuted || best.end < mark.end() => Changes::SomeLost,
         _ if voters.len() - sound < voters_for_a_change(voters.len()) => Changes::AllKept,
@@ -180,7 +179,10 @@ impl Voter {
             let is_disputed = self.known.lock().dispute().is_some();
             // Nodes doubt what they know only after the catalog has been away for so long (`catalog::proposal`). Voters that
             // can resume by themselves get the time that they need.
-            let resumes = !is_disputed && resume::who_resumes(&membership, &reports, Duration::MAX, secured).is_ok();
+            let state = self.known.lock().state;
+            let roll = self.known.lock().roster.call_roll(&membership, state);
+            let resumes =
+                !is_disputed && resume::who_resumes(&membership, &reports, &roll, Duration::MAX, secured).is_ok();
             if leaderless_since.elapsed() > FORGETS_AFTER * if resumes { 3 } else { 1 } {
                 break (membership, reports, secured);
             }
@@ -228,7 +230,7 @@ impl Voter {
         self.connections.invoke::<_, Result<()>>(&from, REFOUND_METHOD, recovery).await??;
         self.recheck_membership();
         // A node that has lost its marks may still remember how many changes there were.
-        if let Some(seen) = seen.filter(|_| changes == Changes::NoneKnownLost)
+        if let Some(seen) = seen
             && let Ok(Ok(recovered)) = self.with_etcd_of(&from, STEP_WITHIN, Acceptance::read).await
             && recovered.changes < seen.changes
         {
@@ -237,7 +239,7 @@ impl Voter {
         Ok(Recovered::Refounded { from, lost_voters, changes })
     }
 
-    /// How far the catalog has come, by these nodes' folders. Those of an older version do not tell.
+    /// How far the catalog has come, by these nodes' folders.
     async fn furthest_seen(&self, nodes: impl Iterator<Item = &String>) -> Option<Progress> {
         let ask = |node| timeout(REPORT_WITHIN, self.connections.invoke::<_, Seen>(node, SEEN_METHOD, ()));
         let told = join_all(Vec::from_iter(nodes.map(String::as_str).map(ask))).await.into_iter().flatten().flatten();
@@ -249,7 +251,7 @@ impl Voter {
     async fn survivor(&self) -> Option<Survivor> {
         let (id, end) = self.read_log_end().await?;
         let known = self.known.lock();
-        (!known.has_failed).then(|| Survivor::new(id, end, known.memory.log.clone(), known.disk.is_copy))
+        (!known.has_failed).then(|| Survivor::new(id, end, known.memory.log.clone()))
     }
 
     async fn read_log_end(&self) -> Option<(MemberId, LogEnd)> {
@@ -360,7 +362,7 @@ mod tests {
         let member = |id| EtcdMember { id, address: format!("voter-{id}"), learner: false };
         let membership = Membership { members: (0..5).map(member).collect(), ..Membership::default() };
         let logs = (0..).zip(indexes).map(|(id, &index)| {
-            let mut log = Survivor { id, end: LogEnd { term: 1, index }, own: OwnLog::default(), is_copy: false };
+            let mut log = Survivor { id, end: LogEnd { term: 1, index }, own: OwnLog::default() };
             change(&mut log);
             (member(id).address, log)
         });
@@ -371,7 +373,6 @@ mod tests {
     #[test]
     fn the_best_log_is_chosen_and_what_it_may_lack_is_told() {
         assert_eq!(planned(&[8, 9], 9, |_| ()), Some(("voter-1".into(), Changes::AllKept)));
-        assert_eq!(planned(&[8, 9], 9, |log| log.is_copy = true), Some(("voter-1".into(), Changes::NoneKnownLost)));
         assert_eq!(planned(&[9], 9, |_| ()), Some(("voter-0".into(), Changes::NoneKnownLost)));
         assert_eq!(planned(&[8, 7], 9, |_| ()), Some(("voter-0".into(), Changes::SomeLost)));
         assert_eq!(planned(&[], 9, |_| ()), None);
@@ -382,7 +383,7 @@ mod tests {
         let interrupt_the_first = |log: &mut Survivor| {
             if log.id == 0 {
                 let own = OwnLog { is_refounding: true, ended: Some(log.end), ..OwnLog::default() };
-                *log = Survivor::new(log.id, LogEnd { term: 2, index: log.end.index + 6 }, own, false);
+                *log = Survivor::new(log.id, LogEnd { term: 2, index: log.end.index + 6 }, own);
             }
         };
         assert_eq!(planned(&[8, 9], 9, interrupt_the_first), Some(("voter-1".into(), Changes::AllKept)));

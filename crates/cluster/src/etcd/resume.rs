@@ -6,13 +6,9 @@
 //! first. Every election among those needs the vote of the best, which Raft gives only to a log as good.
 //! The voters that were left out then return beside the leader.
 //!
-//! A voter that does not answer may be the one with the write. It is waited for, but not for ever: once
-//! it is given up, it counts as one of the two losses, along with any disk that is old or wiped. Two silent
-//! voters and an old disk are one loss more, and cannot be told from two silent voters and a good disk. That
-//! is why a change waits for a fourth voter (`proposal`), and five nodes with two down take none.
-//!
-//! Past those losses, whatever evidence there is stops a resumption: a mark that the best log does not reach (`history`),
-//! or so many voters silent, wiped, copied or far behind that they may be all four of those that had a change.
+//! That is sound only with `proof` that the best log which is there has every write. Without it the voters wait for more nodes,
+//! or for an operator. Nor does any log resume behind a witness's mark (`history`), however many disks are old. A voter that
+//! does not answer is waited for even with proof, but not for ever: it may know of a proposal's enactment (`proposal`).
 //!
 //! A log counts votes among the voters that it has, its *electorate*. Those of an old log may include former voters, which may
 //! still run, and lack the one with the best log. So a log that lacks the latest mark starts only if no quorum of an electorate
@@ -20,18 +16,15 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::fmt;
 use std::time::Duration;
 
 use super::history::Mark;
 use super::log::{LogEnd, MemberId};
-use super::membership::{Membership, Report, VoterState};
-use super::witness::RECOVER;
+use super::membership::{EtcdMember, Membership, Report, VoterState};
+use super::proof::{Attendance, Testimony};
 use crate::catalog::FORGETS_AFTER;
-use crate::placement::voters_for_a_change;
 
-/// Logs that one power cut ended differ by less. On five idle nodes this is some fifteen seconds.
-const FAR_BEHIND_ENTRIES: u64 = 100;
+const MISSING_NODES_NAMED_MAX: usize = 8;
 
 /// Why no voter resumes.
 #[derive(Debug, PartialEq)]
@@ -48,65 +41,71 @@ pub(super) enum Obstacle {
     },
     WaitingForSilent,
     BehindWitness,
-    MayBeOld,
+    /// Has the addresses of some nodes whose word is missing, the voters first.
+    Unproven {
+        missing: Vec<String>,
+    },
     FormerQuorum,
 }
 
-impl fmt::Display for Obstacle {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let subject = match self {
-            Obstacle::OutOfTouch { .. } => "the catalog is out of reach: ",
-            _ => "the catalog does not start: ",
-        };
-        f.write_str(subject)?;
-        match self {
-            Obstacle::OutOfTouch { heard, voters } => {
-                write!(
-                    f,
-                    "only {heard} of its {voters} voters answer this node. It may run without them, so look at the network first"
-                )
-            }
+impl Obstacle {
+    /// What an operator is told. `recover` is the command that goes on from the best log.
+    pub fn advice(&self, recover: &str) -> String {
+        let problem = match self {
+            Obstacle::OutOfTouch { heard, voters } => &format!(
+                "is out of reach: only {heard} of its {voters} voters answer this node. It may run without them, so look \
+                 at the network first"
+            ),
             Obstacle::NoQuorum { able, hindered: 0, quorum } => {
-                write!(f, "it needs {quorum} voters with their logs, and has {able}")
+                &format!("does not start: it needs {quorum} voters with their logs, and has {able}")
             }
             Obstacle::NoQuorum { hindered, .. } => {
-                return write!(
-                    f,
-                    "{hindered} of its voters have full disks, or cannot run etcd. Free 128 MiB on each, or see their logs"
+                return format!(
+                    "the catalog does not start: {hindered} of its voters have full disks, or cannot run etcd. Free 128 \
+                     MiB on each, or see their logs"
                 );
             }
-            Obstacle::WaitingForSilent => f.write_str("some voters are silent"),
-            Obstacle::BehindWitness => f.write_str("a node has seen changes acknowledged that these voters' logs lack"),
-            Obstacle::MayBeOld => f.write_str("some voters are silent, and too many of the others may have old disks"),
-            Obstacle::FormerQuorum => f.write_str("too many logs are from before the voters were last changed"),
-        }?;
-        write!(f, ". Start the other voters on their own disks or, if those are gone for good, {RECOVER}")
+            Obstacle::WaitingForSilent => "does not start: some voters are silent",
+            Obstacle::BehindWitness => {
+                "does not start: a node has seen changes acknowledged that these voters' logs lack"
+            }
+            Obstacle::Unproven { missing } => &format!(
+                "does not start: the nodes that are here cannot prove that they have its latest changes, since these are \
+                 silent, have lost their disks or cannot start their voters: {}",
+                missing.join(", ")
+            ),
+            Obstacle::FormerQuorum => "does not start: too many logs are from before the voters were last changed",
+        };
+        format!(
+            "the catalog {problem}. Start the other nodes on their own disks or, if those are gone for good, run {recover}"
+        )
     }
 }
 
-/// The addresses whose stopped voters are to start. `reports` has the nodes that answered, `waited` is how long none of them has had a
-/// leader, and `secured` is the latest mark that any node has told of.
+/// The addresses whose stopped voters are to start. `reports` has the nodes that were asked and answered, and `roll` all nodes of
+/// the cluster. `waited` is how long none has had a leader, and `secured` is the latest mark that any node has told of.
 pub(super) fn who_resumes(
     membership: &Membership,
     reports: &BTreeMap<String, Report>,
+    roll: &BTreeMap<String, Testimony>,
     waited: Duration,
     secured: Option<Mark>,
 ) -> Result<Vec<String>, Obstacle> {
     let (mut running, mut stopped, mut hindered) = (Vec::new(), Vec::new(), Vec::new());
-    let (mut silent, mut wiped) = (0, 0);
+    let mut silent = 0;
     let mut laggards = Vec::new();
     for member in membership.voters() {
         match reports.get(&member.address).map(|report| (report.state, report)) {
             Some((VoterState::Running { id, .. }, report)) if id == Some(member.id) => {
                 running.push(report.reach);
-                let lags = report.reach.zip(secured).is_some_and(|(reach, mark)| reach < mark.index);
+                let lags = secured.is_some_and(|mark| report.reach < mark.index);
                 laggards.extend(lags.then_some((member.id, &report.electorate[..])));
             }
             Some((VoterState::Stopped(id, end), report)) if id == member.id => match report.disk.cannot_resume {
                 true => hindered.push(end),
-                false => stopped.push((Reverse(end), &member.address, report.disk.is_copy, member.id)),
+                false => stopped.push((Reverse(end), &member.address, member.id)),
             },
-            Some(_) => wiped += 1,
+            Some(_) => {}
             None => silent += 1,
         }
     }
@@ -119,21 +118,20 @@ pub(super) fn who_resumes(
     }
     stopped.sort_unstable();
     let best = stopped.first().map_or(LogEnd::default(), |(Reverse(end), ..)| *end);
-    let is_reached = |end: LogEnd| end <= best || running.iter().any(|reach| reach.is_none_or(|it| end.index <= it));
+    let is_reached = |end: LogEnd| end <= best || running.iter().any(|reach| end.index <= *reach);
     // A voter that cannot start is as good as silent, if it has what the others have not.
-    silent += hindered.into_iter().filter(|end| !is_reached(*end)).count();
-    if silent > 0 && waited < FORGETS_AFTER {
+    let ahead = hindered.into_iter().filter(|end| !is_reached(*end)).count();
+    if silent + ahead > 0 && waited < FORGETS_AFTER {
         return Err(Obstacle::WaitingForSilent);
     }
     if secured.is_some_and(|mark| !is_reached(mark.end())) {
         return Err(Obstacle::BehindWitness);
     }
-    let may_be_old =
-        stopped.iter().filter(|(end, _, is_copy, _)| *is_copy || end.0.index + FAR_BEHIND_ENTRIES < best.index);
-    if silent > 0 && silent + wiped + may_be_old.count() >= voters_for_a_change(membership.voters().count()) {
-        return Err(Obstacle::MayBeOld);
+    let (attendance, missing) = attendance(membership, reports, roll, is_reached);
+    if !attendance.proves_current() {
+        return Err(Obstacle::Unproven { missing });
     }
-    stopped.retain(|&(Reverse(end), address, _, id)| {
+    stopped.retain(|&(Reverse(end), address, id)| {
         if secured.is_some_and(|mark| end < mark.end()) {
             laggards.push((id, &reports[address].electorate));
             let lags = |id| laggards.iter().any(|(laggard, _)| *laggard == id);
@@ -148,8 +146,52 @@ pub(super) fn who_resumes(
         return Err(Obstacle::FormerQuorum);
     }
     // If the last change of members is missing from the membership, its quorum is one too few, and elects no one.
-    let needed = if waited > 2 * FORGETS_AFTER { quorum + 1 } else { quorum };
+    let is_too_few = attendance.has_later_change && running.len() == quorum && waited > 2 * FORGETS_AFTER;
+    let needed = quorum + usize::from(is_too_few);
     Ok(stopped.into_iter().map(|(_, address, ..)| address.clone()).take(needed.saturating_sub(running.len())).collect())
+}
+
+/// Also names some of the nodes that are missing. `is_reached` tells whether a log that can start ends there or later.
+fn attendance(
+    membership: &Membership,
+    reports: &BTreeMap<String, Report>,
+    roll: &BTreeMap<String, Testimony>,
+    is_reached: impl Fn(LogEnd) -> bool,
+) -> (Attendance, Vec<String>) {
+    // A log that cannot start, such as a learner's, may have the very write that the others lack.
+    let is_covered = |report: &Report| match report.state {
+        VoterState::Idle => true,
+        VoterState::Stopped(_, end) => is_reached(end),
+        VoterState::Running { .. } => is_reached(LogEnd { index: report.reach, ..membership.end() }),
+    };
+    let log_of = |voter: &EtcdMember| {
+        reports.get(&voter.address).filter(|report| match report.state {
+            VoterState::Stopped(id, _) | VoterState::Running { id: Some(id), .. } => {
+                id == voter.id && is_covered(report)
+            }
+            _ => false,
+        })
+    };
+    let voters = membership.voters().map(|it| (&it.address, log_of(it).map_or(Testimony::Missing, |it| it.testimony)));
+    let others = roll.iter().filter(|(address, _)| membership.voters().all(|voter| voter.address != **address));
+    let others = others.map(|(address, testimony)| {
+        (address, if reports.get(address).is_none_or(is_covered) { *testimony } else { Testimony::Missing })
+    });
+    let logs = membership.voters().filter_map(log_of);
+    let sizes = logs.clone().map(|report| report.nodes);
+    let (least, most) = (sizes.clone().min().unwrap_or(0), sizes.max().unwrap_or(0));
+    // This node's own roll may be from an old image.
+    let unknown = std::iter::repeat_n(Testimony::Missing, most.saturating_sub(roll.len()));
+    let missing = voters.clone().chain(others.clone()).filter(|(_, testimony)| *testimony == Testimony::Missing);
+    let missing = missing.map(|(address, _)| address.clone()).take(MISSING_NODES_NAMED_MAX).collect();
+    let attendance = Attendance {
+        voters: voters.map(|(_, testimony)| testimony).collect(),
+        witnesses: others.map(|(_, testimony)| testimony).chain(unknown).collect(),
+        sizes: (least, most),
+        has_later_change: logs.clone().any(|report| report.members_changed_at > membership.as_of),
+        reaches_membership: is_reached(membership.end()),
+    };
+    (attendance, missing)
 }
 
 /// Whether a stopped log, which has this electorate and end, may start beside the voters that have a leader. It may not if it lags, and
@@ -179,7 +221,6 @@ mod tests {
     use proptest::prelude::*;
 
     use super::super::history::Reign;
-    use super::super::membership::EtcdMember;
     use super::*;
 
     type Reports = BTreeMap<String, Report>;
@@ -192,7 +233,13 @@ mod tests {
     /// Voters past the last index are silent.
     fn stopped(indexes: &[u64]) -> Reports {
         let state = |id, index| VoterState::Stopped(id, LogEnd { term: 1, index });
-        let report = |id, index| Report { state: state(id, index), reach: Some(index), ..Report::default() };
+        let report = |id, index| Report {
+            state: state(id, index),
+            reach: index,
+            testimony: Testimony::FromDisk,
+            nodes: 5,
+            ..Report::default()
+        };
         (0..).zip(indexes).map(|(id, index)| (format!("voter-{id}"), report(id, *index))).collect()
     }
 
@@ -208,13 +255,32 @@ mod tests {
         addresses.iter().map(|address| address.trim_start_matches("voter-").parse().unwrap()).collect()
     }
 
+    /// Of the five voters, whose own reports count, and these other nodes.
+    fn roll(witnesses: &[Testimony]) -> BTreeMap<String, Testimony> {
+        let all = [Testimony::Missing; 5].into_iter().chain(witnesses.iter().copied());
+        all.enumerate().map(|(id, testimony)| (format!("voter-{id}"), testimony)).collect()
+    }
+
+    /// Only their etcds have stopped, and not their nodes.
+    fn first_hand(mut reports: Reports) -> Reports {
+        reports.values_mut().for_each(|report| report.testimony = Testimony::FirstHand);
+        reports
+    }
+
+    fn is_proven(mut reports: Reports, witnesses: &[Testimony]) -> bool {
+        reports.values_mut().for_each(|report| report.nodes = report.nodes.max(5 + witnesses.len()));
+        let resuming = who_resumes(&membership(), &reports, &roll(witnesses), FORGETS_AFTER, None);
+        assert!(matches!(resuming, Ok(_) | Err(Obstacle::Unproven { .. })), "{resuming:?}");
+        resuming.is_ok()
+    }
+
     fn at_once(reports: &Reports) -> Result<Vec<MemberId>, Obstacle> {
-        who_resumes(&membership(), reports, Duration::ZERO, None).map(numbers)
+        who_resumes(&membership(), reports, &roll(&[]), Duration::ZERO, None).map(numbers)
     }
 
     fn at_last(reports: &Reports, secured_index: u64) -> Result<Vec<MemberId>, Obstacle> {
         let mark = Mark { epoch: 0, index: secured_index, reign: Reign { term: 1, after: 0, name: 7 } };
-        who_resumes(&membership(), reports, FORGETS_AFTER, Some(mark)).map(numbers)
+        who_resumes(&membership(), reports, &roll(&[]), FORGETS_AFTER, Some(mark)).map(numbers)
     }
 
     #[test]
@@ -248,7 +314,7 @@ mod tests {
 
     #[test]
     fn no_log_resumes_behind_a_witness() {
-        let mut reports = stopped(&[90, 91, 92]);
+        let mut reports = first_hand(stopped(&[90, 91, 92]));
         assert_eq!(at_last(&reports, 93), Err(Obstacle::BehindWitness));
         assert_eq!(at_last(&reports, 92), Ok(vec![2, 1, 0]));
         start(&mut reports, 2);
@@ -257,21 +323,44 @@ mod tests {
     }
 
     #[test]
-    fn beside_two_silent_voters_one_disk_may_be_old_but_not_two() {
-        assert!(at_last(&stopped(&[1, 500, 505]), 0).is_ok());
-        assert_eq!(at_last(&stopped(&[1, 1, 505]), 0), Err(Obstacle::MayBeOld));
-        assert!(at_last(&stopped(&[1, 1, 505, 505]), 0).is_ok());
-        let mut reports = stopped(&[9, 9, 5]);
-        of(&mut reports, 0).disk.is_copy = true;
-        assert!(at_last(&reports, 0).is_ok());
-        of(&mut reports, 1).disk.is_copy = true;
-        assert_eq!(at_last(&reports, 0), Err(Obstacle::MayBeOld));
+    fn three_voters_resume_only_if_two_have_run_throughout() {
+        let mut reports = stopped(&[9; 4]);
+        assert!(is_proven(reports.clone(), &[]));
+        of(&mut reports, 3).state = VoterState::Idle;
+        for id in 0..2 {
+            let missing = vec!["voter-3".into(), "voter-4".into()];
+            assert_eq!(at_last(&reports, 9), Err(Obstacle::Unproven { missing }));
+            of(&mut reports, id).testimony = Testimony::FirstHand;
+        }
+        assert!(is_proven(reports, &[]));
+    }
+
+    #[test]
+    fn four_voters_need_every_witness_and_five_need_none() {
+        let mut witnesses = [Testimony::FromDisk; 995];
+        assert!(is_proven(stopped(&[9; 4]), &witnesses) && !is_proven(stopped(&[9; 3]), &witnesses));
+        witnesses[7] = Testimony::Missing;
+        assert!(!is_proven(stopped(&[9; 4]), &witnesses));
+        assert!(is_proven(stopped(&[9; 5]), &[Testimony::Missing; 995]));
+    }
+
+    #[test]
+    fn nodes_that_only_another_voter_remembers_are_missing() {
+        let mut reports = stopped(&[9; 4]);
+        of(&mut reports, 3).nodes = 6;
+        assert!(!is_proven(reports, &[]));
+    }
+
+    #[test]
+    fn three_old_logs_do_not_all_start_however_long_they_have_waited_for_the_best() {
+        let resuming = who_resumes(&membership(), &stopped(&[1, 1, 1, 9]), &roll(&[]), Duration::MAX, None);
+        assert_eq!(resuming.map(numbers), Ok(vec![3, 0, 1]));
     }
 
     #[test]
     fn logs_that_lag_do_not_resume_as_a_quorum_of_former_voters() {
         // Voter 0 has taken the place of voter 9, which voters 1 and 2 do not know.
-        let mut reports = stopped(&[120, 90, 91]);
+        let mut reports = first_hand(stopped(&[120, 90, 91]));
         (1..3).for_each(|id| of(&mut reports, id).electorate = vec![9, 1, 2, 3, 4]);
         assert_eq!(at_last(&reports, 120), Err(Obstacle::FormerQuorum));
         assert_eq!(at_last(&reports, 91), Ok(vec![0, 2, 1]));
@@ -312,7 +401,7 @@ mod tests {
             wiped in prop::collection::btree_set(0..5u64, 0..3),
             turns in prop::collection::vec(0..5u64, 0..20),
         ) {
-            let mut reports = stopped(&indexes);
+            let mut reports = if wiped.len() < 2 { stopped(&indexes) } else { first_hand(stopped(&indexes)) };
             wiped.iter().for_each(|id| of(&mut reports, *id).state = VoterState::Idle);
             let mut started = Vec::new();
             for me in turns.into_iter().chain(0..5) {

@@ -5,13 +5,19 @@
 //! tell which it is: they are the operator's word on where a node belongs.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
 use super::discovery::CALLED_WITHIN;
-use super::membership::Membership;
+use super::membership::{Membership, Question};
+use super::proof::Testimony;
 use super::voter::{Known, Voter};
+use crate::Result;
 use crate::config::Peering;
+
+const SEEDS_ASKED_EVERY: Duration = Duration::from_secs(1);
 
 /// A node of another cluster.
 pub(super) struct Stranger {
@@ -45,6 +51,36 @@ impl Voter {
         }
     }
 
+    /// For a folder that has moved and has only new seeds. It knows its former voters, but must neither listen nor call them
+    /// until a seed turns out to be of its cluster. Fails if the seeds lead only to another cluster that runs.
+    pub async fn await_seed_of_own_cluster(&self) -> Result<()> {
+        let cluster = self.cluster.get().copied();
+        // It names no voter, so that an empty seed does not learn the way from it.
+        let question = || Question::Report {
+            from: self.peering.address.clone(),
+            is_new: false,
+            membership: Membership { cluster, ..Membership::default() },
+            secured: None,
+            is_led: false,
+            seeds: self.peering.seeds.clone(),
+            testimony: Testimony::Missing,
+        };
+        loop {
+            let reports = join_all(self.peering.seeds.iter().map(|seed| self.ask(seed, question()))).await;
+            let mut reports = reports.iter().flatten();
+            if reports.clone().any(|report| report.membership.cluster == cluster) {
+                return Ok(());
+            } else if reports.any(|report| report.membership.cluster.is_some() && report.has_leader()) {
+                return Err(self.among_strangers());
+            }
+            self.complain(
+                "this folder has moved and has other seeds, so it stays out of its cluster until one of those is a node of \
+                 it: add a living node to --seeds. A copy cannot run apart from its cluster at other addresses",
+            );
+            sleep(SEEDS_ASKED_EVERY).await;
+        }
+    }
+
     /// An empty node knows no address but its seeds', and they may all have been retired.
     pub async fn advise_if_unanswered(self: Arc<Self>) {
         sleep(2 * CALLED_WITHIN).await;
@@ -73,7 +109,7 @@ impl Voter {
 mod tests {
     use std::path::Path;
 
-    use super::super::membership::{EtcdMember, Question};
+    use super::super::membership::EtcdMember;
     use super::*;
     use crate::Config;
     use crate::transport::grpc::Connections;
@@ -85,8 +121,7 @@ mod tests {
     /// That of the first of five seeds, on an empty folder. It listens nowhere.
     async fn first_voter(folder: &Path) -> Arc<Voter> {
         let seeds = (0..5).map(address).collect();
-        let peering =
-            Peering { address: address(0), seeds, founders: 5, is_fresh: false, credentials: None, etcd: Vec::new() };
+        let peering = Peering { address: address(0), seeds, founders: 5, ..Peering::default() };
         let settings = crate::machine::settings(&Config::alone(folder.to_owned())).unwrap();
         Voter::open(folder, &peering, &settings, Connections::new(None)).await.unwrap()
     }
@@ -104,6 +139,7 @@ mod tests {
             secured: None,
             is_led: true,
             seeds: vec![address(seed)],
+            testimony: Testimony::FirstHand,
         }
     }
 

@@ -7,6 +7,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::discovery::CALLED_WITHIN;
+use super::history::HISTORY_KEY;
 use super::leader::Leader;
 use super::log::MemberId;
 use super::membership::{Membership, Question, Report, VoterState};
@@ -14,7 +15,7 @@ use super::process::{Process, Start};
 use super::resume::Obstacle;
 use super::voter::{Known, REPORT_WITHIN, VOTER_METHOD, Voter};
 use super::witness::RECOVER;
-use super::{process, resume};
+use super::{log, process, resume};
 use crate::catalog::FORGETS_AFTER;
 use crate::disk::blocking;
 use crate::placement::polling_interval;
@@ -30,7 +31,7 @@ const FAILED_STARTS_MAX: u32 = 3;
 const DAMAGE_DOUBTED_AFTER: Duration = FORGETS_AFTER.saturating_mul(3);
 /// An etcd that exits within this time cannot run on its log, as when that lacks what it has told its leader it had.
 const STARTED_WITHIN: Duration = Duration::from_secs(10);
-/// A seed that founded a cluster while its own was off may have acknowledged writes since.
+/// A seed that was told to found a cluster while its own was off may have acknowledged writes since.
 const KEEP_FOLDER: &str = "What was written to this node's cluster is not in the other. So move its folder away, and do not \
                            delete it: a node on that folder serves it whenever the other cluster is out of its reach";
 
@@ -49,7 +50,7 @@ impl Voter {
     pub(super) async fn answer(self: Arc<Self>, question: Question) -> Report {
         let mut is_outsider = false;
         match question {
-            Question::Report { from, is_new, membership, secured, is_led, seeds } => {
+            Question::Report { from, is_new, membership, secured, is_led, seeds, testimony } => {
                 // An address may have passed to another cluster, whose nodes have other seeds.
                 let shares_seeds = seeds.is_empty() || seeds.iter().any(|seed| self.peering.seeds.contains(seed));
                 let is_meant = match self.cluster.get() {
@@ -61,8 +62,8 @@ impl Voter {
                 if is_outsider && is_led {
                     self.advise_seeds(&seeds);
                 }
-                if is_meant {
-                    self.hear(&from, membership, secured, is_led).await;
+                if is_meant && self.hear(&from, membership, secured, is_led).await {
+                    self.known.lock().roster.hear(&from, testimony);
                 }
                 let would_found = self.would_found();
                 let mut known = self.known.lock();
@@ -138,6 +139,11 @@ impl Voter {
             return Ok(false);
         }
         self.look_at_disk().await?;
+        if self.known.lock().members_changed_at.is_none() {
+            let folder = process::log_folder(&self.folder);
+            let index = blocking(move || Ok(log::members_changed_at(&folder))).await?;
+            self.known.lock().members_changed_at = Some(index);
+        }
         let (membership, reports) = self.survey().await;
         self.act(state, &membership, &reports).await.map(|()| true)
     }
@@ -165,12 +171,13 @@ impl Voter {
             }
             return Ok(());
         }
-        let resuming = resume::who_resumes(membership, reports, waited, secured);
-        if let Err(obstacle) = &resuming
-            && (waited > FORGETS_AFTER && *obstacle != Obstacle::WaitingForSilent && !membership.members.is_empty())
-        {
-            self.complain(obstacle);
-        }
+        let roll = self.known.lock().roster.call_roll(membership, state);
+        let resuming = resume::who_resumes(membership, reports, &roll, waited, secured);
+        let is_overdue = waited > FORGETS_AFTER && !membership.members.is_empty();
+        let obstacle = resuming.as_ref().err().filter(|it| is_overdue && **it != Obstacle::WaitingForSilent);
+        let advice = obstacle.map(|obstacle| obstacle.advice(&self.peering.command("recover")));
+        advice.iter().for_each(|advice| self.complain(advice));
+        self.known.lock().doubt = advice.filter(|_| matches!(obstacle, Some(Obstacle::Unproven { .. })));
 
         let mut process = self.process.lock().await;
         let is_outdated = |known: &Known| {
@@ -183,8 +190,7 @@ impl Voter {
         }
         // A vote is tied to the address that leads to its node, since a log may have been copied to another.
         let own = &self.peering.address;
-        let leads_here =
-            |address: &String| address == own || reports.get(address).is_some_and(|it| it.node.as_ref() == Some(own));
+        let leads_here = |address: &String| address == own || reports.get(address).is_some_and(|it| it.node == *own);
         let has_seat = |id| membership.members.iter().any(|member| member.id == id && leads_here(&member.address));
         // Until then, there may be voters that this node has never heard of.
         let has_listened = self.opened.elapsed() > CALLED_WITHIN;
@@ -203,6 +209,7 @@ impl Voter {
                 if self.may_found() && (has_listened || self.peering.is_fresh) =>
             {
                 tracing::info!(nodes = self.peering.founders, "founding the cluster");
+                self.founding.begin();
                 self.discard(&mut process).await?;
                 self.start(&mut process, Start::Found, None)?;
             }
@@ -316,12 +323,9 @@ impl Voter {
     /// Tells whether the running etcd's history lacks a mark.
     async fn note_status(&self) -> Result<bool> {
         let folder = self.folder.clone();
-        let born = blocking(move || {
-            process::allocate_ahead(&folder)
-                .unwrap_or_else(|error| tracing::debug!(%error, "the voter has no room ahead"));
-            Ok(process::birth(&folder))
-        });
-        let born = born.await?;
+        if let Err(error) = blocking(move || process::allocate_ahead(&folder)).await {
+            tracing::debug!(%error, "the voter has no room ahead");
+        }
         let status = self.with_own_etcd(REPORT_WITHIN, async |mut etcd| etcd.status().await).await.ok();
         let own = status.as_ref().and_then(|status| Some(status.header()?.member_id()));
         let leader = status.as_ref().map(|status| status.leader()).filter(|leader| *leader != 0);
@@ -336,10 +340,15 @@ impl Voter {
                 return Ok(false);
             }
             known.failed_starts = 0;
-            known.memory.log.born = born;
+            known.members_changed_at = None;
         }
         // A learner refuses to list the members.
         let Ok(membership) = self.adopt_own_membership().await else { return Ok(false) };
+        if !self.known.lock().knows_its_log {
+            // etcd answers a plain read only once it has applied all that its leader had committed.
+            let read = self.with_own_etcd(REPORT_WITHIN, async |mut etcd| etcd.get(HISTORY_KEY, None).await).await;
+            self.known.lock().knows_its_log = read.is_ok();
+        }
         Ok(membership.lacks(self.known.lock().latest_mark()))
     }
 
@@ -373,9 +382,8 @@ impl Voter {
 
     /// A first seed with an empty folder may just have been wiped, so every founder must be as new as it is.
     fn may_found(&self) -> bool {
-        let is_first = self.would_found();
-        let callers = &self.known.lock().callers;
-        is_first && callers.len() >= self.peering.founders && callers.values().all(|&is_new| is_new)
+        let are_all_there = self.known.lock().callers.len() >= self.peering.founders;
+        are_all_there && self.would_found() && !self.knows_of_cluster() && self.founding.is_allowed()
     }
 
     async fn join_as_learner(&self, membership: Membership) -> Result<()> {

@@ -17,13 +17,14 @@ use super::log::MemberId;
 use super::membership::{DiskReport, EtcdMember, Membership, VoterState};
 use super::process::{Aside, Process, Start};
 use super::recover::Recovery;
+use super::roster::{ROSTER_FILE, Roster};
 use super::strangers::Stranger;
 use super::witness::{MEMORY_FILE, Memory, OwnLog};
 use super::{log, process};
 use crate::catalog::Voting;
 use crate::catalog::ledger::checksum;
 use crate::config::Peering;
-use crate::context::Settings;
+use crate::context::{Founding, Settings};
 use crate::disk::blocking;
 use crate::disk::folder::{Folder, was_claimed};
 use crate::encoding::encode;
@@ -48,6 +49,7 @@ pub(crate) struct Voter {
     /// Whether the node's folder has belonged to a cluster.
     pub(super) has_history: bool,
     pub(super) cluster: Arc<OnceLock<u64>>,
+    pub(super) founding: Arc<Founding>,
     /// Has the node's small records.
     pub(super) records: Arc<dyn Folder>,
     pub(super) opened: Instant,
@@ -69,6 +71,7 @@ pub(super) struct Known {
     pub(super) state: VoterState,
     pub(super) membership: Membership,
     pub(super) map: Option<Arc<Map>>,
+    pub(super) roster: Roster,
     /// The nodes that have asked for a report, and whether they were new. Not kept once there is a map.
     pub(super) callers: BTreeMap<String, bool>,
     /// The nodes of other clusters that have been met at this one's addresses.
@@ -85,6 +88,12 @@ pub(super) struct Known {
     pub(super) disk: DiskReport,
     /// The index that the running etcd's log reaches at least.
     pub(super) reach: u64,
+    /// Whether this process has begun its log, or seen it have all that a leader had. It is then no old image.
+    pub(super) knows_its_log: bool,
+    /// See [`log::members_changed_at`]. It is read anew whenever the leader is lost.
+    pub(super) members_changed_at: Option<u64>,
+    /// Why the catalog does not start, if only an operator can tell that it may.
+    pub(super) doubt: Option<String>,
     /// The leader of the running etcd.
     pub(super) leader: Option<MemberId>,
     /// The last term whose reign a writer has waited for, and since when.
@@ -115,8 +124,9 @@ impl Voter {
             state: stopped(&folder, &memory.log),
             membership: Membership::read(&folder),
             // Nothing is promised before the first round has looked.
-            disk: DiskReport { cannot_join: true, ..process::look(&folder, memory.log.born) },
+            disk: DiskReport { cannot_join: true, ..process::look(&folder) },
             memory,
+            roster: Roster::of(settings.folder.recall(ROSTER_FILE).await?.found().unwrap_or_default()),
             ..Known::default()
         };
         Ok(Arc::new(Voter {
@@ -125,6 +135,7 @@ impl Voter {
             clients: Clients::new(connections.tls.clone()),
             has_history: was_claimed(data),
             cluster: settings.cluster.clone(),
+            founding: settings.founding.clone(),
             records: settings.folder.clone(),
             opened: Instant::now(),
             known: Mutex::new(known),
@@ -176,6 +187,9 @@ impl Voter {
         let mut known = self.known.lock();
         known.map = Some(map.clone());
         known.callers.clear();
+        if known.roster.follow(map) {
+            self.unsaved.notify_one();
+        }
         // Members change when nodes do, and a membership that is never in doubt could come to list only the dead.
         self.recheck_membership();
     }
@@ -256,6 +270,17 @@ impl Voter {
         !self.has_history && self.known.lock().membership.members.is_empty()
     }
 
+    /// Whether this node or one that has called on it has heard of a cluster.
+    pub fn knows_of_cluster(&self) -> bool {
+        !self.is_new() || self.known.lock().callers.values().any(|&is_new| !is_new)
+    }
+
+    /// Why the catalog does not answer, if that takes an operator.
+    pub(super) fn obstacle(&self) -> Option<String> {
+        let known = self.known.lock();
+        known.dispute().or_else(|| known.leaderless_since.and(known.doubt.clone()))
+    }
+
     pub(super) fn start(&self, process: &mut Option<Process>, start: Start, id: Option<MemberId>) -> Result<()> {
         let is_learning = matches!(start, Start::Join(..));
         *process = Some(Process::start(&self.folder, &self.address, &self.connections, start)?);
@@ -300,6 +325,7 @@ impl Voter {
         }
         let known = &mut *self.known.lock();
         known.memory.log = OwnLog { epoch: known.membership.history.epoch, ..OwnLog::default() };
+        known.knows_its_log = true;
         known.has_failed = false;
         known.is_outdated = false;
         self.unsaved.notify_one();
@@ -307,8 +333,8 @@ impl Voter {
     }
 
     pub(super) async fn look_at_disk(&self) -> Result<DiskReport> {
-        let (folder, born) = (self.folder.clone(), self.known.lock().memory.log.born);
-        let mut disk = blocking(move || Ok(process::look(&folder, born))).await?;
+        let folder = self.folder.clone();
+        let mut disk = blocking(move || Ok(process::look(&folder))).await?;
         let known = &mut *self.known.lock();
         disk.cannot_resume |= known.is_hindered == Some(true);
         // A log is not given up for a learner that might not start.

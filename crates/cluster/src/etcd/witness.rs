@@ -3,6 +3,7 @@
 //! A membership counts only if it is of this node's cluster, and of a `history` that has every mark which the node knows.
 //! Of two histories, the one with the later mark goes on. The other's voters stop, and keep their logs for an operator.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,6 +14,8 @@ use super::dispute::Extents;
 use super::history::{History, Mark, Reign};
 use super::log::{LogEnd, MemberId};
 use super::membership::{MEMBERSHIP_FILE, Membership, VoterState};
+use super::proof::Testimony;
+use super::roster::ROSTER_FILE;
 use super::strangers::Stranger;
 use super::voter::{Known, Voter};
 use crate::Result;
@@ -38,8 +41,6 @@ pub(super) struct OwnLog {
     pub epoch: u64,
     /// The last reign in which it was seen to vote.
     pub followed: Option<Reign>,
-    /// The `process::birth` of its folder then.
-    pub born: Option<u64>,
     /// It has never been seen to vote, and so has only what its leader has.
     #[serde(default)]
     pub is_learning: bool,
@@ -80,6 +81,17 @@ impl Known {
         self.memory.secured.max(self.heard).filter(|mark| mark.epoch >= self.membership.history.epoch)
     }
 
+    pub(super) fn testimony(&self) -> Testimony {
+        let has_log = self.state != VoterState::Idle;
+        if self.map.is_some() && (self.knows_its_log || !has_log) {
+            Testimony::FirstHand
+        } else if has_log || !self.roster.nodes.is_empty() {
+            Testimony::FromDisk
+        } else {
+            Testimony::Missing
+        }
+    }
+
     /// Whether this node's log can never become part of the history that is to go on.
     pub(super) fn log_is_ruled_out(&self) -> bool {
         let log = &self.memory.log;
@@ -92,7 +104,7 @@ impl Known {
 
     /// Whether this node's stopped voter could start again beside the leader of this history.
     pub(super) fn could_return(&self, history: &History) -> bool {
-        let is_sound = !self.has_failed && !self.is_outdated && !self.disk.is_copy && !self.disk.cannot_resume;
+        let is_sound = !self.has_failed && !self.is_outdated && !self.disk.cannot_resume;
         is_sound && matches!(self.state, VoterState::Stopped(_, end) if self.memory.log.is_within(end, history))
     }
 
@@ -226,12 +238,22 @@ impl Voter {
         self.records.remember(MEMORY_FILE, &memory).await
     }
 
-    /// Saves the memory as soon as it changes, so that no write waits for it, and keeps the report on the disk fresh.
+    async fn save_roster(&self, saved: &mut BTreeSet<String>) -> Result<()> {
+        let unsaved = Some(&self.known.lock().roster.nodes).filter(|nodes| *nodes != saved).cloned();
+        if let Some(nodes) = unsaved {
+            self.records.remember(ROSTER_FILE, &nodes).await?;
+            *saved = nodes;
+        }
+        Ok(())
+    }
+
+    /// Saves the memory and the roster as soon as they change, so that no write waits for it, and keeps the report on the disk fresh.
     pub async fn keep_memory(self: Arc<Self>) {
         const LOOK_EVERY: Duration = Duration::from_secs(1);
+        let mut saved_roster = BTreeSet::new();
         loop {
             if tokio::time::timeout(LOOK_EVERY, self.unsaved.notified()).await.is_ok() {
-                if let Err(error) = self.save_memory().await {
+                if let Err(error) = self.save_memory().await.and(self.save_roster(&mut saved_roster).await) {
                     tracing::debug!(%error, "what the voter has seen could not be saved");
                     self.unsaved.notify_one();
                 }

@@ -443,7 +443,7 @@ impl Gather<'_> {
             retained_for: self.retained_for,
             statement: StatementId::current(),
             suspects,
-            caller: Some(self.peers.context.settings.address.clone()),
+            caller: self.peers.context.settings.address.clone(),
         };
         match self.peers.call(address, Request::Run(request)).await.map_err(Miss::Here)? {
             Reply::Ran(TaskResult { receipts, outputs }) => {

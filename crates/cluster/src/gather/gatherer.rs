@@ -3,7 +3,6 @@
 use std::sync::{Arc, OnceLock};
 
 use futures::FutureExt;
-use futures::future::OptionFuture;
 use tokio::time::Instant;
 
 use super::cover::{Admission, Gather};
@@ -92,12 +91,11 @@ impl Gatherer {
         let TaskRequest { role, latency, .. } = request;
         let shards = request.shards.len();
         let caller = request.caller.clone();
-        let departure = OptionFuture::from(caller.as_deref().map(|caller| self.peers.departure(caller)));
         let reply = tokio::select! {
             biased;
             reply = StatementId::attach(request.statement, span.clone(), self.admit_and_run(request)) => reply,
             // Should it come back, it asks again.
-            Some(()) = departure => Ok(Reply::Declined),
+            () = self.peers.departure(&caller) => Ok(Reply::Declined),
         };
         let elapsed_us = began.elapsed().as_micros() as u64;
         match &reply {

@@ -2,7 +2,7 @@
 //!
 //! Shedding cannot race with itself. A node sheds a copy only if all the holders confirm theirs under the
 //! very map by which it is no holder, and it neither sheds nor confirms by a map that it has left behind.
-//! Each holder answers only as itself (`Addressee`), so those are the copies of as many other disks.
+//! Each holder answers only as itself (`Envelope`), so those are the copies of as many other disks.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

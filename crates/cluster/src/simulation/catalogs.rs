@@ -15,7 +15,7 @@ use crate::catalog::notice::Notice;
 use crate::catalog::record::{self, Heartbeat, WriteRecord, WriteState};
 use crate::catalog::{Keys, Stored, Transaction};
 use crate::encoding::{decode, encode};
-use crate::transport::message::{Addressee, Request, Responder};
+use crate::transport::message::{Envelope, Request, Responder};
 use crate::{Error, Segment};
 
 const TABLE: &str = NAMES[0];
@@ -229,21 +229,9 @@ async fn an_empty_node_takes_no_notice_of_the_cluster_that_had_its_address_befor
     world.start(4);
     let node = world.machines.lock()[4].node.clone().unwrap();
     let notice = Notice { progress: record::Progress { changes: 1000, ..Default::default() }, ..Notice::default() };
-    node.answer(Some(&Addressee { cluster: Some(7), address: address(4) }), Request::Notice(notice)).await;
+    node.answer(Some(&Envelope { cluster: Some(7), address: address(4), sender: None }), Request::Notice(notice)).await;
     world.mend();
     sleep(Duration::from_secs(10)).await;
-    await_two_appends(&world).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn no_notice_is_taken_from_a_node_that_runs_on_a_copy_of_the_catalog() {
-    let (world, _) = after_two_appends(0).await;
-    let node = world.machines.lock()[4].node.clone().unwrap();
-    let progress = record::Progress { changes: 1000, ..Default::default() };
-    let notice = Notice { progress, from: Some(address(9)), ..Notice::default() };
-    let to = Addressee { cluster: node.context.cluster(), address: address(4) };
-    node.answer(Some(&to), Request::Notice(notice)).await;
-    assert!(node.catalog.highest_seen().changes < 1000);
     await_two_appends(&world).await;
 }
 

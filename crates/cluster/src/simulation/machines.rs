@@ -13,7 +13,7 @@ use super::world::{Machine, World, machine_at};
 use crate::catalog::{Catalog, Keys, Outcome, Stored, Transaction};
 use crate::disk::folder::Folder;
 use crate::disk::{Disk, Receiver};
-use crate::transport::message::{Addressee, Network, Reply, Request, Responder};
+use crate::transport::message::{Envelope, Network, Reply, Request, Responder};
 use crate::{Error, Result, Segment};
 
 /// After this long without a packet, a connection is given up.
@@ -95,14 +95,14 @@ fn reset() -> Error {
 
 #[async_trait]
 impl Network for Port {
-    async fn call(&self, addressee: &Addressee, request: Request) -> Result<Reply> {
+    async fn call(&self, envelope: &Envelope, request: Request) -> Result<Reply> {
         let world = self.world();
-        let to = machine_at(&addressee.address);
+        let to = machine_at(&envelope.address);
         DEEPEST_CALL.set(DEEPEST_CALL.get().min(stack_position()));
         world.carry(self.node, to).await?;
         let peer = world.machines.lock()[to].node.clone();
         let reply = match peer {
-            Some(peer) => peer.context.stop.run_until_cancelled(peer.answer(Some(addressee), request)).await.flatten(),
+            Some(peer) => peer.context.stop.run_until_cancelled(peer.answer(Some(envelope), request)).await.flatten(),
             None => None,
         };
         // A dead process refuses connections, but a dead machine says nothing.

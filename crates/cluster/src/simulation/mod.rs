@@ -23,6 +23,7 @@ mod leases;
 mod machines;
 mod pending;
 mod reading;
+mod senders;
 mod stepping_aside;
 mod stranded;
 mod transactions;

@@ -243,6 +243,7 @@ impl World {
             folder: port.clone(),
             cluster: Arc::new(claim.map_or_else(OnceLock::new, OnceLock::from)),
             founders: self.founders,
+            founding: Arc::default(),
             shard_count: if self.founders > 8 { 16 } else { 6 },
             unreachable_timeout: Duration::from_secs(10),
             busy_for: Arc::new(move || started.elapsed() * slowness / 2),

@@ -27,12 +27,12 @@ use tower::ServiceExt;
 use super::address::Address;
 use super::credentials::Tls;
 use super::lobby::Lobby;
-use super::message::{Addressee, Network, Reply, Request, Responder};
+use super::message::{Envelope, Network, Reply, Request, Responder};
 use crate::{Error, Result};
 
 const NODE_METHOD: &str = "/whatif.Peer/Node";
-/// The header with a request's [`Addressee`], which older nodes can ignore.
-const ADDRESSEE: &str = "whatif-to-bin";
+/// The header with a request's [`Envelope`].
+const ENVELOPE: &str = "whatif-to-bin";
 /// The status of a message that could not be decoded, in every version.
 const NOT_UNDERSTOOD: tonic::Code = tonic::Code::InvalidArgument;
 const MESSAGE_BYTES_MAX: usize = 1 << 30;
@@ -150,14 +150,14 @@ impl Connections {
 
 #[async_trait]
 impl Network for Connections {
-    async fn call(&self, to: &Addressee, request: Request) -> Result<Reply> {
+    async fn call(&self, to: &Envelope, request: Request) -> Result<Reply> {
         // A task goes to many nodes at once, and may carry a join's whole side. Tonic would copy it for each.
         let pieces = match &request {
             Request::Run(run) if run.task.len() > COPIED_BYTES_MAX => Some(format::encode_around(&request, &run.task)),
             _ => None,
         };
         let mut request = tonic::Request::new(request);
-        request.metadata_mut().insert_bin(ADDRESSEE, MetadataValue::from_bytes(&format::encode(to)));
+        request.metadata_mut().insert_bin(ENVELOPE, MetadataValue::from_bytes(&format::encode(to)));
         self.send(&to.address, NODE_METHOD, request, pieces).await
     }
 }
@@ -183,7 +183,7 @@ pub(crate) async fn serve(
     let for_node = move |request: tonic::Request<Request>| {
         let node = node.upgrade();
         async move {
-            let to = match request.metadata().get_bin(ADDRESSEE) {
+            let to = match request.metadata().get_bin(ENVELOPE) {
                 Some(header) => Some(format::decode(&header.to_bytes().ok()?).ok()?),
                 None => None,
             };
@@ -292,20 +292,20 @@ mod tests {
 
     #[async_trait]
     impl Responder for Echo {
-        async fn answer(&self, to: Option<&Addressee>, _: Request) -> Option<Reply> {
+        async fn answer(&self, to: Option<&Envelope>, _: Request) -> Option<Reply> {
             Some(Reply::Answer(format::encode(to?)))
         }
     }
 
     #[tokio::test]
-    async fn a_request_arrives_with_its_addressee() {
+    async fn a_request_arrives_with_its_envelope() {
         let address = listener().local_addr().unwrap().to_string();
         let echo: Arc<dyn Responder> = Arc::new(Echo);
         let router = axum::Router::new();
         serve(&address.parse().unwrap(), None, Arc::downgrade(&echo), router, Arc::default(), CancellationToken::new())
             .await
             .unwrap();
-        let to = Addressee { cluster: Some(7), address };
+        let to = Envelope { cluster: Some(7), address, sender: None };
         let connections = Connections::new(None);
         let reply = connections.call(&to, Request::Ping).await;
         assert!(matches!(&reply, Ok(Reply::Answer(echo)) if *echo == format::encode(&to)), "{reply:?}");

@@ -17,23 +17,32 @@ use crate::{Error, Fault, NodeId, Result, Segment, Shard, WriteId};
 pub(crate) trait Network: Send + Sync {
     /// An error is the network's; the peer's own come as [`Reply::Failed`]. The call may wait for ever on
     /// a peer that has stopped. Dropping it cancels the peer's work.
-    async fn call(&self, to: &Addressee, request: Request) -> Result<Reply>;
+    async fn call(&self, envelope: &Envelope, request: Request) -> Result<Reply>;
 }
 
 /// The other end of a [`Network`].
 #[async_trait]
 pub(crate) trait Responder: Send + Sync {
-    /// `None` is silence: to the caller it is as if nobody listened there. A node of version 0.2 names no addressee.
-    async fn answer(&self, to: Option<&Addressee>, request: Request) -> Option<Reply>;
+    /// `None` is silence: to the caller it is as if nobody listened there. An operator's command has no envelope.
+    async fn answer(&self, envelope: Option<&Envelope>, request: Request) -> Option<Reply>;
 }
 
-/// Whom a request is meant for. Several names may lead to one process, and it must not be counted once for each.
+/// Who sends a request, and whom it is meant for. Several names may lead to one process, and it must not be counted once for each.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Addressee {
+pub(crate) struct Envelope {
     /// The sender's, if it knows that yet.
     pub cluster: Option<u64>,
     /// As the map spells it, where it stands for one member.
     pub address: String,
+    /// `None` before the process's first heartbeat.
+    pub sender: Option<Sender>,
+}
+
+/// A process, as its heartbeat names it. See `senders`.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Sender {
+    pub address: String,
+    pub incarnation: u64,
 }
 
 /// Each may be repeated without harm.
@@ -95,6 +104,18 @@ pub(crate) enum Request {
     Lacks(Segment),
 }
 
+impl Request {
+    /// Whether it bears on what a node believes of the catalog. The others are served also while the catalog is away and their
+    /// sender cannot be checked: files go by their content, so no answer can come to differ by them.
+    pub fn is_hearsay(&self) -> bool {
+        match self {
+            Request::Notice(_) => true,
+            Request::Relay { requests, .. } => requests.iter().any(|(_, request)| request.is_hearsay()),
+            _ => false,
+        }
+    }
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Reply {
     Done,
@@ -136,8 +157,8 @@ pub(crate) struct TaskRequest {
     pub statement: Option<StatementId>,
     /// The nodes that were silent when asked for these shards, so that the next need not find that out again.
     pub suspects: Vec<String>,
-    /// The address of the node that asks. Older versions send none.
-    pub caller: Option<String>,
+    /// The address of the node that asks.
+    pub caller: String,
 }
 
 /// The answer to an [`TaskRequest`]: outputs, with the receipts of the shards that went into them.

@@ -9,4 +9,5 @@ pub(crate) mod latency;
 mod lobby;
 pub(crate) mod message;
 pub(crate) mod peers;
+pub(crate) mod senders;
 pub(crate) mod tree;

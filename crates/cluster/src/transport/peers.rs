@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
 use super::latency::PingTimeout;
-use super::message::{Addressee, Network, Reply, Request, Responder};
+use super::message::{Envelope, Network, Reply, Request, Responder, Sender};
 use crate::catalog::lease::CatalogClient;
 use crate::context::Context;
 use crate::placement::Map;
@@ -77,8 +77,11 @@ impl Peers {
         nodes
     }
 
-    fn addressee(&self, address: &str) -> Addressee {
-        Addressee { cluster: self.context.cluster(), address: address.into() }
+    fn envelope(&self, address: &str) -> Envelope {
+        let settings = &self.context.settings;
+        let sender = || Sender { address: settings.address.clone(), incarnation: settings.incarnation };
+        let sender = (self.catalog.view().revision > 0).then(sender);
+        Envelope { cluster: self.context.cluster(), address: address.into(), sender }
     }
 
     /// Waits for as long as it takes.
@@ -86,11 +89,11 @@ impl Peers {
         if address == self.context.settings.address {
             let local = self.local.upgrade().ok_or_else(|| Error::Unreachable("the node is shutting down".into()))?;
             let stalled = || Error::Unreachable(format!("the disk of node {address} does not answer"));
-            return local.answer(None, request).await.ok_or_else(stalled);
+            return local.answer(Some(&self.envelope(address)), request).await.ok_or_else(stalled);
         }
         // A node whose disk has stalled still takes notices, and does nothing else.
         let shows_life = !matches!(request, Request::Notice(_));
-        let reply = self.network.call(&self.addressee(address), request).await;
+        let reply = self.network.call(&self.envelope(address), request).await;
         if reply.is_err() {
             self.suspect(address);
         } else if shows_life {
@@ -155,7 +158,7 @@ impl Peers {
             // Once the map has it as down, the map also tells when it is back.
             let is_up = |map: &Map| map.find(&address).is_some_and(|id| map.members[&id].is_up());
             while peer.suspect.load(Relaxed) && is_up(&peers.catalog.view().map) {
-                let to = peers.addressee(&address);
+                let to = peers.envelope(&address);
                 let ping = timeout(PingTimeout::Long.duration(), peers.network.call(&to, Request::Ping));
                 if matches!(ping.await, Ok(Ok(_))) {
                     break;

@@ -47,7 +47,7 @@ async fn start(handler: impl Fn(&Cluster) -> Arc<dyn Handler>) -> Together {
     let mut together = Together { nodes: Vec::new(), etcd, etcd_url: clients.clone(), folder };
     let open = |address: String| {
         let (data, etcd) = (together.folder.path().join(&address), vec![clients.clone()]);
-        let peering = Peering { address, seeds: Vec::new(), founders: NODES, is_fresh: true, credentials: None, etcd };
+        let peering = Peering { address, founders: NODES, etcd, ..Peering::default() };
         Cluster::open(Config { peering: Some(peering), ..Config::alone(data) })
     };
     together.nodes = try_join_all(addresses.into_iter().map(open)).await.unwrap();
@@ -196,8 +196,7 @@ async fn a_node_with_other_credentials_is_turned_away() {
     let address =
         together.nodes[0].address().replace(&format!(":{FIRST_PORT}"), &format!(":{}", FIRST_PORT - PEER_PORTS));
     let etcd = vec![together.etcd_url.clone()];
-    let peering =
-        Peering { address, seeds: Vec::new(), founders: 1, credentials: Some(credentials), etcd, is_fresh: false };
+    let peering = Peering { address, founders: 1, credentials: Some(credentials), etcd, ..Peering::default() };
     let config = Config { peering: Some(peering), ..Config::alone(together.folder.path().join("stranger")) };
     let refusal = Cluster::open(config).await.err().expect("it was let in").to_string();
     assert!(refusal.contains("other credentials"), "{refusal}");

@@ -18,6 +18,7 @@ use std::sync::Arc;
 
 use exact::{Code, Error};
 
+pub use self::startup::turn_away;
 use crate::server::{Arrival, Server};
 
 /// Why a message got no ordinary reply.

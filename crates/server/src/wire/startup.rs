@@ -6,21 +6,22 @@ use std::sync::Arc;
 
 use bytes::BytesMut;
 use exact::{Code, Error};
+use futures::StreamExt;
 use pgwire::api::auth::sasl::scram::ScramServerAuth;
 use pgwire::messages::startup::{Authentication, Startup};
 use pgwire::messages::{DecodeContext, Message};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::net::{TcpListener, TcpStream};
 
 use super::connection::Connection;
 use super::rows::write_message;
 use super::socket::Socket;
 use super::{Result, Stop, violation};
-use crate::access::{DATABASE, Stream};
+use crate::access::{Access, DATABASE, Stream};
 use crate::conversation::{Conversation, HangUpTest};
 use crate::limits::{SIGN_IN_MESSAGE_BYTES_MAX, SIGN_IN_TIMEOUT};
 use crate::lobby::Standing;
-use crate::server::{Arrival, Server};
+use crate::server::{ACCEPT_PAUSE, Arrival, Server};
 use crate::users::Identity;
 
 // What the first packet has in the place of a protocol version.
@@ -44,7 +45,8 @@ struct Negotiated {
 pub async fn greet(server: Arc<Server>, Arrival { stream, client, ticket }: Arrival) -> Option<Connection> {
     let hang_up_test = HangUpTest::of(&stream);
     let greeting = async {
-        let Negotiated { stream, is_encrypted, packet } = negotiate(&server, stream).await.ok().flatten()?;
+        let Negotiated { stream, is_encrypted, packet } =
+            negotiate(&server.access, Some(&server), stream).await.ok().flatten()?;
         ticket.set_standing(Standing::Speaking);
         let (mut socket, notices) = Socket::new(stream);
         match sign_in(&server, &mut socket, packet, is_encrypted, client, hang_up_test).await {
@@ -59,9 +61,27 @@ pub async fn greet(server: Arc<Server>, Arrival { stream, client, ticket }: Arri
     server.draining.run_until_cancelled(greeting).await??.ok()?
 }
 
+/// For a node that cannot serve yet: ends every connection with this reason, until the future is dropped.
+pub async fn turn_away(listener: TcpListener, access: &Access, reason: &str) {
+    const CLIENTS_MAX: usize = 64;
+    let refuse = async |stream| {
+        if let Ok(Some(Negotiated { stream, .. })) = negotiate(access, None, stream).await {
+            Socket::new(stream).0.close(Error::new(Code::new(b"57P03"), reason).into()).await;
+        }
+    };
+    let clients = futures::stream::repeat(()).then(|()| listener.accept());
+    let refusals = clients.for_each_concurrent(CLIENTS_MAX, |client| async {
+        match client {
+            Ok((stream, _)) => drop(tokio::time::timeout(SIGN_IN_TIMEOUT, refuse(stream)).await),
+            Err(_) => tokio::time::sleep(ACCEPT_PAUSE).await,
+        }
+    });
+    refusals.await;
+}
+
 /// Gives the start-up packet, unless the client only came to cancel or does not speak the protocol. Packets are read to
 /// the byte, so that nothing sent before TLS can pass for something sent under it.
-async fn negotiate(server: &Server, stream: TcpStream) -> Result<Option<Negotiated>> {
+async fn negotiate(access: &Access, server: Option<&Server>, stream: TcpStream) -> Result<Option<Negotiated>> {
     let mut stream: Box<dyn Stream> = Box::new(stream);
     let mut is_encrypted = false;
     loop {
@@ -72,7 +92,7 @@ async fn negotiate(server: &Server, stream: TcpStream) -> Result<Option<Negotiat
         let mut packet = vec![0; length - 4];
         stream.read_exact(&mut packet).await?;
         let words: Vec<u32> = packet.as_chunks().0.iter().take(3).map(|&word| u32::from_be_bytes(word)).collect();
-        match (&words[..], &server.access.tls) {
+        match (&words[..], &access.tls) {
             ([TLS_REQUEST], Some(tls)) if !is_encrypted => {
                 stream.write_all(b"S").await?;
                 stream = Box::new(tls.acceptor.accept(stream).await?);
@@ -80,8 +100,8 @@ async fn negotiate(server: &Server, stream: TcpStream) -> Result<Option<Negotiat
             }
             ([TLS_REQUEST | GSS_REQUEST], _) => stream.write_all(b"N").await?,
             (&[CANCEL_REQUEST, pid, secret], _) => {
-                if let Some(backend) = server.backends.get(pid as i32).filter(|backend| backend.secret == secret as i32)
-                {
+                let backend = server.and_then(|server| server.backends.get(pid as i32));
+                if let Some(backend) = backend.filter(|backend| backend.secret == secret as i32) {
                     backend.canceller.cancel();
                 }
                 return Ok(None);

@@ -15,7 +15,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use cluster::PEER_PORTS;
+use cluster::{FOUNDERS_WITHOUT_INIT_MIN, PEER_PORTS, Remote};
 use nix::errno::Errno;
 use nix::sys::signal::{Signal, kill, killpg};
 use nix::unistd::Pid;
@@ -24,8 +24,10 @@ use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep};
 
 const DESCRIPTION: &str = "cluster.json";
+const CREDENTIALS: &str = "credentials";
 const SEEDS: usize = 5;
 const START_WITHIN: Duration = Duration::from_secs(300);
+const REPORT_AFTER: Duration = Duration::from_secs(35);
 const DRAIN_WITHIN: Duration = Duration::from_secs(35);
 const POLL: Duration = Duration::from_millis(50);
 const LOG_LINES_SHOWN: usize = 5;
@@ -61,7 +63,7 @@ struct Node {
 
 pub async fn up(flags: &UpFlags) -> Result<()> {
     let folder = std::path::absolute(&flags.data)?;
-    let credentials = folder.join("credentials");
+    let credentials = folder.join(CREDENTIALS);
     let mut description = describe(flags, &folder, &credentials)?;
     if folder.join(DESCRIPTION).exists() {
         let old = read(&folder)?.nodes;
@@ -128,19 +130,40 @@ async fn start(folder: &Path, description: &mut Description, children: &mut Vec<
         children.push(child);
     }
     fs::write(folder.join(DESCRIPTION), serde_json::to_string_pretty(description)? + "\n")?;
-    let deadline = Instant::now() + START_WITHIN;
-    for node in &description.nodes {
+    tokio::select! {
+        served = await_service(folder, &description.nodes) => served,
+        failed = watch_for_exits(children, &description.nodes) => failed,
+    }
+}
+
+async fn await_service(folder: &Path, nodes: &[Node]) -> Result<()> {
+    if nodes.len() < FOUNDERS_WITHOUT_INIT_MIN && !nodes.iter().any(|node| cluster::has_retired(&node.data)) {
+        Remote::new(&nodes[0].peer, Some(&folder.join(CREDENTIALS)))?.init().await?;
+    }
+    let (began, mut has_reported) = (Instant::now(), false);
+    for node in nodes {
         while !cluster::has_retired(&node.data) && TcpStream::connect(&node.sql).await.is_err() {
-            for (child, node) in children.iter_mut().zip(&description.nodes) {
-                if let Some(status) = child.try_wait()?.filter(|_| !cluster::has_retired(&node.data)) {
-                    bail!("the node for {} ended ({status}):\n{}", node.sql, log_tail(node)?);
-                }
+            ensure!(began.elapsed() < START_WITHIN, "the node for {} does not serve:\n{}", node.sql, log_tail(node)?);
+            // Its log may ask for a command, which needs the nodes running.
+            if began.elapsed() > REPORT_AFTER && !std::mem::replace(&mut has_reported, true) {
+                eprintln!("Still waiting for the node for {}, whose log ends:\n{}", node.sql, log_tail(node)?);
             }
-            ensure!(Instant::now() < deadline, "the node for {} does not serve:\n{}", node.sql, log_tail(node)?);
             sleep(POLL).await;
         }
     }
     Ok(())
+}
+
+/// Returns only with an error.
+async fn watch_for_exits(children: &mut [Child], nodes: &[Node]) -> Result<()> {
+    loop {
+        for (child, node) in children.iter_mut().zip(nodes) {
+            if let Some(status) = child.try_wait()?.filter(|_| !cluster::has_retired(&node.data)) {
+                bail!("the node for {} ended ({status}):\n{}", node.sql, log_tail(node)?);
+            }
+        }
+        sleep(POLL).await;
+    }
 }
 
 pub async fn down(folder: &Path) -> Result<()> {

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
-use cluster::{Config, Peering, Remote};
+use cluster::{Config, Initialised, Peering, Remote};
 
 use crate::node::NodeFlags;
 use crate::process;
@@ -26,6 +26,15 @@ pub enum ClusterCommand {
         /// The folder that `up` was given
         #[arg(long, value_name = "DIR")]
         data: PathBuf,
+    },
+    /// Found a new cluster whose nodes have been started. Only one of fewer than three founders waits for this
+    Init {
+        /// The peer address of one of the founders
+        #[arg(long, value_name = "HOST:PORT")]
+        via: String,
+        /// The folder with the cluster's credentials
+        #[arg(long, value_name = "DIR")]
+        credentials: Option<PathBuf>,
     },
     /// Move a node's shards and vote to others, after which it exits. Also removes a dead node from the list
     Retire {
@@ -56,6 +65,11 @@ pub fn run(command: ClusterCommand) -> Result<()> {
         match command {
             ClusterCommand::Up(flags) => local::up(&flags).await?,
             ClusterCommand::Down { data } => local::down(&data).await?,
+            ClusterCommand::Init { via, credentials } => match Remote::new(&via, credentials.as_deref())?.init().await?
+            {
+                Initialised::Founded => println!("The cluster is founded."),
+                Initialised::Exists => println!("The cluster exists already, so nothing was changed."),
+            },
             ClusterCommand::Retire { node, via, credentials } => {
                 Remote::new(via.as_ref().unwrap_or(&node), credentials.as_deref())?.retire(&node).await?;
                 println!("{node} is retiring; it leaves whatif.nodes when others have its shards");
@@ -78,9 +92,15 @@ pub struct ClusterFlags {
     /// The peer addresses of a few nodes (five is best), the same on all. The first one founds the cluster
     #[arg(long, value_name = "HOST:PORT,…", value_delimiter = ',', requires = "peer")]
     seeds: Vec<String>,
-    /// How many nodes a new cluster waits for before it is founded. More can join later [default: the seeds]
+    /// How many nodes a new cluster waits for before it is founded. Fewer than three also wait for `whatif cluster init`.
+    /// More can join later [default: the seeds]
     #[arg(long, value_name = "N", requires = "peer")]
     nodes: Option<usize>,
+    /// The --peer that this folder had, if its node has moved for good. It joins once its former self is down
+    // Off, since a backup that is only tried out would take shards, and lose them when it is thrown away. There is no gain
+    // to measure. See journal/bugs/copies_with_the_originals_seeds_take_its_rows.md.
+    #[arg(long, value_name = "HOST:PORT", requires = "peer")]
+    moved_from: Option<String>,
     /// Use your own etcd, which must compact its history, instead of seeds and voters on the nodes
     // Spares the nodes their voters. Off, since the operator must then keep etcd sound. Give it where an etcd is looked
     // after anyway. No gain was measured. See journal/bugs/old_etcd_snapshot_takes_nodes_back.md.
@@ -101,6 +121,7 @@ pub fn config(node: &NodeFlags) -> Config {
         seeds: flags.seeds.clone(),
         founders: flags.nodes.unwrap_or(flags.seeds.len()),
         is_fresh: std::env::var_os(FRESH_VARIABLE).is_some(),
+        moved_from: flags.moved_from.clone(),
         credentials: node.credentials.clone(),
         etcd: flags.etcd.clone(),
     });
@@ -110,5 +131,6 @@ pub fn config(node: &NodeFlags) -> Config {
         unreachable_timeout: Duration::from_secs(flags.unreachable_timeout_s.into()),
         label: node.sql.clone(),
         peering,
+        advice: Default::default(),
     }
 }

@@ -78,7 +78,8 @@ async fn recover_voters(node: &Remote, given_up: Option<String>) -> Result<()> {
                 "{}",
                 match changes {
                     Changes::AllKept =>
-                        "It has every change that was acknowledged, unless those voters are only cut off and have gone on.",
+                        "It has every change that was acknowledged, unless those voters are only cut off and have gone on, or \
+                         disks that are left were put back from backups.",
                     Changes::NoneKnownLost =>
                         "No node knows of a change that it lacks, but the lost voters may have had later ones.",
                     Changes::SomeLost =>

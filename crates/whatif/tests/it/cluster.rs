@@ -94,7 +94,7 @@ fn five_voters(service: &Service) -> Result<Vec<usize>> {
     }
 }
 
-fn peer_address(service: &Service, node: usize) -> Result<String> {
+pub fn peer_address(service: &Service, node: usize) -> Result<String> {
     let query = format!("SELECT address FROM whatif.nodes WHERE sql = '{}'", service.addresses()[node]);
     Ok(service.connect(node)?.execute(&query)?.scalar().context("no such node")?.to_owned())
 }

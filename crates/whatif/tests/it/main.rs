@@ -1,6 +1,7 @@
 //! Tests of the built program, from outside.
 
 mod access;
+mod asking;
 mod clients;
 mod cluster;
 mod demo;

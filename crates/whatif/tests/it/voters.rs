@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use crate::WHATIF;
 use crate::cluster::{await_health, capture, factors, start};
 
-fn await_some<T>(mut look: impl FnMut() -> Option<T>) -> Result<T> {
+pub fn await_some<T>(mut look: impl FnMut() -> Option<T>) -> Result<T> {
     let looks = (0..3000).map(|_| look().ok_or_else(|| std::thread::sleep(Duration::from_millis(50))));
     looks.flatten().next().context("it never happens")
 }

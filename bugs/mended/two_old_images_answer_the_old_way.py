@@ -2,7 +2,7 @@
 
 Promise (docs/promises.md): "A node with an old or empty disk catches up before it votes or answers."
 
-Cause: crates/cluster/src/etcd/resume.rs knows an old disk by its folder's time of birth, or by a log far behind the best.
+Cause: crates/cluster/src/etcd/resume.rs knew an old disk by its folder's time of birth, or by a log far behind the best.
 An image shows neither, and the three look just as they would after a power cut that the other two did not survive.
 '''
 import signal, subprocess, time
@@ -26,4 +26,8 @@ with Cluster(n=5, flags=["--memory-mib", "512"]) as c:
     end = time.time() + 50
     while failed(got := c.sql(4, COUNT)) and time.time() < end: time.sleep(0.5)
     print(f"we give {got}\nright   [(1001,)], or a refusal")
+    if failed(got):
+        assert "whatif cluster recover --via" in c.log(4, 1000)
+        c.start(2, 3)
+        assert c.wait(*range(5)) and c.sql(4, "SELECT count(*) FROM payments") == [(1001,)], "the other voters do not help"
     verdict(got == [(1,)], "three voters answer without an acknowledged load")

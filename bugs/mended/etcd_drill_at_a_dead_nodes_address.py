@@ -2,7 +2,7 @@
 
 Promise: answers are those of the committed tables.
 
-Cause: `is_from_outside` takes a notice from any address in the map, and a dead node stays there until it is retired.
+Cause: a notice was taken from any address in the map, and a dead node stays there until it is retired.
 """
 from lab import *
 

@@ -4,13 +4,15 @@ Promise (docs/operating.md): "If its disk is in doubt, empty it: that is always 
 
 What happens: it says that the cluster's tables do not exist, and takes a new one. That is not in the true cluster.
 
-Cause: without `--nodes`, a lone seed with an empty folder cannot tell this from a first start, and founds a cluster.
+Cause: without `--nodes`, a lone seed with an empty folder cannot tell this from a first start, and founded a cluster.
 '''
 import subprocess
 from lab import Cluster, WHATIF, failed, verdict
 
 
 class OneSeed(Cluster):
+    has_one_founder = True
+
     def start(self, *nodes):
         for i in nodes:
             log = open(self.data(i) + ".log", "a")
@@ -28,6 +30,7 @@ with OneSeed(n=5, flags=["--memory-mib", "512"]) as c:
     c.start(1, 2, 3, 4), c.wait(1, 2, 3, 4)
     at_last = c.sql(1, "SELECT * FROM later")
     print(f"the seed alone reads {read}, and writes with {written}\nthe others then give {at_last}")
-    c.kill(*range(5)), c.start(0), c.wait(0)
-    assert (kept := c.sql(0, "SELECT * FROM later")) == [(2,)], f"the seed's folder has lost what it acknowledged: {kept}"
+    if failed(written):
+        assert "whatif cluster init" in written
+        assert c.whole() is not None and c.sql(0, "SELECT * FROM earlier") == [(1,)], "the seed has not joined again"
     verdict("42P01" in read or not failed(written) and "42P01" in at_last, "a wiped seed answers from an empty cluster")

@@ -1,0 +1,143 @@
+//! Holds [`who_resumes`] to every cold start that can follow a short history.
+//!
+//! A history is one write among a few changes of voters, of which there are five at first. Any node may have dropped out after
+//! any step, as long as each step has its quorum and the write its four voters. Afterwards any nodes are missing, any have run
+//! throughout, and up to two of the rest are back at an earlier step. No node has a mark, which is the worst case.
+
+use std::collections::BTreeMap;
+
+use super::history::{History, Reign};
+use super::log::LogEnd;
+use super::membership::{EtcdMember, Membership, Report, VoterState};
+use super::proof::Testimony;
+use super::resume::who_resumes;
+use crate::catalog::FORGETS_AFTER;
+
+/// A set of nodes, with a bit for each.
+type Nodes = u32;
+
+/// Nodes are alike, so it is always the next spare that is promoted, and the first voter that is removed.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Step {
+    Write,
+    Promote,
+    Remove,
+}
+
+/// A node's testimony, and how many steps it shows.
+type Shown = (Testimony, usize);
+
+#[derive(Debug)]
+struct Past {
+    nodes: usize,
+    steps: Vec<Step>,
+    /// After no step, after one, and so on.
+    voters: Vec<Nodes>,
+}
+
+impl Past {
+    fn all(nodes: usize, steps_max: usize) -> Vec<Past> {
+        let (mut unfinished, mut all) = (vec![Past { nodes, steps: vec![], voters: vec![0b11111] }], Vec::new());
+        while let Some(past) = unfinished.pop() {
+            let (last, has_written) = (past.voters[past.steps.len()], past.steps.contains(&Step::Write));
+            let promoted = last | (last + 1).next_power_of_two();
+            for (step, next) in [(Step::Write, last), (Step::Promote, promoted), (Step::Remove, last & (last - 1))] {
+                let is_possible = (4..=6).contains(&next.count_ones()) && next < 1 << nodes;
+                if is_possible && past.steps.len() < steps_max && !(has_written && step == Step::Write) {
+                    let (steps, voters) = ([&past.steps[..], &[step]].concat(), [&past.voters[..], &[next]].concat());
+                    unfinished.push(Past { nodes, steps, voters });
+                }
+            }
+            all.extend(has_written.then_some(past));
+        }
+        all
+    }
+
+    /// Whether the steps can have been taken, if the missing nodes and two on old images took part in all of them.
+    fn can_end_in(&self, shown: &[Shown]) -> bool {
+        let those = |is: &dyn Fn(Shown) -> bool| (0..self.nodes).map(|at| Nodes::from(is(shown[at])) << at).sum();
+        let [missing, restarted]: [Nodes; 2] =
+            [Testimony::Missing, Testimony::FromDisk].map(|kind| those(&|(testimony, _)| testimony == kind));
+        let was_taken = |at: usize, hidden: Nodes| {
+            let in_touch = hidden | those(&|(_, steps)| steps > at);
+            let (before, after) = (self.voters[at], self.voters[at + 1]);
+            let needed = if self.steps[at] == Step::Write { 4 } else { before.count_ones() / 2 + 1 };
+            (in_touch & before).count_ones() >= needed && after & !before & !in_touch == 0
+        };
+        let is_possible = |old: Nodes| (0..self.steps.len()).rev().all(|at| was_taken(at, missing | (old & restarted)));
+        is_possible(restarted) && (0..self.nodes).any(|a| (0..a).any(|b| is_possible(1 << a | 1 << b)))
+    }
+
+    /// The node that the next step promotes is its learner.
+    fn membership(&self, steps: usize) -> Membership {
+        let (voters, next) = (self.voters[steps], self.voters.get(steps + 1).unwrap_or(&0));
+        let members = (0..self.nodes as u64).filter(|id| (voters | next) >> id & 1 == 1);
+        let member = |id: u64| EtcdMember { id, address: id.to_string(), learner: voters >> id & 1 == 0 };
+        let history = History { reigns: vec![Reign { term: 1, after: 0, name: 7 }], ..History::default() };
+        Membership { as_of: steps as u64, members: members.map(member).collect(), history, ..Membership::default() }
+    }
+
+    /// Each node's list of members is `lag` steps behind its log. The missing nodes are silent, or else wiped.
+    fn resumes(&self, shown: &[Shown], lag: usize, are_wiped: bool) -> bool {
+        let mut reports = BTreeMap::new();
+        for (id, &(testimony, steps)) in (0u64..).zip(shown) {
+            let has_log = self.membership(steps.saturating_sub(lag)).members.iter().any(|member| member.id == id);
+            let mut report = Report { testimony, nodes: self.nodes, ..Report::default() };
+            if has_log && testimony != Testimony::Missing {
+                report.state = VoterState::Stopped(id, LogEnd { term: 1, index: steps as u64 });
+                let change = self.steps[..steps].iter().rposition(|step| *step != Step::Write);
+                report.members_changed_at = change.map_or(0, |at| at as u64 + 1);
+            }
+            reports.extend((are_wiped || testimony != Testimony::Missing).then(|| (id.to_string(), report)));
+        }
+        let roll = shown.iter().enumerate().map(|(id, (testimony, _))| (id.to_string(), *testimony)).collect();
+        who_resumes(&self.membership(newest(shown, lag)), &reports, &roll, FORGETS_AFTER, None).is_ok()
+    }
+}
+
+fn newest(shown: &[Shown], lag: usize) -> usize {
+    shown.iter().map(|(_, steps)| steps.saturating_sub(lag)).max().unwrap_or(0)
+}
+
+/// Tells how many of the cold starts had no voter with the write.
+fn check_all_cold_starts(past: &Past) -> usize {
+    let present = (0..=past.steps.len()).flat_map(|at| [(Testimony::FromDisk, at), (Testimony::FirstHand, at)]);
+    let choices = Vec::from_iter(present.chain([(Testimony::Missing, 0)]));
+    let write = past.steps.iter().position(|step| *step == Step::Write).unwrap();
+    let (mut shown, mut dangerous) = (vec![choices[0]; past.nodes], 0);
+    for mut number in 0..choices.len().pow(past.nodes as u32) {
+        for node in &mut shown {
+            (*node, number) = (choices[number % choices.len()], number / choices.len());
+        }
+        for lag in [0, 1] {
+            let voters = past.voters[newest(&shown, lag)];
+            let has_write = (0..past.nodes).any(|node| voters >> node & 1 == 1 && shown[node].1 > write);
+            if !has_write && past.can_end_in(&shown) {
+                dangerous += 1;
+                let resumes = [false, true].map(|are_wiped| past.resumes(&shown, lag, are_wiped));
+                assert_eq!(resumes, [false; 2], "{past:?} is forgotten by {shown:?}, with a lag of {lag}");
+            }
+        }
+    }
+    dangerous
+}
+
+#[test]
+fn no_cold_start_forgets_a_write_though_two_nodes_are_on_old_images() {
+    for (nodes, steps_max) in [(5, 4), (6, 4), (7, 3)] {
+        let dangerous: usize = Past::all(nodes, steps_max).iter().map(check_all_cold_starts).sum();
+        println!("{nodes} nodes: {dangerous} cold starts lack the write");
+        assert!(dangerous > 0);
+    }
+}
+
+#[test]
+fn after_any_history_a_power_cut_may_ruin_any_one_disk() {
+    for past in (5..=7).flat_map(|nodes| Past::all(nodes, 4)) {
+        for (ruined, are_wiped) in (0..past.nodes).flat_map(|node| [(node, false), (node, true)]) {
+            let mut shown = vec![(Testimony::FromDisk, past.steps.len()); past.nodes];
+            shown[ruined] = (Testimony::Missing, 0);
+            assert!([0, 1].iter().all(|lag| past.resumes(&shown, *lag, are_wiped)), "{past:?} without {ruined}");
+        }
+    }
+}
