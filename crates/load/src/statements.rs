@@ -1,7 +1,7 @@
 //! `INSERT` and `COPY … FROM`.
 
 use dataflow::{Priority, batch_of};
-use exact::{Error, Result};
+use exact::Result;
 use futures::{StreamExt, stream};
 use language::{CopyFrom, Insert};
 use statement::{Call, Scope};
@@ -46,9 +46,6 @@ pub async fn copy(call: &Call, loader: &Loader, scope: &Scope, copy: &CopyFrom) 
     let permit = loader.loads.statements.permit().await?;
     let load = Load::begin(call, &found.entry, positions).await?;
     let Some(path) = &copy.path else {
-        let dialect = dialect.ok_or_else(|| {
-            Error::unsupported("Parquet from STDIN").with_hint("Load it from an s3:// URL or an allowed folder.")
-        })?;
         return Ok(Copying::FromClient(Box::new(CopyIn::start(
             call.clone(),
             loader.clone(),

@@ -40,11 +40,15 @@ impl CopyIn {
         loader: Loader,
         table: Arc<Entry>,
         load: Load,
-        dialect: Dialect,
+        dialect: Option<Dialect>,
         permit: Permit,
     ) -> CopyIn {
         let (parcels, received) = mpsc::channel(PARCELS_AHEAD);
-        let batches = delimited::read(&loader, ReceiverStream::new(received).boxed(), dialect, load.target.clone());
+        let pieces = ReceiverStream::new(received).boxed();
+        let batches = match dialect {
+            Some(dialect) => delimited::read(&loader, pieces, dialect, load.target.clone()),
+            None => crate::files::sent::read_parquet(pieces, load.target.clone()),
+        };
         let absorbing =
             loader.dataflow.node.pools.of(Priority::Bulk).spawn(load.clone().absorb(loader.clone(), batches, None));
         let columns = load.target.positions.len();

@@ -23,12 +23,7 @@ impl Reader<'_> {
             return Err(Error::unsupported("COPY FROM PROGRAM").at(self.position()));
         }
         let path = if self.word("stdin") { None } else { Some(self.string()?) };
-        let position = self.position();
         let options = self.copy_options()?;
-        if path.is_none() && options.format == Format::Parquet {
-            let hint = "Name a file or a folder: COPY … FROM 'path' (FORMAT parquet).";
-            return Err(Error::unsupported("Parquet from STDIN").with_hint(hint).at(position));
-        }
         Ok(Command::CopyFrom(CopyFrom { table: Name::of_relation(&table), columns, path, options }))
     }
 

@@ -9,6 +9,7 @@ mod local;
 mod pages;
 mod parquet_file;
 mod selection;
+pub(crate) mod sent;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -42,7 +43,7 @@ pub(crate) struct Files {
     pub files: Vec<File>,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct File {
     /// Its path, without the first slash.
     key: String,
