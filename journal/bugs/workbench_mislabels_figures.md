@@ -11,6 +11,6 @@ Found by: the readers of version 0.2
 **Fix.** One test serves both, and the percentage divides by the baseline's size. Also: a sum of NULLs shows as null,
 2.5 and 2.50 are one key, and the schema of a table or a capture is no longer quoted as a part of its name.
 
-**Test.** `test_figures_are_what_they_are_called` in `whatif/tests/clients/workbench.py`.
+**Test.** `test_figures_are_what_they_are_called` and `test_a_grid_of_differences_that_cancel_out_is_called_so` in `whatif/tests/clients/workbench.py`.
 
 **Cost.** None.

@@ -1,5 +1,8 @@
 // Everything that the page knows, it learns through SQL over the HTTP API.
-import { useEffect, useRef, useState } from "./vendor/libraries.js";
+import { useEffect, useLayoutEffect, useRef, useState } from "./vendor/libraries.js";
+
+/** A question that has taken this long is cancelled as soon as there is a newer one. */
+const SLOW_MS = 700;
 
 let authorization = sessionStorage.getItem("authorization");
 
@@ -9,46 +12,100 @@ export function signIn(name, password) {
   sessionStorage.setItem("authorization", authorization);
 }
 
-/** The last statement's result, with its baseline if it has a scenario. Throws the API's error. */
-export async function run(sql) {
-  const headers = { "Content-Type": "application/json", ...(authorization && { Authorization: authorization }) };
-  const body = JSON.stringify({ sql, with_baseline: true });
-  const response = await fetch("api/sql", { method: "POST", headers, body });
-  const { error, results, user, notices } = await response.json();
-  if (error) throw error;
-  const last = { tag: "", columns: [], rows: [], elapsed_us: 0, ...results.at(-1) };
-  return { ...last, user, notices, elapsedMs: last.elapsed_us / 1000 };
+export function signOut() {
+  sessionStorage.clear();
+  location.reload();
 }
+
+export const hasSignedIn = () => Boolean(authorization);
+
+async function post(path, type, body, signal) {
+  const headers = { "Content-Type": type, ...(authorization && { Authorization: authorization }) };
+  const response = await fetch(path, { method: "POST", headers, body, signal });
+  const { error, results, user, notices } = await response.json();
+  // A refused password is not sent again, or the page's polling would get its user locked out.
+  if (error?.code === "28P01" && headers.Authorization === authorization) {
+    authorization = null;
+    sessionStorage.removeItem("authorization");
+  }
+  if (error) throw error;
+  return { tag: "", columns: [], rows: [], elapsed_us: 0, ...results.at(-1), user, notices };
+}
+
+/** The last statement's result. Throws the API's error. The server cancels the statement if `signal` aborts. */
+export const run = (sql, signal) => post("api/sql", "application/json", JSON.stringify({ sql }), signal);
+
+/** Like `run`. A scenario's result also has its baseline, and tells its keys. */
+export const runCompared = (sql, signal) =>
+  post("api/sql", "application/json", JSON.stringify({ sql, with_baseline: true }), signal);
+
+/** Like `run`, for statements of which one is a `COPY … FROM STDIN` that reads `data`. */
+export const upload = (sql, data, signal) =>
+  post(`api/copy?${new URLSearchParams({ sql })}`, "application/octet-stream", data, signal);
 
 export const records = ({ columns, rows }) =>
   rows.map((row) => Object.fromEntries(columns.map(({ name }, index) => [name, row[index]])));
 
 /**
- * The latest outcome of `sql`, which runs again when it or `round` changes. One request is out at a time and then only
- * the newest is sent, so a dragged slider never builds a queue.
+ * The latest outcome of `question.sql`, which runs again when it or `round` changes. The outcome has the question that it
+ * answers, so figures are never drawn under a newer question's headings. One request is out at a time and then only the
+ * newest is sent, so a dragged slider never builds a queue.
  */
-export function useSql(sql, round = 0) {
+export function useAnswer(question, round = 0) {
   const [outcome, setOutcome] = useState({});
-  const state = useRef({ wanted: null, isBusy: false }).current;
+  const [tries, setTries] = useState(0);
+  const state = useRef({ wanted: null, running: null }).current;
   async function catchUp() {
-    state.isBusy = true;
     while (state.wanted) {
       const asked = state.wanted;
+      const control = new AbortController();
       state.wanted = null;
-      setOutcome(
-        await run(asked).then(
-          (result) => ({ sql: asked, result }),
-          (error) => ({ sql: asked, error }),
-        ),
+      state.running = { control, sql: asked.sql };
+      const watch = setInterval(() => state.wanted && state.wanted.sql !== asked.sql && control.abort(), SLOW_MS);
+      const ending = await run(asked.sql, control.signal).then(
+        (result) => ({ result }),
+        (error) => ({ error }),
       );
+      clearInterval(watch);
+      if (!control.signal.aborted) setOutcome({ asked, ...ending });
     }
-    state.isBusy = false;
+    state.running = null;
   }
-  useEffect(() => {
-    state.wanted = sql;
-    if (!state.isBusy) catchUp();
-  }, [sql, round]);
-  return { ...outcome, isStale: outcome.sql !== sql };
+  useLayoutEffect(() => {
+    state.wanted = question?.sql ? { ...question, round, tries } : null;
+    if (!state.running) catchUp();
+  }, [question?.sql, round, tries]);
+  useEffect(() => () => ((state.wanted = null), state.running?.control.abort()), []);
+  const retry = () => setTries(tries + 1);
+  function cancel() {
+    state.wanted = null;
+    state.running?.control.abort();
+    setOutcome({ asked: { ...question, round, tries }, error: { message: "Cancelled." } });
+  }
+  const { asked } = outcome;
+  const isStale = asked?.sql !== question?.sql || asked?.round !== round || asked?.tries !== tries;
+  return question?.sql ? { ...outcome, retry, cancel, isStale } : {};
+}
+
+export const useSql = (sql, round) => useAnswer({ sql }, round);
+
+/** Work that a button starts, once at a time. `start` takes a function of an abort signal. */
+export function useAction() {
+  const [state, setState] = useState({});
+  const isBusy = useRef(false);
+  async function start(work) {
+    if (isBusy.current) return;
+    isBusy.current = true;
+    const control = new AbortController();
+    setState({ isBusy: true, cancel: () => control.abort() });
+    try {
+      setState({ result: await work(control.signal) });
+    } catch (error) {
+      setState({ error: control.signal.aborted ? { message: "Cancelled. A write may still have committed." } : error });
+    }
+    isBusy.current = false;
+  }
+  return { ...state, start };
 }
 
 /** Counts up while the page is in view. */
@@ -57,22 +114,23 @@ export function useTicks(periodMs) {
   useEffect(() => {
     const timer = setInterval(() => document.hidden || setTicks((count) => count + 1), periodMs);
     return () => clearInterval(timer);
-  }, []);
+  }, [periodMs]);
   return ticks;
 }
 
-const RESERVED =
-  /^(all|and|as|by|case|check|column|default|desc|end|from|group|in|is|limit|not|on|or|order|select|set|table|to|user|where|with)$/;
+/** `value`, once it has rested for a moment. */
+export function useSettled(value, delayMs = 250) {
+  const [settled, setSettled] = useState(value);
+  useEffect(() => {
+    const timer = setTimeout(() => setSettled(value), delayMs);
+    return () => clearTimeout(timer);
+  }, [value]);
+  return settled;
+}
 
-export const quote = (name) =>
-  /^[a-z_][a-z0-9_]*$/.test(name) && !RESERVED.test(name) ? name : `"${name.replaceAll('"', '""')}"`;
-
-/** The name may have a schema before it. */
-export const quoteRelation = (name) => name.split(".").map(quote).join(".");
-
-export const isNumber = (type) => /^(numeric|smallint|integer|bigint)/.test(type);
-
-export const isFloat = (type) => /^(real|double precision)/.test(type);
-
-export const literal = (text, type) =>
-  isNumber(type) && /^-?\d+(\.\d+)?$/.test(text) ? text : `'${String(text).replaceAll("'", "''")}'`;
+/** State that outlasts a reload, and a visit to another page. */
+export function useKept(key, initial) {
+  const [value, setValue] = useState(() => JSON.parse(sessionStorage.getItem(key)) ?? initial);
+  useLayoutEffect(() => sessionStorage.setItem(key, JSON.stringify(value)), [value]);
+  return [value, setValue];
+}

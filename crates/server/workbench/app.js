@@ -1,71 +1,86 @@
-// The page: signing in, choosing a capture, and keeping the address fit to share.
-import { records, signIn, useSql, useTicks } from "./api.js";
-import { Bench } from "./bench.js";
-import { Cluster, Health } from "./cluster.js";
+// The page: signing in, and moving between the captures, the data, the named scenarios and the cluster.
+import { hasSignedIn, signIn, signOut, useKept, useSql, useTicks } from "./api.js";
+import { Bench, adopt, startFrom } from "./bench.js";
+import { readCatalog } from "./catalog.js";
+import { Cluster, Health, Stale } from "./cluster.js";
+import { Data } from "./data/page.js";
 import { Problem } from "./parts.js";
-import { html, render, useEffect, useState } from "./vendor/libraries.js";
+import { Scenarios } from "./scenario/saved.js";
+import { html, render, useEffect, useRef, useState } from "./vendor/libraries.js";
 
 const REFRESH_MS = 5000;
-/** Browsers refuse to change the address as often as a slider moves. */
-const ADDRESS_DELAY_MS = 150;
 
-function readLink() {
+/** A shared link is a capture's name and a draft. It is taken in once, and then leaves the address. */
+function followLink() {
   try {
-    return JSON.parse(decodeURIComponent(location.hash.slice(1))) ?? {};
+    const { capture, draft } = JSON.parse(decodeURIComponent(location.hash.slice(1)));
+    adopt(capture, draft);
+    sessionStorage.setItem("place", JSON.stringify({ capture }));
   } catch {
-    return {};
+    // It is no link of ours, and the page opens as it would without.
   }
+  history.replaceState(null, "", location.pathname);
 }
 
-function useLink() {
-  const [link, setLink] = useState(readLink);
-  useEffect(() => addEventListener("hashchange", () => setLink(readLink())), []);
-  useEffect(() => {
-    const write = () => history.replaceState(null, "", `#${encodeURIComponent(JSON.stringify(link))}`);
-    const timer = setTimeout(write, ADDRESS_DELAY_MS);
-    return () => clearTimeout(timer);
-  }, [link]);
-  return [link, setLink];
+const isRefusal = (error) => String(error?.code).startsWith("28");
+
+/** The last catalog that was read stays while the next is out of reach. */
+function useCatalog(ticks) {
+  const [state, setState] = useState({});
+  const reads = useRef({ begun: 0, shown: 0 }).current;
+  async function reload() {
+    const number = ++reads.begun;
+    const next = await readCatalog().then(
+      (catalog) => ({ catalog, error: null }),
+      (error) => ({ error }),
+    );
+    if (number < reads.shown) return;
+    reads.shown = number;
+    setState((last) => ({ ...last, ...next }));
+  }
+  useEffect(() => void (isRefusal(state.error) || reads.shown < reads.begun || reload()), [ticks]);
+  return { ...state, reload };
 }
 
 function App() {
-  const [link, setLink] = useLink();
-  const [attempts, setAttempts] = useState(0);
-  const ticks = useTicks(REFRESH_MS) + attempts;
-  const listed = useSql("SELECT * FROM whatif.captures ORDER BY name", ticks);
-  const health = useSql("SELECT * FROM whatif.health", ticks);
-  // The page stays as it is while the catalog is out of reach.
-  const [known, setKnown] = useState(null);
-  useEffect(() => void (listed.result && setKnown(listed.result)), [listed.result]);
+  const [place, setPlace] = useKept("place", {});
+  const ticks = useTicks(REFRESH_MS);
+  const { catalog, error, reload } = useCatalog(ticks);
+  const health = useSql(catalog && !isRefusal(error) && "SELECT * FROM whatif.health", ticks);
+  // A name has two rows while its capture is being replaced.
+  const captures = catalog?.captures.filter(({ state }) => state === "committed") ?? [];
+  const isPlaced = place.page || captures.some(({ name }) => name === place.capture);
+  const here = isPlaced ? place : captures.length ? { capture: captures[0].name } : { page: "Data" };
+  useEffect(() => void (catalog && setPlace(here)), [Boolean(catalog)]);
 
-  if (listed.error?.code?.startsWith?.("28"))
-    return html`<${SignIn} error=${listed.error} onTry=${() => setAttempts(attempts + 1)} />`;
-  if (!known) return listed.error && html`<${Problem} error=${listed.error} />`;
-  const captures = records(known);
-  const names = captures.filter(({ state }) => state === "committed").map(({ name }) => name);
-  const name = link.isCluster ? undefined : (link.capture ?? names[0]);
+  if (isRefusal(error)) return html`<${SignIn} error=${error} onTry=${reload} />`;
+  if (!catalog) return html`<${Problem} error=${error} />`;
+  const capture = captures.find(({ name }) => name === here.capture);
+  const tab = (to, ...label) =>
+    html`<button aria-pressed=${to.page === here.page && to.capture === here.capture} onClick=${() => setPlace(to)}>
+      ${label}
+    </button>`;
+  function onOpen(name, scenario) {
+    if (scenario) startFrom(name, scenario);
+    setPlace({ capture: name });
+  }
+  const shared = { catalog, reload, onOpen };
   return html`<nav>
       <${Brand} />
       <div class="tabs">
-        ${names.map((own) => html`<button aria-pressed=${own === name} onClick=${() => setLink({ capture: own })}>${own}</button>`)}
+        ${captures.map((own) => tab({ capture: own.name }, own.name, html`<${Stale} capture=${own} />`))}
       </div>
       <div class="tabs end">
-        <button aria-pressed=${!name} onClick=${() => setLink({ isCluster: true })}>
-          Cluster <${Health} outcome=${health} />
-        </button>
+        ${tab({ page: "Data" }, "Data")} ${tab({ page: "Scenarios" }, "Scenarios")}
+        ${tab({ page: "Cluster" }, "Cluster ", html`<${Health} outcome=${health} />`)}
       </div>
-      <span class="quiet">${known.user}</span>
+      <span class="quiet">${catalog.user}</span>
+      ${hasSignedIn() && html`<button class="link" onClick=${signOut}>Sign out</button>`}
     </nav>
-    ${
-      name
-        ? html`<${Bench}
-            key=${name}
-            name=${name}
-            link=${link}
-            onLink=${(parts) => setLink({ capture: name, ...parts })}
-          />`
-        : html`<${Cluster} captures=${captures} health=${health.result && records(health.result)[0]} ticks=${ticks} />`
-    }`;
+    ${capture && html`<${Bench} key=${capture.name} listed=${capture} ...${shared} />`}
+    ${here.page === "Data" && html`<${Data} ...${shared} />`}
+    ${here.page === "Scenarios" && html`<${Scenarios} captures=${captures} ...${shared} />`}
+    ${here.page === "Cluster" && html`<${Cluster} captures=${catalog.captures} health=${health.result} ticks=${ticks} />`}`;
 }
 
 const Brand = () => html`<h1><img src="icon.svg" alt="" />whatif</h1>`;
@@ -85,4 +100,14 @@ function SignIn({ error, onTry }) {
   </form>`;
 }
 
+/** A quick statement has ended before the second click of a double click, which would run it again. */
+function dropSecondClick(event) {
+  if (event.detail < 2 || !event.target.closest("button.primary")) return;
+  event.preventDefault();
+  event.stopPropagation();
+}
+
+addEventListener("click", dropSecondClick, { capture: true });
+if (location.hash) followLink();
+addEventListener("hashchange", () => location.reload());
 render(html`<${App} />`, document.body);

@@ -1,102 +1,125 @@
-// One capture: its levers and SQL on the left, and what they come to on the right.
-import { quoteRelation, useSql } from "./api.js";
-import { compare } from "./comparison.js";
-import { Editor } from "./editor.js";
-import { Levers, classesOf, whatIf } from "./levers.js";
-import { SaveScenario, StackScenario } from "./scenarios.js";
-import { Problem } from "./parts.js";
-import { Compared, Plain } from "./results.js";
-import { WhyNot } from "./why-not.js";
-import { html, useEffect, useMemo, useState } from "./vendor/libraries.js";
+// One capture: the scenario on the left, and the views of what it comes to on the right.
+//
+// All that the analyst has chosen is one object, the draft: the scenario's `steps`, the `view`, and the views' settings.
+import { useKept } from "./api.js";
+import { describe } from "./catalog.js";
+import { Empty, Labelled, Problem, named } from "./parts.js";
+import { Filters } from "./picker.js";
+import { Builder } from "./scenario/builder.js";
+import { firstSteps, statementsOf, unfinished } from "./scenario/steps.js";
+import { conditionsOf, isInteger } from "./sql.js";
+import { html, useEffect, useState } from "./vendor/libraries.js";
+import { About, Age } from "./views/about.js";
+import { Evidence } from "./views/evidence.js";
+import { Movers } from "./views/movers.js";
+import { Overview, SideBySide } from "./views/pivot.js";
+import { RowByRow } from "./views/rows.js";
+import { Sweep } from "./views/sweep.js";
+import { Tornado } from "./views/tornado.js";
+import { Waterfall } from "./views/waterfall.js";
 
-/** `link` is what the page's address holds: the scenario to start from, the levers' positions, and any typed SQL. */
-export function Bench({ name, link, onLink }) {
-  const capture = quoteRelation(name);
-  const description = useSql(`DESCRIBE CAPTURE ${capture}`);
-  const classes = useMemo(() => description.result && classesOf(description.result), [description.result]);
-  const levered = classes && `${whatIf(classes, link.positions ?? {}, link.base)}SELECT * FROM ${capture}`;
-  // Typed SQL runs only when asked to, since a link could hold any.
-  const [typed, setTyped] = useState(null);
-  const text = link.sql ?? levered ?? "";
-  const answer = useSql(typed?.sql ?? levered, typed?.round);
-  const [question, setQuestion] = useState(null);
-  const [refusal, setRefusal] = useState(null);
-  const saved = useSql("SELECT name FROM whatif.scenarios ORDER BY 1", link.base);
-  const isWhole = answer.result && asksForAllOf(capture, answer);
-  // A result is only ever set against the same query without its scenario. The capture as it stands is its own baseline.
-  const baseline = answer.result?.scenario ? answer.result.baseline : isWhole && answer.result;
-  const comparison = useMemo(() => baseline && compare(baseline, answer.result), [baseline, answer.result]);
+const VIEWS = new Map([
+  ["Overview", Overview],
+  ["Side by side", SideBySide],
+  ["Waterfall", Waterfall],
+  ["Winners and losers", Movers],
+  ["Sweep", Sweep],
+  ["Tornado", Tornado],
+  ["Row by row", RowByRow],
+  ["Definition", About],
+]);
 
-  const run = () => setTyped({ sql: text, round: (typed?.round ?? 0) + 1 });
-  function move(positions, base = link.base) {
-    setTyped(null);
-    setRefusal(null);
-    onLink({ positions, base });
-  }
-  const scenario = answer.result?.scenario?.length ? `WHAT IF (${answer.result.scenario.join(";\n  ")}) ` : "";
-  const error = refusal ?? description.error ?? answer.error;
+const keyOf = (name) => `draft of ${name}`;
+
+/** The steps that the draft had stay behind the new ones, switched off. */
+function redraft(name, { steps, ...settings }) {
+  const last = JSON.parse(sessionStorage.getItem(keyOf(name))) ?? { steps: [] };
+  const others = last.steps.filter(({ id }) => !steps.some((step) => step.id === id));
+  const all = [...steps, ...others.map((step) => ({ ...step, isOff: true }))];
+  sessionStorage.setItem(keyOf(name), JSON.stringify({ ...last, ...settings, steps: all }));
+}
+
+/** Takes a draft from a link. A link could hold any SQL, so typed statements are not run until the analyst says so. */
+export function adopt(name, draft) {
+  const steps = draft.steps.map((step) => ({ ...step, typing: step.typing ?? step.sql, sql: undefined }));
+  redraft(name, { ...draft, steps });
+}
+
+export const startFrom = (name, scenario) =>
+  redraft(name, { steps: [{ id: Math.random(), kind: "saved", name: scenario }] });
+
+export function Bench({ listed, catalog, reload }) {
+  const [{ capture, error }, setDescribed] = useState({});
+  const version = JSON.stringify([listed.captured_at, listed.definition, listed.columns]);
+  useEffect(() => {
+    let isWanted = true;
+    describe(listed, catalog).then(
+      (described) => isWanted && setDescribed({ capture: { ...described, version } }),
+      (failure) => isWanted && setDescribed({ error: failure }),
+    );
+    return () => (isWanted = false);
+  }, [version, error && catalog]);
+  if (!capture) return html`<main class="page"><${Problem} error=${error} /></main>`;
+  return html`<${Described} capture=${{ ...listed, ...capture }} catalog=${catalog} reload=${reload} />`;
+}
+
+function Described({ capture, catalog, reload }) {
+  const [draft, setDraft] = useKept(keyOf(capture.name), { steps: firstSteps(capture) });
+  const [cell, setCell] = useState(null);
+  const edit = (parts) => setDraft((last) => ({ ...last, ...parts }));
+  const measures = capture.measures
+    .toReversed()
+    .sort((a, b) => !b.no_total - !a.no_total || isInteger(a.type) - isInteger(b.type));
+  const measure = measures.find(({ name }) => name === draft.measure) ?? measures[0];
+  const filterable = capture.columns.map((column) => ({ ...column, home: capture }));
+  const view = VIEWS.has(draft.view) ? draft.view : "Overview";
+  const scope = {
+    capture,
+    catalog,
+    reload,
+    draft,
+    edit,
+    measure,
+    keys: capture.keys.filter(({ name }) => name !== measure?.name),
+    statements: statementsOf(draft.steps, capture),
+    conditions: conditionsOf(draft.filters ?? [], capture.columns),
+    // Views are asked again when the capture or a named scenario has changed under them.
+    round: capture.version + catalog.scenarios.map(({ statements }) => statements),
+    onInspect: setCell,
+  };
+  const obstacle = view !== "Definition" && unfinished(draft.steps);
+  const isSummed = view !== "Definition" && view !== "Row by row";
+  const wouldMislead = isSummed && measure?.no_total && draft.summed !== measure.name;
   return html`<main class="bench">
-    <div class="side">
-      <div class="card levers">
-        <header>
-          <h2>What if…</h2>
-          <${StackScenario}
-            names=${saved.result?.rows.flat() ?? []}
-            base=${link.base}
-            onChoose=${(base) => move(link.positions, base)}
-          />
-          <button class="link" onClick=${() => move({}, "")}>reset all</button>
-        </header>
-        ${classes && html`<${Levers} classes=${classes} positions=${link.positions ?? {}} onMove=${move} />`}
+    <${Builder} ...${scope} />
+    <div class="results">
+      <div class="tabs views">
+        ${[...VIEWS.keys()].map((own) => html`<button aria-pressed=${own === view} onClick=${() => edit({ view: own })}>${own}</button>`)}
       </div>
-      <div class="card sql">
-        <${Editor} text=${text} onEdit=${(sql) => onLink({ ...link, sql })} onRun=${run} />
-        <footer>
-          <button class="primary" title="Ctrl-Enter" onClick=${run}>Run</button>
-          <${SaveScenario}
-            whatIf=${scenario}
-            onSaved=${(base) => move({}, base)}
-            onError=${setRefusal}
-          />
-          <${Share} />
-          ${text !== (typed?.sql ?? levered ?? "") && html`<span>not run yet</span>`}
-        </footer>
-      </div>
-    </div>
-    <div class="results ${answer.isStale && "stale"}">
-      ${error && html`<${Problem} error=${error} />`}
-      ${answer.result?.notices.map((notice) => html`<p class="quiet" role="status">${notice}</p>`)}
+      <${Age} capture=${capture} reload=${reload} />
       ${
-        comparison
-          ? html`<${Compared}
-              name=${name}
-              comparison=${comparison}
-              elapsedMs=${answer.result.elapsedMs}
-              onAsk=${isWhole && setQuestion}
-            />`
-          : answer.result && html`<${Plain} result=${answer.result} />`
+        view !== "Definition" &&
+        html`<div class="toolbar">
+          ${isSummed && measure && html`<${Labelled} label="Sum of" options=${named(measures)} value=${measure.name} onChange=${(name) => edit({ measure: name })} />`}
+          ${isSummed && measure?.no_total && !wouldMislead && html`<span class="health behind">its sums may mean little</span>`}
+          <${Filters} columns=${filterable} filters=${draft.filters ?? []} onChange=${(filters) => edit({ filters })} />
+        </div>`
+      }
+      ${
+        obstacle
+          ? html`<div class="card"><${Empty} title="No figures yet">${obstacle}<//></div>`
+          : html`<${wouldMislead ? NoTotal : VIEWS.get(view)} ...${scope} />`
       }
     </div>
-    ${question && html`<${WhyNot} whatIf=${scenario} capture=${capture} condition=${question} onClose=${() => setQuestion(null)} />`}
+    ${cell && !obstacle && html`<${Evidence} ...${scope} cell=${cell} onClose=${() => setCell(null)} />`}
   </main>`;
 }
 
-/** Whether the answer's rows are the capture's own, all of them, so that `WHY NOT` can speak of one that is missing. */
-function asksForAllOf(capture, { sql, result }) {
-  const query = (result.scenario ?? []).reduce((rest, statement) => rest.replace(statement, ""), sql);
-  return query.match(/^\s*(?:WHAT\s+IF\s*\([\s;]*\)\s*)?SELECT\s+\*\s+FROM\s+(.*?)[\s;]*$/i)?.[1] === capture;
-}
-
-function Share() {
-  const [copied, setCopied] = useState(null);
-  useEffect(() => {
-    const timer = setTimeout(() => setCopied(null), 1500);
-    return () => clearTimeout(timer);
-  }, [copied]);
-  const copy = () =>
-    navigator.clipboard.writeText(location.href).then(
-      () => setCopied("Copied"),
-      () => setCopied("Copy the address"),
-    );
-  return html`<button onClick=${copy}>${copied ?? "Copy link"}</button>`;
+function NoTotal(scope) {
+  const { name, no_total: reason } = scope.measure;
+  return html`<div class="caution" role="status">
+      <p>No total of <code>${name}</code> is shown, because ${reason}.</p>
+      <button onClick=${() => scope.edit({ summed: name })}>Add it up anyway</button>
+    </div>
+    <${RowByRow} ...${scope} />`;
 }

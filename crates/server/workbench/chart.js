@@ -1,64 +1,52 @@
-// Baseline and scenario side by side, and their difference. Only the bars' heights are floats; tooltips have the digits.
-import { groups, labels, totals } from "./comparison.js";
-import { grouped, round } from "./decimal.js";
-import { Chart, html, useEffect, useRef } from "./vendor/libraries.js";
+// Charts. Only positions on the canvas are floats: a tooltip shows a point's `texts`, which have the server's digits.
+import { Chart, html, useLayoutEffect, useRef } from "./vendor/libraries.js";
 
-const BARS_MAX = 60;
-const VALUES = [
-  { label: "Baseline", side: "before", backgroundColor: "#cbd2e1" },
-  { label: "Scenario", side: "after", backgroundColor: "#4f46e5" },
-];
-const DIFFERENCE = [
-  { label: "Difference", side: "difference", backgroundColor: ({ raw }) => (raw < 0 ? "#e2647a" : "#35b08a") },
-];
+export const COLOURS = { baseline: "#cbd2e1", accent: "#4f46e5", rise: "#35b08a", fall: "#e2647a", mark: "#f59e0b" };
+export const SERIES = [COLOURS.baseline, COLOURS.accent, "#0ea5e9", COLOURS.mark, "#d946ef", "#14b8a6", "#64748b"];
 
-export function Charts({ comparison, measure, by }) {
-  const all = by === undefined ? [["all", comparison.pairs]] : groups(comparison, comparison.pairs, by);
-  const names = labels(all.map(([value]) => value));
-  const bars = all.slice(0, BARS_MAX).map(([, pairs], index) => ({ name: names[index], ...totals(pairs, measure) }));
-  return html`<div class="charts">
-      <${Bars} series=${VALUES} bars=${bars} /><${Bars} series=${DIFFERENCE} bars=${bars} />
-    </div>
-    ${all.length > BARS_MAX && html`<p class="quiet">The first ${BARS_MAX} of ${all.length}.</p>`}`;
-}
+export const colourOf = (text) => (text?.startsWith("-") ? COLOURS.fall : COLOURS.rise);
 
-function Bars({ series, bars }) {
-  const [canvas, chart] = [useRef(), useRef()];
-  useEffect(() => {
+/** `series` are Chart.js's data sets. It is drawn in the same frame as the figures around it. */
+export function Plot({ title, type = "bar", labels, series, isSideways, x, y, height = 200 }) {
+  const canvas = useRef();
+  const chart = useRef();
+  useLayoutEffect(() => {
     Object.assign(Chart.defaults.font, { family: getComputedStyle(document.body).fontFamily, size: 11 });
-    const datasets = series.map((own) => ({ ...own, data: [], borderRadius: 3, maxBarThickness: 40 }));
-    chart.current = new Chart(canvas.current, { type: "bar", data: { datasets }, options: options() });
+    chart.current = new Chart(canvas.current, { type });
     return () => chart.current.destroy();
   }, []);
-  useEffect(() => {
+  useLayoutEffect(() => {
+    // Chart.js keeps its elements for as long as a data set is the same object.
     const { data } = chart.current;
-    data.labels = bars.map(({ name }) => name);
-    data.datasets.forEach((own) => Object.assign(own, { bars, data: bars.map((bar) => Number(bar[own.side])) }));
+    const datasets = series.map((own, index) =>
+      Object.assign(data.datasets[index] ?? { borderRadius: 3, maxBarThickness: 44 }, own),
+    );
+    Object.assign(data, { labels, datasets });
+    chart.current.options = options({ type, isSideways, x, y, series });
     chart.current.update();
-  }, [bars]);
-  const label = series.map((own) => own.label).join(" and ");
-  return html`<div class="chart"><canvas ref=${canvas} role="img" aria-label=${label}></canvas></div>`;
+  }, [JSON.stringify([labels, series, x, y])]);
+  return html`<div class="chart" style=${{ height: `${height}px` }}>
+    <canvas ref=${canvas} role="img" aria-label=${title}></canvas>
+  </div>`;
 }
 
-const options = () => ({
-  maintainAspectRatio: false,
-  animation: { duration: 120 },
-  interaction: { mode: "index", intersect: false },
-  scales: {
-    x: { grid: { display: false }, ticks: { maxRotation: 0 } },
-    y: {
-      border: { display: false },
-      grid: { color: "#eef1f6" },
-      ticks: { maxTicksLimit: 5, format: { notation: "compact" } },
+function options({ type, isSideways, x, y, series }) {
+  const hasLegend = series.some(({ label }) => label);
+  // Bars that have a colour each have none in the legend.
+  const boxWidth = Array.isArray(series[0].backgroundColor) ? 0 : 10;
+  const names = { grid: { display: false }, ticks: { maxRotation: 0, autoSkipPadding: 12 } };
+  const ticks = { maxTicksLimit: 6, format: { notation: "compact", maximumSignificantDigits: 4 } };
+  const values = { border: { display: false }, grid: { color: "#eef1f6" }, ticks };
+  const text = ({ dataset: { label, texts }, dataIndex }) => ` ${label ? `${label}: ` : ""}${texts[dataIndex]}`;
+  return {
+    maintainAspectRatio: false,
+    animation: false,
+    indexAxis: isSideways ? "y" : "x",
+    interaction: { mode: type === "bar" ? "index" : "nearest", axis: isSideways ? "y" : "x", intersect: false },
+    scales: { x: { ...(isSideways ? values : names), ...x }, y: { ...(isSideways ? names : values), ...y } },
+    plugins: {
+      legend: { display: hasLegend, align: "end", labels: { boxWidth, boxHeight: 10 } },
+      tooltip: { callbacks: { label: text } },
     },
-  },
-  plugins: {
-    legend: { align: "end", labels: { boxWidth: 10, boxHeight: 10 } },
-    tooltip: {
-      callbacks: {
-        label: ({ dataset: { label, bars, side }, dataIndex }) =>
-          ` ${label}: ${grouped(round(bars[dataIndex][side], 2))}`,
-      },
-    },
-  },
-});
+  };
+}

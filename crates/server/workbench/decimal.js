@@ -1,17 +1,10 @@
-// Arithmetic on numbers as text, so that no digit passes through a float on its way to the table.
+// Numbers as text, so that no digit passes through a float on its way to the screen.
+import { isDecimal } from "./sql.js";
 
-function parse(text) {
-  const [whole, places = ""] = text.split(".");
-  return { digits: BigInt(whole + places), scale: places.length };
-}
-
-export const scaleOf = (text) => parse(text).scale;
+export const scaleOf = (text) => text.split(".")[1]?.length ?? 0;
 
 /** The number times 10 ^ `scale`, which is at least its own. */
-export function toDigits(text, scale) {
-  const own = parse(text);
-  return own.digits * 10n ** BigInt(scale - own.scale);
-}
+export const toDigits = (text, scale) => BigInt(text.replace(".", "")) * 10n ** BigInt(scale - scaleOf(text));
 
 export function fromDigits(digits, scale) {
   const text = (digits < 0n ? -digits : digits).toString().padStart(scale + 1, "0");
@@ -19,59 +12,62 @@ export function fromDigits(digits, scale) {
   return (digits < 0n ? "-" : "") + text.slice(0, point) + (scale ? `.${text.slice(point)}` : "");
 }
 
+export const sign = (text) => (!/[1-9]/.test(text ?? "") ? 0 : text.startsWith("-") ? -1 : 1);
+
 /** A finite float's text, without an exponent. */
 export function withoutExponent(text) {
   const [mantissa, exponent = 0] = text.split("e");
-  const { digits, scale } = parse(mantissa);
-  const places = scale - Number(exponent);
-  return places < 0 ? fromDigits(digits * 10n ** BigInt(-places), 0) : fromDigits(digits, places);
+  const places = Math.max(0, scaleOf(mantissa) - Number(exponent));
+  return fromDigits(toDigits(mantissa, places + Number(exponent)), places);
 }
 
-/** As in SQL's `sum`, a NULL counts for nothing. */
-export function add(a, b, sign = 1n) {
-  const scale = Math.max(scaleOf(a ?? "0"), scaleOf(b ?? "0"));
-  return fromDigits(toDigits(a ?? "0", scale) + sign * toDigits(b ?? "0", scale), scale);
+/** As in SQL, NULLs count for nothing, and the sum of nothing is NULL. */
+export function sum(texts) {
+  const given = texts.filter((text) => text !== null);
+  const scale = given.reduce((most, text) => Math.max(most, scaleOf(text)), 0);
+  const digits = given.reduce((total, text) => total + toDigits(text, scale), 0n);
+  return given.length ? fromDigits(digits, scale) : null;
 }
 
-export const subtract = (a, b) => add(a, b, -1n);
+export const subtract = (a, b) => sum([a ?? "0", b && (b.startsWith("-") ? b.slice(1) : `-${b}`)]);
 
-/** As in SQL, it is null if there are values and all of them are. */
-export const sum = (texts) =>
-  texts.includes(null) && texts.every((text) => (text ?? null) === null)
-    ? null
-    : texts.reduce((total, text) => add(total, text), "0");
-
-/** The same for all texts of one number. */
-export const canonical = (text) => (text?.includes(".") ? text.replace(/\.?0*$/, "") : text);
-
-export function sign(text) {
-  const { digits } = parse(text ?? "0");
-  return digits > 0n ? 1 : digits < 0n ? -1 : 0;
-}
-
-/** Rounds half away from zero, as PostgreSQL does. */
-function quotient(dividend, divisor) {
-  const twice = (2n * dividend) / divisor;
-  return (twice + (twice < 0n ? -1n : 1n)) / 2n;
-}
-
-export function round(text, places) {
-  if (text === null) return null;
-  const { digits, scale } = parse(text);
-  return scale <= places ? text : fromDigits(quotient(digits, 10n ** BigInt(scale - places)), places);
-}
-
-/** To two places, with the sign of the part, or null if the whole is zero. */
-export function percent(part, whole) {
+/** Has the sign of the part. It is null if the whole is zero. */
+export function percentage(part, whole) {
+  if (!sign(whole)) return null;
   const scale = Math.max(scaleOf(part), scaleOf(whole));
-  const size = toDigits(whole, scale) * BigInt(sign(whole));
-  return size ? fromDigits(quotient(toDigits(part, scale) * 10000n, size), 2) : null;
+  return round(fromDigits(toDigits(part, scale + 5) / toDigits(whole.replace("-", ""), scale), 3), 2);
+}
+
+/** One spelling for 7, 07 and 7.0. */
+export const plainest = (text) => text.replace(/^(-?)0+(?=\d)/, "$1").replace(/\.0*$|(\.\d*[1-9])0+$/, "$1");
+
+/** For sorting. NULL and what is no finite number come last. */
+export function compare(a, b) {
+  if (!isDecimal(a) || !isDecimal(b)) return isDecimal(b) - isDecimal(a);
+  const scale = Math.max(scaleOf(a), scaleOf(b));
+  return sign(String(toDigits(a, scale) - toDigits(b, scale)));
+}
+
+/** Half away from zero, as in PostgreSQL. */
+function round(text, places) {
+  const scale = scaleOf(text);
+  if (scale <= places || !isDecimal(text)) return text;
+  const twice = (2n * toDigits(text, scale)) / 10n ** BigInt(scale - places);
+  return fromDigits((twice + (twice < 0n ? -1n : 1n)) / 2n, places);
 }
 
 export function grouped(text) {
-  if (text === null) return "null";
   const [whole, places] = text.split(".");
   return whole.replace(/\B(?=(\d{3})+$)/g, ",").replace("-", "−") + (places ? `.${places}` : "");
 }
 
-export const signed = (text) => (sign(text) > 0 ? "+" : "") + grouped(text);
+/** To two places, or to two digits where that would make a zero of it. */
+export function amount(text) {
+  if (text === null) return "null";
+  const isTiny = sign(text) && !sign(round(text, 2));
+  return grouped(round(text, isTiny ? text.split(".")[1].search(/[1-9]/) + 2 : 2));
+}
+
+export const change = (text) => (sign(text) > 0 ? "+" : "") + amount(text);
+
+export const tone = (text) => ["fall", "quiet", "rise"][sign(text) + 1];

@@ -1,22 +1,24 @@
-// Results as tables: plain rows, or a grid of differences in which an empty cell can be asked about.
-import { isFloat, isNumber } from "./api.js";
-import { equals, groups, labels, order, totals } from "./comparison.js";
-import { grouped, round, sign, signed } from "./decimal.js";
-import { Tabulator, html, useEffect, useRef } from "./vendor/libraries.js";
+// A result's rows as they are, with every digit.
+import { compare, grouped } from "./decimal.js";
+import { isFigure, isFloat, isNumber } from "./sql.js";
+import { Tabulator, html, useEffect, useMemo, useRef } from "./vendor/libraries.js";
 
-const GRID_COLUMNS_MAX = 60;
 const CHARACTER_PX = 7.8;
 const PADDING_PX = 17;
+const TEXT_PX_MAX = 900;
+const ROWS_IN_VIEW = 18;
 
 /** Rebuilt only when the columns change, so that new values keep the scroll and the sort. */
-function Table({ columns, data }) {
-  const shape = JSON.stringify(columns);
+function Table({ columns, rows }) {
+  // Only a table of a fixed height draws just the rows that are in view.
+  const height = rows.length > ROWS_IN_VIEW && 480;
+  const shape = JSON.stringify([columns, height]);
   const [parent, built] = [useRef(), useRef()];
   useEffect(() => {
     const options = {
       columns,
       layout: "fitColumns",
-      maxHeight: 620,
+      height,
       nestedFieldSeparator: false,
       placeholder: "No rows",
     };
@@ -24,7 +26,8 @@ function Table({ columns, data }) {
     const ready = (built.current = new Promise((resolve) => table.on("tableBuilt", () => resolve(table))));
     return () => ready.then(() => (table.destroy(), table.element.remove()));
   }, [shape]);
-  useEffect(() => void built.current.then((table) => table.destroyed || table.replaceData(data)), [shape, data]);
+  const fill = (table) => table.destroyed || table.replaceData(rows.map((row) => ({ ...row })));
+  useEffect(() => void built.current.then(fill), [shape, rows]);
   return html`<div class="table" ref=${parent}></div>`;
 }
 
@@ -33,103 +36,36 @@ function element(tag, textContent, properties = {}) {
   return Object.assign(document.createElement(tag), { textContent }, properties);
 }
 
-const show = (value, type) => (value !== null && isNumber(type) ? grouped(value) : value);
+const isAmount = ({ name, type, role }) => isNumber(type) && role !== "key" && !/(^|_)(id|key|code|year)$/.test(name);
 
-/** Wide enough for all of `texts`, since a number that is cut off reads as another. */
-function column({ name, type }, field, texts) {
-  const width = (text) => text.length - (text.match(/[,. ]/g)?.length ?? 0) / 2;
-  const characters = texts.reduce((most, text) => Math.max(most, width(text ?? "null")), name.length + 1);
-  const align = isNumber(type) || isFloat(type) ? "right" : "left";
+/** NaN comes after all numbers, and NULL after that. */
+const compareFloats = (a, b) => (a === null) - (b === null) || (a === "NaN") - (b === "NaN") || Math.sign(a - b) || 0;
+
+const show = (value, field) => (value !== null && isAmount(field) ? grouped(value) : value);
+
+/** Wide enough for its longest value, since a number that is cut off reads as another. */
+function column(own, field, rows) {
+  const { name, type } = own;
+  const longest = rows.reduce((most, row) => (row[field]?.length > most.length ? row[field] : most), "null");
+  const width = Math.max(show(longest, own).length, name.length + 1) * CHARACTER_PX + PADDING_PX;
+  const align = isFigure(type) ? "right" : "left";
   return {
     field: String(field),
     title: encodeURIComponent(name),
     titleFormatter: () => element("span", name),
     formatter: (cell) =>
-      element("span", show(cell.getValue(), type) ?? "null", { className: cell.getValue() === null ? "quiet" : "" }),
-    minWidth: characters * CHARACTER_PX + PADDING_PX,
-    sorter: order(type),
+      element("span", show(cell.getValue(), own) ?? "null", {
+        className: cell.getValue() === null ? "quiet" : "",
+        title: width > TEXT_PX_MAX ? cell.getValue() : "",
+      }),
+    minWidth: isFigure(type) ? width : Math.min(width, TEXT_PX_MAX),
+    sorter: isNumber(type) ? compare : isFloat(type) ? compareFloats : "string",
     hozAlign: align,
     headerHozAlign: align,
   };
 }
 
-export const Rows = ({ result: { columns, rows } }) =>
-  html`<${Table}
-    data=${rows.map((row) => ({ ...row }))}
-    columns=${columns.map((own, position) =>
-      column(
-        own,
-        position,
-        rows.map((row) => show(row[position], own.type)),
-      ),
-    )}
-  />`;
-
-export const fitsGrid = (comparison, across) =>
-  comparison.keys.length > 1 && new Set(comparison.pairs.map(({ row }) => row[across])).size <= GRID_COLUMNS_MAX;
-
-/** Whether any cell of the grid has a difference, so that all show theirs. */
-export const showsChange = (comparison, measure, down, across) =>
-  groups(comparison, comparison.pairs, down)
-    .flatMap(([, pairs]) => groups(comparison, pairs, across))
-    .some(([, pairs]) => sign(totals(pairs, measure).difference));
-
-/** Shows the differences, or the values for as long as nothing differs. Without `onAsk`, empty cells are no buttons. */
-export function Grid({ comparison, measure, down, across, onAsk }) {
-  const ask = useRef();
-  ask.current = onAsk;
-  const headings = groups(comparison, comparison.pairs, across).map(([value]) => value);
-  const lines = groups(comparison, comparison.pairs, down).map(([value, pairs]) => {
-    const found = new Map(groups(comparison, pairs, across));
-    const cells = headings.map((heading) => ({
-      ...totals(found.get(heading) ?? [], measure),
-      was: found.get(heading)?.some((pair) => pair.before),
-      is: found.get(heading)?.some((pair) => pair.after),
-      condition: `${equals(comparison.columns[down], value)} AND ${equals(comparison.columns[across], heading)}`,
-    }));
-    return { value, cells };
-  });
-  const least = showsChange(comparison, measure, down, across) ? Number.MIN_VALUE : 0;
-  const largest = lines
-    .flatMap(({ cells }) => cells)
-    .reduce((most, cell) => Math.max(most, Math.abs(cell.difference)), least);
-  const canAsk = Boolean(onAsk);
-  const data = lines.map(({ value, cells }) => ({ value, ...cells.map((cell) => ({ ...cell, largest, canAsk })) }));
-  const texts = (position) => lines.map(({ cells }) => gridText(cells[position], largest));
-  const columns = labels(headings).map((name, position) => ({
-    ...column({ name, type: "numeric" }, position, texts(position)),
-    formatter: (cell) => gridCell(cell.getValue(), (condition) => ask.current(condition)),
-    headerSort: false,
-    cssClass: "heat",
-  }));
-  const first = column(
-    comparison.columns[down],
-    "value",
-    lines.map(({ value }) => value),
-  );
-  return html`<${Table} data=${data} columns=${[{ ...first, frozen: true }, ...columns]} />`;
-}
-
-const gridText = ({ after, difference }, largest) =>
-  largest ? signed(round(difference, 2)) : grouped(round(after, 2));
-
-function gridCell(values, ask) {
-  const { before, after, difference, was, is, condition, largest, canAsk } = values;
-  if (!is && !canAsk) return element("span", was ? "vanishes" : "", { className: "fall" });
-  if (!is) {
-    const [text, title] = was
-      ? ["vanishes", `It was ${grouped(before)}. Why not now?`]
-      : ["why not?", `Why not ${condition}?`];
-    return element("button", text, {
-      className: was ? "absent vanished" : "absent",
-      title,
-      onclick: () => ask(condition),
-    });
-  }
-  const title = `baseline ${was ? grouped(before) : "absent"}\nscenario ${grouped(after)}\ndifference ${signed(difference)}`;
-  if (!largest) return element("span", gridText(values, largest), { title });
-  const className = `${["fall", "quiet", "rise"][sign(difference) + 1]} ${was ? "" : "appeared"}`;
-  const cell = element("span", gridText(values, largest), { title, className });
-  cell.style.setProperty("--heat", 0.04 + 0.3 * Math.sqrt(Math.abs(difference) / largest));
-  return cell;
+export function Rows({ result: { columns, rows } }) {
+  const described = useMemo(() => columns.map((own, place) => column(own, place, rows)), [columns, rows]);
+  return html`<${Table} rows=${rows} columns=${described} />`;
 }

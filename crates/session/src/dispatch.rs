@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use algebra::{Plan, SortKey, Source};
+use capture::grain::Grain;
 use capture::{ask, build, explore, scenarios, why_not};
 use dataflow::Input;
 use exact::{Code, Column, Error, Result, Type, Vector};
@@ -55,6 +56,15 @@ async fn describe_resolved(
         inferred: binder.inferred_arguments(),
         fields,
     })
+}
+
+/// The grain of the statement's rows, if it is a `SELECT`.
+pub(crate) async fn grain(resolver: Resolver<'_>, statement: &Statement) -> Result<Option<Grain>> {
+    let (resolved, Names { mut scope, inner, .. }) = resolver.resolve(statement, 0).await?;
+    let Command::Select { explain: false, select, .. } = &resolved.statement().command else { return Ok(None) };
+    describe_inner(resolver, &mut scope, inner, 0).await?;
+    let query = Binder::new(&scope, resolver.arguments).at_time(resolver.transaction.began_at).query(select)?;
+    Grain::of(query.plan, &scope).map(Some)
 }
 
 /// Gives the scope the columns of these statements in `FROM`, and no rows.

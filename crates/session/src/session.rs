@@ -254,20 +254,35 @@ impl Session {
     pub async fn describe(&self, statement: &Statement, declared: &[Option<Type>]) -> Result<Description> {
         let pending = |number| Argument::Pending(declared.get(number).copied().flatten());
         let arguments: Vec<_> = (0..statement.placeholders.max(declared.len())).map(pending).collect();
-        let settings = self.statement_settings();
         if let Command::Show(name) = &statement.command {
             return Ok(Description { fields: Some(self.show(name.as_deref())?.fields), ..Description::default() });
         }
+        self.examine(statement, &arguments, |resolver, statement| describe(resolver, statement, 0)).await
+    }
+
+    /// Which columns of a `SELECT` are keys, and which add up. Nothing is run.
+    pub async fn grain(&self, statement: &Statement, arguments: &[Argument]) -> Result<Option<crate::grain::Grain>> {
+        self.examine(statement, arguments, |resolver, statement| Box::pin(crate::dispatch::grain(resolver, statement)))
+            .await
+    }
+
+    async fn examine<T>(
+        &self,
+        statement: &Statement,
+        arguments: &[Argument],
+        look: for<'a> fn(Resolver<'a>, &'a Statement) -> futures::future::BoxFuture<'a, Result<T>>,
+    ) -> Result<T> {
+        let settings = self.statement_settings();
         let resolver = Resolver {
             cluster: &self.dataflow().cluster,
             transaction: &self.transaction(),
             authority: &*self.authority,
-            arguments: &arguments,
+            arguments,
             search_path: &self.search_path(),
             user_schema: self.state.settings().user_schema(&self.user.name),
             scenario: settings.scenario(),
         };
-        with_columns_of_now(resolver.transaction, || describe(resolver, statement, 0)).await
+        with_columns_of_now(resolver.transaction, || look(resolver, statement)).await
     }
 
     /// Runs a statement. Dropping the future, or the outcome, frees its work on every node.

@@ -1,4 +1,4 @@
-//! `COMPARE`: two answers side by side, their rows paired by key.
+//! `COMPARE`: two answers side by side, their rows paired by key. Unless `BY` names the keys, the [`Grain`] does.
 //!
 //! A difference counts an absent row, or a NULL, as zero. So the differences of a column add up to the change in its
 //! sum; and `STEPWISE`, which compares each run of the first statements with the one before, gives differences that add
@@ -12,9 +12,11 @@ use dataflow::{Batches, Priority, batch_of};
 use exact::{Code, Error, Expr, Function, Numeric, Result, Type, Value};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::{EitherOrBoth, Itertools};
-use language::{Field, Name};
+use language::{Binder, Field, Name, Query, Select};
+use statement::Scope;
 
 use super::{Subject, collect};
+use crate::grain::{Grain, order_by};
 
 /// The rows in a batch of the result.
 const BATCH_ROWS: usize = 8192;
@@ -30,7 +32,7 @@ struct Roles {
 }
 
 impl Roles {
-    fn new(fields: &[Field], named: Option<&[Name]>) -> Result<Roles> {
+    fn new(Query { plan, fields }: Query, scope: &Scope, named: Option<&[Name]>) -> Result<Roles> {
         let difference = |place: usize| type_of_difference(fields[place].ty);
         let place = |name: &Name| {
             fields.iter().position(|field| field.name == name.text).ok_or_else(|| {
@@ -40,15 +42,14 @@ impl Roles {
         };
         let keys: Vec<_> = match named {
             Some(names) => names.iter().map(place).try_collect()?,
-            None => (0..fields.len()).filter(|&place| difference(place).is_none()).collect(),
+            None => Grain::of(plan, scope)?.keys(),
         };
         let measures = (0..fields.len()).filter(|place| !keys.contains(place));
         Ok(Roles { measures: measures.map(|place| (place, difference(place))).collect(), keys })
     }
 
     fn order(&self, a: &Row, b: &Row) -> Ordering {
-        governor::checkpoint();
-        self.keys.iter().map(|&key| a[key].compare(&b[key])).find(|order| order.is_ne()).unwrap_or(Ordering::Equal)
+        order_by(&self.keys, a, b)
     }
 
     fn sorted(&self, mut rows: Vec<Row>) -> Result<Vec<Row>> {
@@ -97,8 +98,16 @@ fn difference(values: &[Value; 2], ty: Type) -> Result<Value> {
     Ok(Value::Numeric(is.plus(&was.negated())))
 }
 
-pub(super) fn fields(own: &[Field], keys: Option<&[Name]>, is_stepwise: bool) -> Result<Vec<Field>> {
-    let roles = Roles::new(own, keys)?;
+pub(super) fn fields(
+    binder: &mut Binder,
+    scope: &Scope,
+    select: &Select,
+    keys: Option<&[Name]>,
+    is_stepwise: bool,
+) -> Result<Vec<Field>> {
+    let query = binder.query(select)?;
+    let own = query.fields.clone();
+    let roles = Roles::new(query, scope, keys)?;
     let field = |name: &str, ty| Field { name: name.to_owned(), ty };
     let (mut fields, sides) = match is_stepwise {
         true => (vec![field("step", Type::Int4), field("statement", Type::Text)], ["before", "after"]),
@@ -119,7 +128,7 @@ pub(super) async fn answer(
     is_stepwise: bool,
     fields: &[Field],
 ) -> Result<Batches> {
-    let roles = Roles::new(&subject.call.binder(&*subject.scope).query(&subject.select)?.fields, keys)?;
+    let roles = Roles::new(subject.call.binder(&*subject.scope).query(&subject.select)?, &subject.scope, keys)?;
     let types: Vec<_> = fields.iter().map(|field| field.ty).collect();
     // How many of the statements each comparison applies, and what its rows begin with.
     let statements = subject.what_if.texts();

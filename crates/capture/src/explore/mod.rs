@@ -92,7 +92,9 @@ pub fn describe(
     let own = fields_at_all_points(binder, &ticks, select)?;
     let inputs = ticks.into_iter().map(|Ticks { name, ty, .. }| Field { name, ty });
     match how {
-        Exploration::Compare { keys, is_stepwise } => compare::fields(&own, keys.as_deref(), *is_stepwise),
+        Exploration::Compare { keys, is_stepwise } => {
+            compare::fields(binder, scope, select, keys.as_deref(), *is_stepwise)
+        }
         Exploration::Sweep(_) => Ok(inputs.chain(own).collect()),
         Exploration::Seek { .. } => seek::check_number(&own).map(|()| seek::fields(inputs)),
     }

@@ -1,5 +1,6 @@
 //! HTTP: SQL for browsers and scripts, the workbench, and what monitoring asks. `docs/http.md` describes it.
 
+mod answer;
 mod monitoring;
 mod sign_in;
 mod sql;
@@ -32,6 +33,7 @@ pub fn routes(server: &Arc<Server>) -> Router {
     let metrics = monitoring::Metrics::install();
     Router::new()
         .route("/api/sql", post(sql::run))
+        .route("/api/copy", post(sql::copy))
         .route("/metrics", get(monitoring::metrics).layer(Extension(metrics)))
         .route_layer(middleware::from_fn_with_state(server.clone(), sign_in::require))
         .route("/healthz", get(async || "alive\n"))

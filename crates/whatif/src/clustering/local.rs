@@ -42,6 +42,9 @@ pub struct UpFlags {
     /// The first port. Clients connect to the first N, and the nodes use 3 N more
     #[arg(long, value_name = "P")]
     port: u16,
+    /// Where the first node serves the workbench [default: a free port of 127.0.0.1]
+    #[arg(long, value_name = "HOST:PORT")]
+    http: Option<String>,
     /// More flags for every node
     #[arg(last = true, value_name = "FLAGS")]
     node_flags: Vec<String>,
@@ -59,6 +62,9 @@ struct Node {
     data: PathBuf,
     pid: u32,
     command: Vec<String>,
+    /// Not in its command, which has to work whoever has taken this port since.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    http: Option<String>,
 }
 
 pub async fn up(flags: &UpFlags) -> Result<()> {
@@ -92,6 +98,9 @@ pub async fn up(flags: &UpFlags) -> Result<()> {
     let ports = Vec::from_iter(ports.map(|(port, _)| port));
     let first = ports.first().context("all its nodes have been retired")?;
     println!("{} nodes serve: psql -h 127.0.0.1 -p {first} -U whatif", ports.len());
+    for address in description.nodes.iter().flat_map(|node| &node.http) {
+        println!("The workbench is at http://{address}/");
+    }
     match cluster::losses_survived(ports.len()) {
         2 => println!("The loss of any two nodes is survived."),
         losses => println!("The loss of {losses} of them is survived. It takes five nodes to survive two."),
@@ -111,9 +120,15 @@ fn describe(flags: &UpFlags, folder: &Path, credentials: &Path) -> Result<Descri
         let own = [&program, "node", "--data", &text(&data)?, "--sql", &sql, "--peer", peer].map(String::from);
         let shared = ["--seeds", &seeds, "--nodes", &count.to_string(), "--credentials", &text(credentials)?];
         let command = own.into_iter().chain(shared.map(String::from)).chain(flags.node_flags.clone()).collect();
-        Ok(Node { sql, peer: peer.clone(), data, pid: 0, command })
+        Ok(Node { sql, peer: peer.clone(), data, pid: 0, command, http: None })
     });
-    Ok(Description { nodes: nodes.collect::<Result<_>>()? })
+    let mut nodes: Vec<_> = nodes.collect::<Result<_>>()?;
+    if let Some(first) = nodes.iter_mut().find(|node| !cluster::has_retired(&node.data))
+        && !flags.node_flags.iter().any(|flag| flag.starts_with("--http"))
+    {
+        first.http = Some(flags.http.clone().map_or_else(|| crate::demo::free_address(0), Ok)?);
+    }
+    Ok(Description { nodes })
 }
 
 async fn start(folder: &Path, description: &mut Description, children: &mut Vec<Child>) -> Result<()> {
@@ -124,7 +139,8 @@ async fn start(folder: &Path, description: &mut Description, children: &mut Vec<
         // It has the text of statements, and so the rows that they insert.
         let log = File::options().create(true).append(true).mode(0o600).open(node.data.with_extension("log"))?;
         let mut command = Command::new(&node.command[0]);
-        command.args(&node.command[1..]).process_group(0).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        command.args(&node.command[1..]).args(node.http.iter().flat_map(|address| ["--http", address]));
+        command.process_group(0).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         let child = command.envs(is_fresh.then_some((super::FRESH_VARIABLE, "1"))).spawn()?;
         node.pid = child.id();
         children.push(child);

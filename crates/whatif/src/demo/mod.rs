@@ -27,6 +27,20 @@ const SCENARIOS: [(&str, &str); 3] = [
     ("What if all students moved to plan 7?", "UPDATE customers SET plan_id = 7 WHERE segment = 'student'"),
     ("What if calls under a minute were half price?", "UPDATE calls SET discount = 0.5 WHERE seconds < 60"),
 ];
+/// For the workbench's winners and losers.
+const BY_CUSTOMER: &str = "CREATE CAPTURE yearly_bills AS
+SELECT cu.customer_id, cu.region, cu.segment,
+       sum((p.setup_fee + c.seconds * p.rate) * (1 - c.discount)) AS bill
+FROM calls c
+JOIN customers cu ON cu.customer_id = c.customer_id
+JOIN plans p ON p.plan_id = cu.plan_id
+WHERE c.billable AND cu.status = 'active' AND c.seconds >= 1
+GROUP BY 1, 2, 3
+ALLOW (
+  UPDATE plans SET rate, setup_fee;
+  INSERT INTO plans;
+  UPDATE customers SET plan_id BY (region, segment)
+)";
 const PROGRESS_PERIOD: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
@@ -70,7 +84,7 @@ pub fn run(flags: DemoFlags) -> Result<()> {
     })
 }
 
-fn free_address(preferred_port: u16) -> std::io::Result<String> {
+pub fn free_address(preferred_port: u16) -> std::io::Result<String> {
     let listener = TcpListener::bind(("127.0.0.1", preferred_port)).or_else(|_| TcpListener::bind("127.0.0.1:0"))?;
     Ok(listener.local_addr()?.to_string())
 }
@@ -94,22 +108,31 @@ impl Tour {
         self.load(rows_made).await?;
 
         heading("Capture the revenue report once, and say what analysts may change.");
-        let create = capture.create(CAPTURE);
-        sql(&create);
-        self.ask(&format!("DROP CAPTURE IF EXISTS {CAPTURE}")).await?;
-        let bar = show::spinner("capture");
-        let elapsed = self.ask_showing(&create, &bar).await?.elapsed;
-        bar.finish_and_clear();
-        let size = self.ask(&format!("SELECT terms, bytes FROM whatif.captures WHERE name = '{CAPTURE}'")).await?;
-        let (terms, bytes) = (show::grouped(&size.rows[0][0]), show::grouped(&size.rows[0][1]));
-        let baseline = self.total(&[]).await?;
-        println!("\n    Committed in {elapsed:.2?}: {terms} terms, {bytes} bytes. The year's revenue is {baseline}.");
+        self.capture(CAPTURE, &capture.create(CAPTURE)).await?;
+        println!("    The year's revenue is {}.", self.total(&[]).await?);
 
         for (question, statement) in SCENARIOS {
             heading(question);
             self.compare(&capture, &[statement.to_owned()]).await?;
         }
-        self.ask_why_not(&capture).await
+        self.ask_why_not(&capture).await?;
+
+        heading("Who would win, and who would lose? Capture each customer's bill too.");
+        self.capture("yearly_bills", BY_CUSTOMER).await?;
+        println!("    Open it in the browser, move a lever, and choose Winners and losers.");
+        Ok(())
+    }
+
+    async fn capture(&mut self, name: &str, create: &str) -> Result<()> {
+        sql(create);
+        self.ask(&format!("DROP CAPTURE IF EXISTS {name}")).await?;
+        let bar = show::spinner("capture");
+        let elapsed = self.ask_showing(create, &bar).await?.elapsed;
+        bar.finish_and_clear();
+        let size = self.ask(&format!("SELECT terms, bytes FROM whatif.captures WHERE name = '{name}'")).await?;
+        let (terms, bytes) = (show::grouped(&size.rows[0][0]), show::grouped(&size.rows[0][1]));
+        println!("\n    Committed in {elapsed:.2?}: {terms} terms, {bytes} bytes.");
+        Ok(())
     }
 
     async fn load(&mut self, rows_made: &AtomicU64) -> Result<()> {

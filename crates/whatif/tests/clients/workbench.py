@@ -1,101 +1,289 @@
-"""The workbench, in a real browser. The argument is the node's HTTP address."""
+"""The workbench's figures and actions, one at a time, in a real browser. The argument is the node's HTTP address."""
 
-import shutil
+import csv
+import io
 import sys
 from unittest import TestCase, main
 
-from playwright.sync_api import expect, sync_playwright
+import psycopg
+import pyarrow
+import pyarrow.parquet
+from browser import opened, tile
+from playwright.sync_api import expect
 
 ADDRESS = f"http://{sys.argv.pop()}/"
-expect.set_options(timeout=60_000)
+DOUBLED = "WHAT IF (UPDATE plans SET rate = rate * 2)"
+HALVED = "WHAT IF (UPDATE plans SET rate = rate / 2)"
+ALL = "1,700,000,000,000,000,000.04"
 
 
 class Workbench(TestCase):
     def setUp(self):
-        chromium = self.enterContext(sync_playwright()).chromium
-        self.browser = chromium.launch(executable_path=shutil.which("chromium"))
-        self.page, self.complaints = self.browser.new_page(), []
-        self.page.on("pageerror", lambda error: self.complaints.append(error))
-        self.page.on("request", lambda request: request.url.startswith(ADDRESS) or self.complaints.append(request))
-        self.page.goto(ADDRESS)
-        self.page.get_by_role("button", name="usage").click()
+        self.database = self.enterContext(psycopg.connect(autocommit=True))
+        self.page = self.enterContext(opened(ADDRESS))
+        self.click("usage")
 
-    def tearDown(self):
-        self.assertEqual(self.complaints, [])
+    def make(self, sql, undo, capture=None):
+        self.database.execute(sql)
+        self.addCleanup(self.database.execute, undo)
+        if capture:
+            self.page.reload()
+            self.click(capture)
+
+    def ask(self, sql):
+        return self.database.execute(sql).fetchall()
+
+    def button(self, name):
+        return self.page.get_by_role("button", name=name, exact=True)
 
     def click(self, name):
-        self.page.get_by_role("button", name=name, exact=True).click()
+        self.button(name).click()
+
+    def field(self, label):
+        return self.page.get_by_label(label, exact=True)
+
+    def enter(self, label, text):
+        self.field(label).fill(text)
+        self.field(label).press("Enter")
+
+    def slide(self, name, position):
+        self.page.get_by_role("slider", name=name).fill(position)
 
     def tile(self, label):
-        return self.page.locator(".tile", has_text=label).locator("b")
+        return tile(self.page, label)
+
+    def expect_text(self, text):
+        expect(self.page.locator("main")).to_contain_text(text)
 
     def run_sql(self, sql):
-        expect(self.page.get_by_label("SQL")).not_to_be_empty()
-        self.page.get_by_label("SQL").fill(sql)
+        self.click("Data")
+        self.field("SQL").fill(sql)
         self.click("Run")
 
-    def test_a_slider_moves_the_answer_and_every_digit_reaches_the_table_and_the_csv(self):
-        self.page.get_by_role("slider", name="rate").fill("-10")
-        self.page.get_by_label("name", exact=True).select_option("Basic")
-        expect(self.page.get_by_label("SQL")).to_contain_text("rate = rate * 0.90")
-        expect(self.tile("Difference")).to_have_text("−150,000,000,000,000,000.00")
-        self.click("Rows")
-        expect(self.page.locator(".table")).to_contain_text("900,000,000,000,000,000.009000")
+    def exported(self):
         with self.page.expect_download() as download:
             self.click("Export CSV")
+        return download.value.path().read_text()
+
+    def await_a_poll(self):
+        """Returns once the page has drawn a catalog that it read after this call."""
+        self.make("CREATE CAPTURE polled AS SELECT count(*) FROM plans", "DROP CAPTURE polled")
+        expect(self.button("polled")).to_be_visible()
+
+
+class Levers(Workbench):
+    def test_a_slider_moves_the_answer_and_every_digit_reaches_the_table_and_the_csv(self):
+        self.slide("rate", "-10")
+        self.field("name").select_option("Basic")
+        expect(self.field("The scenario")).to_contain_text("rate = rate * 0.90")
+        expect(self.tile("Difference")).to_have_text("−150,000,000,000,000,000.00")
+        self.click("Row by row")
+        expect(self.page.locator(".table")).to_contain_text("900,000,000,000,000,000.009000")
+        self.click("SQL")
         line = "Basic,2026-01-01,1000000000000000000.010000,900000000000000000.009000,-100000000000000000.001000,"
-        self.assertIn(line, download.value.path().read_text())
+        self.assertIn(line, self.exported())
 
     def test_an_empty_cell_tells_why(self):
         self.click("why not?")
-        expect(self.page.get_by_label("Why not")).to_contain_text("name = 'Plus' AND month = '2026-02-01'")
-        expect(self.page.get_by_label("Why not")).to_contain_text("No relaxing")
+        expect(self.page.locator(".evidence")).to_contain_text("name = 'Plus' AND month = '2026-02-01'")
+        expect(self.field("Why not")).to_contain_text("No relaxing")
 
-    def test_a_link_brings_back_the_levers_but_does_not_run_typed_sql(self):
-        self.page.get_by_role("slider", name="rate").fill("50")
-        self.page.get_by_label("SQL").fill("DROP CAPTURE usage")
-        self.page.wait_for_function("() => location.hash.includes('DROP')")
-        self.page.reload()
-        expect(self.tile("Difference")).to_have_text("+850,000,000,000,000,000.02")
-        expect(self.page.get_by_text("not run yet")).to_be_visible()
+    def test_a_link_brings_back_the_levers_and_neither_runs_nor_answers_typed_sql(self):
+        self.slide("rate", "50")
+        self.click("Any SQL")
+        self.field("Statement").fill("UPDATE plans SET rate = rate * 2")
+        self.click("Apply")
+        self.click("Copy link")
+        expect(self.button("Copied")).to_be_visible()
+        link, sent = self.page.evaluate("sessionStorage.clear(), navigator.clipboard.readText()"), []
+        self.page.goto("about:blank")
+        self.page.on("request", lambda request: sent.append(request.post_data or ""))
+        self.page.goto(link)
+        expect(self.page.locator(".results")).to_contain_text("Apply statement 2 first")
+        expect(self.page.locator(".touched")).to_have_text("2 rows")
+        expect(self.page.locator(".tile")).to_have_count(0)
+        self.assertNotIn("rate * 2", "".join(sent))
+        self.click("Apply")
+        expect(self.tile("Difference")).to_have_text("+3,400,000,000,000,000,000.08")
+
+    def test_what_is_saved_is_what_the_screen_shows(self):
+        self.click("Any SQL")
+        self.field("Statement").fill("UPDATE plans SET rate = rate * 0.90")
+        self.click("Apply")
+        self.field("Statement").fill("UPDATE plans SET rate = rate * 0.75")
+        expect(self.button("Save as…")).to_be_disabled()
+        self.click("Apply")
+        self.click("Save as…")
+        self.enter("Name", 'a "<b>" cut')
+        self.expect_text('Saved as a "<b>" cut')
+        self.assertIn("0.75", self.ask("SELECT statements FROM whatif.scenarios WHERE name LIKE '%cut%'")[0][0])
+
+    def test_saving_can_be_cancelled_and_its_refusal_hides_no_later_error(self):
+        self.slide("rate", "10")
+        self.click("Save as…")
+        self.enter("Name", "plans")
+        expect(self.page.get_by_role("alert")).to_be_in_viewport()
+        self.click("Any SQL")
+        self.field("Statement").press_sequentially("UPDATE plans SET rate = 1 / 0")
+        self.click("Apply")
+        expect(self.field("Statement 2").get_by_role("alert")).to_contain_text("22012")
+        expect(self.page.locator(".results").get_by_role("alert")).to_be_in_viewport()
+        expect(self.field("Name")).to_have_value("plans")
+        self.field("Name").press("Escape")
+        expect(self.field("Name")).to_have_count(0)
+
+    def test_a_saved_scenario_can_be_built_on_and_outlasts_a_visit_to_another_tab(self):
+        self.slide("rate", "-50")
+        expect(self.tile("Difference")).to_have_text("−850,000,000,000,000,000.02")
+        self.click("Save as…")
+        self.enter("Name", "Half price")
+        self.field("A saved scenario").select_option("Half price")
+        self.click("Data")
+        self.click("usage")
+        expect(self.tile("Difference")).to_have_text("−1,275,000,000,000,000,000.03")
+
+    def test_a_percentage_that_is_no_number_gets_no_answer(self):
+        self.enter("rate, in percent", "2,5")
+        self.expect_text("“2,5” in statement 1 is no percentage")
+        expect(self.page.locator(".tile")).to_have_count(0)
+
+    def test_the_baseline_follows_a_capture_that_is_replaced(self):
+        sql = """CREATE OR REPLACE CAPTURE replaced AS SELECT name, sum(rate * {}) AS total FROM plans GROUP BY 1
+          ALLOW (UPDATE plans SET rate BY (name))"""
+        self.make(sql.format(100), "DROP CAPTURE replaced", "replaced")
+        expect(self.tile("Baseline")).to_have_text("3.00")
+        self.database.execute(sql.format(1000))
+        self.slide("rate", "10")
+        expect(self.tile("Difference")).to_have_text("+3.00")
+
+    def test_a_lever_can_be_filtered_on_the_empty_text(self):
+        sql = """CREATE TABLE goods AS SELECT * FROM (VALUES ('', 100.00), ('a', 900.00)) v (kind, price);
+          CREATE CAPTURE worth AS SELECT sum(price) AS total FROM goods ALLOW (UPDATE goods SET price BY (kind))"""
+        self.make(sql, "DROP CAPTURE worth; DROP TABLE goods", "worth")
+        self.slide("price", "10")
+        self.field("kind").select_option(index=1)
+        expect(self.tile("Difference")).to_have_text("+10.00")
+
+    def test_a_grid_of_differences_that_cancel_out_is_called_so(self):
+        sql = """CREATE CAPTURE moved AS SELECT plan_id, -sum(seconds) AS profit FROM calls GROUP BY 1
+          ALLOW (UPDATE calls SET plan_id)"""
+        self.make(sql, "DROP CAPTURE moved", "moved")
+        self.field("plan_id").select_option("2")
+        self.expect_text("Change in profit")
+        expect(self.tile("Difference")).to_have_text("0")
+        expect(self.field("Sum of").locator("option")).to_have_text(["profit"])
+
+    def test_a_capture_with_subtotals_or_averages_is_not_added_up(self):
+        for name, figure, keys in [("rolled", "sum", "ROLLUP (1)"), ("mean", "avg", "1")]:
+            query = f"SELECT name, {figure}(rate) AS figure FROM plans GROUP BY {keys}"
+            self.make(f"CREATE CAPTURE {name} AS {query} ALLOW (UPDATE plans SET rate)", f"DROP CAPTURE {name}", name)
+            self.slide("rate", "50")
+            self.expect_text("No total of figure is shown")
+            expect(self.page.locator(".table")).to_contain_text("0.015")
+            expect(self.page.locator(".tile")).to_have_count(0)
+
+    def offers(self):
+        sql = """CREATE TABLE offers AS SELECT n AS id, 'a' AS family, 1.00 AS fee FROM generate_series(1, 400) n;
+          CREATE TABLE clients AS SELECT n % 400 + 1 AS offer, n AS age FROM generate_series(1, 1000) n;
+          CREATE CAPTURE fees AS SELECT sum(fee) AS total FROM clients c JOIN offers o ON c.offer = o.id
+          ALLOW (UPDATE clients SET offer BY (age); INSERT INTO offers)"""
+        self.make(sql, "DROP CAPTURE fees; DROP TABLE offers, clients", "fees")
+
+    def test_a_key_that_no_row_has_is_pointed_out_until_the_scenario_adds_it(self):
+        self.offers()
+        expect(self.field("offer")).to_have_attribute("type", "text")
+        self.enter("offer", "500")
+        self.expect_text("No row of offers has id 500")
+        self.click("Add to offers")
+        self.enter("id", "500")
+        self.enter("fee", "2")
+        expect(self.tile("Difference")).to_have_text("+1,000.00")
+        expect(self.page.get_by_text("No row of")).to_have_count(0)
+
+    def test_slow_typing_is_kept(self):
+        self.offers()
+        self.click("Add to offers")
+        self.field("family").press_sequentially("prep")
+        self.await_a_poll()
+        self.page.keyboard.type("aid\n")
+        expect(self.field("The scenario")).to_contain_text("'prepaid'")
+
+    def test_clearing_leaves_no_filter_on_the_screen_that_the_answer_lacks(self):
+        self.slide("rate", "-10")
+        self.field("name").select_option("Plus")
+        self.click("clear")
+        self.click("Change plans rate")
+        self.slide("rate", "-10")
+        expect(self.field("name")).to_have_value("")
+        expect(self.tile("Difference")).to_have_text("−170,000,000,000,000,000.00")
+
+    def test_the_cluster_page(self):
+        self.page.get_by_role("button", name="Cluster").click()
+        expect(self.tile("Nodes up")).to_have_text("1 of 1")
+        expect(self.page.locator(".capture.committed")).to_have_count(2)
+
+
+class Typed(Workbench):
+    def test_the_keys_are_those_of_the_query(self):
+        for query, says in [
+            ("SELECT name, revenue, 1 AS calls FROM usage", "cannot be matched"),
+            ("SELECT sum(revenue), extract(month FROM month) FROM usage GROUP BY 2", "matched by extract"),
+            ("SELECT name, extract(year FROM month), sum(revenue) FROM usage GROUP BY 1, 2", "by name, extract"),
+        ]:
+            self.run_sql(f"{DOUBLED} {query}")
+            expect(self.tile("Difference")).to_have_text(f"+{ALL}")
+            self.expect_text(says)
+
+    def test_subtotals_are_not_added_to_their_groups(self):
+        self.run_sql(f"{DOUBLED} SELECT name, sum(revenue) FROM usage GROUP BY ROLLUP (name)")
+        expect(self.tile("Baseline")).to_have_text(ALL)
+        self.run_sql(f"{DOUBLED} SELECT nullif(name, 'Plus'), sum(revenue) FROM usage GROUP BY ROLLUP (1)")
+        self.expect_text("No total of sum is shown, because some rows are subtotals")
+        expect(self.page.locator(".tile")).to_have_count(0)
+
+    def test_a_key_with_a_fraction_beside_an_integer_key(self):
+        rows = "plans, (VALUES (0.1, 1), (0.2, 2)) v (discount, n)"
+        self.run_sql(f"{DOUBLED} SELECT discount, n, sum(rate) FROM {rows} GROUP BY 1, 2")
+        expect(self.tile("Difference")).to_have_text("+0.06")
+
+    def test_a_tables_rows_are_matched_by_the_id_that_is_ticked(self):
+        self.run_sql(f"{DOUBLED} SELECT plan_id, rate FROM plans")
+        self.expect_text("cannot be matched")
+        self.page.get_by_label("Match by plan_id").check()
+        expect(self.page.locator(".table")).to_contain_text("20.0200000.0400000.020000changed")
 
     def test_figures_are_what_they_are_called(self):
-        expect(self.tile("Baseline")).to_be_visible()
-        rate = "(SELECT rate FROM plans WHERE name = 'Basic')"
-        scenario = "WHAT IF (UPDATE plans SET rate = rate / 2)"
-        self.run_sql(f"{scenario} SELECT -{rate} AS profit")
-        expect(self.page.locator(".tile", has_text="Difference")).to_contain_text("+50.00%")
-        self.run_sql(f"{scenario} SELECT a, 'x' AS b, n * {rate} AS moved FROM (VALUES ('up', 100), ('down', -100)) v (a, n)")
-        expect(self.page.get_by_role("heading", name="Change in moved")).to_be_visible()
-        self.run_sql(f"{scenario} SELECT sum(rate) FROM plans WHERE false")
+        self.run_sql(f"{HALVED} SELECT -(SELECT rate FROM plans WHERE name = 'Basic') AS profit")
+        self.expect_text("+50.00%")
+        self.run_sql(f"{HALVED} SELECT sum(rate) FROM plans WHERE false")
         expect(self.tile("Scenario")).to_have_text("null")
 
     def test_a_float_is_a_measure(self):
-        expect(self.tile("Baseline")).to_be_visible()
-        tiny = "SELECT name, (rate / 1000000)::float8 AS tiny FROM plans WHERE name = 'Basic'"
-        self.run_sql(f"WHAT IF (UPDATE plans SET rate = rate / 2) {tiny}")
-        expect(self.page.locator(".tile", has_text="Difference")).to_contain_text("−50.00%")
+        self.run_sql(f"{HALVED} SELECT name, (rate / 1000000)::float8 AS tiny FROM plans WHERE name = 'Basic'")
+        self.expect_text("−50.00%")
+        expect(self.tile("Difference")).to_have_text("−0.000000005")
 
     def test_a_figure_before_an_integer_key_is_a_measure(self):
-        expect(self.tile("Baseline")).to_be_visible()
-        query = "SELECT name, sum(rate * year) AS revenue, year FROM plans, (VALUES (100), (200)) v (year) GROUP BY 1, 3"
-        self.run_sql(f"WHAT IF (UPDATE plans SET rate = rate * 2) {query}")
+        rows = "plans, (VALUES (100), (200)) v (year)"
+        self.run_sql(f"{DOUBLED} SELECT name, sum(rate * year) AS revenue, year FROM {rows} GROUP BY 1, 3")
         expect(self.tile("Difference")).to_have_text("+9.00")
 
     def test_an_integer_figure_after_a_key_with_a_fraction_is_a_measure(self):
-        expect(self.tile("Baseline")).to_be_visible()
-        query = "SELECT discount, max(rate * n)::integer FROM plans, (VALUES (0.1, 1000), (0.2, 3000)) v (discount, n) GROUP BY 1"
-        self.run_sql(f"WHAT IF (UPDATE plans SET rate = rate * 2) {query}")
-        expect(self.page.locator(".tile", has_text="Difference")).to_contain_text("+100.00%")
+        rows = "plans, (VALUES (0.1, 1000), (0.2, 3000)) v (discount, n)"
+        self.run_sql(f"{DOUBLED} SELECT discount, max(rate * n)::integer FROM {rows} GROUP BY 1 ORDER BY 1")
+        expect(self.page.locator(".tabulator-cell")).to_have_text("0.1 20 40 20 changed 0.2 60 120 60 changed".split())
+        self.run_sql(f"{DOUBLED} SELECT discount, sum(rate * n)::integer FROM {rows} GROUP BY 1")
+        self.expect_text("+100.00%")
 
-    def test_typed_sql_runs_and_errors_have_hints(self):
-        expect(self.tile("Baseline")).to_be_visible()
-        self.page.get_by_label("SQL").fill("SET undeclared = 'refuse'; WHAT IF (DELETE FROM plans) SELECT * FROM usage")
-        self.click("Run")
+    def test_errors_have_hints(self):
+        self.run_sql("SET undeclared = 'refuse'; WHAT IF (DELETE FROM plans) SELECT * FROM usage")
         expect(self.page.get_by_role("alert")).to_contain_text("WI001")
-        self.page.get_by_label("SQL").fill("SELECT '<img src=nowhere>' AS \"<b>\"")
-        self.click("Run")
-        expect(self.page.locator(".table")).to_contain_text("<b><img src=nowhere>")
+        expect(self.page.locator(".hint")).to_be_in_viewport()
+
+    def test_text_stays_text_in_the_page_and_in_a_spreadsheet(self):
+        self.run_sql("""SELECT '<img src=nowhere>' AS "<b>", '=1+1' AS "@a", -1.5 AS n, '' AS empty, NULL AS none""")
+        expect(self.page.locator(".table")).to_contain_text("<b>@anemptynone<img src=nowhere>=1+1")
+        self.assertEqual(self.exported(), "<b>,'@a,n,empty,none\n<img src=nowhere>,'=1+1,-1.5,\"\",\n")
 
     def test_a_query_without_a_scenario_shows_no_difference(self):
         self.run_sql("SELECT * FROM usage WHERE name = 'Plus'")
@@ -108,52 +296,65 @@ class Workbench(TestCase):
             ("SELECT * FROM usage WHERE name = 'Plus'", "200,000,000,000,000,000.02"),
             ("SELECT * FROM usage ORDER BY revenue DESC LIMIT 1", "1,000,000,000,000,000,000.01"),
             ("SELECT name, month, revenue * 2 AS revenue FROM usage", "3,400,000,000,000,000,000.08"),
-            ("SELECT sum(revenue) FROM usage", "1,700,000,000,000,000,000.04"),
+            ("SELECT sum(revenue) FROM usage", ALL),
         ]:
             self.run_sql(f"{doubled} {query}")
             expect(self.tile("Baseline")).to_have_text(baseline)
             expect(self.tile("Difference")).to_have_text(f"+{baseline}")
-            expect(self.page.get_by_role("button", name="why not?")).to_have_count(0)
+            expect(self.button("why not?")).to_have_count(0)
 
-    def test_the_baseline_follows_a_capture_that_is_replaced(self):
-        def capture(factor):
-            query = f"SELECT name, sum(rate * {factor}) AS total FROM plans GROUP BY 1"
-            sql = f"CREATE OR REPLACE CAPTURE replaced AS {query} ALLOW (UPDATE plans SET rate BY (name))"
-            self.assertTrue(self.page.request.post(f"{ADDRESS}api/sql", data={"sql": sql}).ok)
+    def test_a_double_click_runs_once_even_if_the_statement_has_ended_in_between(self):
+        self.make("CREATE TABLE once (n integer)", "DROP TABLE once")
+        self.run_sql("INSERT INTO once VALUES (1)")
+        self.expect_text("INSERT 0 1")
+        self.page.mouse.down(click_count=2)
+        self.page.mouse.up(click_count=2)
+        self.field("SQL").fill("INSERT INTO once VALUES (10)")
+        self.button("Run").dblclick()
+        self.run_sql("SELECT sum(n) FROM once")
+        expect(self.page.locator(".tabulator-cell")).to_have_text("11")
 
-        capture(100)
-        self.addCleanup(self.page.request.post, f"{ADDRESS}api/sql", data={"sql": "DROP CAPTURE replaced"})
-        self.click("replaced")
-        expect(self.tile("Baseline")).to_have_text("3.00")
-        capture(1000)
-        self.page.get_by_role("slider", name="rate").fill("10")
-        expect(self.tile("Difference")).to_have_text("+3.00")
+    def test_a_long_result_draws_only_what_is_in_view_and_stays_where_it_was_scrolled(self):
+        self.run_sql("SELECT n FROM generate_series(1, 50000) n ORDER BY 1")
+        expect(self.page.locator(".tabulator-cell").first).to_have_text("1")
+        self.page.locator(".tabulator-tableholder").evaluate("rows => rows.scrollTop = 3000")
+        self.await_a_poll()
+        self.assertGreater(self.page.locator(".tabulator-tableholder").evaluate("rows => rows.scrollTop"), 2000)
+        self.assertLess(self.page.locator(".tabulator-row").count(), 200)
+        self.assertEqual(len(list(csv.reader(io.StringIO(self.exported())))), 50_001)
 
-    def test_a_lever_can_be_filtered_on_the_empty_text(self):
-        sql = """CREATE TABLE goods AS SELECT * FROM (VALUES ('', 100.00), ('a', 900.00)) v (kind, price);
-          CREATE CAPTURE worth AS SELECT sum(price) AS total FROM goods ALLOW (UPDATE goods SET price BY (kind))"""
-        self.assertTrue(self.page.request.post(f"{ADDRESS}api/sql", data={"sql": sql}).ok)
-        self.addCleanup(self.page.request.post, f"{ADDRESS}api/sql", data={"sql": "DROP CAPTURE worth; DROP TABLE goods"})
-        self.page.reload()
-        self.click("worth")
-        self.page.get_by_role("slider", name="price").fill("10")
-        self.page.get_by_label("kind", exact=True).select_option(index=1)
-        expect(self.tile("Difference")).to_have_text("+10.00")
-
-    def test_a_saved_scenario_can_be_built_on(self):
-        self.page.get_by_role("slider", name="rate").fill("-50")
-        expect(self.tile("Difference")).to_have_text("−850,000,000,000,000,000.02")
-        self.click("Save as…")
-        self.page.get_by_label("Name", exact=True).fill("Half price")
-        self.page.keyboard.press("Enter")
-        expect(self.page.get_by_label("Start from")).to_have_value("Half price")
-        self.page.get_by_role("slider", name="rate").fill("-50")
-        expect(self.tile("Difference")).to_have_text("−1,275,000,000,000,000,000.03")
-
-    def test_the_cluster_page(self):
+    def test_a_statement_can_be_cancelled(self):
+        self.run_sql("SELECT max(md5((a + b)::text)) FROM generate_series(1, 99999) a, generate_series(1, 99999) b")
+        running = "SELECT pid FROM pg_stat_activity WHERE state = 'active' AND query LIKE 'SELECT max(md5%'"
+        while not self.ask(running):
+            expect(self.button("Cancel")).to_be_visible()
+        self.click("Cancel")
+        expect(self.page.get_by_role("alert")).to_contain_text("Cancelled")
         self.page.get_by_role("button", name="Cluster").click()
-        expect(self.tile("Nodes up")).to_have_text("1 of 1")
-        expect(self.page.locator(".capture.committed")).to_have_count(2)
+        expect(self.field("Running statements")).to_contain_text("Nothing is running")
+
+
+class Files(Workbench):
+    def load(self, name, content):
+        self.addCleanup(self.database.execute, f"DROP TABLE IF EXISTS {name.split('.')[0]}")
+        self.click("Data")
+        self.field("File").set_input_files({"name": name, "mimeType": "text/plain", "buffer": content})
+        self.click("Load")
+
+    def test_a_csv_file_as_a_spreadsheet_saves_it(self):
+        self.load("saved.csv", '\ufeff"Plan name";Fee;Since\r\n"a\'); b";1.50;01/04/2026\r\nÅ;;\r\n'.encode())
+        self.expect_text("Loaded 2 rows")
+        rows = self.ask("SELECT plan_name, (fee * 2)::text, since FROM saved ORDER BY 2")
+        self.assertEqual(rows, [("a'); b", "3.00", "01/04/2026"), ("Å", None, None)])
+
+    def test_a_damaged_parquet_file_loads_nothing(self):
+        file = io.BytesIO()
+        table = pyarrow.table({"Plan name": ["prepaid"]})
+        pyarrow.parquet.write_table(table, file, compression="none", write_page_checksum=True)
+        self.load("damaged.parquet", file.getvalue().replace(b"prepaid", b"prepaix"))
+        expect(self.page.get_by_role("alert")).to_contain_text("22P04")
+        self.load("damaged.parquet", file.getvalue())
+        self.expect_text("Loaded 1 row")
 
 
 main()

@@ -499,11 +499,7 @@ fn a_node_will_not_listen_to_the_network_without_credentials() {
 #[test]
 fn off_loopback_everybody_needs_tls_and_a_password() {
     let mut service = prepared_service();
-    let [credentials, password] = ["credentials", "password"].map(|name| service.folder().join(name));
-    output(Command::new(WHATIF).args(["cluster", "credentials"]).arg(&credentials));
-    std::fs::write(&password, "first\n").unwrap();
-    let flags = ["--credentials", credentials.to_str().unwrap(), "--password-file", password.to_str().unwrap()];
-    let http = Http::enable(&mut service, "0.0.0.0", &flags);
+    let (http, authority) = Http::enable_off_loopback(&mut service);
     let mut script = client(&service, python());
-    output(script.args(["guarded.py", &http.address]).env("PGSSLROOTCERT", credentials.join("ca.pem")));
+    output(script.args(["guarded.py", &http.address]).env("PGSSLROOTCERT", authority));
 }

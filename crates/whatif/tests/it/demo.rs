@@ -19,7 +19,9 @@ fn the_demo_shows_its_answers_and_keeps_serving() {
     let shown: Vec<_> = lines.by_ref().take_while(|line| !line.contains("In a browser")).collect();
     let port = shown.last().and_then(|line| line.split_once("-p ")?.1.split(' ').next());
     let connection = Connection::open(&format!("127.0.0.1:{}", port.unwrap_or("")), &Login::default(), TIMEOUT);
-    let count = connection.and_then(|mut connection| connection.execute("SELECT count(*) FROM calls"));
+    let if_bills_add_up = "WHERE (SELECT sum(bill) FROM yearly_bills) = (SELECT sum(revenue) FROM revenue)";
+    let count = connection
+        .and_then(|mut connection| connection.execute(&format!("SELECT count(*) FROM calls {if_bills_add_up}")));
     kill(Pid::from_raw(demo.id() as i32), Signal::SIGINT).unwrap();
     assert!(demo.wait().unwrap().success(), "{}", shown.join("\n"));
     assert_eq!(count.unwrap().scalar(), Some("100000"));

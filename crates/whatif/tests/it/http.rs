@@ -1,7 +1,8 @@
 //! The HTTP API, on loopback. `access.rs` has it behind TLS.
 
 use std::io::{Read, Write};
-use std::net::TcpStream;
+use std::net::{Shutdown, TcpStream};
+use std::process::Command;
 
 use bench::Service;
 use serde_json::{Value, json};
@@ -19,6 +20,15 @@ impl Http {
         service.restart_with_flags(0, &[&["--http", &format!("{host}:{port}")], flags].concat()).unwrap();
         service.wait_until_listening(0).unwrap();
         Http { address: format!("127.0.0.1:{port}") }
+    }
+
+    /// The same behind TLS, where the administrator's password is "first". Also gives the authority's certificate.
+    pub fn enable_off_loopback(service: &mut Service) -> (Http, std::path::PathBuf) {
+        let [credentials, password] = ["credentials", "password"].map(|name| service.folder().join(name));
+        output(Command::new(crate::WHATIF).args(["cluster", "credentials"]).arg(&credentials));
+        std::fs::write(&password, "first\n").unwrap();
+        let flags = ["--credentials", credentials.to_str().unwrap(), "--password-file", password.to_str().unwrap()];
+        (Http::enable(service, "0.0.0.0", &flags), credentials.join("ca.pem"))
     }
 
     fn request(&self, head: &str, body: &str) -> (u16, String) {
@@ -126,6 +136,125 @@ fn another_site_cannot_use_the_administrators_browser() {
     assert_eq!(http.post("rebound.example:80", "application/json", &drop).0, 401);
     assert_eq!(http.post("localhost", "text/plain", &drop).0, 400);
     assert_eq!(http.sql(json!({ "sql": "SELECT * FROM calls" })).0, 200);
+}
+
+#[test]
+fn a_body_is_loaded_whole_or_not_at_all() {
+    let mut service = prepared_service();
+    let http = Http::enable(&mut service, "127.0.0.1", &[]);
+    let head = |content_type: &str| {
+        let sql = "CREATE+TABLE+t+(a+int);COPY+t+FROM+STDIN";
+        format!("POST /api/copy?sql={sql} HTTP/1.1\r\nHost: localhost\r\nContent-Type: {content_type}")
+    };
+    let bytes = head("application/octet-stream");
+    assert_eq!(http.request(&head("text/plain"), "1\n").0, 400);
+    assert_eq!(http.request(&bytes.replace(";COPY+t+FROM+STDIN", ""), "1\n").0, 400);
+    assert_eq!(http.request(&bytes, "1\nx\n").0, 400);
+
+    let mut broken = TcpStream::connect(&http.address).unwrap();
+    write!(broken, "{bytes}\r\nContent-Length: 9\r\n\r\n1\n").unwrap();
+    broken.shutdown(Shutdown::Write).unwrap();
+    broken.read_to_end(&mut vec![]).ok();
+    assert_eq!(http.sql(json!({ "sql": "SELECT * FROM t" })).1["error"]["code"], "42P01");
+
+    let (status, response) = http.request(&bytes, "1\n2\n");
+    assert!(status == 200 && response.contains("COPY 2"), "{response}");
+    assert_eq!(http.sql(json!({ "sql": "SELECT sum(a) FROM t" })).1["results"][0]["rows"], json!([["3"]]));
+}
+
+#[test]
+fn the_plan_tells_keys_totals_and_subtotals() {
+    let mut service = prepared_service();
+    let http = Http::enable(&mut service, "127.0.0.1", &[]);
+    let set_up = "CREATE CAPTURE by_plan AS SELECT count(*) AS calls, plan_id, avg(seconds) FROM calls GROUP BY 2;
+        CREATE CAPTURE rolled AS SELECT plan_id, sum(seconds) FROM calls GROUP BY ROLLUP (1) ORDER BY 1;
+        CREATE VIEW seen AS SELECT plan_id + 1 AS next, calls FROM by_plan";
+    service.connect(0).unwrap().execute(set_up).unwrap();
+    // A letter for each column: key, stored, figure, or `n` for one with no total. Then the subtotals' places.
+    for (query, expected) in [
+        ("SELECT sum(seconds), extract(month FROM started_at) FROM calls GROUP BY 2", "fk"),
+        ("SELECT rate, plan_id, max(plan_id * 2) FROM plans GROUP BY 1, 2", "kkn"),
+        ("SELECT rate::float8, count(DISTINCT name), rate::float8 * count(*) FROM plans GROUP BY 1", "knf"),
+        ("SELECT * FROM by_plan", "fkn"),
+        ("SELECT * FROM what_if('by_plan')", "fkn"),
+        ("SELECT * FROM seen", "kf"),
+        ("SELECT calls, count(*) FROM by_plan GROUP BY 1", "kf"),
+        ("SELECT * FROM plans", "sks"),
+        ("SELECT avg(seconds) FROM calls", "f"),
+        ("SELECT plan_id, max(started_at) FROM calls GROUP BY 1", "kn"),
+        ("SELECT min(name), sum(rate) FROM plans GROUP BY plan_id", "kf"),
+        ("SELECT name, round(revenue / 1000, 2), revenue / sum(revenue) OVER (), rank() OVER () FROM revenue", "kfnn"),
+        ("SELECT name, revenue, (SELECT sum(revenue) FROM revenue) FROM revenue", "kfn"),
+        ("SELECT plan_id, calls, calls * rate FROM plans JOIN by_plan USING (plan_id)", "knf"),
+        (
+            "WITH m AS (SELECT extract(month FROM started_at) AS m, count(*) FROM calls GROUP BY 1) SELECT * FROM m JOIN m n USING (m)",
+            "kff",
+        ),
+        ("SELECT name, revenue FROM revenue UNION ALL SELECT 'All', sum(revenue) FROM revenue", "kn"),
+        ("SELECT name, revenue FROM revenue UNION SELECT 'All', sum(revenue) FROM revenue", "kn"),
+        ("SELECT name, sum(revenue) FROM revenue GROUP BY ROLLUP (1) ORDER BY 1", "kf[2]"),
+        ("SELECT coalesce(name, 'All'), sum(revenue) FROM revenue GROUP BY ROLLUP (name) ORDER BY 1", "kf[0]"),
+        (
+            "SELECT plan_id, extract(month FROM started_at), count(*) FROM calls GROUP BY CUBE (1, 2) ORDER BY 1, 2",
+            "kkf[2,4,5,6,7]",
+        ),
+        ("SELECT * FROM rolled", "kf[2]"),
+        ("SELECT n, grouping(n), count(*) FROM (VALUES (1), (NULL)) v (n) GROUP BY ROLLUP (n) ORDER BY 2", "kkf[2]"),
+        ("SELECT n, count(*) FROM (VALUES (1), (NULL)) v (n) GROUP BY ROLLUP (n)", "kn"),
+        ("SELECT n, count(*) FROM (VALUES (0), (1), (2)) v (n) GROUP BY n", "kf"),
+        ("SELECT * FROM rolled WHERE sum > 100", "kn"),
+        ("SELECT plan_id, sum(sum) FROM rolled GROUP BY 1", "kn"),
+        ("SELECT plan_id, seconds, count(*) FROM calls GROUP BY GROUPING SETS (1, 2)", "kkn"),
+    ] {
+        let (status, response) = http.sql(json!({ "sql": format!("WHAT IF () {query}"), "with_baseline": true }));
+        assert_eq!(status, 200, "{query}: {response}");
+        let result = &response["results"][0];
+        let letter = |column: &Value| match column.get("no_total") {
+            Some(_) => "n".to_owned(),
+            None => column["role"].as_str().unwrap()[..1].to_owned(),
+        };
+        let letters = result["columns"].as_array().unwrap().iter().map(letter);
+        assert_eq!(
+            letters.chain(result.get("subtotals").map(Value::to_string)).collect::<String>(),
+            expected,
+            "{query}"
+        );
+    }
+}
+
+#[test]
+fn compare_pairs_rows_by_the_numbers_that_they_are_grouped_by() {
+    let service = prepared_service();
+    let sql =
+        "WHAT IF (UPDATE calls SET seconds = seconds * 2) COMPARE SELECT sum(seconds), plan_id FROM calls GROUP BY 2";
+    let rows = service.connect(0).unwrap().execute(sql).unwrap().rows;
+    assert_eq!(json!(rows), json!([["1", "150", "300", "150", "changed"], ["2", "10", "20", "10", "changed"]]));
+}
+
+#[test]
+fn a_cluster_on_this_machine_serves_the_workbench() {
+    let service = Service::start(crate::WHATIF, 3).unwrap();
+    let described: Value =
+        serde_json::from_slice(&std::fs::read(service.folder().join("data/cluster.json")).unwrap()).unwrap();
+    let http = Http { address: described["nodes"][0]["http"].as_str().unwrap().to_owned() };
+    assert!(http.get("/").1.contains("app.js"));
+    assert_eq!(http.sql(json!({ "sql": "SELECT nodes FROM whatif.health" })).1["results"][0]["rows"], json!([["3"]]));
+}
+
+#[test]
+fn an_analyst_gets_from_files_to_answers_in_a_browser() {
+    let mut service = Service::start(crate::WHATIF, 1).unwrap();
+    let http = Http::enable(&mut service, "127.0.0.1", &[]);
+    output(client(&service, python()).args(["workbench_job.py", &http.address]));
+}
+
+#[test]
+fn an_analyst_signs_in_to_the_workbench_over_https() {
+    let mut service = prepared_service();
+    service.connect(0).unwrap().execute("CREATE USER ada PASSWORD 'lové:lace'").unwrap();
+    let (http, _) = Http::enable_off_loopback(&mut service);
+    let certificate = service.folder().join("credentials/node.pem");
+    output(client(&service, python()).arg("workbench_https.py").arg(certificate).arg(&http.address));
 }
 
 #[test]

@@ -1,0 +1,91 @@
+// The controls of a step that moves a declared class.
+import { fromDigits, grouped, scaleOf, toDigits } from "../decimal.js";
+import { Field } from "../parts.js";
+import { Filters, NewValue } from "../picker.js";
+import { isDecimal, isGiven } from "../sql.js";
+import { html } from "../vendor/libraries.js";
+import { isProportional, isQuantity } from "./steps.js";
+
+const PERCENT_MAX = 50;
+
+function controlOf(column, line) {
+  if (line.action === "insert") return Plain;
+  if (isProportional(column, line)) return Percent;
+  return isQuantity(column) ? Quantity : NewValue;
+}
+
+export function Lever({ step, line, edit, inserted }) {
+  function control(column) {
+    const part = isProportional(column, line) ? "percent" : "to";
+    const value = step[part][column.name];
+    const props = { column, value, onChange: (own) => edit({ [part]: { ...step[part], [column.name]: own } }) };
+    const Control = controlOf(column, line);
+    return html`<div class="control ${isGiven(value) && "set"}">
+      <code title=${column.name}>${column.name}</code>
+      <${Control} unset=${column.default ?? "as is"} added=${inserted(column)} ...${props} />
+    </div>`;
+  }
+  return html`${line.set.map(control)}
+    <${Filters} columns=${line.by} filters=${step.filters} onChange=${(filters) => edit({ filters })} />
+    ${line.scope && html`<code class="quiet">only where ${line.scope}</code>`}`;
+}
+
+const Slider = ({ column, onChange, ...range }) =>
+  html`<input type="range" aria-label=${column.name} onInput=${(event) => onChange(event.target.value)} ...${range} />`;
+
+function Percent({ column, value = "", onChange }) {
+  const shown = isDecimal(value) ? `${value > 0 ? "+" : ""}${grouped(String(value))}%` : value;
+  const read = (typed) =>
+    typed
+      .replace(/[+%\s]|,(?=\d{3})/g, "")
+      .replace("−", "-")
+      .replace(/^-?(?=\.)/, "$&0");
+  return html`<${Slider}
+      column=${column}
+      min=${-PERCENT_MAX}
+      max=${PERCENT_MAX}
+      value=${value || 0}
+      onChange=${onChange}
+    />
+    <${Field}
+      label=${`${column.name}, in percent`}
+      class="figure"
+      placeholder="as is"
+      aria-invalid=${isGiven(value) && !isDecimal(value)}
+      value=${shown}
+      onChange=${(typed) => onChange(read(typed))}
+    />`;
+}
+
+const Plain = ({ column, value, onChange }) =>
+  html`<${Field} label=${column.name} placeholder=${column.type} value=${value} onChange=${onChange} />`;
+
+/** The least and greatest value that a quantity's slider offers. A fraction may well go beyond what the data holds. */
+export function rangeOf({ least, greatest, default: initial }) {
+  if (!isDecimal(least) || !isDecimal(greatest)) return null;
+  const scale = Math.max(scaleOf(least), scaleOf(greatest));
+  const top = scale && Number(greatest) < 1 && initial === null ? "1" : greatest;
+  return { scale, min: toDigits(least, scale), max: toDigits(top, scale) };
+}
+
+/** The slider counts the column's last places from its least value. */
+function Quantity(props) {
+  const { column, value, unset, onChange } = props;
+  const range = rangeOf(column);
+  if (!range) return Plain(props);
+  const at = [value, column.default].find(isDecimal) ?? column.least;
+  return html`<${Slider}
+      column=${column}
+      min="0"
+      max=${String(range.max - range.min)}
+      value=${Math.round((at - column.least) * 10 ** range.scale)}
+      onChange=${(places) => onChange(fromDigits(range.min + BigInt(Number(places)), range.scale))}
+    />
+    <${Field}
+      label=${`${column.name}, exactly`}
+      class="figure"
+      placeholder=${unset}
+      value=${value}
+      onChange=${onChange}
+    />`;
+}

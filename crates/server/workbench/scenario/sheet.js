@@ -1,0 +1,110 @@
+// A price sheet: a grid of new values by key, to be typed in or pasted from a spreadsheet.
+import { useSql } from "../api.js";
+import { plainest } from "../decimal.js";
+import { Field, Labelled, named } from "../parts.js";
+import { isDecimal, isGiven, isNumber, quote, where } from "../sql.js";
+import { Papa, html } from "../vendor/libraries.js";
+import { isQuantity, namingColumn, scopeOf } from "./steps.js";
+
+const ROWS_MAX = 300;
+
+export const takesSheet = ({ action, set, by }) => action === "update" && by.length > 0 && set.some(isQuantity);
+
+export function newSheet(line) {
+  const key = (namingColumn(line) ?? line.by[0]).name;
+  return {
+    id: Math.random(),
+    kind: "sheet",
+    class: line.text,
+    key,
+    column: line.set.find(isQuantity).name,
+    entries: [],
+  };
+}
+
+/**
+ * Lines of a key and a value, perhaps under a header. In a cell, values alone go to the rows from there on, whose `keys`
+ * are given: so an empty line keeps its place, and a comma is part of its number.
+ */
+function pastedEntries(pasted, { key, column }, keys) {
+  const delimiter = keys || pasted.includes("\t") ? "\t" : pasted.includes(";") ? ";" : ",";
+  const all = Papa.parse(pasted, { delimiter, transform: (cell) => cell.trim() }).data;
+  if (keys && !pasted.includes("\t")) return all.slice(0, keys.length).map(([value], at) => [keys[at], value]);
+  const lines = all.filter((cells) => cells.some(isGiven));
+  const places = [key, column].map((name) => lines[0]?.findIndex((cell) => cell.toLowerCase() === name.toLowerCase()));
+  if (places.includes(-1)) return lines.map(([own, ...rest]) => [own, rest.join(delimiter).trim()]);
+  return lines.slice(1).map((cells) => places.map((place) => cells[place] ?? ""));
+}
+
+export function Sheet({ step, line, edit }) {
+  const [key, column] = [step.key, step.column].map(quote);
+  const filter = where([`${key} IS NOT NULL`, ...scopeOf(line)]);
+  const { result } = useSql(
+    `SELECT ${key}, min(${column}), max(${column}) FROM ${line.relation}${filter} GROUP BY 1 ORDER BY 1 LIMIT ${ROWS_MAX}`,
+  );
+  const type = line.by.find(({ name }) => name === step.key)?.type ?? "text";
+  const spelt = (own) => (isNumber(type) && isDecimal(own) ? plainest(own) : own);
+  const now = new Map(
+    result?.rows.map(([own, least, most]) => [spelt(own), least === most ? least : `${least} to ${most}`]),
+  );
+  const isWhole = result && now.size < ROWS_MAX;
+  const entries = new Map(step.entries);
+  const keys = [...new Set([...now.keys(), ...entries.keys()])];
+  const enter = (more) =>
+    edit({ entries: [...new Map([...entries, ...more.map(([own, value]) => [spelt(own), value])])] });
+  function paste(event, from) {
+    const pasted = event.clipboardData.getData("text/plain").replace(/\r?\n$/, "");
+    if (from !== undefined && !/[\t\n]/.test(pasted)) return;
+    event.preventDefault();
+    enter(pastedEntries(pasted, step, from !== undefined && keys.slice(from)));
+  }
+  const row = (own, at) =>
+    html`<tr key=${own}>
+      <th>${own}</th>
+      <td class="quiet">${now.has(own) ? now.get(own) : isWhole && html`<span class="fall">no such row</span>`}</td>
+      <td>
+        <${Field}
+          label=${`${step.column} of ${own}`}
+          placeholder="as is"
+          value=${entries.get(own)}
+          onChange=${(value) => enter([[own, value]])}
+          onPaste=${(event) => paste(event, at)}
+        />
+      </td>
+    </tr>`;
+  return html`<div class="toolbar">
+      <${Labelled}
+        label="Set"
+        options=${named(line.set.filter(isQuantity))}
+        value=${step.column}
+        onChange=${(name) => edit({ column: name })}
+      />
+      <${Labelled}
+        label="for each"
+        options=${named(line.by)}
+        value=${step.key}
+        onChange=${(name) => edit({ key: name })}
+      />
+    </div>
+    <div class="sheet">
+      <table>
+        <thead>
+          <tr>
+            <th>${step.key}</th>
+            <td>now</td>
+            <td>new</td>
+          </tr>
+        </thead>
+        <tbody>
+          ${keys.slice(0, 2 * ROWS_MAX).map(row)}
+        </tbody>
+      </table>
+    </div>
+    ${keys.length > 2 * ROWS_MAX && html`<p class="quiet">And ${keys.length - 2 * ROWS_MAX} more, which apply too.</p>`}
+    <input
+      type="text"
+      aria-label="Paste a sheet"
+      placeholder=${`Paste two columns here: ${step.key} and ${step.column}`}
+      onPaste=${(event) => paste(event)}
+    />`;
+}

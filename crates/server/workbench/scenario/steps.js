@@ -1,0 +1,107 @@
+// A scenario is a list of steps, and each stands for at most one statement. By its `kind`, a step is:
+//
+// - a `lever` on a declared `class`, with new values (`to`) or changes (`percent`) by column, and `filters`;
+// - a `sheet` for a class: `entries` that pair a value of the column `key` with a new value of `column`;
+// - a `saved` scenario's `name`;
+// - or `typed` SQL, of which `sql` has been applied and `typing` not yet.
+import { fromDigits, scaleOf, toDigits } from "../decimal.js";
+import { conditionsOf, isDecimal, isGiven, isNumber, isText, literal, quote, where } from "../sql.js";
+
+const NEW_LINE = "\n    ";
+
+export const classOf = (step, capture) => capture.classes.find(({ text }) => text === step.class);
+
+export const isQuantity = (column) => isNumber(column.type) && !column.isKey && !column.hasDomain;
+
+/** A price is best changed in proportion. A key, a name or a fraction that is mostly zero is best set outright. */
+export const isProportional = (column, { action }) => action === "update" && isQuantity(column) && !isFraction(column);
+
+const isFraction = ({ least, greatest }) =>
+  least !== null && Number(least) === 0 && Number(greatest) <= 1 && scaleOf(greatest) <= 3;
+
+/** The column that a person would most likely tell rows apart by. */
+export const namingColumn = ({ by }) => by.find(({ values, type }) => values && isText(type));
+
+export function newLever(line) {
+  const naming = namingColumn(line);
+  const filters = naming ? [{ name: naming.name }] : [];
+  return { id: Math.random(), kind: "lever", class: line.text, to: {}, percent: {}, filters };
+}
+
+export const firstSteps = ({ classes }) =>
+  classes
+    .filter(({ action }) => action === "update")
+    .slice(0, 1)
+    .map(newLever);
+
+export const scopeOf = ({ scope }) => (scope ? [/\bor\b/i.test(scope) ? `(${scope})` : scope] : []);
+
+/** Exactly 1 + `percent` / 100. */
+export function factorOf(percent) {
+  const scale = scaleOf(percent);
+  return fromDigits(toDigits("100", scale) + toDigits(percent, scale), scale + 2);
+}
+
+/** `swept` is a column's name and an expression that takes the place of its lever. */
+function leverStatement({ to, percent, filters }, line, swept) {
+  const given = line.set.flatMap(({ name, type }) => {
+    const column = quote(name);
+    if (swept?.name === name) return [[column, swept.expression]];
+    if (isGiven(to[name])) return [[column, literal(to[name], type)]];
+    const isMoved = isDecimal(percent[name]) && Number(percent[name]) !== 0;
+    return isMoved ? [[column, `${column} * ${factorOf(String(percent[name]))}`]] : [];
+  });
+  const filter = where([...conditionsOf(filters, line.by), ...scopeOf(line)], NEW_LINE);
+  if (line.action === "delete") return `DELETE FROM ${line.relation}${filter}`;
+  if (!given.length) return null;
+  if (line.action === "set") return `SET $${line.set[0].name} = ${given[0][1]}`;
+  if (line.action === "update")
+    return `UPDATE ${line.relation} SET ${given.map((pair) => pair.join(" = ")).join(", ")}${filter}`;
+  const [columns, values] = [0, 1].map((part) => given.map((pair) => pair[part]).join(", "));
+  return `INSERT INTO ${line.relation} (${columns})${NEW_LINE}VALUES (${values})`;
+}
+
+function sheetStatement(step, line) {
+  const key = line.by.find(({ name }) => name === step.key);
+  const column = line.set.find(({ name }) => name === step.column);
+  const entries = step.entries.filter(([, value]) => isGiven(value));
+  if (!key || !column || !entries.length) return null;
+  const typed = (value, { type }) => literal(value, type) + (isText(type) || isNumber(type) ? "" : `::${type}`);
+  const rows = entries.map(([own, value]) => `(${typed(own, key)}, ${typed(value, column)})`);
+  const filter = where([`${quote(key.name)} = sheet_key`, ...scopeOf(line)], NEW_LINE);
+  const sheet = `(VALUES ${rows.join(", ")}) AS sheet (sheet_key, sheet_value)`;
+  return `UPDATE ${line.relation} SET ${quote(column.name)} = sheet_value${NEW_LINE}FROM ${sheet}${filter}`;
+}
+
+/** Nothing if the step is off, or changes nothing yet. */
+export function statementOf(step, capture, swept) {
+  if (step.isOff) return null;
+  if (step.kind === "saved") return `SCENARIO ${quote(step.name)}`;
+  if (step.kind === "typed") return step.sql?.trim().replace(/[\s;]+$/, "") || null;
+  const line = classOf(step, capture);
+  if (!line) return null;
+  return step.kind === "sheet"
+    ? sheetStatement(step, line)
+    : leverStatement(step, line, swept?.step === step ? swept : null);
+}
+
+export const statementsOf = (steps, capture, swept) =>
+  steps.map((step) => statementOf(step, capture, swept)).filter(Boolean);
+
+/** The values that these steps insert into a key's home. */
+export const insertedBy = (steps, capture) => (column) =>
+  steps.flatMap((step) => {
+    const line = !step.isOff && classOf(step, capture);
+    return line?.action === "insert" && line.relation === column.home.relation ? (step.to[column.homeName] ?? []) : [];
+  });
+
+/** Says so if the screen shows something that is not in the statements. There is then nothing to answer or to save. */
+export function unfinished(steps) {
+  for (const [index, { isOff, typing, sql = "", percent = {} }] of steps.entries()) {
+    if (isOff) continue;
+    if (typing !== undefined && typing !== sql) return `Apply statement ${index + 1} first, or switch it off.`;
+    const wrong = Object.values(percent).find((value) => isGiven(value) && !isDecimal(value));
+    if (wrong) return `“${wrong}” in statement ${index + 1} is no percentage. Write one such as -2.5.`;
+  }
+  return null;
+}

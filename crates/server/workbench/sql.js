@@ -1,0 +1,54 @@
+// Writing SQL. Whatever comes from a link, a file or the data goes through `quote`, `literal` or `text`.
+
+const RESERVED = new Set(
+  `all allow analyse analyze and any array as asc both by case cast check collate column constraint create cross
+  current_catalog current_date current_role current_schema current_time current_timestamp current_user default desc distinct
+  do else end except exists false fetch for foreign from full grant group having ilike in index inner intersect interval into is join key
+  lateral leading left like limit localtime localtimestamp natural not null offset on only or order outer primary references
+  returning right select session_user set similar some table then to top trailing true union unique user using values when where
+  window with`.split(/\s+/),
+);
+const OPERATORS = { "=": "=", "≠": "<>", "≤": "<=", "≥": ">=" };
+
+export const operators = Object.keys(OPERATORS);
+
+export const quote = (name) =>
+  /^[a-z_][a-z0-9_]*$/.test(name) && !RESERVED.has(name) ? name : `"${String(name).replaceAll('"', '""')}"`;
+
+export const isInteger = (type) => /^(smallint|integer|bigint)/.test(type);
+export const isNumber = (type) => isInteger(type) || type.startsWith("numeric");
+export const isFloat = (type) => /^(real|double precision)/.test(type);
+export const isFigure = (type) => isNumber(type) || isFloat(type);
+export const isText = (type) => /^(text|char|varchar)/.test(type);
+export const isDecimal = (value) => /^-?\d+(\.\d+)?$/.test(value);
+export const isGiven = (value) => value !== undefined && value !== "";
+
+export const string = (value) => `'${String(value).replaceAll("'", "''")}'`;
+
+/** A control's "" is no choice, so this stands for the empty text when that is picked. No real text has a zero byte. */
+export const EMPTY_TEXT = "\0";
+
+export const literal = (value, type) =>
+  isNumber(type) && isDecimal(value) ? String(value) : string(value === EMPTY_TEXT ? "" : value);
+
+/** A string that holds SQL. Dollars spare its reader the doubled quotes. */
+export const text = (sql) => (sql.includes("$$") || sql.endsWith("$") ? string(sql) : `$$${sql}$$`);
+
+export const equals = ({ name, type }, value) =>
+  `${quote(name)} ${value === null ? "IS NULL" : `= ${literal(value, type)}`}`;
+
+/** The conditions of those `filters` that have a value and name one of `columns`. */
+export const conditionsOf = (filters, columns) =>
+  filters.flatMap(({ name, operator, value }) => {
+    const column = columns.find((own) => own.name === name);
+    const sign = operators.includes(operator) ? OPERATORS[operator] : "=";
+    return column && isGiven(value) ? `${quote(name)} ${sign} ${literal(value, column.type)}` : [];
+  });
+
+export const where = (conditions, gap = " ") => (conditions.length ? `${gap}WHERE ${conditions.join(" AND ")}` : "");
+
+/** The statements of a scenario. A semicolon after a typed comment would be part of it. */
+export const joined = (statements, indent = "  ") =>
+  statements.map((own) => (own.includes("--") ? `${own}\n` : own)).join(`;\n${indent}`);
+
+export const whatIf = (statements) => `WHAT IF (\n  ${joined(statements)}\n)`;

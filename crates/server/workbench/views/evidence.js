@@ -1,0 +1,81 @@
+// What lies behind a cell: the records that fed it, or why it is not there.
+import { Switch } from "../parts.js";
+import { joined, string, text } from "../sql.js";
+import { Rows } from "../tables.js";
+import { html, useLayoutEffect, useRef, useState } from "../vendor/libraries.js";
+import { View } from "./view.js";
+
+const SOURCES_MAX = 100;
+const VERDICTS = {
+  explained: "It would be there without",
+  present: "The row is there.",
+  no_source: "No relaxing of the query produces it.",
+};
+
+export function Evidence({ capture, statements, conditions, round, cell, onClose }) {
+  const [chosen, setChosen] = useState();
+  const panel = useRef();
+  useLayoutEffect(() => {
+    const opener = document.activeElement;
+    panel.current.focus();
+    return () => opener.focus();
+  }, [cell]);
+  const condition = [...cell.conditions, ...conditions].join(" AND ") || "true";
+  const rest = [condition, ...(statements.length ? [joined(statements)] : [])].map(text).join(", ");
+  const table = capture.tables.find(({ name }) => name === chosen) ?? capture.tables[0];
+  const whyNot = `SELECT * FROM why_not(${string(capture.relation)}, ${rest})`;
+  const sources =
+    table &&
+    `SELECT * FROM sources(${string(capture.relation)}, ${string(table.relation)}, ${rest}) LIMIT ${SOURCES_MAX}`;
+  const tables = html`<${Switch}
+    options=${capture.tables.map(({ name }) => name)}
+    value=${table?.name}
+    onChange=${setChosen}
+  />`;
+  return html`<aside
+    class="evidence"
+    tabindex="-1"
+    ref=${panel}
+    onKeyDown=${(event) => event.key === "Escape" && onClose()}
+  >
+    <header><code>${condition}</code><button class="icon" aria-label="Close" onClick=${onClose}>×</button></header>
+    ${
+      cell.isMissing
+        ? html`<${View}
+            key="why not"
+            title="Why not"
+            question=${{ sql: whyNot }}
+            round=${round}
+            draw=${(rows) => rows.map(explanation)}
+          />`
+        : html`<${View}
+            key="sources"
+            title="Records that fed it"
+            question=${{ sql: sources }}
+            round=${round}
+            controls=${tables}
+            draw=${listed}
+          />`
+    }
+    ${!cell.isMissing && !table && html`<p class="quiet">None of the capture's tables is there for you to read.</p>`}
+  </aside>`;
+}
+
+const listed = (rows, _, result) =>
+  html`<${Rows} result=${result} />
+    <p class="quiet">${rows.length < SOURCES_MAX ? `All ${rows.length}.` : `The first ${SOURCES_MAX}.`}</p>`;
+
+const explanation = ({ verdict, operators, detail, relaxed_sql }) =>
+  html`<div class="explanation">
+    <h3>
+      ${VERDICTS[verdict]} ${JSON.parse(operators ?? "[]").map((name) => html` <code class="relaxed">${name}</code>`)}
+    </h3>
+    <p>${detail}</p>
+    ${
+      relaxed_sql &&
+      html`<details>
+        <summary>The relaxed query</summary>
+        <pre>${relaxed_sql}</pre>
+      </details>`
+    }
+  </div>`;

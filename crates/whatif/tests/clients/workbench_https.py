@@ -1,0 +1,36 @@
+"""Signing in to the workbench over HTTPS. The arguments are the node's certificate and its HTTP address."""
+
+import subprocess
+import sys
+from base64 import b64decode, b64encode
+from hashlib import sha256
+
+from browser import opened, tile
+from playwright.sync_api import expect
+
+# The browser trusts this one key, and no other that it does not know.
+key = subprocess.check_output(["openssl", "x509", "-pubkey", "-noout", "-in", sys.argv[1]], text=True)
+digest = b64encode(sha256(b64decode("".join(key.splitlines()[1:-1]))).digest()).decode()
+
+with opened(f"https://{sys.argv[2]}/", [f"--ignore-certificate-errors-spki-list={digest}"]) as page:
+    page.get_by_label("User").fill("ada")
+    page.get_by_label("Password").fill("byron")
+    page.get_by_role("button", name="Sign in").click()
+    expect(page.get_by_role("alert")).to_contain_text("28P01")
+    assert page.evaluate("sessionStorage.authorization") is None
+
+    page.get_by_label("Password").fill("lové:lace")
+    page.keyboard.press("Enter")
+    expect(page.locator("nav")).to_contain_text("ada")
+    page.get_by_role("slider", name="rate").fill("-10")
+    expect(tile(page, "Difference")).to_have_text("−0.17")
+    page.reload()
+    expect(tile(page, "Difference")).to_have_text("−0.17")
+
+    page.get_by_role("button", name="Data").click()
+    page.get_by_label("File").set_input_files({"name": "own.csv", "mimeType": "text/csv", "buffer": b"a\n1\n"})
+    page.get_by_role("button", name="Load").click()
+    expect(page.get_by_role("alert")).to_contain_text("42501")
+
+    page.get_by_role("button", name="Sign out").click()
+    expect(page.get_by_label("Password")).to_be_empty()
