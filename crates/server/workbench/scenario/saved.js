@@ -9,17 +9,17 @@ export function Save({ statements, obstacle, catalog, reload }) {
   const [isOpen, setOpen] = useState(false);
   const [saved, setSaved] = useState({});
   const text = joined(statements);
-  if (obstacle) return html`<button class="primary" disabled>Save as…</button><span>${obstacle}</span>`;
   function onClose(name) {
     setOpen(false);
     if (name) setSaved({ name, text });
   }
-  if (isOpen) return html`<${Naming} ...${{ text, catalog, reload, onClose }} />`;
+  if (isOpen) return html`<${Naming} ...${{ text, obstacle, catalog, reload, onClose }} />`;
+  if (obstacle) return html`<button class="primary" disabled>Save as…</button><span>${obstacle}</span>`;
   return html`<button class="primary" onClick=${() => setOpen(true)}>Save as…</button>
     ${saved.text === text && html`<span role="status">Saved as ${saved.name}</span>`}`;
 }
 
-function Naming({ text, catalog, reload, onClose }) {
+function Naming({ text, obstacle, catalog, reload, onClose }) {
   const [name, setName] = useState("");
   const saving = useAction();
   const exists = catalog.scenarios.some((own) => own.name === name);
@@ -42,8 +42,9 @@ function Naming({ text, catalog, reload, onClose }) {
       value=${name}
       onInput=${(event) => setName(event.target.value)}
     />
-    <button class="primary" disabled=${saving.isBusy}>${exists ? "Replace" : "Save"}</button>
+    <button class="primary" disabled=${saving.isBusy || Boolean(obstacle)}>${exists ? "Replace" : "Save"}</button>
     <button type="button" disabled=${saving.isBusy} onClick=${() => onClose()}>Cancel</button>
+    <span>${obstacle}</span>
     <${Problem} error=${saving.error} />
   </form>`;
 }
