@@ -70,7 +70,10 @@ def ask(sql, scenario=()):
 
 
 def bills(keys, scenario=(), condition="true"):
-    return {row[:-1]: row[-1] for row in ask(f"SELECT {keys}, sum(volume * price) FROM {JOINED} AND {condition} GROUP BY {keys}", scenario)}
+    return {
+        row[:-1]: row[-1]
+        for row in ask(f"SELECT {keys}, sum(volume * price) FROM {JOINED} AND {condition} GROUP BY {keys}", scenario)
+    }
 
 
 def total(scenario=(), condition="true"):
@@ -138,7 +141,12 @@ def load_files(folder):
     readings, awkward = write_files(folder)
     expect(page.get_by_text("There is no data yet")).to_be_visible()
     screen("empty")
-    for name, rows in [("tariffs.csv", "4"), ("meters.csv", "400"), ("readings.parquet", "3,200"), ("awkward.parquet", "3")]:
+    for name, rows in [
+        ("tariffs.csv", "4"),
+        ("meters.csv", "400"),
+        ("readings.parquet", "3,200"),
+        ("awkward.parquet", "3"),
+    ]:
         labelled("File").set_input_files(folder / name)
         expect(labelled("The table's statements")).to_contain_text(f"CREATE TABLE {name.split('.')[0]}")
         screen("upload")
@@ -176,11 +184,19 @@ def write_sql():
 def make_a_capture():
     labelled("SQL").fill(QUERY)
     click("Make a capture…")
-    for tick in ["Change tariffs.price", "Change meters.tariff_id", "Pick by meters.town", "Remove meters", "Explain missing rows"]:
+    for tick in [
+        "Change tariffs.price",
+        "Change meters.tariff_id",
+        "Pick by meters.town",
+        "Remove meters",
+        "Explain missing rows",
+    ]:
         labelled(tick).check()
     allow = "UPDATE tariffs SET price; UPDATE meters SET tariff_id BY (town); DELETE FROM meters BY (town); WHY NOT"
     estimate = ask(f"EXPLAIN CREATE CAPTURE bills AS {QUERY} ALLOW ({allow})")
-    expect(labelled("Estimated cost").locator(":is(tbody, tfoot) td:nth-child(2)")).to_have_text([f"{row[1]:,}" for row in estimate])
+    expect(labelled("Estimated cost").locator(":is(tbody, tfoot) td:nth-child(2)")).to_have_text(
+        [f"{row[1]:,}" for row in estimate]
+    )
     labelled("The capture's name").fill("bills")
     screen("new-capture")
     click("Capture")
@@ -197,7 +213,9 @@ def build_a_scenario():
     labelled("tariff", second).select_option("family")
     enter(labelled("price, in percent", second), "+5")
     click("Change meters tariff_id")
-    expect(labelled("tariff_id", third).locator("option")).to_have_text(["as is", *(f"{key} · {name}" for key, name, _ in TARIFFS)])
+    expect(labelled("tariff_id", third).locator("option")).to_have_text(
+        ["as is", *(f"{key} · {name}" for key, name, _ in TARIFFS)]
+    )
     labelled("town", third).select_option("Corfe")
     labelled("tariff_id", third).select_option("5")
     expect_scenario(SPRING)
@@ -212,7 +230,9 @@ def build_a_scenario():
         return change(sum(after[key] - before[key] for key in cells)) if cells else "why not?"
 
     overview = labelled("Baseline and scenario").first
-    expect_figures(overview, [[town or "Total", *(moved_by(town, month) for month in [*months, None])] for town in [*TOWNS, None]])
+    expect_figures(
+        overview, [[town or "Total", *(moved_by(town, month) for month in [*months, None])] for town in [*TOWNS, None]]
+    )
     assert total(SPRING) in ask(statement_of(overview))[0]
     screen("overview")
 
@@ -258,7 +278,9 @@ def see_winners_and_losers():
     percentiles = [changes[len(changes) * part // 100 - 1][0] for part in (1, 10, 25, 50, 75, 90, 99)]
     expect_figures(labelled("Who is moved"), [["Change", *map(change, percentiles)]])
     for kind, movers in [("down", changes[:10]), ("up", changes[:-11:-1])]:
-        expect_figures(labelled(kind), [[str(*key), amount(before[key]), amount(after[key]), change(by)] for by, key in movers])
+        expect_figures(
+            labelled(kind), [[str(*key), amount(before[key]), amount(after[key]), change(by)] for by, key in movers]
+        )
     bands = ask(statement_of(labelled("How far")))
     moved = [difference for difference, _ in changes if difference]
     assert [count for *_, count in bands] == [sum(low <= by < high for by in moved) for _, low, high, _ in bands]
@@ -295,7 +317,9 @@ def save_and_paste_a_sheet():
     click("clear")
     click("Overview")
     click("Sheet for tariffs")
-    page.evaluate("text => navigator.clipboard.writeText(text)", "price\ttariff\n2.5\tbusiness\n1.05\to'dd, social\n3\tgone\n")
+    page.evaluate(
+        "text => navigator.clipboard.writeText(text)", "price\ttariff\n2.5\tbusiness\n1.05\to'dd, social\n3\tgone\n"
+    )
     labelled("Paste a sheet").press("Control+V")
     expect(page.get_by_text("no such row")).to_be_visible()
     page.evaluate("text => navigator.clipboard.writeText(text)", "\n1,5\n")
@@ -303,7 +327,9 @@ def save_and_paste_a_sheet():
     expect(labelled("price of farm")).to_have_value("1,5")
     expect(labelled("Statement 1").get_by_role("alert")).to_be_visible()
     enter(labelled("price of farm"), "1.0125")
-    sheet = ["UPDATE tariffs SET price = CASE tariff_id WHEN 1 THEN 2.5 WHEN 9 THEN 1.05 WHEN 5 THEN 1.0125 ELSE price END"]
+    sheet = [
+        "UPDATE tariffs SET price = CASE tariff_id WHEN 1 THEN 2.5 WHEN 9 THEN 1.05 WHEN 5 THEN 1.0125 ELSE price END"
+    ]
     expect_scenario(sheet)
     expect(page.locator(".touched")).to_have_text("3 rows")
 
@@ -312,8 +338,12 @@ def save_and_paste_a_sheet():
     labelled("Operator").select_option("≥")
     labelled("month").select_option("2026-04-01")
     sides = [bills("town", scenario, "month >= '2026-04-01'") for scenario in ([], sheet, SPRING)]
-    lines = [(town, [side[(town,)] for side in sides]) for town in TOWNS] + [("Total", [sum(side.values()) for side in sides])]
-    rows = [[name, amount(base), amount(a), change(a - base), amount(b), change(b - base)] for name, (base, a, b) in lines]
+    lines = [(town, [side[(town,)] for side in sides]) for town in TOWNS] + [
+        ("Total", [sum(side.values()) for side in sides])
+    ]
+    rows = [
+        [name, amount(base), amount(a), change(a - base), amount(b), change(b - base)] for name, (base, a, b) in lines
+    ]
     expect_figures(labelled("Scenarios side by side"), rows)
     screen("side-by-side")
     click("Remove the filter")
@@ -353,6 +383,7 @@ def share_a_link():
     labelled("town", labelled("Statement 2")).select_option("Ashby")
     page.goto(copied("Copy link"))
     expect(page.get_by_text("not applied yet")).to_be_visible()
+    labelled("Applied", labelled("Statement 1")).uncheck()
     expect_scenario(["DELETE FROM meters WHERE town = 'Ashby'"])
     expect(page.get_by_role("button", name="vanishes")).to_have_count(9)
 
@@ -380,7 +411,9 @@ def stop_a_statement():
     def run_away():
         with psycopg.connect(autocommit=True) as other:
             other.execute(f"SET statement_timeout = {3 * WAIT_MS}")
-            other.execute("SELECT max(md5((a.volume + b.volume + c.volume)::text)) FROM readings a, readings b, readings c")
+            other.execute(
+                "SELECT max(md5((a.volume + b.volume + c.volume)::text)) FROM readings a, readings b, readings c"
+            )
 
     pool = ThreadPoolExecutor()
     page.get_by_role("button", name="Cluster").click()
