@@ -14,7 +14,7 @@ Protobuf would be smaller, and other languages could read it from the schema. No
 
 **The schema** could be traced at run time (`serde-reflection`). But that knows types by their bare names, of which we have several twice, and needs each
 nested enum to be listed. A test that parses the source needs no list, and builds without the rest of the workspace. It sees only text, so it shows a
-change and does not judge it. The data folder in `crates/whatif/tests/formats` judges.
+change and does not judge it. The data folders in `crates/whatif/tests/formats` judge.
 
 **What names cost.** The worst case is a distributed scenario with next to no terms: Larkspur's `everything` on 20,000 calls, five local nodes,
 nothing merged. Serde and the codec were 1.5% of two nodes' samples with postcard, and 4.6% by name. All nodes' CPU time for a scenario, in six alternating rounds:
@@ -29,5 +29,5 @@ the profile more than the table, which would allow a quarter. An everyday scenar
 
 **Left as they were.** Segments of terms keep postcard for their headers and dictionaries, under their own magic number: they have an entry for each block and each value.
 
-**Unknown fields are ignored,** which a rolling upgrade needs for heartbeats and manifests, and which would be wrong for a plan. The rule is
-therefore that new meaning is a new variant. Nothing enforces that but the schema's diff.
+**Unknown fields are ignored.** Format 1 relied on that to run versions side by side. It cost a ledger with three stamps, two kinds of shuffle, and
+a rule that nothing enforced: new meaning had to be a new variant. Now a release that changes a record raises the format, and [migrates](migration.md).

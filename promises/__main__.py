@@ -152,7 +152,7 @@ def parse_arguments():
     # Caught version 0.2 counting a disk twice, which no run by address did. Off, so that old seeds
     # run as before. Turn it on after a change to how nodes know each other.
     running.add_argument("--by-name", action="store_true", help="nodes go by `localhost`")
-    # Checks a rolling upgrade. Off, since it needs a second program. Turn it on for a release. The
+    # Checks an upgrade. Off, since it needs a second program. Turn it on for a release. The
     # gain was not measured.
     running.add_argument("--upgrade-from", type=Path, help="start on this program")
     # Makes scenarios really shuffle. Off, since it takes time and memory. Turn it on after a change

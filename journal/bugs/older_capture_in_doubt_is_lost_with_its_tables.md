@@ -1,6 +1,6 @@
 # An older capture that is in doubt cannot be read once its tables are dropped
 
-State: open
+State: mended
 Class: refused
 Found by: a tester of the fixes
 
@@ -9,8 +9,8 @@ This came with [that fix](older_records_keep_their_mistakes.md). Captures that c
 
 **Cause.** Such terms [may skip the error of one operand](older_records_keep_their_mistakes.md) where another is NULL. They do not tell whether they did, so they are not trusted, and without the tables nothing can be rerun.
 
-**Fix.** None was built for the rest. To answer from the terms would bring back the number in place of an error, which is what the doubt has mended. Refresh such a capture before its tables are dropped.
+**Fix.** `ALTER CAPTURE name ACCEPT`, which the refusal's hint names, has the terms answer. No program can tell whether they are right, so that is for the owner to say.
 
-**Test.** `bugs/open/refused/older_capture_in_doubt_is_lost_with_its_tables.py`.
+**Test.** `crates/whatif/tests/formats/incomplete-records.slt`.
 
-**Cost.** None.
+**Cost.** An accepted capture may give a number in place of an error.

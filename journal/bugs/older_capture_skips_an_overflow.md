@@ -1,6 +1,6 @@
 # An older capture can miss an overflow, or the error of a subquery's column, beside a NULL
 
-State: open
+State: mended
 Class: wrong
 Found by: a developer
 
@@ -10,9 +10,9 @@ One that counts a product with [a subquery's column that fails](null_hides_error
 
 **Cause.** [That version's terms](null_operand_hides_another_operands_error.md) keep nothing of such a row, so they are the same whether `z` was 1 or the largest. No later version can tell the two apart.
 
-**Fix.** To refuse all such captures [was built](older_records_keep_their_mistakes.md), and [taken back](everyday_older_capture_is_lost_with_its_tables.md): it made right answers unreadable for good.
-Under `refuse` with the tables still there it could be refused, at the price of refusing everyday captures until they are refreshed. That was not built, nor was a mark for the subquery's column.
+**Fix.** The migration marks such a capture, which is then rerun or refused, also under `refuse`. To refuse them [was tried before](everyday_older_capture_is_lost_with_its_tables.md), and made right
+answers unreadable for good. Now its owner can lift the refusal, with `ALTER CAPTURE name ACCEPT`.
 
-**Test.** `bugs/open/wrong/older_capture_skips_an_overflow.py`.
+**Test.** `older-sums.slt` and `hidden-errors.slt` in `crates/whatif/tests/formats`.
 
-**Cost.** None.
+**Cost.** Everyday sums of 0.2.2 have the mark too. Without their tables they need that statement once.

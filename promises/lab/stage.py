@@ -5,7 +5,7 @@ import math
 import random
 import time
 
-from ..record import ANSWERING, CALM, COPIES, PROMPT, SAFE, Census, now
+from ..record import ANSWERING, CALM, COPIES, SAFE, Census, now
 from ..session import ask, seems_whole_to
 from . import episodes
 from .cluster import Node
@@ -23,8 +23,8 @@ class Stage:
     def play(self, seed, seconds, deck, end_in_ruin, first_calm_s=FIRST_CALM_S, upgrade_to=None):
         """Deals episodes until the time is up, or the cluster does not recover from one.
 
-        With no `seconds`, the deck is dealt once. With `upgrade_to`, one more node is given that
-        program before each episode.
+        With no `seconds`, the deck is dealt once. With `upgrade_to`, all nodes are stopped after the
+        first calm, and started as that program.
         """
         everyone = [node.index for node in self.cluster.nodes]
         if not self.await_whole(self.cluster.nodes):
@@ -39,10 +39,9 @@ class Stage:
         shuffler, deadline, whole = random.Random(seed), now() + (seconds or math.inf), True
         rounds = itertools.count() if seconds else range(1)
         deals = (card for _ in rounds for card in shuffler.sample(deck, len(deck)))
-        outdated = random.Random(f"{seed}/upgrade").sample(self.cluster.nodes, len(everyone))
+        if upgrade_to:
+            whole = self._upgrade(upgrade_to, random.Random(f"{seed}/upgrade"))
         for number, episode in enumerate(deals):
-            if whole and upgrade_to and outdated:
-                whole = self._upgrade(outdated.pop(), upgrade_to)
             if not whole or now() > deadline:
                 break
             rng = random.Random(f"{seed}/episode/{number}")
@@ -58,15 +57,19 @@ class Stage:
             episodes.ruin(self, shuffler)
             self._clients.stop()
 
-    def _upgrade(self, node, binary):
+    def _upgrade(self, binary, rng):
+        nodes = self.cluster.nodes
         self._episode = "upgrade"
-        self.phase(PROMPT, [node])
-        self.note("upgrade", [node])
-        node.terminate()
-        self.await_exit(node, "stop")
-        node.install(binary)
-        node.start()
-        return self._recover(random.Random(node.index))
+        self.phase(SAFE, nodes)
+        self.note("upgrade", nodes)
+        for node in nodes:
+            node.terminate()
+        for node in nodes:
+            self.await_exit(node, "stop")
+            node.install(binary)
+        for node in rng.sample(nodes, len(nodes)):
+            node.start()
+        return self._recover(rng)
 
     def _recover(self, rng):
         if not self.await_whole(self.cluster.nodes):

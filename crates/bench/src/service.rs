@@ -80,6 +80,15 @@ impl Service {
         Ok(service)
     }
 
+    /// Nodes that have yet to be started by these commands, on data in this folder.
+    pub fn stopped(folder: TempDir, commands: Vec<Vec<String>>) -> Result<Service> {
+        let node = |command: Vec<String>| {
+            let value = |flag| command.iter().skip_while(|word| *word != flag).nth(1).cloned().context(flag);
+            Ok(Node { sql: value("--sql")?, data: value("--data")?.into(), command, pid: None, child: None })
+        };
+        Ok(Service { nodes: commands.into_iter().map(node).collect::<Result<_>>()?, folder, _ports: vec![] })
+    }
+
     pub fn node_count(&self) -> usize {
         self.nodes.len()
     }
@@ -173,7 +182,7 @@ impl Service {
         self.restart(node)
     }
 
-    /// Stops the node cleanly, and starts it again as another program.
+    /// Stops the node cleanly, and has it be another program at its next start.
     pub fn upgrade(&mut self, node: usize, program: &str) -> Result<()> {
         let pid = self.nodes[node].pid.context("the node is not running")?;
         // The node alone, so that its voter outlives its last statements.
@@ -182,7 +191,7 @@ impl Service {
         lock.lock_shared()?;
         drop(lock);
         self.nodes[node].command[0] = program.into();
-        self.restart(node)
+        self.kill(node)
     }
 
     /// [`Service::restart_with_flags`] on this one core, which it keeps to from then on. It needs Linux's `taskset`.
@@ -224,6 +233,12 @@ impl Service {
 
     pub fn wait_for_exit(&mut self, node: usize) -> Result<ExitStatus> {
         Ok(self.nodes[node].child.as_mut().context("the node was not started from here")?.wait()?)
+    }
+
+    /// Whether a node that was started from here has exited.
+    pub fn has_lost_a_node(&mut self) -> bool {
+        let mut children = self.nodes.iter_mut().filter_map(|node| node.child.as_mut());
+        children.any(|child| child.try_wait().is_ok_and(|status| status.is_some()))
     }
 
     /// All that the processes started from here have printed.

@@ -51,7 +51,7 @@ impl Doubts {
     }
 
     /// The same for all scenarios.
-    pub(crate) fn check_all(&self) -> Result<()> {
+    pub fn check_all(&self) -> Result<()> {
         let concern_any = self.may_be_wrong || self.may_miss_an_error || !self.doubtfully_unique.is_empty();
         if concern_any && !self.is_accepted { Err(self.refusal()) } else { Ok(()) }
     }

@@ -15,7 +15,6 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use cluster::{Cluster, LatencyClass, Shard, StatementId};
 use exact::{Code, Error, Result, Type};
-use futures::future::OptionFuture;
 use futures::stream::{BoxStream, FuturesUnordered};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
@@ -30,7 +29,7 @@ use tonic::transport::Channel;
 
 use crate::attempts::{Attempts, given_up};
 use crate::node::Dataflow;
-use crate::pools::{Priority, Spawned, coordinate};
+use crate::pools::{Priority, Spawned};
 
 /// Rows on their way out of a shard. The stream must not end without an error unless they are complete.
 pub type Outgoing = BoxStream<'static, Result<Addressed>>;
@@ -83,8 +82,8 @@ impl Dataflow {
         let cluster = self.cluster.with_latency_class(LatencyClass::Batch);
         let mut silences: FuturesUnordered<_> =
             holders.iter().unique().map(|address| silence(&cluster, address.clone())).collect();
-        let origin = Some(Origin { statement: StatementId(Account::current().id()), attempt: rand::random() });
-        let coordinator = Some(cluster.address().to_owned());
+        let origin = Origin { statement: StatementId(Account::current().id()), attempt: rand::random() };
+        let coordinator = cluster.address().to_owned();
         let order =
             |request| encode(&Order { kind: E::KIND.into(), request, origin, coordinator: coordinator.clone() });
         let shuffle = Shuffle {
@@ -123,10 +122,9 @@ async fn silence(cluster: &Cluster, address: String) -> Error {
 struct Order {
     kind: String,
     request: Bytes,
-    /// Version 0.2 sends none.
-    origin: Option<Origin>,
-    /// Its address. Older versions send none.
-    coordinator: Option<String>,
+    origin: Origin,
+    /// Its address.
+    coordinator: String,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -137,10 +135,9 @@ struct Origin {
 
 /// Starts one end's work on its statement's account. It mostly waits, so it is not demoted with the statement.
 fn host<T: Send + 'static>(
-    origin: Option<Origin>,
+    Origin { statement, .. }: Origin,
     work: impl Future<Output = Result<T>> + Send + 'static,
 ) -> Spawned<T> {
-    let Some(Origin { statement, .. }) = origin else { return coordinate(work) };
     let span = tracing::error_span!("statement", id = %statement);
     Account::of(statement.0).spawn(Priority::Interactive, StatementId::attach(Some(statement), span, work))
 }
@@ -156,7 +153,7 @@ impl Exchanges {
     }
 
     fn get(&self, kind: &str) -> Result<Arc<dyn AnyExchange>> {
-        let unknown = || Error::unsupported(format_args!("the exchange \"{kind}\" on this node's version"));
+        let unknown = || Error::internal(format!("this node does not serve the exchange \"{kind}\""));
         self.0.get(kind).cloned().ok_or_else(unknown)
     }
 }
@@ -197,27 +194,20 @@ impl Ends for NodeEnds {
         let exchange = self.exchanges.get(&kind)?;
         let starting = host(origin, async move { exchange.send(request, shard).await });
         let rows = stream::once(starting).try_flatten().boxed();
-        Ok(match origin {
-            Some(Origin { attempt, .. }) => until(self.attempts.failure(attempt), rows),
-            None => rows,
-        })
+        Ok(until(self.attempts.failure(origin.attempt), rows))
     }
 
     async fn consume(&self, request: Bytes, rows: table_executor::Batches) -> Result<Bytes> {
         let Order { kind, request, origin, coordinator } = decode(&request)?;
         let exchange = self.exchanges.get(&kind)?;
         let receiving = host(origin, async move { exchange.receive(request, rows).await });
-        let departure = OptionFuture::from(coordinator.as_deref().map(|address| self.cluster.departure(address)));
         let receiving = async {
             tokio::select! {
                 report = receiving => report,
-                Some(()) = departure => Err(given_up()),
+                () = self.cluster.departure(&coordinator) => Err(given_up()),
             }
         };
-        match origin {
-            Some(Origin { attempt, .. }) => self.attempts.receive(attempt, receiving).await,
-            None => receiving.await,
-        }
+        self.attempts.receive(origin.attempt, receiving).await
     }
 
     fn channel(&self, address: &str) -> Result<Channel> {

@@ -48,7 +48,7 @@ impl Roll {
         let mut holders = self.holders(dataflow, latency).await?;
         if !self.is_explained && self.present.iter().all(|node| holders.contains(node)) {
             let inquiry = Inquiry { write: self.write, present: self.present.clone(), latency };
-            // It only advises, and a node of version 0.2 refuses it.
+            // It only advises, so its failure is passed over.
             let findings = JobTask::new(dataflow.clone(), inquiry).spread(&dataflow.cluster, &dataflow.shards()).await;
             self.explain(findings.into_iter().flatten().flatten().collect());
             holders = self.holders(dataflow, latency).await?;
@@ -158,7 +158,6 @@ impl DiskFaults {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct RollCall {
     latency: LatencyClass,
-    #[serde(default)]
     left_out: Vec<String>,
 }
 

@@ -26,7 +26,7 @@ use tokio::time::timeout;
 use crate::exchange::Attempt;
 use crate::input::Input;
 use crate::roll::Roll;
-use crate::shuffle::{Receiving, Repartition, Round, Sending};
+use crate::shuffle::{Receiving, Repartition, Sending};
 use crate::staging::Written;
 use crate::step::Step;
 
@@ -36,7 +36,7 @@ const FAILURES_MIN: u32 = 5;
 /// So many of them are owed beside the watch's alarms, which may all be false: one for each of two nodes, and the last.
 const REAL_FAILURES_MIN: u32 = 3;
 const RETRY_AFTER: Duration = Duration::from_millis(100);
-/// One for each of two nodes, and two for older nodes, whose errors do not say whose disk it is.
+/// One for each of two nodes, and two for errors that do not say whose disk it is.
 const FULL_DISKS_MAX: u32 = 4;
 /// One for each of two nodes in trouble, and two false alarms. After that the attempts are patient even if an analyst waits,
 /// since the nodes may only be busy.
@@ -81,13 +81,7 @@ impl<'a> Rounds<'a> {
     pub async fn run(mut self) -> Result<(Written, usize)> {
         let mut nodes = 0;
         while !self.unsent.is_empty() {
-            match self.round().await {
-                // A node of an older version knows only whole shuffles.
-                Err(error) if error.code == Code::UNSUPPORTED && self.shards_a_round < usize::MAX => {
-                    self = Rounds { shards_a_round: usize::MAX, ..Rounds::new(self.step, self.key, self.scratch) };
-                }
-                outcome => outcome?,
-            }
+            self.round().await?;
             nodes = nodes.max(self.roll.present().len());
         }
         Ok((self.written, nodes))
@@ -152,14 +146,12 @@ impl<'a> Rounds<'a> {
         let write = scratch.id();
         let dataflow = &step.dataflow;
         let types = step.types();
-        let sending = Sending { step: step.request()?, key };
+        let sending = Sending { step: step.request()?, key, shards: shards.clone() };
         let receiving = Receiving { write, types: types.clone(), key, latency, present: self.roll.present().clone() };
-        if shards.len() == holders.len() {
-            return dataflow.exchange(dataflow, Attempt::<Repartition> { types, holders, sending, receiving }).await;
+        if shards.len() < holders.len() {
+            metrics::counter!("whatif_shuffle_round_shards_total").increment(shards.len() as u64);
         }
-        metrics::counter!("whatif_shuffle_round_shards_total").increment(shards.len() as u64);
-        let sending = (sending, shards.clone());
-        dataflow.exchange(dataflow, Attempt::<Round> { types, holders, sending, receiving }).await
+        dataflow.exchange(dataflow, Attempt::<Repartition> { types, holders, sending, receiving }).await
     }
 }
 

@@ -32,6 +32,8 @@ use crate::wire::{from_arrow, to_arrow};
 pub(crate) struct Sending {
     pub step: StepRequest,
     pub key: usize,
+    /// Those whose rows go in this round.
+    pub shards: BTreeSet<Shard>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -41,7 +43,6 @@ pub(crate) struct Receiving {
     pub key: usize,
     pub latency: LatencyClass,
     /// The nodes that take part. Any other may be in trouble, so these keep the copies.
-    #[serde(default)]
     pub present: BTreeSet<String>,
 }
 
@@ -77,7 +78,11 @@ impl Exchange for Repartition {
     type Receiving = Receiving;
     type Report = Written;
 
-    async fn send(dataflow: Dataflow, Sending { step, key }: Sending, shard: Shard) -> Result<Outgoing> {
+    async fn send(dataflow: Dataflow, Sending { step, key, shards }: Sending, shard: Shard) -> Result<Outgoing> {
+        if !shards.contains(&shard) {
+            return Ok(stream::empty().boxed());
+        }
+        fail::fail_point!("shuffle::round", shards.len() < dataflow.shards().len(), |_| std::process::abort());
         let step = step.resolve(&dataflow).await?;
         let permit = step.pool().permit(false).await?;
         let batches = step.batches(step.start(&[shard], Some(&permit)).await?);
@@ -93,33 +98,6 @@ impl Exchange for Repartition {
         written
             .inspect_err(|error| dataflow.node.disk_faults.note(write, error))
             .map_err(|error| signed(error, &dataflow.cluster))
-    }
-}
-
-/// The same exchange for the rows of only some shards. It is a kind of its own so that an older node refuses it.
-pub(crate) struct Round;
-
-#[async_trait]
-impl Exchange for Round {
-    const KIND: &'static str = "round of a shuffle";
-    const SENDING_MAX: usize = Repartition::SENDING_MAX;
-    const BATCH_ROWS: usize = Repartition::BATCH_ROWS;
-    type Worker = Dataflow;
-    type Sending = (Sending, BTreeSet<Shard>);
-    type Receiving = Receiving;
-    type Report = Written;
-
-    async fn send(dataflow: Dataflow, (sending, shards): Self::Sending, shard: Shard) -> Result<Outgoing> {
-        if shards.contains(&shard) {
-            fail::fail_point!("shuffle::round", |_| std::process::abort());
-            Repartition::send(dataflow, sending, shard).await
-        } else {
-            Ok(stream::empty().boxed())
-        }
-    }
-
-    async fn receive(dataflow: Dataflow, receiving: Receiving, rows: table_executor::Batches) -> Result<Written> {
-        Repartition::receive(dataflow, receiving, rows).await
     }
 }
 

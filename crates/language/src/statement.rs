@@ -281,12 +281,13 @@ pub struct CreateCapture {
     pub(crate) allow: std::sync::Arc<Allow>,
 }
 
-/// `ALTER CAPTURE name ALLOW (…)`
+/// `ALTER CAPTURE name ALLOW (…)`, or `ALTER CAPTURE name ACCEPT`
 #[derive(Clone, Debug)]
 pub struct AlterCapture {
     pub name: Name,
     /// As written.
     pub lines: Vec<String>,
+    pub accepts: bool,
 }
 
 impl Statement {

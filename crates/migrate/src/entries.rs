@@ -27,13 +27,15 @@ const READS_AT_ONCE: usize = 16;
 
 pub(crate) async fn migrate(cluster: &Cluster) -> Result<()> {
     let names = cluster.fresh_names(|_| true).await?;
-    let old = old_manifests(&names).await?;
+    let (old, new): (BTreeMap<_, _>, BTreeMap<_, _>) =
+        manifests(&names).await?.into_iter().partition(|(_, it)| is_old(it));
     let bodies = old.iter().map(|(name, old)| (name.strip_prefix(KEPT).unwrap_or(name).into(), old.body().clone()));
     let bodies = BTreeMap::from_iter(bodies);
     let mut due = Vec::from_iter(old.iter().filter(|(name, _)| !name.starts_with(KEPT)));
     if !due.is_empty() {
         tracing::info!(entries = due.len(), "migrating");
-        let converting = tokio::task::spawn_blocking(move || steps::convert_all(&bodies));
+        let are_all = new.keys().all(|name| bodies.contains_key(name));
+        let converting = tokio::task::spawn_blocking(move || steps::convert_all(&bodies, are_all));
         let bodies = converting.await.map_err(|error| Error::Invalid(error.to_string()))?;
         // Names of one manifest share the new one if one commit has them. The longest may have no room for a second name.
         due.sort_by_key(|(name, old)| (name.len() > u8::MAX.into(), old.id()));
@@ -57,23 +59,29 @@ pub(crate) async fn migrate(cluster: &Cluster) -> Result<()> {
     Ok(())
 }
 
-/// The manifests of format 1, by name. One that is lost for good stays as it is, and `whatif.unreadable` lists it.
-async fn old_manifests(names: &Names) -> Result<BTreeMap<String, Snapshot>> {
+/// No I/O in the usual case.
+pub(crate) async fn are_any_old(cluster: &Cluster) -> Result<bool> {
+    Ok(manifests(&cluster.names(|_| false).await?.without_doubts()).await?.values().any(is_old))
+}
+
+fn is_old(manifest: &Snapshot) -> bool {
+    format::version_of(manifest.body()) == format::PREVIOUS
+}
+
+/// By name. One that is lost is left out, and `whatif.unreadable` lists it.
+async fn manifests(names: &Names) -> Result<BTreeMap<String, Snapshot>> {
     let reads =
         Vec::from_iter(names.starting_with("").map(|name| async move { (name, names.get(name).await) }.boxed()));
     let mut reads = stream::iter(reads).buffer_unordered(READS_AT_ONCE);
-    let mut old = BTreeMap::new();
+    let mut found = BTreeMap::new();
     while let Some((name, read)) = reads.next().await {
         match read {
-            Ok(Some(snapshot)) if format::version_of(snapshot.body()) == format::PREVIOUS => {
-                old.insert(name.to_owned(), snapshot);
-            }
-            Ok(_) => {}
-            Err(Error::Lost(cause)) => tracing::error!(name, cause, "an entry is lost, and cannot be migrated"),
+            Ok(snapshot) => found.extend(snapshot.map(|snapshot| (name.to_owned(), snapshot))),
+            Err(Error::Lost(_)) => {}
             Err(cause) => return Err(Error::Unreachable(format!("\"{name}\" cannot be read: {cause}"))),
         }
     }
-    Ok(old)
+    Ok(found)
 }
 
 /// Fails if one of the names is no longer as it was `read`.

@@ -49,7 +49,6 @@ struct Heartbeat {
 }
 
 #[derive(Deserialize)]
-#[cfg_attr(test, derive(serde::Serialize))]
 struct WriteRecord {
     name: String,
     note: Bytes,
@@ -149,4 +148,56 @@ fn proposal(stored: &Stored, keys: &Keys) -> Result<Proposal> {
         proposal.changes.push((format!("{LEDGER_ENTRIES}proposed-{}", stored.created), Some(encode(&entry))));
     }
     Ok(proposal)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::v1;
+
+    const VALUE: &str = "state/values/key";
+
+    fn put(keys: &mut Keys, key: &str, value: Bytes, version: u64) {
+        keys.insert(key.into(), Stored { value, created: 7, stamp: 7, version });
+    }
+
+    /// Its ledger has three changes and these gaps, and does not match its one value.
+    fn unmatched(counts: [u64; 3], [unrecorded, unsigned]: [u64; 2], sign: Option<&str>) -> Keys {
+        let mut keys = Keys::new();
+        put(&mut keys, VALUE, "changed".into(), 1);
+        put(&mut keys, LEDGER, v1::encode(&Ledger { changes: 3, digest: 1, unrecorded, unsigned: Some(unsigned) }), 1);
+        put(&mut keys, "heartbeats/late", v1::encode(&Heartbeat { stamps_mixed: true }), 1);
+        sign.iter().for_each(|key| put(&mut keys, key, v1::encode(&Heartbeat { stamps_mixed: false }), 1));
+        STAMPS.iter().zip(counts).for_each(|(key, count)| put(&mut keys, key, Bytes::new(), count));
+        keys
+    }
+
+    #[test]
+    fn a_change_by_0_2_gets_into_the_ledger() {
+        for (counts, sign) in [([11, 10, 10], MIXED), ([11, 10, 10], "heartbeats/early"), ([0, 0, 0], MIXED)] {
+            let ledger = ledger(&unmatched(counts, [0, 0], Some(sign))).unwrap();
+            assert_eq!((ledger.changes, ledger.digest), (4, checksum(VALUE, b"changed")));
+        }
+    }
+
+    #[test]
+    fn damage_does_not_pass_for_such_a_change() {
+        assert!(convert(&unmatched([11, 10, 10], [0, 0], None)).is_err());
+        for gaps @ [unrecorded, unsigned] in [[0, 0], [2, 0], [0, 2], [1, 1]] {
+            let [all, recorded] = [10 + unsigned + unrecorded, 10 + unsigned];
+            for counts in [[all, recorded, 10], [all - 1, recorded, 10], [all, recorded - 1, 10], [all, 1, 10]] {
+                assert!(convert(&unmatched(counts, gaps, Some(MIXED))).is_err(), "{counts:?} after {gaps:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_proposal_of_0_2_gets_its_entry() {
+        let mut keys = unmatched([11, 10, 10], [0, 0], Some(MIXED));
+        let changes = vec![(VALUE.to_owned(), Some("proposed".into()))];
+        put(&mut keys, PROPOSALS, v1::encode(&Proposal { changes, is_suspended: false, was_resumed: false }), 1);
+        let (key, entry) = proposal(&keys[PROPOSALS], &keys).unwrap().changes.pop().unwrap();
+        assert!(key.starts_with(LEDGER_ENTRIES));
+        assert_eq!(entry, Some(encode(&(checksum(VALUE, b"changed") ^ checksum(VALUE, b"proposed")))));
+    }
 }

@@ -29,6 +29,7 @@ use tokio::time::{Instant, sleep};
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 const REMIND_EVERY: Duration = Duration::from_secs(10);
+const SEARCH_EVERY: Duration = Duration::from_secs(60);
 
 /// Joins the cluster, and returns once all that it stores is of this format, however long that takes.
 pub async fn open(config: Config) -> Result<Cluster> {
@@ -44,16 +45,29 @@ pub async fn open(config: Config) -> Result<Cluster> {
     Ok(cluster)
 }
 
-/// A catalog of the previous format may be restored under running nodes.
+/// A catalog of the previous format may be restored under running nodes, and a manifest that was lost may turn up.
 async fn keep_watch(cluster: Cluster) {
-    let watch = async {
+    let for_a_catalog = async {
         loop {
             sleep(RETRY_AFTER).await;
             finish(&cluster).await;
         }
     };
+    let for_manifests = async {
+        loop {
+            if is_controller(&cluster)
+                && !cluster.is_migrating()
+                && entries::are_any_old(&cluster).await == Ok(true)
+                && let Err(cause) = entries::migrate(&cluster).await
+            {
+                tracing::warn!(%cause, "entries that have turned up could not be migrated yet");
+            }
+            sleep(SEARCH_EVERY).await;
+        }
+    };
     tokio::select! {
-        () = watch => {}
+        () = for_a_catalog => {}
+        () = for_manifests => {}
         () = cluster.closed() => {}
     }
 }
@@ -62,8 +76,7 @@ async fn keep_watch(cluster: Cluster) {
 async fn finish(cluster: &Cluster) {
     let mut reminded = Instant::now();
     while cluster.is_migrating() {
-        let controller = cluster.controller();
-        if controller.as_deref() == Some(cluster.address()) {
+        if is_controller(cluster) {
             if let Err(cause) = migrate(cluster).await {
                 tracing::warn!(%cause, "the migration waits");
                 sleep(RETRY_AFTER).await;
@@ -72,10 +85,17 @@ async fn finish(cluster: &Cluster) {
         }
         if reminded.elapsed() > REMIND_EVERY {
             reminded = Instant::now();
-            tracing::info!(controller, "the migration waits for the controller, whose log tells more");
+            tracing::info!(
+                controller = cluster.controller(),
+                "the migration waits for the controller, whose log tells more"
+            );
         }
         sleep(LOOK_EVERY).await;
     }
+}
+
+fn is_controller(cluster: &Cluster) -> bool {
+    cluster.controller().as_deref() == Some(cluster.address())
 }
 
 async fn migrate(cluster: &Cluster) -> Result<()> {

@@ -24,6 +24,13 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     format::decode_as(1, bytes).map_err(|cause| Error::new(tables::UNREADABLE, cause.to_string()))
 }
 
+#[cfg(test)]
+pub(crate) fn encode(record: &impl serde::Serialize) -> Bytes {
+    let mut bytes = format::encode(record).to_vec();
+    bytes[1] = 1;
+    bytes.into()
+}
+
 /// Whether the name is `whatif.pins.TABLE_ID.CAPTURE`, by which a capture keeps a version of a table.
 pub fn is_pin(name: &str) -> bool {
     name.starts_with("whatif.pins.")

@@ -251,6 +251,9 @@ async fn carry_out(
             .boxed()
             .await
             .map(|()| Outcome::Done("REFRESH CAPTURE".into())),
+        Command::AlterCapture(alter) if alter.accepts => {
+            build::accept(call, scope, &alter.name).boxed().await.map(|()| Outcome::Done("ALTER CAPTURE".into()))
+        }
         Command::AlterCapture(alter) => {
             build::alter(call, scope, alter).boxed().await.map(|()| Outcome::Done("ALTER CAPTURE".into()))
         }

@@ -122,7 +122,7 @@ impl Transaction {
         let is_wanted = |name: &str| wanted.contains(capture_of(name).unwrap_or(name));
         let take = async || {
             let names = self.cluster.names(is_wanted).await?;
-            // A writer of version 0.2 that dies before telling the nodes leaves a new name unknown to some.
+            // An unknown name goes to the catalog, so that none is denied which exists.
             let is_known = wanted.iter().all(|name| names.contains(name) || is_temporary(name));
             // A block's later statements may read anything.
             if is_known && !(self.is_block && names.may_lag()) {

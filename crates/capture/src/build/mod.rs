@@ -4,6 +4,7 @@
 //! outputs. The coarser levels follow one at a time, since each choice depends on what the last one gave. Their results
 //! are staged under one write, and the capture appears when that commits.
 
+mod accept;
 mod artefacts;
 mod explain;
 mod refresh;
@@ -19,6 +20,7 @@ use tables::{Body, Encoded, Entry, Format, Found, Kind, Origin, PinnedTable, Rel
 
 use self::artefacts::Artefacts;
 use crate::stored::Capture;
+pub use accept::accept;
 pub use explain::size_fields;
 pub(crate) use refresh::cost_of_allowing;
 pub use refresh::{Occasion, alter, refresh};

@@ -175,7 +175,7 @@ async fn pinned_tables(call: &Call, old: &Found, origin: &Origin, create: &Creat
     Ok(tables)
 }
 
-fn own_capture<'a>(call: &Call, scope: &'a Scope, name: &Name) -> Result<(&'a Found, &'a Origin)> {
+pub(super) fn own_capture<'a>(call: &Call, scope: &'a Scope, name: &Name) -> Result<(&'a Found, &'a Origin)> {
     let found = scope.get(Kind::Capture, name)?;
     call.user.check_may_remove(&found.entry, Kind::Capture)?;
     Ok((found, found.entry.origin().expect("it is a capture")))
@@ -185,7 +185,7 @@ fn with_arguments(call: &Call, origin: &Origin) -> Call {
     Call { arguments: origin.arguments.clone(), ..call.clone() }
 }
 
-fn is_still(old: &Found, current: Option<&Found>) -> Result<()> {
+pub(super) fn is_still(old: &Found, current: Option<&Found>) -> Result<()> {
     if current.is_some_and(|current| current.is(old)) {
         return Ok(());
     }

@@ -32,8 +32,10 @@ impl Reader<'_> {
 
     pub(super) fn alter_capture(&mut self) -> Result<AlterCapture> {
         let name = self.relation()?;
-        if !self.take(ALLOW) {
-            return Err(self.unexpected("ALLOW (…)"));
+        if self.word("accept") {
+            return Ok(AlterCapture { name, lines: vec![], accepts: true });
+        } else if !self.take(ALLOW) {
+            return Err(self.unexpected("ALLOW (…) or ACCEPT"));
         }
         let first_token = self.parser.index();
         let mut allow = Allow::default();
@@ -41,7 +43,7 @@ impl Reader<'_> {
         if self.placeholders_since(first_token)? > 0 {
             return Err(Error::unsupported("a bound parameter in ALTER CAPTURE").with_hint("Write the value out."));
         }
-        Ok(AlterCapture { name, lines: allow.lines })
+        Ok(AlterCapture { name, lines: allow.lines, accepts: false })
     }
 
     fn allow_line(&mut self, allow: &mut Allow) -> Result<()> {

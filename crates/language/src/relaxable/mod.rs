@@ -57,8 +57,6 @@ pub struct Wording {
     pub(crate) now: Option<i64>,
     /// The number of columns at each `ORDER BY`, limit or branch of a set operation whose ties can show.
     pub(crate) widths: Vec<(u32, usize)>,
-    /// Empty. Version 0.2 reads no record that lacks it.
-    pub(crate) qualifiers: Vec<(u32, String)>,
     /// They are not stored, so relaxed SQL is made from a query that has just been bound.
     #[serde(skip)]
     pub(crate) notes: Notes,

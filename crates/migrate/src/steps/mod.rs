@@ -16,7 +16,7 @@ use futures::FutureExt;
 use tables::{UNREADABLE, Unconverted, encode};
 
 use crate::convert;
-use crate::v1::{self, Entry, Old};
+use crate::v1::{self, Body, Entry, Old, View};
 
 /// Mends or marks one entry. It sees all entries as the step before it left them.
 type Step = fn(&mut Entry, &Old) -> Result<()>;
@@ -24,10 +24,16 @@ type Step = fn(&mut Entry, &Old) -> Result<()>;
 const STEPS: &[Step] = &[spelling::respell, views::complete, review::review];
 
 /// The new body of each name's manifest. An entry that cannot be converted is kept as it was, with the reason.
-pub(crate) fn convert_all(bodies: &BTreeMap<String, Bytes>) -> BTreeMap<String, Bytes> {
+///
+/// Unless these `are_all` the entries, they were lost when the others were migrated.
+pub(crate) fn convert_all(bodies: &BTreeMap<String, Bytes>, are_all: bool) -> BTreeMap<String, Bytes> {
     let (mut old, mut failures) = (Old::new(), BTreeMap::new());
     for (name, body) in bodies {
         match v1::decode(body) {
+            Ok(Entry { body: Body::Scenario(text) | Body::View(View { query: text, .. }), .. }) if !are_all => {
+                let cause = format!("it turned up too late to tell what its names meant; make it again as {text}");
+                failures.insert(name.clone(), Error::new(UNREADABLE, cause));
+            }
             Ok(entry) => _ = old.insert(name.clone(), entry),
             Err(error) => _ = failures.insert(name.clone(), error),
         }
@@ -57,4 +63,54 @@ fn unconverted(name: &str, body: &Bytes, cause: &Error) -> Bytes {
     let refusal = Error::new(UNREADABLE, format!("\"{name}\" could not be migrated: {}", cause.message))
         .with_hint("whatif.unreadable lists it. Its files are kept until an administrator drops it.");
     encode(&Unconverted { refusal, original: body.clone() })
+}
+
+#[cfg(test)]
+mod tests {
+    use language::Table;
+    use serde::Serialize;
+    use tables::decode;
+
+    use super::*;
+
+    #[derive(Serialize)]
+    enum OldBody {
+        Schema,
+        Scenario(&'static str),
+        Unheard,
+    }
+
+    fn bodies() -> BTreeMap<String, Bytes> {
+        #[derive(Serialize)]
+        struct OldEntry {
+            owner: &'static str,
+            table: Table,
+            relations: [(); 0],
+            body: OldBody,
+        }
+        let entry = |(name, body): (&str, _)| {
+            let table = Table { name: name.into(), columns: vec![] };
+            (name.to_owned(), v1::encode(&OldEntry { owner: "ada", table, relations: [], body }))
+        };
+        [("odd", OldBody::Unheard), ("sales", OldBody::Schema), ("spring", OldBody::Scenario("SET $a = 1"))]
+            .map(entry)
+            .into()
+    }
+
+    #[test]
+    fn what_cannot_be_converted_is_kept_and_stops_nothing() {
+        let new = convert_all(&bodies(), true);
+        let kept: Unconverted = decode(&new["odd"]).unwrap();
+        assert_eq!(kept.original, bodies()["odd"]);
+        assert!(kept.refusal.message.contains("Unheard"));
+        assert_eq!(decode::<tables::Entry>(&new["spring"]).unwrap().owner, "ada");
+        assert_eq!(new, convert_all(&bodies(), true), "a resumed migration would go on with other entries");
+    }
+
+    #[test]
+    fn a_text_is_not_bound_without_the_other_entries() {
+        let new = convert_all(&bodies(), false);
+        assert!(decode::<Unconverted>(&new["spring"]).unwrap().refusal.message.ends_with("SET $a = 1"));
+        assert!(decode::<tables::Entry>(&new["sales"]).is_ok());
+    }
 }

@@ -15,6 +15,9 @@ use crate::v1::{Body, Capture, Entry, Old, Origin};
 pub(super) fn review(entry: &mut Entry, _: &Old) -> Result<()> {
     if let Body::Capture(origin, encoded) = &mut entry.body {
         encoded.doubts = doubts_of(&encoded.capture()?, origin, entry.is_complete);
+        if let Err(doubt) = encoded.doubts.check_all() {
+            tracing::warn!(name = entry.table.name, doubt = doubt.message, "a capture is in doubt");
+        }
     }
     Ok(())
 }

@@ -3,7 +3,6 @@
 //! Before its commit, a purge *announces* the captures that it is to refresh: it begins a write to each, which is never
 //! committed, and whose note describes the purge. It withdraws those writes when it ends, whether it has succeeded, failed or
 //! been cancelled. If its node dies instead, they stay in the catalog as interrupted, and the controller's node takes over.
-//! One of an earlier version does not, so the first of the nodes that can steps in once a purge has waited for a while.
 //!
 //! A capture is refreshed here only if the commit was made and it is still `unpurged`, so it does no harm to finish a purge
 //! twice, or one that was never committed.
@@ -13,22 +12,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cluster::{Cluster, InterruptedWrite, Write};
+use cluster::{InterruptedWrite, Write};
 use exact::{Code, Result};
 use futures::future::{join_all, try_join_all};
 use language::{is_temporary, quote};
 use statement::{Call, Canceller, Interrupt, Role, Settings, User};
 use tables::{CONFLICT, Kind, Note, PinnedTable, Purge, decode, encode, from_cluster};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use super::{afresh, begin_second_half, captures_from_before, refresh};
 use crate::engine::Engine;
 
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(500);
-/// How long other nodes leave a purge to the controller's.
-const LEFT_TO_CONTROLLER_FOR: Duration = Duration::from_secs(5);
-/// The nodes that take purges over answer on this topic.
-const TOPIC: &str = "purges";
 /// For each capture.
 const REFRESH_TRIES_MAX: u32 = 20;
 /// A refresh that brings its node down must not go round the cluster for ever.
@@ -107,21 +102,12 @@ pub(crate) fn orphaned_captures(interrupted: Vec<InterruptedWrite>) -> impl Iter
 /// Takes over the purges that nodes leave behind, whenever it is this node's turn.
 pub(crate) async fn keep_taking_over(engine: Engine) {
     let cluster = engine.cluster();
-    fail::fail_point!("purge::never_taken_over", |_| ());
-    cluster.on_broadcast(TOPIC, |_| Some(Bytes::new()));
     let watching = async {
-        let mut waiting_since = None;
         loop {
             sleep(LOOK_AGAIN_AFTER).await;
-            if orphans(cluster.interrupted_writes()).next().is_none() {
-                waiting_since = None;
+            let is_controller = cluster.controller().as_deref() == Some(cluster.address());
+            if !is_controller || orphans(cluster.interrupted_writes()).next().is_none() {
                 continue;
-            }
-            if cluster.controller().as_deref() != Some(cluster.address()) {
-                let is_overdue = waiting_since.get_or_insert_with(Instant::now).elapsed() >= LEFT_TO_CONTROLLER_FOR;
-                if waiting_since.take_if(|_| is_overdue).is_none() || !stands_in(cluster).await {
-                    continue;
-                }
             }
             // Another node may have been controller since this one last looked.
             let Ok((_, interrupted)) = cluster.pending_and_interrupted().await else { continue };
@@ -136,14 +122,6 @@ pub(crate) async fn keep_taking_over(engine: Engine) {
         () = watching => {}
         () = cluster.closed() => {}
     }
-}
-
-/// Whether the controller's node does not take purges over, and this is the first that does.
-async fn stands_in(cluster: &Cluster) -> bool {
-    let replies = cluster.broadcast(TOPIC, Bytes::new()).await;
-    let able = Vec::from_iter(replies.into_iter().filter_map(|(node, reply)| reply.map(|_| node)));
-    able.first().is_some_and(|first| first == cluster.address())
-        && cluster.controller().is_some_and(|controller| !able.contains(&controller))
 }
 
 /// The commit has checked the user's rights, and what it has begun is finished whatever has become of them.

@@ -3,31 +3,12 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Result, ensure};
 use bench::{Connection, Service};
 
 use crate::WHATIF;
-use crate::cluster::{await_health, capture, factors, start, under_load};
-
-const CONTENT: [&str; 9] = [
-    "CREATE TABLE plans (plan_id integer, name text, rate numeric(8,4)) DISTRIBUTED REPLICATED",
-    "CREATE TABLE calls (id bigint, plan_id integer, day date, seconds integer, billable boolean) DISTRIBUTED BY (id)",
-    "INSERT INTO plans VALUES (1, 'basic', 0.5), (2, 'family', 0.25)",
-    "INSERT INTO calls VALUES (1, 1, '2026-01-05', 10, true), (2, 1, '2026-02-07', 20, true),
-       (3, 2, '2026-01-09', 40, true), (4, 2, '2026-02-11', 80, false), (5, NULL, NULL, NULL, NULL)",
-    "CREATE CAPTURE revenue AS
-       SELECT p.name, sum(c.seconds * p.rate) AS revenue FROM calls c JOIN plans p USING (plan_id)
-       WHERE c.billable AND c.seconds >= $least GROUP BY 1 ORDER BY 1
-     ALLOW (UPDATE plans SET rate; INSERT INTO plans; UPDATE calls SET seconds; DELETE FROM calls BY (day);
-       SET $least integer DEFAULT 1 BETWEEN 1 AND 100; WHY NOT)",
-    "SET merge_limit_terms = 0",
-    "CREATE CAPTURE longest AS SELECT id, seconds FROM calls WHERE seconds > 0 ORDER BY 2 DESC LIMIT 2
-     ALLOW (UPDATE calls SET seconds)",
-    "CREATE SCENARIO autumn AS (UPDATE plans SET rate = rate * 2)",
-    "CREATE USER ada PASSWORD 'a long phrase'",
-];
+use crate::cluster::{await_health, capture, factors, start};
 
 /// Each with the first two columns of its answer.
 const QUESTIONS: [(&str, &str); 7] = [
@@ -47,7 +28,7 @@ fn archive(version: u8) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/formats/format-{version}.tar.gz"))
 }
 
-fn tar(mode: &str, archive: &Path, folder: &Path) -> Result<()> {
+pub fn tar(mode: &str, archive: &Path, folder: &Path) -> Result<()> {
     let mut tar = Command::new("tar");
     tar.args([mode, "--gzip", "--sparse", "--no-same-owner", "--file"]).arg(archive).arg("--directory").arg(folder);
     ensure!(tar.arg(".").status()?.success());
@@ -60,7 +41,6 @@ fn answer(client: &mut Connection, question: &str) -> Result<String> {
     Ok(Vec::from_iter(rows.iter().map(line)).join(" "))
 }
 
-/// `scripts/freeze-format` makes the folder of the current format. Those of earlier ones are never made again.
 #[test]
 fn a_data_folder_of_every_format_opens() -> Result<()> {
     let mut service = Service::start(WHATIF, 1)?;
@@ -241,7 +221,7 @@ fn long_names_that_version_0_2_stored_stay_in_reach() -> Result<()> {
 #[test]
 fn a_data_folder_of_another_format_is_refused_and_left_alone() -> Result<()> {
     let mut service = Service::start(WHATIF, 1)?;
-    service.connect(0)?.execute(CONTENT[0])?;
+    service.connect(0)?.execute("CREATE TABLE plans (plan_id integer)")?;
     service.kill(0)?;
     let file = service.data(0).join("cluster-id");
     let own = fs::read(&file)?;
@@ -260,40 +240,29 @@ fn a_data_folder_of_another_format_is_refused_and_left_alone() -> Result<()> {
     Ok(())
 }
 
-/// `OLD_WHATIF=path cargo test --release rolling_upgrade` starts from that program. By default it is this one.
+/// `OLD_WHATIF=path cargo test --release an_upgrade` starts from that program. By default it is this one.
 #[test]
-fn a_rolling_upgrade_under_load_refuses_no_scenario_and_loses_no_write() -> Result<()> {
+fn an_upgrade_that_interrupts_writes_loses_none() -> Result<()> {
     const NODES: usize = 5;
     // OLD_WHATIF makes the upgrade a real one. Off, since it needs a second program. Set it for a release. The gain was
     // not measured. See journal/format.md.
     let mut service = start(&std::env::var("OLD_WHATIF").unwrap_or_else(|_| WHATIF.into()), NODES)?;
-    service.connect(0)?.execute("CREATE TABLE log (entry bigint) DISTRIBUTED BY (entry)")?;
-    let mut acknowledged = 0;
-    for node in 0..NODES {
-        // One neighbour has the old program and one the new, but at the ends.
-        let neighbours = [(node + 1) % NODES, (node + NODES - 1) % NODES];
-        let mut writer = service.connect(neighbours[node % 2])?;
-        writer.execute("SET unreachable_timeout = '60s'; SET merge_limit_terms = 0")?;
-        let is_done = AtomicBool::new(false);
-        std::thread::scope(|scope| {
-            let writing = scope.spawn(|| {
-                while !is_done.load(Ordering::Relaxed) {
-                    writer.execute(&format!("INSERT INTO log VALUES ({acknowledged})"))?;
-                    acknowledged += 1;
-                    writer.execute(&capture("later", acknowledged))?;
-                }
-                anyhow::Ok(())
-            });
-            let upgraded = under_load(&mut service, &neighbours, |service| {
-                service.upgrade(node, WHATIF)?;
-                await_health(service, node)
-            });
-            is_done.store(true, Ordering::Relaxed);
-            upgraded.and(writing.join().expect("the writer does not panic"))
-        })?;
-        assert_eq!(factors(&service, 0..NODES, "later")?, [Some(acknowledged)]);
-    }
-    let counts = answer(&mut service.connect(0)?, "SELECT count(*), count(DISTINCT entry) FROM log")?;
-    assert_eq!(counts, format!("{acknowledged}|{acknowledged}"));
+    let mut writer = service.connect(NODES - 1)?;
+    writer.execute("CREATE TABLE log (entry bigint) DISTRIBUTED BY (entry); SET merge_limit_terms = 0")?;
+    let mut write = move |entry| {
+        writer.execute(&format!("INSERT INTO log VALUES ({entry})"))?;
+        writer.execute(&capture("later", entry))
+    };
+    write(1)?;
+    let writing = std::thread::spawn(move || (2..).take_while(|entry| write(*entry).is_ok()).last().unwrap_or(1));
+    (0..NODES).try_for_each(|node| service.upgrade(node, WHATIF))?;
+    let acknowledged = writing.join().expect("the writer does not panic");
+    (0..NODES).try_for_each(|node| service.restart(node))?;
+    (0..NODES).try_for_each(|node| await_health(&service, node))?;
+    // The write that failed may have taken effect.
+    let found = factors(&service, 0..NODES, "later")?;
+    assert!(found == [Some(acknowledged)] || found == [Some(acknowledged + 1)], "{found:?} after {acknowledged}");
+    let counts = format!("SELECT count(*), count(DISTINCT entry) FROM log WHERE entry <= {acknowledged}");
+    assert_eq!(answer(&mut service.connect(0)?, &counts)?, format!("{acknowledged}|{acknowledged}"));
     Ok(())
 }

@@ -19,6 +19,7 @@ mod hostile;
 mod http;
 mod load;
 mod load_files;
+mod migration;
 mod nested;
 mod operations;
 mod panics;

@@ -9,7 +9,7 @@ use bench::{Connection, Login, Service};
 use larkspur::{Generator, Table, Workload};
 
 use crate::WHATIF;
-use crate::cluster::{await_answer, await_health};
+use crate::cluster::await_health;
 
 const WRITERS: usize = 3;
 const POLL: Duration = Duration::from_millis(5);
@@ -164,26 +164,6 @@ fn a_purge_whose_node_dies_is_pending_until_it_is_finished_or_known_to_have_no_e
         assert!(began.elapsed() < LOGGED_WITHIN, "the refresh has no audit line\n{}", service.log_tail());
         thread::sleep(POLL);
     }
-}
-
-#[test]
-fn a_purge_is_finished_though_the_controller_is_of_a_version_that_takes_none_over() -> anyhow::Result<()> {
-    let mut service = Service::start(WHATIF, 3)?;
-    let set_up = "CREATE TABLE t AS SELECT a FROM generate_series(1, 3) AS numbers (a);
-        CREATE CAPTURE c AS SELECT max(a) FROM t; DELETE FROM t WHERE a = 3";
-    service.connect(0)?.execute(set_up)?;
-    for (node, point) in ["purge::never_taken_over", "purge::never_taken_over", "commit::swapped"].iter().enumerate() {
-        service.restart_with(node, &[("FAILPOINTS", &format!("{point}=return"))])?;
-    }
-    (0..3).try_for_each(|node| await_health(&service, node))?;
-    let mut client = service.connect(2)?;
-    while let Ok(outcome) = client.run("PURGE TABLE t") {
-        assert_eq!(outcome.expect_err("the node did not crash").code, "WI002");
-    }
-    // So one of the others is controller.
-    await_answer(&service, 0, "SELECT count(*) FROM whatif.nodes WHERE state = 'down'", "1")?;
-    service.restart(2)?;
-    await_answer(&service, 2, "SELECT * FROM c", "2")
 }
 
 /// The writer pauses after its change has taken effect, and before it tells the other nodes.
