@@ -9,8 +9,8 @@ Found by: a tester of [the fix that caused it](restore_drill_takes_the_originals
 
 **Cause.** It waited for a seed to name its cluster, which version 0.2 does not do.
 
-**Fix.** A seed that names no cluster counts if it knows a voter that the folder knows too (`cluster/src/etcd/moving.rs`).
+**Fix.** A seed that named no cluster counted if it knew a voter that the folder knew too. That is gone again, since versions no longer run side by side.
 
-**Test.** `etcd::moving::tests::a_seed_that_names_no_cluster_is_known_by_its_voters`.
+**Test.** None.
 
 **Cost.** None. If every voter has been replaced since the folder last ran, it still waits until a seed is upgraded.

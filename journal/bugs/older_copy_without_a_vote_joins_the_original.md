@@ -10,7 +10,9 @@ Found by: the author of [the fix for other folders](restore_drill_takes_the_orig
 **Cause.** The folder has no `voter/home`, and no seat that tells its address. So it was taken to be where it had been.
 
 **Fix.** Such a folder starts at once if its address or a seed is a voter that it knows. Otherwise it stays silent until a seed answers as a node of its cluster, or
-the map in one of those voters has a node at its address (`cluster/src/etcd/moving.rs`). The same holds if the record is damaged.
+the map in one of those voters has a node at its address. The same holds if the record is damaged.
+
+Those guesses have since given way to [`--moved-from`](../asking-the-operator.md) (`cluster/src/moving.rs`). Only the wait for a seed stays.
 
 **Test.** `bugs/mended/older_copy_without_a_vote_joins_the_original.py`.
 
