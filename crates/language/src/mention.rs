@@ -25,6 +25,12 @@ pub struct Mention {
     /// Whether it was written without a schema.
     pub is_bare: bool,
     pub role: Role,
+    /// Whether it is in a statement of a scenario.
+    pub is_in_scenario: bool,
+    /// Whether it is in a question in parentheses.
+    pub is_in_question: bool,
+    /// How many of its first columns may be taken without being named, as `*` and a bare `INSERT` take them.
+    pub columns_taken: usize,
     /// Whether the statement tells it from others by its schema: before a column, or beside a table of the same name.
     pub(crate) needs_schema: bool,
     /// Whether it is the table of an `UPDATE` or a `DELETE`, and has no alias.
@@ -66,6 +72,9 @@ impl Mention {
             name: text,
             is_bare: name.0.len() == 1,
             role,
+            is_in_scenario: false,
+            is_in_question: false,
+            columns_taken: 0,
             needs_schema: false,
             is_plain_target: false,
             span: position..end,
@@ -105,6 +114,27 @@ impl Mention {
         crate::parse::mentions(statement)
     }
 
+    /// The same with those inside its questions in parentheses. Only these know of a `*` or a `NATURAL` beside them.
+    pub fn all_within(statement: &str) -> Result<Vec<Mention>> {
+        let (has_star, is_natural) =
+            (crate::parse::has_star(statement)?, crate::identifiers(statement).contains("natural"));
+        let own = Mention::all_in(statement)?.into_iter().map(|mention| (mention, has_star));
+        let mut all = vec![];
+        for (mut mention, has_star) in own.chain(Mention::in_questions(statement)?) {
+            if (has_star || is_natural) && mention.is_read() {
+                mention.columns_taken = usize::MAX;
+            }
+            all.push(mention);
+        }
+        all.sort_by_key(Mention::position);
+        Ok(all)
+    }
+
+    /// Whether it is an item of `FROM`.
+    pub fn is_read(&self) -> bool {
+        matches!(self.role, Role::Read { .. })
+    }
+
     /// Those inside its questions in parentheses, each with whether its question asks for all columns of anything.
     pub fn in_questions(statement: &str) -> Result<Vec<(Mention, bool)>> {
         let mut all = vec![];
@@ -113,7 +143,7 @@ impl Mention {
             let own = Mention::all_in(&question)?.into_iter().map(|mention| (mention, has_star));
             for (mention, has_star) in own.chain(Mention::in_questions(&question)?) {
                 let span = mention.span.start + skipped..mention.span.end + skipped;
-                all.push((Mention { span, ..mention }, has_star));
+                all.push((Mention { span, is_in_question: true, ..mention }, has_star));
             }
         }
         all.sort_by_key(|(mention, _)| mention.position());

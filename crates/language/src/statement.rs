@@ -50,6 +50,7 @@ pub enum Command {
     RefreshCapture(Name),
     AlterCapture(AlterCapture),
     CreateScenario(CreateScenario),
+    RefreshScenario(Name),
     /// `[WHAT IF (…)] COMPARE …`, `SWEEP …` or `SEEK …`
     Explore {
         what_if: Option<WhatIf>,

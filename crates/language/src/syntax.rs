@@ -57,6 +57,8 @@ pub struct WhatIf(pub(crate) Arc<[Arc<Step>]>);
 pub struct Step {
     /// As written.
     pub text: String,
+    /// As it was parsed, if it is a named scenario's and had to be written out.
+    pub(crate) resolved_text: Option<String>,
     /// Where it starts in what the client sent, for errors.
     pub position: u32,
     /// The table, the parameter or the scenario.
@@ -351,7 +353,8 @@ impl Visitor for Mentions {
             }
             return ControlFlow::Continue(());
         };
-        let mention = Mention::of(relation, Role::Read { has_alias: alias.is_some() });
+        let mut mention = Mention::of(relation, Role::Read { has_alias: alias.is_some() });
+        mention.columns_taken = alias.as_ref().map_or(0, |alias| alias.columns.len());
         if !mention.is_bare || !defined.any(|cte| *cte == mention.name) {
             self.relations.push(mention);
         }

@@ -1,6 +1,6 @@
 //! What can be done with a scenario's statements before they are bound.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::convert::Infallible;
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -10,7 +10,7 @@ use sqlparser::ast;
 
 use crate::limits::{MAX_SCENARIO_PARTS, too_complex};
 use crate::syntax::{Inserted, Origin, Step, Verb, is_input, reads_input, relations_in};
-use crate::{Axis, Change, Declaration, Edit, Name, Relations, Scenario, Table, WhatIf, quote};
+use crate::{Axis, Change, Declaration, Edit, Insert, Mention, Name, Relations, Scenario, Table, WhatIf, quote};
 
 impl WhatIf {
     pub fn is_empty(&self) -> bool {
@@ -43,11 +43,19 @@ impl WhatIf {
         self.0.iter().find(|step| step.is_use()).map(|step| &step.target)
     }
 
-    /// With the statements of `text`, a named scenario's, in the place of its first `SCENARIO` line.
-    pub fn with_first_use_written_out(&self, text: &str) -> Result<WhatIf> {
+    /// With the statements of `text`, a named scenario's, in the place of its first `SCENARIO` line. They mean what
+    /// `resolved` says, which has the same statements with the names of today.
+    pub fn with_first_use_written_out(&self, text: &str, resolved: &str) -> Result<WhatIf> {
         let place = self.0.iter().position(|step| step.is_use()).expect("it has a SCENARIO line");
         let Name { text: name, position } = &self.0[place].target;
-        let moved = crate::parse::steps(text)?.into_iter().map(|step| {
+        let mut steps = crate::parse::steps(resolved)?;
+        if text != resolved {
+            steps
+                .iter_mut()
+                .zip(crate::parse::steps(text)?)
+                .for_each(|(step, written)| step.resolved_text = Some(std::mem::replace(&mut step.text, written.text)));
+        }
+        let moved = steps.into_iter().map(|step| {
             let target = Name { position: *position, ..step.target };
             Arc::new(Step { position: *position, target, origin: Origin::Scenario(name.clone()), ..step })
         });
@@ -138,7 +146,16 @@ impl WhatIf {
 
 impl Step {
     pub(crate) fn new(text: String, position: u32, target: Name, alias: Option<Name>, verb: Verb) -> Step {
-        Step { text, position, target, is_joined: verb.is_joined(), alias, verb, origin: Origin::Sent }
+        Step {
+            text,
+            resolved_text: None,
+            position,
+            target,
+            is_joined: verb.is_joined(),
+            alias,
+            verb,
+            origin: Origin::Sent,
+        }
     }
 
     /// Whether it is a `SET`, whose target is a parameter and not a table.
@@ -161,9 +178,18 @@ impl Step {
         if self.is_joined { relations_in(&self.verb) } else { BTreeSet::new() }
     }
 
-    /// Whether a name is written anywhere in it.
-    pub fn has_word(&self, name: &str) -> bool {
-        crate::parse::has_word(&self.text, name)
+    /// What may be the names of columns in it, for each of its [names](Step::names) that is a relation's.
+    pub fn columns_written(&self) -> Result<BTreeMap<String, BTreeSet<String>>> {
+        let text = format!("WHAT IF ({}) VALUES (1)", self.resolved_text.as_ref().unwrap_or(&self.text));
+        let mentions = Mention::all_in(&text)?;
+        Ok(mentions.iter().map(|it| (it.name.clone(), crate::columns_written(&text, &mentions, &it.name))).collect())
+    }
+
+    /// Its [relations](Step::relations), and the table that it changes.
+    pub fn names(&self) -> BTreeSet<String> {
+        let mut names = self.relations();
+        names.extend(self.table().map(|table| table.text.clone()));
+        names
     }
 
     /// Whether a `SCENARIO` line brought it.
@@ -171,9 +197,19 @@ impl Step {
         matches!(self.origin, Origin::Scenario(_))
     }
 
-    /// The named scenario in which it was written.
-    pub fn named_scenario(&self) -> Option<&str> {
-        if let Origin::Scenario(name) = &self.origin { Some(name) } else { None }
+    /// Whether both were sent by the client, or written in one named scenario.
+    pub fn is_written_with(&self, other: &Step) -> bool {
+        self.origin == other.origin
+    }
+
+    /// How many of its table's first columns it may fill without naming them.
+    pub fn columns_taken(&self) -> usize {
+        match &self.verb {
+            Verb::Insert(Insert { columns, .. }) if !columns.is_empty() => 0,
+            Verb::Insert(Insert { rows: Inserted::Values(rows), .. }) => rows[0].len(),
+            Verb::Insert(Insert { rows: Inserted::Query(query), .. }) => width(&query.body).unwrap_or(usize::MAX),
+            _ => 0,
+        }
     }
 
     fn is_use(&self) -> bool {
@@ -262,6 +298,20 @@ fn columns_named(expr: &ast::Expr, table: &Table) -> Vec<usize> {
         ControlFlow::Continue(())
     });
     positions
+}
+
+/// How many columns a query has, unless a `*` hides that.
+fn width(query: &ast::SetExpr) -> Option<usize> {
+    use ast::SelectItem::{ExprWithAlias, UnnamedExpr};
+    match query {
+        ast::SetExpr::Select(select) => {
+            let items = &select.projection;
+            items.iter().all(|item| matches!(item, UnnamedExpr(_) | ExprWithAlias { .. })).then_some(items.len())
+        }
+        ast::SetExpr::Query(inner) => width(&inner.body),
+        ast::SetExpr::SetOperation { right, .. } => width(right),
+        _ => None,
+    }
 }
 
 /// The values of an `INSERT`'s rows, or those of its select list as far as their places can be told.

@@ -72,7 +72,7 @@ async fn compact(loader: &Loader, name: &str) -> Result<()> {
     let replace = async |names: Names| {
         loader.loads.reservations.wait(id, &[name]).await;
         let is_alike = |now: &Found| {
-            now.entry.version().is_some_and(|now| now.table == version.table && now.altered_in == version.altered_in)
+            now.entry.id == table.id && now.entry.version().is_some_and(|now| now.altered_in == version.altered_in)
         };
         let now = Found::among(&names, name).await?.filter(is_alike).ok_or_else(overtaken)?;
         let mut files = now.entry.relations[0].files().to_vec();

@@ -16,6 +16,7 @@
 
 mod convert;
 mod entries;
+mod identities;
 mod keys;
 mod steps;
 pub mod v1;

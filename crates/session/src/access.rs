@@ -33,6 +33,7 @@ impl Writes {
             | Command::Purge(_)
             | Command::AlterCapture(_)
             | Command::CreateScenario(_)
+            | Command::RefreshScenario(_)
             | Command::Drop(_)
             | Command::User(_) => Writes::Alone,
             _ => Writes::Nothing,

@@ -172,18 +172,16 @@ impl Shape<'_> {
                 Distribution::Sharded { key: key.filter(|key| !table.columns[*key].ty.is_float()), split: vec![] }
             }
         };
-        let new = load::refill(call, loader, old, &old.restructured(table, distribution, partition_by), values).await?;
-        call.transaction.follow_restructuring(old, &new).await?;
-        Ok(new)
+        load::refill(call, loader, old, &old.restructured(table, &dropped, distribution, partition_by), values).await
     }
 }
 
 /// Fails if a view or the partition key needs the column to stay as it is.
 async fn check_unused(call: &Call, entry: &Entry, position: usize) -> Result<()> {
-    let column = &entry.table.columns[position].name;
-    for view in call.transaction.views_over(&entry.table.name).await? {
+    let (column, id) = entry.column_ids().nth(position).expect("it has the column");
+    for view in call.transaction.views_over(entry.id).await? {
         let mut inputs = view.view().into_iter().flat_map(|view| &view.inputs);
-        if inputs.any(|input| input.name == entry.table.name && position < input.columns.len()) {
+        if inputs.any(|input| input.columns.iter().any(|column| column.id == id)) {
             let message = format!("view {} may depend on column \"{column}\"", view.table.name);
             return Err(
                 Error::new(Code::new(b"2BP01"), message).with_hint("Drop the view, and create it again afterwards.")

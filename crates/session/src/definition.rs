@@ -51,7 +51,6 @@ pub(crate) async fn rename(call: &Call, entry: Entry, to: &Name) -> Result<Entry
         return Err(Error::unsupported("moving a relation into or out of the temporary schema"));
     }
     claim_name(call, entry.kind(), &to.text, false).await?;
-    call.transaction.follow_rename(&entry, &to.text).await?;
     call.transaction.remove(&entry.table.name);
     Ok(entry.renamed(&to.text))
 }
@@ -80,7 +79,7 @@ pub(crate) fn truncate(call: &Call, scope: &Scope, names: &[Name]) -> Result<Out
 pub(crate) async fn create_view(call: &Call, fields: &[Field], create: &CreateView, query: String) -> Result<Outcome> {
     let name = &create.name.text;
     let table = Table::of_renamed_fields(name, fields, &create.columns)?;
-    let mut owner = call.user.name.clone();
+    let mut replaced = None;
     match call.transaction.find(name).await? {
         Some(old) if create.or_replace => {
             call.user.check_may_remove(&old.entry, Kind::View)?;
@@ -88,7 +87,7 @@ pub(crate) async fn create_view(call: &Call, fields: &[Field], create: &CreateVi
                 let message = format!("view \"{name}\" can only gain columns, at its end");
                 return Err(Error::new(Code::new(b"42P16"), message).with_hint("Drop it, and create it again."));
             }
-            owner.clone_from(&old.entry.owner);
+            replaced = Some(old.entry);
         }
         _ => _ = claim_name(call, Kind::View, name, false).await?,
     }
@@ -98,10 +97,14 @@ pub(crate) async fn create_view(call: &Call, fields: &[Field], create: &CreateVi
         false => format!("SELECT * FROM ({query}) AS query ({})", columns.join(", ")),
     };
     let view = call.transaction.view_of(query).await?;
-    if !is_temporary(name) && view.inputs.iter().chain(&view.in_questions).any(|input| is_temporary(&input.name)) {
+    if !is_temporary(name) && view.inputs.iter().chain(&view.asked).any(|input| is_temporary(&input.name)) {
         return Err(Error::unsupported("a lasting view over a temporary table").with_hint("Use CREATE TEMPORARY VIEW."));
     }
-    call.transaction.put(Entry::new(owner, table, vec![], Body::View(view)), vec![]);
+    let mut entry = Entry::new(call.user.name.clone(), table, vec![], Body::View(view));
+    if let Some(old) = replaced {
+        (entry.id, entry.owner) = (old.id, old.owner.clone());
+    }
+    call.transaction.put(entry, vec![]);
     Ok(Outcome::Done("CREATE VIEW".into()))
 }
 

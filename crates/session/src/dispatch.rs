@@ -235,7 +235,7 @@ async fn carry_out(
         Command::Change(step) => change::change(call, loader, scope, what_if, step).boxed().await,
         Command::CreateView(create) => {
             let Command::CreateView(written) = &resolved.qualified.command else { unreachable!("the command stays") };
-            let query = resolved.view_query.clone().expect("it is a view's statement");
+            let query = resolved.kept_text.clone().expect("it is a view's statement");
             // What we cannot compute is refused now. A value that fails is an error only for whoever reads the view.
             let fields = match call.binder(&**scope).query(&create.select) {
                 Err(error) if error.code.is_about_data() => call.binder(&**scope).fields(&create.select)?,
@@ -258,7 +258,11 @@ async fn carry_out(
             build::alter(call, scope, alter).boxed().await.map(|()| Outcome::Done("ALTER CAPTURE".into()))
         }
         Command::CreateScenario(create) => {
-            scenarios::create(call, create).boxed().await.map(|()| Outcome::Done("CREATE SCENARIO".into()))
+            let text = resolved.kept_text.clone().expect("it is a scenario's statement");
+            scenarios::create(call, create, text).boxed().await.map(|()| Outcome::Done("CREATE SCENARIO".into()))
+        }
+        Command::RefreshScenario(name) => {
+            scenarios::refresh(call, name).boxed().await.map(|()| Outcome::Done("REFRESH SCENARIO".into()))
         }
         Command::Insert(insert) => {
             Ok(Outcome::Done(format!("INSERT 0 {}", load::insert(call, loader, scope, insert).await?)))

@@ -2,22 +2,22 @@
 
 use std::sync::Arc;
 
-use capture::scenarios;
 use exact::{Code, Error, Result};
 use language::{DropNames, Name};
 use statement::{Call, Role};
-use tables::{Entry, Kind, UNREADABLE, schema_entry, unknown};
+use tables::{Entry, Id, Kind, UNREADABLE, schema_entry, unknown};
 
 use crate::outcome::Outcome;
 
 pub(crate) async fn drop(call: &Call, drop: &DropNames) -> Result<Outcome> {
     let kind = drop.kind;
     let key = |name: &Name| if kind == Kind::Schema { schema_entry(&name.text) } else { name.text.clone() };
+    let mut dropped = vec![];
     for name in &drop.names {
         match call.transaction.find(&key(name)).await {
             Ok(Some(found)) => {
                 call.user.check_may_remove(&found.entry, kind).map_err(|error| error.at(name.position))?;
-                scenarios::note_drop(&call.transaction, &found.entry).await?;
+                dropped.push((key(name), Some(found.entry.id)));
             }
             Ok(None) if kind == Kind::Schema && name.text == "public" => {
                 return Err(Error::unsupported("dropping the schema public"));
@@ -25,14 +25,15 @@ pub(crate) async fn drop(call: &Call, drop: &DropNames) -> Result<Outcome> {
             Ok(None) if drop.if_exists => call.notice(format!("{kind} \"{}\" does not exist, skipping", name.text)),
             Ok(None) => return Err(unknown(kind, name)),
             // Nobody can tell what it is, or whose.
-            Err(error) if error.code == UNREADABLE && call.user.role == Role::Administrator => {}
+            Err(error) if error.code == UNREADABLE && call.user.role == Role::Administrator => {
+                dropped.push((key(name), None))
+            }
             Err(error) => return Err(error),
         }
     }
-    let mut dropped: Vec<_> = drop.names.iter().map(key).collect();
-    dropped.iter().for_each(|name| call.transaction.remove(name));
-    while let Some(name) = dropped.pop() {
-        for dependent in dependents(call, &name).await? {
+    drop.names.iter().for_each(|name| call.transaction.remove(&key(name)));
+    while let Some((name, id)) = dropped.pop() {
+        for dependent in dependents(call, &name, id).await? {
             let described = format!("{} {}", dependent.kind(), dependent.table.name);
             if !drop.cascade {
                 let message =
@@ -41,20 +42,21 @@ pub(crate) async fn drop(call: &Call, drop: &DropNames) -> Result<Outcome> {
             }
             call.user.check_may_remove(&dependent, dependent.kind())?;
             call.notice(format!("drop cascades to {described}"));
-            scenarios::note_drop(&call.transaction, &dependent).await?;
             call.transaction.remove(&dependent.table.name);
-            dropped.push(dependent.table.name.clone());
+            dropped.push((dependent.table.name.clone(), Some(dependent.id)));
         }
     }
     Ok(Outcome::Done(format!("DROP {}", kind.to_string().to_uppercase())))
 }
 
 /// What a schema holds, or the views over a relation. A capture depends on nothing: it answers without its tables.
-async fn dependents(call: &Call, name: &str) -> Result<Vec<Arc<Entry>>> {
-    if !name.ends_with('.') {
-        return call.transaction.views_over(name).await;
-    }
+/// The `id` of what cannot be read is unknown, so the views over that are told by its name.
+async fn dependents(call: &Call, name: &str, id: Option<Id>) -> Result<Vec<Arc<Entry>>> {
     let mut entries = call.transaction.entries().await?;
-    entries.retain(|entry| entry.table.name.starts_with(name));
+    entries.retain(|entry| {
+        let mut inputs = entry.view().into_iter().flat_map(|view| &view.inputs);
+        (name.ends_with('.') && entry.table.name.starts_with(name))
+            || inputs.any(|input| id.map_or(input.name == name, |id| input.id == id))
+    });
     Ok(entries)
 }

@@ -62,7 +62,7 @@ impl Names {
             }
         }
         if !lookup.scenarios.is_empty() {
-            ask::follow_renames(&mut lookup.scope, transaction, &lookup.scenarios).await?;
+            ask::match_names(&mut lookup.scope, transaction, &lookup.scenarios).await?;
         }
 
         // Like any subquery, a question in parentheses is asked under the scenario around it.
@@ -152,7 +152,7 @@ impl<'a> Lookup<'a> {
     async fn scenario_names(&mut self, asked: &BTreeSet<String>, what_if: &WhatIf) -> Result<BTreeSet<String>> {
         if !what_if.is_empty() {
             self.scenarios.push(what_if.clone());
-            ask::follow_renames(&mut self.scope, self.transaction, &self.scenarios).await?;
+            ask::match_names(&mut self.scope, self.transaction, &self.scenarios).await?;
         }
         ask::scenario_names(&self.scope, asked, what_if)
     }
@@ -267,7 +267,7 @@ impl<'a> Lookup<'a> {
         };
         self.add_stored(&capture.text).await?;
         if traced.is_some() {
-            ask::follow_renames(&mut self.scope, self.transaction, &self.scenarios).await?;
+            ask::match_names(&mut self.scope, self.transaction, &self.scenarios).await?;
         }
         let table = match traced {
             Some(table) => ask::source_table(&self.scope, capture, table),

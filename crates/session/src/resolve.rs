@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::collections::BTreeSet;
 
 use exact::{Code, Error, Result};
-use language::{Command, Mention, Qualifier, Rewritten, Statement, is_temporary};
+use language::{Command, CreateScenario, CreateView, Mention, Qualifier, Rewritten, Statement, is_temporary};
 use tables::SearchPath;
 use tables::Transaction;
 
@@ -18,8 +18,8 @@ pub(crate) struct Resolved<'a> {
     pub qualified: Cow<'a, Statement>,
     /// The names that were too long.
     pub truncated: BTreeSet<String>,
-    /// For `CREATE VIEW`: its query as it is to be kept, with schemas in its questions too.
-    pub view_query: Option<String>,
+    /// For a view or a named scenario: its text as it is to be kept, with schemas in its questions too.
+    pub kept_text: Option<String>,
     over_tables: Option<Statement>,
     steps: Vec<Rewritten>,
     /// Where it starts in what the client sent.
@@ -159,7 +159,7 @@ impl Resolver<'_> {
         let mut resolved = Resolved {
             qualified,
             truncated: BTreeSet::new(),
-            view_query: None,
+            kept_text: None,
             over_tables: None,
             steps: vec![],
             position: statement.position,
@@ -191,9 +191,11 @@ impl Resolver<'_> {
         if depth == 0 && !(names.inner.is_empty() && names.repeated.is_empty()) {
             resolved.statement().check_questions().map_err(|error| resolved.blame(error))?;
         }
-        if let Command::CreateView(create) = &resolved.qualified.command {
-            let query = Rewritten::with_whole_names_in_questions(&create.query_text, qualifier);
-            resolved.view_query = Some(query.map_err(without_position)?.text);
+        if let Command::CreateView(CreateView { query_text: text, .. })
+        | Command::CreateScenario(CreateScenario { text, .. }) = &resolved.qualified.command
+        {
+            let text = Rewritten::with_whole_names_in_questions(text, qualifier);
+            resolved.kept_text = Some(text.map_err(without_position)?.text);
         }
         if !names.scope.to_write_out.is_empty() && depth == 0 {
             resolved.write_out_views(self.transaction).await?;

@@ -188,7 +188,7 @@ impl Views<'_> {
             let largest = shards.map(|files| files.iter().map(|file| file.rows).sum()).max().unwrap_or(0);
             let counts =
                 [split_keys, relation.statistics.rows, relation.bytes(), relation.files().len() as u64, largest];
-            let pinned = listing.pinned_versions(version.table).await?;
+            let pinned = listing.pinned_versions(entry.id).await?;
             let all_bytes =
                 Relation::bytes_of(pinned.iter().flat_map(|found| &found.entry.relations).chain([relation]));
             let mut row = vec![text(&table.name), text(&distribution)];

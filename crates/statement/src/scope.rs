@@ -6,7 +6,7 @@ use algebra::{SortKey, Source};
 use dataflow::{Input, Inputs};
 use exact::{Code, Error, Result};
 use language::{Answer, Declaration, Declared, Name, Table};
-use tables::{Found, Kind, Transaction, unknown};
+use tables::{Found, Kind, Reference, Transaction, unknown};
 
 /// What the names in one statement stand for. Names that stand for nothing are left for the binder to report.
 #[derive(Clone, Default)]
@@ -20,7 +20,9 @@ pub struct Scope {
     pub to_write_out: BTreeSet<String>,
     /// Calls of `what_if` and `sources`, and captures under a named scenario's schema, each with its columns.
     pub answers: BTreeMap<String, (Table, Answer)>,
-    /// The captures of which a table or a column has been renamed since they were made.
+    /// The names by which stored scenarios change or read tables that are no longer as they were.
+    pub references: BTreeMap<String, Reference>,
+    /// The captures whose tables or columns the statement's scenarios may name otherwise than they do.
     pub renamed: BTreeMap<String, Renamed>,
     /// Of the captures, and of the answers that have a capture's rows.
     pub results: BTreeMap<String, ResultShape>,
@@ -42,6 +44,8 @@ pub struct Renamed {
     pub declaration: Declaration,
     /// For each of those names, the one by which the capture knows the table.
     pub captured_names: BTreeMap<String, String>,
+    /// The names that cannot be matched to its tables, nor told from them. A statement that has one fails.
+    pub refusals: BTreeMap<String, Error>,
 }
 
 impl Scope {
@@ -79,8 +83,14 @@ impl Scope {
         found.entry.expect(kind).map(|()| found).map_err(|error| error.at(name.position))
     }
 
+    /// The same name, or for a reference the one that its table has now.
+    pub fn name_now<'a>(&'a self, name: &'a str) -> &'a str {
+        self.references.get(name).and_then(|reference| reference.table.as_ref()).map_or(name, |it| &it.table.name)
+    }
+
     /// The rows of a table or a view.
     pub fn input(&self, name: &str) -> Option<Input> {
+        let name = self.name_now(name);
         let table = self.stored.get(name).filter(|found| found.entry.kind() == Kind::Table);
         table.map(|found| Input::Committed(found.clone(), 0)).or_else(|| Some(self.views.get(name)?.1.clone()))
     }
@@ -95,6 +105,7 @@ impl Scope {
 impl language::Relations for Scope {
     fn relation(&self, name: &str) -> Option<&Table> {
         let stored = self.stored.get(name).map(|found| &found.entry.table);
+        let stored = stored.or_else(|| self.references.get(name)?.as_stored.as_ref().ok());
         stored.or_else(|| Some(&self.views.get(name)?.0)).or_else(|| Some(&self.answers.get(name)?.0))
     }
 

@@ -14,7 +14,7 @@
 //! hold between names. A serializable transaction also needs whatever it read to be unchanged (`reads`), so that it could as well
 //! have run at the instant of its commit.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -29,7 +29,7 @@ use crate::errors::{CONFLICT, from_cluster, to_cluster};
 use crate::file::File;
 use crate::pins::{pins_of_capture, pins_of_table};
 use crate::reads::Reads;
-use crate::records::{TableId, Version};
+use crate::records::Version;
 use crate::transaction::{Changes, State, Transaction};
 use crate::version::{NewFiles, Tail};
 
@@ -156,14 +156,14 @@ impl Merge<'_> {
         for (name, ours) in self.changes {
             let change = match ours {
                 None => Change::Remove,
-                Some(ours) => match tables.iter().position(|(base, _)| table_id(&base.entry) == table_id(ours)) {
+                Some(ours) => match tables.iter().position(|(base, _)| base.entry.id == ours.id) {
                     None => ours.manifest([])?,
                     Some(place) => {
                         let (base, theirs) = tables.swap_remove(place);
                         if *name != base.entry.table.name {
                             self.check_unwritten(&base.entry, &theirs.entry)?;
                         }
-                        self.announce_reused_column_names(&base.entry, ours).await?;
+                        self.announce_renamed_columns(&base.entry, ours).await?;
                         if ours.table_version().purged_in > base.entry.table_version().number {
                             self.remove_pins_of(ours);
                         }
@@ -193,26 +193,21 @@ impl Merge<'_> {
     }
 
     /// A scenario does not wait for a commit that changes only a table behind its capture ([`Transaction::catch_up`]).
-    /// One that gives a column a name which another has had changes what the scenario means, so it renews the pins too.
-    async fn announce_reused_column_names(&mut self, base: &Entry, ours: &Entry) -> Result<()> {
-        let Version { table, renames, .. } = ours.table_version();
-        let new: Vec<_> = renames.iter().filter(|rename| rename.made_in > base.table_version().number).collect();
-        if new.is_empty() {
+    /// One that renames a column changes what the scenario means, so it renews the pins too.
+    async fn announce_renamed_columns(&mut self, base: &Entry, ours: &Entry) -> Result<()> {
+        let before: BTreeMap<_, _> = base.column_ids().map(|(name, id)| (id, name)).collect();
+        if ours.column_ids().all(|(name, id)| before.get(&id).is_none_or(|before| *before == name)) {
             return Ok(());
         }
-        for pin in pins_of_table(self.now, *table) {
+        for pin in pins_of_table(self.now, ours.id) {
             let Some(pinned) = Found::readable_among(self.now, &pin).await? else { continue };
-            let captured = pinned.entry.table.columns.iter().map(|column| &column.name);
-            let mut had = captured.chain(renames.iter().map(|rename| &rename.from));
-            if had.any(|name| new.iter().any(|rename| rename.to == *name)) {
-                self.decision.changes.entry(pin).or_insert(pinned.entry.manifest([&pinned])?);
-            }
+            self.decision.changes.entry(pin).or_insert(pinned.entry.manifest([&pinned])?);
         }
         Ok(())
     }
 
     fn remove_pins_of(&mut self, table: &Entry) {
-        let pins = pins_of_table(self.now, table.table_version().table);
+        let pins = pins_of_table(self.now, table.id);
         self.decision.changes.extend(pins.into_iter().map(|pin| (pin, Change::Remove)));
     }
 
@@ -223,7 +218,7 @@ impl Merge<'_> {
         let now = Found::readable_among(self.now, name).await?;
         let is_table = |found: &Found| found.entry.kind() == Kind::Table;
         match (base.filter(is_table), now.filter(is_table)) {
-            (Some(base), Some(now)) if table_id(&base.entry) == table_id(&now.entry) => Ok(Some((base, now))),
+            (Some(base), Some(now)) if base.entry.id == now.entry.id => Ok(Some((base, now))),
             _ if self.base.agrees_on(name, self.now) => Ok(None),
             _ => Err(conflict(name, "created, replaced or dropped")),
         }
@@ -241,7 +236,7 @@ impl Merge<'_> {
         let number = their_version.number + (our_version.number - base_version.number);
         if let Some(appended) = ours.appended_since(base) {
             let new = self.files_of(ours, appended).await?;
-            let version = Version { number, former_names: our_version.former_names.clone(), ..their_version.clone() };
+            let version = Version { number, ..their_version.clone() };
             let merged = theirs.with_files(version, theirs.relations[0].files().to_vec(), &new);
             return Ok(Entry { table: ours.table.clone(), ..merged });
         }
@@ -269,10 +264,6 @@ impl Merge<'_> {
         let summary = table.table_version().summary.clone();
         Ok(NewFiles { files, staged: vec![], summary, split: table.split_keys().to_vec() })
     }
-}
-
-fn table_id(entry: &Entry) -> Option<TableId> {
-    entry.version().map(|version| version.table)
 }
 
 pub(crate) fn conflict(name: &str, how: &str) -> Error {

@@ -16,7 +16,6 @@ use crate::entry::{Entry, Found};
 use crate::pins::is_pin;
 use crate::schemas::schema_entry;
 use crate::transaction::Changes;
-use crate::views::structure;
 
 /// A transaction's changes, between its snapshot and the names as they are now.
 pub(crate) struct Dependencies<'a> {
@@ -35,8 +34,10 @@ impl Dependencies<'_> {
                     relied_on.extend(room_for(ours, self.now, |name| self.changes.contains_key(name)).await?);
                 }
                 for input in ours.view().into_iter().flat_map(|view| &view.inputs) {
-                    self.check_input(&input.name).await?;
-                    relied_on.insert(input.name.clone());
+                    if let Some(Found { entry, .. }) = Found::with_id_among(self.base, input.id, &input.name).await? {
+                        self.check_input(&entry.table.name).await?;
+                        relied_on.insert(entry.table.name.clone());
+                    }
                 }
             }
             if self.may_strand_dependents(name, ours.as_deref()).await? {
@@ -66,10 +67,14 @@ impl Dependencies<'_> {
     async fn check_no_new_dependent(&self, name: &str) -> Result<()> {
         let is_news = |other: &&str| !is_pin(other) && !self.base.agrees_on(other, self.now);
         let news: Vec<_> = self.now.starting_with("").filter(is_news).collect();
+        let id = Found::readable_among(self.base, name).await?.map(|found| found.entry.id);
         for other in news.into_iter().filter(|other| !self.changes.contains_key(*other)) {
             let is_dependent = match name.ends_with('.') {
                 true => other.starts_with(name),
-                false => Found::readable_among(self.now, other).await?.is_some_and(|found| found.entry.reads(name)),
+                false => Found::readable_among(self.now, other)
+                    .await?
+                    .zip(id)
+                    .is_some_and(|(found, id)| found.entry.reads(id)),
             };
             if is_dependent {
                 return Err(conflict(other, &format!("made to depend on \"{}\"", name.trim_end_matches('.'))));
@@ -100,5 +105,6 @@ pub(crate) async fn room_for(new: &Entry, now: &Names, is_ours: impl Fn(&str) ->
 }
 
 fn is_alike(one: &Entry, other: &Entry) -> bool {
-    one.kind() == other.kind() && structure(one) == structure(other)
+    let structure = |entry: &Entry| entry.version().map(|version| version.restructured_in);
+    one.id == other.id && structure(one) == structure(other)
 }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::encoded::Encoded;
 use crate::errors::{UNREADABLE, decode, encode, from_cluster};
-use crate::records::{Origin, Purge, TableId, Version, View};
+use crate::records::{Id, NamedScenario, Origin, Purge, Version, View};
 use crate::relation::Relation;
 
 /// Every node keeps every manifest in memory, outside any statement's account and at several times its encoded size. So
@@ -21,25 +21,14 @@ const MANIFEST_BYTES_MAX: usize = 4 << 20;
 /// The body of a manifest.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Entry {
+    /// It stays through writes, renames and replacements, and until the entry is dropped.
+    pub id: Id,
     pub owner: String,
     /// Its name and columns, as a `SELECT` sees them.
     pub table: Table,
     /// A table has one. A capture's are its `Source::Terms`, by number.
     pub relations: Vec<Arc<Relation>>,
     pub body: Body,
-    /// For a named scenario: the tables that had lost one of its names to another when it was made, each after that name.
-    #[serde(default)]
-    pub not_meant: Vec<(String, TableId)>,
-    /// For a named scenario: the tables that its names stood for when it was made, or when those were dropped.
-    #[serde(default)]
-    pub meant: Vec<(String, TableId)>,
-    /// For a named scenario: the tables that had renamed columns when it was made, with the numbers of their versions.
-    #[serde(default)]
-    pub versions_seen: Vec<(TableId, u64)>,
-    /// Whether its version followed renames in scenarios, recorded all that a view reads, and kept the errors of all
-    /// operands in a capture's terms. What an earlier version made is looked at more closely.
-    #[serde(default)]
-    pub is_complete: bool,
 }
 
 /// What only one kind of entry has.
@@ -48,8 +37,7 @@ pub enum Body {
     Table(Version),
     /// What it was made from, and its polynomials.
     Capture(Origin, Encoded),
-    /// Its statements, as written.
-    Scenario(String),
+    Scenario(NamedScenario),
     View(View),
     Schema,
 }
@@ -74,16 +62,7 @@ pub struct Note {
 
 impl Entry {
     pub fn new(owner: String, table: Table, relations: Vec<Arc<Relation>>, body: Body) -> Entry {
-        Entry {
-            owner,
-            table,
-            relations,
-            body,
-            not_meant: vec![],
-            meant: vec![],
-            versions_seen: vec![],
-            is_complete: true,
-        }
+        Entry { id: Id::fresh(), owner, table, relations, body }
     }
 
     /// Decoded once for each manifest.
@@ -162,14 +141,14 @@ impl Entry {
         if let Body::View(view) = &self.body { Some(view) } else { None }
     }
 
-    /// Whether it is a view that names this relation.
-    pub(crate) fn reads(&self, name: &str) -> bool {
-        self.view().is_some_and(|view| view.inputs.iter().any(|input| input.name == name))
+    /// Whether it is a view that has this relation among its inputs.
+    pub(crate) fn reads(&self, id: Id) -> bool {
+        self.view().is_some_and(|view| view.inputs.iter().any(|input| input.id == id))
     }
 
     /// A named scenario's statements, as written.
     pub fn scenario_text(&self) -> Option<&str> {
-        if let Body::Scenario(text) = &self.body { Some(text) } else { None }
+        if let Body::Scenario(scenario) = &self.body { Some(&scenario.text) } else { None }
     }
 
     /// The error for an attempt to create its name again.

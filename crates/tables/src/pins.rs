@@ -12,6 +12,7 @@
 //! A capture's pins come and go in the commit that makes, replaces or drops it, and a table's go in the commit that drops
 //! or purges the table. The capture's commit also names each table, so of two such commits the later knows of the earlier.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use cluster::{Change, Decision, Names, Staged, Write};
@@ -21,7 +22,8 @@ use crate::definitions::check_room;
 use crate::dependencies::room_for;
 use crate::entry::{Entry, Found};
 use crate::errors::{CONFLICT, UNREADABLE, from_cluster, to_cluster};
-use crate::records::{Origin, PinnedTable, TableId};
+use crate::matching::name_apart;
+use crate::records::{Id, Origin, PinnedTable};
 use crate::transaction::Transaction;
 
 /// Nothing can be created in the schema `whatif`.
@@ -33,16 +35,34 @@ impl PinnedTable {
         let version = entry.version()?;
         Some(PinnedTable {
             name: entry.table.name.clone(),
-            id: version.table,
+            id: entry.id,
             number: version.number,
-            former_names: version.former_names.clone(),
-            free_names: vec![],
+            columns: entry.column_ids().map(|(name, id)| (name.to_owned(), id)).collect(),
         })
+    }
+
+    /// As [`Entry::column_ids`].
+    pub fn column_ids(&self) -> impl Iterator<Item = (&str, Id)> {
+        self.columns.iter().map(|(name, id)| (name.as_str(), *id))
     }
 
     /// Whether the entry is that very version.
     pub fn is(&self, entry: &Entry) -> bool {
-        entry.version().is_some_and(|version| version.table == self.id && version.number == self.number)
+        entry.id == self.id && entry.version().is_some_and(|version| version.number == self.number)
+    }
+
+    /// Any version of the table, under the names that the capture has for it and for its columns. A later column keeps
+    /// its own name, unless the capture could take that for another: it has it, or it is among the `written`.
+    pub fn named_as_captured(&self, version: Found, written: &BTreeSet<String>) -> Found {
+        let mut entry = Entry::clone(&version.entry).renamed(&self.name);
+        for (column, (name, id)) in entry.table.columns.iter_mut().zip(version.entry.column_ids()) {
+            if let Some((captured, _)) = self.columns.iter().find(|captured| captured.1 == id) {
+                column.name.clone_from(captured);
+            } else if written.contains(name) || self.columns.iter().any(|captured| captured.0 == name) {
+                column.name = name_apart(name, id);
+            }
+        }
+        Found { entry: Arc::new(entry), ..version }
     }
 }
 
@@ -62,24 +82,16 @@ impl Transaction {
         })
     }
 
-    /// The table that a capture was made from as it is now, under whatever name. Absent if it has been dropped.
-    pub async fn successor(&self, capture: &str, table: &PinnedTable) -> Result<Option<Arc<Entry>>> {
-        let is_it = |entry: &Arc<Entry>| entry.version().is_some_and(|version| version.table == table.id);
-        match self.find(&table.name).await {
-            Ok(Some(found)) if is_it(&found.entry) => return Ok(Some(found.entry)),
-            Err(error) if error.code != UNREADABLE => return Err(error),
-            _ => {}
-        }
-        // A purge takes the pin as a drop does, and leaves the table.
-        let names = self.snapshot().await?;
-        if !names.contains(&pin_name(table.id, capture)) && find_table(&names, &table.name, table.id).await?.is_none() {
-            return Ok(None);
-        }
-        Ok(self.entries().await?.into_iter().find(is_it))
+    /// Whether some capture answers scenarios that were made for this table, which may have been dropped.
+    pub async fn is_captured(&self, table: Id) -> Result<bool> {
+        let has_it = |origin: &Origin| {
+            origin.tables.iter().any(|own| own.id == table) || origin.superseded.iter().any(|old| old.1 == table)
+        };
+        Ok(self.entries().await?.iter().filter_map(|entry| entry.origin()).any(has_it))
     }
 
     /// The versions of a table that captures pin.
-    pub async fn pinned_versions(&self, table: TableId) -> Result<Vec<Found>> {
+    pub async fn pinned_versions(&self, table: Id) -> Result<Vec<Found>> {
         let names = &self.snapshot().await?;
         let mut versions = vec![];
         for pin in pins_of_table(names, table) {
@@ -92,7 +104,7 @@ impl Transaction {
     pub async fn is_unpurged(&self, origin: &Origin) -> Result<bool> {
         let names = self.snapshot().await?;
         for table in &origin.tables {
-            let now = find_table(&names, &table.name, table.id).await?;
+            let now = Found::with_id_among(&names, table.id, &table.name).await?;
             if now.is_some_and(|now| now.entry.table_version().purged_in > table.number) {
                 return Ok(true);
             }
@@ -136,8 +148,8 @@ pub async fn publish<Checking: Future<Output = Result<Option<String>>> + Send>(
             decision.changes.extend(room_for(entry, &names, |_| false).await?.map(|other| (other, Change::Keep)));
         }
         for table in tables {
-            let id = table.entry.table_version().table;
-            if let Some(now) = find_table(&names, &table.entry.table.name, id).await? {
+            let id = table.entry.id;
+            if let Some(now) = Found::with_id_among(&names, id, &table.entry.table.name).await? {
                 if now.entry.table_version().purged_in > table.entry.table_version().number {
                     let message = format!("\"{}\" was purged while it was captured", now.entry.table.name);
                     return Err(
@@ -155,18 +167,6 @@ pub async fn publish<Checking: Future<Output = Result<Option<String>>> + Send>(
     write.commit(staged, async |names| decide(names).await.map_err(to_cluster)).await.map_err(from_cluster)
 }
 
-/// The table with this id, which most likely still has this name.
-async fn find_table(names: &Names, likely_name: &str, id: TableId) -> Result<Option<Found>> {
-    let others: Vec<_> = names.starting_with("").filter(|name| !is_pin(name)).collect();
-    for name in [likely_name].into_iter().chain(others) {
-        let found = Found::readable_among(names, name).await?;
-        if let Some(found) = found.filter(|found| found.entry.version().is_some_and(|version| version.table == id)) {
-            return Ok(Some(found));
-        }
-    }
-    Ok(None)
-}
-
 /// Whether the name is one by which a capture keeps a version, which no client sees.
 pub fn is_pin(name: &str) -> bool {
     name.starts_with(PINS)
@@ -177,7 +177,7 @@ pub fn spoken_name(name: &str) -> String {
     capture_of(name).map_or_else(|| name.into(), |capture| format!("{capture} (a table that it pins)"))
 }
 
-fn pin_name(table: TableId, capture: &str) -> String {
+fn pin_name(table: Id, capture: &str) -> String {
     format!("{PINS}{:016x}.{capture}", table.0)
 }
 
@@ -186,7 +186,7 @@ pub(crate) fn capture_of(pin: &str) -> Option<&str> {
     Some(pin.strip_prefix(PINS)?.split_once('.')?.1)
 }
 
-pub(crate) fn pins_of_table(names: &Names, table: TableId) -> Vec<String> {
+pub(crate) fn pins_of_table(names: &Names, table: Id) -> Vec<String> {
     names.starting_with(&pin_name(table, "")).map(str::to_owned).collect()
 }
 
@@ -200,7 +200,7 @@ mod tests {
 
     #[test]
     fn an_operator_is_told_of_a_pin_by_its_capture() {
-        assert_eq!(spoken_name(&pin_name(TableId(7), "sales.revenue")), "sales.revenue (a table that it pins)");
+        assert_eq!(spoken_name(&pin_name(Id(7), "sales.revenue")), "sales.revenue (a table that it pins)");
         assert_eq!(spoken_name("sales.calls"), "sales.calls");
     }
 }

@@ -17,11 +17,8 @@ use term_executor::Summary;
 
 use crate::entry::{Body, Entry};
 use crate::file::File;
-use crate::records::{ColumnRename, TableId, Version};
+use crate::records::{Id, Version};
 use crate::relation::{Format, Relation};
-
-/// How many of its earlier names a table remembers.
-const FORMER_NAMES_MAX: usize = 64;
 
 /// Files that a write has staged for a table.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -61,16 +58,13 @@ impl Entry {
         let summary = Summary::default();
         let types = table.columns.iter().map(|column| column.ty).collect();
         let relation = Relation::new(types, Format::Parquet, distribution, vec![], &summary);
-        let id = TableId(rand::random());
         let version = Version {
-            table: id,
+            columns: table.columns.iter().map(|_| Id::fresh()).collect(),
             number: 0,
             rewritten_in: 0,
             altered_in: 0,
             restructured_in: 0,
             purged_in: 0,
-            renames: vec![],
-            former_names: vec![],
             partition_by,
             summary,
         };
@@ -79,12 +73,7 @@ impl Entry {
 
     /// The same table or view under another name.
     pub fn renamed(mut self, name: &str) -> Entry {
-        let former = std::mem::replace(&mut self.table.name, name.to_owned());
-        if let Body::Table(Version { former_names, .. }) = &mut self.body {
-            former_names.retain(|earlier| earlier != name);
-            former_names.insert(0, former);
-            former_names.truncate(FORMER_NAMES_MAX);
-        }
+        name.clone_into(&mut self.table.name);
         self
     }
 
@@ -108,13 +97,7 @@ impl Entry {
     /// changes: a new column's default becomes one of each file's constants.
     pub fn altered(&self, table: Table) -> Entry {
         let mut version = self.next_alteration();
-        for (old, new) in self.table.columns.iter().zip(&table.columns).filter(|(old, new)| old.name != new.name) {
-            version.renames.push(ColumnRename {
-                made_in: version.number,
-                from: old.name.clone(),
-                to: new.name.clone(),
-            });
-        }
+        version.columns.resize_with(table.columns.len(), Id::fresh);
         let mut relation = Relation::clone(&self.relations[0]);
         let mut files = relation.files().to_vec();
         for column in &table.columns[relation.types.len()..] {
@@ -131,11 +114,25 @@ impl Entry {
         widened.with_files(version, files, &NewFiles::default())
     }
 
-    /// The next version, with other columns and as yet no rows.
-    pub fn restructured(&self, table: Table, distribution: Distribution, partition_by: Option<Expr>) -> Entry {
+    /// The next version, as yet without rows. It lacks the columns at the positions `dropped`, and may go on with new ones.
+    pub fn restructured(
+        &self,
+        table: Table,
+        dropped: &[usize],
+        distribution: Distribution,
+        partition_by: Option<Expr>,
+    ) -> Entry {
         let next = self.next_alteration();
-        let version = Version { restructured_in: next.number, partition_by, summary: Summary::default(), ..next };
-        Entry { body: Body::Table(version), ..Entry::new_table(self.owner.clone(), table, distribution, None) }
+        let kept = next.columns.iter().enumerate().filter(|(position, _)| !dropped.contains(position));
+        let mut columns: Vec<_> = kept.map(|(_, id)| *id).collect();
+        columns.resize_with(table.columns.len(), Id::fresh);
+        let version =
+            Version { columns, restructured_in: next.number, partition_by, summary: Summary::default(), ..next };
+        Entry {
+            id: self.id,
+            body: Body::Table(version),
+            ..Entry::new_table(self.owner.clone(), table, distribution, None)
+        }
     }
 
     /// The next version, which has the same rows and remembers no others. Of its split keys, only these still have rows.
@@ -167,7 +164,7 @@ impl Entry {
     pub fn appended_since(&self, older: &Entry) -> Option<Vec<Tail>> {
         let version = self.table_version();
         let older_version = older.version()?;
-        if version.table != older_version.table || version.rewritten_in > older_version.number {
+        if self.id != older.id || version.rewritten_in > older_version.number {
             return None;
         }
         let mut older_groups = older.relations[0].groups().peekable();
@@ -211,7 +208,7 @@ impl Entry {
         version.summary.rows = files.iter().map(|file| file.rows).sum();
         let relation = Relation::new(old.types.clone(), Format::Parquet, distribution, files, &version.summary);
         let relations = vec![Arc::new(relation)];
-        Entry::new(self.owner.clone(), self.table.clone(), relations, Body::Table(version))
+        Entry { id: self.id, ..Entry::new(self.owner.clone(), self.table.clone(), relations, Body::Table(version)) }
     }
 }
 

@@ -17,7 +17,7 @@ use language::{BoundChange, Change, Declaration, Declared, Edit, Relations, Scen
 use statement::{Call, Renamed, Scope};
 use tables::{Found, Kind};
 
-use super::renamed::declaration_now;
+use super::naming::is_for;
 use crate::stored::Capture;
 
 /// Answers the subqueries of a scenario's statements, which may themselves read captures.
@@ -72,6 +72,7 @@ impl<'a> Database<'a> {
             let step = &*what_if.steps()[place];
             let earlier = Earlier { database: self, what_if, count: place, subqueries };
             if step.is_setting() {
+                self.check_names(step)?;
                 let setting = earlier.setting(step).await?;
                 self.scenario.parameters.extend(setting);
                 continue;
@@ -80,13 +81,28 @@ impl<'a> Database<'a> {
             if self.relation(&step.target.text).is_none() && earlier.is_for_a_later_capture(step) {
                 continue;
             }
+            self.check_names(step)?;
             let change = earlier.change(step).await?;
             if let Some(table) = self.captured_name(&change.table) {
                 self.scenario.changes.push(Change { table: table.to_owned(), ..change });
             } else {
-                self.other_changes.push(change);
+                self.other_changes.push(Change { table: self.scope.name_now(&change.table).to_owned(), ..change });
                 let edits = self.edits(&step.target.text);
                 self.run_change(&edits, edits.edits.len() - 1).boxed().await.map_err(|error| step.blame(error))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if it is in doubt what a statement means by one of its names, or if that is gone.
+    fn check_names(&self, step: &Step) -> Result<()> {
+        if self.renamed.is_none() && self.scope.references.is_empty() {
+            return Ok(());
+        }
+        for name in step.names().iter().filter(|name| !self.is_captured(name)) {
+            let refusal = self.renamed.and_then(|renamed| renamed.refusals.get(name));
+            if let Some(error) = refusal.or_else(|| self.scope.references.get(name)?.as_stored.as_ref().err()) {
+                return Err(error.clone().at(step.position));
             }
         }
         Ok(())
@@ -112,7 +128,7 @@ impl<'a> Database<'a> {
     fn edits_to(&self, name: &str) -> Vec<&Edit> {
         let (changes, name) = match self.captured_name(name) {
             Some(captured) => (&self.scenario.changes, captured),
-            None => (&self.other_changes, name),
+            None => (&self.other_changes, self.scope.name_now(name)),
         };
         changes.iter().filter(|change| change.table == name).map(|change| &change.edit).collect()
     }
@@ -187,7 +203,7 @@ impl<'a> Database<'a> {
         }
         let count = self.count_changed(edits, place).await?;
         if count == 0 || self.call.settings.counts_changes() {
-            self.call.notice(changed_rows(&edits.table.name, edits.edits[place], count));
+            self.call.notice(changed_rows(self.scope.name_now(&edits.table.name), edits.edits[place], count));
         }
         Ok(())
     }
@@ -227,17 +243,16 @@ pub(super) fn needed_statements(
     wanted: impl Fn(usize, &Step) -> bool,
 ) -> BTreeSet<usize> {
     let mut places = BTreeSet::new();
-    let mut read = BTreeSet::new();
+    let (mut read, mut captures) = (BTreeSet::new(), vec![]);
     for (place, step) in what_if.steps().iter().enumerate().rev() {
-        if wanted(place, step) || step.table().is_some_and(|table| read.contains(&table.text)) {
+        let is_read = step.table().is_some_and(|table| {
+            read.contains(scope.name_now(&table.text)) || captures.iter().any(|captured| is_for(scope, *captured, step))
+        });
+        if is_read || wanted(place, step) {
             places.insert(place);
-            read.extend(step.table().map(|table| table.text.clone()));
-            let relations = step.relations();
-            let captures = Capture::among(scope, &relations).into_iter().flatten();
-            read.extend(
-                captures.flat_map(|(_, found, capture)| declaration_now(scope, found, capture).tables.keys().cloned()),
-            );
-            read.extend(relations);
+            let among = Capture::among(scope, &step.relations()).into_iter().flatten();
+            captures.extend(among.map(|(_, found, capture)| (found, capture)));
+            read.extend(step.names().iter().map(|name| scope.name_now(name).to_owned()));
         }
     }
     places
@@ -257,7 +272,7 @@ impl<S: Subqueries> Earlier<'_, S> {
         Capture::among(self.database.scope, &read)
             .into_iter()
             .flatten()
-            .any(|(_, found, capture)| step.is_known_to(declaration_now(self.database.scope, found, capture)))
+            .any(|(_, found, capture)| is_for(self.database.scope, (found, capture), step))
     }
 
     async fn setting(&self, step: &Step) -> Result<Option<(usize, Value)>> {
@@ -318,6 +333,9 @@ pub(super) fn changed_rows(table: &str, edit: &Edit, count: i64) -> String {
 
 /// The table that a statement changes, as it is now.
 pub(super) fn changeable<'a>(scope: &'a Scope, step: &Step) -> Result<&'a Table> {
+    if let Some(reference) = scope.references.get(&step.target.text) {
+        return reference.as_stored.as_ref().map_err(Clone::clone);
+    }
     let found = scope.get(Kind::Table, &step.target).map_err(|error| match error.code {
         Code::UNKNOWN_RELATION => error,
         _ => error.with_hint("A scenario changes the tables that a capture was made from."),

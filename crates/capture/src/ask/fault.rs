@@ -12,8 +12,8 @@ use exact::{Code, Error, Result};
 use language::{Answer, WhatIf};
 use statement::{Call, Scope};
 
+use super::naming::outline;
 use super::question::Asker;
-use super::renamed::outline;
 use super::strategy;
 use crate::stored::Capture;
 

@@ -14,10 +14,10 @@ mod database;
 pub mod describe;
 mod explain;
 mod fault;
+mod naming;
 pub mod polynomial;
 mod push_down;
 mod question;
-pub(crate) mod renamed;
 mod rerun;
 mod strategy;
 mod validate;
@@ -36,11 +36,11 @@ use statement::{Call, ResultShape, Rows, Scope};
 pub(crate) use self::compose::splice;
 pub use self::database::values;
 pub(crate) use self::fault::first_fault;
+use self::naming::declaration_now;
+pub use self::naming::match_names;
 pub(crate) use self::push_down::{filtered_early, push_down};
 pub(crate) use self::question::Asked;
 use self::question::Asker;
-use self::renamed::declaration_now;
-pub use self::renamed::follow_renames;
 pub(crate) use self::strategy::admit;
 use crate::stored::Capture;
 
@@ -116,7 +116,8 @@ pub(crate) async fn under<'a>(
 pub fn check_scenario(binder: &mut Binder, scope: &Scope, names: &BTreeSet<String>, what_if: &WhatIf) -> Result<()> {
     let declarations = declarations(scope, names)?;
     check_parameters(scope, names, what_if)?;
-    for step in what_if.steps() {
+    // A stored statement has no arguments, and its references are matched when it is run.
+    for step in what_if.steps().iter().filter(|step| !step.names().iter().any(|it| scope.references.contains_key(it))) {
         let known = declarations.iter().find(|declaration| step.is_known_to(declaration));
         match known {
             Some(own) if step.is_setting() && step.is_joined => _ = binder.joined_setting(step, own)?,
@@ -149,16 +150,26 @@ pub fn scenario_names(scope: &Scope, names: &BTreeSet<String>, what_if: &WhatIf)
         let is_known = declarations.iter().any(|declaration| step.is_known_to(declaration));
         needed.extend(step.table().filter(|_| !is_known).map(|table| table.text.clone()));
     }
-    Ok(needed)
+    Ok(needed
+        .iter()
+        .map(|name| scope.name_now(name))
+        .filter(|it| !scope.references.contains_key(*it))
+        .map(str::to_owned)
+        .collect())
 }
 
 /// The columns of the table whose rows `sources()` gives.
 pub fn source_table<'a>(scope: &'a Scope, capture: &Name, table: &Name) -> Result<&'a Table> {
     let (found, capture) = Capture::named(scope, capture)?;
+    if let Some(refusal) = scope.renamed.get(&found.entry.table.name).and_then(|it| it.refusals.get(&table.text)) {
+        return Err(refusal.clone());
+    }
     let tables = &declaration_now(scope, found, capture).tables;
     tables.get(&table.text).ok_or_else(|| {
-        Error::new(Code::UNKNOWN_RELATION, format!("the capture reads no table \"{}\"", table.text))
-            .with_hint(format!("It reads {}.", tables.keys().join(", ")))
+        Error::new(Code::UNKNOWN_RELATION, format!("the capture reads no table \"{}\"", table.text)).with_hint(format!(
+            "It reads {}.",
+            tables.keys().filter(|name| !scope.references.contains_key(*name)).join(", ")
+        ))
     })
 }
 

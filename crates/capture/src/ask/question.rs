@@ -14,7 +14,7 @@ use statement::{Call, Scope};
 use tables::Found;
 
 use super::database::{Database, Subqueries, needed_statements};
-use super::renamed::{check_current_names, declaration_now};
+use super::naming::{check_nothing_is_missed, is_for};
 use super::strategy;
 use crate::stored::Capture;
 
@@ -51,15 +51,15 @@ impl<'a> Asker<'a> {
 
     /// The captures among these names, and the database in which the tables among them are read.
     pub async fn prepare(&self, names: &BTreeSet<String>, what_if: &WhatIf) -> Result<(Vec<Asked<'a>>, Database<'a>)> {
-        check_current_names(self.scope, &self.call.transaction, names, what_if).await?;
+        check_nothing_is_missed(self.scope, &self.call.transaction, names, what_if).await?;
         let (asked, for_captures) = self.prepare_captures(names, what_if).await?;
         // A statement that affects nothing that is asked still runs, for the sake of its errors.
         let indexes = needed_statements(self.scope, what_if, |index, step| {
             let no_capture_uses_it = !step.is_from_named_scenario() && !for_captures.contains(&index);
-            step.table().is_some_and(|table| names.contains(&table.text) || no_capture_uses_it)
+            step.table().is_some_and(|table| names.contains(self.scope.name_now(&table.text)) || no_capture_uses_it)
         });
         let for_tables = needed_statements(self.scope, what_if, |_, step| {
-            step.table().is_some_and(|table| names.contains(&table.text))
+            step.table().is_some_and(|table| names.contains(self.scope.name_now(&table.text)))
         });
         // A question in `FROM` has been given the statements before it too, and tells what it makes of them.
         let has_question = names.iter().any(|name| Answer::is_question(name));
@@ -68,7 +68,7 @@ impl<'a> Asker<'a> {
             if has_question { what_if.steps().len() } else { what_if.steps().iter().rposition(asks).unwrap_or(0) };
         for index in indexes.range(given..).filter(|index| !for_tables.contains(index) && !for_captures.contains(index))
         {
-            let table = &what_if.steps()[*index].target.text;
+            let table = self.scope.name_now(&what_if.steps()[*index].target.text);
             self.call.notice(match self.scope.is_in_from {
                 true => format!(
                     "a question in FROM does not read \"{table}\", so changing it has no effect on that question"
@@ -135,7 +135,7 @@ impl<'a> Asker<'a> {
 
 /// The indexes of the statements that can change the capture's answer.
 fn statements_affecting(scope: &Scope, (found, capture): (&Found, &Capture), what_if: &WhatIf) -> BTreeSet<usize> {
-    needed_statements(scope, what_if, |_, step| step.is_known_to(declaration_now(scope, found, capture)))
+    needed_statements(scope, what_if, |_, step| is_for(scope, (found, capture), step))
 }
 
 impl Subqueries for Asker<'_> {
@@ -151,7 +151,7 @@ impl Subqueries for Asker<'_> {
                 _ => None,
             });
             let names = names.collect();
-            check_current_names(self.scope, &self.call.transaction, &names, &what_if).await?;
+            check_nothing_is_missed(self.scope, &self.call.transaction, &names, &what_if).await?;
             let inner = Asker { depth: self.depth + 1, ..*self };
             let (asked, _) = inner.prepare_captures(&names, &what_if).await?;
             Ok(strategy::answer(self.call, plan, &asked, database).await?.flow.batches)

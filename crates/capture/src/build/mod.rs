@@ -22,8 +22,8 @@ use self::artefacts::Artefacts;
 use crate::stored::Capture;
 pub use accept::accept;
 pub use explain::size_fields;
-pub(crate) use refresh::cost_of_allowing;
 pub use refresh::{Occasion, alter, refresh};
+pub(crate) use refresh::{cost_of_allowing, in_definition, is_still};
 pub(crate) use why_not::switches;
 
 /// Makes the capture, or with `EXPLAIN` gives its estimated sizes. `written` is the statement as the user gave it;
@@ -43,9 +43,7 @@ pub async fn create(
         Some(found) => Err(found.entry.already_exists().with_hint("CREATE OR REPLACE CAPTURE replaces a capture.")),
         None => Ok(()),
     };
-    let definition = written.definition();
-    let views = call.transaction.queries_of_views(&definition).await?;
-    let made = Made { by: call.user.name.clone(), at: now(call), definition, views, keeps_names: false };
+    let made = Made { by: call.user.name.clone(), at: now(call), definition: written.definition() };
     make(call, scope, create, made, may_replace).await.map(|()| None)
 }
 
@@ -54,24 +52,6 @@ struct Made {
     by: String,
     at: Value,
     definition: String,
-    views: Vec<String>,
-    /// Whether scenarios go on changing it by names that others have taken. A purge and a new class change no meaning.
-    keeps_names: bool,
-}
-
-/// A name that was free for the capture which is `replaced` stays so.
-async fn tables_to_pin(call: &Call, scope: &Scope, replaced: Option<Found>) -> Result<Vec<PinnedTable>> {
-    let earlier = replaced.as_ref().and_then(|found| found.entry.origin()).map_or(&[][..], |origin| &origin.tables);
-    let mut tables: Vec<_> = scope.stored.values().filter_map(|found| PinnedTable::of(&found.entry)).collect();
-    for table in &mut tables {
-        for name in &table.former_names {
-            let was_free = earlier.iter().any(|it| it.id == table.id && it.free_names.contains(name));
-            if was_free || call.transaction.find(name).await?.is_none() {
-                table.free_names.push(name.clone());
-            }
-        }
-    }
-    Ok(tables)
 }
 
 fn now(call: &Call) -> Value {
@@ -128,7 +108,12 @@ async fn make(
     let name = &create.name.text;
     let current = call.transaction.find(name).await?;
     may_replace(current.as_ref())?;
-    let pinned = tables_to_pin(call, scope, current.filter(|_| made.keeps_names)).await?;
+    let pinned: Vec<_> = scope.stored.values().filter_map(|found| PinnedTable::of(&found.entry)).collect();
+    let superseded = match current.as_ref().and_then(|found| found.entry.origin()) {
+        Some(old) => call.transaction.superseded(old, &pinned).await?,
+        None => vec![],
+    };
+    let id = current.map(|found| found.entry.id);
     // No other name is looked up from here on, so what is dropped during a long capture can give its space back.
     call.transaction.narrow_to(name);
 
@@ -171,12 +156,13 @@ async fn make(
     let origin = Origin {
         definition: made.definition,
         over_tables: create.definition(),
-        views: made.views,
         arguments: call.arguments.clone(),
         captured_at: made.at,
         tables: pinned,
+        superseded,
     };
-    let entry = Entry::new(made.by, table, relations, Body::Capture(origin, Encoded::new(&capture)));
+    let mut entry = Entry::new(made.by, table, relations, Body::Capture(origin, Encoded::new(&capture)));
+    entry.id = id.unwrap_or(entry.id);
     call.publish(write, &entry, staged.concat(), &versions, may_replace).await?;
     call.notice(match call.dataflow.cluster.losses_survived() {
         0 => "committed and synced; with so few nodes it does not survive the loss of one".to_owned(),

@@ -4,14 +4,13 @@
 
 use dataflow::statistics;
 use exact::{Code, Error, Result};
-use language::{AlterCapture, CreateCapture, Declaration, Name, Table};
+use language::{AlterCapture, CreateCapture, Declaration, Mention, Name, Rewritten, identifiers, quote_with_schema};
 use provenance::Size;
 use statement::{Call, Scope};
-use tables::{CONFLICT, Found, Kind, Origin};
+use tables::{Binding, CONFLICT, Found, Kind, Origin, with_columns};
 
 use super::artefacts::subject;
 use super::{Made, bind, make, now};
-use crate::ask::renamed::check_same_meaning;
 use crate::stored::Capture;
 
 /// Why a capture is refreshed.
@@ -25,79 +24,89 @@ pub enum Occasion {
 
 pub async fn refresh(call: &Call, scope: &Scope, name: &Name, occasion: Occasion) -> Result<()> {
     let (old, origin) = own_capture(call, scope, name)?;
-    let (_, capture) = Capture::named(scope, name)?;
-    // Its views may have been replaced or renamed since, which is no reason for a purge to change its query.
-    let (over_tables, views) =
-        match occasion == Occasion::Purge && has_tables_as_captured(call, origin, capture).await? {
-            true => (origin.over_tables.clone(), origin.views.clone()),
-            false => {
-                let over_tables = call.transaction.write_out_views(&origin.definition).await.map_err(in_definition)?;
-                (over_tables.text, call.transaction.queries_of_views(&origin.definition).await?)
-            }
-        };
-    let create = CreateCapture::parse(&over_tables)?;
-    let mut tables = Scope::default();
-    tables.add(&call.transaction, create.relations()).await?;
-    if occasion == Occasion::Purge {
-        check_same_meaning(&call.transaction, old, &tables).await?;
-        // A view that was made again may know more columns of its inputs.
-        let is_same = |(now, then): (&String, &String)| now.starts_with(then);
-        let are_same = match origin.over_tables == origin.definition {
-            true => views_only_show_tables(call, origin).await?,
-            false => views.len() == origin.views.len() && views.iter().zip(&origin.views).all(is_same),
-        };
-        if !are_same {
-            let message =
-                "its tables have been altered and its views may be others, which only REFRESH CAPTURE may follow";
-            return Err(Error::new(Code::new(b"55000"), message));
-        }
+    let (create, tables) = match occasion {
+        Occasion::Asked => by_names(call, origin).await,
+        Occasion::Purge => by_ids(call, origin).await,
     }
-    let made = Made {
-        by: old.entry.owner.clone(),
-        at: now(call),
-        definition: origin.definition.clone(),
-        views,
-        keeps_names: occasion == Occasion::Purge,
-    };
+    .map_err(in_definition)?;
+    let made = Made { by: old.entry.owner.clone(), at: now(call), definition: origin.definition.clone() };
     make(&with_arguments(call, origin), &tables, &create, made, |current| is_still(old, current))
         .await
         .map_err(in_definition)
 }
 
-/// Whether each view that has taken a captured table's name is a plain `SELECT *` of that table.
-async fn views_only_show_tables(call: &Call, origin: &Origin) -> Result<bool> {
-    for pinned in &origin.tables {
-        let found = call.transaction.find(&pinned.name).await?;
-        let Some(view) = found.as_ref().and_then(|found| found.entry.view()) else { continue };
-        let query = view.query.to_lowercase();
-        let words: Vec<_> = query.split_whitespace().collect();
-        let (["select", "*", "from", _] | ["table", _], [input]) = (&words[..], &view.inputs[..]) else {
-            return Ok(false);
-        };
-        let read = call.transaction.find(&input.name).await?;
-        if query.contains('(') || read.is_none_or(|read| read.entry.version().is_none_or(|it| it.table != pinned.id)) {
-            return Ok(false);
-        }
-    }
-    Ok(true)
+/// The capture's definition over the views and tables that have its names today, and those tables.
+async fn by_names(call: &Call, origin: &Origin) -> Result<(CreateCapture, Scope)> {
+    let create = CreateCapture::parse(&call.transaction.write_out_views(&origin.definition).await?.text)?;
+    let mut tables = Scope::default();
+    tables.add(&call.transaction, create.relations()).await?;
+    check_classes_still_matter(origin, &create)?;
+    Ok((create, tables))
 }
 
-/// Whether each of a capture's tables still has its name and its columns.
-async fn has_tables_as_captured(call: &Call, origin: &Origin, capture: &Capture) -> Result<bool> {
-    let names = |table: &Table| Vec::from_iter(table.columns.iter().map(|column| column.name.clone()));
+/// A view follows a table that is put aside, and a class goes to what takes its name. Its scenarios would change nothing.
+fn check_classes_still_matter(origin: &Origin, create: &CreateCapture) -> Result<()> {
+    let (named, now) = (create.relations(), Mention::all_in(&create.definition())?);
+    let is_read_now = |name: &String| now.iter().any(|mention| mention.is_read() && mention.name == *name);
+    let mut read_then = Mention::all_in(&origin.over_tables)?.into_iter().filter(Mention::is_read).map(|it| it.name);
+    let Some(name) = read_then.find(|name| named.contains(name) && !is_read_now(name)) else { return Ok(()) };
+    let message =
+        format!("the capture allows changes to \"{name}\", and its views do not read the table that has this name now");
+    Err(Error::new(Code::new(b"42P09"), message).with_hint(
+        "CREATE OR REPLACE VIEW turns a view to it. CREATE OR REPLACE CAPTURE gives the capture other classes.",
+    ))
+}
+
+/// The query that the capture has, and today's rows of the same tables under the names that it has for them.
+async fn by_ids(call: &Call, origin: &Origin) -> Result<(CreateCapture, Scope)> {
+    let gone = |what: String| {
+        let message = format!("its {what} has been dropped, and only REFRESH CAPTURE may make it read another");
+        Error::new(Code::new(b"55000"), message)
+    };
+    let text = &origin.over_tables;
+    let (mentions, written) = (Mention::all_within(text)?, identifiers(text));
+    let (mut tables, mut narrowed) = (Scope::default(), vec![]);
     for pinned in &origin.tables {
-        let Some(Found { entry, .. }) = call.transaction.find(&pinned.name).await? else { return Ok(false) };
-        let is_it = entry.version().is_some_and(|now| {
-            now.table == pinned.id
-                && now.restructured_in <= pinned.number
-                && now.renames.iter().all(|rename| rename.made_in <= pinned.number)
-        });
-        if !is_it || capture.declaration.tables.get(&pinned.name).is_some_and(|then| names(then) != names(&entry.table))
+        let name = &pinned.name;
+        let now =
+            call.transaction.find_by_id(pinned.id, name).await?.ok_or_else(|| gone(format!("table \"{name}\"")))?;
+        let now = pinned.named_as_captured(now, &written);
+        let captured = Binding::new(name, pinned.id, pinned.column_ids(), text, &mentions).columns;
+        let used = || captured.iter().filter(|column| column.is_used);
+        if let Some(column) = used().find(|column| now.entry.column_ids().all(|(_, id)| id != column.id)) {
+            return Err(gone(format!("column \"{}\" of \"{name}\"", column.name)));
+        }
+        // What takes columns without naming them must not get others.
+        if !pinned.column_ids().eq(now.entry.column_ids()) {
+            let item = with_columns(used().map(|column| (&*column.name, &*column.name)), &quote_with_schema(name));
+            let taking = mentions.iter().filter(|mention| mention.name == *name && mention.columns_taken > 0);
+            narrowed.extend(taking.map(|mention| (mention.clone(), mention.replaced_by(item.clone()))));
+        }
+        tables.stored.insert(name.clone(), now);
+    }
+    check_views_still_fit(call, origin, &tables).await?;
+    narrowed.sort_by_key(|(mention, _)| mention.position());
+    Ok((CreateCapture::parse(&Rewritten::new(text, narrowed).text)?, tables))
+}
+
+/// To convert a column's values, the views over it are made again, and may make up for that. Their old queries would not.
+async fn check_views_still_fit(call: &Call, origin: &Origin, tables: &Scope) -> Result<()> {
+    let reads = |text: &str, table: &str| {
+        Result::<_>::Ok(Mention::all_in(text)?.iter().filter(|it| it.is_read() && it.name == table).count())
+    };
+    for pinned in &origin.tables {
+        if tables.stored[&pinned.name].entry.version().is_some_and(|now| now.restructured_in > pinned.number)
+            && reads(&origin.over_tables, &pinned.name)? > reads(&origin.definition, &pinned.name)?
+            && call.transaction.write_out_views(&origin.definition).await?.text != origin.over_tables
         {
-            return Ok(false);
+            let message = format!(
+                "\"{}\" has been restructured under other views, which only REFRESH CAPTURE may follow",
+                pinned.name
+            );
+            return Err(Error::new(Code::new(b"55000"), message));
         }
     }
-    Ok(true)
+    Ok(())
 }
 
 /// `ALTER CAPTURE … ALLOW`
@@ -106,27 +115,21 @@ pub async fn alter(call: &Call, scope: &Scope, alter: &AlterCapture) -> Result<(
     let create = CreateCapture::parse(&origin.over_tables)?.allowing(&alter.lines)?;
     let definition = CreateCapture::parse(&origin.definition)?.allowing(&alter.lines)?.definition();
     let tables = pinned_tables(call, old, origin, &create).await?;
-    check_names_are_as_captured(call, old, origin, alter).await?;
+    check_names_are_as_captured(call, origin, alter).await?;
     let altered = bind(&with_arguments(call, origin), &tables, &create, &origin.captured_at).map_err(in_definition)?;
     check_only_domains_change(&Capture::named(scope, &alter.name)?.1.declaration, &altered.declaration)?;
-    let made = Made {
-        by: old.entry.owner.clone(),
-        at: origin.captured_at.clone(),
-        definition,
-        views: origin.views.clone(),
-        keeps_names: true,
-    };
+    let made = Made { by: old.entry.owner.clone(), at: origin.captured_at.clone(), definition };
     make(&with_arguments(call, origin), &tables, &create, made, |current| is_still(old, current))
         .await
         .map_err(in_definition)
 }
 
 /// The new lines are read with the old ones, in which a table has the name that it was captured by.
-async fn check_names_are_as_captured(call: &Call, old: &Found, origin: &Origin, alter: &AlterCapture) -> Result<()> {
+async fn check_names_are_as_captured(call: &Call, origin: &Origin, alter: &AlterCapture) -> Result<()> {
     let named = CreateCapture::parse("CREATE CAPTURE c AS SELECT 1")?.allowing(&alter.lines)?.relations();
     for pinned in &origin.tables {
-        let Some(now) = call.transaction.successor(&old.entry.table.name, pinned).await? else { continue };
-        let (now, then) = (&now.table.name, &pinned.name);
+        let Some(now) = call.transaction.find_by_id(pinned.id, &pinned.name).await? else { continue };
+        let (now, then) = (&now.entry.table.name, &pinned.name);
         if now != then && named.contains(now) {
             return Err(Error::unsupported(format_args!(
                 "a new class on \"{now}\", which was captured as \"{then}\","
@@ -168,7 +171,8 @@ pub(crate) async fn cost_of_allowing(call: &Call, old: &Found, line: &str) -> Re
 async fn pinned_tables(call: &Call, old: &Found, origin: &Origin, create: &CreateCapture) -> Result<Scope> {
     let mut tables = Scope::default();
     for table in &origin.tables {
-        tables.stored.insert(table.name.clone(), call.transaction.pinned(&old.entry, &table.name).await?);
+        let version = call.transaction.pinned(&old.entry, &table.name).await?;
+        tables.stored.insert(table.name.clone(), table.named_as_captured(version, &Default::default()));
     }
     // A new class may name a table that the capture has not read.
     tables.add(&call.transaction, create.relations()).await?;
@@ -185,15 +189,16 @@ fn with_arguments(call: &Call, origin: &Origin) -> Call {
     Call { arguments: origin.arguments.clone(), ..call.clone() }
 }
 
-pub(super) fn is_still(old: &Found, current: Option<&Found>) -> Result<()> {
+pub(crate) fn is_still(old: &Found, current: Option<&Found>) -> Result<()> {
     if current.is_some_and(|current| current.is(old)) {
         return Ok(());
     }
-    let message = format!("capture \"{}\" was refreshed, replaced or dropped meanwhile", old.entry.table.name);
+    let message =
+        format!("{} \"{}\" was refreshed, replaced or dropped meanwhile", old.entry.kind(), old.entry.table.name);
     Err(Error::new(CONFLICT, message).with_hint("This statement changed nothing."))
 }
 
 /// A position in the stored definition means nothing in the client's statement.
-fn in_definition(error: Error) -> Error {
+pub(crate) fn in_definition(error: Error) -> Error {
     Error { position: None, ..error }
 }

@@ -151,6 +151,7 @@ fn with_inputs(scope: &Scope, mut what_if: WhatIf, axes: &[Axis], select: &Selec
         !step.is_from_named_scenario()
             || asked.iter().any(|own| step.is_known_to(own))
             || read.contains(&step.target.text)
+            || scope.references.contains_key(&step.target.text)
     };
     let is_parameter = |name: &Name| asked.iter().flat_map(|own| &own.parameters).any(|own| own.name == name.text);
     for Axis { name, .. } in axes.iter().filter(|axis| is_parameter(&axis.name)) {

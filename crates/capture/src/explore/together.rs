@@ -41,8 +41,11 @@ pub(super) async fn answer(
     fields: &[Field],
 ) -> Result<Option<Vec<Batch>>> {
     let scope = &subject.scope;
-    let is_alone =
-        scope.stored.len() == 1 && scope.views.is_empty() && scope.answers.is_empty() && scope.renamed.is_empty();
+    let is_alone = scope.stored.len() == 1
+        && scope.views.is_empty()
+        && scope.answers.is_empty()
+        && scope.renamed.is_empty()
+        && scope.references.is_empty();
     let Some((name, found, capture)) =
         Capture::among(scope, &subject.select.relations())?.into_iter().next().filter(|_| is_alone)
     else {

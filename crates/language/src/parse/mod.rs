@@ -7,6 +7,7 @@ mod definition;
 mod dialect;
 mod exclusion;
 mod explore;
+mod identifiers;
 mod lacking;
 mod long_names;
 mod parenthesis;
@@ -32,6 +33,7 @@ use sqlparser::tokenizer::{Token, TokenWithSpan};
 
 use self::dialect::Ours;
 pub(crate) use self::exclusion::{base_and_exclusion, with_exclusion_written, without_base};
+pub use self::identifiers::{columns_written, identifiers};
 pub use self::long_names::{long_names, notice_of_truncation, truncated, with_names_truncated};
 pub(crate) use self::printable::query_to_print;
 pub use self::tokens::with_table_spelt_out;
@@ -67,35 +69,6 @@ pub(crate) fn scope_text(line: &str) -> Option<String> {
     let tokens = tokenize(line).ok()?;
     let condition = tokens.iter().skip_while(|token| !is_word(&token.token, "where")).nth(1)?;
     Some(line.chars().skip(start(condition.span) as usize - 1).collect())
-}
-
-/// Whether a text has this name, quoted or not.
-pub(crate) fn has_word(text: &str, name: &str) -> bool {
-    tokenize(text).iter().flatten().any(|token| matches!(&token.token, Token::Word(word) if word.value == name))
-}
-
-/// Whether it has it with no table's name before it.
-pub fn has_bare_word(text: &str, name: &str) -> bool {
-    let tokens = tokenize(text).unwrap_or_default();
-    let is_name = |token: &Token| matches!(token, Token::Word(word) if word.value == name);
-    tokens.windows(2).any(|pair| pair[0].token != Token::Period && is_name(&pair[1].token))
-}
-
-/// Whether the text has the word, be it inside one of its questions.
-pub fn has_word_anywhere(text: &str, name: &str) -> bool {
-    let is_it = |word: &str| word.eq_ignore_ascii_case(name);
-    tokens::raw_tokens(text).iter().flatten().any(|it| matches!(&it.token, Token::Word(word) if is_it(&word.value)))
-}
-
-/// Whether one of the text's questions may have the statement `SCENARIO name`.
-pub fn may_use_named_scenario(text: &str) -> bool {
-    let Ok(mut tokens) = tokens::raw_tokens(text) else { return true };
-    tokens.retain(|it| !matches!(it.token, Token::Whitespace(_)));
-    tokens.windows(3).any(|three| {
-        matches!(three[0].token, Token::LParen | Token::SemiColon)
-            && matches!(&three[1].token, Token::Word(word) if word.value.eq_ignore_ascii_case("scenario"))
-            && !matches!(three[2].token, Token::RParen | Token::Comma)
-    })
 }
 
 /// The parameter that a line of `ALLOW` declares, if it is one of those.
@@ -226,6 +199,8 @@ impl<'a> Reader<'a> {
             self.truncate()
         } else if self.words(&["refresh", "capture"]) {
             self.relation().map(Command::RefreshCapture)
+        } else if self.words(&["refresh", "scenario"]) {
+            self.name().map(Command::RefreshScenario)
         } else if self.words(&["alter", "capture"]) {
             self.alter_capture().map(Command::AlterCapture)
         } else if self.words(&["describe", "capture"]) {

@@ -21,7 +21,7 @@ impl Reader<'_> {
     }
 
     pub(super) fn step(&mut self) -> Result<Step> {
-        let position = self.position();
+        let (position, first_mention) = (self.position(), self.mentions.as_ref().map_or(0, Vec::len));
         let (target, alias, verb) = if self.word("update") {
             let (table, alias) = self.target()?;
             self.expect_word("set")?;
@@ -50,7 +50,14 @@ impl Reader<'_> {
             return Err(self.unexpected("UPDATE, DELETE FROM, INSERT INTO, SET or SCENARIO"));
         };
         self.refuse_word("returning")?;
-        Ok(Step::new(self.text_since(position).to_owned(), position, target, alias, verb))
+        let step = Step::new(self.text_since(position).to_owned(), position, target, alias, verb);
+        for (place, mention) in self.mentions.iter_mut().flatten().skip(first_mention).enumerate() {
+            mention.is_in_scenario = true;
+            if place == 0 && step.is_insert() {
+                mention.columns_taken = step.columns_taken();
+            }
+        }
+        Ok(step)
     }
 
     /// The tables after `FROM` or `USING`, if that word comes.

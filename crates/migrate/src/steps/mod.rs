@@ -16,6 +16,7 @@ use futures::FutureExt;
 use tables::{UNREADABLE, Unconverted, encode};
 
 use crate::convert;
+use crate::identities::Identities;
 use crate::v1::{self, Body, Entry, Old, View};
 
 /// Mends or marks one entry. It sees all entries as the step before it left them.
@@ -46,15 +47,16 @@ pub(crate) fn convert_all(bodies: &BTreeMap<String, Bytes>, are_all: bool) -> BT
             }
         }
     }
+    let identities = Identities::of(&old);
     let new_body = |(name, body): (&String, &Bytes)| {
-        let entry = failures.remove(name).map_or_else(|| contained(|| convert::entry(name, &old[name], &old)), Err);
+        let entry = failures.remove(name).map_or_else(|| contained(|| convert::entry(&old[name], &identities)), Err);
         (name.clone(), entry.map_or_else(|cause| unconverted(name, body, &cause), |entry| encode(&entry)))
     };
     bodies.iter().map(new_body).collect()
 }
 
 /// A panic over one entry would otherwise keep the cluster from ever starting.
-fn contained<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
+pub(crate) fn contained<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
     scheduler::contain_panics(async { work() }).now_or_never().flatten().unwrap_or_else(|| Err(Error::crashed()))
 }
 

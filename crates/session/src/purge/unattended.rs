@@ -189,8 +189,8 @@ async fn is_settled(call: &Call, purged: &[PinnedTable]) -> Result<bool> {
 /// Those of the versions that were made, by this purge or by a later one.
 async fn made_of(call: &Call, purged: &[PinnedTable]) -> Result<Vec<PinnedTable>> {
     let entries = afresh(call).transaction.entries().await?;
-    let versions = || entries.iter().filter_map(|entry| entry.version());
-    let is_made = |next: &&PinnedTable| versions().any(|now| now.table == next.id && now.purged_in >= next.number);
+    let versions = || entries.iter().filter_map(|entry| Some((entry.id, entry.version()?)));
+    let is_made = |next: &&PinnedTable| versions().any(|(id, now)| id == next.id && now.purged_in >= next.number);
     Ok(purged.iter().filter(is_made).cloned().collect())
 }
 

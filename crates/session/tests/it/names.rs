@@ -105,13 +105,18 @@ async fn an_error_points_at_what_the_client_wrote() {
 
 #[tokio::test]
 async fn a_view_never_shows_another_column_than_it_was_made_with() {
-    for change in ["ALTER TABLE t DROP a", "DROP TABLE t; CREATE TABLE t (b int, a int)", "ALTER TABLE t RENAME TO u"] {
+    for (change, wanted) in [
+        ("ALTER TABLE t DROP a", "42703"),
+        ("DROP TABLE t; CREATE TABLE t (b int, a int)", "42P01"),
+        ("ALTER TABLE t RENAME a TO c; ALTER TABLE t RENAME b TO a; ALTER TABLE t RENAME TO u", "1"),
+    ] {
         let node = Node::start().await;
         let mut ann = node.client();
-        ann.run("CREATE TABLE t (a int, b int); CREATE TEMP VIEW v AS SELECT a FROM t").await;
+        ann.run("CREATE TABLE t AS SELECT 1 AS a, 2 AS b; CREATE TEMP VIEW v AS SELECT a FROM t").await;
         assert_eq!(ann.code("CREATE CAPTURE c AS SELECT count(*) FROM v").await, "0A000");
         node.client().run(change).await;
-        assert_eq!(ann.code("SELECT * FROM v").await, "42P01", "{change}");
+        let outcome = ann.try_run("SELECT * FROM v").await.unwrap_or_else(|error| error.code.as_str().into());
+        assert_eq!(outcome, wanted, "{change}");
     }
 }
 
@@ -160,4 +165,23 @@ async fn an_analyst_can_upload_a_list_that_nobody_else_sees() {
     assert_eq!(admin.code("SELECT * FROM pg_temp.leaving").await, "42P01");
     assert_eq!(ada.code("DISCARD TEMP; SELECT * FROM leaving").await, "42P01");
     admin.wait_for(&format!("SELECT stored_bytes <= {stored_bytes} FROM whatif.nodes"), "t").await;
+}
+
+#[tokio::test]
+async fn drops_of_a_scenarios_tables_do_not_conflict() {
+    let node = Node::start().await;
+    let (mut one, mut other) = (node.client(), node.client());
+    one.script(
+        "CREATE TABLE a AS SELECT 1 AS n; CREATE TABLE b AS TABLE a;
+        CREATE SCENARIO s AS (UPDATE a SET n = 2; UPDATE b SET n = 2);
+        CREATE TABLE next_a AS TABLE a; CREATE TABLE next_b AS TABLE b;
+        CREATE CAPTURE c AS SELECT count(*) FROM next_a, next_b;
+        DROP TABLE a, b; ALTER TABLE next_a RENAME TO a; ALTER TABLE next_b RENAME TO b",
+    )
+    .await
+    .unwrap();
+    one.script("BEGIN; DROP TABLE a").await.unwrap();
+    other.script("DROP TABLE b").await.unwrap();
+    one.script("COMMIT").await.unwrap();
+    assert_eq!(other.code("TABLE a").await, "42P01");
 }

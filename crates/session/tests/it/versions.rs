@@ -189,9 +189,9 @@ async fn a_purge_turns_no_capture_to_what_has_taken_a_name() {
         client.run("CREATE TABLE t AS SELECT 1 AS a, 2 AS b; CREATE TABLE u AS SELECT 3 AS a, 4 AS b").await;
         client.run("CREATE CAPTURE c AS SELECT a FROM t").await;
         client.run(&format!("ALTER {swap}")).await;
-        assert_eq!(client.code(&format!("PURGE TABLE {purged}")).await, "WI004");
+        client.run(&format!("PURGE TABLE {purged}")).await;
         assert_eq!(client.run("SELECT * FROM c").await, "1");
-        assert_eq!(client.run("SELECT name FROM whatif.captures WHERE unpurged").await, "c");
+        assert_eq!(client.run("SELECT count(*) FROM whatif.captures WHERE unpurged").await, "0");
         client.run(&format!("REFRESH CAPTURE c; PURGE TABLE {purged}")).await;
         assert_eq!(client.run("SELECT * FROM c").await, by_name);
         client.run("DROP CAPTURE c; DROP TABLE t, u").await;
@@ -209,8 +209,8 @@ async fn a_purge_turns_no_capture_to_another_view() {
     for (change, is_refused) in [
         ("ALTER VIEW v RENAME TO x; ALTER VIEW w RENAME TO v", false),
         ("CREATE OR REPLACE VIEW v AS SELECT a * 10 AS a FROM t", false),
-        ("ALTER TABLE t ADD b integer; ALTER VIEW v RENAME TO x; ALTER VIEW w RENAME TO v", true),
-        ("ALTER TABLE t ADD b integer; CREATE OR REPLACE VIEW v AS SELECT a * 10 AS a FROM t", true),
+        ("ALTER TABLE t ADD b integer; ALTER VIEW v RENAME TO x; ALTER VIEW w RENAME TO v", false),
+        ("ALTER TABLE t ADD b integer; CREATE OR REPLACE VIEW v AS SELECT a * 10 AS a FROM t", false),
         ("ALTER TABLE t ADD b integer", false),
         ("ALTER TABLE t ADD b integer; CREATE OR REPLACE VIEW v AS TABLE t", false),
         (
@@ -251,8 +251,7 @@ async fn a_purge_follows_no_view_that_gives_a_name_another_meaning() {
         client.run("CREATE TABLE t AS SELECT 3 AS price, 300 AS cents; CREATE VIEW v AS SELECT price FROM t").await;
         client.run(&format!("CREATE CAPTURE c AS SELECT sum(price) FROM {read}")).await;
         client.run(change).await;
-        let purged = client.try_run(&format!("PURGE TABLE {purged}")).await;
-        assert!(purged.is_err_and(|error| error.code.as_str() == "WI004"), "{change}");
+        client.run(&format!("PURGE TABLE {purged}")).await;
         assert_eq!(client.run("TABLE c").await, "3", "{change}");
     }
 }
@@ -277,29 +276,27 @@ async fn a_scenario_finds_a_table_that_has_forgotten_its_name() {
     let mut client = node.client();
     client.run("CREATE TABLE t0 AS SELECT 10 AS a").await;
     client.run("CREATE SCENARIO s AS (UPDATE t0 SET a = a * 2)").await;
-    // One more than it remembers.
     let renames: Vec<_> = (0..65).map(|n| format!("ALTER TABLE t{n} RENAME TO t{}", n + 1)).collect();
     client.run(&renames.join("; ")).await;
     client.run("CREATE CAPTURE c AS SELECT sum(a) FROM t65 ALLOW (UPDATE t65 SET a)").await;
     assert_eq!(client.run("TABLE s.c").await, "20");
-    assert_eq!(client.code("WHAT IF (SCENARIO s) TABLE t65").await, "42P01");
+    assert_eq!(client.run("WHAT IF (SCENARIO s) TABLE t65").await, "20");
 }
 
 #[tokio::test]
 async fn a_purge_lets_no_bare_name_pass_to_another_table() {
     let node = Node::start().await;
     let mut client = node.client();
-    for (from, rename, is_refused) in [
-        ("t WHERE EXISTS (SELECT FROM u WHERE k = 2)", "k TO renamed", true),
-        ("t WHERE NOT EXISTS (SELECT FROM u WHERE a = 4)", "b TO a", true),
-        ("t LEFT JOIN (u NATURAL JOIN t other) ON true WHERE u.b IS NULL", "k TO renamed", true),
-        ("t, u WHERE t.k = 1", "k TO renamed", false),
+    for (from, rename) in [
+        ("t WHERE EXISTS (SELECT FROM u WHERE k = 2)", "k TO renamed"),
+        ("t WHERE NOT EXISTS (SELECT FROM u WHERE a = 4)", "b TO a"),
+        ("t LEFT JOIN (u NATURAL JOIN t other) ON true WHERE u.b IS NULL", "k TO renamed"),
+        ("t, u WHERE t.k = 1", "k TO renamed"),
     ] {
         client.run("CREATE TABLE t AS SELECT 1 AS k, 3 AS a; CREATE TABLE u AS SELECT 2 AS k, 4 AS b").await;
         client.run(&format!("CREATE CAPTURE c AS SELECT count(*) FROM {from}")).await;
         client.run(&format!("ALTER TABLE u RENAME {rename}")).await;
-        let purged = client.try_run("PURGE TABLE u").await;
-        assert_eq!(purged.is_err_and(|error| error.code.as_str() == "WI004"), is_refused, "{from}");
+        client.run("PURGE TABLE u").await;
         assert_eq!(client.run("SELECT * FROM c").await, "1", "{from}");
         client.run("DROP CAPTURE c; DROP TABLE t, u").await;
     }

@@ -1,0 +1,192 @@
+//! A capture's tables under the names that a statement's scenarios have for them. [`CapturedTables`] has the rules.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use exact::{Code, Error, Result};
+use language::{Declaration, Scenario, Step, Table, WhatIf};
+use statement::{Renamed, Scope};
+use tables::{CapturedTables, Found, Id, Kind, TableMatch, Transaction};
+
+use crate::stored::Capture;
+
+/// Notes in the scope what the names in these scenarios mean to each of its captures.
+pub async fn match_names(scope: &mut Scope, transaction: &Transaction, scenarios: &[WhatIf]) -> Result<()> {
+    let steps: Vec<&Step> = scenarios.iter().flat_map(WhatIf::steps).map(|step| &**step).collect();
+    for name in BTreeSet::from_iter(steps.iter().flat_map(|step| step.names())) {
+        if !scope.references.contains_key(&name) {
+            scope.references.extend(transaction.reference(&name).await?.map(|reference| (name, reference)));
+        }
+    }
+    for (name, found) in &scope.stored {
+        let Some(capture) = Capture::of(&found.entry)? else { continue };
+        let tables = CapturedTables::of(transaction, &found.entry).await?;
+        if !tables.are_as_captured() || !scope.references.is_empty() {
+            let renamed = Box::pin(renamed(scope, transaction, &tables, &capture.declaration, &steps)).await?;
+            match renamed.declaration == capture.declaration && is_plain(&renamed) {
+                true => scope.renamed.remove(name),
+                false => scope.renamed.insert(name.clone(), renamed),
+            };
+        }
+    }
+    Ok(())
+}
+
+fn is_plain(renamed: &Renamed) -> bool {
+    renamed.refusals.is_empty() && renamed.captured_names.iter().all(|(name, captured)| name == captured)
+}
+
+async fn renamed(
+    scope: &Scope,
+    transaction: &Transaction,
+    tables: &CapturedTables<'_>,
+    declaration: &Declaration,
+    steps: &[&Step],
+) -> Result<Renamed> {
+    let captured = |place: usize| &declaration.tables[tables.names(place).0];
+    let naming = |name: &str| Vec::from_iter(steps.iter().copied().filter(|step| step.names().contains(name)));
+    let mut matches = vec![];
+    for name in tables.all_names() {
+        let (holder, own) = (transaction.find_readable(name).await?.map(|found| found.entry), naming(name));
+        let (written, contested) = columns_written(transaction, declaration, name, &own).await?;
+        let changes = || own.iter().filter(|step| step.table().is_some_and(|table| table.text == name));
+        let matched = tables.typed(name, holder.as_deref()).and_then(|found| match found {
+            TableMatch::Own(place, id) => {
+                changes().try_for_each(|step| tables.check_places(place, holder.as_deref(), step.columns_taken()))?;
+                let table =
+                    Table { name: name.into(), ..tables.name_as_typed(place, captured(place), &written, &contested)? };
+                Ok(Some(Match { place, table, meant: (!own.is_empty()).then_some((name, id)) }))
+            }
+            TableMatch::Namesake(place) => {
+                // Whoever names both tables can tell them apart, and whoever only reads one misses nothing.
+                let aware = tables.names(place).1.map_or(vec![], naming);
+                let is_aware = changes().all(|step| aware.iter().any(|other| step.is_written_with(other)));
+                if is_aware { Ok(None) } else { Err(tables.namesake_error(place)) }
+            }
+            TableMatch::Other => Ok(None),
+        });
+        matches.extend(matched.transpose().map(|matched| (name, matched)));
+    }
+    for (name, reference) in &scope.references {
+        let named = |place| {
+            let meant = Some((reference.binding().name.as_str(), tables.id_meant(place, reference.binding())));
+            Ok(Match { place, table: tables.name_as_stored(place, captured(place), name, reference)?, meant })
+        };
+        matches.extend(tables.stored(reference).transpose().map(|place| (name.as_str(), place.and_then(named))));
+    }
+
+    let declaration = Declaration { tables: BTreeMap::new(), ..declaration.clone() };
+    let mut renamed = Renamed { declaration, captured_names: BTreeMap::new(), refusals: BTreeMap::new() };
+    for (name, matched) in &matches {
+        let name = (*name).to_owned();
+        match matched {
+            Ok(own) if matches.iter().flat_map(|(_, other)| other).any(|other| own.collides_with(other)) => {
+                renamed.refusals.insert(name, tables.namesake_error(own.place));
+            }
+            Ok(Match { place, table, .. }) => {
+                renamed.captured_names.insert(name.clone(), captured(*place).name.clone());
+                renamed.declaration.tables.insert(name, table.clone());
+            }
+            Err(error) => _ = renamed.refusals.insert(name, error.clone()),
+        }
+    }
+    Ok(renamed)
+}
+
+/// What these statements may write as columns of a table, and those of them that another relation beside it has too.
+async fn columns_written(
+    transaction: &Transaction,
+    declaration: &Declaration,
+    table: &str,
+    steps: &[&Step],
+) -> Result<(BTreeSet<String>, BTreeSet<String>)> {
+    let (mut written, mut contested) = (BTreeSet::new(), BTreeSet::new());
+    for step in steps {
+        let mut by_relation = step.columns_written()?;
+        let own = by_relation.remove(table).unwrap_or_default();
+        for (other, theirs) in by_relation {
+            let found = transaction.find_readable(&other).await?;
+            let versions = found.iter().map(|found| &found.entry.table).chain(declaration.tables.get(&other));
+            let columns = versions.flat_map(|version| &version.columns).map(|column| &column.name);
+            contested.extend(columns.filter(|name| own.contains(*name) && theirs.contains(*name)).cloned());
+        }
+        written.extend(own);
+    }
+    Ok((written, contested))
+}
+
+/// A name that stands for one of a capture's tables.
+struct Match<'a> {
+    place: usize,
+    /// Under that name, and with its columns as the statements name them.
+    table: Table,
+    /// The name as it was written, and what it meant then. Absent if no statement has it.
+    meant: Option<(&'a str, Id)>,
+}
+
+impl Match<'_> {
+    /// Whether two tables that the statements tell apart would be taken for one.
+    fn collides_with(&self, other: &Match) -> bool {
+        self.place == other.place && self.meant.zip(other.meant).is_some_and(|(a, b)| a.0 != b.0 && a.1 != b.1)
+    }
+}
+
+/// The capture's declaration, with its tables as statements name them now.
+pub(super) fn declaration_now<'a>(scope: &'a Scope, found: &Found, capture: &'a Capture) -> &'a Declaration {
+    scope.renamed.get(&found.entry.table.name).map_or(&capture.declaration, |renamed| &renamed.declaration)
+}
+
+/// Whether a statement is for the capture, be it only to be refused.
+pub(super) fn is_for(scope: &Scope, (found, capture): (&Found, &Capture), step: &Step) -> bool {
+    let renamed = scope.renamed.get(&found.entry.table.name);
+    step.is_known_to(declaration_now(scope, found, capture))
+        || step.table().zip(renamed).is_some_and(|(table, renamed)| renamed.refusals.contains_key(&table.text))
+}
+
+/// The scenario's [outline](WhatIf::outline), with its tables and columns as the capture knows them.
+pub(super) fn outline(scope: &Scope, found: &Found, capture: &Capture, what_if: &WhatIf) -> Scenario {
+    let mut outline = what_if.outline(declaration_now(scope, found, capture));
+    if let Some(renamed) = scope.renamed.get(&found.entry.table.name) {
+        outline.changes.iter_mut().for_each(|change| change.table = renamed.captured_names[&change.table].clone());
+    }
+    outline
+}
+
+/// Fails if a statement of the scenario would be passed over, though it may be meant for something that is `read`.
+pub(super) async fn check_nothing_is_missed(
+    scope: &Scope,
+    transaction: &Transaction,
+    read: &BTreeSet<String>,
+    what_if: &WhatIf,
+) -> Result<()> {
+    let is_read = |table: &str| scope.stored.contains_key(table) && read.iter().any(|it| scope.name_now(it) == table);
+    for step in what_if.steps() {
+        let Some(name) = step.table().map(|table| &table.text) else { continue };
+        if let Some(reference) = scope.references.get(name) {
+            let is_for_a_capture = || {
+                scope.renamed.values().any(|it| it.captured_names.contains_key(name) || it.refusals.contains_key(name))
+            };
+            let is_missed = match (&reference.table, &reference.namesake) {
+                (_, Some(namesake)) if namesake.kind() == Kind::Table => is_read(&namesake.table.name),
+                // A view has been written out, so nothing tells whether it is read.
+                (table, Some(_)) => !is_for_a_capture() && !table.as_ref().is_some_and(|it| is_read(&it.table.name)),
+                (Some(_), None) => false,
+                (None, None) => !is_for_a_capture() && !transaction.is_captured(reference.binding().id).await?,
+            };
+            if is_missed {
+                return Err(reference.mismatch().at(step.position));
+            }
+        }
+        // A capture may take the name for a table that is also read as it is now, by another name.
+        for renamed in scope.renamed.values() {
+            let Some(captured) = renamed.captured_names.get(name) else { continue };
+            let mut others =
+                renamed.captured_names.iter().filter(|(other, same)| *same == captured && *other != captured);
+            if let Some((now, _)) = others.find(|(other, _)| *other != scope.name_now(name) && is_read(other)) {
+                let message = format!("the scenario changes \"{captured}\", which is now called \"{now}\"");
+                let hint = "Use the new name. Only captures answer to the old one.";
+                return Err(step.blame(Error::new(Code::UNKNOWN_RELATION, message).with_hint(hint)));
+            }
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,328 @@
+//! Which of a capture's tables, and which of their columns, a scenario means by a name.
+//!
+//! Each candidate has an id, the name by which it was captured, and the name that it has now. Tables and columns go by the
+//! same two rules: [`Candidates::typed`] for a name that is meant as of today, and [`Candidates::stored`] for one that
+//! meant an id which no longer has it. Where the name and the id point to different candidates, that is an error, since
+//! the wrong choice would give a plausible answer.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use exact::{Code, Error, Result};
+use language::{Table, quote_relation};
+
+use crate::entry::Entry;
+use crate::records::{Binding, BoundColumn, Id, Origin, PinnedTable};
+use crate::reference::{AMBIGUOUS_RELATION, Mismatch, Reference};
+use crate::transaction::Transaction;
+
+/// A name for a column that no statement is to find by its own.
+pub(crate) fn name_apart(name: &str, id: Id) -> String {
+    format!("{name} #{:x}", id.0)
+}
+
+struct Candidate<'a> {
+    id: Id,
+    captured_as: &'a str,
+    /// Absent if it has been dropped.
+    now: Option<&'a str>,
+}
+
+/// A capture's tables, or the columns of one.
+pub(crate) struct Candidates<'a> {
+    all: Vec<Candidate<'a>>,
+    superseded: &'a [(String, Id)],
+}
+
+/// The name may mean either of two.
+struct Doubt;
+
+impl<'a> Candidates<'a> {
+    /// These columns of a table that is `now` so.
+    pub fn of_columns(
+        captured: impl Iterator<Item = (&'a str, Id)>,
+        now: Option<&'a Entry>,
+        superseded: &'a [(String, Id)],
+    ) -> Candidates<'a> {
+        let candidate = |(captured_as, id): (&'a str, Id)| {
+            let now = now.and_then(|now| now.column_ids().find(|column| column.1 == id)).map(|column| column.0);
+            // One that a purge has brought in does not take a name from those that the capture was made with.
+            let now = now.map(|now| if captured_as == name_apart(now, id) { captured_as } else { now });
+            Candidate { id, captured_as, now }
+        };
+        Candidates { all: captured.map(candidate).collect(), superseded }
+    }
+
+    fn captured_as(&self, name: &str) -> Option<usize> {
+        self.all.iter().position(|candidate| candidate.captured_as == name)
+    }
+
+    fn called(&self, name: &str) -> Option<usize> {
+        self.all.iter().position(|candidate| candidate.now == Some(name))
+    }
+
+    /// Whether the capture meant this id by the name, until it was made again.
+    fn once_meant(&self, name: &str, id: Id) -> bool {
+        self.superseded.iter().any(|old| old.0 == name && old.1 == id)
+    }
+
+    /// The one that has the name, or else the one that was captured by it.
+    fn typed(&self, name: &str) -> Result<Option<usize>, Doubt> {
+        match (self.called(name), self.captured_as(name)) {
+            (Some(now), Some(then))
+                if now != then && (self.all[then].now.is_none() || self.once_meant(name, self.all[now].id)) =>
+            {
+                Err(Doubt)
+            }
+            (now, then) => Ok(now.or(then)),
+        }
+    }
+
+    /// The one with the id, unless the name points elsewhere. It `has_rival` if both it and a namesake exist.
+    fn stored(&self, name: &str, id: Id, has_rival: bool) -> Result<Option<usize>, Doubt> {
+        let with_id = self.all.iter().position(|candidate| candidate.id == id);
+        match self.captured_as(name) {
+            Some(place) if Some(place) == with_id || self.once_meant(name, id) => Ok(Some(place)),
+            Some(_) => Err(Doubt),
+            None if self.called(name).is_some() || self.superseded.iter().any(|old| old.1 == id) => Err(Doubt),
+            None if with_id.is_some() && has_rival => Err(Doubt),
+            None => Ok(with_id),
+        }
+    }
+
+    /// The `table` whose columns these are, under this name, and with them as the binding names them. `now` is the
+    /// binding's own table.
+    pub fn name_as_bound(
+        &self,
+        table: &Table,
+        name: &str,
+        binding: &Binding,
+        holder: &Entry,
+        now: Option<&Entry>,
+    ) -> Result<Table> {
+        let mut table = Table { name: name.to_owned(), ..table.clone() };
+        let mut names = vec![None; table.columns.len()];
+        let columns_now = || now.into_iter().flat_map(Entry::column_ids);
+        for BoundColumn { name, id, .. } in binding.columns.iter().filter(|column| column.is_used) {
+            let place = match columns_now().find(|column| column.0 == name) {
+                Some((_, same)) if same == *id => self.typed(name),
+                namesake => self.stored(name, *id, namesake.is_some() && columns_now().any(|it| it.1 == *id)),
+            };
+            match place {
+                Ok(Some(place)) if names[place].is_none() => names[place] = Some(name.clone()),
+                Ok(None) => return Err(Mismatch::Gone.of_column(name, &binding.name, holder)),
+                _ => return Err(Mismatch::InDoubt.of_column(name, &binding.name, holder)),
+            }
+        }
+        for ((column, name), candidate) in table.columns.iter_mut().zip(names).zip(&self.all) {
+            column.name = name.unwrap_or_else(|| name_apart(&column.name, candidate.id));
+        }
+        Ok(table)
+    }
+}
+
+/// A capture's tables, beside what has become of them.
+pub struct CapturedTables<'a> {
+    capture: &'a Entry,
+    origin: &'a Origin,
+    /// For each of the origin's. Absent if it has been dropped.
+    now: Vec<Option<Arc<Entry>>>,
+}
+
+/// What a name of today means to a capture.
+pub enum TableMatch {
+    /// The table at this place among its own. The id is that of the table which has the name, or else its own.
+    Own(usize, Id),
+    /// None of its own.
+    Other,
+    /// The same, but the one at this place was captured by the name, and lives on under another.
+    Namesake(usize),
+}
+
+impl<'a> CapturedTables<'a> {
+    pub async fn of(transaction: &Transaction, capture: &'a Entry) -> Result<CapturedTables<'a>> {
+        let (origin, mut now) = (capture.origin().expect("it is a capture"), vec![]);
+        for table in &origin.tables {
+            now.push(transaction.find_by_id(table.id, &table.name).await?.map(|found| found.entry));
+        }
+        Ok(CapturedTables { capture, origin, now })
+    }
+
+    /// Whether all its tables and their columns still have the names that they were captured by.
+    pub fn are_as_captured(&self) -> bool {
+        self.origin.tables.iter().zip(&self.now).all(|(table, now)| {
+            now.as_ref().is_some_and(|now| {
+                now.table.name == table.name && table.column_ids().eq(now.column_ids().take(table.columns.len()))
+            })
+        })
+    }
+
+    /// The name that the table at this place was captured by, and the one that it has now.
+    pub fn names(&self, place: usize) -> (&str, Option<&str>) {
+        (&self.origin.tables[place].name, self.now[place].as_ref().map(|now| now.table.name.as_str()))
+    }
+
+    /// Both names of each table.
+    pub fn all_names(&self) -> BTreeSet<&str> {
+        (0..self.now.len())
+            .map(|place| self.names(place))
+            .flat_map(|(then, now)| now.into_iter().chain([then]))
+            .collect()
+    }
+
+    fn tables(&self) -> Candidates<'_> {
+        let candidate = |(place, table): (usize, &PinnedTable)| {
+            let (captured_as, now) = self.names(place);
+            Candidate { id: table.id, captured_as, now }
+        };
+        Candidates {
+            all: self.origin.tables.iter().enumerate().map(candidate).collect(),
+            superseded: &self.origin.superseded,
+        }
+    }
+
+    fn columns(&self, place: usize) -> Candidates<'_> {
+        Candidates::of_columns(
+            self.origin.tables[place].column_ids(),
+            self.now[place].as_deref(),
+            &self.origin.superseded,
+        )
+    }
+
+    /// What a name of today means, which `holder` has.
+    pub fn typed(&self, name: &str, holder: Option<&Entry>) -> Result<TableMatch> {
+        let tables = self.tables();
+        let in_doubt = |Doubt| self.namesake_error(tables.captured_as(name).expect("one was captured by it"));
+        let Some(place) = tables.typed(name).map_err(in_doubt)? else { return Ok(TableMatch::Other) };
+        Ok(match (self.names(place).1, holder) {
+            (Some(now), Some(_)) if now != name => TableMatch::Namesake(place),
+            _ => TableMatch::Own(place, holder.map_or(self.origin.tables[place].id, |holder| holder.id)),
+        })
+    }
+
+    /// Fails if an `INSERT` that fills so many columns by their places would fill others today than in the capture.
+    pub fn check_places(&self, place: usize, holder: Option<&Entry>, taken: usize) -> Result<()> {
+        let Some(now) = self.now[place].as_deref().or(holder) else { return Ok(()) };
+        let (captured, columns) = (&self.origin.tables[place], self.columns(place));
+        // More values than the table has columns for can only be for the capture's.
+        let compared = if taken == usize::MAX || taken <= now.table.columns.len() { taken } else { 0 };
+        let mut names = now.column_ids().take(compared.min(captured.columns.len())).enumerate();
+        if names.all(|(position, (name, id))| {
+            captured.columns[position].1 == id || columns.typed(name).is_ok_and(|it| it == Some(position))
+        }) {
+            return Ok(());
+        }
+        let message = format!("the columns of \"{}\" are in other places than when it was captured", now.table.name);
+        Err(Error::new(Code::AMBIGUOUS_COLUMN, message)
+            .with_hint("List the columns in the INSERT, or REFRESH CAPTURE."))
+    }
+
+    /// The error for a change to a [`TableMatch::Namesake`].
+    pub fn namesake_error(&self, place: usize) -> Error {
+        let (then, now) = self.names(place);
+        self.is_another(AMBIGUOUS_RELATION, &format!("\"{then}\""), now)
+    }
+
+    fn is_another(&self, code: Code, what: &str, now: Option<&str>) -> Error {
+        let capture = &self.capture.table.name;
+        let other = now.map_or_else(String::new, |now| format!(" The one that it has is now called \"{now}\"."));
+        Error::new(code, format!("{what} is another than capture \"{capture}\" was made from"))
+            .with_hint(format!("REFRESH CAPTURE {} makes it read the one of today.{other}", quote_relation(capture)))
+    }
+
+    /// The `captured` table at this place, with its columns as statements of today name them in which these are `written`.
+    ///
+    /// A name is `contested` if it may be another relation's column. It must then be this table's both today and in the
+    /// capture, or in neither, for otherwise a subquery would silently read from the wrong one.
+    pub fn name_as_typed(
+        &self,
+        place: usize,
+        captured: &Table,
+        written: &BTreeSet<String>,
+        contested: &BTreeSet<String>,
+    ) -> Result<Table> {
+        let (columns, mut table) = (self.columns(place), captured.clone());
+        let in_doubt = |name: &str| {
+            let now = columns.captured_as(name).and_then(|position| columns.all[position].now);
+            self.is_another(Code::AMBIGUOUS_COLUMN, &format!("column \"{name}\" of \"{}\"", captured.name), now)
+        };
+        for (position, Candidate { id, captured_as, now }) in columns.all.iter().enumerate() {
+            let keeps_name = match columns.typed(captured_as) {
+                Err(Doubt) if written.contains(*captured_as) => return Err(in_doubt(captured_as)),
+                Ok(Some(meant)) if meant == position => now.is_none_or(|now| !written.contains(now)),
+                _ => false,
+            };
+            if !keeps_name {
+                table.columns[position].name = now.map_or_else(|| name_apart(captured_as, *id), str::to_owned);
+            }
+        }
+        let has = |table: &Table, name: &str| table.columns.iter().any(|column| column.name == name);
+        let today = self.now[place].as_ref().map_or(&table, |now| &now.table);
+        match contested.iter().find(|name| has(today, name) != has(&table, name)) {
+            Some(name) => Err(in_doubt(name)),
+            None => Ok(table),
+        }
+    }
+
+    /// The id of a binding's table, or of the one at this place if the binding has gone along to that.
+    pub fn id_meant(&self, place: usize, binding: &Binding) -> Id {
+        if self.tables().once_meant(&binding.name, binding.id) { self.origin.tables[place].id } else { binding.id }
+    }
+
+    /// The place of the table that a stored scenario means. Absent if it is none of the capture's.
+    pub fn stored(&self, reference: &Reference) -> Result<Option<usize>> {
+        let Binding { name, id, .. } = reference.binding();
+        if reference.table.as_ref().is_some_and(|table| table.table.name == *name) {
+            return match self.typed(name, reference.table.as_deref())? {
+                TableMatch::Own(place, _) => Ok(Some(place)),
+                TableMatch::Other => Ok(None),
+                TableMatch::Namesake(place) => Err(self.namesake_error(place)),
+            };
+        }
+        let own = self.origin.tables.iter().position(|table| table.id == *id);
+        match self.tables().stored(name, *id, reference.table.is_some() && reference.namesake.is_some()) {
+            // It does not go along to another table while the capture still reads its own.
+            Ok(place) if own.is_none() || place == own => Ok(place),
+            _ => Err(Mismatch::InDoubt.of_relation(name, &reference.holder)),
+        }
+    }
+
+    /// The `captured` table at this place, as the reference of this name has it.
+    pub fn name_as_stored(&self, place: usize, captured: &Table, name: &str, reference: &Reference) -> Result<Table> {
+        let (binding, columns) = (reference.binding(), self.columns(place));
+        // A scenario that has gone along with the capture has left its own table behind.
+        let own = reference.table.as_deref().filter(|_| !columns.once_meant(&binding.name, binding.id));
+        columns.name_as_bound(captured, name, binding, &reference.holder, own).map_err(|error| {
+            let refresh =
+                format!("REFRESH CAPTURE {} brings in new columns.", quote_relation(&self.capture.table.name));
+            let hint = error.hint.iter().cloned().chain((error.code == Code::UNKNOWN_COLUMN).then_some(refresh));
+            Error { hint: Some(Vec::from_iter(hint).join(" ")), ..error }
+        })
+    }
+}
+
+impl Transaction {
+    /// [`Origin::superseded`], for a capture of these tables that takes the place of one with the origin `old`.
+    pub async fn superseded(&self, old: &Origin, tables: &[PinnedTable]) -> Result<Vec<(String, Id)>> {
+        let meanings = |table: &PinnedTable| [&table.columns[..], &[(table.name.clone(), table.id)]].concat();
+        let mut superseded = BTreeSet::from_iter(old.superseded.iter().cloned());
+        for old in &old.tables {
+            match tables.iter().find(|new| new.name == old.name) {
+                Some(new) if new.id != old.id => superseded.extend(meanings(old)),
+                Some(new) => {
+                    let is_taken = |old: &&(String, Id)| new.columns.iter().any(|new| new.0 == old.0);
+                    superseded.extend(old.columns.iter().filter(is_taken).cloned());
+                }
+                None => {}
+            }
+        }
+        tables.iter().flat_map(meanings).for_each(|current| _ = superseded.remove(&current));
+        if !superseded.is_empty() {
+            let entries = self.entries().await?;
+            let bindings = entries.iter().flat_map(|entry| entry.asked());
+            let bound: BTreeSet<_> = bindings.flat_map(|it| it.columns.iter().map(|it| it.id).chain([it.id])).collect();
+            superseded.retain(|(_, id)| bound.contains(id));
+        }
+        Ok(superseded.into_iter().collect())
+    }
+}

@@ -1,0 +1,121 @@
+//! A stored scenario's name for a table that has since been renamed, altered or dropped.
+//!
+//! What such a name stands for depends on who is asked: each capture has its own tables, and may have outlived them. So
+//! it is written out as a name in the schema `whatif` that leads back to its binding, and each matches that to what it has.
+
+use std::sync::Arc;
+
+use exact::{Code, Error, Result};
+use language::{Kind, Table, quote, quote_relation};
+
+use crate::entry::{Entry, Found};
+use crate::matching::Candidates;
+use crate::records::Binding;
+use crate::transaction::Transaction;
+
+/// PostgreSQL's `ambiguous_alias`.
+pub(crate) const AMBIGUOUS_RELATION: Code = Code::new(b"42P09");
+
+/// A binding, beside what has become of its table and of its name.
+#[derive(Clone)]
+pub struct Reference {
+    /// The named scenario or the view.
+    pub(crate) holder: Arc<Entry>,
+    /// Among [`Entry::asked`].
+    place: usize,
+    /// Absent if it has been dropped.
+    pub table: Option<Arc<Entry>>,
+    /// What has the name now, if that is something else.
+    pub namesake: Option<Arc<Entry>>,
+    /// The table as it is now, under the reference's name and with its columns as the text names them.
+    pub as_stored: Result<Table>,
+}
+
+impl Reference {
+    /// Its name as a text has to have it. Messages may show it, so it starts with the table's.
+    pub(crate) fn written(holder: &Entry, place: usize) -> String {
+        let (table, holder) = (&holder.asked()[place].name, &holder.table.name);
+        format!("whatif.{}", quote(&format!("{table} of {holder} #{place}/{}", holder.len())))
+    }
+
+    /// The holder's name and the place, if the name is a reference's.
+    fn parsed(name: &str) -> Option<(&str, usize)> {
+        let (names, numbers) = name.strip_prefix("whatif.")?.rsplit_once(" #")?;
+        let (place, holder_bytes) = numbers.split_once('/')?;
+        Some((names.get(names.len().checked_sub(holder_bytes.parse().ok()?)?..)?, place.parse().ok()?))
+    }
+
+    pub fn binding(&self) -> &Binding {
+        &self.holder.asked()[self.place]
+    }
+
+    /// The error for a statement that would miss what its name is taken to mean.
+    pub fn mismatch(&self) -> Error {
+        let mismatch = if self.namesake.is_some() { Mismatch::InDoubt } else { Mismatch::Gone };
+        mismatch.of_relation(&self.binding().name, &self.holder)
+    }
+}
+
+impl Transaction {
+    /// Absent if the name is no reference's.
+    pub async fn reference(&self, name: &str) -> Result<Option<Reference>> {
+        let Some((holder, place)) = Reference::parsed(name) else { return Ok(None) };
+        let Some(Found { entry: holder, .. }) = self.find(holder).await? else { return Ok(None) };
+        let Some(binding) = holder.asked().get(place) else { return Ok(None) };
+        let table = self.find_by_id(binding.id, &binding.name).await?.map(|found| found.entry);
+        let table = table.filter(|table| table.kind() == Kind::Table);
+        let namesake = self.find_readable(&binding.name).await?.map(|it| it.entry).filter(|it| it.id != binding.id);
+        let as_stored = match (&table, &namesake) {
+            // A view's question has its own query, which follows the table as its statements do.
+            (Some(table), _) if namesake.is_none() || holder.kind() == Kind::View => {
+                let columns = Candidates::of_columns(table.column_ids(), Some(table), &[]);
+                columns.name_as_bound(&table.table, name, binding, &holder, Some(table))
+            }
+            (_, Some(_)) => Err(Mismatch::InDoubt.of_relation(&binding.name, &holder)),
+            (_, None) => Err(Mismatch::Gone.of_relation(&binding.name, &holder)),
+        };
+        Ok(Some(Reference { holder, place, table, namesake, as_stored }))
+    }
+}
+
+/// Why a stored name cannot be followed.
+#[derive(Clone, Copy)]
+pub(crate) enum Mismatch {
+    Gone,
+    InDoubt,
+    /// Its id is [`Id::UNKNOWN`](crate::Id::UNKNOWN).
+    Unrecorded,
+}
+
+impl Mismatch {
+    /// The error for a relation that the view or the scenario `holder` names.
+    pub fn of_relation(self, name: &str, holder: &Entry) -> Error {
+        self.error([Code::UNKNOWN_RELATION, AMBIGUOUS_RELATION], &format!("\"{name}\""), holder)
+    }
+
+    /// The same for a column.
+    pub fn of_column(self, column: &str, relation: &str, holder: &Entry) -> Error {
+        let what = format!("column \"{column}\" of \"{relation}\"");
+        self.error([Code::UNKNOWN_COLUMN, Code::AMBIGUOUS_COLUMN], &what, holder)
+    }
+
+    fn error(self, [gone, in_doubt]: [Code; 2], what: &str, holder: &Entry) -> Error {
+        let (code, why) = match self {
+            Mismatch::Gone => (gone, "which is gone from what is asked"),
+            Mismatch::InDoubt => (in_doubt, "a name that has also meant another"),
+            Mismatch::Unrecorded => (Code::new(b"55000"), "and an earlier version did not record what that meant"),
+        };
+        let name = quote_relation(&holder.table.name);
+        let hint = match holder.view() {
+            Some(view) => format!(
+                "See that its query means what it should with the names of today, and make it again: \
+                 CREATE OR REPLACE VIEW {name} AS {}",
+                view.query
+            ),
+            None => format!(
+                "REFRESH SCENARIO {name} takes its names for what they mean today. CREATE OR REPLACE SCENARIO gives it others."
+            ),
+        };
+        Error::new(code, format!("{} \"{}\" names {what}, {why}", holder.kind(), holder.table.name)).with_hint(hint)
+    }
+}

@@ -1,0 +1,215 @@
+//! Stored texts as they have to be written today, so as to mean what they meant.
+//!
+//! A relation gets the name that it has now, a view gives way to its query, and a subquery brings back columns that have
+//! been renamed, or hides those that have been added. A table in a scenario's statement may be one that only a capture
+//! still has, so unless it is as it was, it becomes a [`Reference`].
+
+use exact::{Code, Error, Result};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use language::{Kind, Mention, Rewritten, quote, quote_relation, quote_with_schema, string_literal};
+
+use crate::entry::{Entry, Found};
+use crate::records::{Binding, BoundColumn, Id, NamedScenario};
+use crate::reference::{Mismatch, Reference};
+use crate::transaction::Transaction;
+
+/// `CREATE OR REPLACE` can make a ring of views.
+const MAX_DEPTH: usize = 32;
+/// Views that read each other twice over grow exponentially.
+const MAX_WRITTEN_OUT_BYTES: usize = 1 << 20;
+/// Of an input whose columns are brought back.
+const ALIAS: &str = "input";
+/// Makes a statement of a named scenario's text.
+const SCENARIO_HEAD: &str = "CREATE SCENARIO s AS ";
+
+impl NamedScenario {
+    /// A statement that creates a scenario with this text.
+    pub fn statement(text: &str) -> String {
+        format!("{SCENARIO_HEAD}{text}")
+    }
+}
+
+impl Transaction {
+    /// The statement with a subquery in the place of each view that it reads.
+    pub async fn write_out_views(&self, statement: &str) -> Result<Rewritten> {
+        Writer { transaction: self, mentions: Mention::all_in(statement)?, depth: 0 }.write(statement, None).await
+    }
+
+    /// A named scenario's statements, with the views that they read written out.
+    pub async fn write_out_scenario(&self, scenario: &Entry) -> Result<String> {
+        let statement = NamedScenario::statement(scenario.scenario_text().expect("it is a scenario"));
+        let writer = Writer { transaction: self, mentions: Mention::all_within(&statement)?, depth: 0 };
+        Ok(writer.write(&statement, Some(scenario)).await?.text.split_off(SCENARIO_HEAD.len()))
+    }
+
+    /// Whether a named scenario's text is sure to need no writing out, which is quick to tell.
+    pub async fn is_as_written(&self, scenario: &Entry) -> Result<bool> {
+        for binding in scenario.asked() {
+            if !self.is_unchanged_table(binding).await? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// One that has ever lost a column does not count: a capture may have its columns in other places.
+    async fn is_unchanged_table(&self, binding: &Binding) -> Result<bool> {
+        Ok(self.find_readable(&binding.name).await?.is_some_and(|Found { entry, .. }| {
+            entry.id == binding.id
+                && entry.version().is_some_and(|version| version.restructured_in == 0)
+                && binding.has_columns_of(&entry)
+        }))
+    }
+}
+
+/// Writes out one text.
+struct Writer<'a> {
+    transaction: &'a Transaction,
+    mentions: Vec<Mention>,
+    /// Inside how many views the text is.
+    depth: usize,
+}
+
+impl Writer<'_> {
+    /// `holder` is the view or the scenario whose text it is.
+    fn write<'a>(&'a self, text: &'a str, holder: Option<&'a Entry>) -> BoxFuture<'a, Result<Rewritten>> {
+        let writing = async move {
+            let (mut replacements, mut added_bytes) = (vec![], 0);
+            for mention in &self.mentions {
+                let item = self.item_for(mention, holder).await;
+                let item = item.map_err(|error| Error { position: Some(mention.position()), ..error })?;
+                let Some(item) = item.map(|item| mention.replaced_by(item)) else { continue };
+                added_bytes += item.len();
+                if added_bytes > MAX_WRITTEN_OUT_BYTES {
+                    let message = "the views come to more than 1 MiB when they are written out";
+                    return Err(Error::new(Code::LIMIT_EXCEEDED, message));
+                }
+                replacements.push((mention.clone(), item));
+            }
+            Ok(Rewritten::new(text, replacements))
+        };
+        writing.boxed()
+    }
+
+    /// What to write for a mention, before any alias. Absent if it can stay.
+    async fn item_for(&self, mention: &Mention, holder: Option<&Entry>) -> Result<Option<String>> {
+        let is_it = |binding: &Binding| binding.name == mention.name;
+        if let Some(holder) = holder {
+            let mut inputs = holder.view().into_iter().flat_map(|view| &view.inputs);
+            if let Some(input) = inputs.find(|input| is_it(input) && !mention.is_in_question) {
+                let found = self.follow(input, holder).await?;
+                let found = found.ok_or_else(|| Mismatch::Gone.of_relation(&input.name, holder))?;
+                return self.as_bound(mention, input, &found.entry, holder).await.map(Some);
+            } else if let Some(place) = holder.asked().iter().position(is_it) {
+                return self.asked(mention, holder, place).await.map(Some);
+            }
+        }
+        let found = if mention.is_read() { self.transaction.find(&mention.name).await? } else { None };
+        match found.filter(|found| found.entry.kind() == Kind::View) {
+            Some(view) => self.item_of_from(&view.entry).await.map(Some),
+            None => Ok(None),
+        }
+    }
+
+    /// What a binding's relation is now. Absent if it has been dropped.
+    async fn follow(&self, binding: &Binding, holder: &Entry) -> Result<Option<Found>> {
+        if binding.id == Id::UNKNOWN {
+            return Err(Mismatch::Unrecorded.of_relation(&binding.name, holder));
+        }
+        match self.transaction.relation_or_capture(&binding.name).await? {
+            Some(found) if found.entry.id == binding.id => Ok(Some(found)),
+            _ => self.transaction.find_by_id(binding.id, &binding.name).await,
+        }
+    }
+
+    /// For a mention whose binding is at this place of [`Entry::asked`].
+    async fn asked(&self, mention: &Mention, holder: &Entry, place: usize) -> Result<String> {
+        let (transaction, binding) = (self.transaction, &holder.asked()[place]);
+        if !mention.is_read() && mention.is_in_scenario && !self.takes_a_namesake(binding) && binding.id != Id::UNKNOWN
+        {
+            return match transaction.is_unchanged_table(binding).await? {
+                true => Ok(quote_with_schema(&binding.name)),
+                false => Ok(by_reference(mention, holder, place)),
+            };
+        }
+        let found = match self.follow(binding, holder).await? {
+            None if self.takes_a_namesake(binding) => transaction.relation_or_capture(&binding.name).await?,
+            found => found,
+        };
+        let is_own_table = |found: &Found| found.entry.id == binding.id && found.entry.kind() == Kind::Table;
+        if mention.is_in_scenario
+            && found.as_ref().is_none_or(is_own_table)
+            && !transaction.is_unchanged_table(binding).await?
+        {
+            return Ok(by_reference(mention, holder, place));
+        }
+        let found = found.ok_or_else(|| Mismatch::Gone.of_relation(&binding.name, holder))?;
+        self.as_bound(mention, binding, &found.entry, holder).await
+    }
+
+    /// Whether the text goes on with what has the name of a relation that was dropped. It does not where it changes that
+    /// relation for something else to read, since the change could then miss.
+    fn takes_a_namesake(&self, binding: &Binding) -> bool {
+        let mut own = self.mentions.iter().filter(|mention| mention.name == binding.name);
+        own.clone().all(Mention::is_read) || own.any(|mention| !mention.is_in_scenario)
+    }
+
+    /// What to write for an entry that is to look as the binding has it.
+    async fn as_bound(&self, mention: &Mention, binding: &Binding, entry: &Entry, holder: &Entry) -> Result<String> {
+        let name = &entry.table.name;
+        let item = match mention.name.split_once('.').filter(|_| entry.kind() == Kind::Capture && mention.name != *name)
+        {
+            // In `spring.takings` the capture's name is a bare one, which a question would look up by the search path.
+            Some((scenario, _)) if mention.is_in_question => {
+                let statements = format!("SCENARIO {}", quote(scenario));
+                format!("what_if({}, {})", string_literal(&quote_with_schema(name)), string_literal(&statements))
+            }
+            Some(_) => quote_relation(&mention.name),
+            None if mention.is_read() => self.item_of_from(entry).await?,
+            None => quote_with_schema(name),
+        };
+        if !mention.is_read() || binding.has_columns_of(entry) {
+            return Ok(item);
+        }
+        let goes_by_id = entry.id == binding.id && entry.kind() == Kind::Table;
+        let mut columns = vec![];
+        for BoundColumn { name, id, .. } in binding.columns.iter().filter(|column| column.is_used) {
+            let now = entry.column_ids().find(|now| if goes_by_id { now.1 == *id } else { now.0 == name });
+            columns.push((now.ok_or_else(|| Mismatch::Gone.of_column(name, &binding.name, holder))?.0, name.as_str()));
+        }
+        Ok(with_columns(columns, &item))
+    }
+
+    /// What to write in `FROM` for an entry as it is.
+    async fn item_of_from(&self, entry: &Entry) -> Result<String> {
+        let name = &entry.table.name;
+        // With its schema, so that no WITH around the text can take the name for its own.
+        let Some(view) = entry.view() else { return Ok(quote_with_schema(name)) };
+        if self.depth == MAX_DEPTH {
+            return Err(Error::new(Code::new(b"42P17"), format!("view \"{name}\" reads itself, or too many views")));
+        }
+        self.transaction.note_read(name);
+        view.refusal.clone().map_or(Ok(()), Err)?;
+        let inner = Writer { mentions: Mention::all_within(&view.query)?, depth: self.depth + 1, ..*self };
+        Ok(format!("({})", inner.write(&view.query, Some(entry)).await?.text))
+    }
+}
+
+/// A [`Reference`], with the columns spelled out that the mention takes by their places.
+fn by_reference(mention: &Mention, holder: &Entry, place: usize) -> String {
+    let item = Reference::written(holder, place);
+    let columns = holder.asked()[place].columns.iter().filter(|column| column.is_used).map(|it| it.name.as_str());
+    match mention.columns_taken {
+        0 => item,
+        _ if mention.is_read() => with_columns(columns.map(|name| (name, name)), &item),
+        taken => format!("{item} ({})", Vec::from_iter(columns.take(taken).map(quote)).join(", ")),
+    }
+}
+
+/// A subquery that has these columns of an item of `FROM`, each under the second of its names.
+pub fn with_columns<'a>(columns: impl IntoIterator<Item = (&'a str, &'a str)>, item: &str) -> String {
+    // A bare name that the item has lost would be taken from a query around it.
+    let renamed = columns.into_iter().map(|(now, then)| format!("{ALIAS}.{} AS {}", quote(now), quote(then)));
+    format!("(SELECT {} FROM {item} AS {ALIAS})", renamed.collect::<Vec<_>>().join(", "))
+}
