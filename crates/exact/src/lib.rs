@@ -45,6 +45,7 @@ pub use interval::Interval;
 pub use kernel::lanes;
 pub use mapping::Mapping;
 pub use members::Members;
+pub use moment::DateOrder;
 pub use numeric::{Numeric, Rounding};
 pub use series::{Series, SeriesCursor};
 pub use types::{Coercion, Type};

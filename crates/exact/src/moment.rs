@@ -1,13 +1,52 @@
-//! Dates and timestamps as text: ISO 8601 out; in, also month names and the American order.
+//! Dates and timestamps as text: ISO 8601 out; in, also month names, and the day or the month first.
 
 use std::io::Write;
 
+use serde::{Deserialize, Serialize};
+
 use crate::calendar::{self, Civil, DAY, HOUR, MINUTE, MONTH_NAMES, SECOND};
 use crate::numeric::not_finite;
-use crate::{Code, Error, Result, Type};
+use crate::{Code, Error, Result, Type, Value};
+
+const SET_DATESTYLE: &str =
+    "Say which comes first: SET DateStyle = 'ISO, DMY' for the day, or 'ISO, MDY' for the month.";
+
+/// How a date such as 01/04/2026 is read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DateOrder {
+    /// That of [`Value::parse`], and so of all stored SQL.
+    MonthFirst,
+    DayFirst,
+    /// Nobody has said. A date that could have its day first is refused.
+    Undeclared,
+}
+
+impl DateOrder {
+    /// As [`Value::parse`], in this order.
+    pub fn read(self, text: &str, ty: Type) -> Result<Value> {
+        governor::checkpoint();
+        match ty {
+            Type::Date => Ok(Value::Date(parse(text, ty, self)? as i32)),
+            Type::Timestamp | Type::Timestamptz => parse(text, ty, self).map(Value::Timestamp),
+            _ => Value::parse(text, ty),
+        }
+    }
+
+    /// Whether the text starts with a date that has another meaning if the day comes first.
+    pub fn matters_to(text: &str) -> bool {
+        let lower = crate::value::trim(text).to_ascii_lowercase();
+        let [month_first, day_first] = [Self::MonthFirst, Self::DayFirst].map(|order| Scanner(&lower).date(order));
+        month_first != day_first
+    }
+
+    /// Whether the error is for want of an order, and so no fault of the value.
+    pub fn is_wanted_by(error: &Error) -> bool {
+        error.code == Code::BAD_DATETIME && error.hint.as_deref() == Some(SET_DATESTYLE)
+    }
+}
 
 /// Days since 1970 for a date, and microseconds for a timestamp.
-pub(crate) fn parse(text: &str, ty: Type) -> Result<i64> {
+pub(crate) fn parse(text: &str, ty: Type, order: DateOrder) -> Result<i64> {
     let lower = crate::value::trim(text).to_ascii_lowercase();
     match lower.as_str() {
         "epoch" => return Ok(0),
@@ -18,13 +57,20 @@ pub(crate) fn parse(text: &str, ty: Type) -> Result<i64> {
         }
         _ => {}
     }
-    let Some(Written { date, clock: [hour, minute, second], fraction, offset }) = Scanner(&lower).moment() else {
+    let Some(Written { date, is_in_doubt, clock: [hour, minute, second], fraction, offset }) =
+        Scanner(&lower).moment(order)
+    else {
         return Err(Error::new(Code::BAD_DATETIME, format!("invalid input syntax for type {ty}: \"{text}\""))
             .with_hint("Write it as 2026-03-01 or 2026-03-01 14:30:00, with any time zone as an offset."));
     };
+    if is_in_doubt && order == DateOrder::Undeclared {
+        let message = format!("DateStyle has not been set, and must tell the day from the month in \"{text}\"");
+        return Err(Error::new(Code::BAD_DATETIME, message).with_hint(SET_DATESTYLE));
+    }
     let time = hour * HOUR + minute * MINUTE + second * SECOND + fraction;
     let Some(date) = date.filter(|date| date.exists() && minute < 60 && second <= 60 && time <= DAY) else {
-        return Err(Error::new(Code::DATETIME_OVERFLOW, format!("date/time field value out of range: \"{text}\"")));
+        let error = Error::new(Code::DATETIME_OVERFLOW, format!("date/time field value out of range: \"{text}\""));
+        return Err(if DateOrder::matters_to(text) { error.with_hint(SET_DATESTYLE) } else { error });
     };
     if offset.abs() >= 16 * HOUR {
         return Err(Error::new(Code::new(b"22009"), format!("time zone displacement out of range: \"{text}\"")));
@@ -36,9 +82,27 @@ pub(crate) fn parse(text: &str, ty: Type) -> Result<i64> {
     }
 }
 
+/// The microseconds that an offset such as `+05:30` is ahead of UTC.
+pub(crate) fn fixed_offset(text: &str) -> Option<i64> {
+    let lower = text.to_ascii_lowercase();
+    let mut scanner = Scanner(&lower);
+    scanner.offset().filter(|offset| scanner.0.is_empty() && offset.abs() < DAY)
+}
+
+#[derive(PartialEq)]
+struct WrittenDate {
+    /// With its count of digits.
+    year: (i64, usize),
+    month: i64,
+    day: i64,
+    /// Whether its writer may have meant another date.
+    is_in_doubt: bool,
+}
+
 struct Written {
     /// None in year 0, which nobody lived in.
     date: Option<Civil>,
+    is_in_doubt: bool,
     clock: [i64; 3],
     fraction: i64,
     offset: i64,
@@ -72,8 +136,8 @@ impl<'a> Scanner<'a> {
         Some((digits.parse().ok().filter(|_| digits.len() <= MAX_FIELD_DIGITS)?, digits.len()))
     }
 
-    /// The year with its count of digits, the month and the day.
-    fn date(&mut self) -> Option<((i64, usize), i64, i64)> {
+    fn date(&mut self, order: DateOrder) -> Option<WrittenDate> {
+        let certain = |year, month, day| Some(WrittenDate { year, month, day, is_in_doubt: false });
         let (mut numbers, mut named) = (Vec::new(), None);
         while numbers.len() + usize::from(named.is_some()) < 3 {
             if !numbers.is_empty() || named.is_some() {
@@ -87,20 +151,29 @@ impl<'a> Scanner<'a> {
                 }
             }
             if let ([(packed, 8)], None) = (&numbers[..], named) {
-                return Some(((packed / 10_000, 4), packed / 100 % 100, packed % 100));
+                return certain((packed / 10_000, 4), packed / 100 % 100, packed % 100);
             }
         }
         match (&numbers[..], named) {
-            (&[year @ (_, 3..), (month, ..=2), (day, _)], None) | (&[(month, _), (day, _), year], None) => {
-                Some((year, month, day))
+            (&[year @ (_, 3..), (month, ..=2), (day, _)], None) => certain(year, month, day),
+            (&[(first, digits), (second, _), year], None) => {
+                let is_day_first = order == DateOrder::DayFirst && digits <= 2;
+                let (month, day) = if is_day_first { (second, first) } else { (first, second) };
+                // A year of two digits could also be the first number.
+                Some(WrittenDate {
+                    year,
+                    month,
+                    day,
+                    is_in_doubt: (1..=12).contains(&day) && (day != month || year.1 <= 2),
+                })
             }
-            (&[year @ (_, 3..), (day, _)] | &[(day, _), year], Some(month)) => Some((year, month, day)),
+            (&[year @ (_, 3..), (day, _)] | &[(day, _), year], Some(month)) => certain(year, month, day),
             _ => None,
         }
     }
 
-    fn moment(mut self) -> Option<Written> {
-        let ((year, year_digits), month, day) = self.date()?;
+    fn moment(mut self, order: DateOrder) -> Option<Written> {
+        let WrittenDate { year: (year, year_digits), month, day, is_in_doubt } = self.date(order)?;
         // A time that a hyphen joins to its date would pass for an offset.
         if self.0.starts_with('-') {
             return None;
@@ -130,7 +203,7 @@ impl<'a> Scanner<'a> {
             _ => year,
         };
         let date = (year != 0).then(|| Civil::new(if before_christ { 1 - year } else { year }, month, day));
-        self.0.is_empty().then_some(Written { date, clock, fraction, offset })
+        self.0.is_empty().then_some(Written { date, is_in_doubt, clock, fraction, offset })
     }
 
     fn offset(&mut self) -> Option<i64> {

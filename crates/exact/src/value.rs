@@ -75,8 +75,7 @@ impl Value {
             }
             Type::Decimal { .. } | Type::Numeric => Ok(Value::Numeric(Numeric::parse(text)?.fit(ty)?)),
             Type::Text | Type::Json => Ok(Value::Text(text.into())),
-            Type::Date => Ok(Value::Date(moment::parse(text, ty)? as i32)),
-            Type::Timestamp | Type::Timestamptz => moment::parse(text, ty).map(Value::Timestamp),
+            Type::Date | Type::Timestamp | Type::Timestamptz => moment::DateOrder::MonthFirst.read(text, ty),
             Type::Interval => Interval::parse(text).map(Value::Interval),
             Type::Float4 | Type::Float8 => {
                 let parsed =

@@ -9,7 +9,7 @@ use arrow::buffer::NullBuffer;
 use crate::calendar::{Civil, DAY, HOUR, MINUTE, SECOND};
 use crate::numeric::TENS;
 use crate::value::utf8;
-use crate::{Data, Result, Type, Value, Vector};
+use crate::{Data, DateOrder, Result, Type, Value, Vector};
 
 /// The most digits that always fit 64 bits.
 const NARROW_DIGITS: usize = 18;
@@ -17,6 +17,7 @@ const NARROW_DIGITS: usize = 18;
 /// Makes a vector from text fields.
 pub struct Builder {
     ty: Type,
+    order: DateOrder,
     capacity: usize,
     /// The digits that the type allows.
     range: RangeInclusive<i128>,
@@ -33,6 +34,11 @@ enum Values {
 
 impl Builder {
     pub fn new(ty: Type, capacity: usize) -> Builder {
+        Builder::in_order(ty, capacity, DateOrder::MonthFirst)
+    }
+
+    /// One that reads dates in this order.
+    pub fn in_order(ty: Type, capacity: usize, order: DateOrder) -> Builder {
         let range = ty.digit_range();
         let values = match ty {
             Type::Bool => Values::Bool(BooleanBufferBuilder::new(capacity)),
@@ -40,18 +46,21 @@ impl Builder {
             _ if range.is_some() => Values::Narrow(Vec::with_capacity(capacity)),
             _ => Values::Any(Vec::with_capacity(capacity)),
         };
-        Builder { ty, capacity, range: range.unwrap_or(0..=0), values, nulls: NullBufferBuilder::new(capacity) }
+        Builder { ty, order, capacity, range: range.unwrap_or(0..=0), values, nulls: NullBufferBuilder::new(capacity) }
     }
 
     pub(crate) fn parse_all(texts: &StringViewArray, nulls: Option<NullBuffer>, ty: Type) -> Result<Vector> {
-        let mut builder = Builder::new(ty, texts.views().len());
+        Builder::new(ty, texts.views().len()).read_all(texts, nulls)
+    }
+
+    pub(super) fn read_all(mut self, texts: &StringViewArray, nulls: Option<NullBuffer>) -> Result<Vector> {
         for (row, field) in texts.bytes_iter().enumerate() {
             match &nulls {
-                Some(nulls) if nulls.is_null(row) => builder.push_null(),
-                _ => builder.push(field)?,
+                Some(nulls) if nulls.is_null(row) => self.push_null(),
+                _ => self.push(field)?,
             }
         }
-        Ok(builder.into_vector())
+        Ok(self.into_vector())
     }
 
     /// Adds what the type's input function makes of the field. After an error, nothing has been added.
@@ -74,7 +83,7 @@ impl Builder {
 
     #[cold]
     fn push_unusual(&mut self, field: &[u8]) -> Result<()> {
-        let value = Value::parse(utf8(field)?, self.ty)?;
+        let value = self.order.read(utf8(field)?, self.ty)?;
         match (&mut self.values, value.digits().and_then(|digits| i64::try_from(digits).ok())) {
             (Values::Narrow(values), Some(digits)) => values.push(digits),
             (Values::Narrow(values), None) => {
@@ -100,7 +109,7 @@ impl Builder {
 
     /// The rows so far. The builder starts afresh.
     pub fn finish(&mut self) -> Vector {
-        std::mem::replace(self, Builder::new(self.ty, self.capacity)).into_vector()
+        std::mem::replace(self, Builder::in_order(self.ty, self.capacity, self.order)).into_vector()
     }
 
     fn into_vector(mut self) -> Vector {

@@ -2,6 +2,7 @@
 
 mod arrays;
 mod builder;
+mod foreign;
 mod key;
 mod rows;
 

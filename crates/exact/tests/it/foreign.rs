@@ -1,4 +1,4 @@
-//! Other people's Arrow arrays are stored as an assignment would store them.
+//! Other people's Arrow arrays are stored as their writer shows them.
 
 use arrow::array::*;
 use arrow::datatypes::{Int8Type, i256};
@@ -33,8 +33,8 @@ fn numbers_are_rounded_and_checked() {
 #[test]
 fn times_are_microseconds_in_utc() {
     assert_eq!(
-        stored(TimestampSecondArray::from(vec![1]).with_timezone("+05:00"), Type::Timestamp),
-        "1970-01-01 00:00:01"
+        stored(TimestampSecondArray::from(vec![1]).with_timezone("+05:00"), Type::Timestamptz),
+        "1970-01-01 00:00:01+00"
     );
     assert_eq!(stored(TimestampNanosecondArray::from(vec![1_500]), Type::Timestamp), "1970-01-01 00:00:00.000002");
     assert_eq!(stored(TimestampNanosecondArray::from(vec![86_399_999_999_999]), Type::Date), "1970-01-01");
@@ -42,6 +42,26 @@ fn times_are_microseconds_in_utc() {
     assert_eq!(stored(TimestampMillisecondArray::from(vec![-1]), Type::Date), "1969-12-31");
     assert_eq!(stored(TimestampSecondArray::from(vec![i64::MAX]), Type::Timestamp), "22008");
     assert_eq!(stored(Date64Array::from(vec![86_400_000]), Type::Date), "1970-01-02");
+}
+
+#[test]
+fn a_float_keeps_the_digits_that_it_is_printed_with() {
+    let cents = Type::decimal(Some(18), 2);
+    assert_eq!(stored(Float32Array::from(vec![Some(10999.99), None]), cents), "10999.99, NULL");
+    assert_eq!(stored(Float64Array::from(vec![12_345_678_901_234.56]), cents), "12345678901234.56");
+    assert_eq!(stored(Float32Array::from(vec![1_234_567.0, 0.1]), Type::Numeric), "1234567, 0.1");
+    assert_eq!(stored(Float64Array::from(vec![f64::NAN]), cents), "0A000");
+    assert_eq!(stored(Float64Array::from(vec![1e300]), cents), "22003");
+}
+
+#[test]
+fn a_column_without_a_zone_gets_what_the_files_clocks_show() {
+    let midnight = |zone| TimestampSecondArray::from(vec![Some(1_774_994_400), None]).with_timezone(zone);
+    assert_eq!(stored(midnight("Europe/Paris"), Type::Date), "2026-04-01, NULL");
+    assert_eq!(stored(midnight("+02:00"), Type::Timestamp), "2026-04-01 00:00:00, NULL");
+    assert_eq!(stored(midnight("UTC"), Type::Date), "2026-03-31, NULL");
+    assert_eq!(stored(midnight("Europe/Paris"), Type::Text), "2026-03-31 22:00:00+00, NULL");
+    assert_eq!(stored(midnight("Europe/Nowhere"), Type::Date), "22023");
 }
 
 #[test]
