@@ -25,22 +25,23 @@ pub use alteration::{AlterTable, Alteration, CreateTableAs, Written};
 pub use answer::Answer;
 pub use axis::{Axis, Coordinate, Ticks};
 pub use bind::{
-    Argument, Binder, Declared, Relations, array_member, array_members, column_name_of_type, fallback_column_name,
-    own_column_name, refuses_a_misreading,
+    Argument, Binder, Dates, Declared, Relations, array_member, array_members, column_name_of_type,
+    fallback_column_name, own_column_name, refuses_a_misreading,
 };
 pub use declaration::{Action, Class, Declaration, Definition, Domain, Parameter};
 pub use mention::{Mention, Qualifier, Rewritten, Role};
 pub use name_list::split_names;
 pub use parse::{
-    columns_written, identifiers, long_names, notice_of_truncation, parse, truncated, with_names_truncated,
-    with_table_spelt_out,
+    casts_to_date, columns_written, identifiers, long_names, notice_of_truncation, ordered_date_in_statement,
+    ordered_date_in_string, parse, truncated, with_names_truncated, with_table_spelt_out,
 };
 pub use query::{FEEDS_NOTHING, Field, Query, Recipient};
 pub use relaxable::{Operator, OperatorKind, Relaxable, Wording, string_literal};
 pub use scenario::{BoundChange, Change, Edit, Effect, JoinedChange, Scenario};
 pub use statement::{
     AlterCapture, Command, CopyFrom, CopyOptions, CopyTo, CreateCapture, CreateScenario, CreateTable, CreateView,
-    DropNames, Exploration, Format, Kind, Layout, Statement, Transaction, TransactionMode, UserAction, UserChange,
+    DropNames, Exploration, ForcedColumns, Format, Header, Kind, Layout, Statement, Transaction, TransactionMode,
+    UserAction, UserChange,
 };
 pub use syntax::{
     Condition, Insert, Name, Select, Step, TEMPORARY_SCHEMA, WhatIf, in_schema, is_temporary, quote, quote_relation,

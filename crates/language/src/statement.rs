@@ -253,7 +253,7 @@ pub struct CopyTo {
     pub options: CopyOptions,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Format {
     Text,
     Csv,
@@ -261,14 +261,46 @@ pub enum Format {
 }
 
 /// With the format's defaults filled in.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct CopyOptions {
     pub format: Format,
-    pub header: bool,
+    pub header: Header,
     pub delimiter: u8,
     pub null: String,
     pub quote: u8,
     pub escape: u8,
+    pub encoding: String,
+    /// `SKIP n`: the lines above the header or the first row.
+    pub skipped_lines: u64,
+    /// `DECIMAL_SEPARATOR ','`
+    pub has_decimal_comma: bool,
+    pub force_null: ForcedColumns,
+    pub force_not_null: ForcedColumns,
+    /// `ON_ERROR ignore`
+    pub skips_bad_rows: bool,
+    /// `FILL_MISSING`: a column that is not among a file's names takes its default.
+    pub fills_missing: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Header {
+    Absent,
+    Present,
+    Match,
+    ByName,
+}
+
+/// `(a, b)` or `*`
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ForcedColumns {
+    pub all: bool,
+    pub names: Vec<String>,
+}
+
+impl ForcedColumns {
+    pub fn has(&self, column: &str) -> bool {
+        self.all || self.names.iter().any(|name| name == column)
+    }
 }
 
 #[derive(Clone, Debug)]

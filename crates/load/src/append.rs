@@ -13,8 +13,9 @@ use tables::{Entry, NewFiles};
 
 use crate::allowance::Allowance;
 use crate::loader::{Loader, Share};
+use crate::remarks::SharedRemarks;
 use crate::route::{Routed, Router, dealt_to};
-use crate::target::Target;
+use crate::target::{Rules, Target};
 use crate::writer::FileWriter;
 
 /// Where a statement's rows are to go.
@@ -34,11 +35,27 @@ impl Load {
     pub async fn begin(call: &Call, table: &Entry, positions: Vec<usize>) -> Result<Load> {
         Ok(Load {
             write: call.transaction.write_id(&table.table.name).await?,
-            target: Arc::new(Target { table: table.table.clone(), positions }),
+            target: Arc::new(Target {
+                table: table.table.clone(),
+                positions,
+                rules: Rules::STRICT,
+                remarks: SharedRemarks::default(),
+            }),
             distribution: table.relations[0].statistics.distribution.clone(),
             partition_by: table.version().and_then(|version| version.partition_by.clone()),
             allowance: language::is_temporary(&table.table.name).then(|| Allowance::of(call)),
         })
+    }
+
+    /// The same under these rules, for a reader whose remarks are its own.
+    pub fn under(&self, rules: Rules) -> Load {
+        let target = Target { rules, remarks: SharedRemarks::default(), ..Target::clone(&self.target) };
+        Load { target: Arc::new(target), ..self.clone() }
+    }
+
+    /// The same for one attempt at some of its input.
+    pub fn attempt(&self) -> Load {
+        self.under(self.target.rules)
     }
 
     /// Of the table's columns.

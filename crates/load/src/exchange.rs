@@ -33,7 +33,9 @@ use term_executor::Batch;
 use crate::append::Load;
 use crate::files::Files;
 use crate::loader::{Loader, MAX_CORES, Share};
+use crate::remarks::{Loaded, Remarks};
 use crate::route::{Routed, Router, dealt_to};
+use crate::target::Target;
 
 /// Enough for two nodes to be lost one after the other.
 const ATTEMPTS_MAX: u32 = 4;
@@ -50,7 +52,7 @@ pub(crate) fn is_worthwhile(loader: &Loader, load: &Load, files: &Files) -> bool
 
 /// Gives `None` if the exchange cannot be had: it needs room on every node, a link between every two, and the files within
 /// reach of all.
-pub(crate) async fn load(loader: &Loader, load: &Load, files: &Files) -> Result<Option<NewFiles>> {
+pub(crate) async fn load(loader: &Loader, load: &Load, files: &Files) -> Result<Option<Loaded>> {
     let dataflow = &loader.dataflow;
     let mut roll = Roll::new(load.write);
     for retries in 0..ATTEMPTS_MAX {
@@ -68,7 +70,7 @@ pub(crate) async fn load(loader: &Loader, load: &Load, files: &Files) -> Result<
         };
         match dataflow.exchange(loader, attempt).await {
             Ok(reports) => {
-                let mut loaded = NewFiles::default();
+                let mut loaded = Loaded::default();
                 reports.into_iter().for_each(|report| loaded.append(report));
                 return Ok(Some(loaded));
             }
@@ -121,21 +123,31 @@ enum Label {
     Row { shard: Shard, origin: u32 },
     /// Only a key, which its reader has dealt out.
     SplitKey,
+    /// No row, but a byte of the [`Remarks`] of the reader whose first file is `origin`. Only receivers can report.
+    Remark { byte: u8, origin: u32 },
 }
 
 impl Label {
     const TYPE: Type = Type::Int8;
 
     fn of(number: i64) -> Label {
-        if number < 0 { Label::SplitKey } else { Label::Row { shard: number as u32, origin: (number >> 32) as u32 } }
+        match number {
+            0.. => Label::Row { shard: number as u32, origin: (number >> 32) as u32 },
+            -1 => Label::SplitKey,
+            _ => Label::Remark { byte: number as u8, origin: (number >> 8) as u32 },
+        }
+    }
+
+    fn number(self) -> Value {
+        Value::Int(match self {
+            Label::Row { shard, origin } => i64::from(origin) << 32 | i64::from(shard),
+            Label::SplitKey => -1,
+            Label::Remark { byte, origin } => i64::MIN | i64::from(origin) << 8 | i64::from(byte),
+        })
     }
 
     fn attach(self, mut batch: Batch, to: Shard) -> Addressed {
-        let number = match self {
-            Label::Row { shard, origin } => i64::from(origin) << 32 | i64::from(shard),
-            Label::SplitKey => -1,
-        };
-        batch.columns.push(Vector::constant(Value::Int(number), Label::TYPE, batch.rows));
+        batch.columns.push(Vector::constant(self.number(), Label::TYPE, batch.rows));
         (to_arrow(&batch), vec![to; batch.rows])
     }
 }
@@ -149,7 +161,7 @@ impl Exchange for Loading {
     type Worker = Loader;
     type Sending = Sending;
     type Receiving = Receiving;
-    type Report = NewFiles;
+    type Report = Loaded;
 
     async fn send(loader: Loader, Sending { load, files, readers }: Sending, shard: Shard) -> Result<Outgoing> {
         let own: Vec<_> = readers.iter().positions(|reader| *reader == shard).collect();
@@ -158,6 +170,7 @@ impl Exchange for Loading {
             files.check(&loader, &files.files[*file]).await.map_err(decline)?;
         }
         let permit = loader.loads.parts.permit().await?;
+        let load = load.attempt();
         let rows = Arc::new(files).read_all(loader.clone(), own, load.target.clone());
         let messages = messages(&loader, &load, rows, origin as u32, shard);
         // The stream would let its permit go with the first message.
@@ -165,7 +178,7 @@ impl Exchange for Loading {
         Ok(loader.dataflow.node.pools.of(Priority::Bulk).stream(permit, messages.inspect(move |_| _ = &held).boxed()))
     }
 
-    async fn receive(loader: Loader, receiving: Receiving, rows: table_executor::Batches) -> Result<NewFiles> {
+    async fn receive(loader: Loader, receiving: Receiving, rows: table_executor::Batches) -> Result<Loaded> {
         let dataflow = Dataflow { cluster: loader.dataflow.cluster.with_timeout(receiving.timeout), ..loader.dataflow };
         let node = dataflow.node.clone();
         let receiver = Receiver::new(Loader { dataflow, ..loader }, receiving.load);
@@ -178,18 +191,18 @@ fn decline(error: Error) -> Error {
     Error::new(Code::DECLINED, error.message)
 }
 
-/// The rows by shard, and then the keys that were split, which go to the sender's `own` shard.
+/// The rows by shard, and then the keys that were split and the remarks, which go to the sender's `own` shard.
 fn messages(loader: &Loader, load: &Load, rows: Batches, origin: u32, own: Shard) -> Outgoing {
     let shards = loader.dataflow.cluster.shard_count();
     let Distribution::Sharded { key: Some(key), split } = load.distribution.clone() else {
         unreachable!("only a table with a key is loaded through the exchange")
     };
-    let types = load.types();
+    let (types, target) = (load.types(), load.target.clone());
     let routed = Router::new(Some(key), split, shards, dealt_to(None, shards)).route(rows, Share::new(&loader.loads));
     let address = move |routed| match routed {
         Routed::Rows(shard, batches) => {
             let label = Label::Row { shard, origin };
-            joined(batches, &types).into_iter().map(|batch| label.attach(batch, shard)).collect()
+            joined(batches, &target).into_iter().map(|batch| label.attach(batch, shard)).collect()
         }
         Routed::End { split } => {
             let column = |(position, ty): (usize, &Type)| match position == key {
@@ -197,29 +210,29 @@ fn messages(loader: &Loader, load: &Load, rows: Batches, origin: u32, own: Shard
                 false => Vector::constant(Value::Null, *ty, split.len()),
             };
             let keys = Batch { rows: split.len(), columns: types.iter().enumerate().map(column).collect() };
-            vec![Label::SplitKey.attach(keys, own)]
+            let remarks = Some(target.remarks.take()).filter(|remarks| *remarks != Remarks::default());
+            let remarks = remarks.map(|remarks| as_rows(&remarks, &types, origin, own));
+            [Label::SplitKey.attach(keys, own)].into_iter().chain(remarks).collect_vec()
         }
     };
     routed.map_ok(move |routed| stream::iter(address(routed)).map(Ok)).try_flatten().boxed()
 }
 
+fn as_rows(remarks: &Remarks, types: &[Type], origin: u32, to: Shard) -> Addressed {
+    let labels = format::encode(remarks).iter().map(|&byte| Label::Remark { byte, origin }.number()).collect_vec();
+    let nulls = types.iter().map(|ty| Vector::constant(Value::Null, *ty, labels.len()));
+    let columns = nulls.chain([Vector::from_values(&labels, Label::TYPE)]).collect();
+    (to_arrow(&Batch { rows: labels.len(), columns }), vec![to; labels.len()])
+}
+
 /// The same rows in batches of about [`MESSAGE_BYTES`]. With many shards, each batch that was read has a few rows for each.
-fn joined(batches: Vec<Batch>, types: &[Type]) -> Vec<Batch> {
+fn joined(batches: Vec<Batch>, target: &Target) -> Vec<Batch> {
     let mut bytes = 0;
     let messages = batches.into_iter().chunk_by(|batch| {
         bytes += batch.size_bytes();
         bytes / MESSAGE_BYTES
     });
-    let join = |batches: Vec<Batch>| {
-        let column = |(position, ty): (usize, &Type)| {
-            Vector::concat(&batches.iter().map(|batch| batch.columns[position].clone()).collect_vec(), *ty)
-        };
-        Batch {
-            rows: batches.iter().map(|batch| batch.rows).sum(),
-            columns: types.iter().enumerate().map(column).collect(),
-        }
-    };
-    messages.into_iter().map(|(_, batches)| join(batches.collect())).collect()
+    messages.into_iter().map(|(_, batches)| target.joined(&batches.collect_vec())).collect()
 }
 
 /// Makes the files of one node's shards.
@@ -229,6 +242,8 @@ struct Receiver {
     buffers: BTreeMap<Shard, Buffer>,
     writing: FuturesOrdered<Spawned<NewFiles>>,
     written: NewFiles,
+    /// Encoded, by their origins.
+    remarks: BTreeMap<u32, Vec<u8>>,
 }
 
 #[derive(Default)]
@@ -246,10 +261,11 @@ impl Receiver {
             buffers: BTreeMap::new(),
             writing: FuturesOrdered::new(),
             written: NewFiles::default(),
+            remarks: BTreeMap::new(),
         }
     }
 
-    async fn run(mut self, mut rows: table_executor::Batches) -> Result<NewFiles> {
+    async fn run(mut self, mut rows: table_executor::Batches) -> Result<Loaded> {
         let types = self.load.types();
         let share = Share::new(&self.loader.loads);
         while let Some(arrived) = rows.try_next().await? {
@@ -267,7 +283,12 @@ impl Receiver {
         while !self.buffers.is_empty() {
             self.write_fullest().await?;
         }
-        self.await_writing(0).await.map(|()| self.written)
+        self.await_writing(0).await?;
+        let mut remarks = Remarks::default();
+        for encoded in self.remarks.values() {
+            remarks.append(format::decode(encoded).map_err(Error::internal)?);
+        }
+        Ok(Loaded { files: self.written, remarks })
     }
 
     fn keep(&mut self, label: Label, batch: Batch) {
@@ -277,6 +298,7 @@ impl Receiver {
                 buffer.bytes += batch.size_bytes();
                 buffer.batches.push((origin, batch));
             }
+            Label::Remark { byte, origin } => self.remarks.entry(origin).or_default().extend(vec![byte; batch.rows]),
             Label::SplitKey => {
                 let split = batch.columns[self.load.key().expect("it was split")].values().collect();
                 self.written.append(NewFiles { split, ..NewFiles::default() });

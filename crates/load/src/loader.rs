@@ -10,6 +10,7 @@ use dataflow::{Dataflow, Queue};
 use object_store::aws::AmazonS3Builder;
 use parking_lot::Mutex;
 
+use crate::files::Buckets;
 use crate::generator::Generator;
 use crate::precedence::Claims;
 use crate::turns::Reservations;
@@ -52,6 +53,7 @@ pub struct Origins {
 /// What the loads on one node share.
 pub struct Loads {
     pub(crate) origins: Origins,
+    pub(crate) buckets: Buckets,
     pub(crate) statements: Queue,
     /// The parts of loads that all nodes share.
     pub(crate) parts: Queue,
@@ -68,6 +70,7 @@ impl Loads {
     pub fn new(origins: Origins, cores: usize, buffer_bytes: usize) -> Loads {
         Loads {
             origins,
+            buckets: Buckets::default(),
             statements: Queue::new("loads", MAX_LOADS, MAX_WAITING_LOADS, QUANTUM),
             parts: Queue::new("loads", cores.min(MAX_CORES), MAX_WAITING_PARTS, QUANTUM),
             buffer_bytes,

@@ -1,23 +1,16 @@
-//! What a path says besides where a file is: which files are meant, how they are compressed, and values of their rows.
+//! What a path says besides where a file is: which files are meant, and values of their rows.
 
 use std::collections::BTreeSet;
 
-use async_compression::tokio::bufread::{GzipDecoder, ZstdDecoder};
-use bytes::Bytes;
-use exact::{Code, Error, Result, Value};
-use futures::stream::BoxStream;
-use futures::{StreamExt, TryStreamExt};
+use exact::{Code, Error, Result, Type, Value};
 use glob::{MatchOptions, Pattern};
 use percent_encoding::percent_decode_str;
-use tokio_util::either::Either;
-use tokio_util::io::{ReaderStream, StreamReader};
 
+use crate::names::places_of;
 use crate::target::Target;
-use crate::target::may_mean;
 
 /// What Hive, Spark and Arrow call the folder of the rows whose value is NULL.
 const NULL_FOLDER: &str = "__HIVE_DEFAULT_PARTITION__";
-const DECOMPRESSED_CHUNK_BYTES: usize = 256 << 10;
 
 /// Which of the files under a folder a path with a `*` means.
 pub(crate) struct Glob {
@@ -56,57 +49,48 @@ impl Glob {
     }
 }
 
-/// The target for one file. Folders such as `month=3` just above it give their values to the columns that the file does not supply,
+/// The target for one file. Folders such as `month=3` above it give their values to the columns that the file does not supply,
 /// which are those that the statement leaves out, and those for which `is_in_file` is false.
-pub(crate) fn with_folder_values<'a>(
+pub(crate) fn with_folder_values(
     target: &Target,
-    paths: impl Iterator<Item = &'a str>,
+    paths: &[String],
     is_in_file: impl Fn(&str) -> bool,
 ) -> Result<Target> {
     let mut target = target.clone();
     let mut taken = BTreeSet::new();
     // Of folders for one column, the first path's innermost counts.
-    for (name, text) in paths.flat_map(|path| path.rsplit('/').skip(1).map_while(|folder| folder.split_once('='))) {
+    for (name, text) in
+        paths.iter().flat_map(|path| path.rsplit('/').skip(1).filter_map(|folder| folder.split_once('=')))
+    {
         let name = percent_decode_str(name).decode_utf8_lossy();
         let columns = &mut target.table.columns;
         let exact = columns.iter().position(|column| column.name == name);
-        let Some(position) = exact.or_else(|| columns.iter().position(|column| may_mean(&name, &column.name))) else {
+        let Some(position) =
+            exact.or_else(|| columns.iter().position(|column| !places_of(&column.name, &[&name]).is_empty()))
+        else {
             continue;
         };
         let column = &mut columns[position];
         if !taken.insert(position) || (target.positions.contains(&position) && is_in_file(&column.name)) {
             continue;
         }
-        let text = percent_decode_str(text).decode_utf8_lossy();
-        let in_folder =
-            |error: Error| Error { message: format!("{}, in the folder {name}={text}", error.message), ..error };
-        column.default =
-            if text == NULL_FOLDER { Value::Null } else { Value::parse(&text, column.ty).map_err(in_folder)? };
+        let value = match percent_decode_str(text).decode_utf8().as_deref() {
+            Ok(NULL_FOLDER) => Ok(Value::Null),
+            // DuckDB's spelling.
+            Ok("NULL") if column.ty != Type::Text => Ok(Value::Null),
+            Ok(text) if !text.contains('\0') => {
+                if text == "NULL" {
+                    target.remarks.note(format!(
+                        "the folder {name}=NULL gives the text 'NULL', though its writer may have meant no value"
+                    ));
+                }
+                target.rules.date_order.read(text, column.ty)
+            }
+            _ => Err(Error::new(crate::delimited::BAD_ENCODING, "invalid byte sequence for encoding \"UTF8\"")),
+        };
+        column.default = value
+            .map_err(|error| Error { message: format!("{}, in the folder {name}={text}", error.message), ..error })?;
         target.positions.retain(|given| *given != position);
     }
     Ok(target)
-}
-
-/// A file's text, whether or not its name ends in `.gz` or `.zst`. One that is cut short is an error.
-pub(crate) fn decompressed<'a>(
-    mut paths: impl Iterator<Item = &'a str>,
-    bytes: BoxStream<'static, Result<Bytes>>,
-) -> BoxStream<'static, Result<Bytes>> {
-    let Some(path) = paths.find(|path| path.ends_with(".gz") || path.ends_with(".zst")) else { return bytes };
-    let reader = StreamReader::new(bytes.map_err(std::io::Error::other));
-    // Files that were joined end to end are still valid, and all their members count.
-    let decoder = if path.ends_with(".gz") {
-        let mut decoder = GzipDecoder::new(reader);
-        decoder.multiple_members(true);
-        Either::Left(decoder)
-    } else {
-        let mut decoder = ZstdDecoder::new(reader);
-        decoder.multiple_members(true);
-        Either::Right(decoder)
-    };
-    let malformed = |cause: std::io::Error| match cause.downcast::<Error>() {
-        Ok(ours) => ours,
-        Err(cause) => Error::new(Code::BAD_COPY, format!("it cannot be decompressed: {cause}")),
-    };
-    ReaderStream::with_capacity(decoder, DECOMPRESSED_CHUNK_BYTES).map_err(malformed).boxed()
 }

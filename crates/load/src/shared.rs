@@ -17,17 +17,18 @@ use dataflow::{Batches, Job, JobTask, Priority, Request};
 use exact::{Error, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
+use language::CopyOptions;
 use serde::{Deserialize, Serialize};
 use statement::Call;
-use tables::NewFiles;
 use url::Url;
 
 use crate::append::Load;
-use crate::delimited::Dialect;
 use crate::exchange;
 use crate::files::Files;
 use crate::generator::Generator;
 use crate::loader::Loader;
+use crate::remarks::Loaded;
+use crate::target::Target;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct SharedLoad {
@@ -45,7 +46,7 @@ enum Origin {
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Report {
-    loaded: NewFiles,
+    loaded: Loaded,
     /// Parts whose local files the node that was asked does not have.
     unseen: Vec<u32>,
 }
@@ -56,8 +57,8 @@ pub(crate) async fn stage(
     loader: &Loader,
     mut load: Load,
     path: &str,
-    dialect: Option<Dialect>,
-) -> Result<NewFiles> {
+    options: &CopyOptions,
+) -> Result<Loaded> {
     let cluster = &loader.dataflow.cluster;
     if let Some((generator, url)) = generator(loader, path) {
         let items = generator.parts(&url, cluster.shard_count())?;
@@ -67,19 +68,19 @@ pub(crate) async fn stage(
         let items = files.files.len() as u32;
         SharedLoad::new(loader, load, Origin::Files(files), items).spread(loader)
     };
-    let (files, notices) = Files::list(loader, path, dialect).await?;
+    let (files, notices) = Files::list(loader, path, options).await?;
     notices.into_iter().for_each(|notice| call.notice(notice));
     if !exchange::is_worthwhile(loader, &load, &files) {
         return directly(load, files).await;
     }
-    let mut loaded = NewFiles::default();
+    let mut loaded = Loaded::default();
     for round in files.rounds(cluster.node_count(), cluster.shard_count()) {
         loaded.append(match exchange::load(loader, &load, &round).await? {
             Some(files) => files,
             None => directly(load.clone(), round).await?,
         });
         if let Distribution::Sharded { split, .. } = &mut load.distribution {
-            *split = split.iter().chain(&loaded.split).unique().cloned().collect();
+            *split = split.iter().chain(&loaded.files.split).unique().cloned().collect();
         }
     }
     Ok(loaded)
@@ -90,7 +91,7 @@ impl SharedLoad {
         SharedLoad { load, origin: Arc::new(origin), items, parts: items.min(loader.dataflow.cluster.shard_count()) }
     }
 
-    async fn spread(self, loader: &Loader) -> Result<NewFiles> {
+    async fn spread(self, loader: &Loader) -> Result<Loaded> {
         let parts: Vec<_> = (0..self.parts).collect();
         let Report { mut loaded, unseen } =
             Self::merge(JobTask::new(loader.clone(), self.clone()).spread(&loader.dataflow.cluster, &parts).await?)
@@ -118,13 +119,15 @@ impl SharedLoad {
         Ok(())
     }
 
-    async fn load_items(&self, loader: &Loader, items: Vec<u32>, part: Option<u32>) -> Result<NewFiles> {
+    async fn load_items(&self, loader: &Loader, items: Vec<u32>, part: Option<u32>) -> Result<Loaded> {
         let _permit = loader.loads.parts.permit().await?;
-        let (shared, reading) = (self.clone(), loader.clone());
+        let (shared, reading) = (SharedLoad { load: self.load.attempt(), ..self.clone() }, loader.clone());
+        let remarks = shared.load.target.remarks.clone();
         let batches = stream::iter(items).then(move |item| shared.clone().read(reading.clone(), item));
         let part = part.map(|part| (part, self.parts));
         let absorbing = self.load.clone().absorb(loader.clone(), batches.try_flatten().boxed(), part);
-        loader.dataflow.node.pools.of(Priority::Bulk).spawn(absorbing).await
+        let files = loader.dataflow.node.pools.of(Priority::Bulk).spawn(absorbing).await?;
+        Ok(Loaded { files, remarks: remarks.take() })
     }
 
     async fn read(self, loader: Loader, item: u32) -> Result<Batches> {
@@ -133,11 +136,14 @@ impl SharedLoad {
             Origin::Files(files) => files.read(&loader, &files.files[item as usize], target).await,
             Origin::Generated { url } => {
                 let (generator, url) = generator(&loader, url).ok_or_else(|| Error::unsupported(url))?;
-                let (origin, mut rows) = (format!("part {item}"), 0);
-                let batches = generator.generate(&url, item, self.items)?;
-                let adopt =
-                    move |foreign| target.adopt(&foreign, &origin, rows).inspect(|batch| rows += batch.rows as u64);
-                Ok(stream::iter(batches.map(adopt)).boxed())
+                let (origin, mut target) = (format!("part {item}"), Target::clone(&target));
+                let mut batches = generator.generate(&url, item, self.items)?.peekable();
+                let Some(schema) = batches.peek().map(|batch| batch.schema()) else {
+                    return Ok(stream::empty().boxed());
+                };
+                let names = schema.fields().iter().map(|field| field.name().as_str()).collect_vec();
+                let places = target.find_among(&names).map_err(|error| target.refusal(error, &origin))?;
+                Ok(stream::iter(batches.map(target.adopter(places, origin))).boxed())
             }
         }
     }
@@ -160,7 +166,7 @@ impl Job for SharedLoad {
     async fn run(&self, loader: &Loader, part: Shard) -> Result<Report> {
         if let Err(error) = self.check(loader, part).await {
             tracing::debug!(%error, part, "a part of a load is left to its coordinator");
-            return Ok(Report { loaded: NewFiles::default(), unseen: vec![part] });
+            return Ok(Report { loaded: Loaded::default(), unseen: vec![part] });
         }
         Ok(Report { loaded: self.load_items(loader, self.items_of(part).collect(), Some(part)).await?, unseen: vec![] })
     }

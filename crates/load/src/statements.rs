@@ -8,10 +8,11 @@ use statement::{Call, Scope};
 use tables::Kind;
 
 use crate::append::{Load, append};
-use crate::delimited::Dialect;
+use crate::delimited;
 use crate::loader::Loader;
 use crate::shared;
 use crate::stdin::CopyIn;
+use crate::target::Rules;
 
 const INTERACTIVE_INSERT_ROWS: usize = 10_000;
 
@@ -39,22 +40,30 @@ pub async fn insert(call: &Call, loader: &Loader, scope: &Scope, insert: &Insert
 pub async fn copy(call: &Call, loader: &Loader, scope: &Scope, copy: &CopyFrom) -> Result<Copying> {
     let found = scope.get(Kind::Table, &copy.table)?;
     let positions = found.entry.table.positions(&copy.columns)?;
-    let dialect = Dialect::new(&copy.options);
+    let options = &copy.options;
+    let rules = Rules {
+        date_order: call.settings.date_order(),
+        has_column_list: !copy.columns.is_empty(),
+        skips_bad_rows: options.skips_bad_rows,
+        fills_missing: options.fills_missing,
+    };
     if call.is_autocommit {
         call.transaction.narrow_to(&copy.table.text);
     }
     let permit = loader.loads.statements.permit().await?;
-    let load = Load::begin(call, &found.entry, positions).await?;
+    let load = Load::begin(call, &found.entry, positions).await?.under(rules);
+    delimited::check(options, &load.target)?;
     let Some(path) = &copy.path else {
         return Ok(Copying::FromClient(Box::new(CopyIn::start(
             call.clone(),
             loader.clone(),
             found.entry.clone(),
             load,
-            dialect,
+            options,
             permit,
         ))));
     };
-    let loaded = shared::stage(call, loader, load, path, dialect).await?;
-    Ok(Copying::Done(append(call, &found.entry, loaded)))
+    let loaded = shared::stage(call, loader, load, path, options).await?;
+    loaded.remarks.tell(call);
+    Ok(Copying::Done(append(call, &found.entry, loaded.files)))
 }

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use dataflow::{Permit, Priority, Spawned};
 use exact::{Error, Result};
 use futures::StreamExt;
+use language::{CopyOptions, Format};
 use statement::Call;
 use tables::{Entry, NewFiles};
 use tokio::sync::mpsc;
@@ -13,8 +14,9 @@ use tokio_stream::wrappers::ReceiverStream;
 
 use crate::append::{Load, append};
 use crate::commit::commit;
-use crate::delimited::{self, Dialect};
+use crate::delimited;
 use crate::loader::Loader;
+use crate::remarks::SharedRemarks;
 
 /// Clients may send a row at a time, which is too little to wake another thread for.
 const PARCEL_BYTES: usize = 256 << 10;
@@ -29,8 +31,9 @@ pub struct CopyIn {
     parcel: Vec<u8>,
     parcels: mpsc::Sender<Result<Bytes>>,
     absorbing: Spawned<NewFiles>,
-    /// The outcome of `absorbing`, which ends early on an error or an end marker.
+    /// The outcome of `absorbing`, which ends early on an error.
     absorbed: Option<Result<NewFiles>>,
+    remarks: SharedRemarks,
     _permit: Permit,
 }
 
@@ -40,19 +43,32 @@ impl CopyIn {
         loader: Loader,
         table: Arc<Entry>,
         load: Load,
-        dialect: Option<Dialect>,
+        options: &CopyOptions,
         permit: Permit,
     ) -> CopyIn {
         let (parcels, received) = mpsc::channel(PARCELS_AHEAD);
         let pieces = ReceiverStream::new(received).boxed();
-        let batches = match dialect {
-            Some(dialect) => delimited::read(&loader, pieces, dialect, load.target.clone()),
-            None => crate::files::sent::read_parquet(pieces, load.target.clone()),
+        let batches = match options.format {
+            Format::Text | Format::Csv => {
+                delimited::read(&loader, pieces, vec![], options.clone(), load.target.clone())
+            }
+            Format::Parquet => crate::files::sent::read_parquet(pieces, load.target.clone()),
         };
         let absorbing =
             loader.dataflow.node.pools.of(Priority::Bulk).spawn(load.clone().absorb(loader.clone(), batches, None));
         let columns = load.target.positions.len();
-        CopyIn { columns, call, loader, table, parcel: vec![], parcels, absorbing, absorbed: None, _permit: permit }
+        CopyIn {
+            columns,
+            call,
+            loader,
+            table,
+            parcel: vec![],
+            parcels,
+            absorbing,
+            absorbed: None,
+            remarks: load.target.remarks.clone(),
+            _permit: permit,
+        }
     }
 
     /// Takes the next bytes, cut anywhere. Waits while the load is behind.
@@ -73,13 +89,14 @@ impl CopyIn {
     /// Ends the statement, and gives the count of rows.
     pub async fn finish(mut self) -> Result<u64> {
         self.send().await?;
-        let CopyIn { call, loader, table, parcels, absorbing, absorbed, .. } = self;
+        let CopyIn { call, loader, table, parcels, absorbing, absorbed, remarks, .. } = self;
         drop(parcels);
         let finishing = async {
             let loaded = match absorbed {
                 Some(absorbed) => absorbed?,
                 None => absorbing.await?,
             };
+            remarks.take().tell(&call);
             let rows = append(&call, &table, loaded);
             if call.is_autocommit {
                 commit(&call, &loader).await?;

@@ -10,7 +10,7 @@ use dataflow::Input;
 use exact::{Code, Column, Error, Result, Type, Vector};
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryStreamExt};
-use language::{Binder, Command, CopyTo, Field, Recipient, Relations, Statement, Table, WhatIf};
+use language::{Binder, Command, CopyTo, Dates, Field, Recipient, Relations, Statement, Table, WhatIf};
 use load::{Copying, Loader};
 use statement::{Call, ResultShape, Rows, Scope};
 use tables::Kind;
@@ -19,7 +19,7 @@ use crate::access::{self, Writes};
 use crate::names::{Names, Resolver};
 use crate::outcome::{Description, Outcome};
 use crate::resolve::{Resolved, without_position};
-use crate::{alter, change, definition, drop, purge, query};
+use crate::{alter, change, date_style, definition, drop, purge, query};
 
 /// How many statements may stand in each other's `FROM`. Through named scenarios they could go on for ever.
 const INNER_DEPTH_MAX: usize = 8;
@@ -32,7 +32,11 @@ pub(crate) fn describe<'a>(
 ) -> BoxFuture<'a, Result<Description>> {
     let describing = async move {
         let (resolved, names) = resolver.resolve(statement, depth).await?;
-        describe_resolved(resolver, resolved.statement(), names, depth).await.map_err(|error| resolved.blame(error))
+        let dates =
+            if depth == 0 { date_style::dates(&resolver, statement, &resolved, &names)? } else { Dates::default() };
+        describe_resolved(resolver, resolved.statement(), names, dates, depth)
+            .await
+            .map_err(|error| resolved.blame(error))
     };
     describing.boxed()
 }
@@ -41,12 +45,13 @@ async fn describe_resolved(
     resolver: Resolver<'_>,
     statement: &Statement,
     names: Names,
+    dates: Dates,
     depth: usize,
 ) -> Result<Description> {
     let repeated = repeated_questions(statement, &names);
     let Names { mut scope, mentioned, what_if, inner, .. } = names;
     describe_inner(resolver, &mut scope, [inner, repeated].concat(), depth).await?;
-    let mut binder = Binder::new(&scope, resolver.arguments).at_time(resolver.transaction.began_at);
+    let mut binder = Binder::new(&scope, resolver.arguments).at_time(resolver.transaction.began_at).with_dates(dates);
     let fields = fields(&mut binder, &scope, &what_if, statement)?;
     // The binder is now at a point of the sweep, if the statement is one.
     ask::check_scenario(&mut binder, &scope, &mentioned, &what_if)?;
@@ -163,11 +168,15 @@ pub(crate) fn run<'a>(
             transaction: &call.transaction,
             authority: &*call.authority,
             arguments: &call.arguments,
+            date_order: call.settings.date_order(),
             search_path: &search_path,
             user_schema: call.settings.user_schema(&call.user.name),
             scenario: selected,
         };
         let (resolved, mut names) = resolver.resolve(statement, depth).await?;
+        let dates = if depth == 0 { date_style::dates(&resolver, statement, &resolved, &names)? } else { call.dates };
+        let with_dates = dates.refuses_casts.then(|| Box::new(Call { dates, ..call.clone() }));
+        let call = with_dates.as_deref().unwrap_or(call);
         for name in &resolved.truncated {
             (call.notices)(language::notice_of_truncation(name));
         }

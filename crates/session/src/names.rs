@@ -22,6 +22,7 @@ pub(crate) struct Resolver<'a> {
     pub transaction: &'a Transaction,
     pub authority: &'a dyn Authority,
     pub arguments: &'a [Argument],
+    pub date_order: exact::DateOrder,
     pub search_path: &'a [String],
     /// The schema that `"$user"` has put into the search path.
     pub user_schema: Option<&'a str>,

@@ -65,7 +65,7 @@ pub(crate) async fn run(call: &Call, scope: &Scope, plan: Plan) -> Result<Batche
 pub(crate) fn copy_out(rows: Rows, options: &CopyOptions) -> Result<CopyOut> {
     let dialect = Dialect::new(options).ok_or_else(|| Error::unsupported("Parquet to STDOUT"))?;
     let columns = rows.fields.len();
-    let header = dialect.header.then(|| {
+    let header = (options.header != language::Header::Absent).then(|| {
         let mut line = vec![];
         for (position, field) in rows.fields.iter().enumerate() {
             dialect.write(Some(field.name.as_bytes()), position + 1 == columns, &mut line);

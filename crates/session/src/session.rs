@@ -245,6 +245,14 @@ impl Session {
         self.state.configure(name, value)
     }
 
+    /// How a parameter such as 01/04/2026 is read.
+    pub fn date_order(&self) -> exact::DateOrder {
+        match self.state.settings().date_order() {
+            exact::DateOrder::Undeclared => exact::DateOrder::MonthFirst,
+            declared => declared,
+        }
+    }
+
     /// How long the client may now be silent before its connection is ended.
     pub fn idle_timeout(&self) -> Option<Duration> {
         self.state.settings().idle_in_transaction_timeout().filter(|_| self.block_status() != BlockStatus::Idle)
@@ -278,6 +286,7 @@ impl Session {
             transaction: &self.transaction(),
             authority: &*self.authority,
             arguments,
+            date_order: settings.date_order(),
             search_path: &self.search_path(),
             user_schema: self.state.settings().user_schema(&self.user.name),
             scenario: settings.scenario(),
@@ -502,6 +511,7 @@ impl Session {
 
     fn call(&self, settings: Arc<Settings>, arguments: &[Argument], notices: &Notices) -> Call {
         Call {
+            dates: language::Dates::default(),
             dataflow: self.dataflow(),
             transaction: self.transaction(),
             is_autocommit: self.block_status() == BlockStatus::Idle,

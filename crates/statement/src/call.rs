@@ -8,7 +8,7 @@ use dataflow::Dataflow;
 use exact::{Code, Error, Result};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
-use language::{Argument, Binder, Coordinate, Relations};
+use language::{Argument, Binder, Coordinate, Dates, Relations};
 use scheduler::{Account, Canceller};
 use tables::{Entry, Found, Kind, Transaction};
 
@@ -29,6 +29,7 @@ pub struct Call {
     pub authority: Arc<dyn Authority>,
     pub settings: Arc<Settings>,
     pub arguments: Arc<[Argument]>,
+    pub dates: Dates,
     /// Where a sweep or a search has got to.
     pub point: Arc<[Coordinate]>,
     pub notices: Notices,
@@ -38,7 +39,8 @@ pub struct Call {
 
 impl Call {
     pub fn binder<'a>(&'a self, relations: &'a dyn Relations) -> Binder<'a> {
-        let mut binder = Binder::new(relations, &self.arguments).at_time(self.transaction.began_at);
+        let mut binder =
+            Binder::new(relations, &self.arguments).at_time(self.transaction.began_at).with_dates(self.dates);
         binder.move_to(self.point.to_vec());
         binder
     }

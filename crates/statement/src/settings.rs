@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use exact::{Code, Error, Result};
+use exact::{Code, DateOrder, Error, Result};
 use serde::{Deserialize, Serialize};
 
 /// Names with a dot are the client's own, as in PostgreSQL. This many may be set at once.
@@ -22,6 +22,8 @@ const MESSAGE_LEVELS: &[&str] =
 /// All read one snapshot, which is more than the last two promise.
 const ISOLATION_LEVELS: &[&str] = &["serializable", "repeatable read", "read committed", "read uncommitted"];
 
+const DAY_FIRST: &str = "ISO, DMY";
+
 enum Accepts {
     Anything,
     /// Only these values, without case.
@@ -30,6 +32,8 @@ enum Accepts {
     SearchPath,
     /// Only these other spellings of the default, without case or spaces.
     Only(&'static [&'static str]),
+    /// `ISO`, an order of day and month, or both. It counts as changed only once an order has been given.
+    DateStyle,
     Milliseconds,
     Bytes,
     Count,
@@ -50,7 +54,7 @@ const KNOWN: &[(&str, &str, Accepts)] = &[
     // for a scenario that may take a millisecond. Turn it on to see that a WHERE picks the rows that were meant.
     // Neither gain nor cost was measured. See journal/questions.md.
     ("count_changes", "off", Accepts::Switch),
-    ("datestyle", "ISO, MDY", Accepts::Only(&["iso", "iso,mdy", "mdy"])),
+    ("datestyle", "ISO, MDY", Accepts::DateStyle),
     // This, `transaction_deferrable`, `jit` and `lock_timeout` are off and gain nothing: they are accepted because
     // drivers set them, and change no statement. There is never a reason to turn them on, and they have no journal
     // entry.
@@ -252,6 +256,15 @@ impl Settings {
                 Some(_) => value.to_owned(),
                 None => return Err(invalid(&[]).with_hint("It is a list of names, with commas between them.")),
             },
+            Accepts::DateStyle => {
+                let words = lower.split(',').map(|word| word.trim_matches([' ', '\'', '"']));
+                match words.filter(|word| *word != "iso").collect::<Vec<_>>()[..] {
+                    [] => return Ok(()),
+                    ["mdy" | "us" | "noneuro" | "noneuropean"] => default.to_owned(),
+                    ["dmy" | "euro" | "european"] => DAY_FIRST.to_owned(),
+                    _ => return Err(refused(format!("Available values: '{default}' and '{DAY_FIRST}'."))),
+                }
+            }
             Accepts::Milliseconds => show(amount(value, TIME_UNITS).ok_or_else(|| invalid(TIME_UNITS))?, TIME_UNITS),
             Accepts::Bytes => show(amount(value, SIZE_UNITS).ok_or_else(|| invalid(SIZE_UNITS))?, SIZE_UNITS),
             Accepts::Count => amount(value, COUNT_UNITS).ok_or_else(|| invalid(COUNT_UNITS))?.to_string(),
@@ -299,6 +312,15 @@ impl Settings {
 
     fn listed_schemas(&self) -> Vec<String> {
         self.get("search_path").ok().and_then(schemas_in).expect("the value was checked when it was set")
+    }
+
+    /// What the session has said of dates such as 01/04/2026.
+    pub fn date_order(&self) -> DateOrder {
+        match self.changed.get("datestyle").map(String::as_str) {
+            None => DateOrder::Undeclared,
+            Some(DAY_FIRST) => DateOrder::DayFirst,
+            Some(_) => DateOrder::MonthFirst,
+        }
     }
 
     /// Whether writes are refused.

@@ -24,6 +24,7 @@ mod capture;
 mod change;
 mod character;
 mod cte;
+mod dates;
 mod declared;
 mod expr;
 mod folded_case;
@@ -63,6 +64,7 @@ use exact::{Code, Column, Error, Expr, Result, Type, Value};
 pub(crate) use self::call::type_of_present;
 pub(crate) use self::change::{assigned_from_row, column_default, free_constant, partition_key};
 use self::cte::Ctes;
+pub use self::dates::Dates;
 use self::declared::Declarations;
 pub use self::declared::Declared;
 use self::folded_case::FoldedCases;
@@ -185,6 +187,12 @@ impl<'a> Binder<'a> {
         self
     }
 
+    /// A binder that reads dates so.
+    pub fn with_dates(mut self, dates: Dates) -> Binder<'a> {
+        self.typing.dates = dates;
+        self
+    }
+
     /// A binder that computes each column of a subquery in `FROM` where it is written. Its plans give the same rows, but
     /// may fail on a row that a condition further out drops.
     pub fn without_recipes(mut self) -> Binder<'a> {
@@ -208,7 +216,7 @@ impl<'a> Binder<'a> {
     pub fn another(&self) -> Binder<'a> {
         let mut another = Binder::new(self.relations, self.typing.arguments);
         another.typing.now = self.typing.now;
-        another
+        another.with_dates(self.typing.dates)
     }
 
     /// From now on, each `$name` stands for its value at this point.

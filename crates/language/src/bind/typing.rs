@@ -3,9 +3,9 @@
 use exact::{Code, Error, Expr, Function, Result, Type, Value};
 use sqlparser::ast;
 
-use super::Argument;
 use super::misreading::Misreading;
 use super::scope::Clause;
+use super::{Argument, Dates};
 use crate::syntax::start;
 use crate::{Coordinate, Parameter, string_literal};
 
@@ -59,6 +59,7 @@ pub(super) struct Typing<'a> {
     pub parameters: Option<Vec<Parameter>>,
     /// What `now()` gives, in microseconds since 1970.
     pub now: Option<i64>,
+    pub dates: Dates,
     /// Whether a value of type `character` has been met: see [`super::character`].
     pub has_characters: bool,
     /// Whether the trailing spaces of one have been kept somewhere.
@@ -77,6 +78,7 @@ impl<'a> Typing<'a> {
             open_from: None,
             parameters: None,
             now: None,
+            dates: Dates::default(),
             has_characters: false,
             shows_padding: false,
         }
@@ -255,7 +257,7 @@ impl<'a> Typing<'a> {
             self.inferred[argument].get_or_insert(read_as);
         }
         match &untyped.text {
-            Some(text) => Expr::quoted(text, read_as).map_err(|error| error.at(untyped.position)),
+            Some(text) => self.dates.quoted(text, read_as).map_err(|error| error.at(untyped.position)),
             None => Ok(Expr::null(ty)),
         }
     }

@@ -5,7 +5,17 @@ use sqlparser::tokenizer::Token;
 
 use super::Reader;
 use super::table::select_from;
-use crate::{Command, CopyFrom, CopyOptions, CopyTo, Format, Name, Role, Select};
+use crate::{Command, CopyFrom, CopyOptions, CopyTo, ForcedColumns, Format, Header, Name, Role, Select};
+
+const ONLY_FROM: [&str; 6] = ["decimal_separator", "fill_missing", "force_not_null", "force_null", "on_error", "skip"];
+const ONLY_CSV: [&str; 4] = ["escape", "force_not_null", "force_null", "quote"];
+const NOT_PARQUET: [&str; 2] = ["decimal_separator", "skip"];
+
+#[derive(Clone, Copy, PartialEq)]
+enum Direction {
+    From,
+    To,
+}
 
 impl Reader<'_> {
     pub(super) fn copy(&mut self) -> Result<Command> {
@@ -23,7 +33,7 @@ impl Reader<'_> {
             return Err(Error::unsupported("COPY FROM PROGRAM").at(self.position()));
         }
         let path = if self.word("stdin") { None } else { Some(self.string()?) };
-        let options = self.copy_options()?;
+        let options = self.copy_options(Direction::From)?;
         Ok(Command::CopyFrom(CopyFrom { table: Name::of_relation(&table), columns, path, options }))
     }
 
@@ -34,7 +44,7 @@ impl Reader<'_> {
             let hint = "Use COPY … TO STDOUT, or psql's \\copy.";
             return Err(Error::unsupported("COPY to a file on the server").with_hint(hint).at(position));
         }
-        let options = self.copy_options()?;
+        let options = self.copy_options(Direction::To)?;
         if options.format == Format::Parquet {
             return Err(Error::unsupported("Parquet to STDOUT").at(position));
         }
@@ -42,7 +52,7 @@ impl Reader<'_> {
     }
 
     /// `[WITH] (FORMAT csv, HEADER)`, or the older `[WITH] CSV HEADER DELIMITER AS ';'`.
-    fn copy_options(&mut self) -> Result<CopyOptions> {
+    fn copy_options(&mut self, direction: Direction) -> Result<CopyOptions> {
         self.word("with");
         let mut given = GivenOptions::default();
         if *self.peek() == Token::LParen {
@@ -55,9 +65,26 @@ impl Reader<'_> {
         let format = given.format.unwrap_or(Format::Text);
         let (delimiter, null) = if format == Format::Csv { (b',', "") } else { (b'\t', "\\N") };
         let (delimiter, quote) = (given.delimiter.unwrap_or(delimiter), given.quote.unwrap_or(b'"'));
-        if format != Format::Csv && given.quote.or(given.escape).is_some() {
-            return Err(Error::new(Code::UNSUPPORTED, "COPY quote and escape are available only in CSV mode"));
-        } else if delimiter == quote || matches!(delimiter, b'\n' | b'\r') {
+        let header = given.header.unwrap_or(Header::Absent);
+        for Name { text: name, position, .. } in &given.names {
+            let only = match name.as_str() {
+                name if direction == Direction::To && ONLY_FROM.contains(&name) => "using COPY FROM",
+                "header" if direction == Direction::To && matches!(header, Header::Match | Header::ByName) => {
+                    "as a Boolean using COPY TO"
+                }
+                "encoding" if given.encoding.is_some() && (direction == Direction::To || format == Format::Parquet) => {
+                    "as UTF8 here"
+                }
+                name if format != Format::Csv && ONLY_CSV.contains(&name) => "in CSV mode",
+                name if format == Format::Parquet && NOT_PARQUET.contains(&name) => "for text and CSV",
+                "fill_missing" if format != Format::Parquet && header != Header::ByName => {
+                    "for Parquet, or with HEADER BY NAME"
+                }
+                _ => continue,
+            };
+            return Err(Error::new(Code::UNSUPPORTED, format!("COPY {name} is available only {only}")).at(*position));
+        }
+        if delimiter == quote || matches!(delimiter, b'\n' | b'\r') {
             return Err(Error::new(Code::BAD_ARGUMENT, "COPY delimiter cannot be the quote or a line's end"));
         } else if format == Format::Text && matches!(delimiter, b'\\' | b'.' | b'a'..=b'z' | b'0'..=b'9') {
             // After a backslash, these mean something else.
@@ -65,11 +92,31 @@ impl Reader<'_> {
             return Err(Error::new(Code::BAD_ARGUMENT, message));
         }
         let null = given.null.unwrap_or_else(|| null.to_owned());
-        Ok(CopyOptions { format, header: given.header, delimiter, null, quote, escape: given.escape.unwrap_or(quote) })
+        Ok(CopyOptions {
+            format,
+            header,
+            delimiter,
+            null,
+            quote,
+            escape: given.escape.unwrap_or(quote),
+            encoding: given.encoding.unwrap_or_else(|| "utf8".into()),
+            skipped_lines: given.skipped_lines,
+            has_decimal_comma: given.has_decimal_comma,
+            force_null: given.force_null,
+            force_not_null: given.force_not_null,
+            skips_bad_rows: given.skips_bad_rows,
+            fills_missing: given.fills_missing,
+        })
     }
 
     fn copy_option(&mut self, given: &mut GivenOptions) -> Result<()> {
-        let option = self.name()?;
+        let mut option = self.name()?;
+        if option.text == "force"
+            && let Some(words) = [&["null"][..], &["not", "null"]].into_iter().find(|words| self.words(words))
+        {
+            option.text = format!("force_{}", words.join("_"));
+        }
+        given.names.push(option.clone());
         self.word("as");
         match option.text.as_str() {
             "csv" => given.format = Some(Format::Csv),
@@ -84,14 +131,20 @@ impl Reader<'_> {
                     }
                 });
             }
-            "header" => given.header = self.option_switch()?,
+            "header" => given.header = Some(self.option_header()?),
+            "skip" => given.skipped_lines = self.read(sqlparser::parser::Parser::parse_literal_uint)?,
+            "fill_missing" => given.fills_missing = self.option_switch()?,
+            "force_null" => given.force_null = self.option_columns()?,
+            "force_not_null" => given.force_not_null = self.option_columns()?,
+            "on_error" => given.skips_bad_rows = self.option_choice(&option, ["stop", "ignore"])?,
+            "decimal_separator" => given.has_decimal_comma = self.option_choice(&option, [".", ","])?,
             // Files never change, so their rows are as good as frozen.
             "freeze" => drop(self.option_switch()?),
             "delimiter" => given.delimiter = Some(self.option_byte(&option)?),
             "quote" => given.quote = Some(self.option_byte(&option)?),
             "escape" => given.escape = Some(self.option_byte(&option)?),
             "null" => given.null = Some(self.string()?),
-            "encoding" if matches!(self.option_word()?.as_str(), "utf8" | "utf-8") => {}
+            "encoding" => given.encoding = Some(self.option_word()?).filter(|name| name != "utf8" && name != "utf-8"),
             other => return Err(Error::unsupported(format!("this use of COPY option \"{other}\"")).at(option.position)),
         }
         Ok(())
@@ -100,6 +153,36 @@ impl Reader<'_> {
     fn option_word(&mut self) -> Result<String> {
         let word = if matches!(self.peek(), Token::Word(_)) { self.name()?.text } else { self.string()? };
         Ok(word.to_lowercase())
+    }
+
+    /// Whether it is the second of its two values.
+    fn option_choice(&mut self, option: &Name, [off, on]: [&str; 2]) -> Result<bool> {
+        match self.option_word()? {
+            word if word == off || word == on => Ok(word == on),
+            word => Err(Error::new(Code::BAD_ARGUMENT, format!("COPY {} \"{word}\" not recognized", option.text))
+                .with_hint(format!("Use '{off}' or '{on}'."))
+                .at(option.position)),
+        }
+    }
+
+    fn option_header(&mut self) -> Result<Header> {
+        Ok(if self.word("match") || self.take(Token::SingleQuotedString("match".into())) {
+            Header::Match
+        } else if self.words(&["by", "name"]) {
+            Header::ByName
+        } else if self.option_switch()? {
+            Header::Present
+        } else {
+            Header::Absent
+        })
+    }
+
+    fn option_columns(&mut self) -> Result<ForcedColumns> {
+        if self.take(Token::Mul) {
+            return Ok(ForcedColumns { all: true, names: vec![] });
+        }
+        let names = if *self.peek() == Token::LParen { self.enclosed(Self::name)? } else { self.list(Self::name)? };
+        Ok(ForcedColumns { all: false, names: names.into_iter().map(|name| name.text).collect() })
     }
 
     fn option_switch(&mut self) -> Result<bool> {
@@ -127,9 +210,18 @@ impl Reader<'_> {
 #[derive(Default)]
 struct GivenOptions {
     format: Option<Format>,
-    header: bool,
+    header: Option<Header>,
     delimiter: Option<u8>,
     null: Option<String>,
     quote: Option<u8>,
     escape: Option<u8>,
+    /// Absent for UTF-8.
+    encoding: Option<String>,
+    skipped_lines: u64,
+    has_decimal_comma: bool,
+    force_null: ForcedColumns,
+    force_not_null: ForcedColumns,
+    skips_bad_rows: bool,
+    fills_missing: bool,
+    names: Vec<Name>,
 }

@@ -3,6 +3,7 @@
 mod alter;
 mod capture;
 mod copy;
+mod dates;
 mod definition;
 mod dialect;
 mod exclusion;
@@ -31,6 +32,7 @@ use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 
+pub use self::dates::{casts_to_date, ordered_date_in_statement, ordered_date_in_string};
 use self::dialect::Ours;
 pub(crate) use self::exclusion::{base_and_exclusion, with_exclusion_written, without_base};
 pub use self::identifiers::{columns_written, identifiers};

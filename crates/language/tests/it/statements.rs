@@ -117,6 +117,9 @@ fn copy_takes_old_and_new_options() {
             panic!()
         };
         let given = copy.options;
-        assert_eq!((given.format, given.header, given.delimiter, &*given.null), (Format::Csv, true, b';', "x"));
+        assert_eq!(
+            (given.format, given.header, given.delimiter, &*given.null),
+            (Format::Csv, language::Header::Present, b';', "x")
+        );
     }
 }

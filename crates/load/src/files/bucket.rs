@@ -1,7 +1,9 @@
 //! Objects on S3, or on a store that speaks its protocol.
 
+use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -18,18 +20,39 @@ use object_store::{
     ClientOptions, GetOptions, OBJECT_STORE_COALESCE_DEFAULT, ObjectMeta, ObjectStore, ObjectStoreExt, coalesce_ranges,
     collect_bytes,
 };
+use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use super::selection::Selection;
 use super::{Content, File, Listing, lake, unreadable};
 use crate::loader::Loader;
 use crate::paths::Glob;
 
+const MAX_CLIENTS: usize = 64;
+/// S3 asks its clients to slow down while it scales up, for far longer than the library's ten tries last.
+const THROTTLING_PATIENCE: Duration = Duration::from_secs(180);
+const FIRST_PAUSE: Duration = Duration::from_millis(100);
+const MAX_PAUSE: Duration = Duration::from_secs(5);
+
+/// A node's clients, by the names of their buckets. Each keeps its connections and its credentials.
+#[derive(Default)]
+pub(crate) struct Buckets(Mutex<HashMap<String, AmazonS3>>);
+
 pub(super) struct Bucket(AmazonS3);
 
 impl Bucket {
     pub fn new(loader: &Loader, name: &str) -> Result<Bucket> {
+        let mut clients = loader.loads.buckets.0.lock();
+        if let Some(client) = clients.get(name) {
+            return Ok(Bucket(client.clone()));
+        }
         let store = loader.loads.origins.s3.clone().with_bucket_name(name).with_http_connector(StrictConnector);
-        store.build().map(Bucket).map_err(unreadable)
+        let client = store.build().map_err(unreadable)?;
+        if clients.len() == MAX_CLIENTS {
+            clients.clear();
+        }
+        clients.insert(name.to_owned(), client.clone());
+        Ok(Bucket(client))
     }
 
     /// A last slash means a folder. Without one, an object of that name is meant, if there is one and it is not empty.
@@ -42,7 +65,7 @@ impl Bucket {
             true => None,
             false => Some(self.0.head(&key).await),
         };
-        let just = |found: &ObjectMeta| Listing { files: vec![describe(found)], notices: vec![] };
+        let just = |found: &ObjectMeta| Listing { files: vec![describe(found)], ..Listing::default() };
         match &object {
             Some(Ok(found)) if found.size > 0 => return Ok(just(found)),
             Some(Err(cause)) if !is_closed_to_us(cause) => return Err(unreadable(cause)),
@@ -69,7 +92,7 @@ impl Bucket {
             }
             selection.add(describe(&found))?;
         }
-        let mut listing = selection.finish();
+        let mut listing = selection.finish()?;
         listing.notices.extend(notices.into_iter().flatten().next());
         Ok(listing)
     }
@@ -187,13 +210,28 @@ impl HttpConnector for StrictConnector {
 #[derive(Debug)]
 struct Strict(HttpClient);
 
+impl Strict {
+    async fn execute_patiently(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let (deadline, mut pause) = (Instant::now() + THROTTLING_PATIENCE, FIRST_PAUSE);
+        loop {
+            let response = self.0.execute(request.clone()).await?;
+            if !matches!(response.status().as_u16(), 429 | 503) || Instant::now() > deadline {
+                return Ok(response);
+            }
+            drop(response);
+            tokio::time::sleep(pause.mul_f64(rand::random_range(0.5..1.0))).await;
+            pause = MAX_PAUSE.min(2 * pause);
+        }
+    }
+}
+
 #[async_trait]
 impl HttpService for Strict {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let refuse = |problem: &str| Err(HttpError::new(HttpErrorKind::Decode, std::io::Error::other(problem)));
         let is_listing = request.uri().query().is_some_and(|query| query.contains("list-type="));
         let range = request.headers().get("range").and_then(|range| range.to_str().ok()).map(str::to_owned);
-        let response = self.0.execute(request).await?;
+        let response = self.execute_patiently(request).await?;
         if !response.status().is_success() {
             return Ok(response);
         }

@@ -32,18 +32,26 @@ const FORMATS: [LakeFormat; 5] = [
     LakeFormat { name: "Paimon", metadata_folder: "snapshot", is_metadata: |path| path == "LATEST" },
 ];
 
-/// Fails if the file is a lake table's metadata.
-pub(super) fn refuse_metadata(key: &str) -> Result<()> {
+/// If the file is a lake table's metadata: the table's root with its last slash, and the refusal of its files.
+pub(super) fn table_of(key: &str) -> Option<(String, Error)> {
     for (slash, _) in key.match_indices('/') {
         let (root, folder) = key[..slash].rsplit_once('/').unwrap_or(("", &key[..slash]));
         let is_its = |format: &&LakeFormat| format.metadata_folder == folder && (format.is_metadata)(&key[slash + 1..]);
-        if let Some(format) = FORMATS.iter().find(is_its) {
+        let format = FORMATS.iter().find(is_its).map(|format| format.name);
+        if let Some(format) = format.or(is_of_hive_transaction(folder).then_some("transactional Hive")) {
             let hint = "They may hold rows that were deleted. Export the table's current rows, and load those.";
-            let what = format!("loading the files of the {} table at \"/{root}\"", format.name);
-            return Err(Error::unsupported(what).with_hint(hint));
+            let what = format!("loading the files of the {format} table at \"/{root}\"");
+            return Some((key[..slash - folder.len()].to_owned(), Error::unsupported(what).with_hint(hint)));
         }
     }
-    Ok(())
+    None
+}
+
+/// `base_0000005` takes the place of the folders before it, and `delete_delta_0000006_0000006` takes rows from them.
+fn is_of_hive_transaction(folder: &str) -> bool {
+    let rest = folder.strip_prefix("base_").or(folder.strip_prefix("delete_delta_"));
+    rest.and_then(|rest| rest.split('_').next())
+        .is_some_and(|id| id.len() == 7 && id.bytes().all(|byte| byte.is_ascii_digit()))
 }
 
 /// Where the metadata would be if the folder lay inside a lake table, as a partition or Iceberg's `data` does.
@@ -55,7 +63,9 @@ pub(super) fn metadata_folders_above(folder: &str) -> Vec<String> {
 
 /// Judges one of those folders by its first files, which are `None` if we may not list it. Gives a notice if they do not tell.
 pub(super) fn judge(metadata_folder: &str, files: Option<Vec<String>>) -> Result<Option<String>> {
-    files.iter().flatten().try_for_each(|key| refuse_metadata(key))?;
+    if let Some((_, refusal)) = files.iter().flatten().find_map(|key| table_of(key)) {
+        return Err(refusal);
+    }
     let is_unknown = files.is_none_or(|files| files.len() >= MAX_PROBED_FILES);
     Ok(is_unknown.then(|| {
         format!(

@@ -30,14 +30,14 @@ pub(super) async fn list(loader: &Loader, path: &str, glob: Option<Glob>) -> Res
         let found = fs::metadata(&real).map_err(|cause| not_opened(&written, cause))?;
         let path: PathBuf = written.components().collect();
         if !found.is_dir() {
-            return Ok(Listing { files: vec![describe(&path, &real, &found)?], notices: vec![] });
+            return Ok(Listing { files: vec![describe(&path, &real, &found)?], ..Listing::default() });
         }
         let selection = Selection::new(&key(&path), glob);
         let mut walk = Walk { folders: &folders, selection, within: vec![], probed: BTreeSet::new(), doubt: None };
         walk.refuse_within_lake(&path)?;
         walk.refuse_within_lake(&real)?;
         walk.enter(&path, &real)?;
-        let mut listing = walk.selection.finish();
+        let mut listing = walk.selection.finish()?;
         listing.notices.extend(walk.doubt);
         Ok(listing)
     })

@@ -4,6 +4,8 @@
 //! notes each file's version, every read is held to that, and whatever the listing leaves out is told in a notice.
 
 mod bucket;
+mod commits;
+mod conventions;
 mod lake;
 mod local;
 mod pages;
@@ -20,13 +22,15 @@ use dataflow::Batches;
 use exact::{Code, Error, Result};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
+use language::{CopyOptions, Format};
 use serde::{Deserialize, Serialize};
 use url::Url;
 
 use self::bucket::Bucket;
-use crate::delimited::{self, Dialect};
+pub(crate) use self::bucket::Buckets;
+use crate::delimited;
 use crate::loader::Loader;
-use crate::paths::{Glob, decompressed, with_folder_values};
+use crate::paths::Glob;
 use crate::target::Target;
 
 /// How much of the files each node reads in one round, if they are many. A node that is lost costs a round.
@@ -37,8 +41,7 @@ const NO_SUCH_FILE: Code = Code::new(b"58P01");
 pub(crate) struct Files {
     /// Absent for local files. Credentials are not sent: each node has its own.
     bucket: Option<String>,
-    /// Absent for Parquet.
-    dialect: Option<Dialect>,
+    options: CopyOptions,
     /// By name.
     pub files: Vec<File>,
 }
@@ -60,9 +63,14 @@ impl File {
         self.key.rsplit('/').next().unwrap_or_default()
     }
 
-    /// What its values and its compression are read from. The first that tells counts.
-    fn paths(&self) -> impl Iterator<Item = &str> {
-        [self.key.as_str()].into_iter().chain(self.link_target.as_deref())
+    /// With its last slash.
+    fn folder(&self) -> &str {
+        &self.key[..self.key.len() - self.name().len()]
+    }
+
+    /// What its values are read from. The first that tells counts.
+    fn paths(&self) -> Vec<String> {
+        [&self.key].into_iter().chain(&self.link_target).cloned().collect()
     }
 
     /// Fails unless `found` is this very file.
@@ -94,17 +102,19 @@ trait Content: Send + Sync {
 #[derive(Default)]
 struct Listing {
     files: Vec<File>,
+    /// The markers among which [`commits`] looks.
+    markers: Vec<File>,
     /// What the user must know of it.
     notices: Vec<String>,
 }
 
 impl Files {
     /// One file, or those that are under a folder or match a pattern. Also gives the notices that are due.
-    pub async fn list(loader: &Loader, path: &str, dialect: Option<Dialect>) -> Result<(Files, Vec<String>)> {
+    pub async fn list(loader: &Loader, path: &str, options: &CopyOptions) -> Result<(Files, Vec<String>)> {
         let (folder, glob) = Glob::split(path)?;
         // Not by `Url`, which would cut a key off at `#` or `?`, and decode it.
         let on_s3 = folder.split_once("://").filter(|(scheme, _)| scheme.eq_ignore_ascii_case("s3"));
-        let (bucket, Listing { mut files, notices }) = if let Some((_, place)) = on_s3 {
+        let (bucket, Listing { mut files, markers, mut notices }) = if let Some((_, place)) = on_s3 {
             let (bucket, key) = place.split_once('/').unwrap_or((place, ""));
             (Some(bucket.to_owned()), Bucket::new(loader, bucket)?.list(key, glob).await?)
         } else if let Ok(url) = Url::parse(folder) {
@@ -113,14 +123,16 @@ impl Files {
         } else {
             (None, local::list(loader, folder, glob).await?)
         };
-        if files.is_empty() {
-            let error = Error::new(NO_SUCH_FILE, format!("there are no files at \"{path}\""));
-            return Err(Error { hint: notices.into_iter().next(), ..error });
-        }
         files.sort_by(|a, b| a.key.cmp(&b.key));
         // A listing's pages may overlap.
         files.dedup_by(|a, b| a.key == b.key);
-        Ok((Files { bucket, dialect, files }, notices))
+        let mut files = Files { bucket, options: options.clone(), files };
+        notices.splice(..0, commits::keep_committed(&mut files, &markers, loader).await?);
+        if files.files.is_empty() {
+            let error = Error::new(NO_SUCH_FILE, format!("there are no files at \"{path}\""));
+            return Err(Error { hint: notices.into_iter().next(), ..error });
+        }
+        Ok((files, notices))
     }
 
     /// The size of them all.
@@ -139,7 +151,7 @@ impl Files {
                 bytes <= ROUND_BYTES_A_NODE * nodes as u64
             });
             let (round, later) = rest.split_at(fitting.count().max(shards as usize).min(rest.len()));
-            rounds.push(Files { bucket: self.bucket.clone(), dialect: self.dialect.clone(), files: round.to_vec() });
+            rounds.push(Files { bucket: self.bucket.clone(), options: self.options.clone(), files: round.to_vec() });
             rest = later;
         }
         rounds
@@ -171,12 +183,15 @@ impl Files {
 
     pub async fn read(&self, loader: &Loader, file: &File, target: Arc<Target>) -> Result<Batches> {
         let content = self.open(loader, file).await?;
-        let origin = format!("file {}", file.name());
-        let Some(dialect) = self.dialect.clone() else {
+        let origin =
+            format!("file {}/{}", self.bucket.as_ref().map_or(String::new(), |name| format!("s3://{name}")), file.key);
+        if self.options.format == Format::Parquet {
             return parquet_file::read(content, file, target, origin).await;
-        };
-        let target = Arc::new(with_folder_values(&target, file.paths(), |_| true)?);
-        let batches = delimited::read(loader, decompressed(file.paths(), content.stream()), dialect, target);
+        }
+        if file.bytes == 0 && selection::is_never_empty(&file.key) {
+            return Err(Error::new(Code::BAD_COPY, format!("{origin} is empty, and so cannot be decompressed")));
+        }
+        let batches = delimited::read(loader, content.stream(), file.paths(), self.options.clone(), target);
         Ok(batches.map_err(move |error| Error { message: format!("{origin}: {}", error.message), ..error }).boxed())
     }
 }

@@ -4,25 +4,28 @@ use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
+use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::datatypes::{DataType, Field, Schema};
 use bytes::Bytes;
 use dataflow::Batches;
 use exact::{Code, Error, Result, Type};
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use parquet::arrow::ParquetRecordBatchStreamBuilder;
+use itertools::Itertools;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
 use parquet::arrow::async_reader::AsyncFileReader;
-use parquet::basic::Type as PhysicalType;
+use parquet::arrow::{ParquetRecordBatchStreamBuilder, ProjectionMask};
 use parquet::errors::{ParquetError, Result as ParquetResult};
-use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader};
+use parquet::file::metadata::{
+    ColumnChunkMetaData, FileMetaData, ParquetMetaData, ParquetMetaDataReader, RowGroupMetaData,
+};
 use parquet::schema::types::TypePtr;
 
+use super::conventions::{Convention, Footer, is_int96};
 use super::{Content, File, pages};
+use crate::names::places_of;
 use crate::paths::with_folder_values;
 use crate::target::Target;
-use crate::target::may_mean;
 
 const BATCH_BYTES: i64 = 1 << 20;
 const MAX_BATCH_ROWS: i64 = 16 << 10;
@@ -44,25 +47,58 @@ pub(super) async fn read(
     };
     let ranges = Ranges { content, bytes: file.bytes, columns: HashMap::new() };
     let builder = contain(ranges.open()).await.map_err(&malformed)?;
-    let is_in_file = |name: &str| builder.schema().fields().iter().any(|field| may_mean(field.name(), name));
-    let target = with_folder_values(&target, file.paths(), is_in_file)?;
-    target.places_in(builder.schema(), &origin)?;
+    let (fields, stored) = (builder.schema().fields(), builder.parquet_schema().root_schema().get_fields());
+    let names = fields.iter().map(|field| field.name().as_str()).collect_vec();
+    let mut target = with_folder_values(&target, &file.paths(), |column| !places_of(column, &names).is_empty())?;
+    let places = target.find_among(&names).map_err(|error| target.refusal(error, &origin))?;
+    // Only these are fetched, and they come in the file's order.
+    let wanted = places.iter().copied().sorted().collect_vec();
+    let places = places.iter().map(|place| wanted.partition_point(|other| other < place)).collect();
+    let metadata = builder.metadata().clone();
+    let footer = contain(async { Ok(Footer::of(metadata.file_metadata())) }).await.map_err(&malformed)?;
+    let conventions =
+        wanted.iter().map(|&place| footer.convention(&stored[place], fields[place].data_type())).collect_vec();
+    let projection = ProjectionMask::roots(builder.parquet_schema(), wanted);
+    let bytes_of = |group: &RowGroupMetaData, size: fn(&ColumnChunkMetaData) -> i64| {
+        let read = group.columns().iter().enumerate().filter(|(leaf, _)| projection.leaf_included(*leaf));
+        read.fold(0, |sum: i64, (_, column)| sum.saturating_add(size(column)))
+    };
     let groups = builder.metadata().row_groups();
-    if groups.iter().any(|group| group.compressed_size() > MAX_ROW_GROUP_BYTES) {
+    if groups.iter().any(|group| bytes_of(group, ColumnChunkMetaData::compressed_size) > MAX_ROW_GROUP_BYTES) {
         let message = format!("{origin} has a row group of more than {} MiB", MAX_ROW_GROUP_BYTES >> 20);
         return Err(Error::new(Code::LIMIT_EXCEEDED, message).with_hint("Write it with smaller row groups."));
     }
-    let row_bytes = groups.iter().map(|group| group.total_byte_size() / group.num_rows().max(1)).max();
+    let row_bytes = groups
+        .iter()
+        .map(|group| bytes_of(group, ColumnChunkMetaData::uncompressed_size) / group.num_rows().max(1))
+        .max();
     let batch_rows = (BATCH_BYTES / row_bytes.unwrap_or(1).max(1)).clamp(1, MAX_BATCH_ROWS);
-    let batches = builder.with_batch_size(batch_rows as usize).build().map_err(&malformed)?;
-    let batches = futures::stream::try_unfold(batches, |mut batches| async {
-        Ok(contain(batches.try_next()).await?.map(|batch| (batch, batches)))
+    let rows = builder.metadata().file_metadata().num_rows();
+    let batches =
+        builder.with_projection(projection).with_batch_size(batch_rows as usize).build().map_err(&malformed)?;
+    let batches = futures::stream::try_unfold((batches, rows), async |(mut batches, rows_left)| {
+        match contain(batches.try_next()).await? {
+            Some(batch) => {
+                let rows_left = rows_left.saturating_sub(batch.num_rows() as i64);
+                Ok(Some((batch, (batches, rows_left))))
+            }
+            None if rows_left == 0 => Ok(None),
+            None => Err(ParquetError::General("its pages do not have as many rows as its footer says".into())),
+        }
     });
-    let mut rows = 0;
-    let adopt = move |foreign: Result<RecordBatch>| {
-        target.adopt(&foreign?, &origin, rows).inspect(|batch| rows += batch.rows as u64)
+    let mut adopt = target.clone().adopter(places, origin.clone());
+    let adopt = move |stored: Result<RecordBatch>| {
+        adopt(as_meant(&stored?, &conventions).map_err(|error| target.refusal(error, &origin))?)
     };
     Ok(batches.map_err(malformed).map(adopt).boxed())
+}
+
+fn as_meant(stored: &RecordBatch, conventions: &[Convention]) -> Result<RecordBatch> {
+    let columns: Vec<_> =
+        stored.columns().iter().zip(conventions).map(|(array, convention)| convention.apply(array)).try_collect()?;
+    let fields = columns.iter().map(|array| Field::new("", array.data_type().clone(), true)).collect_vec();
+    let options = RecordBatchOptions::new().with_row_count(Some(stored.num_rows()));
+    RecordBatch::try_new_with_options(Arc::new(Schema::new(fields)), columns, &options).map_err(Error::internal)
 }
 
 /// A Parquet file, read a range at a time.
@@ -77,6 +113,9 @@ impl Ranges {
     async fn open(mut self) -> ParquetResult<ParquetRecordBatchStreamBuilder<Ranges>> {
         let noted = ArrowReaderMetadata::load_async(&mut self, ArrowReaderOptions::new()).await?;
         let stored = noted.parquet_schema().root_schema().get_fields();
+        if stored.len() != noted.schema().fields().len() {
+            return Err(ParquetError::General("its schema has a group without columns".into()));
+        }
         let fields = noted.schema().fields().iter().zip(stored).map(|(field, column)| as_read(field, column));
         let schema = Schema::new(fields.collect::<Vec<_>>());
         let footer = match schema.fields() == noted.schema().fields() {
@@ -94,13 +133,27 @@ impl Ranges {
     }
 }
 
+/// Some writers leave the file's count of rows at 0, and the library then reads none. Those of the row groups hold.
+fn with_true_total(metadata: ParquetMetaData) -> ParquetMetaData {
+    let file = metadata.file_metadata();
+    let rows = metadata.row_groups().iter().fold(0, |sum: i64, group| sum.saturating_add(group.num_rows()));
+    if rows == file.num_rows() {
+        return metadata;
+    }
+    let (writer, notes) = (file.created_by().map(str::to_owned), file.key_value_metadata().cloned());
+    let file =
+        FileMetaData::new(file.version(), rows, writer, notes, file.schema_descr_ptr(), file.column_orders().cloned());
+    ParquetMetaData::new(file, metadata.row_groups().to_vec())
+}
+
 /// The type in which a column is read.
 fn as_read(noted: &Field, stored: &TypePtr) -> Field {
     noted.clone().with_data_type(match noted.data_type() {
         // Spark's timestamps, in microseconds. In nanoseconds, those after 2262 would wrap around.
-        _ if stored.is_primitive() && stored.get_physical_type() == PhysicalType::INT96 => Type::Timestamp.arrow(),
-        // The reader cannot make a dictionary of every type, and we have no use for one.
-        DataType::Dictionary(_, values) if !values.is_string() => values.as_ref().clone(),
+        _ if is_int96(stored) => Type::Timestamp.arrow(),
+        // The reader cannot make a dictionary of every type, nor of more values than the noted keys can count.
+        DataType::Dictionary(_, values) if values.is_string() => DataType::Utf8View,
+        DataType::Dictionary(_, values) => values.as_ref().clone(),
         other => other.clone(),
     })
 }
@@ -136,7 +189,10 @@ impl AsyncFileReader for Ranges {
         _: Option<&'a ArrowReaderOptions>,
     ) -> BoxFuture<'a, ParquetResult<Arc<ParquetMetaData>>> {
         let bytes = self.bytes;
-        ParquetMetaDataReader::new().load_and_finish(self, bytes).map(|metadata| metadata.map(Arc::new)).boxed()
+        ParquetMetaDataReader::new()
+            .load_and_finish(self, bytes)
+            .map(|metadata| metadata.map(with_true_total).map(Arc::new))
+            .boxed()
     }
 }
 

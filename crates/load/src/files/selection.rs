@@ -5,22 +5,32 @@
 //! a known marker, or ends otherwise than the data beside it, and a folder unless it gives a value. Nothing is left out in
 //! silence.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use exact::{Code, Error, Result};
 use itertools::Itertools;
 
-use super::{File, Listing, lake};
+use super::{File, Listing, commits, lake};
 use crate::paths::Glob;
 
 const MAX_FILES: usize = 100_000;
 /// Of Hadoop and Spark.
 const MARKERS: [&str; 3] = ["_SUCCESS", "_metadata", "_common_metadata"];
-const MARKER_PREFIXES: [&str; 3] = ["_started_", "_committed_", "_tmp."];
+const TEMPORARY: &str = "_tmp.";
 const UNFINISHED: &str = "._COPYING_";
 /// A file of these kinds is never empty, unless its writing has failed.
-const FRAMED: [&str; 3] = [".gz", ".zst", ".parquet"];
+const FRAMED: [&str; 7] = ["gz", "gzip", "zst", "zstd", "bz2", "xz", "parquet"];
 const NAMES_SHOWN: usize = 5;
+
+pub(super) fn is_never_empty(key: &str) -> bool {
+    key.rsplit_once('.').is_some_and(|(_, ending)| FRAMED.iter().any(|framed| framed.eq_ignore_ascii_case(ending)))
+}
+
+/// The first of so many names, for a notice.
+pub(super) fn some_names<'a>(names: impl Iterator<Item = &'a str>, count: usize) -> Option<String> {
+    let more = (count > NAMES_SHOWN).then(|| format!("and {} more", count - NAMES_SHOWN));
+    (count > 0).then(|| names.take(NAMES_SHOWN).map(|name| format!("\"{name}\"")).chain(more).join(", "))
+}
 
 /// Takes what is found under one folder.
 pub(super) struct Selection {
@@ -28,6 +38,9 @@ pub(super) struct Selection {
     folder_bytes: usize,
     glob: Option<Glob>,
     files: Vec<File>,
+    markers: Vec<File>,
+    /// The root of each lake table that was met, with its last slash, and the refusal of its files.
+    lakes: BTreeMap<String, Error>,
     /// Some of the names.
     left_out: Vec<String>,
     left_out_count: usize,
@@ -36,7 +49,15 @@ pub(super) struct Selection {
 impl Selection {
     pub fn new(folder: &str, glob: Option<Glob>) -> Selection {
         let folder_bytes = if folder.is_empty() { 0 } else { folder.len() + 1 };
-        Selection { folder_bytes, glob, files: vec![], left_out: vec![], left_out_count: 0 }
+        Selection {
+            folder_bytes,
+            glob,
+            files: vec![],
+            markers: vec![],
+            lakes: BTreeMap::new(),
+            left_out: vec![],
+            left_out_count: 0,
+        }
     }
 
     fn below<'a>(&self, key: &'a str) -> &'a str {
@@ -45,10 +66,19 @@ impl Selection {
 
     /// Tells whether it is taken.
     pub fn add(&mut self, file: File) -> Result<bool> {
-        lake::refuse_metadata(&file.key)?;
         let below = self.below(&file.key);
-        let is_empty_text = file.bytes == 0 && !FRAMED.iter().any(|ending| below.ends_with(ending));
-        if is_empty_text || self.glob.as_ref().is_some_and(|glob| !glob.covers(below)) {
+        let is_named = self.glob.as_ref().is_none_or(|glob| glob.covers(below));
+        match lake::table_of(&file.key) {
+            Some((_, refusal)) if is_named => return Err(refusal),
+            lake => self.lakes.extend(lake),
+        }
+        let may_matter = self.glob.as_ref().is_none_or(|glob| glob.may_cover(self.below(file.folder())));
+        if commits::is_marker(file.name()) && may_matter {
+            self.markers.push(file.clone());
+            self.check_count()?;
+        }
+        let is_empty_text = file.bytes == 0 && !is_never_empty(below);
+        if is_empty_text || !is_named {
             return Ok(false);
         }
         if file.bytes == 0 || self.is_no_data(below) {
@@ -56,11 +86,16 @@ impl Selection {
             return Ok(false);
         }
         self.files.push(file);
-        if self.files.len() > MAX_FILES {
+        self.check_count().map(|()| true)
+    }
+
+    fn check_count(&self) -> Result<()> {
+        // A job leaves two markers.
+        if self.files.len().max(self.markers.len() / 2) > MAX_FILES {
             let message = format!("the path names more than {MAX_FILES} files");
             return Err(Error::new(Code::LIMIT_EXCEEDED, message).with_hint("Load its folders one by one."));
         }
-        Ok(true)
+        Ok(())
     }
 
     /// Fails unless what could not be looked at is sure to hold nothing that the path names.
@@ -82,7 +117,7 @@ impl Selection {
             |name: &str, first| name.starts_with(first) && !self.glob.as_ref().is_some_and(|glob| glob.asks_for(first));
         let is_for_work = |folder: &str| is_hidden(folder, '_') && !folder.contains('=');
         let (folders, name) = below.rsplit_once('/').unwrap_or(("", below));
-        let is_marker = MARKERS.contains(&name) || MARKER_PREFIXES.iter().any(|prefix| name.starts_with(prefix));
+        let is_marker = MARKERS.contains(&name) || commits::is_marker(name) || name.starts_with(TEMPORARY);
         is_marker
             || name.ends_with(UNFINISHED)
             || below.split('/').any(|name| is_hidden(name, '.'))
@@ -92,11 +127,11 @@ impl Selection {
     fn leave_out(&mut self, key: &str) {
         self.left_out_count += 1;
         if self.left_out.len() < NAMES_SHOWN {
-            self.left_out.push(format!("\"{}\"", self.below(key)));
+            self.left_out.push(self.below(key).to_owned());
         }
     }
 
-    pub fn finish(mut self) -> Listing {
+    pub fn finish(mut self) -> Result<Listing> {
         let ending = |file: &File| file.name().rsplit_once('.').map(|(_, ending)| ending.to_owned());
         let (doubtful, mut files): (Vec<_>, Vec<_>) =
             std::mem::take(&mut self.files).into_iter().partition(|file| file.name().starts_with('_'));
@@ -108,9 +143,14 @@ impl Selection {
                 self.leave_out(&file.key);
             }
         }
-        let more = self.left_out_count - self.left_out.len();
-        let names = self.left_out.into_iter().chain((more > 0).then(|| format!("and {more} more"))).join(", ");
-        let notice = (!names.is_empty()).then(|| format!("not taken for data, and not loaded: {names}"));
-        Listing { files, notices: notice.into_iter().collect() }
+        let mut folders =
+            files.iter().flat_map(|file| file.key.match_indices('/').map(|(slash, _)| &file.key[..=slash]).chain([""]));
+        if let Some(refusal) = folders.find_map(|folder| self.lakes.get(folder)) {
+            return Err(refusal.clone());
+        }
+        drop(folders);
+        let names = some_names(self.left_out.iter().map(String::as_str), self.left_out_count);
+        let notice = names.map(|names| format!("not taken for data, and not loaded: {names}"));
+        Ok(Listing { files, markers: self.markers, notices: notice.into_iter().collect() })
     }
 }

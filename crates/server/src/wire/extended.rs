@@ -214,9 +214,10 @@ impl Connection {
             parameters.push(Parameter { bytes: bytes.as_deref(), is_binary, oid });
         }
         let sent_bytes: usize = bind.parameters.iter().flatten().map(|bytes| bytes.len()).sum();
+        let order = self.conversation.session.date_order();
         let (arguments, values_bytes) = match sent_bytes <= PARAMETERS_BYTES_SMALL {
-            true => arguments(&parameters)?,
-            false => self.socket.attend(self.conversation.govern(async { arguments(&parameters) })).await??,
+            true => arguments(&parameters, order)?,
+            false => self.socket.attend(self.conversation.govern(async { arguments(&parameters, order) })).await??,
         };
         let formats_bytes = size_of_val(&bind.result_column_format_codes[..]);
         let bytes = name.len() + values_bytes + given * size_of::<Argument>() + formats_bytes;

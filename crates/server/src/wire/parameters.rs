@@ -1,7 +1,7 @@
 //! The types and values of a statement's parameters, as the protocol has them.
 
 use bytes::Buf;
-use exact::{Code, Error, Result, Type, Value};
+use exact::{Code, DateOrder, Error, Result, Type, Value};
 use language::Argument;
 use pgwire::api::Type as Named;
 
@@ -57,12 +57,12 @@ pub struct Parameter<'a> {
 }
 
 /// Their values, and about what those take.
-pub fn arguments(parameters: &[Parameter]) -> Result<(Vec<Argument>, usize)> {
+pub fn arguments(parameters: &[Parameter], order: DateOrder) -> Result<(Vec<Argument>, usize)> {
     let mut arguments = Vec::with_capacity(parameters.len());
     let mut total_bytes = 0;
     for &Parameter { bytes, is_binary, oid } in parameters {
         governor::checkpoint();
-        let argument = argument(bytes, is_binary, oid)?;
+        let argument = argument(bytes, is_binary, oid, order)?;
         total_bytes += match &argument {
             Argument::Typed(Value::Numeric(number), _) => number.digits.bits().div_ceil(8) as usize,
             Argument::Array(Some(text), _) => text.len(),
@@ -83,12 +83,13 @@ fn check_size(bytes: usize) -> Result<()> {
 }
 
 /// The value of a parameter of the type that has this object id.
-fn argument(bytes: Option<&[u8]>, is_binary: bool, oid: u32) -> Result<Argument> {
+fn argument(bytes: Option<&[u8]>, is_binary: bool, oid: u32, order: DateOrder) -> Result<Argument> {
     if oid == Named::BPCHAR_ARRAY.oid() && bytes.is_some() {
         return Err(Error::unsupported("a parameter of type character[]").with_hint("Give it the type text[]."));
     } else if is_array(oid) {
         let member = Named::from_oid(oid).and_then(|array| member_oid(&array)).unwrap_or(0);
-        let text = bytes.map(|bytes| if is_binary { array_text(bytes, member) } else { respelt(text(bytes)?, member) });
+        let text =
+            bytes.map(|bytes| if is_binary { array_text(bytes, member) } else { respelt(text(bytes)?, member, order) });
         return Ok(match declared_type(member) {
             Ok(Some(ty)) => Argument::Array(text.transpose()?, ty),
             _ => Argument::Untyped(text.transpose()?),
@@ -107,7 +108,7 @@ fn argument(bytes: Option<&[u8]>, is_binary: bool, oid: u32) -> Result<Argument>
             Argument::Typed(number, if fits { ty } else { Type::Int8 })
         }
         (Some(bytes), Some(ty)) if is_binary => Argument::Typed(Value::from_binary(bytes, ty)?, ty),
-        (Some(bytes), Some(ty)) => Argument::Typed(Value::parse(text(bytes)?, ty)?, ty),
+        (Some(bytes), Some(ty)) => Argument::Typed(order.read(text(bytes)?, ty)?, ty),
     })
 }
 
@@ -136,20 +137,22 @@ fn array_text(mut bytes: &[u8], member_oid: u32) -> Result<String> {
             Ok(length) => Some(bytes.split_off(..length).ok_or_else(malformed)?),
             Err(_) => None,
         };
-        let Argument::Typed(value, ty) = argument(member, true, member_oid)? else { return Err(malformed()) };
+        let Argument::Typed(value, ty) = argument(member, true, member_oid, DateOrder::MonthFirst)? else {
+            return Err(malformed());
+        };
         members.push(&value, ty)?;
     }
     if oid as u32 == member_oid && bytes.is_empty() { Ok(members.finish()) } else { Err(malformed()) }
 }
 
 /// From the client's spelling of an array. One that cannot be read is left for the statement to refuse.
-fn respelt(text: &str, member_oid: u32) -> Result<String> {
+fn respelt(text: &str, member_oid: u32, order: DateOrder) -> Result<String> {
     let (Ok(Some(ty)), Some(given)) = (declared_type(member_oid), language::array_members(text)) else {
         return Ok(text.to_owned());
     };
     let mut members = Members::default();
     for member in given {
-        match member.map_or(Ok(Value::Null), |member| Value::parse(&member, ty)) {
+        match member.map_or(Ok(Value::Null), |member| order.read(&member, ty)) {
             Ok(value) => members.push(&value, ty)?,
             Err(_) => return Ok(text.to_owned()),
         }

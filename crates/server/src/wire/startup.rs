@@ -143,6 +143,10 @@ async fn sign_in(
     {
         socket.send_notice(format!("the time zone is UTC here, not {zone}"));
     }
+    // Some drivers send this unasked, so it tells nothing of the user's dates.
+    parameters.retain(|name, value| {
+        !(name.eq_ignore_ascii_case("DateStyle") && value.replace(' ', "").eq_ignore_ascii_case("ISO,MDY"))
+    });
     for (name, value) in command_line_settings(&options)?.into_iter().chain(parameters) {
         conversation.session.configure(&name, &value)?;
     }

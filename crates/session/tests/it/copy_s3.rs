@@ -1,12 +1,13 @@
 //! `COPY` from S3, and from stores that misbehave.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use axum::body::Body;
-use axum::extract::{Path, Query, State};
+use axum::extract::{ConnectInfo, Path, Query, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
@@ -32,6 +33,10 @@ struct Bucket {
     /// A response is broken off after so many bytes.
     cut_after: Option<usize>,
     ignores_ranges: bool,
+    /// So many reads are still to be told to slow down.
+    throttled: usize,
+    clients: BTreeSet<SocketAddr>,
+    sent_bytes: usize,
 }
 
 type Shared = Arc<Mutex<Bucket>>;
@@ -67,8 +72,18 @@ async fn list(State(bucket): State<Shared>, Query(query): Query<BTreeMap<String,
     }
 }
 
-async fn read(State(bucket): State<Shared>, Path(key): Path<String>, headers: HeaderMap) -> Response {
+async fn read(
+    State(bucket): State<Shared>,
+    ConnectInfo(client): ConnectInfo<SocketAddr>,
+    Path(key): Path<String>,
+    headers: HeaderMap,
+) -> Response {
     let mut bucket = bucket.lock().unwrap();
+    bucket.clients.insert(client);
+    if bucket.throttled > 0 {
+        bucket.throttled -= 1;
+        return StatusCode::SERVICE_UNAVAILABLE.into_response();
+    }
     if !key.starts_with(bucket.granted) {
         return StatusCode::FORBIDDEN.into_response();
     }
@@ -84,6 +99,7 @@ async fn read(State(bucket): State<Shared>, Path(key): Path<String>, headers: He
         let range = format!("bytes {first}-{last}/{}", content.len());
         response = response.status(StatusCode::PARTIAL_CONTENT).header(header::CONTENT_RANGE, range);
     }
+    bucket.sent_bytes += part.len();
     let response = response.header(header::CONTENT_LENGTH, part.len());
     let Some(bytes) = bucket.cut_after.filter(|bytes| *bytes < part.len()) else {
         return response.body(part.to_vec().into()).unwrap();
@@ -103,7 +119,10 @@ async fn start(objects: &[(&str, &[u8])], max_retries: usize) -> (Node, Client, 
     let routes = axum::Router::new().route("/lake", get(list)).route("/lake/{*key}", get(read));
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let endpoint = format!("http://{}", listener.local_addr().unwrap());
-    tokio::spawn(axum::serve(listener, routes.with_state(bucket.clone())).into_future());
+    tokio::spawn(
+        axum::serve(listener, routes.with_state(bucket.clone()).into_make_service_with_connect_info::<SocketAddr>())
+            .into_future(),
+    );
     let retry = RetryConfig { max_retries, retry_timeout: Duration::MAX, ..RetryConfig::default() };
     let s3 = AmazonS3Builder::new().with_endpoint(endpoint).with_allow_http(true).with_skip_signature(true);
     let node = Node::start_with(|options| options.s3 = s3.with_retry(retry)).await;
@@ -128,6 +147,30 @@ async fn parquet_and_csv_are_loaded() {
     assert_eq!(client.run("COPY t FROM 's3://lake/t.csv' (FORMAT csv, HEADER)").await, "COPY 1");
     assert_eq!(client.code("COPY t FROM 's3://lake/absent/' (FORMAT parquet)").await, "58P01");
     assert_eq!(client.run(TOTALS).await, "101|5050|131.0|4");
+}
+
+#[tokio::test]
+async fn throttling_is_waited_out() {
+    let (_node, mut client, bucket) = start(&[("t/a", b"a")], 0).await;
+    bucket.lock().unwrap().throttled = 3;
+    assert_eq!(lines(&mut client, "t/").await, "a");
+}
+
+#[tokio::test]
+async fn connections_are_used_again() {
+    let (_node, mut client, bucket) = start(&[("a", b"a")], 0).await;
+    for _ in 0..20 {
+        assert_eq!(lines(&mut client, "a").await, "a");
+    }
+    assert!(bucket.lock().unwrap().clients.len() < 20);
+}
+
+#[tokio::test]
+async fn only_the_columns_to_load_are_fetched() {
+    let file = parquet(0..100_000);
+    let (_node, mut client, bucket) = start(&[("t/a", &file)], 0).await;
+    assert_eq!(client.run("COPY t (name, price) FROM 's3://lake/t/' (FORMAT parquet)").await, "COPY 100000");
+    assert!(bucket.lock().unwrap().sent_bytes < file.len() / 4);
 }
 
 #[tokio::test]

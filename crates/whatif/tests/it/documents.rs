@@ -55,6 +55,11 @@ fn the_reference() {
 }
 
 #[test]
+fn loading() {
+    check("loading.md", &Service::start(WHATIF, 1).unwrap());
+}
+
+#[test]
 fn the_tutorial_and_the_pages_that_follow_it() {
     let service = Service::start(WHATIF, 1).unwrap();
     for page in ["tutorial.md", "pandas.md", "classes.md"] {

@@ -80,6 +80,23 @@ fn a_shard_gets_one_file_from_all_readers_and_heavy_keys_are_split() -> Result<(
 }
 
 #[test]
+fn all_readers_follow_the_session_and_their_skipped_rows_are_counted() -> Result<()> {
+    let (service, folder) = start(NODES)?;
+    for file in 0..FILES {
+        fs::write(folder.join(format!("{file:02}.csv")), format!("day,n\n01/04/2026,{file}\nnever,0\n"))?;
+    }
+    let mut client = service.connect(0)?;
+    // With a key the rows go through the exchange, and without one they do not.
+    for (table, layout) in [("keyed", "BY (n)"), ("dealt", "RANDOMLY")] {
+        client.execute(&format!("SET DateStyle = DMY; CREATE TABLE {table} (n int, day date) DISTRIBUTED {layout}"))?;
+        client.execute(&format!("COPY {table} FROM '{}' (FORMAT csv, HEADER, ON_ERROR ignore)", folder.display()))?;
+        assert_eq!(client.notices.last(), Some(&format!("{FILES} rows were skipped due to data type incompatibility")));
+        assert_eq!(number(&service, &format!("SELECT count(*) FROM {table} WHERE day = '2026-04-01'"))?, FILES);
+    }
+    Ok(())
+}
+
+#[test]
 fn no_row_is_lost_or_doubled_when_nodes_are_killed_and_paused() -> Result<()> {
     let (mut service, folder) = start(NODES)?;
     let mut client = service.connect(0)?;

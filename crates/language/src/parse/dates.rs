@@ -1,0 +1,59 @@
+//! What a text's tokens tell of its dates, for a statement that is stored before it is bound.
+
+use exact::DateOrder;
+use sqlparser::tokenizer::Token;
+
+use super::tokens::raw_tokens;
+
+fn is_word(token: &Token, wanted: &str) -> bool {
+    matches!(token, Token::Word(word) if word.value.eq_ignore_ascii_case(wanted))
+}
+
+fn tokens(text: &str) -> Vec<Token> {
+    let tokens = raw_tokens(text).into_iter().flatten().map(|it| it.token);
+    tokens.filter(|token| !matches!(token, Token::Whitespace(_))).collect()
+}
+
+fn string_of(token: &Token) -> Option<&str> {
+    match token {
+        Token::SingleQuotedString(text)
+        | Token::EscapedStringLiteral(text)
+        | Token::UnicodeStringLiteral(text)
+        | Token::NationalStringLiteral(text) => Some(text),
+        Token::DollarQuotedString(text) => Some(&text.value),
+        _ => None,
+    }
+}
+
+/// A date such as 01/04/2026 in a string, which may be an array, or SQL with strings of its own.
+pub fn ordered_date_in_string(string: &str) -> Option<&str> {
+    [string].into_iter().chain(string.split(['\'', '"', '$', '{', '}', ','])).find(|part| DateOrder::matters_to(part))
+}
+
+/// Such a date in one of a statement's strings, unless it is given to a function that takes a format.
+pub fn ordered_date_in_statement(text: &str) -> Option<String> {
+    tokens(&format!(";{text}")).windows(3).find_map(|three| {
+        let has_format =
+            three[1] == Token::LParen && ["to_date", "to_timestamp"].iter().any(|name| is_word(&three[0], name));
+        ordered_date_in_string(string_of(&three[2]).filter(|_| !has_format)?).map(str::to_owned)
+    })
+}
+
+/// Whether a statement, or SQL in one of its strings, casts anything but a literal to a date or a timestamp.
+pub fn casts_to_date(text: &str) -> bool {
+    const MAX_DEPTH: usize = 16;
+    let is_type = |token: &Token| ["date", "timestamp", "timestamptz"].iter().any(|name| is_word(token, name));
+    let mut texts = vec![text.to_owned()];
+    (0..MAX_DEPTH).any(|_| {
+        let mut tokens: Vec<_> = texts.iter().flat_map(|text| tokens(text)).collect();
+        tokens.retain(|token| *token != Token::Period && !is_word(token, "pg_catalog"));
+        texts = tokens.iter().filter_map(string_of).map(str::to_owned).collect();
+        tokens.windows(3).any(|three| match three {
+            [ty, Token::LParen, value] => is_type(ty) && !matches!(value, Token::Number(..)),
+            [value, cast, ty] => {
+                is_type(ty) && (*cast == Token::DoubleColon || is_word(cast, "as")) && string_of(value).is_none()
+            }
+            _ => false,
+        })
+    })
+}

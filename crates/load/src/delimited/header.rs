@@ -1,0 +1,132 @@
+//! Which field of a text is which column.
+//!
+//! PostgreSQL passes over a header, and so loads `rate,fee` into `(fee, rate)` by place. Here a header is believed: no
+//! field goes into one column while the header gives it the name of another.
+
+use exact::{Error, Result};
+use itertools::Itertools;
+use language::Header;
+
+use super::chunks::Chunk;
+use super::diagnosis;
+use super::dialect::Dialect;
+use super::fields::{Reader, malformed};
+use crate::names::{has_words, places_of};
+use crate::paths::with_folder_values;
+use crate::target::Target;
+
+const BY_NAME_OR_PLACE: &str =
+    "HEADER BY NAME takes the columns by their names. SKIP 1, in place of HEADER, takes them by their places.";
+
+pub(super) struct Columns {
+    pub target: Target,
+    /// For each field, which of the target's given columns it is, if any.
+    pub of_fields: Vec<Option<usize>>,
+}
+
+impl Columns {
+    fn by_place(target: Target) -> Columns {
+        Columns { of_fields: (0..target.positions.len()).map(Some).collect(), target }
+    }
+
+    fn by_name(mut target: Target, names: &[&str]) -> Result<Columns> {
+        let places = target.find_among(names)?;
+        let of_fields = (0..names.len()).map(|field| places.iter().position(|place| *place == field)).collect();
+        Ok(Columns { target, of_fields })
+    }
+}
+
+/// Also gives what follows the header in the text's first chunk.
+pub(super) fn read(
+    head: &Chunk,
+    dialect: &Dialect,
+    header: Header,
+    target: &Target,
+    paths: &[String],
+) -> Result<(Columns, Chunk)> {
+    let mut reader = Reader::new(&head.bytes, dialect);
+    reader.go_to_record(target.positions.len());
+    let line = head.first_line + reader.lines_before(reader.at);
+    if header == Header::Absent || reader.rest().trim_ascii() == super::dialect::END_MARKER || reader.rest().is_empty()
+    {
+        if reader.names().is_ok_and(|names| target.count_among(&names) == names.len()) {
+            target
+                .remarks
+                .note(format!("line {line} has the columns' names, and is read as a row; HEADER would pass over it"));
+        }
+        return Ok((Columns::by_place(with_folder_values(target, paths, |_| true)?), head.clone()));
+    }
+    let columns = reader.names().and_then(|names| {
+        if target.count_among(&names) == 0
+            && let Some(cause) = diagnosis::title(head, dialect, target)
+        {
+            return Err(cause.explain(malformed("the header names none of the columns")));
+        }
+        let explain = |error| {
+            diagnosis::header_elsewhere(head, dialect, header, target)
+                .into_iter()
+                .fold(error, |error, cause| cause.explain(error))
+        };
+        columns(&names.iter().map(String::as_str).collect_vec(), header, target, paths).map_err(explain)
+    });
+    let columns = columns.map_err(|error| target.refusal(error, format_args!("line {line}")))?;
+    Ok((
+        columns,
+        Chunk { bytes: head.bytes.slice(reader.at..), first_line: head.first_line + reader.lines_before(reader.at) },
+    ))
+}
+
+fn columns(names: &[&str], header: Header, listed: &Target, paths: &[String]) -> Result<Columns> {
+    let has_all = header != Header::ByName && names.len() >= listed.positions.len();
+    let target = with_folder_values(listed, paths, |column| has_all || !places_of(column, names).is_empty())?;
+    match header {
+        Header::ByName => return Columns::by_name(target, names),
+        Header::Match => return check_match(names, &target).map(|()| Columns::by_place(target)),
+        Header::Present | Header::Absent => {}
+    }
+    let Some(conflict) = conflict(names, &target) else { return Ok(Columns::by_place(target)) };
+    // A list of columns says what the file's order is, so against it the header may as well be the one that is wrong.
+    if target.rules.has_column_list || names.len() != target.positions.len() {
+        return Err(conflict);
+    }
+    let columns = Columns::by_name(target, names).map_err(|_| conflict)?;
+    listed
+        .remarks
+        .note(format!("the header has the columns in another order, and they are taken by name: {}", names.join(", ")));
+    Ok(columns)
+}
+
+/// Why the fields cannot be taken by place.
+fn conflict(names: &[&str], target: &Target) -> Option<Error> {
+    // Each field that lacks its own column's name, with each other column.
+    let strangers = || {
+        let fields = names.iter().zip(target.given()).filter(|(name, own)| **name != own.name);
+        fields.cartesian_product(&target.table.columns).filter(|((_, own), other)| own.name != other.name)
+    };
+    let means = |name: &str, column: &str| !places_of(column, &[name]).is_empty();
+    let named = strangers()
+        .find(|((name, own), other)| **name == other.name || (means(name, &other.name) && !means(name, &own.name)));
+    // One name such as "Rate (EUR)" over another column may be chance. Two are a swap.
+    let hinted = strangers().filter(|((name, own), other)| has_words(name, &other.name) && !has_words(name, &own.name));
+    let ((name, own), _) =
+        named.or_else(|| hinted.unique_by(|((name, _), _)| *name).unique_by(|(_, other)| &other.name).nth(1))?;
+    let message = format!("the header has \"{name}\" in the place of column \"{}\"", own.name);
+    Some(malformed(message).with_hint(BY_NAME_OR_PLACE))
+}
+
+/// PostgreSQL's `HEADER MATCH`.
+fn check_match(names: &[&str], target: &Target) -> Result<()> {
+    let (found, wanted) = (names.len(), target.positions.len());
+    let message = match names.iter().zip(target.given()).find_position(|(name, column)| **name != column.name) {
+        _ if found != wanted => format!("wrong number of fields in header line: got {found}, expected {wanted}"),
+        Some((place, (name, column))) => {
+            format!(
+                "column name mismatch in header line field {}: got \"{name}\", expected \"{}\"",
+                place + 1,
+                column.name
+            )
+        }
+        None => return Ok(()),
+    };
+    Err(malformed(message).with_hint(BY_NAME_OR_PLACE))
+}

@@ -1,0 +1,135 @@
+//! What a Parquet file's footer says of its values, and the library does not act on: zones, calendars and UUIDs.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, StringArray, make_array};
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Int64Type, Schema, TimeUnit};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use exact::{Code, Error, Result};
+use itertools::Itertools;
+use parquet::arrow::ARROW_SCHEMA_META_KEY;
+use parquet::basic::{LogicalType, Type as PhysicalType};
+use parquet::file::metadata::FileMetaData;
+use parquet::schema::types::Type as Stored;
+use uuid::Uuid;
+
+/// 15 October 1582, in days since 1970.
+const FIRST_GREGORIAN_DAY: i64 = -141_427;
+/// Before it, Java's old calendar and the zones' rules differ in their offsets.
+const FIRST_DAY_OF_1900: i64 = -25_567;
+
+/// What the file's writer has noted.
+pub(super) struct Footer<'a> {
+    notes: HashMap<&'a str, &'a str>,
+    /// The types that the columns had in Arrow.
+    original: Option<Schema>,
+}
+
+/// What has to be done to one column's values.
+pub(super) struct Convention {
+    is_uuid: bool,
+    /// The library drops it if the column is stored in another unit than it had, as one of seconds always is.
+    zone: Option<Arc<str>>,
+    /// Present if early days are counted in the Julian calendar. It has the zone in which they begin.
+    julian_in: Option<String>,
+}
+
+pub(super) fn is_int96(stored: &Stored) -> bool {
+    stored.is_primitive() && stored.get_physical_type() == PhysicalType::INT96
+}
+
+impl<'a> Footer<'a> {
+    pub fn of(file: &'a FileMetaData) -> Footer<'a> {
+        let notes = file.key_value_metadata().into_iter().flatten();
+        let notes: HashMap<_, _> = notes.map(|note| (note.key.as_str(), note.value.as_deref().unwrap_or(""))).collect();
+        let encoded = notes.get(ARROW_SCHEMA_META_KEY).and_then(|text| BASE64_STANDARD.decode(text).ok());
+        let original = encoded.and_then(|bytes| arrow::ipc::convert::try_schema_from_ipc_buffer(&bytes).ok());
+        Footer { notes, original }
+    }
+
+    /// For a column that the library reads in this type.
+    pub fn convention(&self, stored: &Stored, read: &DataType) -> Convention {
+        let original = self.original.as_ref().and_then(|schema| schema.field_with_name(stored.name()).ok());
+        let zone = match original.map(|field| field.data_type()) {
+            Some(DataType::Dictionary(_, values)) if let DataType::Timestamp(_, zone) = &**values => zone.clone(),
+            Some(DataType::Timestamp(_, zone)) => zone.clone(),
+            _ => None,
+        };
+        let writers_zone = self.notes.get("org.apache.spark.timeZone").or(self.notes.get("writer.time.zone"));
+        Convention {
+            is_uuid: stored.get_basic_info().logical_type_ref() == Some(&LogicalType::Uuid),
+            zone,
+            julian_in: self.is_julian(stored, read).then(|| writers_zone.unwrap_or(&"UTC").to_string()),
+        }
+    }
+
+    /// By the rules with which Spark and Hive read their own files.
+    fn is_julian(&self, stored: &Stored, read: &DataType) -> bool {
+        let (mark, modern_since) = match is_int96(stored) {
+            true => ("org.apache.spark.legacyINT96", (3, 1)),
+            false => ("org.apache.spark.legacyDateTime", (3, 0)),
+        };
+        let version = self.notes.get("org.apache.spark.version");
+        let version =
+            version.and_then(|version| version.split('.').map_while(|part| part.parse::<u32>().ok()).next_tuple());
+        let has_zoneless = self
+            .notes
+            .get("org.apache.spark.sql.parquet.row.metadata")
+            .is_some_and(|types| types.contains("\"timestamp_ntz\""));
+        let is_zoneless = has_zoneless && !is_int96(stored) && matches!(read, DataType::Timestamp(_, None));
+        let is_legacy =
+            self.notes.contains_key(mark) || version.is_some_and(|version: (u32, u32)| version < modern_since);
+        (is_legacy && !is_zoneless) || self.notes.get("writer.date.proleptic") == Some(&"false")
+    }
+}
+
+impl Convention {
+    pub fn apply(&self, array: &ArrayRef) -> Result<ArrayRef> {
+        let array = match (array.data_type(), &self.julian_in) {
+            (DataType::FixedSizeBinary(16), _) if self.is_uuid => {
+                let texts =
+                    array.as_fixed_size_binary().iter().map(|bytes| Some(Uuid::from_slice(bytes?).ok()?.to_string()));
+                Arc::new(StringArray::from_iter(texts))
+            }
+            (DataType::Date32, Some(_)) => from_julian(array, 1, "UTC")?,
+            (DataType::Timestamp(TimeUnit::Millisecond, _), Some(zone)) => from_julian(array, 86_400_000, zone)?,
+            (DataType::Timestamp(TimeUnit::Microsecond, _), Some(zone)) => from_julian(array, 86_400_000_000, zone)?,
+            _ => array.clone(),
+        };
+        match array.data_type() {
+            DataType::Timestamp(unit, zone) if self.zone.is_some() && *zone != self.zone => {
+                let zoned = array.to_data().into_builder().data_type(DataType::Timestamp(*unit, self.zone.clone()));
+                Ok(make_array(zoned.build().map_err(Error::internal)?))
+            }
+            _ => Ok(array),
+        }
+    }
+}
+
+/// The same dates and times of day, in the Gregorian calendar.
+fn from_julian(array: &ArrayRef, units_a_day: i64, zone: &str) -> Result<ArrayRef> {
+    let is_utc = ["UTC", "GMT", "Z", "+00:00"].contains(&zone.trim_start_matches("Etc/"));
+    let rebase = |units: i64| match units.div_euclid(units_a_day) {
+        ..FIRST_DAY_OF_1900 if !is_utc => Err(Error::unsupported(format_args!(
+            "a timestamp before 1900 in the legacy calendar of {zone}"
+        ))
+        .with_hint("Have Spark write it with datetimeRebaseModeInWrite and int96RebaseModeInWrite set to CORRECTED.")),
+        day @ ..FIRST_GREGORIAN_DAY => Ok(units.saturating_add(days_behind(day) * units_a_day)),
+        _ => Ok(units),
+    };
+    let out_of_range = |cause| Error::new(Code::DATETIME_OVERFLOW, format!("date out of range: {cause}"));
+    let numbers = cast(array, &DataType::Int64).map_err(out_of_range)?;
+    let rebased = numbers.as_primitive::<Int64Type>().try_unary::<_, Int64Type, _>(rebase)?;
+    let strictly = arrow::compute::CastOptions { safe: false, ..Default::default() };
+    arrow::compute::cast_with_options(&rebased, array.data_type(), &strictly).map_err(out_of_range)
+}
+
+/// How many days later the Gregorian calendar shows the date that the Julian shows on this day.
+fn days_behind(day: i64) -> i64 {
+    /// Days from the Julian first of March in year 0 to 1970.
+    const EPOCH: i64 = 719_470;
+    let year_from_march = (4 * (day + EPOCH) + 3).div_euclid(1461);
+    2 - year_from_march.div_euclid(100) + year_from_march.div_euclid(400)
+}

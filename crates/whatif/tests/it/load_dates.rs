@@ -1,0 +1,83 @@
+//! Dates such as 01/04/2026, and `DateStyle`.
+
+use std::net::TcpStream;
+
+use crate::loading::{Loading, assert_says};
+use crate::raw::{Raw, bind, execute, packet, parse, sync};
+
+#[test]
+fn what_a_driver_sends_unasked_declares_no_order() {
+    const DATE: u32 = 1082;
+    let mut node = Loading::start("day date");
+    node.write("file", "01/04/2026\n");
+    let copy = format!("COPY t FROM '{}/import/file'", node.service.folder().display());
+    for (parameters, rows) in [
+        ("DateStyle\0ISO", "2026-01-05"),
+        ("datestyle\0ISO, MDY", "2026-01-05"),
+        ("options\0-cDateStyle=MDY", "2026-01-04 2026-01-05"),
+        ("datestyle\0ISO, MDY\0options\0-cDateStyle=DMY", "2026-04-01 2026-05-01"),
+    ] {
+        node.run("TRUNCATE t");
+        let mut raw = Raw { stream: TcpStream::connect(&node.service.addresses()[0]).unwrap(), key: vec![] };
+        raw.exchange(&[packet(format!("\0\x03\0\0user\0whatif\0{parameters}\0\0").as_bytes())], b'Z');
+        raw.exchange(&[crate::raw::query(&copy)], b'Z');
+        let insert = parse("", "INSERT INTO t VALUES ($1)", &[DATE]);
+        raw.exchange(&[insert, bind("", "", false, &[Some(b"01/05/2026")]), execute("", 0), sync()], b'Z');
+        assert_eq!(node.run("TABLE t"), rows, "{parameters}");
+    }
+}
+
+#[test]
+fn a_load_waits_to_be_told_which_comes_first() {
+    let mut node = Loading::start("day date, at timestamp");
+    node.write("at=01.04.2026/file", "1.4.2026\n");
+    node.write("file", "01/04/2026,1-4-26 00:00\n");
+    for copy in ["FROM '~/file' CSV", "(day) FROM '~/at=01.04.2026' CSV"] {
+        node.run("RESET DateStyle; SET DateStyle = ISO");
+        assert_says(node.copy(copy), &["22007", "DateStyle"]);
+        node.run("SET DateStyle = 'ISO, MDY'");
+        assert_eq!(node.copy(copy), "2026-01-04|2026-01-04 00:00:00");
+        node.run("SET DateStyle = ISO, DMY; SET DateStyle = ISO");
+        assert_eq!(node.copy(copy), "2026-04-01|2026-04-01 00:00:00");
+    }
+    node.run("RESET DateStyle");
+    assert_eq!(node.load("04/13/2026,1 Apr 2026\n", "FORMAT csv"), "2026-04-13|2026-04-01 00:00:00");
+    assert_says(node.load("13/04/2026,\n", "FORMAT csv"), &["DateStyle"]);
+}
+
+#[test]
+fn with_the_day_first_no_text_of_the_session_is_read_otherwise() {
+    let mut node = Loading::start("day date, written text");
+    node.run("CREATE VIEW old AS SELECT date '01/04/2026' AS fixed, written::date AS computed FROM t");
+    node.run("SET DateStyle = DMY; INSERT INTO t VALUES ('01/04/2026', '01/04/2026')");
+    assert_eq!(node.run("SELECT * FROM t WHERE day = ANY ('{1.4.2026}')"), "2026-04-01|01/04/2026");
+    let bound = node.client.run_bound("SELECT $1::date", &[Some("01/04/2026".into())]).unwrap().unwrap();
+    assert_eq!(bound.scalar(), Some("2026-04-01"));
+    assert_eq!(node.run("TABLE old"), "2026-01-04|2026-01-04");
+    assert_eq!(node.run("SELECT to_date('01/04/2026', 'DD/MM/YYYY') FROM old"), "2026-04-01");
+    for sql in [
+        "SELECT written::date FROM t",
+        "SELECT * FROM old WHERE fixed = '01/04/2026'",
+        "CREATE VIEW new AS SELECT date '01/04/2026'",
+        "CREATE VIEW new AS SELECT CAST(written AS timestamp) FROM t",
+        "CREATE TABLE u (day date DEFAULT '01/04/2026')",
+        "CREATE TABLE u (day text); ALTER TABLE u ALTER day TYPE date USING day::date",
+        "CREATE SCENARIO s AS (DELETE FROM t WHERE day < '01/04/2026')",
+        "CREATE SCENARIO s AS (DELETE FROM t WHERE day < written::date)",
+        "CREATE CAPTURE c AS SELECT count(*) FROM t WHERE day < '01/04/2026' ALLOW (DELETE FROM t)",
+    ] {
+        assert_says(node.run(sql), &["0A000", "DateStyle DMY"]);
+    }
+}
+
+#[test]
+fn a_capture_and_a_scenario_keep_their_meaning() {
+    let mut node = Loading::start("day date");
+    node.run("INSERT INTO t VALUES ('2026-01-01'), ('2026-01-03'), ('2026-02-15')");
+    node.run("CREATE CAPTURE c AS SELECT count(*) FROM t WHERE day < '01/04/2026' ALLOW (DELETE FROM t BY (day))");
+    node.run("CREATE SCENARIO s AS (DELETE FROM t WHERE day < '01/02/2026')");
+    assert_eq!(node.run("SET DateStyle = DMY; REFRESH CAPTURE c; TABLE c"), "2");
+    assert_eq!(node.run("WHAT IF (SCENARIO s) TABLE c"), "1");
+    assert_eq!(node.run("WHAT IF (SCENARIO s) SELECT count(*) FROM t"), "2");
+    assert_eq!(node.run("TABLE s.c"), "1");
+}

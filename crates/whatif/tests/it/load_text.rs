@@ -1,0 +1,100 @@
+//! Text as people save it gives the right rows, or an error that names the option which reads it.
+
+use crate::loading::{Loading, assert_says};
+
+const PRICES: &str = "plan text, fee numeric, rate numeric";
+const HEADER: &str = "FORMAT csv, HEADER";
+
+#[test]
+fn no_field_goes_into_a_column_while_the_header_names_another() {
+    let mut node = Loading::start(PRICES);
+    for header in ["plan,rate,fee", "\u{feff}\"Plan\", RATE ,Fee"] {
+        assert_eq!(node.load(format!("{header}\na,0.5,10\n"), HEADER), "a|10|0.5");
+    }
+    assert_says(node.copy("(plan, fee, rate) FROM '~/file' CSV HEADER"), &["22P04", "BY NAME"]);
+    assert_eq!(node.copy("FROM '~/file' (FORMAT csv, SKIP 1)"), "a|0.5|10");
+    assert_eq!(node.load("rate\tfee\tplan\n0.5\t10\ta\n", "HEADER"), "a|10|0.5");
+    for header in ["name,rate,price", "Plan,Rate (EUR),monthlyFee"] {
+        assert_says(node.load(format!("{header}\na,0.5,10\n"), HEADER), &["22P04", "in the place of column"]);
+    }
+    assert_eq!(node.load("rate plan,base,minute\na,10,0.5\n", HEADER), "a|10|0.5");
+}
+
+#[test]
+fn a_header_can_be_matched_or_taken_by_name() {
+    let mut node = Loading::start("plan text, monthly_fee int, rate int DEFAULT 7");
+    assert_eq!(node.load("plan,monthly_fee,rate\na,1,2\n", "FORMAT csv, HEADER MATCH"), "a|1|2");
+    assert_says(node.load("plan,rate,monthly_fee\n", "FORMAT csv, HEADER MATCH"), &["22P04", "field 2"]);
+    let by_name = "FORMAT csv, HEADER BY NAME";
+    assert_eq!(node.load(",rate,Monthly Fee,plan\n0,2,1,a\n", by_name), "a|1|2");
+    assert_says(node.load("plan,monthly_fee,rate,rate\na,1,2,3\n", by_name), &["22P04"]);
+    assert_says(node.load("monthly_fee,plan\n1,a\n", by_name), &["22P04", "FILL_MISSING"]);
+    assert_eq!(node.copy(&format!("FROM '~/file' ({by_name}, FILL_MISSING)")), "a|1|7");
+}
+
+#[test]
+fn marks_encodings_line_ends_and_blank_lines_change_no_value() {
+    let mut node = Loading::start("plan text, fee int");
+    let utf16: Vec<_> = "\u{feff}a,1\r\n€,2\r\n".encode_utf16().flat_map(u16::to_le_bytes).collect();
+    let texts = ["\u{feff}a,1\r\n\u{feff}\"€\",2\r\n", "a,1\r€,2\r", "\na,1\n \n€,2\n\n"];
+    for content in texts.map(str::as_bytes).into_iter().chain([&utf16[..]]) {
+        assert_eq!(node.load(content, "FORMAT csv"), "a|1 €|2");
+    }
+    assert_says(node.load(b"\x80,2\n", "FORMAT csv"), &["22021", "ENCODING"]);
+    assert_eq!(node.load(b"\x80,2\n", "FORMAT csv, ENCODING 'WIN1252'"), "€|2");
+    assert_says(node.load(&utf16[..utf16.len() - 1], "FORMAT csv"), &["22021"]);
+    assert_says(node.load("", "ENCODING 'none'"), &["22023"]);
+}
+
+#[test]
+fn compression_is_known_by_its_signature_and_no_binary_passes_for_a_header() {
+    const GZIP: &[u8] = b"\x1f\x8b\x08\x00\x00\x00\x00\x00\x02\x03\xcb\xe3\x32\x07\x00\xbd\x72\x5a\xff\x03\x00\x00\x00";
+    let mut node = Loading::start("n int");
+    assert_eq!(node.load(GZIP, HEADER), "7");
+    assert_says(node.load(b"\x04\x22\x4d\x18\xa7", HEADER), &["22021", "compressed"]);
+    assert_says(node.load(b"PK\x03\x04", HEADER), &["22P04", "workbook"]);
+    node.write("cut.GZ", "");
+    assert_says(node.copy("FROM '~/cut.GZ'"), &["22P04", "empty"]);
+}
+
+#[test]
+fn nothing_after_an_end_marker_is_dropped() {
+    let mut node = Loading::start("a text, b text");
+    assert_says(node.load("a,b\n1,2\n\\.\n3,4\n", HEADER), &["22P04", "line 3"]);
+    assert_says(node.load(format!("1\t2\n\\.\n{}3\t4\n", "\n".repeat(3 << 20)), "FORMAT text"), &["22P04", "line 2"]);
+    assert_eq!(node.load("a,b\n1,2\n\\.\n", HEADER), "1|2");
+    node.write("file", "a\nx\n\\.\ny\n\\.\n");
+    assert_eq!(node.copy("(a) FROM '~/file' CSV HEADER"), r"\.|NULL \.|NULL x|NULL y|NULL");
+}
+
+#[test]
+fn an_error_names_the_options_that_read_the_file() {
+    let mut node = Loading::start(PRICES);
+    for (content, given, wanted) in [
+        ("plan;fee;rate\na;10;0,5\n", "HEADER, DECIMAL_SEPARATOR ',',", "DELIMITER ';'"),
+        ("a|10|0.5\n", "", "DELIMITER '|'"),
+        ("a;10;0,5\n", "DELIMITER ';',", "DECIMAL_SEPARATOR ','"),
+        ("plan,fee,rate\na,10,0.5\n", "", "HEADER"),
+        ("Prices,,\n\nplan,rate,fee\na,0.5,10\n", "HEADER,", "SKIP 2"),
+        ("sep=;\nplan;fee;rate\na;10;0.5\n", "", "DELIMITER ';', SKIP 1, HEADER"),
+        ("Prices\na,10,0.5\n", "", "SKIP 1"),
+    ] {
+        assert_says(node.load(content, &format!("{given} FORMAT csv")), &[wanted]);
+        assert_eq!(node.load(content, &format!("{given} FORMAT csv, {wanted}")), "a|10|0.5");
+    }
+    assert_says(node.load("a;1.000;0,5\n", "FORMAT csv, DELIMITER ';', DECIMAL_SEPARATOR ','"), &["22P02"]);
+    assert_says(node.load("\"\",\"\",1\n", "FORMAT csv"), &["FORCE_NULL"]);
+    assert_eq!(node.copy("FROM '~/file' (FORMAT csv, FORCE_NULL (fee))"), "|NULL|1");
+    assert_eq!(node.load(",,1\n", "FORMAT csv, FORCE_NOT_NULL (plan)"), "|NULL|1");
+}
+
+#[test]
+fn only_rows_with_bad_values_are_skipped_and_they_are_counted() {
+    let mut node = Loading::start("n int NOT NULL, code varchar(2), day date");
+    let ignore = "FORMAT csv, ON_ERROR ignore";
+    assert_eq!(node.load("1,a,\nx,b,y\n3,long,\n4,d,\n", ignore), "1|a|NULL 4|d|NULL");
+    assert_says(node.notices(), &["line 2, column n", "line 3", "2 rows were skipped"]);
+    for (content, code) in [(",a,\n", "23502"), ("1,a\n", "22P04"), ("1,a,01/04/2026\n", "22007")] {
+        assert_says(node.load(content, ignore), &[code]);
+    }
+}
