@@ -16,6 +16,7 @@ mod functions;
 mod intervals;
 mod naming;
 mod patterns;
+mod regclass;
 mod results;
 mod rewrite;
 mod sessions;

@@ -100,7 +100,7 @@ fn suffixed(name: &str, place: usize) -> Ident {
 }
 
 /// Visits the subqueries in `FROM` and in `WITH`.
-fn visit_subqueries(query: &mut Query, visit: impl FnMut(&mut TableAlias, &mut Query)) {
+pub fn visit_subqueries(query: &mut Query, visit: impl FnMut(&mut TableAlias, &mut Query)) {
     struct Subqueries<F>(F);
 
     impl<F: FnMut(&mut TableAlias, &mut Query)> VisitorMut for Subqueries<F> {
@@ -129,7 +129,7 @@ fn names(query: &Query) -> Names {
 }
 
 /// Those of its leftmost `SELECT`.
-fn items(query: &Query) -> &[SelectItem] {
+pub fn items(query: &Query) -> &[SelectItem] {
     let mut body = &*query.body;
     loop {
         body = match body {
@@ -142,7 +142,7 @@ fn items(query: &Query) -> &[SelectItem] {
 }
 
 /// Absent for a `*`, and for a subquery that has one.
-fn item_name(item: &SelectItem) -> Option<String> {
+pub fn item_name(item: &SelectItem) -> Option<String> {
     match item {
         SelectItem::ExprWithAlias { alias, .. } => Some(folded(alias)),
         SelectItem::UnnamedExpr(expr) if let Some(query) = subquery_in(expr) => item_name(items(query).first()?),

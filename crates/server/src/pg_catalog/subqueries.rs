@@ -13,14 +13,14 @@ use std::ops::ControlFlow;
 
 use datafusion::common::{Result, not_impl_err};
 use sqlparser::ast::{
-    BinaryOperator, DataType, Expr, GroupByExpr, Query, Select, SelectItem, SetExpr, Statement, TableFactor,
-    TableWithJoins, Value, VisitMut, VisitorMut, visit_expressions, visit_expressions_mut,
+    BinaryOperator, Expr, GroupByExpr, Query, Select, SelectItem, SetExpr, Statement, TableFactor, TableWithJoins,
+    Value, VisitMut, VisitorMut, visit_expressions, visit_expressions_mut,
 };
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::parser::Parser;
 
 use super::absent::{aggregates, empty_select, is_empty_join, last_part};
-use super::visibility::RELATION_NAME;
+use super::regclass;
 
 /// Of a count of rows. It fails if that is above 1.
 pub const IS_ONE_ROW: &str = "pg_is_one_row";
@@ -31,7 +31,7 @@ pub const DEFAULT_OF: &str = "pg_default_of";
 pub fn shielded(written: &[Statement]) -> Result<Option<String>> {
     let mut statements = written.to_vec();
     if let Some(Statement::Query(query)) = statements.first_mut() {
-        show_regclass_as_name(&mut query.body);
+        regclass::show_names(query)?;
     }
     _ = statements.visit(&mut Shield);
     let Some(changed) = statements.first().filter(|_| statements != written) else { return Ok(None) };
@@ -40,37 +40,6 @@ pub fn shielded(written: &[Statement]) -> Result<Option<String>> {
     match Parser::parse_sql(&PostgreSqlDialect {}, &text) {
         Ok(read) if read == statements => Ok(Some(text)),
         _ => not_impl_err!("it has such a subquery"),
-    }
-}
-
-/// A `regclass` is an id to the query, and a name to the client.
-fn show_regclass_as_name(body: &mut SetExpr) {
-    match body {
-        SetExpr::Select(select) => {
-            for item in &mut select.projection {
-                let (SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. }) = item else { continue };
-                if let Some(name) = name_of_regclass(expr) {
-                    *expr = name;
-                } else if let Expr::Subquery(query) = expr {
-                    show_regclass_as_name(&mut query.body);
-                }
-            }
-        }
-        SetExpr::Query(query) => show_regclass_as_name(&mut query.body),
-        SetExpr::SetOperation { left, right, .. } => [left, right].into_iter().for_each(|it| show_regclass_as_name(it)),
-        _ => {}
-    }
-}
-
-fn name_of_regclass(expr: &Expr) -> Option<Expr> {
-    match expr {
-        Expr::Nested(inner) => name_of_regclass(inner),
-        Expr::Cast { expr: id, data_type, .. }
-            if data_type.to_string().to_lowercase().trim_start_matches("pg_catalog.") == "regclass" =>
-        {
-            filled(&format!("{RELATION_NAME}($1)"), &[id])
-        }
-        _ => None,
     }
 }
 
@@ -84,12 +53,6 @@ impl VisitorMut for Shield {
             && let Some(call) = call_for_default(query)
         {
             *expr = call;
-        }
-        // The library drops a cast to `regclass`, which would leave the id's digits.
-        if let Expr::Cast { expr: relation, data_type: DataType::Text | DataType::Varchar(_), .. } = expr
-            && let Some(call) = name_of_regclass(relation)
-        {
-            **relation = call;
         }
         // As JDBC's list of types has one.
         if let Expr::BinaryOp { op: BinaryOperator::Or, right, .. } = expr
@@ -223,7 +186,7 @@ fn column(expr: &Expr) -> Option<&str> {
 }
 
 /// The expression, with the parts in the places of its parameters, in order.
-fn filled(text: &str, parts: &[&Expr]) -> Option<Expr> {
+pub fn filled(text: &str, parts: &[&Expr]) -> Option<Expr> {
     let mut whole = Parser::new(&PostgreSqlDialect {}).try_with_sql(text).ok()?.parse_expr().ok()?;
     let mut parts = parts.iter();
     _ = visit_expressions_mut(&mut whole, |expr| {

@@ -133,6 +133,17 @@ class Psycopg(TestCase):
         for item in "oid::regclass", "CAST(oid AS pg_catalog.regclass) AS name", "('plans'::regclass)":
             query = f"SELECT {item} FROM pg_class WHERE oid = 'plans'::regclass"
             self.assertEqual(self.db.execute(query).fetchall(), [("plans",)])
+        query = "SELECT oid::regclass, 'in ' || oid::regclass, concat(oid::regclass) FROM pg_class WHERE relname = %s"
+        self.assertEqual(self.db.execute(query, ["plans"]).fetchall(), [("plans", "in plans", "plans")])
+        query = "SELECT oid::regclass, count(*) FROM pg_class WHERE relname = 'plans' GROUP BY oid::regclass"
+        self.assertEqual(self.db.execute(query).fetchall(), [("plans", 1)])
+
+    def test_a_regclass_from_a_subquery_is_never_shown_as_an_id(self):
+        query = "SELECT r FROM (SELECT oid::regclass AS r FROM pg_class WHERE relname = 'plans') s"
+        try:
+            self.assertEqual(self.db.execute(query).fetchall(), [("plans",)])
+        except psycopg.errors.FeatureNotSupported as refusal:
+            self.assertIn("regclass", str(refusal))
 
     def test_a_default_is_shown_as_it_was_written(self):
         self.db.execute(
