@@ -4,7 +4,7 @@ State: mended
 Class: wrong
 Found by: a tester of the fixes
 
-**How it showed.** `count(f * x * q)` gave a number where `q` is `10 / z` in one input of a `UNION ALL`, and a row has `z = 0` and `x` NULL. PostgreSQL gives `22012`, and so does the plain query. So it was where `q` is an aggregate or a window's value.
+**How it showed.** `count(f * x * q)` gave a number where `q` is `10 / z` in one input of a `UNION ALL`, and a row has `z = 0` and `x` NULL. PostgreSQL gives `22012`, and so does the plain query. So it was where `q` is an aggregate.
 
 **Cause.** A count reads an operand only to see whether it is NULL or fails. [The fix for a subquery's column](null_hides_error_of_a_subquerys_column.md) listed the columns that can fail, and knew only `Extend`. Any other column that is never NULL went unread, and was pruned with its error.
 
