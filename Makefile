@@ -3,17 +3,25 @@
 WHATIF := target/release/whatif
 PYTHON := target/python
 SPEED_PYTHON := target/speed/python
+DIST_PYTHON := target/packaging
+WORKBENCH := crates/server/workbench
 JOBS := 1
 # Most of those scripts wait for a cluster, which takes about four cores.
 BUG_JOBS = $(shell echo $$(($$(nproc) / 4 + 1)))
 REQUIREMENTS := crates/whatif/tests/clients/requirements.txt promises/requirements.txt bugs/requirements.txt scripts/requirements.txt
 AS_ROOT := $(if $(filter 0,$(shell id -u)),,sudo)
 
-.PHONY: build demo test promises bugs speed lint build-tools test-tools
+.PHONY: build dist demo test promises bugs speed lint build-tools test-tools
 
 build: build-tools
 	@scripts/install etcd
 	cargo build --release --locked --bin whatif
+
+# A wheel and a Debian package, in target/dist.
+dist: $(DIST_PYTHON)/requirements.txt
+	@scripts/install cc dpkg etcd
+	PATH="$(abspath $(DIST_PYTHON))/bin:$$PATH" scripts/package
+	scripts/check-packages
 
 demo: build
 	$(WHATIF) demo
@@ -40,10 +48,16 @@ speed: build $(SPEED_PYTHON)/requirements.txt
 	$(SPEED_PYTHON)/bin/python -B -m speed run --jobs $(JOBS)
 	$(SPEED_PYTHON)/bin/python -B -m speed render
 
-lint: build-tools $(PYTHON)/requirements.txt
+lint: build-tools $(PYTHON)/requirements.txt $(WORKBENCH)/node_modules
 	cargo fmt --all --check
 	cargo clippy --release --locked --workspace --all-targets -- -D warnings
 	scripts/lint-python
+	npm --prefix $(WORKBENCH) run --silent lint
+
+$(WORKBENCH)/node_modules: $(WORKBENCH)/package-lock.json
+	@scripts/install npm
+	npm --prefix $(WORKBENCH) ci --no-audit --no-fund
+	touch $@
 
 build-tools:
 	@scripts/install cc protoc
@@ -54,7 +68,8 @@ test-tools: $(PYTHON)/requirements.txt
 
 $(PYTHON)/requirements.txt: $(REQUIREMENTS)
 $(SPEED_PYTHON)/requirements.txt: speed/requirements.txt
-$(PYTHON)/requirements.txt $(SPEED_PYTHON)/requirements.txt:
+$(DIST_PYTHON)/requirements.txt: deploy/requirements.txt
+$(PYTHON)/requirements.txt $(SPEED_PYTHON)/requirements.txt $(DIST_PYTHON)/requirements.txt:
 	@scripts/install venv
 	python3 -m venv $(@D)
 	$(@D)/bin/pip install --quiet $(addprefix --requirement ,$^)

@@ -62,7 +62,7 @@ def write_files(folder):
         "words": ['a "b",\nc', "", None],
     }
     pyarrow.parquet.write_table(pyarrow.table(awkward), folder / "awkward.parquet", compression="zstd")
-    return readings, list(zip(*awkward.values()))
+    return readings, list(zip(*awkward.values(), strict=True))
 
 
 def ask(sql, scenario=()):
