@@ -18,7 +18,7 @@ ADDRESS = f"http://{sys.argv[1]}/"
 QUIET = ["--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking"]
 QUIET += ["--disable-component-update", "--disable-sync"]
 MOVES = 40
-VIEWS = ["Overview", "Side by side", "Waterfall", "Winners and losers", "Tornado"]
+VIEWS = ["Overview", "Side by side", "Waterfall", "Winners and losers", "Tornado", "Row by row"]
 SETUP = [
     "CREATE TABLE tiers (tier_id bigint, tier text, price numeric(8,4)) DISTRIBUTED REPLICATED",
     "INSERT INTO tiers VALUES (0, 'business', 0.31), (1, 'family', 0.22), (2, 'student', 0.15), (3, 'senior', 0.18)",

@@ -61,6 +61,10 @@ export function grouped(text) {
   return whole.replace(/\B(?=(\d{3})+$)/g, ",").replace("-", "−") + (places ? `.${places}` : "");
 }
 
+/** Undoes `grouped`. Any other comma stays, so that 0,5 is refused and not read as 5. */
+export const ungrouped = (text) =>
+  text.replace("−", "-").replace(/^-?[1-9]\d{0,2}(,\d{3})+(?=\.|$)/, (whole) => whole.replaceAll(",", ""));
+
 /** To two places, or to two digits where that would make a zero of it. */
 export function amount(text) {
   if (text === null) return "null";

@@ -1,5 +1,5 @@
 // The controls of a step that moves a declared class.
-import { fromDigits, grouped, scaleOf, toDigits } from "../decimal.js";
+import { fromDigits, grouped, scaleOf, toDigits, ungrouped } from "../decimal.js";
 import { Field } from "../parts.js";
 import { Filters, NewValue } from "../picker.js";
 import { isDecimal, isGiven } from "../sql.js";
@@ -35,11 +35,7 @@ const Slider = ({ column, onChange, ...range }) =>
 
 function Percent({ column, value = "", onChange }) {
   const shown = isDecimal(value) ? `${value > 0 ? "+" : ""}${grouped(String(value))}%` : value;
-  const read = (typed) =>
-    typed
-      .replace(/[+%\s]|,(?=\d{3})/g, "")
-      .replace("−", "-")
-      .replace(/^-?(?=\.)/, "$&0");
+  const read = (typed) => ungrouped(typed.replace(/[+%\s]/g, "")).replace(/^-?(?=\.)/, "$&0");
   return html`<${Slider}
       column=${column}
       min=${-PERCENT_MAX}

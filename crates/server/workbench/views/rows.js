@@ -1,18 +1,27 @@
 // The capture's own rows beside the baseline's. Nothing is added up, so it suits averages and subtotals too.
-import { grouped } from "../decimal.js";
-import { whatIf, where } from "../sql.js";
+import { Tick, counted, toggled } from "../parts.js";
+import { quote, whatIf, where } from "../sql.js";
 import { Rows } from "../tables.js";
 import { html } from "../vendor/libraries.js";
 import { View } from "./view.js";
 
-const ROWS_MAX = 10_000;
+const ROWS_MAX = 2000;
 
-export function RowByRow({ capture, statements, conditions, round }) {
-  const compared = `${whatIf(statements)} COMPARE SELECT * FROM ${capture.relation}${where(conditions)}`;
-  const sql = `SELECT * FROM (${compared}) AS compared LIMIT ${ROWS_MAX}`;
-  return html`<${View} title="Each row and its baseline" question=${{ sql }} round=${round} draw=${draw} />`;
+export function RowByRow({ capture, draft, edit, statements, conditions, round }) {
+  const matched = draft.matched ?? [];
+  const keys = capture.keys.filter(({ name, role }) => role === "key" || matched.includes(name));
+  const list = keys.map(({ name }) => quote(name)).join(", ");
+  // COMPARE holds both sides in memory, and merges them in the order of the keys. Its first rows need only each side's first.
+  const side = `SELECT * FROM ${capture.relation}${where(conditions)}${list && ` ORDER BY ${list}`} LIMIT ${ROWS_MAX}`;
+  const sql = `SELECT * FROM (${whatIf(statements)} COMPARE${list && ` BY (${list})`}\n${side}\n) AS compared LIMIT ${ROWS_MAX}`;
+  const tick = ({ name }) =>
+    html`<${Tick} isOn=${matched.includes(name)} onChange=${() => edit({ matched: toggled(matched, name) })}>
+      Match by ${name}
+    <//>`;
+  const controls = capture.keys.filter(({ role }) => role === "stored").map(tick);
+  return html`<${View} title="Each row and its baseline" question=${{ sql }} ...${{ round, controls, draw }} />`;
 }
 
 const draw = (rows, _, result) =>
   html`<${Rows} result=${result} />
-    ${rows.length === ROWS_MAX && html`<p class="quiet">The first ${grouped(String(ROWS_MAX))}. A filter brings others into view.</p>`}`;
+    ${rows.length === ROWS_MAX && html`<p class="quiet">The first ${counted(String(ROWS_MAX))}. A filter brings others into view.</p>`}`;

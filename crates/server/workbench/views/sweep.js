@@ -1,7 +1,7 @@
 // The total as one lever moves, with the others where they are; and the position at which it meets a goal.
 import { records, useAnswer } from "../api.js";
 import { COLOURS, Plot } from "../chart.js";
-import { amount, fromDigits, grouped } from "../decimal.js";
+import { amount, fromDigits, grouped, ungrouped } from "../decimal.js";
 import { Empty, Field, Labelled, Tile } from "../parts.js";
 import { rangeOf } from "../scenario/levers.js";
 import { classOf, isProportional, isQuantity, statementsOf } from "../scenario/steps.js";
@@ -42,7 +42,7 @@ export function Sweep(scope) {
   const inputs = inputsOf(scope);
   const input = inputs.find(({ id }) => id === draft.swept) ?? inputs[0];
   const range = { ...input?.range, ...(draft.range?.id === input?.id && draft.range) };
-  const number = (value) => literal(String(value).replaceAll(",", "").replace("−", "-"), "numeric");
+  const number = (value) => literal(ungrouped(String(value)), "numeric");
   const over = (verb, step) =>
     `${whatIf(statementsOf(draft.steps, capture, input))}\n${verb} $swept FROM ${number(range.from)} TO ${number(range.to)} STEP ${number(step)}`;
   const total = totalSql(scope);

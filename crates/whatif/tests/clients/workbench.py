@@ -143,6 +143,9 @@ class Levers(Workbench):
         expect(self.tile("Difference")).to_have_text("−1,275,000,000,000,000,000.03")
 
     def test_a_percentage_that_is_no_number_gets_no_answer(self):
+        self.click("Sweep")
+        self.enter("step", "0,5")
+        expect(self.field("Sweep").get_by_role("alert")).to_be_visible()
         self.enter("rate, in percent", "2,5")
         self.expect_text("“2,5” in statement 1 is no percentage")
         expect(self.page.locator(".tile")).to_have_count(0)
@@ -181,6 +184,21 @@ class Levers(Workbench):
             self.expect_text("No total of figure is shown")
             expect(self.page.locator(".table")).to_contain_text("0.015")
             expect(self.page.locator(".tile")).to_have_count(0)
+
+    def test_the_first_rows_of_a_long_capture_are_those_of_the_whole_comparison(self):
+        sql = """CREATE TABLE items AS SELECT nullif(n, 7) AS id, 1.00 AS fee FROM generate_series(1, 3000) n;
+          CREATE CAPTURE listed AS SELECT * FROM items ALLOW (DELETE FROM items)"""
+        self.make(sql, "DROP CAPTURE listed; DROP TABLE items", "listed")
+        self.click("Any SQL")
+        self.field("Statement").fill(scenario := "DELETE FROM items WHERE id % 2 = 0")
+        self.click("Apply")
+        self.click("Row by row")
+        self.page.get_by_label("Match by id").check()
+        self.expect_text("The first 2,000 rows")
+        self.click("SQL")
+        whole = self.ask(f"WHAT IF ({scenario}) COMPARE BY (id) SELECT * FROM listed")
+        shown = [(int(row[0]), row[-1]) for row in list(csv.reader(io.StringIO(self.exported())))[1:]]
+        self.assertEqual(shown, [(row[0], row[-1]) for row in whole[:2000]])
 
     def offers(self):
         sql = """CREATE TABLE offers AS SELECT n AS id, 'a' AS family, 1.00 AS fee FROM generate_series(1, 400) n;
