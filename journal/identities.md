@@ -31,9 +31,11 @@ While the old one lives beside a namesake, a named scenario gets an error, since
 ## What it costs
 
 - After a reload, a scenario needs `REFRESH SCENARIO` before it can change the new table itself, or a capture that was first made after the reload.
-- A binding tells the columns that its text uses by the text's identifiers, and by `*`, `NATURAL` and lists by position. So a column counts as used when the same statement has its name for another table's.
+- A binding tells the columns that its text uses by the text's identifiers, and by `*`, `NATURAL` and lists by position. It knows of qualifiers and plain subqueries, and elsewhere takes another table's column for a use.
+  Without the subqueries, 24 of the model's first 600 histories had a needless error.
   That can only refuse more. The binder could tell exactly, but a scenario with the inputs of a sweep cannot be bound when it is stored.
 - A scenario with a reference is parsed more often than one without. A table that has ever lost a column always gets one.
+- It was expected to delete more than it added. It adds about 380 lines on balance, and 290 of migration: the rules have no history left, but views, purges and inserts now follow what they used to refuse or miss.
 - A reference's name can show in a message, as in `whatif.plans of autumn #0/6`.
 
 ## Wrong guesses
@@ -50,3 +52,4 @@ another table's `name` was dropped. And a purge kept a view's old query after `A
 ## The migration
 
 `migrate/src/identities.rs` binds each name to what the old rules gave, and derives the ids from hashes. A name that those rules could take for either of two is marked, and its view or scenario gets `55000` until it is made again.
+Of 2,284 questions on 60 random histories that 0.2.3 had stored, 2,113 kept their answer, 91 stayed refused, 19 gained an answer and 61 became errors. None changed its answer. In the first build four did.

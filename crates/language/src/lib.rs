@@ -32,8 +32,8 @@ pub use declaration::{Action, Class, Declaration, Definition, Domain, Parameter}
 pub use mention::{Mention, Qualifier, Rewritten, Role};
 pub use name_list::split_names;
 pub use parse::{
-    casts_to_date, columns_written, identifiers, long_names, notice_of_truncation, ordered_date_in_statement,
-    ordered_date_in_string, parse, truncated, with_names_truncated, with_table_spelt_out,
+    HasColumn, casts_to_date, columns_written, identifiers, long_names, notice_of_truncation,
+    ordered_date_in_statement, ordered_date_in_string, parse, truncated, with_names_truncated, with_table_spelt_out,
 };
 pub use query::{FEEDS_NOTHING, Field, Query, Recipient};
 pub use relaxable::{Operator, OperatorKind, Relaxable, Wording, string_literal};

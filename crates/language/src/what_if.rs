@@ -179,10 +179,13 @@ impl Step {
     }
 
     /// What may be the names of columns in it, for each of its [names](Step::names) that is a relation's.
-    pub fn columns_written(&self) -> Result<BTreeMap<String, BTreeSet<String>>> {
+    pub fn columns_written(&self, has_column: crate::HasColumn) -> Result<BTreeMap<String, BTreeSet<String>>> {
         let text = format!("WHAT IF ({}) VALUES (1)", self.resolved_text.as_ref().unwrap_or(&self.text));
         let mentions = Mention::all_in(&text)?;
-        Ok(mentions.iter().map(|it| (it.name.clone(), crate::columns_written(&text, &mentions, &it.name))).collect())
+        Ok(mentions
+            .iter()
+            .map(|it| (it.name.clone(), crate::columns_written(&text, &mentions, &it.name, has_column)))
+            .collect())
     }
 
     /// Its [relations](Step::relations), and the table that it changes.

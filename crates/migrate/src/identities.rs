@@ -152,9 +152,15 @@ impl<'a> Identities<'a> {
                     None => (hashed("dropped", Id::UNKNOWN, name), vec![]),
                 },
             };
-            let mut binding = Binding::new(name, id, columns.iter().map(|it| (it.0.as_str(), it.1)), &text, &mentions);
+            let mut binding =
+                Binding::new(name, id, columns.iter().map(|it| (it.0.as_str(), it.1)), &text, &mentions, &|_, _| false);
             let inserted = changes().map(|mention| mention.columns_taken).max().unwrap_or(0);
-            if self.captures_of(id).any(|pinned| self.is_in_doubt(holder, recorded, &binding, inserted, pinned)) {
+            let mut used = binding.columns.iter().filter(|column| column.is_used && column.id != Id::UNKNOWN);
+            let mut seen = BTreeSet::new();
+            let names_one_twice = used.any(|column| !seen.insert(column.id));
+            if names_one_twice
+                || self.captures_of(id).any(|pinned| self.is_in_doubt(holder, recorded, &binding, inserted, pinned))
+            {
                 binding.id = Id::UNKNOWN;
             }
             bindings.push(binding);
@@ -177,6 +183,7 @@ impl<'a> Identities<'a> {
         let is_captured_by_it = |id: &Id| self.captures_of(*id).all(|pinned| pinned.name == *name);
         let now = self.old.get(name).filter(|now| now.kind() == Kind::Table).map(id_of);
         let mut earlier: BTreeSet<_> = holder.meant.iter().filter(|it| it.0 == *name).map(|it| Id(it.1.0)).collect();
+        let pinned = self.old.values().filter_map(v1::Entry::origin).flat_map(|origin| &origin.tables);
         if let Some(now) = now {
             // One that has lost the name counts only if a capture would not answer for it to the name of today.
             earlier.retain(|id| {
@@ -184,9 +191,14 @@ impl<'a> Identities<'a> {
                     && self.captures_of(*id).count() > 0
                     && (self.tables.contains_key(id) || !is_captured_by_it(id))
             });
+            // A capture that was made once the name was taken did not answer to it, and by the id it would.
+            let mut put_aside =
+                pinned.filter(|it| it.name != *name && it.former_names.contains(name) && !it.free_names.contains(name));
+            if put_aside.any(|pinned| earlier.contains(&Id(pinned.id.0))) {
+                return Some(Id::UNKNOWN);
+            }
         } else {
             earlier.extend(self.tables.iter().filter(|(_, now)| now.1.former_names.contains(name)).map(|(id, _)| id));
-            let pinned = self.old.values().filter_map(v1::Entry::origin).flat_map(|origin| &origin.tables);
             earlier
                 .extend(pinned.filter(|it| it.name == *name || it.former_names.contains(name)).map(|it| Id(it.id.0)));
             earlier.retain(|id| {
@@ -208,7 +220,7 @@ impl<'a> Identities<'a> {
             let id = self.column_called(table, name);
             match columns.iter_mut().find(|column| column.1 == id) {
                 Some(column) if !written.contains(&column.0) => column.0.clone_from(name),
-                None if id != column_id(table, name) => columns.push((name.clone(), id)),
+                _ if id != column_id(table, name) => columns.push((name.clone(), id)),
                 _ => {}
             }
         }

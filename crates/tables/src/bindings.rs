@@ -10,8 +10,10 @@
 //! Renames and drops leave the bindings alone, and no history of names is kept. Whoever uses the text finds by the ids
 //! what there is now (`write_out`).
 
+use std::collections::BTreeMap;
+
 use exact::Result;
-use language::{Kind, Mention, columns_written};
+use language::{HasColumn, Kind, Mention, columns_written};
 
 use crate::entry::{Body, Entry, Found};
 use crate::errors::UNREADABLE;
@@ -44,10 +46,11 @@ impl Binding {
         columns: impl IntoIterator<Item = (&'a str, Id)>,
         text: &str,
         mentions: &[Mention],
+        has_column: HasColumn,
     ) -> Binding {
         let own = mentions.iter().filter(|mention| mention.name == name);
         let taken = own.map(|mention| mention.columns_taken).max().unwrap_or(0);
-        let written = columns_written(text, mentions, name);
+        let written = columns_written(text, mentions, name, has_column);
         let bound = |(place, (name, id)): (usize, (&str, Id))| BoundColumn {
             name: name.to_owned(),
             id,
@@ -108,9 +111,9 @@ impl Transaction {
 
     /// What these mentions in a text mean now. In a scenario, a name that no table has means the one that a capture has by it.
     pub async fn bind(&self, text: &str, mentions: &[Mention]) -> Result<Vec<Binding>> {
-        let mut bindings: Vec<Binding> = vec![];
+        let mut meanings: BTreeMap<&str, _> = BTreeMap::new();
         for Mention { name, .. } in mentions {
-            if bindings.iter().any(|binding| binding.name == *name) {
+            if meanings.contains_key(name.as_str()) {
                 continue;
             }
             let found = self.relation_or_capture(name).await?.map(|found| found.entry);
@@ -120,12 +123,20 @@ impl Transaction {
                 let origins = entries.iter().filter_map(|entry| entry.origin());
                 let known = origins.filter_map(|it| Some((it, it.tables.iter().find(|table| table.name == *name)?)));
                 if let Some((_, table)) = known.max_by_key(|(origin, _)| origin.captured_at.digits()) {
-                    bindings.push(Binding::new(name, table.id, table.column_ids(), text, mentions));
+                    meanings.insert(name, (table.id, table.columns.clone()));
                     continue;
                 }
             }
-            bindings.extend(found.map(|entry| Binding::new(name, entry.id, entry.column_ids(), text, mentions)));
+            if let Some(entry) = found {
+                meanings.insert(name, (entry.id, entry.column_ids().map(|(name, id)| (name.to_owned(), id)).collect()));
+            }
         }
-        Ok(bindings)
+        let columns =
+            |name: &str| meanings.get(name).into_iter().flat_map(|it| &it.1).map(|(name, id)| (name.as_str(), *id));
+        let has_column = |name: &str, column: &str| columns(name).any(|it| it.0 == column);
+        Ok(meanings
+            .iter()
+            .map(|(name, (id, _))| Binding::new(name, *id, columns(name), text, mentions, &has_column))
+            .collect())
     }
 }

@@ -281,6 +281,13 @@ impl<'a> CapturedTables<'a> {
         }
         let own = self.origin.tables.iter().position(|table| table.id == *id);
         match self.tables().stored(name, *id, reference.table.is_some() && reference.namesake.is_some()) {
+            // Its table has taken the place of one of the capture's, which a refresh would show.
+            Ok(None)
+                if let Some(place) =
+                    reference.table.as_ref().and_then(|now| self.tables().captured_as(&now.table.name)) =>
+            {
+                Err(self.namesake_error(place))
+            }
             // It does not go along to another table while the capture still reads its own.
             Ok(place) if own.is_none() || place == own => Ok(place),
             _ => Err(Mismatch::InDoubt.of_relation(name, &reference.holder)),

@@ -101,13 +101,21 @@ async fn columns_written(
 ) -> Result<(BTreeSet<String>, BTreeSet<String>)> {
     let (mut written, mut contested) = (BTreeSet::new(), BTreeSet::new());
     for step in steps {
-        let mut by_relation = step.columns_written()?;
-        let own = by_relation.remove(table).unwrap_or_default();
-        for (other, theirs) in by_relation {
-            let found = transaction.find_readable(&other).await?;
-            let versions = found.iter().map(|found| &found.entry.table).chain(declaration.tables.get(&other));
-            let columns = versions.flat_map(|version| &version.columns).map(|column| &column.name);
-            contested.extend(columns.filter(|name| own.contains(*name) && theirs.contains(*name)).cloned());
+        // Each relation as it is today, and as it was captured.
+        let mut versions = BTreeMap::new();
+        for name in step.names() {
+            let today = transaction.find_readable(&name).await?.map(|found| found.entry.table.clone());
+            let both = Vec::from_iter(today.into_iter().chain(declaration.tables.get(&name).cloned()));
+            versions.insert(name, both);
+        }
+        let has = |relation: &str, column: &str| {
+            let own = versions.get(relation).into_iter().flatten();
+            Vec::from_iter(own.map(|version| version.columns.iter().any(|it| it.name == column)))
+        };
+        let has_today = |relation: &str, column: &str| has(relation, column).first() == Some(&true);
+        let own = step.columns_written(&has_today)?.remove(table).unwrap_or_default();
+        for (other, theirs) in step.columns_written(&|_, _| false)?.iter().filter(|(other, _)| *other != table) {
+            contested.extend(own.intersection(theirs).filter(|name| has(other, name).contains(&true)).cloned());
         }
         written.extend(own);
     }

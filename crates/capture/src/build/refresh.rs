@@ -65,13 +65,16 @@ async fn by_ids(call: &Call, origin: &Origin) -> Result<(CreateCapture, Scope)> 
     };
     let text = &origin.over_tables;
     let (mentions, written) = (Mention::all_within(text)?, identifiers(text));
+    let has_column = |table: &str, column: &str| {
+        origin.tables.iter().any(|pinned| pinned.name == table && pinned.column_ids().any(|it| it.0 == column))
+    };
     let (mut tables, mut narrowed) = (Scope::default(), vec![]);
     for pinned in &origin.tables {
         let name = &pinned.name;
         let now =
             call.transaction.find_by_id(pinned.id, name).await?.ok_or_else(|| gone(format!("table \"{name}\"")))?;
         let now = pinned.named_as_captured(now, &written);
-        let captured = Binding::new(name, pinned.id, pinned.column_ids(), text, &mentions).columns;
+        let captured = Binding::new(name, pinned.id, pinned.column_ids(), text, &mentions, &has_column).columns;
         let used = || captured.iter().filter(|column| column.is_used);
         if let Some(column) = used().find(|column| now.entry.column_ids().all(|(_, id)| id != column.id)) {
             return Err(gone(format!("column \"{}\" of \"{name}\"", column.name)));

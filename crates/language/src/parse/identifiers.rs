@@ -14,34 +14,96 @@ pub fn identifiers(text: &str) -> BTreeSet<String> {
     tokens(text).iter().filter_map(word).map(str::to_owned).collect()
 }
 
-/// Those that may be columns of the relation of this name, in a text that has these mentions. They are in a statement
-/// that mentions it, and are neither an alias nor qualified by another relation.
-pub fn columns_written(text: &str, mentions: &[Mention], relation: &str) -> BTreeSet<String> {
+/// Tells whether a relation is sure to have a column.
+pub type HasColumn<'a> = &'a dyn Fn(&str, &str) -> bool;
+
+/// Those that may be columns of the relation of this name, in a text that has these mentions. They are in a statement or
+/// subquery that mentions it, and are no alias, nor plainly another relation's.
+pub fn columns_written(text: &str, mentions: &[Mention], relation: &str, has_column: HasColumn) -> BTreeSet<String> {
     // A question's statements end inside the one around it.
     let has_question = questions(text).is_ok_and(|questions| !questions.is_empty());
     let mut written = BTreeSet::new();
     for statement in tokens(text).split(|token| token.token == Token::SemiColon && !has_question) {
+        let queries = Queries::of(statement);
+        let place = |mention: &Mention| statement.binary_search_by_key(&mention.position(), |it| start(it.span)).ok();
+        let placed: Vec<_> = mentions.iter().filter_map(|it| Some((it, queries.innermost[place(it)?]))).collect();
         let qualifiers = |are_own: bool| {
-            let mentions = mentions.iter().filter(|mention| (mention.name == relation) == are_own);
-            BTreeSet::from_iter(mentions.flat_map(|mention| qualifiers_of(mention, statement)))
+            let mentions = placed.iter().filter(|(mention, _)| (mention.name == relation) == are_own);
+            BTreeSet::from_iter(mentions.flat_map(|(mention, _)| qualifiers_of(mention, statement)))
         };
         let (own, others) = (qualifiers(true), qualifiers(false));
-        for three in statement.windows(3).filter(|_| !own.is_empty()) {
-            let is_anothers = three[1].token == Token::Period
-                && word(&three[0]).is_some_and(|qualifier| others.contains(qualifier) && !own.contains(qualifier));
-            if !is_anothers && !is_word(&three[1].token, "as") {
-                written.extend(word(&three[2]).map(str::to_owned));
+        for (three, query) in statement.windows(3).zip(queries.innermost.iter().skip(2)) {
+            let Some(name) = word(&three[2]).filter(|_| !is_word(&three[1].token, "as")) else { continue };
+            let mut beside = placed.iter().filter(|(_, own)| own == query).map(|(mention, _)| mention);
+            let is_anothers = match (three[1].token == Token::Period, beside.next(), beside.next()) {
+                (true, ..) => word(&three[0]).is_some_and(|it| others.contains(it) && !own.contains(it)),
+                (false, Some(only), None) => {
+                    queries.are_plain[*query]
+                        && only.name != relation
+                        && only.columns_taken == 0
+                        && has_column(&only.name, name)
+                }
+                _ => false,
+            };
+            let is_in_sight =
+                |(mention, own): &(&Mention, usize)| mention.name == relation && queries.is_within(*query, *own);
+            if !is_anothers && placed.iter().any(is_in_sight) {
+                written.insert(name.to_owned());
             }
         }
     }
     written
 }
 
-/// The words that may stand for a mention before a column: its name and its alias. None if it is not among the tokens.
-fn qualifiers_of<'a>(mention: &'a Mention, tokens: &'a [TokenWithSpan]) -> Vec<&'a str> {
-    if tokens.binary_search_by_key(&mention.position(), |token| start(token.span)).is_err() {
-        return vec![];
+/// A statement, which has the number 0, and each `(SELECT …)` in it.
+struct Queries {
+    /// For each token.
+    innermost: Vec<usize>,
+    parents: Vec<Option<usize>>,
+    /// Whether all parts of each are sure to see all of its `FROM`.
+    are_plain: Vec<bool>,
+}
+
+impl Queries {
+    fn of(tokens: &[TokenWithSpan]) -> Queries {
+        const INTRICATE: [&str; 7] = ["union", "intersect", "except", "join", "limit", "offset", "fetch"];
+        let mut queries = Queries { innermost: vec![], parents: vec![None], are_plain: vec![false] };
+        let (mut around, mut current, mut past_from) = (vec![], 0, BTreeSet::new());
+        for (place, TokenWithSpan { token, .. }) in tokens.iter().enumerate() {
+            if *token == Token::LParen {
+                around.push(current);
+                if tokens.get(place + 1).is_some_and(|next| is_word(&next.token, "select")) {
+                    queries.parents.push(Some(current));
+                    queries.are_plain.push(true);
+                    current = queries.parents.len() - 1;
+                }
+            } else if *token == Token::RParen {
+                let closed = std::mem::replace(&mut current, around.pop().unwrap_or(0));
+                // An `ORDER BY` after the parenthesis belongs to the query in it, so the two count as one.
+                let next = tokens[place..].iter().find(|next| next.token != Token::RParen);
+                if closed != current && next.is_some_and(|next| is_word(&next.token, "order")) {
+                    queries.innermost.iter_mut().filter(|query| **query == closed).for_each(|query| *query = current);
+                    queries.are_plain[current] = false;
+                }
+            } else if is_word(token, "from") {
+                past_from.insert(current);
+            } else if INTRICATE.iter().any(|word| is_word(token, word))
+                || (*token == Token::Comma && past_from.contains(&current))
+            {
+                queries.are_plain[current] = false;
+            }
+            queries.innermost.push(current);
+        }
+        queries
     }
+
+    fn is_within(&self, inner: usize, outer: usize) -> bool {
+        std::iter::successors(Some(inner), |query| self.parents[*query]).any(|query| query == outer)
+    }
+}
+
+/// The words that may stand for a mention before a column: its name and its alias.
+fn qualifiers_of<'a>(mention: &'a Mention, tokens: &'a [TokenWithSpan]) -> Vec<&'a str> {
     let after = &tokens[tokens.partition_point(|token| start(token.span) < mention.end())..];
     let alias = after.iter().find(|it| !matches!(it.token, Token::RParen | Token::Mul) && !is_word(&it.token, "as"));
     let alias = alias.and_then(word);

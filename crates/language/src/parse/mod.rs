@@ -35,7 +35,7 @@ use sqlparser::tokenizer::{Token, TokenWithSpan};
 pub use self::dates::{casts_to_date, ordered_date_in_statement, ordered_date_in_string};
 use self::dialect::Ours;
 pub(crate) use self::exclusion::{base_and_exclusion, with_exclusion_written, without_base};
-pub use self::identifiers::{columns_written, identifiers};
+pub use self::identifiers::{HasColumn, columns_written, identifiers};
 pub use self::long_names::{long_names, notice_of_truncation, truncated, with_names_truncated};
 pub(crate) use self::printable::query_to_print;
 pub use self::tokens::with_table_spelt_out;

@@ -32,3 +32,14 @@ CREATE SCENARIO halved AS (UPDATE fees SET fee = fee / 2);
 CREATE CAPTURE fees_sum AS SELECT sum(fee) FROM fees ALLOW (UPDATE fees SET fee);
 ALTER TABLE fees RENAME fee TO charge;
 ALTER TABLE fees RENAME TO charges;
+
+CREATE TABLE shifts AS SELECT 1 AS b, 2 AS c;
+CREATE VIEW shifted AS SELECT * FROM (WHAT IF (DELETE FROM shifts WHERE false) TABLE shifts) q;
+ALTER TABLE shifts RENAME c TO d;
+ALTER TABLE shifts RENAME b TO c;
+
+CREATE TABLE levies AS SELECT 10 AS levy;
+CREATE SCENARIO waived AS (UPDATE levies SET levy = 0);
+ALTER TABLE levies RENAME TO old_levies;
+CREATE TABLE levies AS SELECT 7 AS levy;
+CREATE CAPTURE put_aside AS SELECT sum(levy) FROM old_levies;
