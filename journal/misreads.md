@@ -40,3 +40,11 @@ exchange under `ON_ERROR` would multiply the files. So a reader sends its few re
 ## A column that a file lacks
 
 It takes `FILL_MISSING`. As a default it would turn a renamed column into NULLs.
+
+## Loaded files, and written ones
+
+Version 0.3 skipped the files that a table had loaded, by default. So `DELETE` a day and `COPY` its folder lost that day. Now it takes
+`NEW_FILES`. Every load from a path is remembered all the same, at about 20 bytes a file in the table's entry, or the first
+`NEW_FILES` after a plain load would double its rows.
+
+`COPY TO` needs `--export-folder`, and not `--import-folder`, so that nobody can replace the files that others load.

@@ -243,13 +243,40 @@ pub struct CopyFrom {
     /// A file, a folder or a URL. Absent for `STDIN`.
     pub path: Option<String>,
     pub options: CopyOptions,
+    pub reload: Reload,
+    /// With `INFER`: how to store the table, which is created from the files' columns unless it exists.
+    pub(crate) inferred: Option<crate::alteration::Storage>,
 }
 
-/// `COPY … TO STDOUT`. A table is turned into the query that reads it.
+/// Which of a path's files a `COPY` loads.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Reload {
+    All,
+    /// `NEW_FILES`: those that the table has not loaded. It is an error if one that it has loaded has changed.
+    New,
+    /// `NEW_FILES, IGNORE_CHANGED`
+    NewIgnoringChanged,
+}
+
+impl CopyFrom {
+    /// Whether it has the option `INFER`.
+    pub fn infers(&self) -> bool {
+        self.inferred.is_some()
+    }
+
+    /// The statement that creates its table, whose columns have turned out to be these.
+    pub fn creation_of(&self, table: Table) -> Result<CreateTable> {
+        self.inferred.clone().unwrap_or_default().of(table, false)
+    }
+}
+
+/// `COPY … TO`. A table is turned into the query that reads it.
 #[derive(Clone, Debug)]
 pub struct CopyTo {
     pub what_if: Option<WhatIf>,
     pub select: Select,
+    /// A file or a URL. Absent for `STDOUT`.
+    pub path: Option<String>,
     pub options: CopyOptions,
 }
 

@@ -45,6 +45,8 @@ impl Loader {
 pub struct Origins {
     /// The only local folders under which it may read.
     pub import_folders: Vec<PathBuf>,
+    /// The only ones under which `COPY … TO` may write.
+    pub export_folders: Vec<PathBuf>,
     /// The endpoint and credentials for `s3://`.
     pub s3: AmazonS3Builder,
     pub generators: Vec<Arc<dyn Generator>>,

@@ -1,5 +1,6 @@
 //! What a path says besides where a file is: which files are meant, and values of their rows.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 
 use exact::{Code, Error, Result, Type, Value};
@@ -49,6 +50,12 @@ impl Glob {
     }
 }
 
+/// The names in a file's folders such as `month=3`, innermost first, with their values as they are written.
+pub(crate) fn folder_values(path: &str) -> impl Iterator<Item = (Cow<'_, str>, &str)> {
+    let values = path.rsplit('/').skip(1).filter_map(|folder| folder.split_once('='));
+    values.map(|(name, text)| (percent_decode_str(name).decode_utf8_lossy(), text))
+}
+
 /// The target for one file. Folders such as `month=3` above it give their values to the columns that the file does not supply,
 /// which are those that the statement leaves out, and those for which `is_in_file` is false.
 pub(crate) fn with_folder_values(
@@ -59,10 +66,7 @@ pub(crate) fn with_folder_values(
     let mut target = target.clone();
     let mut taken = BTreeSet::new();
     // Of folders for one column, the first path's innermost counts.
-    for (name, text) in
-        paths.iter().flat_map(|path| path.rsplit('/').skip(1).filter_map(|folder| folder.split_once('=')))
-    {
-        let name = percent_decode_str(name).decode_utf8_lossy();
+    for (name, text) in paths.iter().flat_map(|path| folder_values(path)) {
         let columns = &mut target.table.columns;
         let exact = columns.iter().position(|column| column.name == name);
         let Some(position) =

@@ -17,9 +17,10 @@ use dataflow::{Batches, Job, JobTask, Priority, Request};
 use exact::{Error, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use language::CopyOptions;
+use language::CopyFrom;
 use serde::{Deserialize, Serialize};
 use statement::Call;
+use tables::Entry;
 use url::Url;
 
 use crate::append::Load;
@@ -51,27 +52,30 @@ pub(crate) struct Report {
     unseen: Vec<u32>,
 }
 
-/// Stages the rows at `path` as files of the table.
+/// Stages the rows at `path` as files of the table. Also gives the table as it is to remember where they came from.
 pub(crate) async fn stage(
     call: &Call,
     loader: &Loader,
     mut load: Load,
     path: &str,
-    options: &CopyOptions,
-) -> Result<Loaded> {
+    copy: &CopyFrom,
+    table: &Entry,
+) -> Result<(Loaded, Entry)> {
     let cluster = &loader.dataflow.cluster;
     if let Some((generator, url)) = generator(loader, path) {
         let items = generator.parts(&url, cluster.shard_count())?;
-        return SharedLoad::new(loader, load, Origin::Generated { url: path.to_owned() }, items).spread(loader).await;
+        let generated = SharedLoad::new(loader, load, Origin::Generated { url: path.to_owned() }, items);
+        return Ok((generated.spread(loader).await?, table.clone()));
     }
     let directly = |load: Load, files: Files| {
         let items = files.files.len() as u32;
         SharedLoad::new(loader, load, Origin::Files(files), items).spread(loader)
     };
-    let (files, notices) = Files::list(loader, path, options).await?;
+    let (mut files, notices) = Files::list(loader, path, &copy.options).await?;
     notices.into_iter().for_each(|notice| call.notice(notice));
-    if !exchange::is_worthwhile(loader, &load, &files) {
-        return directly(load, files).await;
+    let table = files.choose(call, table, copy.reload)?;
+    if !files.files.is_empty() && !exchange::is_worthwhile(loader, &load, &files) {
+        return Ok((directly(load, files).await?, table));
     }
     let mut loaded = Loaded::default();
     for round in files.rounds(cluster.node_count(), cluster.shard_count()) {
@@ -83,7 +87,7 @@ pub(crate) async fn stage(
             *split = split.iter().chain(&loaded.files.split).unique().cloned().collect();
         }
     }
-    Ok(loaded)
+    Ok((loaded, table))
 }
 
 impl SharedLoad {

@@ -63,7 +63,7 @@ pub async fn copy(call: &Call, loader: &Loader, scope: &Scope, copy: &CopyFrom) 
             permit,
         ))));
     };
-    let loaded = shared::stage(call, loader, load, path, options).await?;
+    let (loaded, table) = shared::stage(call, loader, load, path, copy, &found.entry).await?;
     loaded.remarks.tell(call);
-    Ok(Copying::Done(append(call, &found.entry, loaded.files)))
+    Ok(Copying::Done(append(call, &table, loaded.files)))
 }

@@ -56,6 +56,7 @@ fn version(old: v1::Version, columns: Vec<Id>) -> Version {
         restructured_in: old.restructured_in,
         purged_in: old.purged_in,
         partition_by: old.partition_by,
+        loaded: Default::default(),
         summary: old.summary,
     }
 }

@@ -243,6 +243,9 @@ fn loggable(statement: &Statement) -> String {
         Command::CopyFrom(copy) if copy.path.as_ref().is_some_and(|path| could_hold_secret(path)) => {
             format!("COPY {} FROM (withheld)", copy.table.text)
         }
+        Command::CopyTo(copy) if copy.path.as_ref().is_some_and(|path| could_hold_secret(path)) => {
+            "COPY … TO (withheld)".to_owned()
+        }
         _ => statement.text[..statement.text.floor_char_boundary(LOGGED_BYTES_MAX)].to_owned(),
     }
 }

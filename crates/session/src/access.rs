@@ -58,6 +58,7 @@ pub(crate) fn only_appends_to(command: &Command, table: &str) -> bool {
 /// The table whose rows the command adds, changes or deletes, if that is all it does.
 pub(crate) fn target_of_rows(command: &Command) -> Option<&Name> {
     match command {
+        Command::CopyFrom(copy) if copy.infers() => None,
         Command::CopyFrom(CopyFrom { table, .. }) | Command::Insert(Insert { table, .. }) => Some(table),
         Command::Change(step) => Some(&step.target),
         _ => None,
@@ -78,6 +79,10 @@ pub(crate) fn check_rights(user: &User, command: &Command) -> Result<()> {
     let is_permitted = match command {
         _ if user.role == Role::Administrator => true,
         Command::Purge(_) => false,
+        Command::CopyTo(copy) if copy.path.is_some() => {
+            return Err(Error::new(Code::NOT_PERMITTED, "only an administrator can COPY to a file")
+                .with_hint("Use COPY … TO STDOUT, or psql's \\copy."));
+        }
         Command::CreateCapture(create) if !create.explain => return check_may_capture_as(user, &create.name),
         _ if Writes::of(command) != Writes::Tables => true,
         Command::CreateTable(create) => is_temporary(&create.table.name),

@@ -4,7 +4,7 @@ use algebra::Distribution;
 use exact::{Code, Error, Result};
 use language::{CreateTable, CreateView, Field, Layout, Name, Table, is_temporary};
 use statement::{Call, Scope};
-use tables::{Body, Entry, Kind, NewFiles};
+use tables::{Body, Entry, Kind};
 
 use crate::outcome::Outcome;
 
@@ -70,7 +70,7 @@ fn distribution(table: &Table, layout: Option<Layout>) -> Result<Distribution> {
 pub(crate) fn truncate(call: &Call, scope: &Scope, names: &[Name]) -> Result<Outcome> {
     for name in names {
         let table = &scope.get(Kind::Table, name)?.entry;
-        call.transaction.put(table.rewritten(vec![], &NewFiles::default()), vec![]);
+        call.transaction.put(table.truncated(), vec![]);
     }
     Ok(Outcome::Done("TRUNCATE TABLE".into()))
 }

@@ -276,10 +276,14 @@ async fn carry_out(
         Command::Insert(insert) => {
             Ok(Outcome::Done(format!("INSERT 0 {}", load::insert(call, loader, scope, insert).await?)))
         }
-        Command::CopyFrom(copy) => Ok(match load::copy(call, loader, scope, copy).await? {
+        Command::CopyFrom(copy) => Ok(match crate::copy::from(call, loader, scope, copy).boxed().await? {
             Copying::Done(rows) => Outcome::Done(format!("COPY {rows}")),
             Copying::FromClient(copy) => Outcome::CopyIn(copy),
         }),
+        Command::CopyTo(CopyTo { select, options, path: Some(path), .. }) => {
+            let rows = query::rows(call, scope, what_if, select, recipient, false).await?;
+            crate::copy::to_file(call, loader, rows, path, options).boxed().await
+        }
         Command::CopyTo(CopyTo { select, options, .. }) => {
             query::copy_out(query::rows(call, scope, what_if, select, recipient, false).await?, options)
                 .map(Outcome::CopyOut)

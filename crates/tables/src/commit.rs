@@ -232,17 +232,28 @@ impl Merge<'_> {
             return Err(conflict(name, "altered"));
         } else if since_base(our_version.altered_in) && since_base(their_version.number) {
             return Err(conflict(name, "written to"));
+        } else if our_version.loaded.collides_with(&their_version.loaded, &base_version.loaded) {
+            return Err(conflict(name, "loaded from the same files"));
         }
         let number = their_version.number + (our_version.number - base_version.number);
         if let Some(appended) = ours.appended_since(base) {
             let new = self.files_of(ours, appended).await?;
-            let version = Version { number, ..their_version.clone() };
+            let version = Version {
+                number,
+                loaded: their_version.loaded.merged(&our_version.loaded, &base_version.loaded),
+                ..their_version.clone()
+            };
             let merged = theirs.with_files(version, theirs.relations[0].files().to_vec(), &new);
             return Ok(Entry { table: ours.table.clone(), ..merged });
         }
         let appended = theirs.appended_since(base).ok_or_else(|| conflict(name, "updated"))?;
         let new = self.files_of(theirs, appended).await?;
-        let version = Version { number, rewritten_in: number, ..our_version.clone() };
+        let version = Version {
+            number,
+            rewritten_in: number,
+            loaded: our_version.loaded.merged(&their_version.loaded, &base_version.loaded),
+            ..our_version.clone()
+        };
         Ok(ours.with_files(version, ours.relations[0].files().to_vec(), &new))
     }
 

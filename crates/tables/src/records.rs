@@ -37,6 +37,8 @@ pub struct Version {
     pub purged_in: u64,
     /// `PARTITION BY`. Rows that differ in it never share a file.
     pub partition_by: Option<Expr>,
+    #[serde(default)]
+    pub loaded: crate::LoadedFiles,
     /// Has seen all of its rows, and perhaps some that have been deleted since.
     pub summary: Summary,
 }

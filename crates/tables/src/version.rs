@@ -66,6 +66,7 @@ impl Entry {
             restructured_in: 0,
             purged_in: 0,
             partition_by,
+            loaded: Default::default(),
             summary,
         };
         Entry::new(owner, table, vec![Arc::new(relation)], Body::Table(version))

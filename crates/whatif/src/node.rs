@@ -45,6 +45,11 @@ pub struct NodeFlags {
     // gain was measured. See journal/bugs/import_folder_tells_of_links_that_leave_it.md.
     #[arg(long = "import-folder", value_name = "DIR")]
     pub import_folders: Vec<PathBuf>,
+    /// A local folder that COPY may write to (repeatable)
+    // Off, since it lets administrators replace the node's files. Give it when results are wanted on the node and not on
+    // S3. No gain was measured. See journal/misreads.md.
+    #[arg(long = "export-folder", value_name = "DIR")]
+    pub export_folders: Vec<PathBuf>,
     /// A zoneinfo folder, such as /usr/share/zoneinfo. Its rules hold if they are later than those that are built in
     // Off, so that a package update on one machine changes no answer. Give it when clocks are to change before you can
     // upgrade the program. It is no gain in speed. See journal/time-zones.md.
@@ -183,6 +188,7 @@ fn engine_options(flags: &NodeFlags, larkspur: Larkspur) -> session::Options {
     let defaults = session::Options::new(flags.data.join("scratch"));
     session::Options {
         import_folders: flags.import_folders.clone(),
+        export_folders: flags.export_folders.clone(),
         memory_bytes: flags.memory_mib.map_or(defaults.memory_bytes, |mib| mib << 20),
         generators: vec![Arc::new(larkspur)],
         ..defaults

@@ -5,9 +5,19 @@ use sqlparser::tokenizer::Token;
 
 use super::Reader;
 use super::table::select_from;
-use crate::{Command, CopyFrom, CopyOptions, CopyTo, ForcedColumns, Format, Header, Name, Role, Select};
+use crate::{Command, CopyFrom, CopyOptions, CopyTo, ForcedColumns, Format, Header, Name, Reload, Role, Select};
 
-const ONLY_FROM: [&str; 6] = ["decimal_separator", "fill_missing", "force_not_null", "force_null", "on_error", "skip"];
+const ONLY_FROM: [&str; 9] = [
+    "decimal_separator",
+    "fill_missing",
+    "force_not_null",
+    "force_null",
+    "ignore_changed",
+    "infer",
+    "new_files",
+    "on_error",
+    "skip",
+];
 const ONLY_CSV: [&str; 4] = ["escape", "force_not_null", "force_null", "quote"];
 const NOT_PARQUET: [&str; 2] = ["decimal_separator", "skip"];
 
@@ -33,26 +43,45 @@ impl Reader<'_> {
             return Err(Error::unsupported("COPY FROM PROGRAM").at(self.position()));
         }
         let path = if self.word("stdin") { None } else { Some(self.string()?) };
-        let options = self.copy_options(Direction::From)?;
-        Ok(Command::CopyFrom(CopyFrom { table: Name::of_relation(&table), columns, path, options }))
+        let given = self.given_options()?;
+        let reload = match (given.new_files, given.ignores_changed) {
+            (_, true) => Reload::NewIgnoringChanged,
+            (true, false) => Reload::New,
+            (false, false) => Reload::All,
+        };
+        if path.is_none() && (given.infers || reload != Reload::All) {
+            return Err(Error::unsupported("INFER or NEW_FILES from STDIN").with_hint("Name a file or a folder."));
+        }
+        let inferred = given.infers.then(|| self.storage(Default::default())).transpose()?;
+        if given.infers {
+            table
+                .0
+                .iter()
+                .filter_map(|part| part.as_ident())
+                .try_for_each(|part| super::definition::check_simple(&Name::of(part)))?;
+            self.mentions.iter_mut().flatten().for_each(|mention| mention.role = Role::Created);
+        }
+        let options = Self::copy_options(given, Direction::From)?;
+        Ok(Command::CopyFrom(CopyFrom { table: Name::of_relation(&table), columns, path, options, reload, inferred }))
     }
 
     fn copy_to(&mut self, what_if: Option<crate::WhatIf>, select: Select) -> Result<Command> {
         self.expect_word("to")?;
         let position = self.position();
-        if !self.word("stdout") {
-            let hint = "Use COPY … TO STDOUT, or psql's \\copy.";
-            return Err(Error::unsupported("COPY to a file on the server").with_hint(hint).at(position));
+        if self.at_word("program") {
+            return Err(Error::unsupported("COPY TO PROGRAM").at(position));
         }
-        let options = self.copy_options(Direction::To)?;
-        if options.format == Format::Parquet {
-            return Err(Error::unsupported("Parquet to STDOUT").at(position));
+        let path = if self.word("stdout") { None } else { Some(self.string()?) };
+        let options = Self::copy_options(self.given_options()?, Direction::To)?;
+        if path.is_none() && options.format == Format::Parquet {
+            let hint = "Name a file: COPY … TO 'path' (FORMAT parquet).";
+            return Err(Error::unsupported("Parquet to STDOUT").with_hint(hint).at(position));
         }
-        Ok(Command::CopyTo(CopyTo { what_if, select, options }))
+        Ok(Command::CopyTo(CopyTo { what_if, select, path, options }))
     }
 
     /// `[WITH] (FORMAT csv, HEADER)`, or the older `[WITH] CSV HEADER DELIMITER AS ';'`.
-    fn copy_options(&mut self, direction: Direction) -> Result<CopyOptions> {
+    fn given_options(&mut self) -> Result<GivenOptions> {
         self.word("with");
         let mut given = GivenOptions::default();
         if *self.peek() == Token::LParen {
@@ -62,6 +91,10 @@ impl Reader<'_> {
                 self.copy_option(&mut given)?;
             }
         }
+        Ok(given)
+    }
+
+    fn copy_options(given: GivenOptions, direction: Direction) -> Result<CopyOptions> {
         let format = given.format.unwrap_or(Format::Text);
         let (delimiter, null) = if format == Format::Csv { (b',', "") } else { (b'\t', "\\N") };
         let (delimiter, quote) = (given.delimiter.unwrap_or(delimiter), given.quote.unwrap_or(b'"'));
@@ -133,6 +166,9 @@ impl Reader<'_> {
             }
             "header" => given.header = Some(self.option_header()?),
             "skip" => given.skipped_lines = self.read(sqlparser::parser::Parser::parse_literal_uint)?,
+            "infer" => given.infers = self.option_switch()?,
+            "new_files" => given.new_files = self.option_switch()?,
+            "ignore_changed" => given.ignores_changed = self.option_switch()?,
             "fill_missing" => given.fills_missing = self.option_switch()?,
             "force_null" => given.force_null = self.option_columns()?,
             "force_not_null" => given.force_not_null = self.option_columns()?,
@@ -223,5 +259,8 @@ struct GivenOptions {
     force_not_null: ForcedColumns,
     skips_bad_rows: bool,
     fills_missing: bool,
+    infers: bool,
+    new_files: bool,
+    ignores_changed: bool,
     names: Vec<Name>,
 }

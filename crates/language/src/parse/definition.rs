@@ -100,7 +100,7 @@ impl Reader<'_> {
 }
 
 /// A dot would make a name look like one that has a schema.
-fn check_simple(name: &Name) -> Result<()> {
+pub(super) fn check_simple(name: &Name) -> Result<()> {
     if name.text.contains('.') || name.text.is_empty() {
         let error = Error::new(Code::new(b"42602"), format!("cannot create \"{}\"", name.text));
         return Err(error.with_hint("A name here holds no dot.").at(name.position));

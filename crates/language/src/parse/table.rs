@@ -49,7 +49,7 @@ impl Reader<'_> {
         Ok(CreateTableAs { name, what_if, select, if_not_exists, with_data, columns, storage })
     }
 
-    fn storage(&mut self, mut storage: Storage) -> Result<Storage> {
+    pub(super) fn storage(&mut self, mut storage: Storage) -> Result<Storage> {
         loop {
             if self.words(&["distributed", "replicated"]) {
                 storage.layout = Some(Layout::Replicated);

@@ -107,18 +107,35 @@ pub(super) fn first_row(rest: &Chunk, declared: &Dialect, fields: usize) -> Opti
     (!cause.0.is_empty()).then_some(cause)
 }
 
+/// If a record is all one field, which has another delimiter.
+pub(super) fn lone_field(record: &[String], declared: &Dialect) -> Option<Cause> {
+    let [field] = record else { return None };
+    let mut cause = Cause::default();
+    cause.add_delimiter(declared, DELIMITERS.iter().find(|(byte, ..)| field.as_bytes().contains(byte))?.0);
+    (!cause.0.is_empty()).then_some(cause)
+}
+
 /// The error of a value that is none of this type, with the option that would read it.
 pub(super) fn of_value(error: Error, value: &[u8], is_quoted: bool, ty: Type) -> Error {
     let text = String::from_utf8_lossy(value);
     let is_figure = text.contains(|c: char| c.is_ascii_digit()) && !text.contains(char::is_alphabetic);
-    let hint = match text.to_lowercase().as_str() {
+    let hint = match text.to_lowercase().trim() {
         _ if error.code == BAD_ENCODING => return not_in("UTF8"),
-        "" if is_quoted => "A quoted empty field is an empty text. FORCE_NULL (column) reads it as NULL.".into(),
+        "" if is_quoted && text.is_empty() => {
+            "A quoted empty field is an empty text. FORCE_NULL (column) reads it as NULL.".into()
+        }
         null if NULL_SPELLINGS.contains(&null) => {
             format!("If it stands for no value, load the file with NULL '{text}'.")
         }
         _ if ty.is_number() && is_figure && error.code == exact::Code::BAD_TEXT && text.parse::<f64>().is_err() => {
             "A number can have no thousands separators and no unit. DECIMAL_SEPARATOR ',' reads a decimal comma.".into()
+        }
+        _ if ty.is_integer() && text.ends_with(".0") => {
+            "pandas writes integers so if some are missing. Give its column the type Int64, or load it into a numeric."
+                .into()
+        }
+        _ if error.hint.is_none() => {
+            "No rows were loaded. Correct the value, or leave such rows out with ON_ERROR ignore.".into()
         }
         _ => return error,
     };

@@ -37,6 +37,25 @@ pub(crate) fn check(options: &CopyOptions, target: &Target) -> Result<()> {
     }
 }
 
+async fn open(bytes: Pieces, options: &CopyOptions) -> Result<Splitter> {
+    let text = decoded(bytes, encoding_named(&options.encoding)?).await?;
+    Splitter::start(text, Dialect::new(options).expect("the format is one of text"), options.skipped_lines).await
+}
+
+/// The fields of a file's first record, by which a table is to be made.
+pub(crate) async fn first_record(bytes: Pieces, options: &CopyOptions) -> Result<Vec<String>> {
+    let mut splitter = open(bytes, options).await?;
+    let head =
+        splitter.next().await?.ok_or_else(|| fields::malformed("it has no line from which to tell its columns"))?;
+    let mut reader = fields::Reader::new(&head.bytes, &splitter.dialect);
+    reader.go_to_record(usize::MAX);
+    let names = reader.names()?;
+    match diagnosis::lone_field(&names, &splitter.dialect) {
+        Some(cause) => Err(cause.explain(fields::malformed("it would make only one column"))),
+        None => Ok(names),
+    }
+}
+
 /// The rows in the bytes of a file with these paths, or of a client. They are parsed on several cores and given in order.
 pub(crate) fn read(
     loader: &Loader,
@@ -47,9 +66,7 @@ pub(crate) fn read(
 ) -> Batches {
     let node = loader.dataflow.node.clone();
     let opening = async move {
-        let text = decoded(bytes, encoding_named(&options.encoding)?).await?;
-        let dialect = Dialect::new(&options).expect("the format is one of text");
-        let mut splitter = Splitter::start(text, dialect, options.skipped_lines).await?;
+        let mut splitter = open(bytes, &options).await?;
         let Some(head) = splitter.next().await? else { return Ok(stream::empty().boxed()) };
         let dialect = splitter.dialect.clone();
         let (columns, first) = header::read(&head, &dialect, options.header, &target, &paths)?;

@@ -12,6 +12,7 @@ use futures::future::try_join_all;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::aws::AmazonS3;
+use object_store::buffered::BufWriter;
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
 };
@@ -103,6 +104,12 @@ impl Bucket {
             Err(cause) if !is_closed_to_us(&cause) => Err(unreadable(cause)),
             files => lake::judge(metadata_folder, files.ok()),
         }
+    }
+
+    pub fn writer(self, key: &str) -> object_store::Result<BufWriter> {
+        /// Each is 10 MiB.
+        const PARTS_AT_ONCE: usize = 4;
+        Ok(BufWriter::new(Arc::new(self.0), Key::parse(key)?).with_max_concurrency(PARTS_AT_ONCE))
     }
 
     pub fn object(self, file: &File) -> Result<Object> {

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, StringArray, make_array};
 use arrow::compute::cast;
-use arrow::datatypes::{DataType, Int64Type, Schema, TimeUnit};
+use arrow::datatypes::{DataType, Field, Int64Type, Schema, TimeUnit};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use exact::{Code, Error, Result};
+use exact::{Code, Error, Result, Type};
 use itertools::Itertools;
 use parquet::arrow::ARROW_SCHEMA_META_KEY;
 use parquet::basic::{LogicalType, Type as PhysicalType};
@@ -40,6 +40,36 @@ pub(super) fn is_int96(stored: &Stored) -> bool {
     stored.is_primitive() && stored.get_physical_type() == PhysicalType::INT96
 }
 
+fn is_uuid(stored: &Stored) -> bool {
+    stored.get_basic_info().logical_type_ref() == Some(&LogicalType::Uuid)
+}
+
+/// The type that holds a column's values, unless all are NULL.
+pub(super) fn type_of(read: &Field, stored: &Stored) -> Result<Option<Type>> {
+    use DataType::*;
+    Ok(Some(match *read.data_type() {
+        Null => return Ok(None),
+        Boolean => Type::Bool,
+        Int8 | Int16 | Int32 | UInt8 | UInt16 => Type::Int4,
+        Int64 | UInt32 => Type::Int8,
+        Float16 | Float32 => Type::Float4,
+        Float64 => Type::Float8,
+        Decimal32(digits, scale @ 0..) | Decimal64(digits, scale @ 0..) | Decimal128(digits, scale @ 0..) => {
+            Type::decimal(Some(digits.into()), scale as u16)
+        }
+        UInt64 | Decimal32(..) | Decimal64(..) | Decimal128(..) | Decimal256(..) => Type::Numeric,
+        Utf8 | LargeUtf8 | Utf8View | Binary | LargeBinary | BinaryView => Type::Text,
+        FixedSizeBinary(_) if is_uuid(stored) => Type::Text,
+        Date32 | Date64 => Type::Date,
+        Timestamp(_, None) => Type::Timestamp,
+        Timestamp(_, Some(_)) => Type::Timestamptz,
+        ref other => {
+            return Err(Error::unsupported(format_args!("column \"{}\" of type {other}", read.name()))
+                .with_hint("To leave it out, list the others: COPY table (a, b) FROM …"));
+        }
+    }))
+}
+
 impl<'a> Footer<'a> {
     pub fn of(file: &'a FileMetaData) -> Footer<'a> {
         let notes = file.key_value_metadata().into_iter().flatten();
@@ -59,7 +89,7 @@ impl<'a> Footer<'a> {
         };
         let writers_zone = self.notes.get("org.apache.spark.timeZone").or(self.notes.get("writer.time.zone"));
         Convention {
-            is_uuid: stored.get_basic_info().logical_type_ref() == Some(&LogicalType::Uuid),
+            is_uuid: is_uuid(stored),
             zone,
             julian_in: self.is_julian(stored, read).then(|| writers_zone.unwrap_or(&"UTC").to_string()),
         }

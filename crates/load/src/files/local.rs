@@ -182,7 +182,7 @@ impl Content for OpenFile {
 }
 
 /// The path with its links followed, if that lies under an allowed folder. Whether one outside exists is not told.
-fn allowed(folders: &[PathBuf], path: &Path) -> Result<PathBuf> {
+pub(super) fn allowed(folders: &[PathBuf], path: &Path) -> Result<PathBuf> {
     let is_inside =
         |real: &Path| folders.iter().filter_map(|folder| folder.canonicalize().ok()).any(|it| real.starts_with(it));
     let stops_inside = || {
@@ -209,7 +209,7 @@ fn not_opened(path: &Path, cause: impl std::fmt::Display) -> Error {
     Error::new(NO_SUCH_FILE, format!("could not read \"{}\": {cause}", path.display()))
 }
 
-async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+pub(super) async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
     tokio::task::spawn_blocking(work).await.map_err(Error::internal)?
 }
 

@@ -6,12 +6,15 @@
 mod bucket;
 mod commits;
 mod conventions;
+mod inference;
 mod lake;
 mod local;
 mod pages;
 mod parquet_file;
+mod repeats;
 mod selection;
 pub(crate) mod sent;
+mod writing;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -28,6 +31,8 @@ use url::Url;
 
 use self::bucket::Bucket;
 pub(crate) use self::bucket::Buckets;
+pub use self::inference::infer;
+pub use self::writing::write_file;
 use crate::delimited;
 use crate::loader::Loader;
 use crate::paths::Glob;
@@ -112,16 +117,9 @@ impl Files {
     /// One file, or those that are under a folder or match a pattern. Also gives the notices that are due.
     pub async fn list(loader: &Loader, path: &str, options: &CopyOptions) -> Result<(Files, Vec<String>)> {
         let (folder, glob) = Glob::split(path)?;
-        // Not by `Url`, which would cut a key off at `#` or `?`, and decode it.
-        let on_s3 = folder.split_once("://").filter(|(scheme, _)| scheme.eq_ignore_ascii_case("s3"));
-        let (bucket, Listing { mut files, markers, mut notices }) = if let Some((_, place)) = on_s3 {
-            let (bucket, key) = place.split_once('/').unwrap_or((place, ""));
-            (Some(bucket.to_owned()), Bucket::new(loader, bucket)?.list(key, glob).await?)
-        } else if let Ok(url) = Url::parse(folder) {
-            let hint = "COPY reads STDIN, s3://bucket/prefix, or an absolute path on the server.";
-            return Err(Error::unsupported(format_args!("loading from {}://", url.scheme())).with_hint(hint));
-        } else {
-            (None, local::list(loader, folder, glob).await?)
+        let (bucket, Listing { mut files, markers, mut notices }) = match on_s3(folder)? {
+            Some((bucket, key)) => (Some(bucket.to_owned()), Bucket::new(loader, bucket)?.list(key, glob).await?),
+            None => (None, local::list(loader, folder, glob).await?),
         };
         files.sort_by(|a, b| a.key.cmp(&b.key));
         // A listing's pages may overlap.
@@ -174,6 +172,11 @@ impl Files {
         Ok(())
     }
 
+    /// How errors name the file.
+    fn origin(&self, file: &File) -> String {
+        format!("file {}/{}", self.bucket.as_ref().map_or(String::new(), |name| format!("s3://{name}")), file.key)
+    }
+
     async fn open(&self, loader: &Loader, file: &File) -> Result<Arc<dyn Content>> {
         Ok(match &self.bucket {
             Some(bucket) => Arc::new(Bucket::new(loader, bucket)?.object(file)?),
@@ -183,8 +186,7 @@ impl Files {
 
     pub async fn read(&self, loader: &Loader, file: &File, target: Arc<Target>) -> Result<Batches> {
         let content = self.open(loader, file).await?;
-        let origin =
-            format!("file {}/{}", self.bucket.as_ref().map_or(String::new(), |name| format!("s3://{name}")), file.key);
+        let origin = self.origin(file);
         if self.options.format == Format::Parquet {
             return parquet_file::read(content, file, target, origin).await;
         }
@@ -194,6 +196,17 @@ impl Files {
         let batches = delimited::read(loader, content.stream(), file.paths(), self.options.clone(), target);
         Ok(batches.map_err(move |error| Error { message: format!("{origin}: {}", error.message), ..error }).boxed())
     }
+}
+
+/// The bucket and the key, unless the path is a local one.
+fn on_s3(path: &str) -> Result<Option<(&str, &str)>> {
+    // Not by `Url`, which would cut a key off at `#` or `?`, and decode it.
+    if let Some((_, place)) = path.split_once("://").filter(|(scheme, _)| scheme.eq_ignore_ascii_case("s3")) {
+        return Ok(Some(place.split_once('/').unwrap_or((place, ""))));
+    }
+    let Ok(url) = Url::parse(path) else { return Ok(None) };
+    let hint = "COPY takes s3://bucket/prefix, or an absolute path on the server.";
+    Err(Error::unsupported(format_args!("a path that starts with {}://", url.scheme())).with_hint(hint))
 }
 
 /// Not an I/O error of ours: no other node would do better.

@@ -21,7 +21,7 @@ use parquet::file::metadata::{
 };
 use parquet::schema::types::TypePtr;
 
-use super::conventions::{Convention, Footer, is_int96};
+use super::conventions::{Convention, Footer, is_int96, type_of};
 use super::{Content, File, pages};
 use crate::names::places_of;
 use crate::paths::with_folder_values;
@@ -91,6 +91,14 @@ pub(super) async fn read(
         adopt(as_meant(&stored?, &conventions).map_err(|error| target.refusal(error, &origin))?)
     };
     Ok(batches.map_err(malformed).map(adopt).boxed())
+}
+
+/// The file's columns, each with the type that holds its values. One of only NULLs has none.
+pub(super) async fn columns(content: Arc<dyn Content>, file: &File) -> Result<Vec<(String, Result<Option<Type>>)>> {
+    let opening = contain(Ranges { content, bytes: file.bytes, columns: HashMap::new() }.open());
+    let builder = opening.await.map_err(|cause| Error::new(Code::BAD_COPY, cause.to_string()))?;
+    let fields = builder.schema().fields().iter().zip(builder.parquet_schema().root_schema().get_fields());
+    Ok(fields.map(|(field, stored)| (field.name().clone(), type_of(field, stored))).collect())
 }
 
 fn as_meant(stored: &RecordBatch, conventions: &[Convention]) -> Result<RecordBatch> {

@@ -112,11 +112,16 @@ async fn read(
     response.body(Body::from_stream(stream::iter([Ok(part[..bytes].to_vec())]).chain(cut))).unwrap()
 }
 
+async fn write(State(bucket): State<Shared>, Path(key): Path<String>, content: bytes::Bytes) -> Response {
+    bucket.lock().unwrap().objects.insert(key, content.to_vec());
+    [(header::ETAG, tag(&content))].into_response()
+}
+
 /// A node whose S3 tries a request so many times again, and whose table `lines` takes any text.
 async fn start(objects: &[(&str, &[u8])], max_retries: usize) -> (Node, Client, Shared) {
     let objects = objects.iter().map(|(key, content)| (key.to_string(), content.to_vec())).collect();
     let bucket = Arc::new(Mutex::new(Bucket { objects, ..Bucket::default() }));
-    let routes = axum::Router::new().route("/lake", get(list)).route("/lake/{*key}", get(read));
+    let routes = axum::Router::new().route("/lake", get(list)).route("/lake/{*key}", get(read).put(write));
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let endpoint = format!("http://{}", listener.local_addr().unwrap());
     tokio::spawn(
@@ -147,6 +152,15 @@ async fn parquet_and_csv_are_loaded() {
     assert_eq!(client.run("COPY t FROM 's3://lake/t.csv' (FORMAT csv, HEADER)").await, "COPY 1");
     assert_eq!(client.code("COPY t FROM 's3://lake/absent/' (FORMAT parquet)").await, "58P01");
     assert_eq!(client.run(TOTALS).await, "101|5050|131.0|4");
+}
+
+#[tokio::test]
+async fn only_an_administrator_writes_an_object() {
+    let (node, mut client, _) = start(&[], 0).await;
+    let copy = "COPY (SELECT 'a') TO 's3://lake/t/a'";
+    assert_eq!(node.client_as("ann", session::Role::Analyst).code(copy).await, "42501");
+    assert_eq!(client.run(copy).await, "COPY 1");
+    assert_eq!(lines(&mut client, "t/").await, "a");
 }
 
 #[tokio::test]

@@ -49,3 +49,23 @@ fn a_pattern_is_refused_only_if_it_names_a_lake_tables_files() {
     assert_says(node.copy("FROM '~/d/**/*.csv'"), &["0A000", "Delta"]);
     assert_says(node.copy("FROM '~/hive'"), &["0A000", "Hive"]);
 }
+
+#[test]
+fn loaded_files_are_skipped_only_when_that_is_asked_for() {
+    let mut node = Loading::start("n int");
+    let new_files = "COPY t FROM '~/d' (NEW_FILES); TABLE t";
+    node.write("d/a", "1\n");
+    for _ in 0..2 {
+        assert_eq!(node.run("DELETE FROM t; COPY t FROM '~/d'; TABLE t"), "1");
+    }
+    node.write("d/b", "2\n");
+    let mut rival = node.service.connect(0).unwrap();
+    rival.execute(&format!("BEGIN; COPY t FROM '{}/import/d' (NEW_FILES)", node.service.folder().display())).unwrap();
+    assert_eq!(node.run(new_files), "1 2");
+    assert_eq!(rival.run("COMMIT").unwrap().unwrap_err().code, "40001");
+    assert_eq!(node.run(new_files), "1 2");
+    node.write("d/a", "10\n");
+    assert_says(node.run(new_files), &["55000", "d/a"]);
+    assert_eq!(node.run("COPY t FROM '~/d' (NEW_FILES, IGNORE_CHANGED); TABLE t"), "1 2");
+    assert_eq!(node.run(&format!("TRUNCATE t; {new_files}")), "10 2");
+}

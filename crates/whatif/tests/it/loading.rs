@@ -20,7 +20,12 @@ impl Loading {
         let mut service = Service::start(WHATIF, 1).unwrap();
         let folder = service.folder().join("import");
         fs::create_dir(&folder).unwrap();
-        service.restart_with_flags(0, &["--import-folder", &folder.to_string_lossy()]).unwrap();
+        service
+            .restart_with_flags(
+                0,
+                &["--import-folder", &folder.to_string_lossy(), "--export-folder", &folder.to_string_lossy()],
+            )
+            .unwrap();
         let mut client = service.connect(0).unwrap();
         client.execute(&format!("CREATE TABLE t ({columns})")).unwrap();
         Loading { client, service, folder }

@@ -21,6 +21,7 @@ mod load;
 mod load_dates;
 mod load_files;
 mod load_folders;
+mod load_inferred;
 mod load_parquet;
 mod load_text;
 mod loading;

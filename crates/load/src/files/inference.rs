@@ -1,0 +1,144 @@
+//! `INFER`: a table's columns, from the files that it is to load.
+//!
+//! Parquet says what they are. Text is read through once beforehand, all of it, since a type that was guessed from a sample
+//! would round the digits or drop the times of day that come later, and nobody would be told.
+
+use std::sync::Arc;
+
+use dataflow::Priority;
+use exact::{Code, Error, Result, Type};
+use futures::TryStreamExt;
+use itertools::Itertools;
+use language::{CopyFrom, Format, Header, Name, Table, TableColumn};
+
+use super::{Files, parquet_file};
+use crate::delimited;
+use crate::loader::Loader;
+use crate::names::places_of;
+use crate::paths::{folder_values, with_folder_values};
+use crate::shape::Shape;
+use crate::target::{Rules, Target};
+
+/// The table to create, and the statement that loads it.
+pub async fn infer(loader: &Loader, copy: &CopyFrom) -> Result<(Table, CopyFrom)> {
+    let _permit = loader.loads.statements.permit().await?;
+    let (pool, loader, mut copy) = (loader.dataflow.node.pools.of(Priority::Bulk), loader.clone(), copy.clone());
+    let inferring = async move {
+        let (files, _) =
+            Files::list(&loader, copy.path.as_ref().expect("only files are inferred from"), &copy.options).await?;
+        let is_parquet = copy.options.format == Format::Parquet;
+        let in_files = if is_parquet {
+            of_parquet(&loader, &files, &copy.columns).await?
+        } else {
+            of_text(&loader, &files, &mut copy).await?
+        };
+        let target = with_folders(&copy.table.text, in_files, &files)?;
+        let (mut table, given) = (target.table.clone(), target.positions.len());
+        let mut shapes = vec![Shape::Unseen; table.columns.len()];
+        if is_parquet {
+            for file in &files.files {
+                let columns = with_folder_values(&target, &file.paths(), |_| true)?.table.columns;
+                shapes.iter_mut().zip(columns).for_each(|(shape, column)| *shape = shape.with(|| column.default));
+            }
+        } else {
+            let all = (0..files.files.len()).collect();
+            let mut batches = Arc::new(files).read_all(loader, all, Arc::new(target));
+            while let Some(batch) = batches.try_next().await? {
+                for (shape, values) in shapes.iter_mut().zip(&batch.columns) {
+                    let value = |row| with_point(values.value(row), copy.options.has_decimal_comma);
+                    *shape = (0..batch.rows).fold(*shape, |shape, row| shape.with(|| value(row)));
+                }
+            }
+        }
+        let untyped = table.columns.iter_mut().zip(shapes).skip(if is_parquet { given } else { 0 });
+        untyped.for_each(|(column, shape)| column.ty = shape.ty());
+        Ok((table, copy))
+    };
+    pool.spawn(inferring).await
+}
+
+/// Under a decimal comma, what has a point is no number.
+fn with_point(value: exact::Value, has_decimal_comma: bool) -> exact::Value {
+    match value {
+        exact::Value::Text(text) if has_decimal_comma && !text.contains(':') => {
+            exact::Value::Text(text.replace('.', "_").replace(',', ".").as_str().into())
+        }
+        value => value,
+    }
+}
+
+/// The files' columns, and then a text for each name that only their folders have.
+fn with_folders(table: &str, mut columns: Vec<TableColumn>, files: &Files) -> Result<Target> {
+    let positions = (0..columns.len()).collect();
+    for file in &files.files {
+        for (name, _) in folder_values(&file.key).collect_vec().into_iter().rev() {
+            if !name.is_empty() && columns.iter().all(|column| places_of(&column.name, &[&name]).is_empty()) {
+                columns.push(column(&name, Type::Text));
+            }
+        }
+    }
+    if let Some(name) = columns.iter().map(|column| &column.name).duplicates().next() {
+        return Err(Error::new(Code::DUPLICATE_COLUMN, format!("the files have the column \"{name}\" more than once")));
+    }
+    let mut table = Table { name: table.to_owned(), columns: vec![] };
+    columns.into_iter().try_for_each(|column| table.add_column(column))?;
+    Ok(Target { table, positions, rules: Rules::STRICT, remarks: Default::default() })
+}
+
+fn column(name: &str, ty: Type) -> TableColumn {
+    TableColumn::new(language::truncated(name).to_owned(), ty)
+}
+
+/// Those that are `listed`, or else all that any file has.
+async fn of_parquet(loader: &Loader, files: &Files, listed: &[Name]) -> Result<Vec<TableColumn>> {
+    let mut columns = listed.iter().map(|name| (name.text.clone(), None::<Type>)).collect_vec();
+    for file in &files.files {
+        let in_file = |error: Error| Error { message: format!("{}: {}", files.origin(file), error.message), ..error };
+        let found = parquet_file::columns(files.open(loader, file).await?, file).await.map_err(in_file)?;
+        let (names, types): (Vec<_>, Vec<_>) = found.into_iter().unzip();
+        let known = columns.iter().flat_map(|(name, _)| places_of(name, &names)).collect_vec();
+        let new = (0..names.len()).filter(|place| listed.is_empty() && !known.contains(place));
+        columns.extend(new.map(|place| (names[place].clone(), None)));
+        for (name, so_far) in &mut columns {
+            let Some(&place) = places_of(name, &names).first() else { continue };
+            let Some(ty) = types[place].clone().map_err(in_file)? else { continue };
+            let earlier = so_far.unwrap_or(ty);
+            let message = || format!("column \"{name}\" is of type {ty}, and in another file of type {earlier}");
+            let common = if earlier == ty {
+                Some(ty)
+            } else {
+                earlier.common(ty).map(|ty| if ty.is_number() && !ty.is_integer() { Type::Numeric } else { ty })
+            };
+            *so_far = Some(common.ok_or_else(|| in_file(Error::new(Code::TYPE_MISMATCH, message())))?);
+        }
+    }
+    Ok(columns.iter().map(|(name, ty)| column(name, ty.unwrap_or(Type::Text))).collect())
+}
+
+/// All of type text. Without a header, the statement is made to list them.
+async fn of_text(loader: &Loader, files: &Files, copy: &mut CopyFrom) -> Result<Vec<TableColumn>> {
+    let has_header = copy.options.header != Header::Absent;
+    let mut names = copy.columns.iter().map(|name| name.text.clone()).collect_vec();
+    if names.is_empty() {
+        for file in &files.files[..if has_header { files.files.len() } else { 1 }] {
+            let found = delimited::first_record(files.open(loader, file).await?.stream(), &copy.options).await;
+            let found = found
+                .map_err(|error| Error { message: format!("{}: {}", files.origin(file), error.message), ..error })?;
+            if names.is_empty() {
+                names = found;
+            } else if found.iter().sorted().ne(names.iter().sorted()) {
+                let message =
+                    format!("{} and {} have different headers", files.origin(&files.files[0]), files.origin(file));
+                return Err(Error::new(Code::BAD_COPY, message).with_hint("Create the table, and use HEADER BY NAME."));
+            }
+        }
+        for (name, number) in names.iter_mut().zip(1..) {
+            *name =
+                if has_header && !name.trim().is_empty() { name.trim().to_owned() } else { format!("column{number}") };
+        }
+    }
+    if !has_header {
+        copy.columns = names.iter().map(|name| Name { text: name.clone(), position: copy.table.position }).collect();
+    }
+    Ok(names.iter().map(|name| column(name, Type::Text)).collect())
+}

@@ -1,0 +1,95 @@
+//! Writing a file for other programs to read. It appears whole or not at all, and replaces any of its name.
+
+use std::io::{self, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use async_compression::tokio::bufread::{GzipEncoder, ZstdEncoder};
+use bytes::Bytes;
+use dataflow::Priority;
+use exact::{Code, Error, Result};
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
+use object_store::buffered::BufWriter;
+use tokio::io::AsyncWriteExt;
+use tokio_util::either::Either;
+use tokio_util::io::{ReaderStream, StreamReader};
+
+use super::bucket::Bucket;
+use super::local::{allowed, blocking};
+use super::on_s3;
+use crate::loader::Loader;
+
+type Content = BoxStream<'static, Result<Bytes>>;
+
+const COMPRESSED_CHUNK_BYTES: usize = 256 << 10;
+
+/// Writes on S3, or into an existing folder under one that the node may write to.
+pub async fn write_file(loader: &Loader, path: &str, content: Content) -> Result<()> {
+    let (folder, name) = path.rsplit_once('/').unwrap_or_default();
+    if ["", ".", ".."].contains(&name) || folder.ends_with(":/") {
+        return Err(Error::new(Code::BAD_ARGUMENT, format!("\"{path}\" is not the whole path of a file")));
+    }
+    let _permit = loader.loads.statements.permit().await?;
+    let (pool, content) = (loader.dataflow.node.pools.of(Priority::Bulk), compressed(name, content));
+    if let Some((bucket, key)) = on_s3(path)? {
+        return pool.spawn(upload(Bucket::new(loader, bucket)?.writer(key).map_err(failed)?, content)).await;
+    }
+    let (folders, folder) = (loader.loads.origins.export_folders.clone(), format!("{folder}/"));
+    let folder = blocking(move || allowed(&folders, Path::new(&folder))).await.map_err(|error| {
+        Error::new(error.code, format!("\"{path}\" is not in a folder that COPY may write to"))
+            .with_hint("Name an existing folder under the node's --export-folder, or use psql's \\copy.")
+    })?;
+    let path = folder.join(name);
+    pool.spawn(async move { write_locally(&path, content).await }).await
+}
+
+fn failed(cause: impl std::fmt::Display) -> Error {
+    Error::new(Code::new(b"58000"), format!("could not write the file: {cause}"))
+}
+
+fn compressed(name: &str, content: Content) -> Content {
+    let reader = |content: Content| StreamReader::new(content.map_err(io::Error::other));
+    let encoder = match name.to_ascii_lowercase().rsplit_once('.') {
+        Some((_, "gz")) => Either::Left(GzipEncoder::new(reader(content))),
+        Some((_, "zst")) => Either::Right(ZstdEncoder::new(reader(content))),
+        _ => return content,
+    };
+    ReaderStream::with_capacity(encoder, COMPRESSED_CHUNK_BYTES)
+        .map_err(|cause| cause.downcast::<Error>().unwrap_or_else(failed))
+        .boxed()
+}
+
+async fn upload(mut writer: BufWriter, mut content: Content) -> Result<()> {
+    let writing = async {
+        while let Some(bytes) = content.try_next().await? {
+            writer.put(bytes).await.map_err(failed)?;
+        }
+        Ok(())
+    };
+    if let Err(error) = writing.await {
+        // The parts that are left if this fails are no file that anyone could read.
+        _ = writer.abort().await;
+        return Err(error);
+    }
+    writer.shutdown().await.map_err(failed)
+}
+
+/// Until it is whole, its name starts with a dot, and it goes when it is dropped.
+async fn write_locally(path: &Path, mut content: Content) -> Result<()> {
+    let (path, folder) = (path.to_owned(), path.parent().expect("it was joined to one").to_owned());
+    let (mut file, folder) = blocking(move || {
+        let file = tempfile::Builder::new().permissions(PermissionsExt::from_mode(0o666)).tempfile_in(&folder);
+        Ok((file.map_err(failed)?, std::fs::File::open(folder).map_err(failed)?))
+    })
+    .await?;
+    while let Some(bytes) = content.try_next().await? {
+        file = blocking(move || file.write_all(&bytes).map(|()| file).map_err(failed)).await?;
+    }
+    blocking(move || {
+        file.as_file().sync_all().map_err(failed)?;
+        file.persist(path).map_err(failed)?;
+        folder.sync_all().map_err(failed)
+    })
+    .await
+}

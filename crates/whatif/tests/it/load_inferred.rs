@@ -1,0 +1,37 @@
+//! `COPY … TO` a file, and tables that are made from files.
+
+use crate::loading::{Loading, assert_says};
+
+#[test]
+fn what_is_written_comes_back_the_same_in_each_format() {
+    let mut node = Loading::start("n int, fee numeric(6,2), code text, day date, at timestamptz, paid boolean");
+    node.run(r#"INSERT INTO t VALUES (1, 2.50, '007', '2026-04-01', '2026-04-01 10:00', true), (2, NULL, 'a,"b', NULL, NULL, false)"#);
+    let rows = node.run("TABLE t");
+    for (name, options) in
+        [("t.parquet", "FORMAT parquet"), ("t.csv.gz", "FORMAT csv, HEADER"), ("t.zst", "FORMAT text")]
+    {
+        let there_and_back = format!("COPY t TO '~/{name}' ({options}); COPY u FROM '~/{name}' ({options}, INFER)");
+        assert_eq!(node.run(&format!("DROP TABLE IF EXISTS u; {there_and_back}; TABLE t INTERSECT TABLE u")), rows);
+    }
+}
+
+#[test]
+fn a_file_is_written_whole_and_only_where_it_may_be() {
+    let mut node = Loading::start("n int");
+    node.write("d/kept", "1\n");
+    assert_says(node.run("COPY (SELECT 1 / (n - 90000) FROM generate_series(1, 99999) n) TO '~/d/kept'"), &["22012"]);
+    assert_eq!((node.copy("FROM '~/d'"), node.notices()), ("1".into(), "".into()));
+    assert_says(node.run("COPY t TO '~/../outside'"), &["42501", "--export-folder"]);
+    assert_says(node.run("COPY t TO '~/d/'"), &["22023"]);
+}
+
+#[test]
+fn inferred_types_hold_every_value_of_every_file() {
+    let mut node = Loading::start("n int");
+    node.write("d/month=3/a", "fee;zip\n1;10115\n");
+    node.write("d/month=4/a", "zip;fee\n01067;2,125\n");
+    assert_says(node.run("COPY u FROM '~/d' (FORMAT csv, HEADER, INFER)"), &["DELIMITER ';'"]);
+    let copy =
+        "COPY u FROM '~/d' (FORMAT csv, HEADER, DELIMITER ';', DECIMAL_SEPARATOR ',', INFER) DISTRIBUTED REPLICATED";
+    assert_eq!(node.run(&format!("{copy}; SELECT fee * month, zip FROM u")), "3.000|10115 8.500|01067");
+}
