@@ -48,3 +48,14 @@ Version 0.3 skipped the files that a table had loaded, by default. So `DELETE` a
 `NEW_FILES` after a plain load would double its rows.
 
 `COPY TO` needs `--export-folder`, and not `--import-folder`, so that nobody can replace the files that others load.
+
+## What it costs
+
+A node's CPU in ms, to load two million rows of five columns. Both builds had our crates at `opt-level = 1`, and took turns on an
+overloaded machine, so only large differences count.
+
+| | Runs of each | Before | After |
+|---|---|---|---|
+| CSV | 13 | 760 to 1,500 | 730 to 1,110 |
+| Parquet | 13 | 460 to 700 | 500 to 630 |
+| Parquet, with a double for the `numeric` | 3 | 2,190 to 3,050 | 620 to 680 |
