@@ -5,6 +5,7 @@ mod campaign;
 mod connection;
 pub mod fuzz;
 pub mod golden;
+pub mod histories;
 pub mod hostile;
 pub mod load;
 mod outcome;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use bench::load::{self, Pattern, Summary, Target};
-use bench::{Campaign, Login, Service, fuzz, hostile, tpch, why_not};
+use bench::{Campaign, Login, Service, fuzz, histories, hostile, tpch, why_not};
 use clap::{Args, Parser};
 use larkspur::Generator;
 
@@ -16,6 +16,8 @@ enum Command {
     Fuzz(FuzzFlags),
     /// Holds the explanations of random missing rows to brute force on PostgreSQL.
     WhyNot(CampaignFlags),
+    /// Holds random histories of renames, swaps, drops and reloads to a model.
+    Histories(HistoriesFlags),
     /// Captures TPC-H's queries, holds their scenarios to PostgreSQL, and times each step.
     Tpch(TpchFlags),
     /// Fills a running service with Larkspur's tables and captures.
@@ -45,7 +47,7 @@ struct CampaignFlags {
     /// The first case's seed. `--seed S --cases 1` replays one.
     #[arg(long, default_value_t = 0)]
     seed: u64,
-    /// Each case has a capture, and twenty scenarios or up to thirty-two missing rows.
+    /// Each case is a history, or has a capture and twenty scenarios or up to thirty-two missing rows.
     #[arg(long, default_value_t = 1000)]
     cases: u64,
     /// Each thread has a service of its own.
@@ -96,6 +98,20 @@ struct FuzzFlags {
     wide: bool,
     /// How many findings of one kind are shrunk. The rest are only counted.
     #[arg(long, default_value_t = 5)]
+    max_alike: usize,
+}
+
+#[derive(Args)]
+struct HistoriesFlags {
+    #[command(flatten)]
+    campaign: CampaignFlags,
+    /// Begin each history on this earlier release, and kill the program at random while it migrates.
+    // Also tests the migration. Off, since it needs a second program. Turn it on after a change to stored records. See
+    // journal/histories.md.
+    #[arg(long, value_name = "PROGRAM")]
+    earlier: Option<PathBuf>,
+    /// How many findings of one kind are shrunk. The rest are only counted.
+    #[arg(long, default_value_t = 2)]
     max_alike: usize,
 }
 
@@ -236,6 +252,7 @@ fn main() -> Result<()> {
     match Command::parse() {
         Command::Fuzz(flags) => run_fuzzer(flags),
         Command::WhyNot(flags) => run_why_not(flags),
+        Command::Histories(flags) => run_histories(flags),
         Command::Tpch(flags) => run_tpch(flags),
         Command::Setup(flags) => set_up(flags),
         Command::Load(flags) => run_load(flags),
@@ -267,6 +284,14 @@ fn run_why_not(flags: CampaignFlags) -> Result<()> {
     println!("{:>8} {:>8}", "plain", "WHAT IF");
     tally.iter().for_each(|(verdict, [plain, what_if])| println!("{plain:>8} {what_if:>8}  {verdict:?}"));
     ensure!(!tally.contains_key(&why_not::Verdict::Difference), "whatif differs from brute force");
+    Ok(())
+}
+
+fn run_histories(HistoriesFlags { campaign: flags, earlier, max_alike }: HistoriesFlags) -> Result<()> {
+    let keep = |seed, script: String| flags.keep(&format!("history-{seed}.sql"), &script).map(drop);
+    let report = histories::run(&histories::Options { campaign: flags.campaign(), earlier, max_alike }, keep)?;
+    println!("{report}");
+    ensure!(report.faults.is_empty(), "whatif differs from the model");
     Ok(())
 }
 

@@ -194,6 +194,13 @@ impl Service {
         self.kill(node)
     }
 
+    /// Kills every node, and then starts them all as another program.
+    pub fn upgrade_all(&mut self, program: &str) -> Result<()> {
+        (0..self.nodes.len()).try_for_each(|node| self.kill(node))?;
+        self.nodes.iter_mut().for_each(|node| node.command[0] = program.into());
+        (0..self.nodes.len()).try_for_each(|node| self.restart(node))
+    }
+
     /// [`Service::restart_with_flags`] on this one core, which it keeps to from then on. It needs Linux's `taskset`.
     pub fn restart_on_core(&mut self, node: usize, core: usize, flags: &[&str]) -> Result<()> {
         self.nodes[node].command.splice(..0, ["taskset", "--cpu-list", &core.to_string()].map(str::to_owned));

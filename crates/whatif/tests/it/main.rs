@@ -15,6 +15,7 @@ mod full_disks;
 mod fuzz;
 mod golden;
 mod governing;
+mod histories;
 mod hostile;
 mod http;
 mod load;

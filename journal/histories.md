@@ -1,0 +1,55 @@
+# A model test of renames, swaps, drops and reloads
+
+**The problem.** Seven of 190 histories of renames once changed an answer. Their seeds were not kept, and nobody looked why. The fuzzer
+cannot find such cases: it undoes each rename right after the capture, and draws no named scenario or reload.
+
+## The options
+
+| Judge | Why not, or why |
+|---|---|
+| PostgreSQL | It has no captures or named scenarios, and so no opinion on what their names mean. |
+| "The same answer as before, or an error" | It needs no model. But it says nothing after a refresh or of a typed scenario, and refusing everything passes. |
+| **A model with identities** | Chosen. A capture is a copy of its tables, and a question is run row by row. An error passes only where the model has a reason for it. |
+
+The model also follows each likely mistake, such as going by a name or passing a statement over. A wrong answer is labelled by the
+mistake that gives it, which sorts a thousand failures into a few kinds. `fuzz/renames.rs` stays, since it puts renames under every shape of SQL and this test has few.
+
+    TMPDIR=/dev/shm whatif-bench histories --seed S --cases N [--nodes 3] [--earlier PROGRAM]
+
+A history has about 25 statements and 35 questions, and takes 0.3 CPU-seconds.
+
+## What b3086fd did
+
+Seeds 0 to 999 of a first draft, which drew no correlated subqueries: 747 histories failed, and 71% of 35,770 questions got the right answer.
+The model has the later rules, so a failure need not be a bug. A few of each kind were shrunk and read; the labels are the model's.
+
+| Kind | Histories | Shortest example | Judgement |
+|---|--:|---|---|
+| A name went to another table | 327 | A named scenario on `t` changes the new `t` after a reload. | Mostly documented, and often wanted. **Wrong** where two tables swap names, or where the statement stays with the old table and its subquery goes to what has the name. |
+| A name went to another column | 118 | A scenario reads `s.a`, and `s.b` is renamed to `a`. `scenario.capture` goes from 5 to 7. | **Wrong.** Only a capture's own tables were guarded, and not those in subqueries or read directly. |
+| A statement had no effect | 108 | After a reload by swap, a typed `UPDATE t` gives a capture's baseline. | Documented, but a plausible baseline. Now `42P09`. |
+| Other rows | 60 | Several of these at once. In one, a typed `SET e` changed the captured `d`. | That one is **wrong**. |
+| An `INSERT` filled other columns | 20 | After `DROP b`, `INSERT INTO t VALUES (10, 20)` puts 20 in the capture's `b`. | **Wrong.** |
+| A needless error | over 200 | A plain rename stops a named scenario on a table, or a `PURGE`. | Documented. |
+
+So a rename alone could change an answer in three ways: a stored subquery's column, a stored subquery's table, and a scenario on a
+table that is read directly. The seven were probably of these kinds, which cannot be shown without their seeds.
+
+Two more wrong answers were in both b3086fd and the first build with identities:
+
+- After a reload by swap behind a view, `REFRESH` kept the query on the old table and put the class on the new one. A declared scenario gave the baseline. The test found this.
+- A subquery's column was taken from the table around it, or the reverse, once the captured table had gained, lost or renamed one. The test missed this, since it
+  drew no correlated subquery. Reading the code found it, and the test draws them now.
+
+## The migration
+
+With `--earlier`, twenty histories begin on the earlier program. Its nodes are killed, and the new ones up to six times more while they start. Every question
+is asked on both sides. That found a view which had been refused, and after the migration showed one column twice: two names had been given one id.
+
+## Wrong guesses, and limits
+
+- Most early failures on the new program were the model's. For example, a scenario that has gone along with a capture keeps that capture's columns, and `REFRESH` looks for whole names.
+- Three excuses are for errors that a finer binder would not give: "a word may be another table's column", "both an old and a new name are written" and "a subquery reads a table that was replaced".
+- Stored text whose names had moved before an upgrade is compared at the upgrade, and then not judged until it is made again.
+- The kills go by the clock, so nothing shows that one fell inside the migration.
+- Not drawn: `SET scenario`, `USING` and `NATURAL`, views in a scenario's subqueries, other users, and sessions that overlap. Captures and schemas cannot be renamed.
