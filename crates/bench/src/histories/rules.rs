@@ -205,8 +205,9 @@ impl<'a> Reader<'a> {
             called: called(it.id).map(str::to_owned),
         });
         let mut held: Vec<_> = held.collect();
-        // One that a purge has brought takes no name from those that were captured.
-        if held.iter().any(|it| it.captured_as == name.text) {
+        // One that a purge has brought takes a captured column's name only by a later rename.
+        let is_brought = |it: &Held| it.captured_as.is_empty() && it.called.as_ref() == Some(&name.text);
+        if held.iter().any(|it| it.captured_as == name.text) && !(held.iter().any(is_brought) && self.either()) {
             held.iter_mut().filter(|it| it.captured_as.is_empty()).for_each(|it| (it.id, it.called) = (0, None));
         }
         let captured = held.iter().position(|it| it.captured_as == name.text);

@@ -242,7 +242,12 @@ impl World {
             let relation = self.relations.get(id).filter(|it| !it.is_temporary()).ok_or(Stop::Unknown)?;
             match &relation.body {
                 Body::Table(_) => {}
-                Body::View(select) => inputs.extend(self.inputs(select)?),
+                Body::View(select) => {
+                    // Without the view itself, so that a ring of views comes to an end.
+                    let mut others = self.clone();
+                    others.relations.remove(id);
+                    inputs.extend(others.inputs(select)?);
+                }
                 Body::Capture(_) => return Err(Stop::Unknown),
             }
             inputs.insert(*id, relation.clone());

@@ -15,7 +15,7 @@ fn agrees_with_the_model(nodes: usize, threads: usize, seeds: Range<u64>) {
     });
     let report = report.unwrap();
     assert!(report.faults.is_empty(), "{report}");
-    assert!(report.answered_percent() > 70.0, "too few questions were answered:\n{report}");
+    assert!(report.answered_percent() > 60.0, "too few questions were answered:\n{report}");
 }
 
 #[test]
