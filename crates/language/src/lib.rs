@@ -24,6 +24,8 @@ mod what_if;
 pub use alteration::{AlterTable, Alteration, CreateTableAs, Written};
 pub use answer::Answer;
 pub use axis::{Axis, Coordinate, Ticks};
+pub use bind::naming::{operands_of, unparenthesized};
+pub use bind::types::declared as declared_type;
 pub use bind::{
     Argument, Binder, Dates, Declared, Relations, array_member, array_members, column_name_of_type,
     fallback_column_name, own_column_name, refuses_a_misreading,
@@ -33,7 +35,7 @@ pub use mention::{Mention, Qualifier, Rewritten, Role};
 pub use name_list::split_names;
 pub use parse::{
     HasColumn, casts_to_date, columns_written, identifiers, long_names, notice_of_truncation,
-    ordered_date_in_statement, ordered_date_in_string, parse, truncated, with_names_truncated, with_table_spelt_out,
+    ordered_date_in_statement, ordered_date_in_string, parse, truncated, with_names_truncated,
 };
 pub use query::{FEEDS_NOTHING, Field, Query, Recipient};
 pub use relaxable::{Operator, OperatorKind, Relaxable, Wording, string_literal};

@@ -186,7 +186,7 @@ impl Name {
     }
 
     /// A relation's name, without the database and the schema `public`.
-    pub(crate) fn of_relation(name: &ast::ObjectName) -> Name {
+    pub fn of_relation(name: &ast::ObjectName) -> Name {
         Name::of_path(name.0.iter().filter_map(ast::ObjectNamePart::as_ident))
     }
 
@@ -267,6 +267,14 @@ impl Select {
         Select(Form::Tree(tree.into()))
     }
 
+    /// Its syntax tree, in which unquoted names are in lower case.
+    pub fn tree(&self) -> Arc<ast::Query> {
+        match &self.0 {
+            Form::Bare(name) => crate::parse::select_from(&ast::Ident::new(&name.text).into(), &[]).into(),
+            Form::Tree(tree) => tree.clone(),
+        }
+    }
+
     /// Whether `$input` is written anywhere in it.
     pub fn reads_input(&self, input: &str) -> bool {
         matches!(&self.0, Form::Tree(tree) if reads_input(tree.as_ref(), input))
@@ -331,7 +339,9 @@ impl Visitor for Mentions {
 
     fn pre_visit_query(&mut self, query: &ast::Query) -> ControlFlow<Self::Break> {
         let ctes = query.with.iter().flat_map(|with| &with.cte_tables);
-        self.withs.push((ctes.map(|cte| cte.alias.name.value.clone()).collect(), 0));
+        let names: Vec<_> = ctes.map(|cte| cte.alias.name.value.clone()).collect();
+        let defined = if query.with.as_ref().is_some_and(|with| with.recursive) { names.len() } else { 0 };
+        self.withs.push((names, defined));
         ControlFlow::Continue(())
     }
 

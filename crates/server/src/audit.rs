@@ -16,7 +16,6 @@ use scheduler::Account;
 use session::{Named, Role};
 use tracing::{Level, Span};
 
-use crate::pg_catalog::{self, Mention};
 use crate::{Log, users};
 
 const TARGET: &str = "audit";
@@ -83,7 +82,7 @@ impl Entry {
     fn touches_nothing_stored(&self, statement: &Statement) -> bool {
         match statement.command {
             Command::Select { what_if: None, .. } => {
-                matches!(pg_catalog::mention(statement), Mention::Relations)
+                pg_catalog::mention(statement) == pg_catalog::Mention::Relations
                     || self.named.lock().iter().chain(&self.written).all(|name| name.starts_with("whatif."))
             }
             Command::Set { .. } | Command::Show(_) | Command::Reset(_) => true,

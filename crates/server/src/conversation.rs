@@ -1,24 +1,23 @@
 //! One signed-in client, whichever protocol it speaks. Statements go to the engine, but for those that ask about the
 //! server itself.
 
-use std::borrow::Cow;
 use std::net::SocketAddr;
 use std::os::fd::{AsRawFd, RawFd};
 use std::sync::Arc;
 use std::time::Duration;
 
 use cluster::Cluster;
-use exact::{Code, Error, Result, Type, Value};
-use futures::TryStreamExt;
+use exact::{Code, Error, Result, Type};
 use language::{Argument, Command, Statement};
+use pg_catalog::{Mention, PgType};
 use scheduler::Account;
-use session::{Description, Moment, Notices, Outcome, Rows, Session};
+use session::{Description, Moment, Notices, Outcome, Session};
 use tokio::net::TcpStream;
 
 use crate::audit::{Entry, Label};
 use crate::backend::{self, Backend};
+use crate::introspection::Inquiry;
 use crate::limits::PARSED_BYTES_SMALL;
-use crate::pg_catalog::{self, Calls, Contents, Mention};
 use crate::quota::Reservation;
 use crate::users::{self, Accounts, Identity};
 use crate::{Log, Server, activity};
@@ -60,6 +59,15 @@ pub struct Conversation {
 pub struct Parsed {
     pub statements: Vec<Statement>,
     pub reservation: Reservation,
+}
+
+/// What a client may know of a statement before it runs.
+#[derive(Default)]
+pub struct Described {
+    pub description: Description,
+    /// These two are empty but for a query on `pg_catalog`, which has types that the engine lacks.
+    pub parameter_types: Vec<Option<PgType>>,
+    pub column_types: Vec<PgType>,
 }
 
 impl Conversation {
@@ -185,39 +193,45 @@ impl Conversation {
     }
 
     /// The types of a statement's parameters and columns. `declared` has those that the client gave.
-    pub async fn describe(&self, statement: &Statement, declared: &[Option<Type>]) -> Result<Description> {
+    pub async fn describe(&self, statement: &Statement, declared: &[Option<Type>]) -> Result<Described> {
         self.govern(async {
-            let types = (0..statement.placeholders).map(|index| declared.get(index).copied().flatten());
-            let parameters: Vec<_> = types.map(|ty| ty.unwrap_or(Type::Text)).collect();
-            let nulls: Vec<_> = parameters.iter().map(|&ty| Argument::Typed(Value::Null, ty)).collect();
-            if let Some(statement) = self.for_engine(statement, &nulls).await? {
-                return self.session.describe(&statement, declared).await;
+            if pg_catalog::mention(statement) == Mention::None {
+                let description = self.session.describe(statement, declared).await?;
+                return Ok(Described { description, ..Described::default() });
             }
-            let query = self.catalog_query(statement, nulls).await?;
-            let answer = self.server.pg_catalog.answer(query).await?;
-            Ok(Description { parameters, fields: Some(answer.rows.fields), ..Description::default() })
+            let pending =
+                (0..statement.placeholders).map(|index| Argument::Pending(declared.get(index).copied().flatten()));
+            let answer = self.inquiry(&self.server, statement, pending.collect()).describe(&self.session).await?;
+            let fields = Some(answer.rows.fields).filter(|_| !matches!(statement.command, Command::CopyTo(_)));
+            let description = Description { fields, ..Description::default() };
+            Ok(Described { description, parameter_types: answer.argument_types, column_types: answer.column_types })
         })
         .await
     }
 
-    /// Runs a statement, within its entry's [`cover`](Entry::cover).
+    /// Runs a statement, within its entry's [`cover`](Entry::cover). Also gives its [`Described::column_types`].
     pub async fn execute(
         &mut self,
         entry: &Entry,
         statement: &Statement,
         arguments: &[Argument],
         notices: &Notices,
-    ) -> Result<Outcome> {
+    ) -> Result<(Outcome, Vec<PgType>)> {
         Log::check_is_read()?;
         entry.await_record(statement, self.session.user().role).await?;
         self.renew_rights().await?;
         self.check_may_go_on().await?;
-        let outcome = self.dispatch(statement, arguments, notices).await?;
+        let (outcome, column_types) = if pg_catalog::mention(statement) == Mention::None {
+            (self.dispatch(statement, arguments, notices).await?, vec![])
+        } else {
+            let server = self.server.clone();
+            Box::pin(self.inquiry(&server, statement, arguments.to_vec()).run(&mut self.session, notices)).await?
+        };
         // What gives rows has written nothing, so it may still be refused.
         if matches!(outcome, Outcome::Rows(_) | Outcome::CopyOut(_)) {
             entry.await_record(statement, self.session.user().role).await?;
         }
-        Ok(outcome)
+        Ok((outcome, column_types))
     }
 
     async fn dispatch(&mut self, statement: &Statement, arguments: &[Argument], notices: &Notices) -> Result<Outcome> {
@@ -228,14 +242,12 @@ impl Conversation {
             users::change(&self.cluster(), &identity, change).await?;
             self.has_changed_a_user = true;
             Ok(Outcome::Done(users::tag(change.action).to_owned()))
-        } else if let Some(statement) = self.for_engine(statement, arguments).await? {
-            match self.session.execute(&statement, arguments, notices).await {
+        } else {
+            match self.session.execute(statement, arguments, notices).await {
                 // The node may have learnt of the loss only in the course of the statement.
                 Err(error) if error.code == Code::UNREACHABLE => self.check_may_go_on().await.and(Err(error)),
                 outcome => outcome,
             }
-        } else {
-            Box::pin(self.ask_pg_catalog(statement, arguments, notices)).await.map(Outcome::Rows)
         }
     }
 
@@ -279,98 +291,10 @@ impl Conversation {
         Ok(())
     }
 
-    async fn ask_pg_catalog(&self, statement: &Statement, arguments: &[Argument], notices: &Notices) -> Result<Rows> {
-        let cluster = self.server.engine.cluster();
-        let mut query = self.catalog_query(statement, arguments.to_vec()).await?;
-        if statement.may_have_long_names {
-            language::long_names(&statement.text).iter().for_each(|name| notices(language::notice_of_truncation(name)));
-        }
-        if pg_catalog::needs_sessions(statement) {
-            let (sessions, silent) = activity::survey(cluster).await?;
-            query.sessions = sessions;
-            if !silent.is_empty() {
-                notices(format!("sessions are left out of the nodes that do not answer: {}", silent.join(", ")));
-            }
-        }
-        let answer = self.server.pg_catalog.answer(query).await?;
-        activity::deliver(cluster, answer.signals).await;
-        Ok(answer.rows)
-    }
-
-    async fn catalog_query(&self, statement: &Statement, arguments: Vec<Argument>) -> Result<pg_catalog::Query> {
-        self.session.admit(&statement.command)?;
+    fn inquiry<'a>(&self, server: &'a Server, statement: &'a Statement, arguments: Vec<Argument>) -> Inquiry<'a> {
         self.apply_timeout(&Account::current());
-        let cluster = &self.cluster();
-        let reads_relations = !statement.relations().is_empty();
-        if reads_relations {
-            self.session.note_listing().await?;
-        }
-        // First, so that a user who is not pending is shown with every earlier change.
-        let pending_users =
-            if pg_catalog::needs_pending_users(statement) { users::pending(cluster).await? } else { vec![] };
-        // No name in such a query is one that is stored.
-        let text = match statement.may_have_long_names {
-            true => language::with_names_truncated(&statement.text, &language::long_names(&statement.text)).text,
-            false => statement.text.clone(),
-        };
-        Ok(pg_catalog::Query {
-            text: language::with_table_spelt_out(&text),
-            reads_relations,
-            arguments,
-            user: self.session.user().clone(),
-            pid: self.backend.pid,
-            settings: self.session.settings(),
-            settings_in_units: self.session.settings_in_units(),
-            search_path: self.session.search_path(),
-            contents: Contents {
-                listing: self.session.listing().await?,
-                users: users::list(cluster).await?,
-                pending_users,
-            },
-            sessions: vec![],
-        })
+        Inquiry { statement, arguments, pid: self.backend.pid, cluster: self.cluster(), queue: &server.inquiries }
     }
-
-    /// The statement as the engine is to have it, or nothing if it is for `pg_catalog`.
-    async fn for_engine<'a>(
-        &self,
-        statement: &'a Statement,
-        arguments: &[Argument],
-    ) -> Result<Option<Cow<'a, Statement>>> {
-        Ok(match pg_catalog::mention(statement) {
-            Mention::Relations => None,
-            Mention::Function if self.is_beyond_engine(statement).await => {
-                Box::pin(self.with_calls_answered(statement, arguments)).await?.map(Cow::Owned)
-            }
-            Mention::Function | Mention::None => Some(Cow::Borrowed(statement)),
-        })
-    }
-
-    async fn is_beyond_engine(&self, statement: &Statement) -> bool {
-        // Describing folds constants, which can take for ever.
-        self.apply_timeout(&Account::current());
-        self.session.describe(statement, &[]).await.is_err_and(|error| is_not_understood(&error))
-    }
-
-    /// Absent if the calls cannot be taken out of their query. One that stops a session must be made only where it stands.
-    async fn with_calls_answered(&self, statement: &Statement, arguments: &[Argument]) -> Result<Option<Statement>> {
-        let calls = Calls::in_text(&statement.text);
-        let Some(text) = calls.query().filter(|_| !pg_catalog::needs_sessions(statement)) else { return Ok(None) };
-        let query = pg_catalog::Query { text, ..self.catalog_query(statement, arguments.to_vec()).await? };
-        let Rows { fields, mut batches, .. } = match self.server.pg_catalog.answer(query).await {
-            Err(error) if is_not_understood(&error) => return Ok(None),
-            answer => answer?.rows,
-        };
-        let Some(row) = batches.try_next().await?.filter(|batch| batch.rows == 1) else { return Ok(None) };
-        let values: Vec<_> = row.columns.iter().map(|column| column.value(0)).collect();
-        let Ok(answered) = Statement::parse(&calls.replaced_by(&fields, &values)) else { return Ok(None) };
-        let answered = Statement { placeholders: statement.placeholders, ..answered };
-        Ok((!self.is_beyond_engine(&answered).await).then_some(answered))
-    }
-}
-
-fn is_not_understood(error: &Error) -> bool {
-    error.code == Code::UNSUPPORTED || error.code.as_str().starts_with("42")
 }
 
 impl Drop for Conversation {

@@ -10,7 +10,7 @@
 //! | passwords are kept and checked | `users`, `verifier`, `access`, `throttle` |
 //! | a statement is run and recorded | `conversation`, `audit`, `log` |
 //! | sessions are seen and stopped from any node | `backend`, `activity` |
-//! | tools learn what tables there are | `pg_catalog` |
+//! | tools learn what tables there are | `introspection`, and the crate `pg_catalog` |
 
 mod access;
 mod activity;
@@ -18,10 +18,10 @@ mod audit;
 mod backend;
 mod conversation;
 mod http;
+mod introspection;
 mod limits;
 mod lobby;
 mod log;
-mod pg_catalog;
 mod quota;
 mod server;
 mod throttle;

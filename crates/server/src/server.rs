@@ -17,7 +17,6 @@ use crate::limits::{
     CONNECTIONS_RESERVED, MESSAGE_BYTES_SMALL, MESSAGES_BYTES_MAX, PARSED_BYTES_MAX, PARSED_BYTES_SMALL,
 };
 use crate::lobby::{Lobby, Ticket};
-use crate::pg_catalog::PgCatalog;
 use crate::quota::Quota;
 use crate::{Access, activity, http, wire};
 
@@ -38,7 +37,7 @@ pub struct Options {
 pub struct Server {
     pub(crate) engine: Engine,
     pub(crate) access: Access,
-    pub(crate) pg_catalog: PgCatalog,
+    pub(crate) inquiries: scheduler::Queue,
     pub(crate) backends: Backends,
     pub(crate) draining: CancellationToken,
     pub(crate) messages: Quota,
@@ -86,7 +85,7 @@ impl Server {
         Arc::new(Server {
             engine,
             access: options.access,
-            pg_catalog: PgCatalog::default(),
+            inquiries: crate::introspection::queue(),
             backends,
             draining: CancellationToken::new(),
             connections_max: options.connections_max,

@@ -7,12 +7,11 @@ use std::sync::{Arc, Mutex};
 use cluster::Cluster;
 use dataflow::{Dataflow, Node, Requests};
 use exact::Result;
-use language::Table;
 use load::{Generator, Loader, Loads, Origins};
 use object_store::aws::AmazonS3Builder;
 use scheduler::{SessionMemory, UserMemory};
 use statement::{Reruns, Settings, User};
-use tables::{Kind, Temporary, TemporaryBytes};
+use tables::{Temporary, TemporaryBytes};
 
 use crate::session::Session;
 use crate::{purge, time_zones};
@@ -57,14 +56,6 @@ fn machine_bytes() -> usize {
     let limits = ["/sys/fs/cgroup/memory.max", "/sys/fs/cgroup/memory/memory.limit_in_bytes"].into_iter();
     let limits = limits.filter_map(|path| std::fs::read_to_string(path).ok()?.trim().parse().ok());
     limits.fold(physical[0].saturating_mul(physical[1]), usize::min)
-}
-
-/// A schema, a table, a view or a capture, as `pg_catalog` shows it.
-#[derive(Clone, Debug, PartialEq)]
-pub struct Listed {
-    pub kind: Kind,
-    pub owner: String,
-    pub table: Table,
 }
 
 /// Everything on one node that runs statements. Cheap to clone.

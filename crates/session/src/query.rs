@@ -62,7 +62,8 @@ pub(crate) async fn run(call: &Call, scope: &Scope, plan: Plan) -> Result<Batche
     Ok(flow?.batches)
 }
 
-pub(crate) fn copy_out(rows: Rows, options: &CopyOptions) -> Result<CopyOut> {
+/// The rows as `COPY … TO STDOUT` sends them.
+pub fn copy_out(rows: Rows, options: &CopyOptions) -> Result<CopyOut> {
     let dialect = Dialect::new(options).ok_or_else(|| Error::unsupported("Parquet to STDOUT"))?;
     let columns = rows.fields.len();
     let header = (options.header != language::Header::Absent).then(|| {

@@ -18,7 +18,6 @@ use tables::{Aspect, CONFLICT, Named, Temporary, Transaction};
 
 use crate::access::{Writes, check_read_only, may_be_tried_again, target_of_rows};
 use crate::dispatch::{describe, run};
-use crate::engine::Listed;
 use crate::names::Resolver;
 use crate::outcome::{Description, Outcome};
 use crate::transaction::{BlockStatus, State};
@@ -238,6 +237,11 @@ impl Session {
     /// As [`Settings::in_units`].
     pub fn settings_in_units(&self) -> Vec<(&'static str, String, Option<&'static str>)> {
         self.state.settings().in_units().collect()
+    }
+
+    /// As `SET`, or `SET LOCAL`.
+    pub fn set(&mut self, name: &str, value: &str, is_local: bool) -> Result<()> {
+        self.state.set(name, Some(value), is_local)
     }
 
     /// Sets what the client asked for when it connected. `RESET` goes back to it.
@@ -480,11 +484,8 @@ impl Session {
     }
 
     /// All schemas, tables, views, named scenarios and committed captures, by name.
-    pub async fn listing(&self) -> Result<Vec<Listed>> {
-        let entries = self.transaction().for_listing().await?.entries().await?.into_iter();
-        let listed =
-            entries.map(|entry| Listed { kind: entry.kind(), owner: entry.owner.clone(), table: entry.table.clone() });
-        Ok(listed.collect())
+    pub async fn listing(&self) -> Result<Vec<Arc<tables::Entry>>> {
+        self.transaction().for_listing().await?.entries().await
     }
 
     /// Notes that the client has been shown the [`Session::listing`], on which its block then depends.

@@ -55,6 +55,7 @@ const KNOWN: &[(&str, &str, Accepts)] = &[
     // Neither gain nor cost was measured. See journal/questions.md.
     ("count_changes", "off", Accepts::Switch),
     ("datestyle", "ISO, MDY", Accepts::DateStyle),
+    ("default_table_access_method", "heap", Accepts::Only(&["heap"])),
     // This, `transaction_deferrable`, `jit` and `lock_timeout` are off and gain nothing: they are accepted because
     // drivers set them, and change no statement. There is never a reason to turn them on, and they have no journal
     // entry.
@@ -82,6 +83,7 @@ const KNOWN: &[(&str, &str, Accepts)] = &[
     ("lock_timeout", "0", Accepts::Milliseconds),
     ("long_scan_terms", "500000", Accepts::Count),
     ("max_identifier_length", "63", Accepts::Nothing),
+    ("max_index_keys", "32", Accepts::Nothing),
     ("merge_limit_terms", "400000", Accepts::Count),
     ("password_encryption", "scram-sha-256", Accepts::Only(&["scram-sha-256"])),
     ("row_security", "on", Accepts::Switch),

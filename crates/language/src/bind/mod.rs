@@ -51,7 +51,7 @@ mod spelling;
 mod stable;
 mod subquery;
 mod twin_keys;
-mod types;
+pub(crate) mod types;
 mod typing;
 mod window;
 

@@ -137,7 +137,8 @@ fn first_body(query: &ast::Query) -> &SetExpr {
     }
 }
 
-pub(crate) fn unparenthesized(mut expr: &Expr) -> &Expr {
+/// What is inside any parentheses around it.
+pub fn unparenthesized(mut expr: &Expr) -> &Expr {
     while let Expr::Nested(inner) = expr {
         expr = inner;
     }
@@ -145,7 +146,7 @@ pub(crate) fn unparenthesized(mut expr: &Expr) -> &Expr {
 }
 
 /// The operands of a run of `AND`s or of `OR`s, in the order written.
-pub(crate) fn operands_of<'e>(expr: &'e Expr, connective: &ast::BinaryOperator) -> Vec<&'e Expr> {
+pub fn operands_of<'e>(expr: &'e Expr, connective: &ast::BinaryOperator) -> Vec<&'e Expr> {
     let (mut operands, mut pending) = (Vec::new(), vec![expr]);
     while let Some(expr) = pending.pop() {
         match unparenthesized(expr) {

@@ -12,7 +12,7 @@ const TIMESTAMP_PLACES: u64 = 6;
 const REAL_BITS: u64 = 24;
 
 /// A type, and the `n` of `varchar(n)`.
-pub(super) fn declared(name: &DataType) -> Result<(Type, Option<u32>)> {
+pub fn declared(name: &DataType) -> Result<(Type, Option<u32>)> {
     let ty = match name {
         DataType::Bool | DataType::Boolean => Type::Bool,
         DataType::SmallInt(None) | DataType::Int2(None) => Type::Int2,

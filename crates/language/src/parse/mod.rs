@@ -38,7 +38,7 @@ pub(crate) use self::exclusion::{base_and_exclusion, with_exclusion_written, wit
 pub use self::identifiers::{HasColumn, columns_written, identifiers};
 pub use self::long_names::{long_names, notice_of_truncation, truncated, with_names_truncated};
 pub(crate) use self::printable::query_to_print;
-pub use self::tokens::with_table_spelt_out;
+pub(crate) use self::table::select_from;
 use self::tokens::{Positions, is_word, tokenize};
 pub(crate) use self::written::{as_written, using};
 use crate::limits::{MAX_PARSER_DEPTH, MAX_PLACEHOLDERS, too_complex};

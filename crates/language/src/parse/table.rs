@@ -165,7 +165,7 @@ pub(super) struct Constraints {
 }
 
 /// The query for these columns of a relation, or for all.
-pub(super) fn select_from(relation: &ast::ObjectName, columns: &[Name]) -> Box<ast::Query> {
+pub(crate) fn select_from(relation: &ast::ObjectName, columns: &[Name]) -> Box<ast::Query> {
     let template = Parser::new(&PostgreSqlDialect {}).try_with_sql("SELECT * FROM t").and_then(|mut p| p.parse_query());
     let mut query = template.expect("the template is valid");
     let ast::SetExpr::Select(select) = query.body.as_mut() else { unreachable!("the template is a SELECT") };

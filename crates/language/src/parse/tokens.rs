@@ -5,7 +5,6 @@ use sqlparser::keywords::{Keyword, RESERVED_FOR_COLUMN_ALIAS, RESERVED_FOR_TABLE
 use sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer, Whitespace, Word};
 
 use super::dialect::Ours;
-use crate::Rewritten;
 use crate::limits::{MAX_CHAIN_TOKENS, MAX_NESTING, MAX_SET_OPERATORS, too_complex};
 use crate::syntax::{is_reserved, start};
 
@@ -144,15 +143,6 @@ fn is_foreign(word: &Word) -> bool {
     !matches!(word.keyword, Keyword::NoKeyword | PARTITION | SET | VALUES)
         && reserved.iter().any(|keywords| keywords.contains(&word.keyword))
         && !is_reserved(&word.value)
-}
-
-/// The text with `SELECT * FROM` for each `TABLE` that is a query, for a parser that lacks those.
-pub fn with_table_spelt_out(text: &str) -> String {
-    let tokens = tokenize(text).unwrap_or_default();
-    // All the tokens that stand for the word have its span.
-    let stars = tokens.windows(2).filter(|pair| pair[1].token == Token::Mul && pair[0].span == pair[1].span);
-    let spans = stars.map(|pair| start(pair[1].span)..pair[1].span.end.column as u32);
-    Rewritten::of_spans(text, spans.map(|span| (span, "SELECT * FROM".to_owned())).collect()).text
 }
 
 /// Turns the spellings that `sqlparser` lacks into those that it has.

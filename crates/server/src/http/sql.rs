@@ -222,7 +222,7 @@ impl Exchange<'_> {
         with_keys: bool,
         bytes: &mut usize,
     ) -> Result<Answer> {
-        match self.conversation.execute(entry, statement, &self.arguments, &self.notices).await? {
+        match self.conversation.execute(entry, statement, &self.arguments, &self.notices).await?.0 {
             Outcome::Rows(rows) => {
                 let grain = match with_keys {
                     true => self.conversation.session.grain(statement, &self.arguments).await?,

@@ -251,7 +251,7 @@ impl Connection {
         let mut entry = self.conversation.record(statement);
         let started = async {
             let executing = self.conversation.execute(&entry, statement, arguments, &self.notices);
-            let outcome = self.socket.attend(executing).await??;
+            let (outcome, types) = self.socket.attend(executing).await??;
             if preface == Preface::ColumnsOrNoData && !matches!(outcome, Outcome::Rows(_)) {
                 self.socket.send(NoData::new());
             }
@@ -259,9 +259,9 @@ impl Connection {
                 Outcome::Rows(rows) => {
                     check_columns(&rows.fields)?;
                     if preface != Preface::Nothing {
-                        write_description(&rows.fields, formats, &mut self.socket.output)?;
+                        write_description(&rows.fields, &types, formats, &mut self.socket.output)?;
                     }
-                    Ok(Started::Rows(Cursor::new(rows)))
+                    Ok(Started::Rows(Cursor::new(rows, types)))
                 }
                 Outcome::Done(tag) => {
                     self.deallocate(&statement.command)?;

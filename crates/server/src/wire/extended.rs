@@ -19,14 +19,14 @@ use pgwire::messages::extendedquery::{
 };
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse};
 use scheduler::{Kept, Suspended};
-use session::{Description, Moment};
+use session::Moment;
 
 use super::connection::{Connection, Preface, Running};
 use super::parameters::{Parameter, arguments, array_oid, declared_type, is_array};
 use super::rows::{Cursor, Formats, write_description, write_message};
 use super::{Result, violation};
 use crate::audit::Entry;
-use crate::conversation::Parsed;
+use crate::conversation::{Described, Parsed};
 use crate::limits::{self, PARAMETERS_BYTES_SMALL, PORTALS_MAX, PREPARED_BYTES_MAX, PREPARED_MAX};
 
 /// About what a prepared statement keeps for each parameter.
@@ -41,7 +41,7 @@ pub struct Prepared {
     /// As the client gave them, which is how it expects to hear them again.
     oids: Vec<u32>,
     declared: Vec<Option<Type>>,
-    description: OnceLock<(Description, Kept)>,
+    description: OnceLock<(Described, Kept)>,
     _kept: Kept,
 }
 
@@ -84,8 +84,8 @@ impl Prepared {
     /// The type that a parameter was described with, which it keeps whatever has become of the columns beside it. Absent
     /// if nothing gave it one.
     fn inferred_oid(&self, index: usize) -> Option<u32> {
-        let (description, _) = self.description.get().filter(|_| !self.has_scenario)?;
-        description.inferred.contains(&index).then(|| described_oid(description, index))
+        let (described, _) = self.description.get().filter(|_| !self.has_scenario)?;
+        described.description.inferred.contains(&index).then(|| described_oid(described, index))
     }
 }
 
@@ -168,21 +168,22 @@ impl Connection {
         Ok(parsed)
     }
 
-    async fn description<'a>(&mut self, prepared: &'a Arc<Prepared>) -> Result<&'a Description> {
+    async fn description<'a>(&mut self, prepared: &'a Arc<Prepared>) -> Result<&'a Described> {
         if let Some((description, _)) = prepared.description.get() {
             return Ok(description);
         }
-        let mut description = match self.tree(prepared).await?.statements.first() {
+        let mut described = match self.tree(prepared).await?.statements.first() {
             Some(statement) => self.socket.attend(self.conversation.describe(statement, &prepared.declared)).await??,
-            None => Description::default(),
+            None => Described::default(),
         };
+        let description = &mut described.description;
         // A client may declare parameters that its statement does not use.
         let types = prepared.declared.iter().enumerate();
         let types = types.map(|(index, ty)| ty.or(description.parameters.get(index).copied()).unwrap_or(Type::Text));
         description.parameters = types.collect();
         let fields_bytes = description.fields.iter().flatten().map(|field| size_of::<Field>() + field.name.len()).sum();
         let kept = self.conversation.session.memory().keep(fields_bytes)?;
-        Ok(&prepared.description.get_or_init(|| (description, kept)).0)
+        Ok(&prepared.description.get_or_init(|| (described, kept)).0)
     }
 
     pub(super) async fn bind(&mut self, bind: Bind) -> Result<()> {
@@ -265,8 +266,8 @@ impl Connection {
                 let prepared = self.prepared.get(&name)?;
                 let description = self.description(&prepared).await?;
                 write_message(b't', &mut self.socket.output, |out| {
-                    out.extend((description.parameters.len() as u16).to_be_bytes());
-                    for index in 0..description.parameters.len() {
+                    out.extend((prepared.declared.len() as u16).to_be_bytes());
+                    for index in 0..prepared.declared.len() {
                         let oid = prepared.declared_oid(index).unwrap_or_else(|| described_oid(description, index));
                         out.extend(oid.to_be_bytes());
                     }
@@ -284,8 +285,9 @@ impl Connection {
             }
             other => return Err(violation(format!("invalid DESCRIBE message subtype {other}")).into()),
         };
-        match &self.description(&prepared).await?.fields {
-            Some(fields) => write_description(fields, &formats, &mut self.socket.output)?,
+        let Described { description, column_types, .. } = self.description(&prepared).await?;
+        match &description.fields {
+            Some(fields) => write_description(fields, column_types, &formats, &mut self.socket.output)?,
             None => self.socket.send(NoData::new()),
         }
         Ok(())
@@ -373,7 +375,7 @@ fn check_unchanged(prepared: &Prepared, fields: &[Field]) -> exact::Result<()> {
     fn shown(field: &Field) -> (&str, u32) {
         (&field.name, field.ty.oid_and_size().0)
     }
-    match prepared.description.get().and_then(|(description, _)| description.fields.as_ref()) {
+    match prepared.description.get().and_then(|(described, _)| described.description.fields.as_ref()) {
         Some(described) if !described.iter().map(shown).eq(fields.iter().map(shown)) => {
             Err(Error::new(Code::UNSUPPORTED, RESULT_TYPE_CHANGED).with_hint("Prepare the statement again."))
         }
@@ -381,7 +383,10 @@ fn check_unchanged(prepared: &Prepared, fields: &[Field]) -> exact::Result<()> {
     }
 }
 
-fn described_oid(description: &Description, index: usize) -> u32 {
+fn described_oid(Described { description, parameter_types, .. }: &Described, index: usize) -> u32 {
+    if let Some(Some(ty)) = parameter_types.get(index) {
+        return ty.oid();
+    }
     description.arrays.get(&index).map_or(description.parameters[index].oid_and_size().0, |members| array_oid(*members))
 }
 

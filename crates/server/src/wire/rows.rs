@@ -1,8 +1,9 @@
 //! Results, written straight from their vectors into the connection's buffer.
 
-use exact::Vector;
+use exact::{Value, Vector};
 use futures::StreamExt;
 use language::Field;
+use pg_catalog::PgType;
 use pgwire::messages::data::{FORMAT_CODE_BINARY, FORMAT_CODE_TEXT};
 use session::{Batch, Rows};
 
@@ -40,8 +41,13 @@ impl Formats {
     }
 }
 
-/// Appends a `RowDescription`.
-pub fn write_description(fields: &[Field], formats: &Formats, out: &mut Vec<u8>) -> exact::Result<()> {
+/// Appends a `RowDescription`. Where `types` has none for a column, it has its field's.
+pub fn write_description(
+    fields: &[Field],
+    types: &[PgType],
+    formats: &Formats,
+    out: &mut Vec<u8>,
+) -> exact::Result<()> {
     formats.check_count(fields.len())?;
     if fields.len() > FIELDS_MAX {
         return Err(limits::exceeded(format!("a result can have at most {FIELDS_MAX} columns")));
@@ -49,7 +55,7 @@ pub fn write_description(fields: &[Field], formats: &Formats, out: &mut Vec<u8>)
     write_message(b'T', out, |out| {
         out.extend((fields.len() as i16).to_be_bytes());
         for (index, field) in fields.iter().enumerate() {
-            let (oid, size) = field.ty.oid_and_size();
+            let (oid, size) = types.get(index).map_or(field.ty.oid_and_size(), |ty| (ty.oid(), ty.size()));
             out.extend(field.name.bytes().filter(|&byte| byte != 0));
             // The name's end, and no table or column of origin.
             out.extend([0; 7]);
@@ -65,6 +71,8 @@ pub fn write_description(fields: &[Field], formats: &Formats, out: &mut Vec<u8>)
 /// A result of which the client may have fetched a part.
 pub struct Cursor {
     pub rows: Rows,
+    /// As [`write_description`] takes them.
+    pub types: Vec<PgType>,
     pub sent: u64,
     batch: Batch,
     next: usize,
@@ -72,8 +80,8 @@ pub struct Cursor {
 
 impl Cursor {
     /// Before the first row.
-    pub fn new(rows: Rows) -> Cursor {
-        Cursor { rows, sent: 0, batch: Batch { rows: 0, columns: vec![] }, next: 0 }
+    pub fn new(rows: Rows, types: Vec<PgType>) -> Cursor {
+        Cursor { rows, types, sent: 0, batch: Batch { rows: 0, columns: vec![] }, next: 0 }
     }
 
     /// Sends at most `limit` rows. Gives the command tag if it came to the end.
@@ -92,7 +100,7 @@ impl Cursor {
                 self.next = 0;
                 continue;
             }
-            write_row(&self.batch.columns, self.next, formats, &mut socket.output);
+            write_row(&self.batch.columns, self.next, &self.types, formats, &mut socket.output);
             self.next += 1;
             self.sent += 1;
             count += 1;
@@ -104,23 +112,39 @@ impl Cursor {
     }
 }
 
-fn write_row(columns: &[Vector], row: usize, formats: &Formats, out: &mut Vec<u8>) {
+fn write_row(columns: &[Vector], row: usize, types: &[PgType], formats: &Formats, out: &mut Vec<u8>) {
     write_message(b'D', out, |out| {
         out.extend((columns.len() as i16).to_be_bytes());
         for (index, column) in columns.iter().enumerate() {
             governor::checkpoint();
-            out.extend((-1i32).to_be_bytes());
-            let start = out.len();
-            let is_present = match formats.is_binary(index) {
-                true => column.value(row).write_binary(column.ty, out),
-                false => column.write_text(row, out),
-            };
-            if is_present {
-                let length = (out.len() - start) as i32;
-                out[start - 4..start].copy_from_slice(&length.to_be_bytes());
-            }
+            write_with_length(out, |out| match types.get(index) {
+                _ if !formats.is_binary(index) => column.write_text(row, out),
+                Some(array) if array.member().is_some() => write_array(&column.value(row), *array, out),
+                _ => column.value(row).write_binary(column.ty, out),
+            });
         }
     });
+}
+
+/// Its count of dimensions, flags and type; its length and first index; then its members. False for NULL.
+fn write_array(array: &Value, ty: PgType, out: &mut Vec<u8>) -> bool {
+    let Some(member) = ty.member().filter(|_| !array.is_null()) else { return false };
+    let members = ty.members_of(array).expect("a query on the catalog makes only arrays that can be read");
+    let head =
+        [u32::from(!members.is_empty()), members.contains(&Value::Null).into(), member.oid(), members.len() as u32, 1];
+    out.extend(head[..if members.is_empty() { 3 } else { 5 }].iter().flat_map(|field| field.to_be_bytes()));
+    members.iter().for_each(|value| write_with_length(out, |out| value.write_binary(member.held_as(), out)));
+    true
+}
+
+/// Appends a value after its length, which is -1 if `write` says that it is NULL.
+fn write_with_length(out: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>) -> bool) {
+    out.extend((-1i32).to_be_bytes());
+    let start = out.len();
+    if write(out) {
+        let length = (out.len() - start) as i32;
+        out[start - 4..start].copy_from_slice(&length.to_be_bytes());
+    }
 }
 
 /// Appends a whole message; or nothing, if the statement is stopped while the body is written.

@@ -1,0 +1,274 @@
+-- What pg_catalog and information_schema hold. A relation of PostgreSQL's that has no view here is empty, and a column that
+-- a view leaves out is blank.
+
+-- What there is. The module `given` makes the rows.
+
+CREATE TABLE given.session (user_name name, pid int4, began_at timestamptz, version text);
+CREATE TABLE given.path (named name[], searched name[]);
+CREATE TABLE given.settings (name text, setting text, unit text);
+CREATE TABLE given.roles (id oid, name name, is_administrator bool, is_user bool, is_pending bool);
+CREATE TABLE given.schemas (id oid, name name, owner oid, comment text);
+CREATE TABLE given.relations (
+  id oid, namespace oid, schema_name name, name name, kind "char", owner oid, width int2, tuples int8, bytes int8,
+  is_visible bool, comment text, definition text);
+CREATE TABLE given.columns (relation oid, number int2, name name, type oid, modifier int4, is_not_null bool, default_value text);
+CREATE TABLE given.inputs (reader oid, input oid);
+CREATE TABLE given.types (
+  id oid, name name, sql_name text, member oid, array_type oid, category "char", kind "char", length int2, is_by_value bool,
+  is_preferred bool, delimiter "char", input text, output text, receive text, send text, alignment "char", storage "char",
+  collation_id oid);
+CREATE TABLE given.activity (
+  pid int4, usename name, application_name text, node text, memory_bytes int8, cpu_ms int8, query text, query_id int8,
+  query_start timestamptz, client_addr text, client_port int4, backend_start timestamptz, state_change timestamptz, state text);
+
+-- pg_catalog
+
+CREATE VIEW pg_catalog.pg_namespace AS SELECT id AS oid, name AS nspname, owner AS nspowner FROM given.schemas;
+
+-- No relation has pages, or DuckDB would read it by ranges of them.
+CREATE VIEW pg_catalog.pg_class AS
+SELECT id AS oid, name AS relname, namespace AS relnamespace, owner AS relowner, kind AS relkind, width AS relnatts,
+       tuples AS reltuples, 0 AS relpages, 0 AS relallvisible, 0 AS relchecks, true AS relispopulated,
+       'd' AS relreplident, CASE schema_name WHEN 'pg_temp' THEN 't' ELSE 'p' END AS relpersistence
+FROM given.relations;
+
+CREATE VIEW pg_catalog.pg_attribute AS
+SELECT relation AS attrelid, c.name AS attname, type AS atttypid, number AS attnum, modifier AS atttypmod, length AS attlen,
+       is_not_null AS attnotnull, default_value IS NOT NULL AS atthasdef, is_by_value AS attbyval, alignment AS attalign,
+       storage AS attstorage, collation_id AS attcollation, -1 AS attstattarget, 0 AS attndims, -1 AS attcacheoff,
+       0 AS attinhcount, true AS attislocal
+FROM given.columns c JOIN given.types t ON t.id = type;
+
+CREATE VIEW pg_catalog.pg_attrdef AS
+SELECT row_number() OVER () AS oid, relation AS adrelid, number AS adnum, default_value AS adbin
+FROM given.columns WHERE default_value IS NOT NULL;
+
+CREATE VIEW pg_catalog.pg_description AS
+SELECT id AS objoid, 1259 AS classoid, 0 AS objsubid, comment AS description FROM given.relations WHERE comment IS NOT NULL
+UNION ALL SELECT id, 2615, 0, comment FROM given.schemas WHERE comment IS NOT NULL;
+
+-- In PostgreSQL it is a view's rule that depends on its inputs. Here the rule has the view's own id.
+CREATE VIEW pg_catalog.pg_rewrite AS
+SELECT id AS oid, '_RETURN' AS rulename, id AS ev_class, '1' AS ev_type, 'O' AS ev_enabled, true AS is_instead
+FROM given.relations WHERE definition IS NOT NULL;
+CREATE VIEW pg_catalog.pg_depend AS
+SELECT 2618 AS classid, reader AS objid, 0 AS objsubid, 1259 AS refclassid, input AS refobjid, 0 AS refobjsubid, 'n' AS deptype
+FROM given.inputs
+UNION ALL SELECT 2618, oid, 0, 1259, oid, 0, 'i' FROM pg_rewrite;
+
+CREATE VIEW pg_catalog.pg_type AS
+SELECT id AS oid, name AS typname, 11 AS typnamespace, 10 AS typowner, length AS typlen, is_by_value AS typbyval,
+       kind AS typtype, category AS typcategory, is_preferred AS typispreferred, true AS typisdefined, delimiter AS typdelim,
+       member AS typelem, array_type AS typarray, input AS typinput, output AS typoutput, receive AS typreceive, send AS typsend,
+       alignment AS typalign, storage AS typstorage, -1 AS typtypmod, 0 AS typndims, collation_id AS typcollation
+FROM given.types;
+
+-- The column pending is ours.
+CREATE VIEW pg_catalog.pg_roles AS
+SELECT id AS oid, name AS rolname, is_administrator AS rolsuper, true AS rolinherit, is_administrator AS rolcreaterole,
+       true AS rolcanlogin, -1 AS rolconnlimit, '********' AS rolpassword, is_pending AS pending
+FROM given.roles WHERE is_user;
+CREATE VIEW pg_catalog.pg_user AS
+SELECT name AS usename, id AS usesysid, is_administrator AS usesuper, '********' AS passwd FROM given.roles WHERE is_user;
+
+CREATE VIEW pg_catalog.pg_database AS
+SELECT 5 AS oid, current_database() AS datname, 10 AS datdba, 6 AS encoding, 'c' AS datlocprovider, true AS datallowconn,
+       -1 AS datconnlimit, 1663 AS dattablespace, 'C' AS datcollate, 'C' AS datctype;
+CREATE VIEW pg_catalog.pg_tablespace AS SELECT 1663 AS oid, 'pg_default' AS spcname, 10 AS spcowner;
+CREATE VIEW pg_catalog.pg_am AS
+SELECT * FROM (VALUES (2, 'heap', 't'), (403, 'btree', 'i')) AS am (oid, amname, amtype);
+CREATE VIEW pg_catalog.pg_collation AS
+SELECT oid, collname, 11 AS collnamespace, 10 AS collowner, 'c' AS collprovider, true AS collisdeterministic,
+       -1 AS collencoding, 'C' AS collcollate, 'C' AS collctype
+FROM (VALUES (100, 'default'), (950, 'C'), (951, 'POSIX')) AS c (oid, collname);
+CREATE VIEW pg_catalog.pg_settings AS
+SELECT * FROM given.settings;
+CREATE VIEW pg_catalog.pg_timezone_names AS SELECT 'UTC' AS name, 'UTC' AS abbrev, '0'::interval AS utc_offset;
+
+CREATE VIEW pg_catalog.pg_tables AS
+SELECT schema_name AS schemaname, name AS tablename, pg_get_userbyid(owner) AS tableowner FROM given.relations WHERE kind = 'r';
+CREATE VIEW pg_catalog.pg_views AS
+SELECT schema_name AS schemaname, name AS viewname, pg_get_userbyid(owner) AS viewowner, definition
+FROM given.relations WHERE kind = 'v';
+CREATE VIEW pg_catalog.pg_stat_user_tables AS
+SELECT id AS relid, schema_name AS schemaname, name AS relname, tuples AS n_live_tup, 0 AS n_dead_tup
+FROM given.relations WHERE kind = 'r' AND schema_name NOT IN ('pg_catalog', 'information_schema');
+
+-- The columns node, memory_bytes and cpu_ms are ours.
+CREATE VIEW pg_catalog.pg_stat_activity AS
+SELECT a.*, 5 AS datid, current_database() AS datname, r.id AS usesysid, 'client backend' AS backend_type,
+       NULL AS backend_xid, NULL AS backend_xmin
+FROM given.activity a LEFT JOIN given.roles r ON r.name = usename;
+
+-- Functions in FROM, whose rows are the same whatever their arguments
+
+CREATE VIEW function.pg_options_to_table AS SELECT NULL::text AS option_name, NULL::text AS option_value WHERE false;
+CREATE VIEW function.pg_partition_tree AS SELECT 0::oid AS relid, 0::oid AS parentrelid, true AS isleaf, 0 AS level WHERE false;
+CREATE VIEW function.pg_get_keywords AS
+SELECT * FROM (VALUES ('allow', 'R', false, 'reserved', 'requires AS')) AS k (word, catcode, barelabel, catdesc, baredesc);
+
+-- information_schema
+
+CREATE VIEW information_schema.information_schema_catalog_name AS SELECT current_database() AS catalog_name;
+
+CREATE VIEW information_schema.schemata AS
+SELECT current_database() AS catalog_name, name AS schema_name, pg_get_userbyid(owner) AS schema_owner
+FROM given.schemas;
+
+CREATE VIEW information_schema.tables AS
+SELECT current_database() AS table_catalog, schema_name AS table_schema, name AS table_name,
+       CASE WHEN schema_name = 'pg_temp' THEN 'LOCAL TEMPORARY' WHEN kind = 'v' THEN 'VIEW' ELSE 'BASE TABLE' END AS table_type,
+       CASE kind WHEN 'v' THEN 'NO' ELSE 'YES' END AS is_insertable_into, 'NO' AS is_typed
+FROM given.relations;
+
+CREATE VIEW information_schema.views AS
+SELECT current_database() AS table_catalog, schema_name AS table_schema, name AS table_name, definition AS view_definition,
+       'NONE' AS check_option, 'NO' AS is_updatable, 'NO' AS is_insertable_into
+FROM given.relations WHERE kind = 'v';
+
+CREATE VIEW information_schema.view_table_usage AS
+SELECT current_database() AS view_catalog, v.schema_name AS view_schema, v.name AS view_name,
+       current_database() AS table_catalog, t.schema_name AS table_schema, t.name AS table_name
+FROM given.inputs JOIN given.relations v ON v.id = reader JOIN given.relations t ON t.id = input;
+
+CREATE VIEW information_schema.columns AS
+SELECT current_database() AS table_catalog, schema_name AS table_schema, r.name AS table_name, c.name AS column_name,
+       number AS ordinal_position, default_value AS column_default, CASE WHEN is_not_null THEN 'NO' ELSE 'YES' END AS is_nullable,
+       sql_name AS data_type, _pg_char_max_length(type, modifier) AS character_maximum_length,
+       _pg_numeric_precision(type, modifier) AS numeric_precision, _pg_numeric_scale(type, modifier) AS numeric_scale,
+       CASE WHEN t.name = 'numeric' THEN 10 WHEN category = 'N' THEN 2 END AS numeric_precision_radix,
+       CASE WHEN t.name = 'date' THEN 0 WHEN category IN ('D', 'T') THEN 6 END AS datetime_precision,
+       current_database() AS udt_catalog, 'pg_catalog' AS udt_schema, t.name AS udt_name, number AS dtd_identifier,
+       'NO' AS is_self_referencing, 'NO' AS is_identity, 'NO' AS identity_cycle, 'NEVER' AS is_generated,
+       CASE r.kind WHEN 'v' THEN 'NO' ELSE 'YES' END AS is_updatable
+FROM given.relations r JOIN given.columns c ON relation = r.id JOIN given.types t ON t.id = type;
+
+CREATE VIEW information_schema.table_privileges AS
+SELECT pg_get_userbyid(owner) AS grantor, 'PUBLIC' AS grantee, current_database() AS table_catalog, schema_name AS table_schema,
+       name AS table_name, 'SELECT' AS privilege_type, 'NO' AS is_grantable, 'YES' AS with_hierarchy
+FROM given.relations;
+CREATE VIEW information_schema.role_table_grants AS SELECT * FROM information_schema.table_privileges;
+
+-- The session
+
+CREATE FUNCTION current_database() RETURNS name RETURN 'whatif';
+CREATE FUNCTION current_catalog() RETURNS name RETURN current_database();
+CREATE FUNCTION current_user() RETURNS name RETURN (SELECT user_name FROM given.session);
+CREATE FUNCTION current_role() RETURNS name RETURN current_user;
+CREATE FUNCTION user() RETURNS name RETURN current_user;
+CREATE FUNCTION session_user() RETURNS name RETURN current_user;
+CREATE FUNCTION current_schemas(with_implicit bool) RETURNS name[] RETURN (
+  SELECT CASE WHEN with_implicit THEN searched ELSE named END FROM given.path);
+CREATE FUNCTION current_schema() RETURNS name RETURN (current_schemas(false))[1];
+CREATE FUNCTION version() RETURNS text RETURN (SELECT s.version FROM given.session s);
+CREATE FUNCTION now() RETURNS timestamptz RETURN (SELECT began_at FROM given.session);
+CREATE FUNCTION current_timestamp() RETURNS timestamptz RETURN now();
+CREATE FUNCTION current_date() RETURNS date RETURN now();
+CREATE FUNCTION localtimestamp() RETURNS timestamp RETURN now();
+CREATE FUNCTION transaction_timestamp() RETURNS timestamptz RETURN now();
+CREATE FUNCTION clock_timestamp() RETURNS timestamptz RETURN now();
+CREATE FUNCTION pg_backend_pid() RETURNS int4 RETURN (SELECT pid FROM given.session);
+CREATE FUNCTION pg_my_temp_schema() RETURNS oid RETURN coalesce(to_regnamespace('pg_temp'), 0);
+CREATE FUNCTION pg_is_other_temp_schema(wanted oid) RETURNS bool RETURN false;
+CREATE FUNCTION pg_is_in_recovery() RETURNS bool RETURN false;
+CREATE FUNCTION pg_encoding_to_char(encoding int4) RETURNS name RETURN 'UTF8';
+CREATE FUNCTION pg_client_encoding() RETURNS name RETURN 'UTF8';
+-- There are no such locks to release.
+CREATE FUNCTION pg_advisory_unlock_all() RETURNS text RETURN '';
+
+-- Names and ids
+
+CREATE FUNCTION to_regnamespace(written text) RETURNS regnamespace RETURN (
+  SELECT id FROM given.schemas WHERE name = (parse_ident(written))[1]);
+CREATE FUNCTION to_regrole(written text) RETURNS regrole RETURN (
+  SELECT id FROM given.roles WHERE name = (parse_ident(written))[1]);
+CREATE FUNCTION name_of_regclass(wanted oid) RETURNS text RETURN coalesce((
+  SELECT CASE WHEN is_visible THEN '' ELSE quote_ident(schema_name) || '.' END || quote_ident(name)
+  FROM given.relations WHERE id = wanted), CASE wanted WHEN 0 THEN '-' ELSE wanted::text END);
+CREATE FUNCTION name_of_regnamespace(wanted oid) RETURNS text RETURN (
+  SELECT quote_ident(name) FROM given.schemas WHERE id = wanted);
+CREATE FUNCTION name_of_regrole(wanted oid) RETURNS text RETURN quote_ident(pg_get_userbyid(wanted));
+CREATE FUNCTION name_of_regtype(wanted oid) RETURNS text RETURN format_type(wanted);
+CREATE FUNCTION quote_literal(string text) RETURNS text RETURN CASE WHEN string IS NOT NULL THEN format('%L', string) END;
+CREATE FUNCTION array_remove(members text[], unwanted text) RETURNS text[] RETURN ARRAY(
+  SELECT member FROM unnest(members) AS member WHERE member IS DISTINCT FROM unwanted);
+CREATE FUNCTION pg_get_userbyid(wanted oid) RETURNS name RETURN (SELECT name FROM given.roles WHERE id = wanted);
+CREATE FUNCTION pg_table_is_visible(wanted oid) RETURNS bool RETURN (SELECT is_visible FROM given.relations WHERE id = wanted);
+CREATE FUNCTION pg_type_is_visible(wanted oid) RETURNS bool RETURN true;
+CREATE FUNCTION pg_function_is_visible(wanted oid) RETURNS bool RETURN true;
+CREATE FUNCTION pg_collation_is_visible(wanted oid) RETURNS bool RETURN true;
+
+-- Descriptions
+
+CREATE FUNCTION format_type(wanted oid, modifier int4) RETURNS text RETURN CASE WHEN wanted = 0 THEN '-' ELSE (
+  SELECT sql_name || coalesce('(' || CASE name
+    WHEN 'numeric' THEN _pg_numeric_precision(id, modifier) || ',' || _pg_numeric_scale(id, modifier)
+    ELSE _pg_char_max_length(id, modifier)::text END || ')', '')
+  FROM given.types WHERE id = wanted) END;
+CREATE FUNCTION _pg_char_max_length(type oid, modifier int4) RETURNS int4 RETURN
+  CASE WHEN type IN (1042, 1043) AND modifier > 0 THEN modifier - 4 END;
+CREATE FUNCTION _pg_numeric_precision(type oid, modifier int4) RETURNS int4 RETURN CASE type
+  WHEN 21 THEN 16 WHEN 23 THEN 32 WHEN 20 THEN 64 WHEN 700 THEN 24 WHEN 701 THEN 53
+  WHEN 1700 THEN (nullif(modifier, -1) - 4) / 65536 END;
+CREATE FUNCTION _pg_numeric_scale(type oid, modifier int4) RETURNS int4 RETURN
+  CASE WHEN type IN (20, 21, 23) THEN 0 WHEN type = 1700 THEN (nullif(modifier, -1) - 4) % 65536 END;
+CREATE FUNCTION pg_get_expr(expression text, relation oid, is_pretty bool) RETURNS text RETURN expression;
+CREATE FUNCTION pg_get_viewdef(wanted regclass, layout text) RETURNS text RETURN (
+  SELECT definition FROM given.relations WHERE id = wanted);
+CREATE FUNCTION obj_description(wanted oid, catalog_name name) RETURNS text RETURN (
+  SELECT description FROM pg_description WHERE objoid = wanted AND objsubid = 0);
+CREATE FUNCTION col_description(wanted oid, number int4) RETURNS text RETURN (
+  SELECT description FROM pg_description WHERE objoid = wanted AND objsubid = number);
+CREATE FUNCTION shobj_description(wanted oid, catalog_name name) RETURNS text RETURN NULL;
+CREATE FUNCTION pg_get_serial_sequence(relation text, column_name text) RETURNS text RETURN NULL;
+CREATE FUNCTION pg_get_indexdef(wanted oid, number int4, is_pretty bool) RETURNS text RETURN NULL;
+CREATE FUNCTION pg_get_constraintdef(wanted oid, is_pretty bool) RETURNS text RETURN NULL;
+CREATE FUNCTION pg_get_partkeydef(wanted oid) RETURNS text RETURN NULL;
+CREATE FUNCTION pg_relation_is_publishable(wanted regclass) RETURNS bool RETURN false;
+CREATE FUNCTION pg_tablespace_location(wanted oid) RETURNS text RETURN '';
+
+-- Sizes, of one copy
+
+CREATE FUNCTION pg_relation_size(wanted regclass, fork text) RETURNS int8 RETURN (
+  SELECT bytes FROM given.relations WHERE id = wanted);
+CREATE FUNCTION pg_table_size(wanted regclass) RETURNS int8 RETURN pg_relation_size(wanted);
+CREATE FUNCTION pg_total_relation_size(wanted regclass) RETURNS int8 RETURN pg_relation_size(wanted);
+CREATE FUNCTION pg_indexes_size(wanted regclass) RETURNS int8 RETURN 0;
+CREATE FUNCTION pg_database_size(wanted text) RETURNS int8 RETURN (SELECT sum(bytes) FROM given.relations);
+CREATE FUNCTION pg_tablespace_size(wanted text) RETURNS int8 RETURN pg_database_size(wanted);
+CREATE FUNCTION pg_size_pretty(bytes numeric) RETURNS text RETURN CASE
+  WHEN bytes < 10240 THEN bytes || ' bytes'
+  WHEN bytes < 10485248 THEN round(bytes / 1024) || ' kB'
+  WHEN bytes < 10736893952 THEN round(bytes / 1048576) || ' MB'
+  ELSE round(bytes / 1073741824) || ' GB' END;
+
+-- Privileges. Everybody has the common one. An administrator has all, and so has each user on what is temporary.
+
+CREATE FUNCTION has_privilege(who oid, in_schema name, privileges text, common text) RETURNS bool RETURN (
+  SELECT is_administrator OR (in_schema = 'pg_temp' AND name = current_user) OR privileges ~* ('(^|,) *(' || common || ') *(,|$)')
+  FROM given.roles WHERE id = who AND in_schema IS NOT NULL);
+CREATE FUNCTION current_role_id() RETURNS oid RETURN (SELECT id FROM given.roles WHERE name = current_user);
+CREATE FUNCTION has_table_privilege(who regrole, wanted regclass, privileges text) RETURNS bool RETURN
+  has_privilege(who, (SELECT schema_name FROM given.relations WHERE id = wanted), privileges, 'select');
+CREATE FUNCTION has_table_privilege(wanted regclass, privileges text) RETURNS bool RETURN
+  has_table_privilege(current_role_id(), wanted, privileges);
+CREATE FUNCTION has_any_column_privilege(who regrole, wanted regclass, privileges text) RETURNS bool RETURN
+  has_table_privilege(who, wanted, privileges);
+CREATE FUNCTION has_any_column_privilege(wanted regclass, privileges text) RETURNS bool RETURN
+  has_table_privilege(wanted, privileges);
+CREATE FUNCTION has_column_privilege(who regrole, wanted regclass, column_name text, privileges text) RETURNS bool RETURN
+  has_table_privilege(who, wanted, privileges);
+CREATE FUNCTION has_column_privilege(wanted regclass, column_name text, privileges text) RETURNS bool RETURN
+  has_table_privilege(wanted, privileges);
+CREATE FUNCTION has_schema_privilege(who regrole, wanted text, privileges text) RETURNS bool RETURN has_privilege(
+  who, CASE wanted WHEN 'pg_temp' THEN wanted ELSE (SELECT name FROM given.schemas WHERE wanted IN (name, id::text)) END,
+  privileges, 'usage');
+CREATE FUNCTION has_schema_privilege(wanted text, privileges text) RETURNS bool RETURN
+  has_schema_privilege(current_role_id(), wanted, privileges);
+CREATE FUNCTION has_database_privilege(who regrole, wanted text, privileges text) RETURNS bool RETURN
+  has_privilege(who, '', privileges, 'connect|temp|temporary');
+CREATE FUNCTION has_database_privilege(wanted text, privileges text) RETURNS bool RETURN
+  has_database_privilege(current_role_id(), wanted, privileges);
+CREATE FUNCTION pg_has_role(who regrole, wanted regrole, privileges text) RETURNS bool RETURN (
+  SELECT is_administrator OR who = wanted FROM given.roles WHERE id = who);
+CREATE FUNCTION pg_has_role(wanted regrole, privileges text) RETURNS bool RETURN pg_has_role(current_role_id(), wanted, privileges);

@@ -1,0 +1,152 @@
+//! The rows of the tables in the schema `given`, from which `definitions.sql` makes the catalog, and the functions that need
+//! more than those rows.
+
+mod listing;
+mod relations;
+
+use std::cell::{OnceCell, RefCell};
+use std::collections::HashSet;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use exact::{Code, Error, Result, Type, Value};
+use language::TEMPORARY_SCHEMA;
+use statement::Role;
+
+use self::listing::{Listing, Schema};
+use crate::definitions::DEFINITIONS;
+use crate::interpreter::Row;
+use crate::types::{PgType, array_of, text};
+use crate::{Effect, ListedSession, Surroundings};
+
+/// PostgreSQL writes these settings with capitals.
+const CAPITALISED: [&str; 3] = ["DateStyle", "IntervalStyle", "TimeZone"];
+
+/// What one query may ask about, and what it has asked to be done.
+pub struct Given {
+    around: Surroundings,
+    listing: OnceCell<Listing>,
+    pub effects: RefCell<Vec<Effect>>,
+}
+
+impl Given {
+    pub fn new(around: Surroundings) -> Given {
+        Given { around, listing: OnceCell::new(), effects: RefCell::default() }
+    }
+
+    pub fn listing(&self) -> &Listing {
+        self.listing.get_or_init(|| Listing::of(&self.around))
+    }
+
+    /// The rows of a table in `definitions.sql`. Any other relation has none.
+    pub fn rows(&self, name: &str) -> Result<Vec<Row>> {
+        Ok(match name {
+            "given.session" => vec![self.session()?],
+            "given.path" => vec![self.path()?],
+            "given.settings" => self.around.settings_in_units.iter().map(setting).collect(),
+            "given.roles" => self.listing().roles.iter().map(|(name, id)| self.role(name, *id)).collect(),
+            "given.schemas" => self.listing().schemas.iter().map(schema).collect(),
+            "given.relations" => relations::relations(self.listing()),
+            "given.columns" => relations::columns(self.listing())?,
+            "given.inputs" => relations::inputs(self.listing()),
+            "given.types" => {
+                let columns = &DEFINITIONS.shapes[name].columns;
+                let parsed = |fields: &[&str]| {
+                    fields.iter().zip(columns).map(|(field, (_, ty))| Value::parse(field, ty.held_as())).collect()
+                };
+                PgType::all().map(parsed).collect::<Result<_>>()?
+            }
+            "given.activity" => self.around.sessions.iter().map(|session| self.activity(session)).collect(),
+            _ => vec![],
+        })
+    }
+
+    fn session(&self) -> Result<Row> {
+        let version = format!("PostgreSQL {} (whatif {})", self.setting("server_version")?, env!("CARGO_PKG_VERSION"));
+        Ok(vec![
+            text(&self.around.user.name),
+            Value::Int(self.around.pid.into()),
+            time(SystemTime::now()),
+            text(version),
+        ])
+    }
+
+    /// The schemas that exist of those which the search path names, and all that are searched.
+    fn path(&self) -> Result<Row> {
+        let path = || self.around.search_path.iter().map(String::as_str);
+        let mut left: HashSet<_> = self.listing().schemas.keys().map(String::as_str).collect();
+        // As the first, it is where tables are made, and so counts while it is empty.
+        left.extend(path().find(|schema| *schema == TEMPORARY_SCHEMA || left.contains(schema)));
+        let named: Row = path().filter(|schema| left.remove(schema)).map(text).collect();
+        let implied = [TEMPORARY_SCHEMA, "pg_catalog"].into_iter().filter(|schema| left.contains(schema));
+        let searched: Row = implied.map(text).chain(named.iter().cloned()).collect();
+        [named, searched].iter().map(|schemas| array_of(schemas, Type::Text)).collect()
+    }
+
+    fn role(&self, name: &String, id: i64) -> Row {
+        let user = self.around.users.iter().find(|user| user.name == *name);
+        let is_administrator = user.is_some_and(|user| user.role == Role::Administrator);
+        let truths = [is_administrator, user.is_some(), self.around.pending_users.contains(name)];
+        [Value::Int(id), text(name)].into_iter().chain(truths.map(Value::Bool)).collect()
+    }
+
+    /// As in PostgreSQL, others' sessions show little more than their users.
+    fn activity(&self, session: &ListedSession) -> Row {
+        let ListedSession { pid, user, application_name, node, client, query, .. } = session;
+        let mut row = vec![Value::Int((*pid).into()), text(user), text(application_name), text(node)];
+        row.extend([session.memory_bytes, session.cpu_ms].map(|number| number.map_or(Value::Null, Value::Int)));
+        if !self.has_say_over(user) {
+            return [row, vec![text("<insufficient privilege>")], vec![Value::Null; 7]].concat();
+        }
+        row.extend(match query {
+            Some((id, written, started_at)) => [text(written), Value::Int(*id as i64), time(*started_at)],
+            None => [text(""), Value::Null, Value::Null],
+        });
+        row.extend([text(client.ip().to_string()), Value::Int(client.port().into())]);
+        row.extend([time(session.started_at), time(session.changed_at), text(&session.state)]);
+        row
+    }
+
+    fn has_say_over(&self, user: &str) -> bool {
+        self.around.user.role == Role::Administrator || self.around.user.name == user
+    }
+
+    /// `current_setting`
+    pub fn setting(&self, name: &str) -> Result<String> {
+        let set_just_now = self.effects.borrow().iter().rev().find_map(|effect| match effect {
+            Effect::Set { name: set, value, .. } if set.eq_ignore_ascii_case(name) => Some(value.clone()),
+            _ => None,
+        });
+        let before = || self.around.settings.iter().find(|(known, _)| known.eq_ignore_ascii_case(name));
+        let unknown = || Error::new(Code::UNKNOWN_OBJECT, format!("unrecognized configuration parameter \"{name}\""));
+        set_just_now.or_else(|| before().map(|(_, value)| value.clone())).ok_or_else(unknown)
+    }
+
+    /// `set_config`
+    pub fn set(&self, name: &str, value: &str, is_local: bool) {
+        self.effects.borrow_mut().push(Effect::Set { name: name.to_lowercase(), value: value.to_owned(), is_local });
+    }
+
+    /// `pg_cancel_backend` and `pg_terminate_backend`. False if there is no such session.
+    pub fn signal(&self, pid: i64, ends_session: bool) -> Result<bool> {
+        let found = self.around.sessions.iter().find(|session| i64::from(session.pid) == pid);
+        let Some(ListedSession { pid, user, .. }) = found else { return Ok(false) };
+        if !self.has_say_over(user) {
+            return Err(Error::new(Code::NOT_PERMITTED, "only an administrator can stop another user's session"));
+        }
+        self.effects.borrow_mut().push(Effect::Signal { pid: *pid, user: user.clone(), ends_session });
+        Ok(true)
+    }
+}
+
+fn setting((name, value, unit): &(&str, String, Option<&str>)) -> Row {
+    let name = CAPITALISED.into_iter().find(|it| it.eq_ignore_ascii_case(name)).unwrap_or(name);
+    vec![text(name), text(value), unit.map_or(Value::Null, text)]
+}
+
+fn schema((name, Schema { id, owner, is_scenario }): (&String, &Schema)) -> Row {
+    vec![Value::Int(*id), text(name), Value::Int(*owner), if *is_scenario { text("scenario") } else { Value::Null }]
+}
+
+fn time(time: SystemTime) -> Value {
+    Value::Timestamp(time.duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as i64)
+}

@@ -1,0 +1,120 @@
+//! The rows about relations and their columns.
+
+use exact::{Result, Type, Value};
+use language::{Kind, TableColumn};
+
+use super::listing::{Definition, Listed, Listing, schema_and_name};
+use crate::interpreter::{Row, push_row};
+use crate::types::{PgType, text};
+
+/// The most that is shown of a default. A few bytes can stand for a number of many thousand digits.
+const DEFAULT_BYTES_MAX: usize = 4096;
+/// Of all defaults together. The rest are cut off at [`DEFAULT_BYTES_MIN`].
+const DEFAULTS_BYTES_MAX: usize = 1 << 20;
+const DEFAULT_BYTES_MIN: usize = 32;
+
+/// `given.relations`
+pub fn relations(listing: &Listing) -> Vec<Row> {
+    let row = |(whole, listed): (&String, &Listed)| {
+        governor::checkpoint();
+        let (schema, name) = schema_and_name(whole);
+        let (kind, width) = match &listed.definition {
+            Definition::System(shape) => (shape.oid.map_or("r", |(_, kind)| kind), shape.columns.len()),
+            Definition::Stored(entry) => {
+                (if entry.kind() == Kind::View { "v" } else { "r" }, entry.table.columns.len())
+            }
+        };
+        let of_kind = |kind| listed.entry().filter(|entry| entry.kind() == kind);
+        let stored = listed.entry().into_iter().flat_map(|entry| &entry.relations);
+        vec![
+            Value::Int(listed.id),
+            Value::Int(listing.schemas[schema].id),
+            text(schema),
+            text(name),
+            text(kind),
+            Value::Int(listed.owner),
+            Value::Int(width as i64),
+            Value::Int(
+                of_kind(Kind::Table).and_then(|it| it.relations.first()).map_or(-1, |it| it.statistics.rows as i64),
+            ),
+            Value::Int(stored.map(|relation| relation.bytes() as i64).sum()),
+            Value::Bool(listing.shows(whole)),
+            of_kind(Kind::Capture).map_or(Value::Null, |_| text("capture")),
+            listed.entry().and_then(|entry| entry.view()).map_or(Value::Null, |view| text(format!("{};", view.query))),
+        ]
+    };
+    listing.relations.iter().map(row).collect()
+}
+
+/// `given.inputs`
+pub fn inputs(listing: &Listing) -> Vec<Row> {
+    let of_reader = listing.relations.values().flat_map(|reader| {
+        let inputs = reader.entry().and_then(|entry| entry.view()).into_iter().flat_map(|view| &view.inputs);
+        inputs.filter_map(|input| Some(vec![Value::Int(reader.id), Value::Int(listing.relations.get(&input.name)?.id)]))
+    });
+    of_reader.collect()
+}
+
+/// `given.columns`
+pub fn columns(listing: &Listing) -> Result<Vec<Row>> {
+    let mut rows = vec![];
+    let mut room_bytes = DEFAULTS_BYTES_MAX;
+    for Listed { id, definition, .. } in listing.relations.values() {
+        let mut numbers = 1..;
+        let mut push = |name: &str, (ty, modifier): (PgType, i64), is_not_null, default: Option<String>| {
+            let [id, number, ty, modifier] =
+                [*id, numbers.next().unwrap_or(0), ty.oid().into(), modifier].map(Value::Int);
+            let default = default.map_or(Value::Null, text);
+            push_row(&mut rows, vec![id, number, text(name), ty, modifier, Value::Bool(is_not_null), default])
+        };
+        match definition {
+            Definition::System(shape) => {
+                shape.columns.iter().try_for_each(|(name, ty)| push(name, (*ty, -1), false, None))
+            }
+            Definition::Stored(entry) => entry.table.columns.iter().try_for_each(|column| {
+                let default = shown_default(column, room_bytes.clamp(DEFAULT_BYTES_MIN, DEFAULT_BYTES_MAX));
+                let shown_bytes = default.as_ref().map_or(0, String::len);
+                room_bytes = room_bytes.saturating_sub(shown_bytes.saturating_sub(DEFAULT_BYTES_MIN));
+                push(&column.name, type_and_modifier(column), column.not_null, default)
+            }),
+        }?;
+    }
+    Ok(rows)
+}
+
+/// As PostgreSQL shows it if it is a bare number, or is written in the column's own type.
+fn shown_default(column: &TableColumn, bytes_max: usize) -> Option<String> {
+    // A number is shown as it was written, in the narrowest of PostgreSQL's types for a literal.
+    let (text, ty) = match column.unrounded_default.as_ref().and_then(|number| number.to_text(Type::Numeric)) {
+        Some(text) if text.parse::<i32>().is_ok() => (text, Type::Int4),
+        Some(text) if text.parse::<i64>().is_ok() => (text, Type::Int8),
+        Some(text) => (text, Type::Numeric),
+        None => (column.default.to_text(column.ty)?, column.ty),
+    };
+    let is_varchar = column.max_chars.is_some() || column.is_varchar == Some(true);
+    // It is left unfinished, so that nobody can take it for the whole.
+    if text.len() > bytes_max {
+        return Some(format!("'{}…", text[..text.floor_char_boundary(bytes_max)].replace('\'', "''")));
+    }
+    Some(match column.default {
+        Value::Bool(truth) => truth.to_string(),
+        Value::Int(_) | Value::Numeric(_) | Value::Float(_)
+            if text.bytes().all(|c| c.is_ascii_digit() || c == b'.') && (ty == Type::Int4 || text.contains('.')) =>
+        {
+            text
+        }
+        _ => format!("'{}'::{}", text.replace('\'', "''"), if is_varchar { "character varying" } else { ty.name() }),
+    })
+}
+
+/// The modifier tells a length, or a precision and a scale.
+fn type_and_modifier(column: &TableColumn) -> (PgType, i64) {
+    match (column.ty, column.max_chars) {
+        (_, Some(chars)) => (PgType::named("varchar"), i64::from(chars) + 4),
+        _ if column.is_varchar == Some(true) => (PgType::named("varchar"), -1),
+        (Type::Decimal { precision: Some(digits), scale }, _) => {
+            (PgType::of(column.ty), (i64::from(digits) << 16 | i64::from(scale)) + 4)
+        }
+        _ => (PgType::of(column.ty), -1),
+    }
+}
