@@ -9,9 +9,11 @@ JOBS := 1
 # Most of those scripts wait for a cluster, which takes about four cores.
 BUG_JOBS = $(shell echo $$(($$(nproc) / 4 + 1)))
 REQUIREMENTS := crates/whatif/tests/clients/requirements.txt promises/requirements.txt bugs/requirements.txt scripts/requirements.txt
+# These clients pin packages against each other, so each has an environment of its own.
+CLIENT_REQUIREMENTS := $(foreach name,drivers dbt superset,target/$(name)/requirements.txt)
 AS_ROOT := $(if $(filter 0,$(shell id -u)),,sudo)
 
-.PHONY: build dist demo test promises bugs speed lint build-tools test-tools
+.PHONY: build dist demo test superset promises bugs speed lint build-tools test-tools
 
 build: build-tools
 	@scripts/install etcd
@@ -30,6 +32,10 @@ test: build-tools test-tools
 	cargo test --release --locked --workspace --no-fail-fast
 	$(MAKE) promises
 	$(MAKE) bugs
+
+# Superset takes minutes to install, so `test` leaves it out.
+superset: build-tools target/superset/requirements.txt
+	cargo test --release --locked --workspace --test it -- --ignored clients::superset
 
 # Breaks a cluster under load, and holds it to its promises. See docs/promises.md for longer runs.
 promises: build test-tools
@@ -63,13 +69,14 @@ build-tools:
 	@scripts/install cc protoc
 
 # PostgreSQL is the oracle. The rest are the real clients that the tests drive.
-test-tools: $(PYTHON)/requirements.txt
+test-tools: $(PYTHON)/requirements.txt target/drivers/requirements.txt target/dbt/requirements.txt
 	@scripts/install etcd postgresql jdbc chromium
 
 $(PYTHON)/requirements.txt: $(REQUIREMENTS)
 $(SPEED_PYTHON)/requirements.txt: speed/requirements.txt
 $(DIST_PYTHON)/requirements.txt: deploy/requirements.txt
-$(PYTHON)/requirements.txt $(SPEED_PYTHON)/requirements.txt $(DIST_PYTHON)/requirements.txt:
+$(CLIENT_REQUIREMENTS): target/%: crates/whatif/tests/clients/%
+$(PYTHON)/requirements.txt $(SPEED_PYTHON)/requirements.txt $(DIST_PYTHON)/requirements.txt $(CLIENT_REQUIREMENTS):
 	@scripts/install venv
 	python3 -m venv $(@D)
 	$(@D)/bin/pip install --quiet $(addprefix --requirement ,$^)

@@ -42,7 +42,7 @@ pub use relaxable::{Operator, OperatorKind, Relaxable, Wording, string_literal};
 pub use scenario::{BoundChange, Change, Edit, Effect, JoinedChange, Scenario};
 pub use statement::{
     AlterCapture, Command, CopyFrom, CopyOptions, CopyTo, CreateCapture, CreateScenario, CreateTable, CreateView,
-    DropNames, Exploration, ForcedColumns, Format, Header, Kind, Layout, Reload, Statement, Transaction,
+    CursorCommand, DropNames, Exploration, ForcedColumns, Format, Header, Kind, Layout, Reload, Statement, Transaction,
     TransactionMode, UserAction, UserChange,
 };
 pub use syntax::{

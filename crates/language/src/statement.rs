@@ -34,7 +34,7 @@ pub enum Command {
         if_not_exists: bool,
     },
     Drop(DropNames),
-    /// `CREATE INDEX`, `ANALYZE` or `VACUUM`, for which there is nothing to do. It has its command tag.
+    /// `CREATE INDEX`, `ANALYZE`, `VACUUM` or `UNLISTEN`, for which there is nothing to do. It has its command tag.
     Needless(&'static str),
     CopyFrom(CopyFrom),
     CopyTo(CopyTo),
@@ -77,6 +77,7 @@ pub enum Command {
     },
     DescribeCapture(Name),
     User(UserChange),
+    Cursor(CursorCommand),
     Transaction(Transaction),
     /// The name is in lower case, and a list of values is joined by commas. No value means `DEFAULT`.
     Set {
@@ -98,6 +99,14 @@ pub enum Command {
         all: bool,
         temporary: bool,
     },
+}
+
+/// `DECLARE`, `FETCH`, `MOVE` or `CLOSE`. No count and no name mean `ALL`.
+#[derive(Clone, Debug)]
+pub enum CursorCommand {
+    Declare { name: String, is_binary: bool, is_held: bool, query: Box<Statement> },
+    Fetch { name: String, count: Option<u64>, is_move: bool },
+    Close(Option<String>),
 }
 
 /// What can have a name.
@@ -285,6 +294,8 @@ pub enum Format {
     Text,
     Csv,
     Parquet,
+    /// PostgreSQL's own, only from and to the client.
+    Binary,
 }
 
 /// With the format's defaults filled in.
@@ -435,6 +446,7 @@ impl Command {
             | Command::WhyNot { what_if, .. }
             | Command::CopyTo(CopyTo { what_if, .. })
             | Command::CreateTableAs(CreateTableAs { what_if, .. }) => Some(what_if),
+            Command::Cursor(CursorCommand::Declare { query, .. }) => query.command.what_if(),
             _ => None,
         }
     }

@@ -33,11 +33,18 @@ pub struct Loader {
     pub loads: Arc<Loads>,
     /// Whether its statement has claimed [`Precedence`](crate::Precedence), and so gives way to nobody at its commit.
     pub(crate) has_precedence: bool,
+    /// Where the rows of an `INSERT` may wait.
+    pub(crate) gathered: Option<crate::Gathered>,
 }
 
 impl Loader {
+    /// The same, for a statement of the block that has these rows.
+    pub fn gathering_in(self, gathered: Option<crate::Gathered>) -> Loader {
+        Loader { gathered, ..self }
+    }
+
     pub fn new(dataflow: Dataflow, loads: Arc<Loads>) -> Loader {
-        Loader { dataflow, loads, has_precedence: false }
+        Loader { dataflow, loads, has_precedence: false, gathered: None }
     }
 }
 

@@ -1,11 +1,11 @@
 //! `INSERT` and `COPY … FROM`.
 
 use dataflow::{Priority, batch_of};
-use exact::Result;
+use exact::{Error, Result, Value};
 use futures::{StreamExt, stream};
-use language::{CopyFrom, Insert};
+use language::{CopyFrom, Format, Insert};
 use statement::{Call, Scope};
-use tables::Kind;
+use tables::{Entry, Kind};
 
 use crate::append::{Load, append};
 use crate::delimited;
@@ -28,12 +28,23 @@ pub enum Copying {
 pub async fn insert(call: &Call, loader: &Loader, scope: &Scope, insert: &Insert) -> Result<u64> {
     let found = scope.get(Kind::Table, &insert.table)?;
     let rows = call.binder(scope).insert(insert)?;
-    let batch = batch_of(&found.entry.relations[0].types, &rows);
+    let count = rows.len() as u64;
+    match &loader.gathered {
+        Some(gathered) => gathered.add(call, loader, &found.entry.table.name, rows).await?,
+        None => write_rows(call, loader, &found.entry, &rows).await?,
+    }
+    Ok(count)
+}
+
+/// Adds whole rows to the table, as the call's transaction sees it.
+pub(crate) async fn write_rows(call: &Call, loader: &Loader, table: &Entry, rows: &[Vec<Value>]) -> Result<()> {
+    let batch = batch_of(&table.relations[0].types, rows);
     let priority = if batch.rows <= INTERACTIVE_INSERT_ROWS { Priority::Interactive } else { Priority::Bulk };
-    let load = Load::begin(call, &found.entry, found.entry.table.positions(&[])?).await?;
+    let load = Load::begin(call, table, table.table.positions(&[])?).await?;
     let absorbing = load.absorb(loader.clone(), stream::iter([Ok(batch)]).boxed(), None);
     let loaded = loader.dataflow.node.pools.of(priority).spawn(absorbing).await?;
-    Ok(append(call, &found.entry, loaded))
+    append(call, table, loaded);
+    Ok(())
 }
 
 /// Loads from files or a generator, or gets ready for the client's rows.
@@ -41,6 +52,9 @@ pub async fn copy(call: &Call, loader: &Loader, scope: &Scope, copy: &CopyFrom) 
     let found = scope.get(Kind::Table, &copy.table)?;
     let positions = found.entry.table.positions(&copy.columns)?;
     let options = &copy.options;
+    if options.format == Format::Binary && copy.path.is_some() {
+        return Err(Error::unsupported("the binary format from a file").with_hint("Send the file with psql's \\copy."));
+    }
     let rules = Rules {
         date_order: call.settings.date_order(),
         has_column_list: !copy.columns.is_empty(),

@@ -25,6 +25,7 @@ const PARCELS_AHEAD: usize = 4;
 /// A load that awaits its data. Dropped before it is finished, it loads nothing.
 pub struct CopyIn {
     pub columns: usize,
+    pub is_binary: bool,
     call: Call,
     loader: Loader,
     table: Arc<Entry>,
@@ -52,6 +53,7 @@ impl CopyIn {
             Format::Text | Format::Csv => {
                 delimited::read(&loader, pieces, vec![], options.clone(), load.target.clone())
             }
+            Format::Binary => crate::binary::read(pieces, load.target.clone()),
             Format::Parquet => crate::files::sent::read_parquet(pieces, load.target.clone()),
         };
         let absorbing =
@@ -59,6 +61,7 @@ impl CopyIn {
         let columns = load.target.positions.len();
         CopyIn {
             columns,
+            is_binary: options.format == Format::Binary,
             call,
             loader,
             table,

@@ -20,7 +20,7 @@ use crate::introspection::Inquiry;
 use crate::limits::PARSED_BYTES_SMALL;
 use crate::quota::Reservation;
 use crate::users::{self, Accounts, Identity};
-use crate::{Log, Server, activity};
+use crate::{Log, Server};
 
 /// Tells whether a client has closed its socket. Once we have closed it too, the answer means nothing.
 #[derive(Clone, Copy)]
@@ -62,7 +62,7 @@ pub struct Parsed {
 }
 
 /// What a client may know of a statement before it runs.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Described {
     pub description: Description,
     /// These two are empty but for a query on `pg_catalog`, which has types that the engine lacks.
@@ -209,6 +209,14 @@ impl Conversation {
         .await
     }
 
+    /// What comes before every statement: it is logged, and the session's rights are brought up to date.
+    pub async fn admit(&mut self, entry: &Entry, statement: &Statement) -> Result<()> {
+        Log::check_is_read()?;
+        entry.await_record(statement, self.session.user().role).await?;
+        self.renew_rights().await?;
+        self.check_may_go_on().await
+    }
+
     /// Runs a statement, within its entry's [`cover`](Entry::cover). Also gives its [`Described::column_types`].
     pub async fn execute(
         &mut self,
@@ -217,10 +225,7 @@ impl Conversation {
         arguments: &[Argument],
         notices: &Notices,
     ) -> Result<(Outcome, Vec<PgType>)> {
-        Log::check_is_read()?;
-        entry.await_record(statement, self.session.user().role).await?;
-        self.renew_rights().await?;
-        self.check_may_go_on().await?;
+        self.admit(entry, statement).await?;
         let (outcome, column_types) = if pg_catalog::mention(statement) == Mention::None {
             (self.dispatch(statement, arguments, notices).await?, vec![])
         } else {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use cluster::Cluster;
 use exact::{Error, Result};
-use language::{Argument, Command, Statement};
+use language::{Argument, Command, Format, Statement};
 use pg_catalog::{Answer, Effect, ListedSession, Mention, PgType, Purpose, Surroundings};
 use scheduler::{Account, Queue};
 use session::{Notices, Outcome, Session};
@@ -64,6 +64,11 @@ impl Inquiry<'_> {
         }
         activity::deliver(cluster, signals).await;
         let outcome = match &statement.command {
+            Command::CopyTo(copy)
+                if copy.options.format == Format::Binary && column_types.iter().any(|ty| ty.member().is_some()) =>
+            {
+                return Err(Error::unsupported("an array in a binary COPY").with_hint("Cast it to text."));
+            }
             Command::CopyTo(copy) => Outcome::CopyOut(session::copy_out(rows, &copy.options)?),
             _ => Outcome::Rows(rows),
         };

@@ -22,6 +22,8 @@ pub enum Outcome {
 /// The command tag is `COPY` and the count of lines, less the header.
 pub struct CopyOut {
     pub columns: usize,
+    /// The protocol then adds that format's header and trailer.
+    pub is_binary: bool,
     pub header: Option<Bytes>,
     /// One row each, with its line end.
     pub lines: BoxStream<'static, Result<Bytes>>,

@@ -64,8 +64,13 @@ pub(crate) async fn run(call: &Call, scope: &Scope, plan: Plan) -> Result<Batche
 
 /// The rows as `COPY … TO STDOUT` sends them.
 pub fn copy_out(rows: Rows, options: &CopyOptions) -> Result<CopyOut> {
-    let dialect = Dialect::new(options).ok_or_else(|| Error::unsupported("Parquet to STDOUT"))?;
     let columns = rows.fields.len();
+    if options.format == language::Format::Binary {
+        let lines =
+            rows.batches.map_ok(|batch| stream::iter(0..batch.rows).map(move |row| Ok(binary_line(&batch, row))));
+        return Ok(CopyOut { columns, is_binary: true, header: None, lines: lines.try_flatten().boxed() });
+    }
+    let dialect = Dialect::new(options).ok_or_else(|| Error::unsupported("Parquet to STDOUT"))?;
     let header = (options.header != language::Header::Absent).then(|| {
         let mut line = vec![];
         for (position, field) in rows.fields.iter().enumerate() {
@@ -74,7 +79,13 @@ pub fn copy_out(rows: Rows, options: &CopyOptions) -> Result<CopyOut> {
         line.into()
     });
     let lines = rows.batches.map_ok(move |batch| stream::iter(lines(&batch, &dialect)).map(Ok));
-    Ok(CopyOut { columns, header, lines: lines.try_flatten().boxed() })
+    Ok(CopyOut { columns, is_binary: false, header, lines: lines.try_flatten().boxed() })
+}
+
+fn binary_line(Batch { columns, .. }: &Batch, row: usize) -> Bytes {
+    let mut line = Vec::with_capacity(16 * columns.len());
+    load::write_values(columns.len(), &mut line, |at, out| columns[at].value(row).write_binary(columns[at].ty, out));
+    line.into()
 }
 
 fn lines(batch: &Batch, dialect: &Dialect) -> Vec<Bytes> {

@@ -20,7 +20,7 @@ use crate::access::{Writes, check_read_only, may_be_tried_again, target_of_rows}
 use crate::dispatch::{describe, run};
 use crate::names::Resolver;
 use crate::outcome::{Description, Outcome};
-use crate::transaction::{BlockStatus, State};
+use crate::transaction::{BlockStatus, Ended, State};
 
 /// How often a statement that is a transaction of its own is run, while it keeps conflicting with others.
 const MAX_ATTEMPTS: u32 = 50;
@@ -105,7 +105,11 @@ impl Session {
 
     /// Counts what it keeps now, and fails if that has grown too large.
     pub fn count_kept(&self) -> Result<()> {
-        self.kept.lock().resize(self.state.size_bytes() + DECODED_PER_ENCODED * self.temporary.entries_bytes())
+        self.kept.lock().resize(
+            self.state.size_bytes()
+                + self.state.gathered.size_bytes()
+                + DECODED_PER_ENCODED * self.temporary.entries_bytes(),
+        )
     }
 
     /// Gives the session the rights that its user has now.
@@ -149,10 +153,9 @@ impl Session {
         self.state.clock()
     }
 
-    /// If blocks or savepoints have ended since the last call: the cursors that were opened at this [`Session::clock`] or
-    /// later have ended with them.
-    pub fn take_ended_from(&mut self) -> Option<u64> {
-        self.state.take_ended_from()
+    /// What has ended since the last call.
+    pub fn take_ended(&mut self) -> Ended {
+        self.state.take_ended()
     }
 
     /// What a query or a change of rows that is to run later must see: what it would see now. Absent for any other statement.
@@ -170,6 +173,7 @@ impl Session {
             return Ok(None);
         }
         self.begin_implicit_block();
+        self.write_gathered().await?;
         let transaction = self.transaction();
         transaction.open(&wanted).await?;
         Ok(Some(Moment { seen: Seen::Everything(Arc::new(transaction.frozen().await?)), settings }))
@@ -309,6 +313,9 @@ impl Session {
         if self.moment.is_some() {
             Box::pin(self.check_names_as_bound(statement)).await?;
         }
+        if !matches!(statement.command, Command::Insert(_)) && !ends_or_undoes(&statement.command) {
+            self.write_gathered().await?;
+        }
         self.statements_run += 1;
         let silence: Notices = Arc::new(drop);
         let notices = if self.state.settings().wants_notices() { notices } else { &silence };
@@ -345,6 +352,9 @@ impl Session {
                 }
                 if *all { "DISCARD ALL" } else { "DISCARD" }
             }
+            // Pools send it, and there is nothing to listen to.
+            Command::Needless(tag @ "UNLISTEN") => tag,
+            Command::Cursor(_) => return Err(Error::unsupported("a cursor outside PostgreSQL's protocol")),
             Command::Needless(tag) => {
                 notices(format!(
                     "{tag} has nothing to do here: every file has its statistics, and old ones go by themselves"
@@ -396,7 +406,7 @@ impl Session {
     /// Runs a statement, and commits it unless it is part of a block. By itself it is tried again after a conflict: the
     /// client has seen nothing yet, so it can as well have come a moment later.
     async fn run_in_transaction(&self, mut call: Call, statement: &Statement) -> Result<Outcome> {
-        let loader = self.loader();
+        let loader = self.loader().gathering_in((!call.is_autocommit).then(|| self.state.gathered.clone()));
         let mut precedence: Option<Precedence> = None;
         let mut attempts = 1;
         loop {
@@ -471,8 +481,18 @@ impl Session {
         if self.state.is_implicit() { self.commit().await } else { Ok(()) }
     }
 
+    /// Has the block's transaction see all the rows that were inserted. A query of an earlier moment needs none of them.
+    async fn write_gathered(&self) -> Result<()> {
+        if !self.state.gathered.is_open() || matches!(self.moment, Some(Moment { seen: Seen::Everything(_), .. })) {
+            return Ok(());
+        }
+        let call = self.silent_call();
+        call.interrupt.guard(self.state.gathered.finish(&call, &self.loader()).boxed()).await
+    }
+
     /// Ends the block, whether or not its writes can be committed.
     async fn commit(&mut self) -> Result<()> {
+        self.write_gathered().await.inspect_err(|_| self.state.roll_back())?;
         if self.state.has_changes() {
             let call = self.silent_call();
             let committed = call.interrupt.guard(load::commit(&call, &self.loader()).boxed()).await;
@@ -552,10 +572,7 @@ impl Session {
 
     /// Whether the transaction allows the command now. The server asks too, for those that it runs itself.
     pub fn admit(&self, command: &Command) -> Result<()> {
-        if let Command::Transaction(
-            Control::Commit | Control::Rollback | Control::RollbackTo(_) | Control::Chain { .. },
-        ) = command
-        {
+        if ends_or_undoes(command) {
             return Ok(());
         }
         self.check_not_failed()?;
@@ -593,6 +610,13 @@ impl Session {
         };
         Ok(Rows { tag: Some("SHOW"), ..rows })
     }
+}
+
+fn ends_or_undoes(command: &Command) -> bool {
+    matches!(
+        command,
+        Command::Transaction(Control::Commit | Control::Rollback | Control::RollbackTo(_) | Control::Chain { .. })
+    )
 }
 
 /// Tries once more if a column is unknown while something is being written. A scenario does not wait for a write to its

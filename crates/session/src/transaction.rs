@@ -25,6 +25,21 @@ pub enum BlockStatus {
     Failed,
 }
 
+/// What has ended of a session's blocks, and so of its cursors.
+#[derive(Default)]
+pub struct Ended {
+    has_block_ended: bool,
+    /// What was done at this time or later has been rolled back.
+    undone_from: Option<u64>,
+}
+
+impl Ended {
+    /// Whether a cursor lives on that was opened at this [time](crate::Session::clock). One that is held outlasts a commit.
+    pub fn spares(&self, opened_at: u64, is_held: bool) -> bool {
+        (is_held || !self.has_block_ended) && self.undone_from.is_none_or(|from| opened_at < from)
+    }
+}
+
 #[derive(Clone, Default)]
 struct Layer {
     now: Arc<Settings>,
@@ -56,12 +71,13 @@ pub(crate) struct State {
     marks: Vec<Mark>,
     /// Made for the block's first query.
     transaction: OnceLock<Arc<Transaction>>,
+    /// Rows that are yet to be added to that. They all came after the last mark.
+    pub gathered: load::Gathered,
     is_implicit: bool,
     failed: bool,
     /// Counts the marks that have been made.
     clock: u64,
-    /// What was opened at this time or later has ended since, with its block or its savepoint.
-    ended_from: Option<u64>,
+    ended: Ended,
 }
 
 impl State {
@@ -94,8 +110,8 @@ impl State {
         self.clock
     }
 
-    pub fn take_ended_from(&mut self) -> Option<u64> {
-        self.ended_from.take()
+    pub fn take_ended(&mut self) -> Ended {
+        std::mem::take(&mut self.ended)
     }
 
     pub fn fail(&mut self) {
@@ -103,6 +119,7 @@ impl State {
             self.roll_back();
         }
         self.failed = !self.marks.is_empty();
+        self.gathered = Default::default();
         // No way leads back to the changes since the last mark, and they may be what there was no room for.
         if let (Some(transaction), Some(last)) = (self.transaction.get(), self.marks.last()) {
             transaction.roll_back_to(&last.changes);
@@ -152,10 +169,11 @@ impl State {
 
     /// Ends the block, whose writes are committed.
     pub fn end(&mut self) {
+        assert!(!self.gathered.is_open(), "a block's rows are written or undone before it ends");
         self.current.now = self.current.lasting.clone();
         self.marks.clear();
         self.transaction.take();
-        self.ended_from = Some(0);
+        self.ended.has_block_ended = true;
         self.is_implicit = false;
     }
 
@@ -288,8 +306,9 @@ impl State {
 
     fn roll_back_to(&mut self, mark: usize) {
         self.marks.truncate(mark + 1);
+        self.gathered = Default::default();
         self.current = self.marks[mark].layer.clone();
-        self.ended_from = self.ended_from.into_iter().chain([self.marks[mark].made_at]).min();
+        self.ended.undone_from = self.ended.undone_from.into_iter().chain([self.marks[mark].made_at]).min();
         if let Some(transaction) = self.transaction.get() {
             transaction.roll_back_to(&self.marks[mark].changes);
         }

@@ -125,6 +125,13 @@ impl Binder<'_> {
             Ast::IsNotUnknown(value) => self.predicate(value, "IS NOT UNKNOWN").map(is_null).map(not),
             Ast::IsNotDistinctFrom(left, right) => self.compare(left, Function::Same, right),
             Ast::IsDistinctFrom(left, right) => self.compare(left, Function::Same, right).map(not),
+            // DuckDB reads a table by ranges of pages, and this one holds them all.
+            Ast::Between { expr, negated: false, low, high }
+                if matches!(&**expr, Ast::Identifier(name) if name.value == "ctid")
+                    && format!("{low} {high}") == "'(0,0)'::tid '(4294967295,0)'::tid" =>
+            {
+                Ok(true.into())
+            }
             Ast::Between { expr, negated, low, high } => self.between(expr, *negated, low, high),
             Ast::InList { expr, list, negated } => Ok(not_if(*negated, self.in_list(expr, list)?)),
             Ast::InSubquery { expr, subquery, negated } => {

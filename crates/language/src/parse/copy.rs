@@ -153,14 +153,16 @@ impl Reader<'_> {
         self.word("as");
         match option.text.as_str() {
             "csv" => given.format = Some(Format::Csv),
+            "binary" => given.format = Some(Format::Binary),
             "format" => {
                 given.format = Some(match self.option_word()?.as_str() {
                     "csv" => Format::Csv,
                     "text" => Format::Text,
+                    "binary" => Format::Binary,
                     "parquet" => Format::Parquet,
                     other => {
                         let error = Error::unsupported(format!("COPY format \"{other}\""));
-                        return Err(error.with_hint("Use csv, text or parquet.").at(option.position));
+                        return Err(error.with_hint("Use csv, text, binary or parquet.").at(option.position));
                     }
                 });
             }

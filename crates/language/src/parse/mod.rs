@@ -3,6 +3,7 @@
 mod alter;
 mod capture;
 mod copy;
+mod cursor;
 mod dates;
 mod definition;
 mod dialect;
@@ -148,13 +149,18 @@ impl<'a> Reader<'a> {
         if !self.at_end() {
             return Err(self.unexpected("the end of the statement"));
         }
-        let (text, placeholders) = (self.text_since(position).to_owned(), self.placeholders_since(first)?);
         let before = self.slice(after_semicolon, position).trim_start();
         let after = self.slice(self.end_of_last_token(), self.position()).trim_end();
         let comments = [before, after].map(str::to_owned);
+        Ok(Some(Statement { comments, ..self.statement_since(first, position, command)? }))
+    }
+
+    /// The one that has just been read, from its `first` token on.
+    fn statement_since(&self, first: usize, position: u32, command: Command) -> Result<Statement> {
+        let (text, placeholders) = (self.text_since(position).to_owned(), self.placeholders_since(first)?);
         let may_have_long_names =
             long_names::may_have_one((first..self.parser.index()).map(|at| &self.parser.token_at(at).token));
-        Ok(Some(Statement { text, comments, position, placeholders, may_have_long_names, command }))
+        Ok(Statement { text, comments: Default::default(), position, placeholders, may_have_long_names, command })
     }
 
     fn command(&mut self) -> Result<Command> {
@@ -209,6 +215,10 @@ impl<'a> Reader<'a> {
             self.relation().map(Command::DescribeCapture)
         } else if self.words(&["show", "polynomial"]) {
             self.show_polynomial()
+        } else if let Some(command) = self.cursor_command()? {
+            Ok(Command::Cursor(command))
+        } else if self.word("unlisten") {
+            Ok(self.needless("UNLISTEN"))
         } else if let Some(command) = self.session_command()? {
             Ok(command)
         } else if UNSUPPORTED_VERBS.split(' ').any(|verb| self.at_word(verb)) {
@@ -472,8 +482,8 @@ impl<'a> Reader<'a> {
 }
 
 /// PostgreSQL's other statements.
-const UNSUPPORTED_VERBS: &str = "alter call checkpoint close cluster comment declare do execute fetch grant \
-    import listen load lock merge move notify prepare reassign refresh reindex revoke unlisten";
+const UNSUPPORTED_VERBS: &str = "alter call checkpoint cluster comment do execute grant \
+    import listen load lock merge notify prepare reassign refresh reindex revoke";
 
 /// Whether a tree is shallow enough to be copied or compared, which `sqlparser` does by plain recursion.
 pub(crate) fn is_shallow(tree: &impl Visit) -> bool {

@@ -10,7 +10,10 @@ use language::Name;
 use sqlparser::ast::{self, SetExpr, SetOperator, SetQuantifier};
 
 use super::coerce::common_type;
-use super::{Column, Compiler, Frame, Relation, Row, Rows, Scalar, Scope, depth_of, evaluate_all, key_of, push_row};
+use super::{
+    Column, Compiler, Frame, Relation, Row, Rows, Scalar, Scope, depth_of, evaluate_all, in_star_order, key_of,
+    push_row,
+};
 use crate::definitions::DEFINITIONS;
 use crate::types::{PgType, text};
 

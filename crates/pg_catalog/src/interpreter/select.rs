@@ -148,8 +148,10 @@ impl Compiler {
             | Expr::Collate { expr: inner, .. }
             | Expr::Case { else_result: Some(inner), .. } => self.own_name(inner),
             Expr::CompoundFieldAccess { root, access_chain } => {
-                let field = |link| if let &ast::AccessExpr::Dot(ref field) = link { Some(field) } else { None };
-                self.own_name(access_chain.iter().rev().find_map(field).unwrap_or(root))
+                let mut fields = access_chain
+                    .iter()
+                    .filter_map(|link| if let ast::AccessExpr::Dot(field) = link { Some(field) } else { None });
+                self.own_name(fields.next_back().unwrap_or(root))
             }
             other => language::own_column_name(other),
         }
@@ -199,8 +201,9 @@ fn fallback_name(expr: &Expr) -> &'static str {
 
 /// Fails if a column is read that no key names. An `oid` is its table's primary key, and so stands for all its columns.
 fn check_grouped(columns: &[Column], mut read: impl Iterator<Item = usize>, grouped: &[usize]) -> Result<()> {
-    let fixes =
-        |key: usize, place| key == place || (columns[key].name == "oid" && columns[key].table == columns[place].table);
+    let fixes = |key: usize, place: usize| {
+        key == place || (columns[key].name == "oid" && columns[key].table == columns[place].table)
+    };
     let Some(loose) = read.find(|place| !grouped.iter().any(|key| fixes(*key, *place))) else { return Ok(()) };
     let name = &columns[loose].name;
     let message = format!("column \"{name}\" must appear in the GROUP BY clause or be used in an aggregate function");

@@ -11,7 +11,7 @@ use pgwire::messages::copy::{CopyDone, CopyInResponse, CopyOutResponse};
 use pgwire::messages::data::NoData;
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus};
 use pgwire::messages::startup::{BackendKeyData, SecretKey};
-use session::{BlockStatus, CopyIn, CopyOut, Notices, Outcome};
+use session::{BINARY_HEADER, BINARY_TRAILER, BlockStatus, CopyIn, CopyOut, Notices, Outcome};
 
 use super::extended::{Portal, PreparedStatements};
 use super::rows::{Cursor, Formats, write_description, write_message};
@@ -192,7 +192,7 @@ impl Connection {
         };
         self.close_ended_portals();
         if status == TransactionStatus::Idle {
-            self.portals.clear();
+            self.portals.retain(|_, portal| portal.is_held);
         }
         if std::mem::take(&mut self.is_report_due) {
             self.report_settings();
@@ -248,6 +248,21 @@ impl Connection {
         check_columns: impl FnOnce(&[Field]) -> exact::Result<()>,
     ) -> Result<Option<Running>> {
         self.answered = None;
+        let Command::Cursor(command) = &statement.command else {
+            return self.start_in_session(statement, arguments, formats, preface, check_columns).await;
+        };
+        Box::pin(self.use_cursor((statement, command), arguments, formats, preface, check_columns)).await.map(|()| None)
+    }
+
+    /// The same for one that is not about a cursor.
+    pub(super) async fn start_in_session(
+        &mut self,
+        statement: &Statement,
+        arguments: &[Argument],
+        formats: &Formats,
+        preface: Preface,
+        check_columns: impl FnOnce(&[Field]) -> exact::Result<()>,
+    ) -> Result<Option<Running>> {
         let mut entry = self.conversation.record(statement);
         let started = async {
             let executing = self.conversation.execute(&entry, statement, arguments, &self.notices);
@@ -289,7 +304,7 @@ impl Connection {
     pub(super) async fn fetch(&mut self, running: Running, formats: &Formats, limit: u64) -> Result<Option<Running>> {
         let Running { mut cursor, mut entry } = running;
         self.conversation.backend.canceller.aim_at(&entry.account);
-        match entry.cover(cursor.send(&mut self.socket, formats, limit)).await {
+        match entry.cover(cursor.send(&mut self.socket, Some(formats), limit)).await {
             Ok(Some(tag)) => {
                 entry.end(Ok(cursor.sent));
                 self.answered = Some(entry);
@@ -308,14 +323,16 @@ impl Connection {
                 self.prepared.get(name)?;
                 self.prepared.remove(name);
             }
-            Command::Deallocate(None) | Command::Discard { all: true, .. } => self.prepared = Default::default(),
+            Command::Deallocate(None) => self.prepared = Default::default(),
+            Command::Discard { all: true, .. } => (self.prepared, self.portals) = Default::default(),
             _ => {}
         }
         Ok(())
     }
 
     async fn copy_in(&mut self, mut copy: CopyIn) -> Result<u64> {
-        self.socket.send(CopyInResponse::new(0, copy.columns as i16, vec![0; copy.columns]));
+        let formats = vec![copy.is_binary.into(); copy.columns];
+        self.socket.send(CopyInResponse::new(copy.is_binary.into(), copy.columns as i16, formats));
         self.socket.flush().await?;
         loop {
             match self.socket.receive(&self.server).await? {
@@ -332,20 +349,29 @@ impl Connection {
     }
 
     async fn copy_out(&mut self, mut copy: CopyOut) -> Result<u64> {
-        self.socket.send(CopyOutResponse::new(0, copy.columns as i16, vec![0; copy.columns]));
+        let formats = vec![copy.is_binary.into(); copy.columns];
+        self.socket.send(CopyOutResponse::new(copy.is_binary.into(), copy.columns as i16, formats));
         if let Some(header) = &copy.header {
             write_message(b'd', &mut self.socket.output, |out| out.extend_from_slice(header));
         }
         if self.socket.is_full() {
             self.socket.flush().await?;
         }
+        // Clients count on its being one message with the first row, as it is in PostgreSQL.
+        let mut prefix = if copy.is_binary { BINARY_HEADER } else { &[] };
+        let mut write = |data: &[u8], output: &mut Vec<u8>| {
+            write_message(b'd', output, |out| [std::mem::take(&mut prefix), data].iter().for_each(|it| out.extend(*it)))
+        };
         let mut rows = 0;
         while let Some(line) = self.socket.attend(copy.lines.next()).await?.transpose()? {
-            write_message(b'd', &mut self.socket.output, |out| out.extend_from_slice(&line));
+            write(&line, &mut self.socket.output);
             rows += 1;
             if self.socket.is_full() {
                 self.socket.flush().await?;
             }
+        }
+        if copy.is_binary {
+            write(BINARY_TRAILER, &mut self.socket.output);
         }
         self.socket.send(CopyDone::new());
         Ok(rows)
@@ -364,7 +390,7 @@ impl Started {
     }
 }
 
-fn stopped(mut entry: Entry, stop: Stop) -> Stop {
+pub(super) fn stopped(mut entry: Entry, stop: Stop) -> Stop {
     if let Stop::Failed(error) | Stop::Fatal(error) = &stop {
         entry.end(Err(error));
     }

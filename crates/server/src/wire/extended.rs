@@ -11,7 +11,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
 
 use exact::{Code, Error, Type};
-use language::{Argument, Command, Field};
+use language::{Argument, Command, CursorCommand, Field, Statement};
 use pgwire::messages::data::NoData;
 use pgwire::messages::extendedquery::{
     Bind, BindComplete, Close, CloseComplete, Describe, Execute, Parse, ParseComplete, PortalSuspended,
@@ -19,7 +19,7 @@ use pgwire::messages::extendedquery::{
 };
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse};
 use scheduler::{Kept, Suspended};
-use session::Moment;
+use session::{Description, Moment, Session};
 
 use super::connection::{Connection, Preface, Running};
 use super::parameters::{Parameter, arguments, array_oid, declared_type, is_array};
@@ -57,22 +57,24 @@ pub struct PreparedStatements {
 pub struct Portal {
     prepared: Arc<Prepared>,
     arguments: Vec<Argument>,
-    formats: Formats,
+    pub(super) formats: Formats,
     /// What an earlier `Describe` has left for `Execute` to send.
     preface: Preface,
-    state: State,
+    pub(super) state: State,
+    /// Whether it is a cursor `WITH HOLD`.
+    pub(super) is_held: bool,
     /// By the session's clock.
     opened_at: u64,
     _kept: Kept,
 }
 
-enum State {
+pub(super) enum State {
     /// With what it must see, if that may not be what the session sees when it runs.
     Bound(Option<Moment>),
     Suspended(Box<(Suspended<Cursor>, Entry)>),
     /// Its rows have all been sent.
     Done,
-    /// It had no rows to send, and is not run a second time.
+    /// It had no rows to send, or a `FETCH` has failed. It is not run a second time.
     Spent,
 }
 
@@ -86,6 +88,33 @@ impl Prepared {
     fn inferred_oid(&self, index: usize) -> Option<u32> {
         let (described, _) = self.description.get().filter(|_| !self.has_scenario)?;
         described.description.inferred.contains(&index).then(|| described_oid(described, index))
+    }
+}
+
+impl Portal {
+    /// One for a cursor's rows, which is yet to be given them.
+    pub(super) fn of_cursor(
+        name: &str,
+        cursor: &Cursor,
+        formats: Formats,
+        is_held: bool,
+        session: &Session,
+    ) -> exact::Result<Portal> {
+        let description = Description { fields: Some(cursor.rows.fields.clone()), ..Description::default() };
+        let kept = session.memory().keep(fields_bytes(&description))?;
+        let described = Described { description, parameter_types: vec![], column_types: cursor.types.clone() };
+        let prepared = Arc::new(Prepared {
+            text: String::new(),
+            is_empty: false,
+            has_scenario: false,
+            oids: vec![],
+            declared: vec![],
+            description: (described, kept).into(),
+            _kept: session.memory().nothing(),
+        });
+        let (opened_at, _kept) = (session.clock(), session.memory().keep(name.len())?);
+        let (preface, state) = (Preface::Nothing, State::Spent);
+        Ok(Portal { prepared, arguments: vec![], formats, preface, state, is_held, opened_at, _kept })
     }
 }
 
@@ -173,7 +202,7 @@ impl Connection {
             return Ok(description);
         }
         let mut described = match self.tree(prepared).await?.statements.first() {
-            Some(statement) => self.socket.attend(self.conversation.describe(statement, &prepared.declared)).await??,
+            Some(statement) => self.describe_statement(statement, &prepared.declared).await?,
             None => Described::default(),
         };
         let description = &mut described.description;
@@ -181,9 +210,43 @@ impl Connection {
         let types = prepared.declared.iter().enumerate();
         let types = types.map(|(index, ty)| ty.or(description.parameters.get(index).copied()).unwrap_or(Type::Text));
         description.parameters = types.collect();
-        let fields_bytes = description.fields.iter().flatten().map(|field| size_of::<Field>() + field.name.len()).sum();
-        let kept = self.conversation.session.memory().keep(fields_bytes)?;
+        let kept = self.conversation.session.memory().keep(fields_bytes(description))?;
         Ok(&prepared.description.get_or_init(|| (described, kept)).0)
+    }
+
+    async fn describe_statement(&mut self, statement: &Statement, declared: &[Option<Type>]) -> Result<Described> {
+        match &statement.command {
+            Command::Cursor(CursorCommand::Fetch { name, is_move: false, .. }) => {
+                Box::pin(self.describe_cursor(name)).await
+            }
+            Command::Cursor(CursorCommand::Declare { query, .. }) => {
+                let mut described = self.socket.attend(self.conversation.describe(query, declared)).await??;
+                described.description.fields = None;
+                Ok(described)
+            }
+            _ => Ok(self.socket.attend(self.conversation.describe(statement, declared)).await??),
+        }
+    }
+
+    /// What a `FETCH` gives.
+    pub(super) async fn describe_cursor(&mut self, name: &str) -> Result<Described> {
+        let portal = self.portals.get(name).ok_or_else(|| unknown_portal(name))?;
+        // It may be that of a `FETCH` from itself.
+        if matches!(portal.state, State::Bound(_) | State::Spent) {
+            return Err(cannot_be_run(name).into());
+        }
+        let prepared = portal.prepared.clone();
+        self.description(&prepared).await.cloned()
+    }
+
+    pub(super) fn check_room_for_portal(&self, name: &str) -> Result<()> {
+        if !name.is_empty() && self.portals.contains_key(name) {
+            return Err(Error::new(Code::new(b"42P03"), format!("cursor \"{name}\" already exists")).into());
+        }
+        if self.portals.len() >= PORTALS_MAX {
+            return Err(limits::exceeded(format!("a connection can have at most {PORTALS_MAX} open cursors")).into());
+        }
+        Ok(())
     }
 
     pub(super) async fn bind(&mut self, bind: Bind) -> Result<()> {
@@ -194,12 +257,7 @@ impl Connection {
         if given != needed {
             return Err(violation(format!("bind message supplies {given} parameters, but {needed} are needed")).into());
         }
-        if !name.is_empty() && self.portals.contains_key(&name) {
-            return Err(Error::new(Code::new(b"42P03"), format!("cursor \"{name}\" already exists")).into());
-        }
-        if self.portals.len() >= PORTALS_MAX {
-            return Err(limits::exceeded(format!("a connection can have at most {PORTALS_MAX} open cursors")).into());
-        }
+        self.check_room_for_portal(&name)?;
         let formats = Formats::new(bind.parameter_format_codes)?;
         formats.check_count(given)?;
         if name.is_empty() {
@@ -232,8 +290,10 @@ impl Connection {
         }
         let state = State::Bound(moment);
         let opened_at = self.conversation.session.clock();
-        self.portals
-            .insert(name, Portal { prepared, arguments, formats, preface: Preface::Nothing, state, opened_at, _kept });
+        self.portals.insert(
+            name,
+            Portal { prepared, arguments, formats, preface: Preface::Nothing, state, is_held: false, opened_at, _kept },
+        );
         self.socket.send(BindComplete::new());
         Ok(())
     }
@@ -254,9 +314,8 @@ impl Connection {
 
     /// A portal ends with the block or the savepoint in which it was opened.
     pub(super) fn close_ended_portals(&mut self) {
-        if let Some(ended_from) = self.conversation.session.take_ended_from() {
-            self.portals.retain(|_, portal| portal.opened_at < ended_from);
-        }
+        let ended = self.conversation.session.take_ended();
+        self.portals.retain(|_, portal| ended.spares(portal.opened_at, portal.is_held));
     }
 
     pub(super) async fn describe(&mut self, describe: Describe) -> Result<()> {
@@ -309,13 +368,9 @@ impl Connection {
             }
             State::Suspended(suspended) => {
                 self.conversation.session.check_not_failed()?;
-                let (cursor, mut entry) = *suspended;
-                self.conversation.wake(&entry);
-                Some(Running { cursor: cursor.resume().inspect_err(|error| entry.end(Err(error)))?, entry })
+                Some(self.resume(*suspended)?)
             }
-            State::Spent => {
-                return Err(Error::new(Code::new(b"55000"), format!("portal \"{name}\" cannot be run")).into());
-            }
+            State::Spent => return Err(cannot_be_run(&name).into()),
             State::Done => {
                 self.socket.send(CommandComplete::new("SELECT 0".to_owned()));
                 None
@@ -323,14 +378,25 @@ impl Connection {
         };
         let limit = if execute.max_rows > 0 { execute.max_rows as u64 } else { u64::MAX };
         if let Some(running) = running
-            && let Some(Running { cursor, entry }) = self.fetch(running, &portal.formats, limit).await?
+            && let Some(running) = self.fetch(running, &portal.formats, limit).await?
         {
-            self.conversation.rest(&entry);
             self.socket.send(PortalSuspended::new());
-            portal.state = State::Suspended(Box::new((Suspended::new(&entry.account, cursor), entry)));
+            portal.state = self.suspend(running);
         }
         self.portals.insert(name, portal);
         Ok(())
+    }
+
+    /// The state of a portal whose client has all the rows that it asked for.
+    pub(super) fn suspend(&self, Running { cursor, entry }: Running) -> State {
+        self.conversation.rest(&entry);
+        State::Suspended(Box::new((Suspended::new(&entry.account, cursor), entry)))
+    }
+
+    /// Fails if the statement has been stopped meanwhile.
+    pub(super) fn resume(&self, (cursor, mut entry): (Suspended<Cursor>, Entry)) -> exact::Result<Running> {
+        self.conversation.wake(&entry);
+        Ok(Running { cursor: cursor.resume().inspect_err(|error| entry.end(Err(error)))?, entry })
     }
 
     async fn open(&mut self, portal: &mut Portal) -> Result<Option<Running>> {
@@ -390,6 +456,14 @@ fn described_oid(Described { description, parameter_types, .. }: &Described, ind
     description.arrays.get(&index).map_or(description.parameters[index].oid_and_size().0, |members| array_oid(*members))
 }
 
-fn unknown_portal(name: &str) -> Error {
+fn fields_bytes(description: &Description) -> usize {
+    description.fields.iter().flatten().map(|field| size_of::<Field>() + field.name.len()).sum()
+}
+
+pub(super) fn cannot_be_run(name: &str) -> Error {
+    Error::new(Code::new(b"55000"), format!("portal \"{name}\" cannot be run"))
+}
+
+pub(super) fn unknown_portal(name: &str) -> Error {
     Error::new(Code::new(b"34000"), format!("portal \"{name}\" does not exist"))
 }

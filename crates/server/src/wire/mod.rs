@@ -8,6 +8,7 @@
 //! has to wait for it, or when it is large. So a small answer costs one read and one write.
 
 mod connection;
+mod cursors;
 mod extended;
 mod parameters;
 mod rows;

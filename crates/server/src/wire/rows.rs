@@ -5,7 +5,7 @@ use futures::StreamExt;
 use language::Field;
 use pg_catalog::PgType;
 use pgwire::messages::data::{FORMAT_CODE_BINARY, FORMAT_CODE_TEXT};
-use session::{Batch, Rows};
+use session::{Batch, Rows, write_values, write_with_length};
 
 use super::socket::Socket;
 use super::{Result, violation};
@@ -84,8 +84,8 @@ impl Cursor {
         Cursor { rows, types, sent: 0, batch: Batch { rows: 0, columns: vec![] }, next: 0 }
     }
 
-    /// Sends at most `limit` rows. Gives the command tag if it came to the end.
-    pub async fn send(&mut self, socket: &mut Socket, formats: &Formats, limit: u64) -> Result<Option<String>> {
+    /// Sends at most `limit` rows or, without formats, skips them. Gives the command tag if it came to the end.
+    pub async fn send(&mut self, socket: &mut Socket, formats: Option<&Formats>, limit: u64) -> Result<Option<String>> {
         // Or the descriptions of many results without rows would pile up.
         if socket.is_full() {
             socket.flush().await?;
@@ -100,7 +100,9 @@ impl Cursor {
                 self.next = 0;
                 continue;
             }
-            write_row(&self.batch.columns, self.next, &self.types, formats, &mut socket.output);
+            if let Some(formats) = formats {
+                write_row(&self.batch.columns, self.next, &self.types, formats, &mut socket.output);
+            }
             self.next += 1;
             self.sent += 1;
             count += 1;
@@ -114,15 +116,11 @@ impl Cursor {
 
 fn write_row(columns: &[Vector], row: usize, types: &[PgType], formats: &Formats, out: &mut Vec<u8>) {
     write_message(b'D', out, |out| {
-        out.extend((columns.len() as i16).to_be_bytes());
-        for (index, column) in columns.iter().enumerate() {
-            governor::checkpoint();
-            write_with_length(out, |out| match types.get(index) {
-                _ if !formats.is_binary(index) => column.write_text(row, out),
-                Some(array) if array.member().is_some() => write_array(&column.value(row), *array, out),
-                _ => column.value(row).write_binary(column.ty, out),
-            });
-        }
+        write_values(columns.len(), out, |index, out| match (&columns[index], types.get(index)) {
+            (column, _) if !formats.is_binary(index) => column.write_text(row, out),
+            (column, Some(array)) if array.member().is_some() => write_array(&column.value(row), *array, out),
+            (column, _) => column.value(row).write_binary(column.ty, out),
+        })
     });
 }
 
@@ -135,16 +133,6 @@ fn write_array(array: &Value, ty: PgType, out: &mut Vec<u8>) -> bool {
     out.extend(head[..if members.is_empty() { 3 } else { 5 }].iter().flat_map(|field| field.to_be_bytes()));
     members.iter().for_each(|value| write_with_length(out, |out| value.write_binary(member.held_as(), out)));
     true
-}
-
-/// Appends a value after its length, which is -1 if `write` says that it is NULL.
-fn write_with_length(out: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>) -> bool) {
-    out.extend((-1i32).to_be_bytes());
-    let start = out.len();
-    if write(out) {
-        let length = (out.len() - start) as i32;
-        out[start - 4..start].copy_from_slice(&length.to_be_bytes());
-    }
 }
 
 /// Appends a whole message; or nothing, if the statement is stopped while the body is written.

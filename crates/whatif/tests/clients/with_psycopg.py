@@ -46,6 +46,13 @@ class Psycopg(TestCase):
             copy.set_types(["int4", "text"])
             self.assertEqual(list(copy.rows()), rows)
 
+    def test_a_named_cursor_reads_a_scenario(self):
+        for binary in False, True:
+            with self.db.cursor("held", withhold=True, binary=binary) as cursor:
+                cursor.itersize = 1
+                rows = list(cursor.execute(CUT, [Decimal("0.9"), "Basic"]))
+                self.assertEqual(rows, [("Basic", Decimal("1.35")), ("Plus", Decimal("0.2"))])
+
     def test_a_capture_sends_notices(self):
         notices = []
         self.db.add_notice_handler(notices.append)
@@ -199,9 +206,9 @@ class Psycopg(TestCase):
     def test_what_pg_catalog_does_not_list_is_no_error(self):
         self.db.execute("CREATE TABLE unlisted (n integer); CREATE SCENARIO emptied AS (DELETE FROM unlisted)")
         self.db.execute("CREATE CAPTURE counted AS SELECT count(*) FROM unlisted")
-        for name in "emptied.counted", "whatif.captures":
+        for name, columns in ("emptied.counted", [("count",)]), ("whatif.captures", []):
             query = f"SELECT attname FROM pg_attribute WHERE attrelid = '{name}'::regclass"
-            self.assertEqual(self.db.execute(query).fetchall(), [])
+            self.assertEqual(self.db.execute(query).fetchall(), columns)
         self.db.execute("DROP CAPTURE counted; DROP SCENARIO emptied; DROP TABLE unlisted")
         self.assertEqual(self.db.execute("SELECT current_setting('max_index_keys')").fetchone(), ("32",))
 

@@ -47,7 +47,60 @@ pub fn output(command: &mut Command) -> String {
 }
 
 pub fn python() -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../target/python/bin/python")
+    python_of("python")
+}
+
+/// That of one of the environments which `make` installs.
+fn python_of(environment: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../target/{environment}/bin/python"))
+}
+
+/// Runs a script of checks. The named scenario is for tools that parse SQL, and so cannot send `WHAT IF`.
+fn drive(environment: &str, script: &str) {
+    let service = prepared_service();
+    service.connect(0).unwrap().execute("CREATE SCENARIO autumn AS (UPDATE plans SET rate = rate * 2)").unwrap();
+    output(client(&service, python_of(environment)).arg(script));
+}
+
+#[test]
+fn adbc() {
+    drive("drivers", "with_adbc.py");
+}
+
+#[test]
+fn asyncpg() {
+    drive("drivers", "with_asyncpg.py");
+}
+
+#[test]
+fn duckdb() {
+    drive("drivers", "with_duckdb.py");
+}
+
+#[test]
+fn ibis() {
+    drive("drivers", "with_ibis.py");
+}
+
+#[test]
+fn polars() {
+    drive("drivers", "with_polars.py");
+}
+
+#[test]
+fn dbt() {
+    drive("dbt", "with_dbt.py");
+}
+
+#[test]
+#[ignore = "`make superset` installs it, and runs this"]
+fn superset() {
+    drive("superset", "with_superset.py");
+}
+
+#[test]
+fn psql() {
+    drive("python", "with_psql.py");
 }
 
 #[test]

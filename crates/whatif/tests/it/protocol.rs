@@ -18,7 +18,7 @@ pub fn prepare_endless(connection: &mut Connection) {
     connection.copy("n", (0..20_000).map(|i| format!("{i}\n")).collect::<String>().as_bytes()).unwrap().unwrap();
 }
 
-fn assert_as_postgres(exchanges: &[(&[Vec<u8>], u8)]) {
+pub fn assert_as_postgres(exchanges: &[(&[Vec<u8>], u8)]) {
     let (service, oracle) = (Service::start(WHATIF, 1).unwrap(), Oracle::start().unwrap());
     let mut ours = Raw::connect(&service.addresses()[0]);
     let mut theirs = Raw::sign_in(UnixStream::connect(oracle.socket()).unwrap(), oracle::SUPERUSER, "postgres");
@@ -106,15 +106,15 @@ fn statements_and_portals() {
     ]);
 }
 
-fn run(sql: &str) -> Vec<u8> {
+pub fn run(sql: &str) -> Vec<u8> {
     [parse("", sql, &[]), bind("", "", false, &[]), execute("", 0)].concat()
 }
 
-fn open(portal: &str, sql: &str) -> Vec<u8> {
+pub fn open(portal: &str, sql: &str) -> Vec<u8> {
     [parse("", sql, &[]), bind(portal, "", false, &[])].concat()
 }
 
-const ALL_OF_T: &str = "SELECT a + 0 AS a FROM t ORDER BY 1";
+pub const ALL_OF_T: &str = "SELECT a + 0 AS a FROM t ORDER BY 1";
 
 #[test]
 fn all_that_comes_before_one_sync_is_one_transaction() {
@@ -430,22 +430,26 @@ fn the_catalogs_engine_is_given_only_what_it_computes_rightly_and_within_bounds(
     for (sql, code) in [
         ("SELECT 2147483647 + 1 AS version", "22003"),
         ("SELECT 'pg_x', no_such_function(1)", "42883"),
-        ("SELECT current_schemas(true), 0.1 + 0.2", "0A000"),
         ("SELECT version(), 2147483647 + 1", "22003"),
-        ("SELECT 16777216 * 16777216 * 16777216 FROM pg_class", "0A000"),
-        ("SELECT 2.5::int FROM pg_class", "0A000"),
-        ("SELECT backend_start AT TIME ZONE 'Europe/Paris' FROM pg_stat_activity", "0A000"),
-        ("SELECT DISTINCT '1 day'::interval FROM pg_class", "0A000"),
+        ("SELECT 16777216 * 16777216 * 16777216 FROM pg_class", "22003"),
         ("SELECT lag(oid, 2000000000) OVER () FROM pg_class", "0A000"),
         ("SELECT 1 FROM pg_class GROUP BY CUBE (oid, relname)", "0A000"),
-        (&nested, "53200"),
         (&doubling, "53200"),
-        (&joins, "53200"),
-        (&windows, "53200"),
-        (&joins.replace("count(*)", "never_planned"), "53200"),
-        (&format!("SELECT 1 FROM pg_class WHERE true{}", " AND oid IN (SELECT oid FROM pg_type)".repeat(60)), "53200"),
+        (&doubling.replace("SELECT 1", "SELECT *"), "53200"),
+        (&joins.replace("count(*)", "never_planned"), "42703"),
+        ("SELECT * FROM pg_type a, pg_type b, pg_type c, pg_type d", "53200"),
+        ("SELECT count(*) FROM pg_am, generate_series(1, 2000000000)", "53200"),
+        ("SELECT repeat('a', 1000000) FROM pg_type a, pg_type b", "53200"),
+        ("WITH RECURSIVE r AS (SELECT amname::text AS t FROM pg_am UNION ALL SELECT t || t FROM r) TABLE r", "53200"),
     ] {
         assert_eq!(connection.run(sql).unwrap().unwrap_err().code, code, "{sql}");
+    }
+    let subqueries =
+        format!("SELECT 1 FROM pg_class WHERE true{}", " AND oid IN (SELECT oid FROM pg_class)".repeat(60));
+    let mut rows = |sql: &str| connection.execute(sql).unwrap().rows;
+    assert_eq!(rows(&joins), rows("SELECT count(*) FROM pg_type"));
+    for sql in [nested, windows, subqueries] {
+        assert_eq!(rows(&sql).len(), rows("TABLE pg_class").len(), "{sql}");
     }
 }
 

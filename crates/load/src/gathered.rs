@@ -1,0 +1,83 @@
+//! The rows of a run of `INSERT`s in one transaction, which are written together.
+//!
+//! Drivers send a frame or a batch as one statement for each row, and a synced file for each takes milliseconds. So only the
+//! first rows for a table are written at once. Those that follow are checked and wait here, until they are many or the session
+//! comes to anything but another `INSERT`. A savepoint is such a thing, so whatever undoes a statement undoes all that waits.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use exact::{Error, Result, Value};
+use parking_lot::Mutex;
+use statement::Call;
+
+use crate::loader::Loader;
+use crate::statements::write_rows;
+
+const GATHERED_BYTES_MAX: usize = 1 << 20;
+
+/// One transaction's. Its clones are the same rows.
+#[derive(Clone, Default)]
+pub struct Gathered(Arc<Mutex<Waiting>>);
+
+#[derive(Default)]
+struct Waiting {
+    /// For each table to which the run has written. So the transaction has changes whenever rows wait.
+    rows: BTreeMap<String, Vec<Vec<Value>>>,
+    bytes: usize,
+}
+
+impl Gathered {
+    /// Takes whole rows of a table.
+    pub(crate) async fn add(&self, call: &Call, loader: &Loader, table: &str, rows: Vec<Vec<Value>>) -> Result<()> {
+        if rows.is_empty() {
+            return Ok(());
+        }
+        let is_due = {
+            let mut waiting = self.0.lock();
+            let is_first = !waiting.rows.contains_key(table);
+            waiting.bytes += rows.iter().flatten().map(size_bytes).sum::<usize>();
+            waiting.rows.entry(table.to_owned()).or_default().extend(rows);
+            is_first || waiting.bytes > GATHERED_BYTES_MAX
+        };
+        if is_due { self.write(call, loader).await } else { Ok(()) }
+    }
+
+    /// Whether a run is under way.
+    pub fn is_open(&self) -> bool {
+        !self.0.lock().rows.is_empty()
+    }
+
+    /// About what the rows take.
+    pub fn size_bytes(&self) -> usize {
+        self.0.lock().bytes
+    }
+
+    /// Ends the run, and adds its rows to the call's transaction. If that fails or is dropped, the transaction has to fail.
+    pub async fn finish(&self, call: &Call, loader: &Loader) -> Result<()> {
+        self.write(call, loader).await.map(|()| self.0.lock().rows.clear())
+    }
+
+    async fn write(&self, call: &Call, loader: &Loader) -> Result<()> {
+        let taken: Vec<_> = {
+            let mut waiting = self.0.lock();
+            waiting.bytes = 0;
+            let tables = waiting.rows.iter_mut().filter(|(_, rows)| !rows.is_empty());
+            tables.map(|(name, rows)| (name.clone(), std::mem::take(rows))).collect()
+        };
+        for (name, rows) in taken {
+            let table = call.transaction.find(&name).await?.ok_or_else(|| Error::internal("rows wait for no table"))?;
+            write_rows(call, loader, &table.entry, &rows).await?;
+        }
+        Ok(())
+    }
+}
+
+fn size_bytes(value: &Value) -> usize {
+    size_of::<Value>()
+        + match value {
+            Value::Text(text) => text.len(),
+            Value::Numeric(number) => number.digits.bits().div_ceil(8) as usize,
+            _ => 0,
+        }
+}

@@ -1,0 +1,129 @@
+//! Cursors, binary `COPY` and runs of `INSERT`s, message by message against PostgreSQL.
+
+use bench::Service;
+
+use crate::WHATIF;
+use crate::protocol::{ALL_OF_T, ENDLESS, assert_as_postgres, open, prepare_endless, run};
+use crate::raw::*;
+
+const FIVE_ROWS: &str = "CREATE TABLE t (a integer NOT NULL); INSERT INTO t VALUES (1), (2), (3), (4), (5)";
+
+/// Each line is one message, and `@` stands for all the rows of `t`.
+fn assert_script_as_postgres(script: &str) {
+    let lines = [FIVE_ROWS].into_iter().chain(script.lines());
+    let messages: Vec<_> = lines.map(|line| [query(&line.replace('@', ALL_OF_T))]).collect();
+    assert_as_postgres(&messages.iter().map(|message| (&message[..], b'Z')).collect::<Vec<_>>());
+}
+
+#[test]
+fn a_cursor_goes_forwards_through_the_rows_of_its_moment() {
+    assert_script_as_postgres(
+        "DECLARE c CURSOR FOR @
+         BEGIN; INSERT INTO t VALUES (6); INSERT INTO t VALUES (7); DECLARE c NO SCROLL CURSOR FOR @
+         DECLARE b BINARY CURSOR FOR @; DELETE FROM t; FETCH c; FETCH 2 FROM b
+         MOVE FORWARD 2 IN c; FETCH NEXT FROM c; FETCH ALL c; FETCH c; MOVE ALL b
+         CLOSE c; DECLARE c CURSOR FOR SELECT nspname || '' FROM pg_namespace WHERE oid = 11; FETCH 5 c
+         DECLARE c CURSOR FOR @
+         FETCH b
+         ROLLBACK; FETCH b
+         DECLARE c CURSOR FOR @; FETCH c; CLOSE ALL; CLOSE c",
+    );
+}
+
+#[test]
+fn a_cursor_ends_with_its_savepoint_and_a_held_one_outlasts_only_a_commit() {
+    assert_script_as_postgres(
+        "DECLARE alone CURSOR WITH HOLD FOR @
+         BEGIN; DECLARE early CURSOR FOR @; DECLARE held CURSOR WITH HOLD FOR @; SAVEPOINT s
+         DECLARE late CURSOR WITH HOLD FOR @; FETCH early; ROLLBACK TO s; FETCH early; FETCH late
+         ROLLBACK TO s; COMMIT; DELETE FROM t
+         FETCH held; FETCH alone; FETCH early
+         BEGIN; DECLARE undone CURSOR WITH HOLD FOR @; FETCH held; ROLLBACK; FETCH held; FETCH undone
+         DECLARE failed CURSOR WITH HOLD FOR @; SELECT nothing
+         FETCH failed
+         DROP TABLE t
+         FETCH ALL alone
+         DISCARD ALL
+         FETCH held",
+    );
+}
+
+#[test]
+fn a_cursor_takes_parameters_and_is_a_portal() {
+    let declare = "DECLARE c CURSOR FOR SELECT a + $1 AS a FROM t ORDER BY 1";
+    assert_as_postgres(&[
+        (&[query(&format!("{FIVE_ROWS}; BEGIN"))], b'Z'),
+        (
+            &[parse("", declare, &[]), describe('S', ""), bind("", "", false, &[Some(b"10")]), execute("", 0), sync()],
+            b'Z',
+        ),
+        (&[describe('P', "c"), execute("c", 1), sync()], b'Z'),
+        (&[parse("f", "FETCH 2 c", &[]), describe('S', "f"), sync()], b'Z'),
+        (&[bind("", "f", true, &[]), describe('P', ""), execute("", 0), sync()], b'Z'),
+        (&[close('P', "c"), run("FETCH c"), sync()], b'Z'),
+    ]);
+}
+
+#[test]
+fn a_cursor_that_has_failed_does_not_seem_to_have_ended() {
+    let service = Service::start(WHATIF, 1).unwrap();
+    let mut connection = service.connect(0).unwrap();
+    prepare_endless(&mut connection);
+    let mut code = |sql: &str| connection.run(sql).unwrap().unwrap_err().code;
+    let declare = format!("BEGIN; DECLARE c CURSOR FOR {ENDLESS}; SAVEPOINT s");
+    assert_eq!(code(&format!("{declare}; SET statement_timeout = 200; FETCH c")), "57014");
+    assert_eq!(code("ROLLBACK TO s; FETCH c"), "55000");
+    assert_eq!(code("ROLLBACK TO s; FETCH BACKWARD c"), "0A000");
+    let many: String = (0..100).map(|number| format!("; DECLARE c{number} CURSOR FOR SELECT 1")).collect();
+    assert_eq!(code(&format!("ROLLBACK TO s{many}")), "53400");
+}
+
+#[test]
+fn binary_copy_in_and_out() {
+    let copy = |data: &[u8]| {
+        let bytes = data.chunks(3).flat_map(|chunk| message(b'd', chunk)).collect();
+        [query("COPY t (a, b) FROM STDIN (FORMAT binary)"), bytes, message(b'c', b"")]
+    };
+    let file = |rows: &[u8]| [b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0", rows, b"\xff\xff"].concat();
+    assert_as_postgres(&[
+        (&[query("CREATE TABLE t (a integer NOT NULL, b varchar(2), c numeric(4,2) DEFAULT 1.5)")], b'Z'),
+        (&[query("COPY t TO STDOUT BINARY")], b'Z'),
+        (&copy(&file(b"\0\x02\0\0\0\x04\0\0\0\x07\0\0\0\x02\xc3\xa9\0\x02\0\0\0\x04\0\0\0\x08\xff\xff\xff\xff")), b'Z'),
+        (&copy(&file(b"\0\x02\xff\xff\xff\xff\xff\xff\xff\xff")), b'Z'),
+        (&copy(&file(b"\0\x02\0\0\0\x04\0\0\0\x07\0\0\0\x03abc")), b'Z'),
+        (&copy(&file(b"\0\x02\0\0\0\x04\0\0\0\x07\0\0\0\x01\xc3")), b'Z'),
+        (&copy(&file(b"\0\x02\0\0\0\x08\0\0\0\0\0\0\0\x07\0\0\0\0")), b'Z'),
+        (&copy(&file(b"\0\x02\0\0\0\x04\0\0\0\x07\0\0\0\x09a")), b'Z'),
+        (&copy(&file(b"\0\x01\0\0\0\x04\0\0\0\x07")), b'Z'),
+        (&copy(&file(b"\xff\xff")), b'Z'),
+        (&copy(b"1,a\n2,b\n3,c\n4,d\n5,e\n6,f\n"), b'Z'),
+        (&[query("COPY (SELECT *, DATE '2026-01-05', 0.5::real FROM t ORDER BY a) TO STDOUT (FORMAT binary)")], b'Z'),
+    ]);
+}
+
+#[test]
+fn the_rows_of_a_run_of_inserts_are_seen_and_undone_like_any_others() {
+    let three = |first: u32| (first..first + 3).map(|a| format!("INSERT INTO t VALUES ({a}); ")).collect::<String>();
+    let steps = [
+        "BEGIN; # @",
+        "# SAVEPOINT s; # ROLLBACK TO s; # COMMIT; @",
+        "BEGIN; # UPDATE t SET a = a + 1; # SAVEPOINT s; # INSERT INTO t VALUES (NULL)",
+        "ROLLBACK TO s; # RELEASE s; # COMMIT AND CHAIN; # ROLLBACK; @",
+        "# INSERT INTO t SELECT count(*) FROM t; # INSERT INTO t VALUES ((SELECT count(*) FROM t)); #",
+        "@; # TRUNCATE t; # ALTER TABLE t RENAME TO u; CREATE TEMPORARY TABLE t (a integer); # INSERT INTO u VALUES (0); #",
+        "BEGIN; # SELECT nothing",
+        "COMMIT; @; SELECT sum(a) FROM u",
+    ];
+    let script = steps.join("\n");
+    let parts = script
+        .split('#')
+        .zip(0..)
+        .map(|(part, number)| if number == 0 { part.into() } else { three(10 * number) + part });
+    assert_script_as_postgres(&parts.collect::<String>());
+    let insert = |a: u32| run(&format!("INSERT INTO t VALUES ({a})"));
+    assert_as_postgres(&[
+        (&[query(FIVE_ROWS)], b'Z'),
+        (&[insert(6), insert(7), open("p", ALL_OF_T), insert(8), insert(9), execute("p", 0), insert(10), sync()], b'Z'),
+        (&[query(ALL_OF_T)], b'Z'),
+    ]);
+}
