@@ -173,6 +173,8 @@ CREATE FUNCTION pg_is_other_temp_schema(wanted oid) RETURNS bool RETURN false;
 CREATE FUNCTION pg_is_in_recovery() RETURNS bool RETURN false;
 CREATE FUNCTION pg_encoding_to_char(encoding int4) RETURNS name RETURN 'UTF8';
 CREATE FUNCTION pg_client_encoding() RETURNS name RETURN 'UTF8';
+-- No snapshot can be shared. DuckDB takes an empty name for that, and an error would fail its transaction.
+CREATE FUNCTION pg_export_snapshot() RETURNS text RETURN '';
 -- There are no such locks to release.
 CREATE FUNCTION pg_advisory_unlock_all() RETURNS text RETURN '';
 

@@ -24,6 +24,16 @@ pub fn check_length(bytes: usize) -> Result<()> {
     check(bytes <= VALUE_BYTES_MAX, || format!("a value is longer than {} MiB", VALUE_BYTES_MAX >> 20))
 }
 
+/// A result of the engine's. One that has passed the engine's own bound has passed ours.
+pub fn bounded(result: Result<Value>) -> Result<Value> {
+    match &result {
+        Ok(value) => check_length(crate::types::as_str(value).len())?,
+        Err(error) if error.code == Code::new(b"54000") => check_length(usize::MAX)?,
+        Err(_) => {}
+    }
+    result
+}
+
 /// To be called for each row that is kept.
 pub fn check_memory() -> Result<()> {
     check(Account::current().bytes() <= MEMORY_BYTES_MAX, || format!("it takes over {} MiB", MEMORY_BYTES_MAX >> 20))

@@ -1,4 +1,5 @@
 -- What there is
+SELECT nspname FROM pg_namespace WHERE nspname !~ '^pg_t' ORDER BY 1
 SELECT nspname, relname, relkind, relnatts, relpersistence, relhasindex, pg_table_is_visible(c.oid), obj_description(c.oid, 'pg_class') FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE nspname IN ('public', 'sales') ORDER BY 1, 2
 SELECT attrelid::regclass, attname, attnum, atttypid, atttypmod, attlen, attnotnull, atthasdef, format_type(atttypid, atttypmod), col_description(attrelid, attnum) FROM pg_attribute WHERE attrelid IN ('plans'::regclass, 'sales."Calls"'::regclass) AND attnum > 0 ORDER BY attrelid::regclass::text, attnum
 SELECT table_name, column_name, ordinal_position, is_nullable, column_default, data_type, character_maximum_length, numeric_precision, numeric_precision_radix, numeric_scale, datetime_precision, udt_name FROM information_schema.columns WHERE table_schema IN ('public', 'sales') AND table_name <> 'cheap' ORDER BY 1, 3
@@ -75,3 +76,7 @@ SELECT column_name FROM information_schema.columns WHERE table_name = 'pg_namesp
 -- Only the rows within a limit have effects
 SELECT set_config('our.last', amname, false), CASE WHEN oid = 0 THEN upper(set_config('our.own', 'y', false)) END FROM pg_am ORDER BY oid LIMIT 1
 SELECT current_setting('our.last'), current_setting('our.own')
+
+-- A relation stays the same through a rename
+SELECT set_config('our.id', 'plans'::regclass::oid::text, false) IS NULL; ALTER TABLE plans RENAME TO tariffs
+SELECT current_setting('our.id')::oid::regclass, table_name, pg_get_viewdef('cheap') LIKE '%tariffs%' FROM information_schema.view_table_usage WHERE view_name = 'cheap'

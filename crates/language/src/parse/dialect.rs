@@ -42,6 +42,7 @@ impl Dialect for Ours {
         allow_extract_custom() -> bool;
         allow_extract_single_quotes() -> bool;
         supports_array_typedef_with_brackets() -> bool;
+        supports_bitwise_shift_operators() -> bool;
         supports_comma_separated_trim() -> bool;
         supports_empty_projections() -> bool;
         supports_filter_during_aggregation() -> bool;

@@ -1,7 +1,8 @@
 //! What there is, with its object ids, and which relation a bare name stands for.
 //!
 //! That has to be the one that a statement would read (`tables::SearchPath`), since clients ask here for the types of what they
-//! then select. An id is a hash of a name, so that it is the same in each query and on every node.
+//! then select. An object id is a hash of an entry's id, or else of a name,
+//! so that it is the same in each query and on every node.
 
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
@@ -75,7 +76,7 @@ impl Listing {
             let name = &entry.table.name;
             if matches!(entry.kind(), Kind::Schema | Kind::Scenario) {
                 let owner = listing.role(&entry.owner);
-                let schema = listing.schema(name);
+                let schema = listing.schema(name.trim_end_matches('.'));
                 (schema.owner, schema.is_scenario) = (owner, entry.kind() == Kind::Scenario);
             } else {
                 listing.add(name, entry, entry.kind() == Kind::Capture && !trusted.contains(&entry.owner));
@@ -97,7 +98,8 @@ impl Listing {
 
     fn add(&mut self, whole: &str, entry: &Arc<Entry>, is_doubted: bool) {
         self.schema(schema_and_name(whole).0);
-        let (id, owner) = (new_id(&mut self.taken_ids, "relation", whole), self.role(&entry.owner));
+        let identity = if whole == entry.table.name { entry.id.0.to_string() } else { whole.to_owned() };
+        let (id, owner) = (new_id(&mut self.taken_ids, "relation", &identity), self.role(&entry.owner));
         let definition = Definition::Stored(entry.clone());
         self.relations.insert(whole.to_owned(), Listed { id, owner, definition, is_doubted });
     }

@@ -1,7 +1,10 @@
 //! The rows about relations and their columns.
 
+use std::collections::HashMap;
+
 use exact::{Result, Type, Value};
-use language::{Kind, TableColumn};
+use language::{Kind, Mention, Rewritten, TableColumn, quote_relation};
+use tables::View;
 
 use super::listing::{Definition, Listed, Listing, schema_and_name};
 use crate::interpreter::{Row, push_row};
@@ -15,6 +18,7 @@ const DEFAULT_BYTES_MIN: usize = 32;
 
 /// `given.relations`
 pub fn relations(listing: &Listing) -> Vec<Row> {
+    let by_id = by_id(listing);
     let row = |(whole, listed): (&String, &Listed)| {
         governor::checkpoint();
         let (schema, name) = schema_and_name(whole);
@@ -40,17 +44,43 @@ pub fn relations(listing: &Listing) -> Vec<Row> {
             Value::Int(stored.map(|relation| relation.bytes() as i64).sum()),
             Value::Bool(listing.shows(whole)),
             of_kind(Kind::Capture).map_or(Value::Null, |_| text("capture")),
-            listed.entry().and_then(|entry| entry.view()).map_or(Value::Null, |view| text(format!("{};", view.query))),
+            listed
+                .entry()
+                .and_then(|entry| entry.view())
+                .map_or(Value::Null, |view| text(definition(view, &by_id) + ";")),
         ]
     };
     listing.relations.iter().map(row).collect()
 }
 
+/// The stored relations with their whole names, by their entries' ids.
+type ById<'a> = HashMap<u64, (&'a String, &'a Listed)>;
+
+fn by_id(listing: &Listing) -> ById<'_> {
+    let own = listing.relations.iter().filter_map(|(whole, listed)| {
+        listed.entry().filter(|entry| entry.table.name == *whole).map(|entry| (entry.id.0, (whole, listed)))
+    });
+    own.collect()
+}
+
+/// As it was written, but with the names that its inputs have now.
+fn definition(view: &View, by_id: &ById) -> String {
+    let names = view.inputs.iter().filter_map(|input| Some((&input.name, by_id.get(&input.id.0)?.0)));
+    let renamed: HashMap<_, _> = names.filter(|(then, now)| then != now).collect();
+    let mentions = if renamed.is_empty() { vec![] } else { Mention::all_in(&view.query).unwrap_or_default() };
+    let replacements = mentions.into_iter().filter_map(|mention| {
+        let item = mention.replaced_by(quote_relation(renamed.get(&mention.name)?));
+        Some((mention, item))
+    });
+    Rewritten::new(&view.query, replacements.collect()).text
+}
+
 /// `given.inputs`
 pub fn inputs(listing: &Listing) -> Vec<Row> {
+    let by_id = by_id(listing);
     let of_reader = listing.relations.values().flat_map(|reader| {
         let inputs = reader.entry().and_then(|entry| entry.view()).into_iter().flat_map(|view| &view.inputs);
-        inputs.filter_map(|input| Some(vec![Value::Int(reader.id), Value::Int(listing.relations.get(&input.name)?.id)]))
+        inputs.filter_map(|input| Some(vec![Value::Int(reader.id), Value::Int(by_id.get(&input.id.0)?.1.id)]))
     });
     of_reader.collect()
 }

@@ -194,8 +194,7 @@ impl Compiler {
         }
         let call = Expr::call(function, columns)?;
         Ok(Scalar::computed(PgType::of(call.ty()), typed, move |values| {
-            let value = call.evaluate_row(&|column| values[column.id as usize].clone())?;
-            limits::check_length(as_str(&value).len()).map(|()| value)
+            limits::bounded(call.evaluate_row(&|column| values[column.id as usize].clone()))
         }))
     }
 }

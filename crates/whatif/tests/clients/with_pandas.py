@@ -50,6 +50,15 @@ class Pandas(TestCase):
             self.db.exec_driver_sql("SELECT (SELECT nspname FROM pg_namespace)")
         self.assertEqual(raised.exception.orig.sqlstate, "21000")
 
+    def test_a_frame_is_written_to_a_few_files(self):
+        frame = pandas.DataFrame({"id": range(2000), "word": "é"})
+        with self.db.begin() as transaction:
+            frame.to_sql("sheet", self.db, index=False)
+            pandas.testing.assert_frame_equal(pandas.read_sql("TABLE sheet ORDER BY id", self.db), frame)
+            # A file for each row would take a megabyte.
+            self.assertLess(self.db.exec_driver_sql("SELECT pg_table_size('sheet')").scalar(), 100_000)
+            transaction.rollback()
+
     def test_inspection(self):
         inspector = sqlalchemy.inspect(self.db)
         self.assertEqual(sorted(inspector.get_table_names()), ["calls", "plans", "revenue"])

@@ -108,7 +108,9 @@ fn psql_describes_tables_and_captures() {
     let service = prepared_service();
     let printed =
         output(client(&service, "psql").args(["-X", "-A", "-e", "-v", "ON_ERROR_STOP=1", "-f", "describe.psql"]));
-    assert_eq!(printed, include_str!("../clients/describe.out"));
+    let size =
+        service.connect(0).unwrap().execute("SELECT pg_size_pretty(nullif(pg_table_size('revenue'), 0))").unwrap();
+    assert_eq!(printed, include_str!("../clients/describe.out").replace("SIZE", size.scalar().unwrap()));
 }
 
 #[test]

@@ -1,9 +1,9 @@
 //! Cursors, binary `COPY` and runs of `INSERT`s, message by message against PostgreSQL.
 
-use bench::Service;
+use bench::{Connection, Login, Service};
 
 use crate::WHATIF;
-use crate::protocol::{ALL_OF_T, ENDLESS, assert_as_postgres, open, prepare_endless, run};
+use crate::protocol::{ALL_OF_T, assert_as_postgres, open, run};
 use crate::raw::*;
 
 const FIVE_ROWS: &str = "CREATE TABLE t (a integer NOT NULL); INSERT INTO t VALUES (1), (2), (3), (4), (5)";
@@ -67,11 +67,16 @@ fn a_cursor_takes_parameters_and_is_a_portal() {
 #[test]
 fn a_cursor_that_has_failed_does_not_seem_to_have_ended() {
     let service = Service::start(WHATIF, 1).unwrap();
-    let mut connection = service.connect(0).unwrap();
-    prepare_endless(&mut connection);
+    let user = "CREATE USER ada PASSWORD 'x'; ALTER USER ada SET statement_timeout = '3s'";
+    service.connect(0).unwrap().execute(user).unwrap();
+    let mut login = Login::default();
+    (login.user, login.password) = ("ada".into(), Some("x".into()));
+    let mut connection = Connection::open(&service.addresses()[0], &login, TIMEOUT).unwrap();
+    connection.execute("BEGIN; DECLARE c CURSOR FOR SELECT generate_series(1, 5); SAVEPOINT s").unwrap();
+    // A user's quota is for all the fetches together.
+    std::thread::sleep(std::time::Duration::from_secs(4));
     let mut code = |sql: &str| connection.run(sql).unwrap().unwrap_err().code;
-    let declare = format!("BEGIN; DECLARE c CURSOR FOR {ENDLESS}; SAVEPOINT s");
-    assert_eq!(code(&format!("{declare}; SET statement_timeout = 200; FETCH c")), "57014");
+    assert_eq!(code("FETCH c"), "57014");
     assert_eq!(code("ROLLBACK TO s; FETCH c"), "55000");
     assert_eq!(code("ROLLBACK TO s; FETCH BACKWARD c"), "0A000");
     let many: String = (0..100).map(|number| format!("; DECLARE c{number} CURSOR FOR SELECT 1")).collect();

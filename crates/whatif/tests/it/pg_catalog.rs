@@ -14,7 +14,7 @@ const SETUP: &str = "
     CREATE USER ann PASSWORD 'x'";
 
 fn shown(outcome: Outcome) -> String {
-    let shown = outcome.map_or_else(|error| error.code, |answer| answer.to_string());
+    let shown = outcome.map_or_else(|error| format!("error {}", error.code), |answer| answer.to_string());
     // Without the types, since we send a `regclass` and its kin as text.
     let without_type = |part: &str| part.trim_start_matches(|it: char| it.is_ascii_digit()).to_owned();
     shown.split("(type ").map(without_type).collect()
