@@ -38,7 +38,7 @@ impl Compiler {
         Ok(match to.name() {
             _ if from == to => value,
             _ if is_from_text && to.is_named_id() => self.look_up(value, to)?,
-            _ if from.is_named_id() && wanted == Type::Text => {
+            _ if from.is_named_id() && to.is_string() => {
                 Scalar { ty: to, ..self.call_named(&format!("name_of_{}", from.name()), vec![value])? }
             }
             // A function is known here by its name alone.

@@ -134,6 +134,11 @@ async fn sign_in(
         let error = Error::new(Code::new(b"3D000"), format!("database \"{database}\" does not exist"));
         return Err(error.with_hint(format!("The only database is \"{DATABASE}\".")).into());
     }
+    // It would take each capture for a table, and its dump would pass for a backup.
+    if parameters.get("application_name").is_some_and(|name| ["pg_dump", "pg_dumpall"].contains(&name.as_str())) {
+        let hint = "A dump would lack captures, scenarios and distributions. Export rows with COPY … TO.";
+        return Err(Error::unsupported("pg_dump").with_hint(hint).into());
+    }
     let mut conversation = Conversation::open(server, identity, client, hang_up_test)?;
     let options = parameters.remove("options").unwrap_or_default();
     // JDBC sends its machine's zone unasked, beside this style of dates, and goes by the zone that is reported back.

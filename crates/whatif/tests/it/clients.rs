@@ -114,6 +114,13 @@ fn psql_describes_tables_and_captures() {
 }
 
 #[test]
+fn pg_dump_is_told_why_it_is_refused() {
+    let dump = client(&prepared_service(), "pg_dump").output().unwrap();
+    assert!(!dump.status.success() && dump.stdout.is_empty());
+    assert!(String::from_utf8_lossy(&dump.stderr).contains("A dump would lack captures"), "{dump:?}");
+}
+
+#[test]
 fn psycopg() {
     output(client(&prepared_service(), python()).arg("with_psycopg.py"));
 }

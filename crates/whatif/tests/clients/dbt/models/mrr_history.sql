@@ -1,4 +1,4 @@
-{{ config(materialized='incremental', unique_key='month', grants={'select': ['public']}) }}
+{{ config(materialized='incremental', unique_key='month') }}
 
 select month, mrr from {{ ref('mrr_movements') }}
 {% if is_incremental() %}
