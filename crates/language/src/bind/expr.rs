@@ -125,12 +125,12 @@ impl Binder<'_> {
             Ast::IsNotUnknown(value) => self.predicate(value, "IS NOT UNKNOWN").map(is_null).map(not),
             Ast::IsNotDistinctFrom(left, right) => self.compare(left, Function::Same, right),
             Ast::IsDistinctFrom(left, right) => self.compare(left, Function::Same, right).map(not),
-            // DuckDB reads a table by ranges of pages, and this one holds them all.
+            // DuckDB reads a table by ranges of pages. All rows count as being on the first.
             Ast::Between { expr, negated: false, low, high }
                 if matches!(&**expr, Ast::Identifier(name) if name.value == "ctid")
-                    && format!("{low} {high}") == "'(0,0)'::tid '(4294967295,0)'::tid" =>
+                    && let Some((first, end)) = start_of_page(low).zip(start_of_page(high)) =>
             {
-                Ok(true.into())
+                Ok((first..end).contains(&0).into())
             }
             Ast::Between { expr, negated, low, high } => self.between(expr, *negated, low, high),
             Ast::InList { expr, list, negated } => Ok(not_if(*negated, self.in_list(expr, list)?)),
@@ -350,6 +350,13 @@ impl Binder<'_> {
         }
         Ok(case)
     }
+}
+
+/// The `n` of `'(n,0)'::tid`, which comes before that page's rows.
+fn start_of_page(written: &ast::Expr) -> Option<u32> {
+    let ast::Expr::Cast { expr, data_type, .. } = written else { return None };
+    let ast::Expr::Value(literal) = &**expr else { return None };
+    format!("{literal}::{data_type}").strip_prefix("'(")?.strip_suffix(",0)'::tid")?.parse().ok()
 }
 
 /// The opposite of a written number. Signs are part of a literal, so -2147483648 is an integer, and its opposite not.

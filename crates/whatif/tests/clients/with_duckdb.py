@@ -26,9 +26,9 @@ def filters():
 
 @check
 def write():
-    """creates and fills a table"""
-    db.execute("CREATE TABLE remote.sheet AS SELECT range AS id, range * 0.5 AS price, 'x' AS word FROM range(5000)")
-    expect(db.sql("SELECT count(*), max(price) FROM remote.sheet").fetchall(), [(5000, 2499.5)])
+    """creates and fills a table, which is so large that it is then read by several ranges of pages"""
+    db.execute("CREATE TABLE remote.sheet AS SELECT range AS id, range * 0.5 AS price, 'x' AS word FROM range(1000000)")
+    expect(db.sql("SELECT count(*), max(price) FROM remote.sheet").fetchall(), [(1000000, 499999.5)])
 
 
 run_checks()
