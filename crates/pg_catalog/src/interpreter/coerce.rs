@@ -1,6 +1,6 @@
 //! Casts. Any that PostgreSQL has is also made without being asked for, since a client's query is known to run there.
 
-use exact::{Code, Error, Function, Result, Type, Value};
+use exact::{Code, Error, Function, Result, Value};
 use sqlparser::ast::DataType;
 
 use super::{Compiler, Frame, Scalar};
