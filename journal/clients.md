@@ -33,8 +33,8 @@ These were found by reading it against the mended bugs. Most have a line in `wha
 ## Cursors
 
 0.3 swept idle cursors every five seconds. Here a cursor is a suspended portal, which the scheduler stops when memory is short, so there is no
-second mechanism. `WITH HOLD` could compute its rows at the commit, as PostgreSQL's does. But clients use it for results that are too large to hold,
-and a result cannot spill here, so it streams.
+second mechanism. `WITH HOLD` only lets it outlast a commit. A wrong guess: that `DECLARE` would return before the rows
+were computed. A query's rows are gathered in memory first, so a test that declared 40 billion got `53200` there.
 
 ## A file for each row
 
@@ -60,6 +60,7 @@ Seconds, as the least and the most of three runs, with a connection each for ADB
 
 The failure was the worst gap, and only the large input showed it. DuckDB reads by ranges of `ctid` unless `relpages` is 0. But for a table that it
 has just filled it goes by its own estimate, and 0.3 knew only the one range of a small table. All rows now count as being on page 0.
+That alone did not mend it: before several ranges DuckDB tries `pg_export_snapshot()`, and the error failed its transaction. It now gives an empty name.
 
 ## `pg_dump`
 
