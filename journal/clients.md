@@ -62,6 +62,12 @@ The failure was the worst gap, and only the large input showed it. DuckDB reads 
 has just filled it goes by its own estimate, and 0.3 knew only the one range of a small table. All rows now count as being on page 0.
 That alone did not mend it: before several ranges DuckDB tries `pg_export_snapshot()`, and the error failed its transaction. It now gives an empty name.
 
+## dbt on several threads
+
+0.3 merged the texts of views at the commit, since dbt renames sibling models at once. Views now know their inputs by id, so that is not needed.
+But with `--full-refresh` two seeds still got `40001`: each drops its table with `CASCADE`, and so both drop the view over the two. That is no
+conflict now, unless the view was renamed or its name was taken. A statement by itself still conflicts, and is tried again.
+
 ## `pg_dump`
 
 It would need `LOCK`, `PREPARE` and a few functions, and would then dump each capture as a table, with no scenario and no distribution. That would

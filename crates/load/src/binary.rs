@@ -2,11 +2,12 @@
 //!
 //! After a header, each row is its count of values, and then each value after its length. A count of -1 ends the data.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes, BytesMut};
-use dataflow::{Batches, batch_of};
-use exact::{Code, Error, Result, Type, Value};
+use dataflow::Batches;
+use exact::{Code, Error, Result, Type, Value, Vector};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use term_executor::Batch;
@@ -51,6 +52,9 @@ pub(crate) fn read(bytes: BoxStream<'static, Result<Bytes>>, target: Arc<Target>
     stream::try_unfold((bytes, reader), next).boxed()
 }
 
+/// The bytes of each value that is not NULL.
+type Row<'a> = Vec<Option<&'a [u8]>>;
+
 struct Reader {
     target: Arc<Target>,
     /// Of the columns that are supplied.
@@ -66,23 +70,29 @@ impl Reader {
     /// The rows that these bytes complete.
     fn push(&mut self, more: &[u8]) -> Result<Batch> {
         self.pending.extend_from_slice(more);
-        let mut rows = vec![];
-        while let Some(used) = self.next(&mut rows).map_err(|error| self.refusal(error, rows.len()))? {
-            self.pending.advance(used);
+        let mut pending = std::mem::take(&mut self.pending);
+        let (mut rest, mut rows) = (&pending[..], vec![]);
+        while let Some(after) = self.next(rest, &mut rows).map_err(|error| self.refusal(error, rows.len()))? {
+            rest = after;
         }
-        if self.pending.len() > ROW_BYTES_MAX {
+        if rest.len() > ROW_BYTES_MAX {
             let message = format!("a row is longer than {ROW_BYTES_MAX} bytes");
             return Err(self.refusal(Error::new(Code::LIMIT_EXCEEDED, message), rows.len()));
         }
-        let batch =
-            self.target.complete(&batch_of(&self.types, &rows)).map_err(|(error, row)| self.refusal(error, row));
+        let values = |column: usize, range: Range<usize>| {
+            let ty = self.types[column];
+            let value = |row: &Row| row[column].map_or(Ok(Value::Null), |bytes| Value::from_binary(bytes, ty));
+            Ok(Vector::from_values(&rows[range].iter().map(value).collect::<Result<Vec<_>>>()?, ty))
+        };
+        let batch = self.target.whole_rows(rows.len(), values, |row| self.place(row));
         self.rows += rows.len();
+        pending.advance(pending.len() - rest.len());
+        self.pending = pending;
         batch
     }
 
-    /// Reads the header, a row or the end, if all of it is there. Gives its size.
-    fn next(&mut self, rows: &mut Vec<Vec<Value>>) -> Result<Option<usize>> {
-        let mut rest = &self.pending[..];
+    /// Reads the header, a row or the end, if all of it is there. Gives what follows it.
+    fn next<'a>(&mut self, mut rest: &'a [u8], rows: &mut Vec<Row<'a>>) -> Result<Option<&'a [u8]>> {
         if !self.is_past_header {
             let Some(fixed) = rest.split_off(..SIGNATURE.len() + 8) else { return Ok(None) };
             let mut fields =
@@ -91,7 +101,7 @@ impl Reader {
                 return Err(malformed("unrecognized critical flags in COPY file header"));
             }
             self.is_past_header = rest.split_off(..fields.get_u32() as usize).is_some();
-            return Ok(self.is_past_header.then_some(self.pending.len() - rest.len()));
+            return Ok(self.is_past_header.then_some(rest));
         }
         match rest.try_get_i16() {
             Err(_) => return Ok(None),
@@ -100,28 +110,32 @@ impl Reader {
             Ok(count) if count as usize != self.types.len() => {
                 return Err(malformed(format!("row field count is {count}, expected {}", self.types.len())));
             }
-            Ok(_) => match row(&mut rest, &self.types)? {
+            Ok(_) => match row(&mut rest, self.types.len())? {
                 Some(row) => rows.push(row),
                 None => return Ok(None),
             },
         }
-        Ok(Some(self.pending.len() - rest.len()))
+        Ok(Some(rest))
     }
 
     fn refusal(&self, error: Error, row: usize) -> Error {
-        self.target.refusal(error, format_args!("row {}", self.rows + row + 1))
+        self.target.refusal(error, self.place(row))
+    }
+
+    fn place(&self, row: usize) -> String {
+        format!("row {}", self.rows + row + 1)
     }
 }
 
 /// Absent if the bytes end before it does.
-fn row(bytes: &mut &[u8], types: &[Type]) -> Result<Option<Vec<Value>>> {
-    let mut row = Vec::with_capacity(types.len());
-    for ty in types {
+fn row<'a>(bytes: &mut &'a [u8], columns: usize) -> Result<Option<Row<'a>>> {
+    let mut row = Vec::with_capacity(columns);
+    for _ in 0..columns {
         let Ok(length) = bytes.try_get_i32() else { return Ok(None) };
         row.push(match usize::try_from(length).map(|length| bytes.split_off(..length)) {
-            Ok(Some(value)) => Value::from_binary(value, *ty)?,
+            Ok(Some(value)) => Some(value),
             Ok(None) => return Ok(None),
-            Err(_) if length == -1 => Value::Null,
+            Err(_) if length == -1 => None,
             Err(_) => return Err(malformed("invalid field size")),
         });
     }

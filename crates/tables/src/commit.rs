@@ -216,6 +216,15 @@ impl Merge<'_> {
         // What cannot be read is no table that we could have written to, but it can be dropped.
         let base = Found::readable_among(self.base, name).await?;
         let now = Found::readable_among(self.now, name).await?;
+        // Two may drop one view, as when each drops one of its inputs with `CASCADE`.
+        if let (Some(Found { entry, .. }), Some(None)) = (&base, self.changes.get(name))
+            && entry.kind() == Kind::View
+            && !self.statement.is_autocommit()
+            && !self.now.contains(name)
+            && Found::with_id_among(self.now, entry.id, name).await?.is_none()
+        {
+            return Ok(None);
+        }
         let is_table = |found: &Found| found.entry.kind() == Kind::Table;
         match (base.filter(is_table), now.filter(is_table)) {
             (Some(base), Some(now)) if base.entry.id == now.entry.id => Ok(Some((base, now))),

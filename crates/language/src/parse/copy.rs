@@ -19,6 +19,7 @@ const ONLY_FROM: [&str; 9] = [
     "skip",
 ];
 const ONLY_CSV: [&str; 4] = ["escape", "force_not_null", "force_null", "quote"];
+const NOT_BINARY: [&str; 5] = ["decimal_separator", "delimiter", "header", "null", "skip"];
 const NOT_PARQUET: [&str; 2] = ["decimal_separator", "skip"];
 
 #[derive(Clone, Copy, PartialEq)]
@@ -110,6 +111,7 @@ impl Reader<'_> {
                 }
                 name if format != Format::Csv && ONLY_CSV.contains(&name) => "in CSV mode",
                 name if format == Format::Parquet && NOT_PARQUET.contains(&name) => "for text and CSV",
+                name if format == Format::Binary && NOT_BINARY.contains(&name) => "for text and CSV",
                 "fill_missing" if format != Format::Parquet && header != Header::ByName => {
                     "for Parquet, or with HEADER BY NAME"
                 }

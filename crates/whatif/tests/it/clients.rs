@@ -113,6 +113,25 @@ fn psql_describes_tables_and_captures() {
     assert_eq!(printed, include_str!("../clients/describe.out").replace("SIZE", size.scalar().unwrap()));
 }
 
+/// As dbt's threads do in a full refresh.
+#[test]
+fn two_transactions_drop_the_inputs_of_one_view() {
+    let service = Service::start(WHATIF, 1).unwrap();
+    let [mut ann, mut bob] = [(); 2].map(|()| service.connect(0).unwrap());
+    for (change, code) in [
+        ("DROP TABLE s.b CASCADE", None),
+        ("ALTER VIEW s.v RENAME TO w", Some("40001")),
+        ("DROP VIEW s.v; CREATE VIEW s.v AS TABLE s.b", Some("40001")),
+    ] {
+        bob.execute("CREATE SCHEMA s; CREATE TABLE s.a (x integer); CREATE TABLE s.b (y integer)").unwrap();
+        bob.execute("CREATE VIEW s.v AS SELECT * FROM s.a, s.b").unwrap();
+        ann.execute("BEGIN; DROP TABLE s.a CASCADE").unwrap();
+        bob.execute(change).unwrap();
+        assert_eq!(ann.run("COMMIT").unwrap().err().map(|failure| failure.code).as_deref(), code, "{change}");
+        bob.execute("DROP SCHEMA s CASCADE").unwrap();
+    }
+}
+
 #[test]
 fn pg_dump_is_told_why_it_is_refused() {
     let dump = client(&prepared_service(), "pg_dump").output().unwrap();

@@ -35,4 +35,6 @@ fn the_catalog_answers_as_postgresql_does() {
         }
     }
     assert!(failures.is_empty(), "{}", failures.join("\n\n"));
+    let day_first = "SET DateStyle = 'ISO, DMY'; SELECT version(), DATE '01/04/2026'";
+    assert_eq!(shown(servers[0].run(day_first).unwrap()), "error 0A000");
 }
