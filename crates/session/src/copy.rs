@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use exact::Result;
+use exact::{Error, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use language::{CopyFrom, CopyOptions, Format};
 use load::{Copying, Loader};
@@ -16,7 +16,7 @@ const LINES_A_WRITE: usize = 1024;
 
 /// With `INFER`, it first creates the table if there is none.
 pub(crate) async fn from(call: &Call, loader: &Loader, scope: &Scope, copy: &CopyFrom) -> Result<Copying> {
-    if !copy.infers() || scope.stored.contains_key(&copy.table.text) {
+    if !copy.infers() || copy.options.format == Format::Binary || scope.stored.contains_key(&copy.table.text) {
         return load::copy(call, loader, scope, copy).await;
     }
     let (table, copy) = load::infer(loader, copy).await?;
@@ -39,6 +39,8 @@ pub(crate) async fn to_file(
     let rows = Rows { batches: batches.boxed(), ..rows };
     let content = if options.format == Format::Parquet {
         load::to_parquet(call, rows)?
+    } else if options.format == Format::Binary {
+        return Err(Error::unsupported("the binary format to a file").with_hint("Use Parquet, or psql's \\copy."));
     } else {
         let text = query::copy_out(rows, options)?;
         let lines = stream::iter(text.header.map(Ok)).chain(text.lines);

@@ -64,6 +64,7 @@ SELECT * FROM (VALUES ('a', 1), ('b', 2)) l (x, k) RIGHT JOIN (SELECT amname, oi
 SELECT * FROM (VALUES ('a', 1), ('b', 2)) l (x, k) NATURAL JOIN (SELECT amname, oid::int AS k FROM pg_am) r
 SELECT n, x, amname FROM generate_series(1, 2) n, (VALUES ('a', 1), ('b', 2)) l (x, k) FULL JOIN (SELECT * FROM pg_am WHERE oid < 404) r ON k = oid::int ORDER BY 1, 2, 3
 SELECT x, amname FROM (VALUES ('a', 1), ('b', 2)) l (x, k) FULL JOIN (SELECT * FROM pg_am WHERE oid < 404) r ON k = oid::int WHERE x IS DISTINCT FROM 'b' ORDER BY 1, 2
+SELECT *, l.k, r.k FROM (VALUES ('a', 1), ('b', 2)) l (x, k) FULL JOIN (SELECT amname, oid::int AS k FROM pg_am) r USING (k) WHERE k < 404 ORDER BY 1
 SELECT 1 FROM pg_am WHERE oid < 404 EXCEPT ALL SELECT 1
 SELECT 1 FROM pg_am WHERE oid < 404 INTERSECT ALL SELECT 1
 SELECT attname, rank() OVER (ORDER BY attlen), dense_rank() OVER (ORDER BY attlen), sum(attnum) OVER (ORDER BY attlen), count(*) OVER () FROM pg_attribute WHERE attrelid = 'plans'::regclass AND attnum > 0 ORDER BY 1

@@ -69,28 +69,41 @@ impl Compiler {
                 let mut conjuncts = operands_of(condition, &BinaryOperator::And).into_iter();
                 return conjuncts.try_for_each(|conjunct| self.place(joins, conjunct, &scope, keeps.is_outer()));
             }
-            _ if keeps.left && keeps.right => return Err(Error::unsupported("a full join without ON on pg_catalog")),
             JoinConstraint::Using(names) => names.iter().map(|name| Name::of_relation(name).text).collect(),
             JoinConstraint::Natural => {
                 let names = left.iter().map(|place| scope.columns[*place].name.clone());
                 names.filter(|name| find(&right, name).is_some()).collect()
             }
         };
-        let mut shown = vec![];
+        let mut pairs = vec![];
         for name in names {
             let lacking = || Error::new(Code::UNKNOWN_COLUMN, format!("one side of USING lacks \"{name}\""));
             let places = [find(&left, &name).ok_or_else(lacking)?, find(&right, &name).ok_or_else(lacking)?];
-            shown.push(places[usize::from(keeps.right)]);
-            joins.columns[places[usize::from(!keeps.right)]].is_merged = true;
+            pairs.push(places);
             let sides = places.map(|place| (Scalar::column(scope.columns[place].ty, place), vec![Some(place)]));
             self.place_equality(joins, sides, keeps.is_outer())?;
         }
+        let shown = pairs.into_iter().map(|places| self.merge(joins, places, keeps)).collect::<Result<Vec<_>>>()?;
         let others =
-            in_star_order(&scope.columns).into_iter().filter(|place| *place >= first && !shown.contains(place));
+            in_star_order(&joins.columns).into_iter().filter(|place| *place >= first && !shown.contains(place));
         for (place, star_place) in shown.iter().copied().chain(others).zip(first..) {
             joins.columns[place].star_place = star_place;
         }
         Ok(())
+    }
+
+    /// Makes one column of the two sides of `USING`, and gives its place. That of a full join is one more, with either's value.
+    fn merge(&self, joins: &mut Joins, places: [usize; 2], keeps: Keeps) -> Result<usize> {
+        joins.columns[places[usize::from(!keeps.right)]].is_merged = true;
+        if !(keeps.left && keeps.right) {
+            return Ok(places[usize::from(keeps.right)]);
+        }
+        joins.columns[places[1]].is_merged = true;
+        let either =
+            self.call_named("coalesce", places.map(|place| Scalar::column(joins.columns[place].ty, place)).into())?;
+        let columns = vec![Column::new(&joins.columns[places[0]].name, either.ty)];
+        let value = Relation::new(columns, move |so_far| Ok(vec![vec![either.value(so_far.expect("it is lateral"))?]]));
+        joins.push(value, Keeps::default()).map(|()| joins.columns.len() - 1)
     }
 
     /// Has a condition tested as early as it can be. One of an outer join belongs to the last step.

@@ -62,6 +62,9 @@ impl Compiler {
         let GroupByExpr::Expressions(written_keys, _) = &select.group_by else {
             return Err(Error::unsupported("GROUP BY ALL"));
         };
+        if written_keys.iter().any(|key| matches!(key, Expr::Cube(_) | Expr::Rollup(_) | Expr::GroupingSets(_))) {
+            return Err(Error::unsupported("a grouping set on pg_catalog"));
+        }
         let (read, mut grouped, mut group_by) = (scope.reads.borrow().clone(), vec![], vec![]);
         for key in written_keys {
             let (key, reads) = match (scope.watching(|| self.scalar(key, &scope)), output_place(key, &names)?) {
