@@ -1,10 +1,13 @@
-//! How far a capture's terms can be trusted. A migration finds that out, and a new capture has no doubts.
+//! How far a capture's terms can be trusted. A new capture has no doubts. A migration may find some, and so does a
+//! node that has other rules for a time zone than the terms were made under.
 //!
 //! What is in doubt counts as not declared. So it is rerun, or refused where a rerun is not allowed or not possible.
 //! Once its owner has accepted the capture, the terms answer in the place of that refusal.
 
+use std::sync::OnceLock;
+
 use algebra::Plan;
-use exact::{Code, Error, Result};
+use exact::{Code, Error, Result, ZoneEdition, ZoneRules};
 use language::{Edit, Scenario};
 use serde::{Deserialize, Serialize};
 
@@ -22,8 +25,13 @@ pub struct Doubts {
     pub doubtfully_unique: Vec<String>,
     /// Whether the terms for `WHY NOT` are in doubt.
     pub why_not_may_be_wrong: bool,
-    /// Set by `ALTER CAPTURE … ACCEPT`.
-    pub is_accepted: bool,
+    /// The rules of time zones that they were made under.
+    pub zones: ZoneRules,
+    /// Set by `ALTER CAPTURE … ACCEPT`, to the edition of the time zones that held then.
+    pub accepted_under: Option<String>,
+    /// Takes the place of `rerun` where this node has other rules, since the plan's constants may come from them.
+    #[serde(skip)]
+    pub rerun_under_our_zones: OnceLock<Option<Rerun>>,
 }
 
 /// What this version makes of a capture's query.
@@ -40,25 +48,56 @@ pub enum Rerun {
 }
 
 impl Doubts {
+    /// To be called before anything else. `bind` binds the query anew.
+    pub(crate) fn compare_zones(&self, bind: impl FnOnce() -> Result<Plan>) {
+        self.rerun_under_our_zones.get_or_init(|| {
+            self.zones.difference()?;
+            Some(match &self.rerun {
+                Rerun::OfOtherTypes => Rerun::OfOtherTypes,
+                _ => bind().map_or_else(Rerun::Refused, |plan| Rerun::Rebound(Box::new(plan))),
+            })
+        });
+    }
+
+    pub(crate) fn rerun(&self) -> &Rerun {
+        self.rerun_under_our_zones.get().and_then(Option::as_ref).unwrap_or(&self.rerun)
+    }
+
+    fn has_other_zones(&self) -> bool {
+        matches!(self.rerun_under_our_zones.get(), Some(Some(_)))
+    }
+
+    fn is_accepted(&self) -> bool {
+        self.accepted_under.as_ref().is_some_and(|under| !self.has_other_zones() || under == ZoneEdition::our_version())
+    }
+
+    pub(crate) fn concern_why_not(&self) -> bool {
+        self.why_not_may_be_wrong || (self.has_other_zones() && !self.is_accepted())
+    }
+
     /// Whether the terms are to be used only if a rerun is not allowed or not possible.
     pub(crate) fn prefers_a_rerun(&self, scenario: &Scenario) -> bool {
-        (self.may_fail_needlessly || (self.is_accepted && self.concern(scenario))) && self.check_rerun().is_ok()
+        (self.may_fail_needlessly || (self.is_accepted() && self.concern(scenario))) && self.check_rerun().is_ok()
     }
 
     /// Fails with `WI001` unless the terms may answer this scenario.
     pub(crate) fn check(&self, scenario: &Scenario) -> Result<()> {
-        if self.concern(scenario) && !self.is_accepted { Err(self.refusal()) } else { Ok(()) }
+        if (self.concern(scenario) || self.has_other_zones()) && !self.is_accepted() {
+            Err(self.refusal())
+        } else {
+            Ok(())
+        }
     }
 
     /// The same for all scenarios.
     pub fn check_all(&self) -> Result<()> {
         let concern_any = self.may_be_wrong || self.may_miss_an_error || !self.doubtfully_unique.is_empty();
-        if concern_any && !self.is_accepted { Err(self.refusal()) } else { Ok(()) }
+        if (concern_any || self.has_other_zones()) && !self.is_accepted() { Err(self.refusal()) } else { Ok(()) }
     }
 
     /// Fails unless there is a query to rerun, which gives rows of the capture's types.
     pub(crate) fn check_rerun(&self) -> Result<()> {
-        if matches!(self.rerun, Rerun::AsStored | Rerun::Rebound(_)) { Ok(()) } else { Err(self.refusal()) }
+        if matches!(self.rerun(), Rerun::AsStored | Rerun::Rebound(_)) { Ok(()) } else { Err(self.refusal()) }
     }
 
     fn concern(&self, scenario: &Scenario) -> bool {
@@ -68,12 +107,14 @@ impl Doubts {
 
     fn refusal(&self) -> Error {
         const ACCEPT: &str = "ALTER CAPTURE name ACCEPT has them answer as they are.";
-        let doubt = if self.may_miss_an_error && !self.may_be_wrong {
+        let doubt = if let Some(zones) = self.zones.difference().filter(|_| self.has_other_zones()) {
+            &format!("the capture's terms were made under other rules for {zones}")
+        } else if self.may_miss_an_error && !self.may_be_wrong {
             "another version made the capture's terms, and they may give a value where its query fails"
         } else {
             "another version made the capture's terms, and may have made them wrongly"
         };
-        let Rerun::Refused(Error { message, hint, .. }) = &self.rerun else {
+        let Rerun::Refused(Error { message, hint, .. }) = self.rerun() else {
             return Error::new(Code::UNDECLARED, doubt)
                 .with_hint(format!("REFRESH CAPTURE makes them again, from the tables of today. {ACCEPT}"));
         };

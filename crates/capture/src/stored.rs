@@ -75,12 +75,15 @@ pub struct Kept {
 impl Capture {
     /// Absent if the entry is no capture's.
     pub(crate) fn of(entry: &Entry) -> Result<Option<&Capture>> {
-        if let Body::Capture(_, encoded) = &entry.body { encoded.get().map(Some) } else { Ok(None) }
+        let Body::Capture(_, encoded) = &entry.body else { return Ok(None) };
+        let capture: &Capture = encoded.get()?;
+        capture.doubts.compare_zones(|| Ok(capture.bound_again(entry, |binder| binder)?.query.plan));
+        Ok(Some(capture))
     }
 
     /// Its query as this version binds it.
     pub(crate) fn query(&self) -> &Plan {
-        if let Rerun::Rebound(plan) = &self.doubts.rerun { plan } else { &self.plan }
+        if let Rerun::Rebound(plan) = self.doubts.rerun() { plan } else { &self.plan }
     }
 
     /// The capture of this name.

@@ -18,7 +18,7 @@ pub(crate) fn entry(old: &v1::Entry, identities: &Identities) -> Result<Entry> {
             let tables = identities.pinned_tables(old)?;
             let superseded = identities.superseded(&tables);
             let origin = Origin { definition, over_tables, arguments, captured_at, tables, superseded };
-            Body::Capture(origin, Encoded::new(&capture(encoded)?))
+            Body::Capture(origin, Encoded::new(&capture(*encoded)?))
         }
         v1::Body::Scenario(text) => Body::Scenario(NamedScenario { text, names: identities.asked(old) }),
         v1::Body::View(view) => {

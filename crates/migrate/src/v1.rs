@@ -68,7 +68,7 @@ pub struct Entry {
 pub enum Body {
     Table(Version),
     /// What it was made from, and its polynomials.
-    Capture(Origin, Encoded),
+    Capture(Origin, Box<Encoded>),
     /// Its statements, as written.
     Scenario(String),
     View(View),

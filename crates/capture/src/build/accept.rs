@@ -1,7 +1,7 @@
 //! `ALTER CAPTURE … ACCEPT`, by which an owner has terms answer that are in doubt.
 
 use cluster::{Decision, Names};
-use exact::Result;
+use exact::{Result, ZoneEdition};
 use language::Name;
 use statement::{Call, Scope};
 use tables::{Body, Encoded, Entry, Found, Kind, decode, encode, from_cluster, to_cluster};
@@ -18,7 +18,7 @@ pub async fn accept(call: &Call, scope: &Scope, name: &Name) -> Result<()> {
         return Ok(());
     };
     let mut accepted: Capture = decode(&encode(capture))?;
-    accepted.doubts.is_accepted = true;
+    accepted.doubts.accepted_under = Some(ZoneEdition::our_version().into());
     let entry = Entry { body: Body::Capture(origin.clone(), Encoded::new(&accepted)), ..Entry::clone(&old.entry) };
     let name = &entry.table.name;
     let decide = async |names: Names| {

@@ -13,12 +13,13 @@ mod sink;
 mod why_not;
 
 use dataflow::statistics;
-use exact::{Error, Result, Value};
+use exact::{Error, Result, Value, ZoneRules};
 use language::{CreateCapture, Definition, Table};
 use statement::{Call, Rows, Scope};
 use tables::{Body, Encoded, Entry, Format, Found, Kind, Origin, PinnedTable, Relation};
 
 use self::artefacts::Artefacts;
+use crate::doubts::Doubts;
 use crate::stored::Capture;
 pub use accept::accept;
 pub use explain::size_fields;
@@ -103,7 +104,9 @@ async fn make(
     made: Made,
     may_replace: impl Fn(Option<&Found>) -> Result<()> + Send + Sync,
 ) -> Result<()> {
-    let mut definition = bind(call, scope, create, &made.at)?;
+    let (definition, consulted) = ZoneRules::consulted_by(|| bind(call, scope, create, &made.at));
+    let mut definition = definition?;
+    let zones = definition.query.plan.zone_rules(consulted);
     let tables = statistics(&scope.inputs());
     let name = &create.name.text;
     let current = call.transaction.find(name).await?;
@@ -147,7 +150,7 @@ async fn make(
         polynomials,
         variables,
         why_not,
-        doubts: Default::default(),
+        doubts: Doubts { zones, ..Doubts::default() },
     };
     let (relations, staged): (Vec<_>, Vec<_>) =
         stored.into_iter().map(|stored| (stored.relation, stored.staged)).unzip();

@@ -165,7 +165,7 @@ impl<'a> Inquiry<'a> {
             let has_failing_subquery = capture.query().has_failing_subquery();
             Ok(Some(Inquiry { call, relaxations, reads, plan, has_failing_subquery, terms, spent: AtomicU64::new(0) }))
         };
-        let Some(why_not) = capture.why_not.as_ref().filter(|_| !capture.doubts.why_not_may_be_wrong) else {
+        let Some(why_not) = capture.why_not.as_ref().filter(|_| !capture.doubts.concern_why_not()) else {
             return Ok(None);
         };
         let unchanged = Valuation::baseline(&capture.declaration);

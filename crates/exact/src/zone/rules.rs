@@ -43,6 +43,14 @@ impl ZoneRules {
         });
     }
 
+    /// The same zones as another edition has them, which `tzif` looks up. It is taken to differ from ours as a whole.
+    pub fn in_edition(mut self, tzif: impl Fn(&str) -> Option<&'static [u8]>) -> ZoneRules {
+        for (name, fingerprint) in &mut self.zones {
+            *fingerprint = tzif(name).and_then(|tzif| Zone::new(name, tzif).ok()).map_or(0, |zone| zone.fingerprint());
+        }
+        ZoneRules { all: self.all.map(|_| 0), ..self }
+    }
+
     fn add(&mut self, zone: &Zone) {
         self.zones.insert(zone.name.clone(), zone.fingerprint());
     }

@@ -6,6 +6,7 @@
 mod by_position;
 mod review;
 mod spelling;
+mod time_zones;
 mod views;
 
 use std::collections::BTreeMap;
@@ -22,7 +23,7 @@ use crate::v1::{self, Body, Entry, Old, View};
 /// Mends or marks one entry. It sees all entries as the step before it left them.
 type Step = fn(&mut Entry, &Old) -> Result<()>;
 
-const STEPS: &[Step] = &[spelling::respell, views::complete, review::review];
+const STEPS: &[Step] = &[spelling::respell, views::complete, review::review, time_zones::note_rules];
 
 /// The new body of each name's manifest. An entry that cannot be converted is kept as it was, with the reason.
 ///

@@ -74,7 +74,11 @@ fn doubts_of(capture: &Capture, origin: &Origin, is_complete: bool) -> Doubts {
 }
 
 /// Its definition, bound over the tables as they were captured, by a binder that `adjust` has prepared.
-fn bound_again(capture: &Capture, origin: &Origin, adjust: for<'b> fn(Binder<'b>) -> Binder<'b>) -> Result<Definition> {
+pub(super) fn bound_again(
+    capture: &Capture,
+    origin: &Origin,
+    adjust: for<'b> fn(Binder<'b>) -> Binder<'b>,
+) -> Result<Definition> {
     let at = origin.captured_at.digits().expect("it is a timestamp") as i64;
     let mut binder = adjust(Binder::new(&capture.declaration.tables, &origin.arguments).at_time(at));
     let definition = CreateCapture::parse(&origin.over_tables).and_then(|create| binder.capture(&create));

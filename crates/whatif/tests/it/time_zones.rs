@@ -3,7 +3,7 @@
 use std::fs;
 
 use anyhow::Result;
-use bench::Service;
+use bench::{Connection, Service};
 use tempfile::TempDir;
 
 use crate::WHATIF;
@@ -85,5 +85,43 @@ fn a_folder_of_earlier_rules_is_passed_over_and_a_damaged_one_stops_the_node() -
     service.restart(0)?;
     assert!(!service.wait_for_exit(0)?.success());
     assert!(service.log().contains("Asia/Tokyo"), "{}", service.log_tail());
+    Ok(())
+}
+
+#[test]
+fn a_capture_that_was_made_under_other_rules_is_rerun_or_refused() -> Result<()> {
+    let (mut service, edition) = (with_calls(1)?, later_edition()?);
+    let queries = [
+        ("paris", hours("'Europe/Paris'")),
+        ("by_row", hours("place")),
+        (
+            "constant",
+            "SELECT count(*) FROM calls WHERE at > TIMESTAMP '2026-01-10 05:00' AT TIME ZONE 'Europe/Paris'".into(),
+        ),
+        ("berlin", hours("'Europe/Berlin'")),
+    ];
+    let mut client = connect(&service, 0);
+    for (name, query) in &queries {
+        client.execute(&format!("CREATE CAPTURE {name} AS {query} ALLOW (DELETE FROM calls BY (id))"))?;
+    }
+    let answers = |client: &mut Connection| {
+        queries.each_ref().map(|(name, _)| {
+            match client.run(&format!("WHAT IF (DELETE FROM calls WHERE id > 100) TABLE {name}")).unwrap() {
+                Ok(answer) => answer.scalar().unwrap().to_owned(),
+                Err(failure) => failure.to_string()[..5].to_owned(),
+            }
+        })
+    };
+    assert_eq!(answers(&mut client), ["100", "100", "0", "100"]);
+
+    service.restart_with_flags(0, &["--time-zones", edition.path().to_str().unwrap()])?;
+    let mut client = connect(&service, 0);
+    assert_eq!(answers(&mut client), ["900", "900", "100", "100"]);
+    client.execute("SET undeclared = 'refuse'")?;
+    assert_eq!(answers(&mut client), ["WI001", "WI001", "WI001", "100"]);
+    for statement in ["REFRESH CAPTURE paris", "DROP TABLE calls", "ALTER CAPTURE by_row ACCEPT"] {
+        client.execute(statement)?;
+    }
+    assert_eq!(answers(&mut client), ["900", "100", "WI001", "100"]);
     Ok(())
 }
