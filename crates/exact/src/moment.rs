@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::calendar::{self, Civil, DAY, HOUR, MINUTE, MONTH_NAMES, SECOND};
 use crate::numeric::not_finite;
+use crate::zone::Zone;
 use crate::{Code, Error, Result, Type, Value};
 
 const SET_DATESTYLE: &str =
@@ -57,11 +58,16 @@ pub(crate) fn parse(text: &str, ty: Type, order: DateOrder) -> Result<i64> {
         }
         _ => {}
     }
+    let is_a_place = |word: &str| word.starts_with(|c: char| c.is_ascii_lowercase()) && word.contains('/');
+    let (moment, place) = match lower.rsplit_once(' ') {
+        Some((moment, place)) if is_a_place(place) => (moment.trim_end(), Some(place)),
+        _ => (lower.as_str(), None),
+    };
     let Some(Written { date, is_in_doubt, clock: [hour, minute, second], fraction, offset }) =
-        Scanner(&lower).moment(order)
+        Scanner(moment).moment(order).filter(|written| place.is_none() || written.offset.is_none())
     else {
         return Err(Error::new(Code::BAD_DATETIME, format!("invalid input syntax for type {ty}: \"{text}\""))
-            .with_hint("Write it as 2026-03-01 or 2026-03-01 14:30:00, with any time zone as an offset."));
+            .with_hint("Write it as 2026-03-01 or 2026-03-01 14:30:00, with any time zone as +01 or Europe/Paris."));
     };
     if is_in_doubt && order == DateOrder::Undeclared {
         let message = format!("DateStyle has not been set, and must tell the day from the month in \"{text}\"");
@@ -72,13 +78,16 @@ pub(crate) fn parse(text: &str, ty: Type, order: DateOrder) -> Result<i64> {
         let error = Error::new(Code::DATETIME_OVERFLOW, format!("date/time field value out of range: \"{text}\""));
         return Err(if DateOrder::matters_to(text) { error.with_hint(SET_DATESTYLE) } else { error });
     };
+    let (zone, offset) = (place.map(Zone::named).transpose()?, offset.unwrap_or(0));
     if offset.abs() >= 16 * HOUR {
         return Err(Error::new(Code::new(b"22009"), format!("time zone displacement out of range: \"{text}\"")));
     }
-    match ty {
-        Type::Date => calendar::date(date.days()).map(i64::from),
-        Type::Timestamp => calendar::timestamp(calendar::midnight(date.days()) + i128::from(time)),
-        _ => calendar::timestamp(calendar::midnight(date.days()) + i128::from(time - offset)),
+    let clock = calendar::midnight(date.days()) + i128::from(time);
+    match (ty, zone) {
+        (Type::Date, _) => calendar::date(date.days()).map(i64::from),
+        (Type::Timestamp, _) => calendar::timestamp(clock),
+        (_, Some(zone)) => zone.instant_of(calendar::timestamp(clock)?),
+        (_, None) => calendar::timestamp(clock - i128::from(offset)),
     }
 }
 
@@ -105,7 +114,7 @@ struct Written {
     is_in_doubt: bool,
     clock: [i64; 3],
     fraction: i64,
-    offset: i64,
+    offset: Option<i64>,
 }
 
 /// What is left of a text in lower case.
@@ -195,7 +204,8 @@ impl<'a> Scanner<'a> {
             }
         }
         let early_era = self.eat_word("bc");
-        let offset = self.offset()?;
+        let left = self.0.trim_start().len();
+        let offset = Some(self.offset()?).filter(|_| self.0.len() < left);
         let before_christ = early_era || self.eat_word("bc");
         self.eat_word("ad");
         let year = match year {

@@ -67,3 +67,6 @@ SELECT s ~ 'o' || 'n', s ~~ 'o' || '%', s::text COLLATE "C" < 'p' FROM a
 SELECT TIMESTAMPTZ '2026-03-01 10:30 +05:99'
 SELECT INTERVAL $$3$$ days, INTERVAL E'3' hours
 SELECT s.isnull FROM (SELECT 1 AS isnull) s
+SELECT t, t::timestamptz, t::timestamp, t::date FROM (VALUES ('2024-04-01 00:00 America/New_York'), ('2024-03-10 02:30:00.5  america/new_york'), ('2024-11-03T01:30 America/New_York'), ('2024-07-01 Etc/GMT+5'), ('Jan 5 2024 3:04 pm America/Port-au-Prince')) v (t)
+SELECT TIMESTAMPTZ '2024-04-01 00:00 Mars/Olympus'
+SELECT TIMESTAMPTZ '2024-04-01 00:00+00 Europe/Paris'
