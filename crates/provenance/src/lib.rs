@@ -21,7 +21,7 @@
 //! |---|---|
 //! | Capturing | `vary` and `lift` mark where scenarios act; `split` cuts; `levels` chooses; `variables` keeps what statements read |
 //! | Storing | `registry` lists the tables of terms, `estimate` and `clustering` describe them, and a [`TermSink`] runs their queries |
-//! | Asking | `admit` and `implied` check a scenario; `footprint` finds its level; `route`, `correct` and `gates` make its plan; `flaws` doubts the terms of version 0.2 |
+//! | Asking | `admit` and `implied` check a scenario; `footprint` finds its level; `route`, `correct` and `gates` make its plan |
 //! | Tracing | `lineage` finds the rows that fed an answer, and `twins` tells identical ones apart |
 
 mod admit;
@@ -31,7 +31,6 @@ mod classes;
 mod clustering;
 mod correct;
 mod estimate;
-mod flaws;
 mod footprint;
 mod gates;
 mod implied;
@@ -52,7 +51,6 @@ mod vary;
 pub use admit::{Admission, missing_line};
 pub use classes::{Classes, Line};
 pub use clustering::Clustering;
-pub use flaws::deletes_from;
 pub use footprint::Footprint;
 pub use gates::gated;
 pub use levels::{Draft, Polynomials, Size, Subject};

@@ -4,6 +4,7 @@
 //! same result: a step draws no random number, and reads no clock.
 
 mod by_position;
+mod flaws;
 mod review;
 mod spelling;
 mod time_zones;

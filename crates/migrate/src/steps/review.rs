@@ -10,6 +10,7 @@ use exact::{Error, Expr, Function, Result, Value};
 use language::{Binder, CreateCapture, Definition};
 use provenance::Polynomials;
 
+use super::flaws::{doubtfully_unique, may_be_flawed, may_skip_a_column, may_skip_an_operand};
 use crate::v1::{Body, Capture, Entry, Old, Origin};
 
 pub(super) fn review(entry: &mut Entry, _: &Old) -> Result<()> {
@@ -33,18 +34,23 @@ fn doubts_of(capture: &Capture, origin: &Origin, is_complete: bool) -> Doubts {
     };
     let (terms, declaration) = (&capture.polynomials.content, &capture.declaration);
     if capture.is_of_version_0_2() {
-        doubts.may_be_wrong = terms.may_be_flawed();
-        doubts.doubtfully_unique = terms.doubtfully_unique(&capture.plan, declaration);
+        doubts.may_be_wrong = may_be_flawed(terms);
+        doubts.doubtfully_unique = doubtfully_unique(terms, &capture.plan, declaration);
         if let Some(Definition { why_not: Some(relaxable), .. }) = &definition {
             doubts.why_not_may_be_wrong = relaxed_terms(capture).any(|relaxed| {
-                relaxed.may_be_flawed() || !relaxed.doubtfully_unique(&relaxable.plan, declaration).is_empty()
+                may_be_flawed(relaxed) || !doubtfully_unique(relaxed, &relaxable.plan, declaration).is_empty()
             });
         }
     }
     if !is_complete {
-        doubts.may_miss_an_error = terms.may_skip_an_operand(&capture.plan, Expr::call_can_fail);
+        doubts.may_miss_an_error = may_skip_an_operand(terms, &capture.plan, Expr::call_can_fail);
         doubts.why_not_may_be_wrong |=
-            relaxed_terms(capture).any(|relaxed| relaxed.may_skip_an_operand(&capture.plan, fails_without_overflow));
+            relaxed_terms(capture).any(|relaxed| may_skip_an_operand(relaxed, &capture.plan, fails_without_overflow));
+    }
+    if may_skip_a_column(&capture.plan, is_complete) {
+        // Only what scenarios can change is multiplied out.
+        doubts.may_miss_an_error |= !(declaration.classes.is_empty() && declaration.parameters.is_empty());
+        doubts.why_not_may_be_wrong = true;
     }
     if let Some(Definition { query, .. }) = definition
         && !is_stored_form(capture, &query.plan, Fences::Compared)

@@ -63,6 +63,16 @@ impl Level {
 }
 
 impl Polynomials {
+    /// The query of each table of terms, and how many it gave.
+    pub fn term_queries(&self) -> impl Iterator<Item = (&Plan, u64)> {
+        (0..self.registry.len()).map(|id| (&self.registry.get(id).definition, self.registry.statistics(id).rows))
+    }
+
+    /// That of each level, the finest first.
+    pub fn residuals(&self) -> impl Iterator<Item = &Plan> {
+        self.levels.iter().map(|level| &level.residual)
+    }
+
     /// The level with the fewest terms that covers the footprint; of equals, the coarser.
     pub(crate) fn smallest(&self, footprint: &Footprint) -> usize {
         let needed = footprint.within(&self.levels[0].live.classes);

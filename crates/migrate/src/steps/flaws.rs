@@ -4,74 +4,84 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use algebra::{JoinKind, Plan, Source, Vary};
+use algebra::{JoinKind, Plan, SafeColumns, Source, Vary};
 use exact::{Column, Expr, Fold, Function, Type, Value};
-use language::{Action, Declaration, Edit, Scenario};
+use language::{Action, Declaration};
+use provenance::Polynomials;
 
-use crate::levels::Polynomials;
-use crate::lift::PRESENT;
-use crate::registry::terms_in;
-
+/// The position at which a `Vary` has the column that tells whether a left join found a row.
+const PRESENT: usize = usize::MAX;
 /// From here on, a `real` may be equal to itself plus 1.
 const FLOAT_WITHOUT_NEIGHBOURS: f64 = (1u64 << f32::MANTISSA_DIGITS) as f64;
 
-impl Polynomials {
-    /// Whether version 0.2 may have made these terms so that any answer is wrong.
-    pub fn may_be_flawed(&self) -> bool {
-        (0..self.registry.len()).any(|id| {
-            let definition = &self.registry.get(id).definition;
-            let is_flawed = |part: &Expr| clamps_to_the_end(part) || converts_otherwise(part);
-            definition.contains(&|node| node.exprs().into_iter().any(|expr| expr.contains(&is_flawed)))
-                || may_lack_a_total(definition, self.registry.statistics(id).rows)
-        })
-    }
-
-    /// Whether a version up to 0.2.2 may have made these terms of the `query` so that a sum or a count misses the error of
-    /// one operand, in a row where another is NULL. Only the calls that `can_fail` are looked for.
-    pub fn may_skip_an_operand(&self, query: &Plan, can_fail: fn(&Expr) -> bool) -> bool {
-        let definitions = (0..self.registry.len()).map(|id| &self.registry.get(id).definition);
-        let mut plans = definitions.chain(self.levels.iter().map(|level| &level.residual));
-        let adds_up = |node: &Plan| {
-            matches!(node, Plan::Aggregate { aggregates, .. }
-                if aggregates.iter().any(|(_, aggregate)| matches!(aggregate.fold, Fold::Sum | Fold::Count)))
-        };
-        query.contains(&adds_up)
-            && (fails_beside_a_null_branch(query, can_fail) || plans.any(|plan| stops_at_a_null(plan, can_fail)))
-    }
-
-    /// The tables that version 0.2 may have taken for having a unique key in a left join of this `query`, since it mixed
-    /// up the answers about several. Only a `DELETE` relies on that (see `lift`).
-    pub fn doubtfully_unique(&self, query: &Plan, declaration: &Declaration) -> Vec<String> {
-        let is_deletable = |table: &String| {
-            declaration.classes.iter().any(|class| class.table == *table && class.action == Action::Delete)
-        };
-        let (mut outer_joins, mut deletable_scans) = (0, 0);
-        query.walk(&mut |node| match node {
-            Plan::Join { kind: JoinKind::Left | JoinKind::Full, .. } => outer_joins += 1,
-            Plan::Scan { source: Source::Named(table), .. } if is_deletable(table) => deletable_scans += 1,
-            _ => {}
-        });
-        let mut tables = vec![];
-        self.levels[0].residual.walk(&mut |node| {
-            if let Plan::Vary { vary: Vary { table, before, .. }, .. } = node
-                && outer_joins.min(deletable_scans) > 1
-                && is_deletable(table)
-                && before.iter().any(|(position, _)| *position == PRESENT)
-            {
-                tables.push(table.clone());
-            }
-        });
-        tables
-    }
+/// Whether version 0.2 may have made these terms so that any answer is wrong.
+pub(super) fn may_be_flawed(terms: &Polynomials) -> bool {
+    terms.term_queries().any(|(definition, rows)| {
+        let is_flawed = |part: &Expr| clamps_to_the_end(part) || converts_otherwise(part);
+        definition.contains(&|node| node.exprs().into_iter().any(|expr| expr.contains(&is_flawed)))
+            || may_lack_a_total(definition, rows)
+    })
 }
 
-/// Whether the scenario deletes from any of these tables.
-pub fn deletes_from(scenario: &Scenario, tables: &[String]) -> bool {
-    scenario.changes.iter().any(|change| matches!(change.edit, Edit::Delete { .. }) && tables.contains(&change.table))
+/// Whether a version up to 0.2.2 may have made these terms of the `query` so that a sum or a count misses the error of
+/// one operand, in a row where another is NULL. Only the calls that `can_fail` are looked for.
+pub(super) fn may_skip_an_operand(terms: &Polynomials, query: &Plan, can_fail: fn(&Expr) -> bool) -> bool {
+    let definitions = terms.term_queries().map(|(definition, _)| definition);
+    let mut plans = definitions.chain(terms.residuals());
+    let adds_up = |node: &Plan| {
+        matches!(node, Plan::Aggregate { aggregates, .. }
+                if aggregates.iter().any(|(_, aggregate)| matches!(aggregate.fold, Fold::Sum | Fold::Count)))
+    };
+    query.contains(&adds_up)
+        && (fails_beside_a_null_branch(query, can_fail) || plans.any(|plan| stops_at_a_null(plan, can_fail)))
+}
+
+/// The tables that version 0.2 may have taken for having a unique key in a left join of this `query`, since it mixed
+/// up the answers about several. Only a `DELETE` relies on that (see `lift`).
+pub(super) fn doubtfully_unique(terms: &Polynomials, query: &Plan, declaration: &Declaration) -> Vec<String> {
+    let is_deletable = |table: &String| {
+        declaration.classes.iter().any(|class| class.table == *table && class.action == Action::Delete)
+    };
+    let (mut outer_joins, mut deletable_scans) = (0, 0);
+    query.walk(&mut |node| match node {
+        Plan::Join { kind: JoinKind::Left | JoinKind::Full, .. } => outer_joins += 1,
+        Plan::Scan { source: Source::Named(table), .. } if is_deletable(table) => deletable_scans += 1,
+        _ => {}
+    });
+    let mut tables = vec![];
+    terms.residuals().next().expect("there is a finest level").walk(&mut |node| {
+        if let Plan::Vary { vary: Vary { table, before, .. }, .. } = node
+            && outer_joins.min(deletable_scans) > 1
+            && is_deletable(table)
+            && before.iter().any(|(position, _)| *position == PRESENT)
+        {
+            tables.push(table.clone());
+        }
+    });
+    tables
+}
+
+/// Whether a sum or a count of this query may miss the error of a column that was taken to be safe. Version 0.2.3 looked
+/// only at how an `Extend` computed one, and earlier versions at nothing.
+pub(super) fn may_skip_a_column(query: &Plan, is_of_0_2_3: bool) -> bool {
+    use Function::{Add, Case, Multiply, Negate, Subtract};
+    query.contains(&|node| {
+        let Plan::Aggregate { input, aggregates, .. } = node else { return false };
+        let (safe, computed) = (SafeColumns::of(input), computed(input));
+        let was_known_to_fail = with_columns(&computed, Expr::call_can_fail);
+        let is_missed = |part: &Expr| {
+            matches!(part, Expr::Column(_)) && safe.can_fail(part) && !(is_of_0_2_3 && was_known_to_fail(part))
+        };
+        let has_missed = with_columns(&computed, is_missed);
+        let has_missed_operand = with_columns(&computed, |part: &Expr| {
+            matches!(part, Expr::Call { function: Add | Subtract | Multiply | Negate | Case, .. }) && has_missed(part)
+        });
+        aggregates.iter().any(|(_, it)| matches!(it.fold, Fold::Sum | Fold::Count) && has_missed_operand(&it.argument))
+    })
 }
 
 /// The columns that a plan computes, with their values.
-pub(crate) fn computed(plan: &Plan) -> BTreeMap<Column, Expr> {
+fn computed(plan: &Plan) -> BTreeMap<Column, Expr> {
     let mut computed = BTreeMap::new();
     plan.walk(&mut |node| {
         if let Plan::Extend { column, value, .. } = node {
@@ -129,10 +139,7 @@ fn fails_beside_a_null_branch(query: &Plan, can_fail: fn(&Expr) -> bool) -> bool
 }
 
 /// Tells whether an expression has a part that passes the test, also by way of the columns that it reads.
-pub(crate) fn with_columns<T: Fn(&Expr) -> bool>(
-    computed: &BTreeMap<Column, Expr>,
-    test: T,
-) -> impl Fn(&Expr) -> bool + use<T> {
+fn with_columns<T: Fn(&Expr) -> bool>(computed: &BTreeMap<Column, Expr>, test: T) -> impl Fn(&Expr) -> bool + use<T> {
     let has =
         move |expr: &Expr, columns: &BTreeSet<Column>| expr.contains(&test) || !expr.columns().is_disjoint(columns);
     let mut columns = BTreeSet::new();
@@ -192,7 +199,7 @@ fn may_lack_a_total(definition: &Plan, rows: u64) -> bool {
         Plan::Join { .. } | Plan::Union { .. } => node.contains(&is_total_of_groups),
         _ => false,
     };
-    terms_in(definition).next().is_some()
+    definition.sources().iter().any(|source| matches!(source, Source::Terms(_)))
         && definition.contains(&is_total_of_groups)
         && (rows == 0 || definition.contains(&has_rows_without_it))
 }
