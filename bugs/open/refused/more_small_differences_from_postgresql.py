@@ -11,9 +11,6 @@ STATEMENTS = [
     "SELECT count(*) FROM (WITH a AS (SELECT 1) SELECT) q",
     "CREATE VIEW v AS SELECT",
     "INSERT INTO t SELECT",
-    "SELECT EXISTS (SELECT) FROM pg_class WHERE relname = 'u'",
-    "SELECT (SELECT attname FROM pg_attribute a WHERE a.attrelid = c.oid AND attnum > 0 LIMIT 1) FROM pg_class c WHERE relname = 'u'",
-    "SELECT (SELECT c.relkind FROM pg_class c WHERE c.relname = t.table_name) FROM information_schema.tables t WHERE table_name = 'u'",
 ]
 
 with postgres() as oracle, Cluster() as cluster:
