@@ -36,7 +36,7 @@ def ingest():
     with db.cursor() as cursor:
         expect(cursor.adbc_ingest("sheet", pyarrow.table(sheet)), 2)
     db.commit()
-    expect(rows("SELECT * FROM sheet ORDER BY id"), list(zip(*sheet.values())))
+    expect(rows("SELECT * FROM sheet ORDER BY id"), list(zip(*sheet.values(), strict=True)))
 
 
 run_checks()
