@@ -38,6 +38,7 @@ pub enum Role {
 pub enum NoTotal {
     NoNumber,
     Statistic,
+    Relative,
     Repeated,
     Stacked,
     Subtotals,
@@ -47,7 +48,8 @@ impl NoTotal {
     pub fn reason(self) -> &'static str {
         match self {
             NoTotal::NoNumber => "it is no number",
-            NoTotal::Statistic => "it is a ratio, an average, an extreme, a distinct count or a window's value",
+            NoTotal::Statistic => "it is an extreme, a distinct count or another statistic",
+            NoTotal::Relative => "it comes from a ratio, an average or a window's value",
             NoTotal::Repeated => "a join may repeat it in several rows",
             NoTotal::Stacked => "its rows come from several groupings, which may overlap",
             NoTotal::Subtotals => "some rows are subtotals of others",

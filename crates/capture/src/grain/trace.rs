@@ -126,7 +126,7 @@ impl Trace {
             }
             Plan::Keep { .. } | Plan::Sort { .. } | Plan::Vary { .. } => inputs.remove(0),
             Plan::Window { .. } => {
-                self.set_origins(plan.defines(), Origin::Figure(NoTotal::Statistic));
+                self.set_origins(plan.defines(), Origin::Figure(NoTotal::Relative));
                 inputs.remove(0)
             }
             Plan::Filter { .. } | Plan::Limit { .. } => Rows::from(&[&inputs[0]], inputs[0].identity.clone()),
@@ -210,13 +210,17 @@ impl Trace {
         let origins = args.iter().map(of_argument).collect_vec();
         let has = |origin| origins.contains(&origin);
         if matches!(function, Function::Divide | Function::Quotient) && origins[1].is_from_an_aggregate() {
-            return Figure(NoTotal::Statistic);
-        } else if has(Figure(NoTotal::Repeated)) && has(Stored) {
+            return Figure(NoTotal::Relative);
+        }
+        let is_product = matches!(function, Function::Multiply | Function::Divide | Function::Quotient);
+        if is_product && has(Figure(NoTotal::Repeated)) && (has(Stored) || has(Amount)) {
             // A customer's seconds times the rate of the plan that was joined to them belong to that pair alone.
             return Amount;
         }
-        let figures = [NoTotal::Stacked, NoTotal::Statistic, NoTotal::Repeated].map(Figure);
-        [Amount].into_iter().chain(figures).chain([Stored, Regrouped, Key]).find(|own| has(*own)).unwrap_or(Constant)
+        // An amount prevails only over an extreme or the like, since `sum(usage) + max(monthly_fee)` is a bill.
+        let figures = [NoTotal::Stacked, NoTotal::Relative, NoTotal::Repeated].map(Figure);
+        let others = [Amount, Figure(NoTotal::Statistic), Stored, Regrouped, Key];
+        figures.into_iter().chain(others).find(|own| has(*own)).unwrap_or(Constant)
     }
 
     fn group(&mut self, keys: &[Column], aggregates: &[(Column, Aggregate)]) {

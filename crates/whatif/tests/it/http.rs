@@ -185,6 +185,13 @@ fn the_plan_tells_keys_totals_and_subtotals() {
         ("SELECT min(name), sum(rate) FROM plans GROUP BY plan_id", "kf"),
         ("SELECT name, round(revenue / 1000, 2), revenue / sum(revenue) OVER (), rank() OVER () FROM revenue", "kfnn"),
         ("SELECT name, revenue, (SELECT sum(revenue) FROM revenue) FROM revenue", "kfn"),
+        (
+            "SELECT name, revenue - lag(revenue) OVER (), (SELECT sum(revenue) FROM revenue) - revenue FROM revenue",
+            "knn",
+        ),
+        ("SELECT name, 1.0 / count(*) * sum(rate), coalesce(avg(rate), sum(rate)) FROM plans GROUP BY 1", "knn"),
+        ("SELECT name, (SELECT sum(rate) FROM plans) - rate FROM plans", "kn"),
+        ("SELECT name, sum(rate) + max(rate) FROM plans GROUP BY 1", "kf"),
         ("SELECT plan_id, calls, calls * rate FROM plans JOIN by_plan USING (plan_id)", "knf"),
         (
             "WITH m AS (SELECT extract(month FROM started_at) AS m, count(*) FROM calls GROUP BY 1) SELECT * FROM m JOIN m n USING (m)",

@@ -1,0 +1,13 @@
+# The workbench added up a sum that was mixed with a ratio or a window
+
+State: mended
+Class: wrong
+Found by: a second reader
+
+**How it showed.** `1.0 / count(*) * sum(x)`, `sum(x) - lag(sum(x)) OVER (…)` and `(SELECT sum(x) FROM t) - x` each got a total.
+
+**Cause.** An expression counted as an amount if any operand was one.
+
+**Fix.** A ratio, a window's value or a repeated sum now prevails, except that a repeated sum times a row's own number is an amount. An extreme does not prevail, since `sum(usage) + max(monthly_fee)` is a bill. A function that is not linear, as in `sqrt(sum(x))`, still gets a total.
+
+**Test.** `http::the_plan_tells_keys_totals_and_subtotals`.
