@@ -108,6 +108,11 @@ impl FoldedCases {
         folded(value)
     }
 
+    /// Notes that an outer join may put NULLs in this side's columns, which are therefore no constants above it.
+    pub fn pad(&mut self, side: &Plan) {
+        side.columns().iter().for_each(|column| _ = self.constants.remove(column));
+    }
+
     /// Notes that one use of a `WITH` query has this column for that one.
     pub fn copy(&mut self, original: Column, column: Column) {
         self.limits.extend(self.limits.get(&original).map(|limit| (column, *limit)));

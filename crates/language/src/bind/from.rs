@@ -261,6 +261,9 @@ impl Binder<'_> {
         } else if kept == Preserved::Right {
             std::mem::swap(&mut left, &mut right);
         }
+        if let Some(folded) = &mut self.folded_cases {
+            [&right].into_iter().chain((kept == Preserved::Both).then_some(&left)).for_each(|side| folded.pad(side));
+        }
         self.subqueries.attach_to_sides(&mut self.builder, &mut left, &mut right, &mut on)?;
         match kept {
             Preserved::Both if depends(&right, &left.columns()) => {
