@@ -38,6 +38,8 @@ pub struct Condition(pub(crate) Arc<ast::Expr>);
 pub struct Insert {
     pub table: Name,
     pub(crate) columns: Vec<Name>,
+    /// Whether nobody wrote the list of columns, so that the rows may have fewer.
+    pub(crate) is_list_implied: bool,
     pub(crate) rows: Inserted,
 }
 

@@ -50,10 +50,12 @@ impl WhatIf {
         let Name { text: name, position } = &self.0[place].target;
         let mut steps = crate::parse::steps(resolved)?;
         if text != resolved {
-            steps
-                .iter_mut()
-                .zip(crate::parse::steps(text)?)
-                .for_each(|(step, written)| step.resolved_text = Some(std::mem::replace(&mut step.text, written.text)));
+            for (step, written) in steps.iter_mut().zip(crate::parse::steps(text)?) {
+                step.resolved_text = Some(std::mem::replace(&mut step.text, written.text));
+                if let (Verb::Insert(insert), Verb::Insert(written)) = (&mut step.verb, written.verb) {
+                    insert.is_list_implied = written.is_list_implied;
+                }
+            }
         }
         let moved = steps.into_iter().map(|step| {
             let target = Name { position: *position, ..step.target };

@@ -34,6 +34,7 @@ impl Resolved<'_> {
 
     /// An error in [`Resolved::statement`], as one in what the client sent.
     pub fn blame(&self, error: Error) -> Error {
+        let error = Error { message: tables::Reference::plainly_in(error.message), ..error };
         if self.steps.is_empty() {
             return error;
         }

@@ -3,6 +3,7 @@
 //! What such a name stands for depends on who is asked: each capture has its own tables, and may have outlived them. So
 //! it is written out as a name in the schema `whatif` that leads back to its binding, and each matches that to what it has.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use exact::{Code, Error, Result};
@@ -32,7 +33,7 @@ pub struct Reference {
 }
 
 impl Reference {
-    /// Its name as a text has to have it. Messages may show it, so it starts with the table's.
+    /// Its name as a text has to have it. It has the table's, for [`Reference::plainly_in`].
     pub(crate) fn written(holder: &Entry, place: usize) -> String {
         let (table, holder) = (&holder.asked()[place].name, &holder.table.name);
         format!("whatif.{}", quote(&format!("{table} of {holder} #{place}/{}", holder.len())))
@@ -43,6 +44,27 @@ impl Reference {
         let (names, numbers) = name.strip_prefix("whatif.")?.rsplit_once(" #")?;
         let (place, holder_bytes) = numbers.split_once('/')?;
         Some((names.get(names.len().checked_sub(holder_bytes.parse().ok()?)?..)?, place.parse().ok()?))
+    }
+
+    /// The message with each reference's name replaced by its table's, as the stored text has that.
+    pub fn plainly_in(mut message: String) -> String {
+        let marks = Vec::from_iter(message.rmatch_indices(" #").map(|(mark, _)| mark));
+        for mark in marks {
+            if let Some((span, table)) = Reference::around(&message, mark) {
+                message.replace_range(span, &table);
+            }
+        }
+        message
+    }
+
+    /// Where the reference's name is whose numbers start at this mark, and its table's name.
+    fn around(text: &str, mark: usize) -> Option<(Range<usize>, String)> {
+        let (before, after) = text.split_at_checked(mark)?;
+        let rest = after.strip_prefix(" #")?.trim_start_matches(|c: char| c.is_ascii_digit() || c == '/');
+        let span = before.rfind("whatif.")?..text.len() - rest.len();
+        let (holder, _) = Reference::parsed(&text[span.clone()])?;
+        let table = before[span.start..].strip_prefix("whatif.")?.strip_suffix(holder)?.strip_suffix(" of ")?;
+        Some((span, table.to_owned()))
     }
 
     pub fn binding(&self) -> &Binding {

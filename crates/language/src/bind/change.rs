@@ -247,7 +247,7 @@ pub(super) fn inserted_positions(
         "VALUES lists must all be the same length"
     } else if width > positions.len() {
         "INSERT has more expressions than target columns"
-    } else if width < insert.columns.len() {
+    } else if width < insert.columns.len() && !insert.is_list_implied {
         "INSERT has more target columns than expressions"
     } else {
         return Ok(positions);

@@ -145,7 +145,7 @@ impl Reader<'_> {
                 return Err(Error::unsupported(clause).at(self.position()));
             }
         }
-        Ok(Insert { table, columns, rows })
+        Ok(Insert { table, is_list_implied: columns.is_empty(), columns, rows })
     }
 
     /// How many parentheses open before `VALUES`, unless what comes is to be read as a query. No query has `DEFAULT`.
