@@ -287,6 +287,8 @@ pub struct CopyTo {
     /// A file or a URL. Absent for `STDOUT`.
     pub path: Option<String>,
     pub options: CopyOptions,
+    /// `OVERWRITE`: a file that has the path is replaced.
+    pub overwrites: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -82,6 +82,11 @@ pub(crate) fn with_folder_values(
             Ok(NULL_FOLDER) => Ok(Value::Null),
             // DuckDB's spelling.
             Ok("NULL") if column.ty != Type::Text => Ok(Value::Null),
+            // Arrow writes the instant in UTC, so a midnight in Paris would fall on the day before.
+            Ok(text) if column.ty == Type::Date && text.ends_with('Z') && !text.contains("00:00:00") => {
+                Err(Error::new(Code::BAD_DATETIME, "an instant's date depends on a time zone that is not known")
+                    .with_hint("Load it into a timestamptz column."))
+            }
             Ok(text) if !text.contains('\0') => {
                 if text == "NULL" {
                     target.remarks.note(format!(

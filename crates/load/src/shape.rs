@@ -1,19 +1,16 @@
 //! The narrowest type that holds all the texts of a column, with nothing lost.
+//!
+//! A fraction gets no scale. pandas writes 9.90 as `9.9`, and a scale of 1 would round the 9.99 of the next file.
 
 use exact::{Type, Value};
 
-/// The most digits of the two sizes of `numeric(p,s)` that are kept differently.
-const PRECISIONS: [usize; 2] = [18, 38];
+/// Any integer with so many fits a `bigint`.
+const BIGINT_DIGITS: usize = 18;
 
 /// What all the values of a column have been so far.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Shape {
     Unseen,
-    /// With at most so many digits before the point, and after it.
-    Number {
-        whole: usize,
-        scale: usize,
-    },
     Of(Type),
 }
 
@@ -25,12 +22,6 @@ impl Shape {
         let Value::Text(text) = value() else { return self };
         match (self, Shape::of(&text)) {
             (Shape::Unseen, next) => next,
-            (Shape::Number { whole, scale }, Shape::Number { whole: more, scale: finer }) => {
-                Shape::Number { whole: whole.max(more), scale: scale.max(finer) }
-            }
-            (Shape::Number { .. }, Shape::Of(Type::Numeric)) | (Shape::Of(Type::Numeric), Shape::Number { .. }) => {
-                Shape::Of(Type::Numeric)
-            }
             (Shape::Of(ty), Shape::Of(next)) => Shape::Of(ty.common(next).unwrap_or(Type::Text)),
             _ => Shape::Of(Type::Text),
         }
@@ -43,8 +34,9 @@ impl Shape {
         if is_digits(whole) && is_digits(fraction) && whole.len() + fraction.len() > 0 {
             // A postcode or a telephone number would lose its zeros.
             let is_code = whole.len() > 1 && whole.starts_with('0');
-            let scale = fraction.len().max(unsigned.contains('.').into());
-            return if is_code { Shape::Of(Type::Text) } else { Shape::Number { whole: whole.len(), scale } };
+            let is_integer = whole == unsigned && whole.len() <= BIGINT_DIGITS;
+            let number = if is_integer { Type::Int8 } else { Type::Numeric };
+            return Shape::Of(if is_code { Type::Text } else { number });
         }
         let has_date = text.len() >= 10 && text.as_bytes()[4] == b'-' && text.as_bytes()[7] == b'-';
         let ty = match text.get(10..).filter(|_| has_date) {
@@ -66,11 +58,6 @@ impl Shape {
     pub fn ty(self) -> Type {
         match self {
             Shape::Unseen => Type::Text,
-            Shape::Number { whole: ..=18, scale: 0 } => Type::Int8,
-            Shape::Number { whole, scale } => match PRECISIONS.into_iter().find(|digits| whole + scale <= *digits) {
-                Some(digits) => Type::Decimal { precision: Some(digits as u8), scale: scale as u16 },
-                None => Type::Numeric,
-            },
             Shape::Of(ty) => ty,
         }
     }

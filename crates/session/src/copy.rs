@@ -32,6 +32,7 @@ pub(crate) async fn to_file(
     rows: Rows,
     path: &str,
     options: &CopyOptions,
+    overwrites: bool,
 ) -> Result<Outcome> {
     let count = Arc::new(AtomicU64::new(0));
     let counting = count.clone();
@@ -46,6 +47,6 @@ pub(crate) async fn to_file(
         let lines = stream::iter(text.header.map(Ok)).chain(text.lines);
         lines.try_ready_chunks(LINES_A_WRITE).map_ok(|lines| lines.concat().into()).map_err(|failure| failure.1).boxed()
     };
-    load::write_file(loader, path, content).await?;
+    load::write_file(loader, path, content, overwrites).await?;
     Ok(Outcome::Done(format!("COPY {}", count.load(Ordering::Relaxed))))
 }

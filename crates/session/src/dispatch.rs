@@ -280,9 +280,9 @@ async fn carry_out(
             Copying::Done(rows) => Outcome::Done(format!("COPY {rows}")),
             Copying::FromClient(copy) => Outcome::CopyIn(copy),
         }),
-        Command::CopyTo(CopyTo { select, options, path: Some(path), .. }) => {
+        Command::CopyTo(CopyTo { select, options, path: Some(path), overwrites, .. }) => {
             let rows = query::rows(call, scope, what_if, select, recipient, false).await?;
-            crate::copy::to_file(call, loader, rows, path, options).boxed().await
+            crate::copy::to_file(call, loader, rows, path, options, *overwrites).boxed().await
         }
         Command::CopyTo(CopyTo { select, options, .. }) => {
             query::copy_out(query::rows(call, scope, what_if, select, recipient, false).await?, options)

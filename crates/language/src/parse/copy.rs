@@ -73,12 +73,14 @@ impl Reader<'_> {
             return Err(Error::unsupported("COPY TO PROGRAM").at(position));
         }
         let path = if self.word("stdout") { None } else { Some(self.string()?) };
-        let options = Self::copy_options(self.given_options()?, Direction::To)?;
+        let given = self.given_options()?;
+        let overwrites = given.overwrites;
+        let options = Self::copy_options(given, Direction::To)?;
         if path.is_none() && options.format == Format::Parquet {
             let hint = "Name a file: COPY … TO 'path' (FORMAT parquet).";
             return Err(Error::unsupported("Parquet to STDOUT").with_hint(hint).at(position));
         }
-        Ok(Command::CopyTo(CopyTo { what_if, select, path, options }))
+        Ok(Command::CopyTo(CopyTo { what_if, select, path, options, overwrites }))
     }
 
     /// `[WITH] (FORMAT csv, HEADER)`, or the older `[WITH] CSV HEADER DELIMITER AS ';'`.
@@ -103,6 +105,7 @@ impl Reader<'_> {
         for Name { text: name, position, .. } in &given.names {
             let only = match name.as_str() {
                 name if direction == Direction::To && ONLY_FROM.contains(&name) => "using COPY FROM",
+                "overwrite" if direction == Direction::From => "using COPY TO",
                 "header" if direction == Direction::To && matches!(header, Header::Match | Header::ByName) => {
                     "as a Boolean using COPY TO"
                 }
@@ -171,6 +174,7 @@ impl Reader<'_> {
             "header" => given.header = Some(self.option_header()?),
             "skip" => given.skipped_lines = self.read(sqlparser::parser::Parser::parse_literal_uint)?,
             "infer" => given.infers = self.option_switch()?,
+            "overwrite" => given.overwrites = self.option_switch()?,
             "new_files" => given.new_files = self.option_switch()?,
             "ignore_changed" => given.ignores_changed = self.option_switch()?,
             "fill_missing" => given.fills_missing = self.option_switch()?,
@@ -264,6 +268,7 @@ struct GivenOptions {
     skips_bad_rows: bool,
     fills_missing: bool,
     infers: bool,
+    overwrites: bool,
     new_files: bool,
     ignores_changed: bool,
     names: Vec<Name>,

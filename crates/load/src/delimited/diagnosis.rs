@@ -72,6 +72,14 @@ pub(super) fn title(head: &Chunk, dialect: &Dialect, target: &Target) -> Option<
     header_elsewhere(head, dialect, Header::Present, target)
 }
 
+/// If the header, which has too few fields, has enough with another delimiter. Rows such as `a;1,5` may have enough with both.
+pub(super) fn delimiter_of_header(head: &Chunk, declared: &Dialect, fields: usize) -> Option<Cause> {
+    let fits = |dialect: &Dialect| records(head, dialect).first().is_some_and(|(_, names)| names.len() >= fields);
+    let mut cause = Cause::default();
+    cause.add_delimiter(declared, dialects(declared).find(fits)?.delimiter);
+    (!cause.0.is_empty()).then_some(cause)
+}
+
 /// If the text has the columns' names, but not as the options say.
 pub(super) fn header_elsewhere(head: &Chunk, declared: &Dialect, header: Header, target: &Target) -> Option<Cause> {
     let (delimiter, (before, line)) =

@@ -11,7 +11,7 @@ use super::chunks::Chunk;
 use super::diagnosis;
 use super::dialect::Dialect;
 use super::fields::{Reader, malformed};
-use crate::names::{has_words, places_of};
+use crate::names::{has_words, places_of, resemblance};
 use crate::paths::with_folder_values;
 use crate::target::Target;
 
@@ -61,6 +61,10 @@ pub(super) fn read(
             && let Some(cause) = diagnosis::title(head, dialect, target)
         {
             return Err(cause.explain(malformed("the header names none of the columns")));
+        } else if names.len() < target.positions.len()
+            && let Some(cause) = diagnosis::delimiter_of_header(head, dialect, target.positions.len())
+        {
+            return Err(cause.explain(malformed("the header has too few fields")));
         }
         let explain = |error| {
             diagnosis::header_elsewhere(head, dialect, header, target)
@@ -108,10 +112,27 @@ fn conflict(names: &[&str], target: &Target) -> Option<Error> {
         .find(|((name, own), other)| **name == other.name || (means(name, &other.name) && !means(name, &own.name)));
     // One name such as "Rate (EUR)" over another column may be chance. Two are a swap.
     let hinted = strangers().filter(|((name, own), other)| has_words(name, &other.name) && !has_words(name, &own.name));
-    let ((name, own), _) =
-        named.or_else(|| hinted.unique_by(|((name, _), _)| *name).unique_by(|(_, other)| &other.name).nth(1))?;
+    let misplaced =
+        named.or_else(|| hinted.unique_by(|((name, _), _)| *name).unique_by(|(_, other)| &other.name).nth(1));
+    let (name, own) = misplaced
+        .map(|(field, _)| field)
+        .or_else(|| names.iter().zip(target.given()).nth(in_a_ring(names, target)?))?;
     let message = format!("the header has \"{name}\" in the place of column \"{}\"", own.name);
     Some(malformed(message).with_hint(BY_NAME_OR_PLACE))
+}
+
+/// The place of one of some fields that would all resemble their columns more if they changed places, as `rate,fee` would
+/// over `(monthly_fee, rate_per_minute)`.
+fn in_a_ring(names: &[&str], target: &Target) -> Option<usize> {
+    let fields = names.iter().zip(target.given()).enumerate();
+    let unlike = fields.filter(|(_, (name, own))| places_of(&own.name, &[name]).is_empty()).collect_vec();
+    let mut better = vec![None; names.len()];
+    for (place, (name, own)) in &unlike {
+        let best = unlike.iter().map(|(place, (_, other))| (resemblance(name, &other.name), *place)).max();
+        better[*place] = best.filter(|best| best.0 > resemblance(name, &own.name)).map(|best| best.1);
+    }
+    let onwards = |start: usize| std::iter::successors(better[start], |place| better[*place]).take(unlike.len());
+    (0..names.len()).find(|start| onwards(*start).contains(start))
 }
 
 /// PostgreSQL's `HEADER MATCH`.

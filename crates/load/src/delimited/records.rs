@@ -93,7 +93,7 @@ impl Layout {
             column,
             force_null: self.options.force_null.has(&column.name),
             force_not_null: self.options.force_not_null.has(&column.name),
-            has_decimal_comma: self.options.has_decimal_comma && column.ty.is_number(),
+            has_decimal_comma: self.options.has_decimal_comma && (column.ty.is_number() || column.ty.is_float()),
         }
     }
 

@@ -106,6 +106,13 @@ impl Bucket {
         }
     }
 
+    pub async fn has(&self, key: &str) -> object_store::Result<bool> {
+        match self.0.head(&Key::parse(key)?).await {
+            Err(object_store::Error::NotFound { .. }) => Ok(false),
+            found => found.map(|_| true),
+        }
+    }
+
     pub fn writer(self, key: &str) -> object_store::Result<BufWriter> {
         /// Each is 10 MiB.
         const PARTS_AT_ONCE: usize = 4;

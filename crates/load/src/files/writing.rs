@@ -1,4 +1,4 @@
-//! Writing a file for other programs to read. It appears whole or not at all, and replaces any of its name.
+//! Writing a file for other programs to read. It appears whole or not at all.
 
 use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
@@ -23,9 +23,10 @@ use crate::loader::Loader;
 type Content = BoxStream<'static, Result<Bytes>>;
 
 const COMPRESSED_CHUNK_BYTES: usize = 256 << 10;
+const UNSEEN: &str = "It is not known whether the file exists. OVERWRITE writes it without looking.";
 
 /// Writes on S3, or into an existing folder under one that the node may write to.
-pub async fn write_file(loader: &Loader, path: &str, content: Content) -> Result<()> {
+pub async fn write_file(loader: &Loader, path: &str, content: Content, overwrites: bool) -> Result<()> {
     let (folder, name) = path.rsplit_once('/').unwrap_or_default();
     if ["", ".", ".."].contains(&name) || folder.ends_with(":/") {
         return Err(Error::new(Code::BAD_ARGUMENT, format!("\"{path}\" is not the whole path of a file")));
@@ -33,7 +34,11 @@ pub async fn write_file(loader: &Loader, path: &str, content: Content) -> Result
     let _permit = loader.loads.statements.permit().await?;
     let (pool, content) = (loader.dataflow.node.pools.of(Priority::Bulk), compressed(name, content));
     if let Some((bucket, key)) = on_s3(path)? {
-        return pool.spawn(upload(Bucket::new(loader, bucket)?.writer(key).map_err(failed)?, content)).await;
+        let bucket = Bucket::new(loader, bucket)?;
+        if !overwrites && bucket.has(key).await.map_err(|cause| failed(cause).with_hint(UNSEEN))? {
+            return Err(exists(path));
+        }
+        return pool.spawn(upload(bucket.writer(key).map_err(failed)?, content)).await;
     }
     let (folders, folder) = (loader.loads.origins.export_folders.clone(), format!("{folder}/"));
     let folder = blocking(move || allowed(&folders, Path::new(&folder))).await.map_err(|error| {
@@ -41,11 +46,16 @@ pub async fn write_file(loader: &Loader, path: &str, content: Content) -> Result
             .with_hint("Name an existing folder under the node's --export-folder, or use psql's \\copy.")
     })?;
     let path = folder.join(name);
-    pool.spawn(async move { write_locally(&path, content).await }).await
+    pool.spawn(async move { write_locally(&path, content, overwrites).await }).await
 }
 
 fn failed(cause: impl std::fmt::Display) -> Error {
     Error::new(Code::new(b"58000"), format!("could not write the file: {cause}"))
+}
+
+fn exists(path: impl std::fmt::Display) -> Error {
+    Error::new(Code::new(b"58P02"), format!("file \"{path}\" already exists"))
+        .with_hint("The option OVERWRITE replaces it.")
 }
 
 fn compressed(name: &str, content: Content) -> Content {
@@ -76,7 +86,7 @@ async fn upload(mut writer: BufWriter, mut content: Content) -> Result<()> {
 }
 
 /// Until it is whole, its name starts with a dot, and it goes when it is dropped.
-async fn write_locally(path: &Path, mut content: Content) -> Result<()> {
+async fn write_locally(path: &Path, mut content: Content, overwrites: bool) -> Result<()> {
     let (path, folder) = (path.to_owned(), path.parent().expect("it was joined to one").to_owned());
     let (mut file, folder) = blocking(move || {
         let file = tempfile::Builder::new().permissions(PermissionsExt::from_mode(0o666)).tempfile_in(&folder);
@@ -88,7 +98,10 @@ async fn write_locally(path: &Path, mut content: Content) -> Result<()> {
     }
     blocking(move || {
         file.as_file().sync_all().map_err(failed)?;
-        file.persist(path).map_err(failed)?;
+        match if overwrites { file.persist(&path) } else { file.persist_noclobber(&path) } {
+            Err(cause) if cause.error.kind() == io::ErrorKind::AlreadyExists => return Err(exists(path.display())),
+            named => named.map_err(failed)?,
+        };
         folder.sync_all().map_err(failed)
     })
     .await

@@ -160,7 +160,11 @@ async fn only_an_administrator_writes_an_object() {
     let copy = "COPY (SELECT 'a') TO 's3://lake/t/a'";
     assert_eq!(node.client_as("ann", session::Role::Analyst).code(copy).await, "42501");
     assert_eq!(client.run(copy).await, "COPY 1");
+    let other = "COPY (SELECT 'b') TO 's3://lake/t/a'";
+    assert_eq!(client.code(other).await, "58P02");
     assert_eq!(lines(&mut client, "t/").await, "a");
+    client.run(&format!("{other} (OVERWRITE)")).await;
+    assert_eq!(lines(&mut client, "t/").await, "b");
 }
 
 #[tokio::test]

@@ -81,3 +81,12 @@ fn a_capture_and_a_scenario_keep_their_meaning() {
     assert_eq!(node.run("WHAT IF (SCENARIO s) SELECT count(*) FROM t"), "2");
     assert_eq!(node.run("TABLE s.c"), "1");
 }
+
+#[test]
+fn a_folder_with_a_midnight_of_elsewhere_gives_no_date() {
+    let mut node = Loading::start("n int, day date");
+    node.write("paris/day=2026-03-31%2022%3A00%3A00.000000Z/file", "1\n");
+    node.write("utc/day=2026-04-01%2000%3A00%3A00.000000Z/file", "1\n");
+    assert_says(node.copy("(n) FROM '~/paris'"), &["22007", "timestamptz"]);
+    assert_eq!(node.copy("(n) FROM '~/utc'"), "1|2026-04-01");
+}

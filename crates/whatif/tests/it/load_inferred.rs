@@ -19,8 +19,14 @@ fn what_is_written_comes_back_the_same_in_each_format() {
 fn a_file_is_written_whole_and_only_where_it_may_be() {
     let mut node = Loading::start("n int");
     node.write("d/kept", "1\n");
-    assert_says(node.run("COPY (SELECT 1 / (n - 90000) FROM generate_series(1, 99999) n) TO '~/d/kept'"), &["22012"]);
+    assert_says(
+        node.run("COPY (SELECT 1 / (n - 90000) FROM generate_series(1, 99999) n) TO '~/d/kept' (OVERWRITE)"),
+        &["22012"],
+    );
+    assert_says(node.run("COPY (SELECT 2) TO '~/d/kept'"), &["58P02", "OVERWRITE"]);
     assert_eq!((node.copy("FROM '~/d'"), node.notices()), ("1".into(), "".into()));
+    node.run("COPY (SELECT 2) TO '~/d/kept' (OVERWRITE)");
+    assert_eq!(node.copy("FROM '~/d'"), "2");
     assert_says(node.run("COPY t TO '~/../outside'"), &["42501", "--export-folder"]);
     assert_says(node.run("COPY t TO '~/d/'"), &["22023"]);
 }
@@ -33,5 +39,15 @@ fn inferred_types_hold_every_value_of_every_file() {
     assert_says(node.run("COPY u FROM '~/d' (FORMAT csv, HEADER, INFER)"), &["DELIMITER ';'"]);
     let copy =
         "COPY u FROM '~/d' (FORMAT csv, HEADER, DELIMITER ';', DECIMAL_SEPARATOR ',', INFER) DISTRIBUTED REPLICATED";
-    assert_eq!(node.run(&format!("{copy}; SELECT fee * month, zip FROM u")), "3.000|10115 8.500|01067");
+    assert_eq!(node.run(&format!("{copy}; SELECT fee * month, zip FROM u")), "3|10115 8.500|01067");
+}
+
+#[test]
+fn an_inferred_column_rounds_nothing_in_a_later_file() {
+    let mut node = Loading::start("n int");
+    for (name, fee) in [("d/monday", "9.9"), ("d/tuesday", "9.99")] {
+        node.write(name, format!("fee\n{fee}\n"));
+        node.run("COPY u FROM '~/d' (FORMAT csv, HEADER, INFER, NEW_FILES)");
+    }
+    assert_eq!(node.run("TABLE u"), "9.9 9.99");
 }

@@ -21,6 +21,17 @@ fn no_field_goes_into_a_column_while_the_header_names_another() {
 }
 
 #[test]
+fn a_swap_is_seen_in_names_that_only_resemble_the_columns() {
+    let mut node = Loading::start("fee int, setup_fee int, rate_per_minute int");
+    for header in ["fee,rate,setup", "SETUPFEE,FEES,x", "Setup fee (EUR),Fee (EUR),x", "rates,fees,setup"] {
+        assert_says(node.load(format!("{header}\n1,2,3\n"), HEADER), &["22P04", "in the place of column"]);
+    }
+    for header in ["fees,setup,rate", "base rate,one-off,minutes", "Fee (EUR),Setup fee (EUR),Fee per minute"] {
+        assert_eq!(node.load(format!("{header}\n1,2,3\n"), HEADER), "1|2|3");
+    }
+}
+
+#[test]
 fn a_header_can_be_matched_or_taken_by_name() {
     let mut node = Loading::start("plan text, monthly_fee int, rate int DEFAULT 7");
     assert_eq!(node.load("plan,monthly_fee,rate\na,1,2\n", "FORMAT csv, HEADER MATCH"), "a|1|2");
@@ -97,4 +108,13 @@ fn only_rows_with_bad_values_are_skipped_and_they_are_counted() {
     for (content, code) in [(",a,\n", "23502"), ("1,a\n", "22P04"), ("1,a,01/04/2026\n", "22007")] {
         assert_says(node.load(content, ignore), &[code]);
     }
+}
+
+#[test]
+fn a_decimal_comma_is_no_delimiter_and_floats_have_it_too() {
+    let mut node = Loading::start("plan text, fee float8");
+    assert_says(node.load("Tarif;Preis\na;1,5\n", HEADER), &["22P04", "DELIMITER ';'"]);
+    let options = "FORMAT csv, DELIMITER ';', DECIMAL_SEPARATOR ','";
+    assert_eq!(node.load("a;1,5\n", options), "a|1.5");
+    assert_says(node.load("a;1.500\n", options), &["22P02"]);
 }
