@@ -13,7 +13,7 @@ what changed in `crates/*/tests` and `crates/bench` between b3086fd and 2928582c
 | `exact`: `foreign` | A zoned time is checked as a `timestamptz`. | [Parquet](../docs/loading.md#parquet) | As strict. `timestamp` and `date` have a test of their own. |
 | `session`: `copy_text` | PostgreSQL gets the input without its blank lines. Data after `\.` is left out of a case. | [Text](../docs/loading.md#text) | As strict. We still get the whole input, a short row was added, and `load_text` demands the error after `\.`. |
 | `older-sums`, `incomplete-records` | `ACCEPT` is needed; two `55000` became rows. | [Upgrading](../docs/operating.md#upgrading) | Stricter. The old answers are still demanded. |
-| `formats`: the upgrade | All nodes stop, under writes. | Old and new nodes never run side by side. | As strict on lost writes. But by default the old test restarted every node of *one* version in turn, and allowed no scenario or write to fail. The new one does not. |
+| `formats`: the upgrade | All nodes stop, under writes. | Old and new nodes never run side by side. | As strict on lost writes. But by default the old test restarted every node of *one* version in turn, and allowed no scenario or write to fail. That was lost, and is back as `rolling_restart`. |
 | `formats`: a folder of every format; `format`: `schema` | The current format, and `migrate`'s records, are left out. | Only released folders must open. | Justified until format 2 is released. Then its folder has to be frozen. |
 | `writes` | A purge beside an older controller is deleted. | No mixed versions | Justified. Its failpoint is gone too. |
 | `workbench.py` | Rewritten. | [Keys and totals](../docs/workbench.md#keys-and-totals) | Stricter. Each old test has a successor, and page errors and foreign requests still fail all. Read, and not run. |
