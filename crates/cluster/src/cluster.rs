@@ -357,6 +357,11 @@ impl Cluster {
         self.timed(self.node.catalog.end_migration()).await
     }
 
+    /// See [`store::Store::lend_reserve`].
+    pub fn lend_reserve(&self, lends: bool) {
+        self.machine.store.lend_reserve(lends);
+    }
+
     /// Has the nodes delete the files of the writes that a recovery has given up, which otherwise stay for long.
     pub async fn renounce_given_up_files(&self) -> Result<()> {
         self.timed(given_up::renounce(&self.node.catalog)).await

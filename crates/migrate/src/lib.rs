@@ -77,6 +77,8 @@ async fn keep_watch(cluster: Cluster) {
 async fn finish(cluster: &Cluster) {
     let mut reminded = Instant::now();
     while cluster.is_migrating() {
+        // Nobody can drop a table meanwhile, nor go back to the previous program to do so.
+        cluster.lend_reserve(true);
         if is_controller(cluster) {
             if let Err(cause) = migrate(cluster).await {
                 tracing::warn!(%cause, "the migration waits");
@@ -93,6 +95,7 @@ async fn finish(cluster: &Cluster) {
         }
         sleep(LOOK_EVERY).await;
     }
+    cluster.lend_reserve(false);
 }
 
 fn is_controller(cluster: &Cluster) -> bool {

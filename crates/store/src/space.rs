@@ -52,6 +52,11 @@ impl Space {
         self.free_bytes.saturating_sub(self.scaled(RESERVE_BYTES))
     }
 
+    /// The same, with the half of the reserve that the catalog can do without for a while.
+    pub(crate) fn lendable_bytes(&self) -> u64 {
+        self.free_bytes.saturating_sub(self.scaled(RESERVE_BYTES / 2))
+    }
+
     /// Whether the catalog should hold a whole file's room ahead: the disk is short enough for a ballast, and can spare that.
     pub fn calls_for_room_ahead(&self) -> bool {
         let is_short = (EXHAUSTED_BYTES + BALLAST_BYTES..AMPLE_BYTES).contains(&self.free_bytes);

@@ -48,6 +48,7 @@ struct Folders {
     reexamined: Mutex<HashMap<SegmentId, Instant>>,
     synced_segments: AtomicU64,
     is_failing: AtomicBool,
+    lends_reserve: AtomicBool,
 }
 
 /// Changes when a file is replaced or written to.
@@ -101,6 +102,7 @@ impl Store {
             reexamined: Mutex::default(),
             synced_segments: AtomicU64::default(),
             is_failing: AtomicBool::default(),
+            lends_reserve: AtomicBool::default(),
         };
         Ok(Store(Arc::new(folders)))
     }
@@ -259,9 +261,17 @@ impl Store {
         self.0.ballast.adjust(space).map(|()| space)
     }
 
+    /// Lets segments take half of the reserve, for work that must be done before anything can be dropped.
+    pub fn lend_reserve(&self, lends: bool) {
+        self.0.lends_reserve.store(lends, Ordering::Relaxed);
+    }
+
     /// Fails unless so many more bytes would leave the reserve alone.
     pub(crate) fn check_room(&self, bytes: u64) -> io::Result<()> {
-        if self.space()?.usable_bytes() >= bytes { Ok(()) } else { Err(io::ErrorKind::StorageFull.into()) }
+        let space = self.space()?;
+        let room =
+            if self.0.lends_reserve.load(Ordering::Relaxed) { space.lendable_bytes() } else { space.usable_bytes() };
+        if room >= bytes { Ok(()) } else { Err(io::ErrorKind::StorageFull.into()) }
     }
 
     /// Gives a synced file its name.
