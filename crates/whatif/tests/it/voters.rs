@@ -3,12 +3,13 @@
 use std::fs;
 use std::net::{SocketAddr, TcpListener};
 use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 
 use crate::WHATIF;
-use crate::cluster::{await_health, capture, factors, start};
+use crate::cluster::{await_health, capture, factors, peer_address, start, under_load};
 
 pub fn await_some<T>(mut look: impl FnMut() -> Option<T>) -> Result<T> {
     let looks = (0..3000).map(|_| look().ok_or_else(|| std::thread::sleep(Duration::from_millis(50))));
@@ -51,6 +52,8 @@ fn a_voter_that_cannot_start_for_a_while_keeps_its_seat_and_its_log() -> Result<
 #[test]
 fn a_node_on_another_clusters_folder_is_turned_away_and_its_log_is_left_alone() -> Result<()> {
     let (mut service, mut other) = (start(WHATIF, 3)?, start(WHATIF, 2)?);
+    // Without the flag it would be turned away for its address alone.
+    service.set_flag(2, "--moved-from", &peer_address(&other, 0)?);
     other.kill(0)?;
     service.wipe(2)?;
     fs::rename(other.data(0), service.data(2))?;
@@ -92,5 +95,40 @@ fn an_operator_recovers_the_catalog_from_three_lost_voters() -> Result<()> {
     }
     assert_eq!(factors(&service, 0..5, "later")?, [Some(2)]);
     assert!(String::from_utf8_lossy(&recover.output()?.stdout).contains("nothing was changed"));
+    Ok(())
+}
+
+#[test]
+fn a_rolling_restart_under_load_refuses_no_scenario_and_loses_no_write() -> Result<()> {
+    const NODES: usize = 5;
+    let mut service = start(WHATIF, NODES)?;
+    service.connect(0)?.execute("CREATE TABLE log (entry bigint) DISTRIBUTED BY (entry)")?;
+    let mut acknowledged = 0;
+    for node in 0..NODES {
+        let neighbours = [(node + 1) % NODES, (node + NODES - 1) % NODES];
+        let mut writer = service.connect(neighbours[node % 2])?;
+        writer.execute("SET unreachable_timeout = '60s'; SET merge_limit_terms = 0")?;
+        let is_done = AtomicBool::new(false);
+        std::thread::scope(|scope| {
+            let writing = scope.spawn(|| {
+                while !is_done.load(Ordering::Relaxed) {
+                    writer.execute(&format!("INSERT INTO log VALUES ({acknowledged})"))?;
+                    acknowledged += 1;
+                    writer.execute(&capture("later", acknowledged))?;
+                }
+                anyhow::Ok(())
+            });
+            let restarted = under_load(&mut service, &neighbours, |service| {
+                service.upgrade(node, WHATIF)?;
+                service.restart(node)?;
+                await_health(service, node)
+            });
+            is_done.store(true, Ordering::Relaxed);
+            restarted.and(writing.join().expect("the writer does not panic"))
+        })?;
+        assert_eq!(factors(&service, 0..NODES, "later")?, [Some(acknowledged)]);
+    }
+    let counts = service.connect(0)?.execute("SELECT count(*) || '|' || count(DISTINCT entry) FROM log")?;
+    assert_eq!(counts.scalar(), Some(&*format!("{acknowledged}|{acknowledged}")));
     Ok(())
 }
