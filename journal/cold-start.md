@@ -6,32 +6,22 @@ stood in the way of that, a folder's time of birth and a log's distance from the
 
 ## The argument
 
-A write is acknowledged once four voters have it. A change of voters is an entry of the log, so it needs a quorum of the voters before it.
+Every entry of the log needs a quorum of the voters before it, be it a write or a change of voters.
 
-A node is **blind** if it may have taken part in something and cannot show it. Silent and wiped nodes are blind, however many. So are any
-two of the nodes that have restarted, since each may be on an old image. A node whose process has been in step with a running catalog is not.
+A voter is **blind** if it may have taken part in something and cannot show it. Silent and wiped voters are blind, however many. So are any
+two of those that have restarted, since each may be on an old image. One whose process has been in step with a running catalog is not.
 Let M be the newest membership that any node present knows. The best voter's log must reach M's index, and so has all that was decided before M.
 
-1. *The blind voters of M are fewer than a quorum, and no log has a later change of members.* Every entry that M decided is then in the
-   log of a voter that is present and not blind. None of those changes the members, so M is the last membership, and the best log has everything.
-2. *Otherwise* the blind may have changed the voters, again and again, and any node may have voted. But a write still needed four nodes.
-   If fewer than four of **all** nodes are blind, one that had the write is present. Either it still has its log, or it has given that up
-   for a later membership, which is then M or before M. So a node whose own log the best voter's does
-   not reach, such as a learner, counts as blind.
+If the blind voters of M are fewer than a quorum, every entry that M decided is in the log of a voter that is present and not blind. If none of
+those changes the members, M is the last membership, and the best log has everything. A power cut can leave a change in a log and in no list
+of members yet. Then all voters must be there, and the learners too, since one may have been promoted.
 
-Only a bare quorum is started, the best log among them, so no election can pass that log by.
+Only a bare quorum is started, the best log among them, so no election can pass that log by. A voter without room cannot start, but it shows
+that M is the last. A write has four voters, so one such log may be passed by, and not two.
 
-| Present after a cold start | Resumes unaided |
-|---|---|
-| All five voters, with their logs | Yes, whatever became of the other nodes |
-| Four, and every other node on its own disk | Yes |
-| Four, and another node is silent or wiped | No |
-| Three | Only if no other node is missing, and at most one has restarted |
-
-On three or four nodes the numbers are three voters for a write and one old image, since those survive one loss.
-
-The map cannot be read before the catalog runs, so each folder keeps the list of nodes (`voter/roster`). Nobody is polled: while there is
-no leader, all nodes call on the voters anyway. At the first start after an upgrade no folder has that list, and `--nodes` gives its length.
+Three voters that have all restarted could never pass, so all of them together are believed. So is a lone one, unless the cluster was founded
+with three or more: it is then in the midst of a founding or a recovery. Before the first map nothing has been written, so a voter on which all founders
+have called, none of them knowing a cluster's id, [needs no other proof](bugs/interrupted_founding_waits_for_an_operator.md).
 
 ## What witnesses cannot prove
 
@@ -46,18 +36,27 @@ vote, and its mark can refute a log. Its silence about a write proves nothing.
 |---|---|---|
 | Three voters, and guesses | two voters' disks | Wrong with two images. |
 | Four of five voters | one, and any other nodes' | Wrong from six nodes up: two former voters and two images are four of the five that they know. |
-| All five voters | none | Sound, but one dead machine would keep a cluster down. |
-| **Count the blind** | one disk, or any that have no vote | Chosen. |
+| Fewer than four blind among *all* nodes (9bccf0cd) | one disk | Wrong with two images, as below. |
+| **Fewer than a quorum blind among the voters** | only disks that have no vote | Chosen. |
 | From seven nodes up, a write waits for a fifth node to sync its mark | two disks | Not built. Every commit would pay a sync more, and seven nodes with three down would refuse writes that they take today. |
+
+The third kept a list of all nodes in each folder, and called their roll. But that list comes from the images too. A tester broke it twice on real nodes:
+with [two images from before three nodes became five](bugs/two_images_from_before_the_cluster_grew.md), and with
+[two images beside two voters that were down while a node was added](bugs/old_images_beside_voters_that_were_replaced.md).
+It also waited for an operator when the voters' lists differed, as just after a node had joined.
+
+**The cost** is `whatif cluster recover`, about 20 s, wherever missing voters and up to two restarted ones are a quorum. That is a power cut or an upgrade
+that one voter does not survive. It is also the restart of a third voter while two of five are down, or of a second while one of three is.
+Version 0.2.3 went on by itself in all of those.
 
 ## The check
 
 `etcd/histories.rs` runs the real `who_resumes` on every cold start after every history of one write and up to three changes of voters
-(two, on seven nodes). Nodes drop out after any step, any are silent or wiped, any two go back to any step, lists of members may be a step
-behind their logs, and no node has a mark. Of these cold starts 885,736 have no voter with the write, and none of them resumes.
+(two, on seven nodes), from three voters or five. Nodes drop out after any step, any are silent or wiped, any two go back to any step, lists of members may be a step
+behind their logs, and no node has a mark. No cold start that lacks the write resumes, but for those of three voters under "What stays".
+In one run a bare quorum could write, and that held too, for 5,641,673 such starts. Lists that are two steps behind on every node are not covered.
 
-The model refuted the first draft, which asked for M's index only in the second case. On six nodes, two old images and two laggards were
-all the voters that two removals had left, and only the removed nodes had seen the write.
+The model refuted the first draft, which did not always ask for M's index. It missed the tester's two cases, since it told the rule of every node.
 
 Writing it down showed another hole. After 40 s without a leader, a fourth voter was started beside the quorum, in case the list of members
 was out of date. Now that voters wait for long, three old logs and the best could have started together, and the three have elected each
@@ -65,9 +64,8 @@ other unless a mark had been saved. The fourth now starts only if a quorum runs 
 
 ## What stays
 
-The argument takes the cluster's nodes from those that are present. So it fails if an operator adds or retires nodes while two voters
-are down, and later those two and two images from before that are *all* that starts. They are then four of five nodes, byte for byte as after
-a power cut that ruined one disk. Only "all five voters" closes that. They stop when any node that knows better is heard. Empty the disk of a
-node that was replaced while it was down.
+Images from when the cluster had three voters or one. If two of the three are put back, the third has been down since, and no later node is heard,
+they have the same bytes as after an ordinary restart. So has the image of a lone voter. Only an operator's step at every cold start of a small
+cluster would close that. They stop when any node that knows better is heard. Take new backups when a cluster has grown.
 
 `whatif cluster recover` cannot tell an old image either. It says that nothing is lost *unless* disks were put back from backups.

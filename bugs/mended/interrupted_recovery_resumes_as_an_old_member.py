@@ -19,6 +19,9 @@ with Cluster(n=5, flags=["--memory-mib", "512"]) as c:
     end = time.time() + 30
     while c.alive(3) and c.alive(4) and time.time() < end: time.sleep(0.1)
     assert len(dead := [i for i in range(5) if not c.alive(i)]) == 4, dead
-    c.start(*dead), c.whole(), c.wait(3)
+    c.start(*dead), time.sleep(40)
+    has_stopped = any("stops for good" in c.log(i, 1000) for i in range(5))
+    # That node's voter is missing now, so it takes the command again.
+    os.remove(f"{LAB}/etcd"), c.order("recover", via=3), c.whole(), c.wait(3)
     print("we give", got := c.sql(3, "SELECT * FROM t"), "\nright   [(1,)]")
-    verdict(got != [(1,)], "an interrupted recovery stops the sound voters")
+    verdict(has_stopped or got != [(1,)], "an interrupted recovery stops the sound voters")

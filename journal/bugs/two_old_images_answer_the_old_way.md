@@ -17,4 +17,4 @@ Clocks fail too, since the power may have been off for just as long.
 **Test.** `etcd::histories`, `asking::a_power_cut_that_ruins_two_of_five_disks_takes_an_operator_and_loses_nothing`,
 `bugs/mended/two_old_images_answer_the_old_way.py`, and on seven nodes `bugs/mended/old_images_outvote_their_successors.py`.
 
-**Cost.** An operator's step, if a voter and any other node do not come through a power cut.
+**Cost.** An operator's step, if a voter does not come through a power cut.

@@ -50,14 +50,14 @@ def foreign_folder(stage, rng):
     """All restart, and the first of them on its disk from an earlier cluster."""
     cluster = stage.cluster
     node = rng.choice(cluster.nodes[:5])
-    folder = cluster.foreign_folder(node)
+    folder, voters = cluster.foreign_folder(node), cluster.voters()
     stage.phase(SAFE, cluster.nodes)
     stage.note("foreign folder", [node])
     with faults.all_down(cluster):
         node.disk.replace_with_copy_of(folder)
         node.start()
         time.sleep(1)
-    stage.expect_service_without([node], "beside another cluster's folder")
+    stage.expect_service_without([node], voters, "beside another cluster's folder")
     with stage.inflict(faults.empty_disk, node, rng):
         pass
 

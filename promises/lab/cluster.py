@@ -148,6 +148,17 @@ class Node:
         draft.write_text(f"{offset_s:+d}\n")
         draft.replace(self._clock)
 
+    def votes(self) -> bool:
+        return "\netcd_server_is_learner 0" in self.voter_metrics()
+
+    def vote_on_disk(self) -> bytes | None:
+        """Differs for each time that it is made a voter: the data of its log's second record, with etcd's id."""
+        for path in self.disk.folder.glob("voter/etcd/member/wal/*.wal"):
+            with path.open("rb") as log:
+                if found := re.search(rb"\x1a.(\x08[\x80-\xff]*.)\x10", log.read(64), re.DOTALL):
+                    return found[1]
+        return None
+
     def voter_metrics(self):
         """etcd's own page of metrics, asked for with the voter's credentials. Empty if none."""
         folder = self.disk.folder / "voter"
@@ -216,6 +227,11 @@ class Cluster:
             run("cc", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("shims.c"))
         return {name: str(value) for name, value in {"LD_PRELOAD": library, **variables}.items()}
 
+    def install(self, binary: Path) -> None:
+        self._binary = binary
+        for node in self.nodes:
+            node.install(binary)
+
     def others(self, *nodes):
         return [node for node in self.nodes if node not in nodes]
 
@@ -226,9 +242,9 @@ class Cluster:
         flags = ["--via", self.nodes[0].peer, "--credentials", self._credentials]
         run(self._binary, "cluster", "retire", address, *flags)
 
-    def recover(self, via: Node) -> None:
+    def recover(self, via: Node) -> str:
         flags = ["--via", via.peer, "--credentials", self._credentials]
-        run(self._binary, "cluster", "recover", *flags)
+        return subprocess.check_output([self._binary, "cluster", "recover", *flags], text=True)
 
     def foreign_folder(self, node):
         """What this node's disk held in an earlier cluster, with the same addresses and credentials."""

@@ -5,6 +5,7 @@ import time
 from contextlib import ExitStack
 
 from ..record import ANSWERING, PROMPT, SAFE
+from ..session import VOTERS
 from . import catalogs, faults, identities, instants, machines, members, own_etcd, relays, strain
 from .faults import AILMENTS, OUTAGES
 
@@ -195,10 +196,8 @@ def blackout_that_ruins_two_disks(stage, rng):
     stage.await_commit()
     stage.note("blackout", stage.cluster.nodes)
     with faults.blackout(stage.cluster, rng):
-        ruined = stage.cluster.most_precious_pair(rng)
-        for node in ruined:
-            stage.swap_disk(node, old=rng.random() < 0.5)
-    stage.recover_if_asked(stage.cluster.others(*ruined))
+        missing = stage.ruin_disks(stage.cluster.most_precious_pair(rng), rng)
+    stage.recover_if_asked(missing)
 
 
 def forgetful_voter(stage, rng):
@@ -310,7 +309,8 @@ def _show_and_forget(stage, rng, restart):
                 if restart:
                     with stage.inflict(faults.kill, rng.choice(three), rng):
                         pass
-                    stage.await_catalog(three)
+                    # The three cannot prove anything now, and the others are not gone for good.
+                    time.sleep(30)
                     stage.look_at_rush(three)
                 for node in witnesses:
                     absent.enter_context(stage.inflict(faults.kill, node, rng))
@@ -363,8 +363,10 @@ def two_voters_lost_in_commits_then_a_restart(stage, rng):
     """A third node goes and returns, and has to answer though it remembers no earlier version."""
 
     def restart(rest):
+        has_a_successor = sum(node.votes() for node in rest) >= VOTERS - 1
         with stage.inflict(rng.choice([faults.kill, faults.power_loss]), rng.choice(rest), rng):
             time.sleep(1)
+        stage.recover_if_asked([] if has_a_successor else stage.cluster.others(*rest))
 
     _read_after_losses(stage, rng, restart)
 
@@ -373,10 +375,11 @@ def two_voters_lost_in_commits_then_a_blackout(stage, rng):
     """All others go and return, so that nobody remembers."""
 
     def restart(rest):
+        have_successors = sum(node.votes() for node in rest) >= VOTERS
         with ExitStack() as stack:
             for node in rest:
                 stack.enter_context(stage.inflict(faults.power_loss, node, rng))
-        stage.recover_if_asked(rest)
+        stage.recover_if_asked([] if have_successors else stage.cluster.others(*rest))
 
     _read_after_losses(stage, rng, restart)
 

@@ -95,7 +95,7 @@ def clone_races_its_original(stage, rng):
     stage.phase(SAFE, cluster.nodes)
     for _ in range(RACES):
         original = next(node for node in cluster.voters() if node is not clone)
-        vote = _vote_of(original)
+        vote, missing = _vote_of(original), [clone] if clone.votes() else []
         stage.note("cloned disk", [clone])
         for node in cluster.others(original):
             node.kill()
@@ -105,6 +105,7 @@ def clone_races_its_original(stage, rng):
             clone.disk.replace_with_copy_of(original.disk.folder)
         votes = set()
         with repeating(lambda votes=votes: votes.add(_vote_of(clone)), every_s=0.05):
+            stage.recover_if_asked(missing)
             is_serving = stage.await_catalog(cluster.others(clone))
         if vote and vote in votes:
             stage.breach(f"node {clone.index} votes as node {original.index}, whose clone it is")

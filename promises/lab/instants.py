@@ -25,10 +25,8 @@ def blackout_that_ruins_the_latest_load(stage, rng):
             darkness.enter_context(faults.blackout(cluster, rng))
             stage.note("blackout", cluster.nodes)
         latest = set(cluster.copies(cluster.nodes)) - earlier
-        ruined = cluster.most_precious_pair(rng, among=latest)
-        for node in ruined:
-            stage.swap_disk(node, old=rng.random() < 0.5)
-    stage.recover_if_asked(cluster.others(*ruined))
+        missing = stage.ruin_disks(cluster.most_precious_pair(rng, among=latest), rng)
+    stage.recover_if_asked(missing)
 
 
 def two_holders_fall_silent_again_and_again(stage, rng):

@@ -131,13 +131,14 @@ def crash_loop(stage, rng):
 def cloned_disk(stage, rng):
     """All restart, and one of them on a copy of a voter's disk."""
     cluster = stage.cluster
-    original = rng.choice(cluster.voters())
+    voters = cluster.voters()
+    original = rng.choice(voters)
     clone = rng.choice(cluster.others(original))
     stage.phase(SAFE, cluster.nodes)
     stage.note("cloned disk", [clone])
-    with faults.all_down(cluster):
+    with clone.configured(**{"moved-from": original.peer}), faults.all_down(cluster):
         clone.disk.replace_with_copy_of(original.disk.folder)
-    stage.expect_service_without([clone], "beside a clone")
+    stage.expect_service_without([clone], voters, "beside a clone")
     _join_anew([clone])
 
 

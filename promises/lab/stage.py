@@ -11,6 +11,7 @@ from . import episodes
 from .cluster import Node
 
 RECOVERY_S = 120
+ASKS_FOR_RECOVERY = "cannot prove that they have its latest changes"
 FIRST_CALM_S, CALM_S, COLLECTING_S = 5, 1, 3
 
 
@@ -19,6 +20,7 @@ class Stage:
         self.cluster, self._clients, self._recorder = cluster, clients, recorder
         self._episode, self._victims = "start", []
         self._asked_at = now()
+        self._spent_s = 0.0
 
     def play(self, seed, seconds, deck, end_in_ruin, first_calm_s=FIRST_CALM_S, upgrade_to=None):
         """Deals episodes until the time is up, or the cluster does not recover from one.
@@ -66,7 +68,7 @@ class Stage:
             node.terminate()
         for node in nodes:
             self.await_exit(node, "stop")
-            node.install(binary)
+        self.cluster.install(binary)
         for node in rng.sample(nodes, len(nodes)):
             node.start()
         return self._recover(rng)
@@ -85,7 +87,7 @@ class Stage:
 
     def await_whole(self, nodes):
         """Only restarts what has exited, as any supervisor would. The rest is up to the cluster."""
-        deadline = now() + RECOVERY_S
+        deadline = self._deadline_to_be_back()
         while now() < deadline:
             for node in nodes:
                 if not node.running:
@@ -172,8 +174,9 @@ class Stage:
         if not self._clients.await_load(RECOVERY_S):
             self.breach(f"no load was acknowledged in {RECOVERY_S} s, {circumstance}")
 
-    def expect_service_without(self, nodes, circumstance):
+    def expect_service_without(self, nodes, voters, circumstance):
         """After a restart of all, the others have to come to read and to write."""
+        self.recover_if_asked([node for node in nodes if node in voters])
         if self.await_catalog(self.cluster.others(*nodes)):
             self.phase(ANSWERING, nodes)
             self.expect_commit(circumstance)
@@ -204,7 +207,7 @@ class Stage:
 
     def await_catalog(self, nodes):
         """Returns whether all the nodes came to serve, and to reach the catalog."""
-        deadline = now() + RECOVERY_S
+        deadline = self._deadline_to_be_back()
         while now() < deadline:
             if all(ask(node.address, "SELECT * FROM whatif.health") for node in nodes):
                 return True
@@ -212,15 +215,34 @@ class Stage:
         self.breach(f"no catalog after {RECOVERY_S} s, with only two nodes down")
         return False
 
-    def recover_if_asked(self, sound: list[Node]) -> None:
-        """The operator's step, after a blackout that only these nodes' disks have come through."""
-        deadline = now() + RECOVERY_S
-        while now() < deadline and not ask(sound[0].address, "SELECT * FROM whatif.health"):
-            for node in sound:
-                if node.has_logged("cannot prove that they have its latest changes"):
-                    self.note("recovery by the operator", [node])
-                    return self.cluster.recover(via=node)
+    def ruin_disks(self, nodes: list[Node], rng: random.Random) -> list[Node]:
+        """Gives each an old disk or an empty one. Returns the voters that so lose their logs."""
+        votes = {node: node.vote_on_disk() for node in nodes}
+        for node in nodes:
+            self.swap_disk(node, old=rng.random() < 0.5)
+        return [node for node in nodes if votes[node] not in (None, node.vote_on_disk())]
+
+    def recover_if_asked(self, missing: list[Node]) -> None:
+        """The operator's step, after a restart without these voters. With none missing there is no such step.
+
+        It has to keep every change, and counts towards the time in which the cluster must be back.
+        """
+        sound, began = self.cluster.others(*missing), now()
+        while missing and now() < began + RECOVERY_S:
+            if ask(sound[0].address, "SELECT * FROM whatif.health"):
+                break
+            if asking := [node for node in sound if node.has_logged(ASKS_FOR_RECOVERY)]:
+                self.note("recovery by the operator", asking[:1])
+                said = self.cluster.recover(via=asking[0])
+                if "goes on from the log" in said and "It has every change" not in said:
+                    self.breach(f"after two losses, the recovery says: {said}")
+                break
             time.sleep(0.3)
+        self._spent_s = now() - began
+
+    def _deadline_to_be_back(self) -> float:
+        spent_s, self._spent_s = self._spent_s, 0.0
+        return now() + RECOVERY_S - spent_s
 
     def await_learner(self, nodes):
         """Returns the instant that one of the nodes is a learner that has found its leader."""

@@ -8,6 +8,7 @@ use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
 use super::membership::{Membership, Question, Report, VoterState};
+use super::proof::Testimony;
 use super::voter::{REPORT_WITHIN, VOTER_METHOD, Voter};
 use crate::placement::polling_interval;
 
@@ -86,13 +87,11 @@ impl Voter {
                 is_led: own.has_leader(),
                 seeds: self.peering.seeds.clone(),
                 secured: own.secured,
-                testimony: own.testimony,
                 membership: own.membership,
             };
             let report = self.ask(&address, question).await?;
             let is_ours = self.hear(&address, report.membership.clone(), report.secured, report.has_leader()).await;
-            is_ours.then(|| self.known.lock().roster.hear(&address, report.testimony))?;
-            Some((address, report))
+            is_ours.then_some((address, report))
         });
         join_all(reports).await.into_iter().flatten().collect()
     }
@@ -100,6 +99,10 @@ impl Voter {
     pub(super) fn report(&self) -> Report {
         let known = self.known.lock();
         let cluster = self.cluster.get().copied().or(known.membership.cluster);
+        let is_founding = cluster.is_none()
+            && !known.has_heard_of_a_map
+            && known.state != VoterState::Idle
+            && known.callers.len() >= self.peering.founders;
         Report {
             node: self.peering.address.clone(),
             state: known.state,
@@ -110,11 +113,7 @@ impl Voter {
             is_returning: known.could_return(&known.membership.history),
             electorate: known.memory.log.electorate.clone(),
             members_changed_at: known.members_changed_at.unwrap_or(u64::MAX),
-            testimony: known.testimony(),
-            nodes: match known.roster.nodes.len() {
-                0 => self.peering.founders.max(known.membership.voters().count()),
-                nodes => nodes,
-            },
+            testimony: if is_founding { Testimony::Founding } else { known.testimony() },
         }
     }
 

@@ -1,8 +1,9 @@
 //! Holds [`who_resumes`] to every cold start that can follow a short history.
 //!
-//! A history is one write among a few changes of voters, of which there are five at first. Any node may have dropped out after
-//! any step, as long as each step has its quorum and the write its four voters. Afterwards any nodes are missing, any have run
-//! throughout, and up to two of the rest are back at an earlier step. No node has a mark, which is the worst case.
+//! A history is one write among a few changes of voters, of which there are three or five at first. The rule is not told which
+//! nodes there are, so any may have been added or retired meanwhile. Any node may have dropped out after any step, as long as
+//! each step has its quorum, and the write four voters or all. Afterwards any nodes are missing, any have run throughout, and
+//! up to two of the rest are back at an earlier step. No node has a mark, which is the worst case.
 
 use std::collections::BTreeMap;
 
@@ -36,13 +37,13 @@ struct Past {
 }
 
 impl Past {
-    fn all(nodes: usize, steps_max: usize) -> Vec<Past> {
-        let (mut unfinished, mut all) = (vec![Past { nodes, steps: vec![], voters: vec![0b11111] }], Vec::new());
+    fn all(nodes: usize, first: Nodes, steps_max: usize) -> Vec<Past> {
+        let (mut unfinished, mut all) = (vec![Past { nodes, steps: vec![], voters: vec![first] }], Vec::new());
         while let Some(past) = unfinished.pop() {
             let (last, has_written) = (past.voters[past.steps.len()], past.steps.contains(&Step::Write));
             let promoted = last | (last + 1).next_power_of_two();
             for (step, next) in [(Step::Write, last), (Step::Promote, promoted), (Step::Remove, last & (last - 1))] {
-                let is_possible = (4..=6).contains(&next.count_ones()) && next < 1 << nodes;
+                let is_possible = (3..=6).contains(&next.count_ones()) && next < 1 << nodes;
                 if is_possible && past.steps.len() < steps_max && !(has_written && step == Step::Write) {
                     let (steps, voters) = ([&past.steps[..], &[step]].concat(), [&past.voters[..], &[next]].concat());
                     unfinished.push(Past { nodes, steps, voters });
@@ -61,7 +62,8 @@ impl Past {
         let was_taken = |at: usize, hidden: Nodes| {
             let in_touch = hidden | those(&|(_, steps)| steps > at);
             let (before, after) = (self.voters[at], self.voters[at + 1]);
-            let needed = if self.steps[at] == Step::Write { 4 } else { before.count_ones() / 2 + 1 };
+            let voters = before.count_ones();
+            let needed = if self.steps[at] == Step::Write { voters.min(4) } else { voters / 2 + 1 };
             (in_touch & before).count_ones() >= needed && after & !before & !in_touch == 0
         };
         let is_possible = |old: Nodes| (0..self.steps.len()).rev().all(|at| was_taken(at, missing | (old & restarted)));
@@ -82,7 +84,7 @@ impl Past {
         let mut reports = BTreeMap::new();
         for (id, &(testimony, steps)) in (0u64..).zip(shown) {
             let has_log = self.membership(steps.saturating_sub(lag)).members.iter().any(|member| member.id == id);
-            let mut report = Report { testimony, nodes: self.nodes, ..Report::default() };
+            let mut report = Report { testimony, ..Report::default() };
             if has_log && testimony != Testimony::Missing {
                 report.state = VoterState::Stopped(id, LogEnd { term: 1, index: steps as u64 });
                 let change = self.steps[..steps].iter().rposition(|step| *step != Step::Write);
@@ -90,8 +92,7 @@ impl Past {
             }
             reports.extend((are_wiped || testimony != Testimony::Missing).then(|| (id.to_string(), report)));
         }
-        let roll = shown.iter().enumerate().map(|(id, (testimony, _))| (id.to_string(), *testimony)).collect();
-        who_resumes(&self.membership(newest(shown, lag)), &reports, &roll, FORGETS_AFTER, None).is_ok()
+        who_resumes(&self.membership(newest(shown, lag)), &reports, 3, FORGETS_AFTER, None).is_ok()
     }
 }
 
@@ -112,7 +113,13 @@ fn check_all_cold_starts(past: &Past) -> usize {
         for lag in [0, 1] {
             let voters = past.voters[newest(&shown, lag)];
             let has_write = (0..past.nodes).any(|node| voters >> node & 1 == 1 && shown[node].1 > write);
-            if !has_write && past.can_end_in(&shown) {
+            // Two images are a quorum of three voters, who are believed all the same if none is missing.
+            let is_here = |node: usize| voters >> node & 1 == 0 || shown[node].0 != Testimony::Missing;
+            let is_believed = voters.count_ones() == 3 && (0..past.nodes).all(is_here);
+            // So are they of four, if the removal of one is in a log and not yet in a list.
+            let is_believed =
+                is_believed || (past.voters[newest(&shown, 0)].count_ones() == 3 && (0..past.nodes).all(is_here));
+            if !has_write && !is_believed && past.can_end_in(&shown) {
                 dangerous += 1;
                 let resumes = [false, true].map(|are_wiped| past.resumes(&shown, lag, are_wiped));
                 assert_eq!(resumes, [false; 2], "{past:?} is forgotten by {shown:?}, with a lag of {lag}");
@@ -124,20 +131,17 @@ fn check_all_cold_starts(past: &Past) -> usize {
 
 #[test]
 fn no_cold_start_forgets_a_write_though_two_nodes_are_on_old_images() {
-    for (nodes, steps_max) in [(5, 4), (6, 4), (7, 3)] {
-        let dangerous: usize = Past::all(nodes, steps_max).iter().map(check_all_cold_starts).sum();
+    for (nodes, first, steps_max) in [(5, 0b111, 4), (5, 0b11111, 4), (6, 0b11111, 4), (7, 0b11111, 3)] {
+        let dangerous: usize = Past::all(nodes, first, steps_max).iter().map(check_all_cold_starts).sum();
         println!("{nodes} nodes: {dangerous} cold starts lack the write");
         assert!(dangerous > 0);
     }
 }
 
 #[test]
-fn after_any_history_a_power_cut_may_ruin_any_one_disk() {
-    for past in (5..=7).flat_map(|nodes| Past::all(nodes, 4)) {
-        for (ruined, are_wiped) in (0..past.nodes).flat_map(|node| [(node, false), (node, true)]) {
-            let mut shown = vec![(Testimony::FromDisk, past.steps.len()); past.nodes];
-            shown[ruined] = (Testimony::Missing, 0);
-            assert!([0, 1].iter().all(|lag| past.resumes(&shown, *lag, are_wiped)), "{past:?} without {ruined}");
-        }
+fn after_any_history_a_power_cut_that_ruins_no_disk_needs_no_operator() {
+    for past in (5..=7).flat_map(|nodes| [0b111, 0b11111].map(|first| Past::all(nodes, first, 4))).flatten() {
+        let shown = vec![(Testimony::FromDisk, past.steps.len()); past.nodes];
+        assert!([0, 1].iter().all(|lag| past.resumes(&shown, *lag, false)), "{past:?}");
     }
 }

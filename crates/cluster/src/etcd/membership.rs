@@ -92,7 +92,6 @@ pub(crate) enum Question {
         /// Whether the caller is a voter that is in touch with a leader.
         is_led: bool,
         seeds: Vec<String>,
-        testimony: Testimony,
     },
     /// Start as the learner that this membership has at your address.
     JoinAsLearner(Membership),
@@ -116,8 +115,6 @@ pub(crate) struct Report {
     /// The index of the last change of members in its log. It is the highest of all until the log has been read.
     pub(super) members_changed_at: u64,
     pub(super) testimony: Testimony,
-    /// How many nodes it remembers the cluster to have.
-    pub(super) nodes: usize,
 }
 
 /// What a look at a voter's folder tells.

@@ -29,7 +29,6 @@ mod process;
 mod proof;
 pub(crate) mod recover;
 mod resume;
-mod roster;
 mod strangers;
 mod succession;
 mod supervise;

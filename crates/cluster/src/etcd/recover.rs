@@ -179,10 +179,8 @@ impl Voter {
             let is_disputed = self.known.lock().dispute().is_some();
             // Nodes doubt what they know only after the catalog has been away for so long (`catalog::proposal`). Voters that
             // can resume by themselves get the time that they need.
-            let state = self.known.lock().state;
-            let roll = self.known.lock().roster.call_roll(&membership, state);
-            let resumes =
-                !is_disputed && resume::who_resumes(&membership, &reports, &roll, Duration::MAX, secured).is_ok();
+            let resumes = !is_disputed
+                && resume::who_resumes(&membership, &reports, self.peering.founders, Duration::MAX, secured).is_ok();
             if leaderless_since.elapsed() > FORGETS_AFTER * if resumes { 3 } else { 1 } {
                 break (membership, reports, secured);
             }

@@ -24,8 +24,6 @@ use super::membership::{EtcdMember, Membership, Report, VoterState};
 use super::proof::{Attendance, Testimony};
 use crate::catalog::FORGETS_AFTER;
 
-const MISSING_NODES_NAMED_MAX: usize = 8;
-
 /// Why no voter resumes.
 #[derive(Debug, PartialEq)]
 pub(super) enum Obstacle {
@@ -41,7 +39,7 @@ pub(super) enum Obstacle {
     },
     WaitingForSilent,
     BehindWitness,
-    /// Has the addresses of some nodes whose word is missing, the voters first.
+    /// Has the addresses of the members whose word is missing.
     Unproven {
         missing: Vec<String>,
     },
@@ -69,6 +67,10 @@ impl Obstacle {
             Obstacle::BehindWitness => {
                 "does not start: a node has seen changes acknowledged that these voters' logs lack"
             }
+            Obstacle::Unproven { missing } if missing.is_empty() => {
+                "does not start: the nodes that are here cannot prove that they have its latest changes, since their logs \
+                 end while its voters were being changed"
+            }
             Obstacle::Unproven { missing } => &format!(
                 "does not start: the nodes that are here cannot prove that they have its latest changes, since these are \
                  silent, have lost their disks or cannot start their voters: {}",
@@ -82,12 +84,12 @@ impl Obstacle {
     }
 }
 
-/// The addresses whose stopped voters are to start. `reports` has the nodes that were asked and answered, and `roll` all nodes of
-/// the cluster. `waited` is how long none has had a leader, and `secured` is the latest mark that any node has told of.
+/// The addresses whose stopped voters are to start. `reports` has the nodes that were asked and answered.
+/// `waited` is how long none has had a leader, and `secured` is the latest mark that any node has told of.
 pub(super) fn who_resumes(
     membership: &Membership,
     reports: &BTreeMap<String, Report>,
-    roll: &BTreeMap<String, Testimony>,
+    founders: usize,
     waited: Duration,
     secured: Option<Mark>,
 ) -> Result<Vec<String>, Obstacle> {
@@ -127,7 +129,7 @@ pub(super) fn who_resumes(
     if secured.is_some_and(|mark| !is_reached(mark.end())) {
         return Err(Obstacle::BehindWitness);
     }
-    let (attendance, missing) = attendance(membership, reports, roll, is_reached);
+    let (attendance, missing) = attendance(membership, reports, founders, is_reached);
     if !attendance.proves_current() {
         return Err(Obstacle::Unproven { missing });
     }
@@ -151,11 +153,11 @@ pub(super) fn who_resumes(
     Ok(stopped.into_iter().map(|(_, address, ..)| address.clone()).take(needed.saturating_sub(running.len())).collect())
 }
 
-/// Also names some of the nodes that are missing. `is_reached` tells whether a log that can start ends there or later.
+/// Also names the members that are missing. `is_reached` tells whether a log that can start ends there or later.
 fn attendance(
     membership: &Membership,
     reports: &BTreeMap<String, Report>,
-    roll: &BTreeMap<String, Testimony>,
+    founders: usize,
     is_reached: impl Fn(LogEnd) -> bool,
 ) -> (Attendance, Vec<String>) {
     // A log that cannot start, such as a learner's, may have the very write that the others lack.
@@ -164,33 +166,23 @@ fn attendance(
         VoterState::Stopped(_, end) => is_reached(end),
         VoterState::Running { .. } => is_reached(LogEnd { index: report.reach, ..membership.end() }),
     };
-    let log_of = |voter: &EtcdMember| {
-        reports.get(&voter.address).filter(|report| match report.state {
-            VoterState::Stopped(id, _) | VoterState::Running { id: Some(id), .. } => {
-                id == voter.id && is_covered(report)
-            }
+    let log_of = |member: &EtcdMember| {
+        reports.get(&member.address).filter(|report| match report.state {
+            VoterState::Stopped(id, _) | VoterState::Running { id: Some(id), .. } => id == member.id,
             _ => false,
         })
     };
-    let voters = membership.voters().map(|it| (&it.address, log_of(it).map_or(Testimony::Missing, |it| it.testimony)));
-    let others = roll.iter().filter(|(address, _)| membership.voters().all(|voter| voter.address != **address));
-    let others = others.map(|(address, testimony)| {
-        (address, if reports.get(address).is_none_or(is_covered) { *testimony } else { Testimony::Missing })
-    });
     let logs = membership.voters().filter_map(log_of);
-    let sizes = logs.clone().map(|report| report.nodes);
-    let (least, most) = (sizes.clone().min().unwrap_or(0), sizes.max().unwrap_or(0));
-    // This node's own roll may be from an old image.
-    let unknown = std::iter::repeat_n(Testimony::Missing, most.saturating_sub(roll.len()));
-    let missing = voters.clone().chain(others.clone()).filter(|(_, testimony)| *testimony == Testimony::Missing);
-    let missing = missing.map(|(address, _)| address.clone()).take(MISSING_NODES_NAMED_MAX).collect();
+    let missing = membership.members.iter().filter(|member| !log_of(member).is_some_and(is_covered));
     let attendance = Attendance {
-        voters: voters.map(|(_, testimony)| testimony).collect(),
-        witnesses: others.map(|(_, testimony)| testimony).chain(unknown).collect(),
-        sizes: (least, most),
+        voters: membership.voters().map(|it| log_of(it).map_or(Testimony::Missing, |it| it.testimony)).collect(),
+        founders,
+        ahead: logs.clone().filter(|report| !is_covered(report)).count(),
         has_later_change: logs.clone().any(|report| report.members_changed_at > membership.as_of),
+        covers_learners: missing.clone().all(|member| !member.learner),
         reaches_membership: is_reached(membership.end()),
     };
+    let missing = missing.map(|member| member.address.clone()).collect();
     (attendance, missing)
 }
 
@@ -237,7 +229,6 @@ mod tests {
             state: state(id, index),
             reach: index,
             testimony: Testimony::FromDisk,
-            nodes: 5,
             ..Report::default()
         };
         (0..).zip(indexes).map(|(id, index)| (format!("voter-{id}"), report(id, *index))).collect()
@@ -255,37 +246,30 @@ mod tests {
         addresses.iter().map(|address| address.trim_start_matches("voter-").parse().unwrap()).collect()
     }
 
-    /// Of the five voters, whose own reports count, and these other nodes.
-    fn roll(witnesses: &[Testimony]) -> BTreeMap<String, Testimony> {
-        let all = [Testimony::Missing; 5].into_iter().chain(witnesses.iter().copied());
-        all.enumerate().map(|(id, testimony)| (format!("voter-{id}"), testimony)).collect()
-    }
-
     /// Only their etcds have stopped, and not their nodes.
     fn first_hand(mut reports: Reports) -> Reports {
         reports.values_mut().for_each(|report| report.testimony = Testimony::FirstHand);
         reports
     }
 
-    fn is_proven(mut reports: Reports, witnesses: &[Testimony]) -> bool {
-        reports.values_mut().for_each(|report| report.nodes = report.nodes.max(5 + witnesses.len()));
-        let resuming = who_resumes(&membership(), &reports, &roll(witnesses), FORGETS_AFTER, None);
+    fn is_proven(reports: &Reports) -> bool {
+        let resuming = who_resumes(&membership(), reports, 5, FORGETS_AFTER, None);
         assert!(matches!(resuming, Ok(_) | Err(Obstacle::Unproven { .. })), "{resuming:?}");
         resuming.is_ok()
     }
 
     fn at_once(reports: &Reports) -> Result<Vec<MemberId>, Obstacle> {
-        who_resumes(&membership(), reports, &roll(&[]), Duration::ZERO, None).map(numbers)
+        who_resumes(&membership(), reports, 5, Duration::ZERO, None).map(numbers)
     }
 
     fn at_last(reports: &Reports, secured_index: u64) -> Result<Vec<MemberId>, Obstacle> {
         let mark = Mark { epoch: 0, index: secured_index, reign: Reign { term: 1, after: 0, name: 7 } };
-        who_resumes(&membership(), reports, &roll(&[]), FORGETS_AFTER, Some(mark)).map(numbers)
+        who_resumes(&membership(), reports, 5, FORGETS_AFTER, Some(mark)).map(numbers)
     }
 
     #[test]
     fn a_voter_that_is_still_booting_is_waited_for() {
-        let reports = stopped(&[1, 1, 8, 8]);
+        let reports = first_hand(stopped(&[1, 1, 8, 8]));
         assert_eq!(at_once(&reports), Err(Obstacle::WaitingForSilent));
         assert_eq!(at_last(&reports, 8), Ok(vec![2, 3, 0]));
     }
@@ -323,37 +307,52 @@ mod tests {
     }
 
     #[test]
-    fn three_voters_resume_only_if_two_have_run_throughout() {
+    fn four_voters_resume_only_if_three_have_run_throughout() {
         let mut reports = stopped(&[9; 4]);
-        assert!(is_proven(reports.clone(), &[]));
-        of(&mut reports, 3).state = VoterState::Idle;
-        for id in 0..2 {
-            let missing = vec!["voter-3".into(), "voter-4".into()];
-            assert_eq!(at_last(&reports, 9), Err(Obstacle::Unproven { missing }));
+        for id in 0..3 {
+            assert_eq!(at_last(&reports, 9), Err(Obstacle::Unproven { missing: vec!["voter-4".into()] }));
             of(&mut reports, id).testimony = Testimony::FirstHand;
         }
-        assert!(is_proven(reports, &[]));
+        assert!(is_proven(&reports));
     }
 
     #[test]
-    fn four_voters_need_every_witness_and_five_need_none() {
-        let mut witnesses = [Testimony::FromDisk; 995];
-        assert!(is_proven(stopped(&[9; 4]), &witnesses) && !is_proven(stopped(&[9; 3]), &witnesses));
-        witnesses[7] = Testimony::Missing;
-        assert!(!is_proven(stopped(&[9; 4]), &witnesses));
-        assert!(is_proven(stopped(&[9; 5]), &[Testimony::Missing; 995]));
+    fn three_voters_resume_only_if_all_have_run_throughout() {
+        let mut reports = first_hand(stopped(&[9; 3]));
+        assert!(is_proven(&reports));
+        of(&mut reports, 0).testimony = Testimony::FromDisk;
+        assert!(!is_proven(&reports));
     }
 
     #[test]
-    fn nodes_that_only_another_voter_remembers_are_missing() {
-        let mut reports = stopped(&[9; 4]);
-        of(&mut reports, 3).nodes = 6;
-        assert!(!is_proven(reports, &[]));
+    fn two_voters_without_room_may_alone_have_a_write() {
+        let mut reports = stopped(&[10, 10, 9, 9, 9]);
+        (0..2).for_each(|id| of(&mut reports, id).disk.cannot_resume = true);
+        assert!(!is_proven(&reports));
+    }
+
+    #[test]
+    fn two_that_remember_three_nodes_may_be_on_images_from_before_there_were_five() {
+        let three = Membership { members: membership().members[..3].to_vec(), ..membership() };
+        let resumes = |reports: Reports| who_resumes(&three, &reports, 3, FORGETS_AFTER, None).is_ok();
+        let two = stopped(&[9; 2]);
+        assert!(resumes(stopped(&[9; 3])) && !resumes(two.clone()));
+        assert!(resumes(first_hand(two)));
+    }
+
+    #[test]
+    fn a_founding_that_was_interrupted_goes_on() {
+        let first_voter = Membership { members: membership().members[..1].to_vec(), ..membership() };
+        for (testimony, resumes) in [(Testimony::FromDisk, false), (Testimony::Founding, true)] {
+            let mut reports = stopped(&[9]);
+            of(&mut reports, 0).testimony = testimony;
+            assert_eq!(who_resumes(&first_voter, &reports, 5, Duration::ZERO, None).is_ok(), resumes);
+        }
     }
 
     #[test]
     fn three_old_logs_do_not_all_start_however_long_they_have_waited_for_the_best() {
-        let resuming = who_resumes(&membership(), &stopped(&[1, 1, 1, 9]), &roll(&[]), Duration::MAX, None);
+        let resuming = who_resumes(&membership(), &stopped(&[1, 1, 1, 9, 1]), 5, Duration::MAX, None);
         assert_eq!(resuming.map(numbers), Ok(vec![3, 0, 1]));
     }
 
@@ -401,7 +400,7 @@ mod tests {
             wiped in prop::collection::btree_set(0..5u64, 0..3),
             turns in prop::collection::vec(0..5u64, 0..20),
         ) {
-            let mut reports = if wiped.len() < 2 { stopped(&indexes) } else { first_hand(stopped(&indexes)) };
+            let mut reports = if wiped.is_empty() { stopped(&indexes) } else { first_hand(stopped(&indexes)) };
             wiped.iter().for_each(|id| of(&mut reports, *id).state = VoterState::Idle);
             let mut started = Vec::new();
             for me in turns.into_iter().chain(0..5) {

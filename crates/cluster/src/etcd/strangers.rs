@@ -12,7 +12,6 @@ use tokio::time::{Instant, sleep};
 
 use super::discovery::CALLED_WITHIN;
 use super::membership::{Membership, Question};
-use super::proof::Testimony;
 use super::voter::{Known, Voter};
 use crate::Result;
 use crate::config::Peering;
@@ -63,7 +62,6 @@ impl Voter {
             secured: None,
             is_led: false,
             seeds: self.peering.seeds.clone(),
-            testimony: Testimony::Missing,
         };
         loop {
             let reports = join_all(self.peering.seeds.iter().map(|seed| self.ask(seed, question()))).await;
@@ -139,7 +137,6 @@ mod tests {
             secured: None,
             is_led: true,
             seeds: vec![address(seed)],
-            testimony: Testimony::FirstHand,
         }
     }
 

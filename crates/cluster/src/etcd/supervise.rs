@@ -50,7 +50,7 @@ impl Voter {
     pub(super) async fn answer(self: Arc<Self>, question: Question) -> Report {
         let mut is_outsider = false;
         match question {
-            Question::Report { from, is_new, membership, secured, is_led, seeds, testimony } => {
+            Question::Report { from, is_new, membership, secured, is_led, seeds } => {
                 // An address may have passed to another cluster, whose nodes have other seeds.
                 let shares_seeds = seeds.is_empty() || seeds.iter().any(|seed| self.peering.seeds.contains(seed));
                 let is_meant = match self.cluster.get() {
@@ -62,8 +62,9 @@ impl Voter {
                 if is_outsider && is_led {
                     self.advise_seeds(&seeds);
                 }
-                if is_meant && self.hear(&from, membership, secured, is_led).await {
-                    self.known.lock().roster.hear(&from, testimony);
+                self.known.lock().has_heard_of_a_map |= membership.cluster.is_some();
+                if is_meant {
+                    self.hear(&from, membership, secured, is_led).await;
                 }
                 let would_found = self.would_found();
                 let mut known = self.known.lock();
@@ -171,8 +172,7 @@ impl Voter {
             }
             return Ok(());
         }
-        let roll = self.known.lock().roster.call_roll(membership, state);
-        let resuming = resume::who_resumes(membership, reports, &roll, waited, secured);
+        let resuming = resume::who_resumes(membership, reports, self.peering.founders, waited, secured);
         let is_overdue = waited > FORGETS_AFTER && !membership.members.is_empty();
         let obstacle = resuming.as_ref().err().filter(|it| is_overdue && **it != Obstacle::WaitingForSilent);
         let advice = obstacle.map(|obstacle| obstacle.advice(&self.peering.command("recover")));

@@ -17,7 +17,6 @@ use super::log::MemberId;
 use super::membership::{DiskReport, EtcdMember, Membership, VoterState};
 use super::process::{Aside, Process, Start};
 use super::recover::Recovery;
-use super::roster::{ROSTER_FILE, Roster};
 use super::strangers::Stranger;
 use super::witness::{MEMORY_FILE, Memory, OwnLog};
 use super::{log, process};
@@ -71,9 +70,10 @@ pub(super) struct Known {
     pub(super) state: VoterState,
     pub(super) membership: Membership,
     pub(super) map: Option<Arc<Map>>,
-    pub(super) roster: Roster,
     /// The nodes that have asked for a report, and whether they were new. Not kept once there is a map.
     pub(super) callers: BTreeMap<String, bool>,
+    /// Whether one of those has told of a cluster's id, which comes with its first map.
+    pub(super) has_heard_of_a_map: bool,
     /// The nodes of other clusters that have been met at this one's addresses.
     pub(super) strangers: BTreeMap<String, Stranger>,
     /// The nodes that have been met on the other side of a `dispute`.
@@ -126,7 +126,6 @@ impl Voter {
             // Nothing is promised before the first round has looked.
             disk: DiskReport { cannot_join: true, ..process::look(&folder) },
             memory,
-            roster: Roster::of(settings.folder.recall(ROSTER_FILE).await?.found().unwrap_or_default()),
             ..Known::default()
         };
         Ok(Arc::new(Voter {
@@ -187,9 +186,6 @@ impl Voter {
         let mut known = self.known.lock();
         known.map = Some(map.clone());
         known.callers.clear();
-        if known.roster.follow(map) {
-            self.unsaved.notify_one();
-        }
         // Members change when nodes do, and a membership that is never in doubt could come to list only the dead.
         self.recheck_membership();
     }

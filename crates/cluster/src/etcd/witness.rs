@@ -3,7 +3,6 @@
 //! A membership counts only if it is of this node's cluster, and of a `history` that has every mark which the node knows.
 //! Of two histories, the one with the later mark goes on. The other's voters stop, and keep their logs for an operator.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,7 +14,6 @@ use super::history::{History, Mark, Reign};
 use super::log::{LogEnd, MemberId};
 use super::membership::{MEMBERSHIP_FILE, Membership, VoterState};
 use super::proof::Testimony;
-use super::roster::ROSTER_FILE;
 use super::strangers::Stranger;
 use super::voter::{Known, Voter};
 use crate::Result;
@@ -82,14 +80,7 @@ impl Known {
     }
 
     pub(super) fn testimony(&self) -> Testimony {
-        let has_log = self.state != VoterState::Idle;
-        if self.map.is_some() && (self.knows_its_log || !has_log) {
-            Testimony::FirstHand
-        } else if has_log || !self.roster.nodes.is_empty() {
-            Testimony::FromDisk
-        } else {
-            Testimony::Missing
-        }
+        if self.map.is_some() && self.knows_its_log { Testimony::FirstHand } else { Testimony::FromDisk }
     }
 
     /// Whether this node's log can never become part of the history that is to go on.
@@ -238,22 +229,12 @@ impl Voter {
         self.records.remember(MEMORY_FILE, &memory).await
     }
 
-    async fn save_roster(&self, saved: &mut BTreeSet<String>) -> Result<()> {
-        let unsaved = Some(&self.known.lock().roster.nodes).filter(|nodes| *nodes != saved).cloned();
-        if let Some(nodes) = unsaved {
-            self.records.remember(ROSTER_FILE, &nodes).await?;
-            *saved = nodes;
-        }
-        Ok(())
-    }
-
-    /// Saves the memory and the roster as soon as they change, so that no write waits for it, and keeps the report on the disk fresh.
+    /// Saves the memory as soon as it changes, so that no write waits for it, and keeps the report on the disk fresh.
     pub async fn keep_memory(self: Arc<Self>) {
         const LOOK_EVERY: Duration = Duration::from_secs(1);
-        let mut saved_roster = BTreeSet::new();
         loop {
             if tokio::time::timeout(LOOK_EVERY, self.unsaved.notified()).await.is_ok() {
-                if let Err(error) = self.save_memory().await.and(self.save_roster(&mut saved_roster).await) {
+                if let Err(error) = self.save_memory().await {
                     tracing::debug!(%error, "what the voter has seen could not be saved");
                     self.unsaved.notify_one();
                 }

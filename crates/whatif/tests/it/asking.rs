@@ -14,8 +14,12 @@ use crate::voters::await_some;
 /// Runs one of `whatif cluster`'s commands, and gives what it has said.
 fn order(service: &Service, command: &str, via: &str) -> Result<String> {
     let credentials = service.data(0).with_file_name("credentials");
-    let output =
-        Command::new(WHATIF).args(["cluster", command, "--via", via, "--credentials"]).arg(credentials).output()?;
+    let mut order = Command::new(WHATIF);
+    order.args(["cluster", command, "--via", via]);
+    if credentials.exists() {
+        order.arg("--credentials").arg(credentials);
+    }
+    let output = order.output()?;
     ensure!(output.status.success(), "{output:?}\n{}", service.log_tail());
     Ok(String::from_utf8(output.stdout)?)
 }
@@ -27,6 +31,16 @@ fn await_request(service: &Service, node: usize, words: &str) -> Result<String> 
     // The port opens just after the line is logged.
     std::thread::sleep(Duration::from_secs(1));
     Ok(format!("{:#}", connect().err().context("the node serves unasked")?))
+}
+
+/// The operator's step after a cold start without some voter. The node, whose peer address is `via`, has to ask for it.
+pub fn recover_on_request(service: &Service, via: &str) -> Result<()> {
+    let requests = || service.log().matches(&format!("whatif cluster recover --via {via}")).count();
+    let earlier = requests();
+    await_some(|| (requests() > earlier).then_some(()))?;
+    let said = order(service, "recover", via)?;
+    ensure!(said.contains("It has every change"), "{said}");
+    Ok(())
 }
 
 #[test]

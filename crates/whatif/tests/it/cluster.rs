@@ -10,6 +10,7 @@ use anyhow::{Context, Result, ensure};
 use bench::{Connection, Service};
 
 use crate::WHATIF;
+use crate::asking::recover_on_request;
 
 const COPIES_TRIED_MAX: usize = 5;
 const NODES: usize = 12;
@@ -241,6 +242,7 @@ fn everything_returns_after_a_power_cut_with_two_disks_old_or_wiped() -> Result<
     let mut service = start(WHATIF, 7)?;
     for (round, is_wiped) in [[false, false], [false, true], [true, true]].into_iter().enumerate() {
         let (voters, factor) = (voters(&service, 6)?, round as i64 + 2);
+        let via = peer_address(&service, voters[2])?;
         let backups = [0, 1].map(|voter| service.folder().join(format!("backup-{round}-{voter}")));
         for (&voter, backup) in voters.iter().zip(&backups) {
             service.pause(voter)?;
@@ -265,6 +267,9 @@ fn everything_returns_after_a_power_cut_with_two_disks_old_or_wiped() -> Result<
         std::thread::sleep(Duration::from_secs(4));
         let later = (0..7).filter(|node| ![voters[0], voters[1], voters[4]].contains(node));
         later.into_iter().try_for_each(|node| service.restart(node))?;
+        if is_wiped.contains(&true) {
+            recover_on_request(&service, &via)?;
+        }
         assert_eq!(factors(&service, 0..7, "total")?, [Some(factor)]);
         await_health(&service, 6)?;
     }

@@ -11,6 +11,7 @@ use anyhow::{Result, ensure};
 use bench::Service;
 
 use crate::WHATIF;
+use crate::asking::recover_on_request;
 use crate::cluster::{await_answer, await_health};
 use crate::formats::tar;
 
@@ -159,6 +160,7 @@ fn the_migration_says_what_it_waits_for_and_a_late_node_joins() -> Result<()> {
 
     let Archived { service, .. } = &mut archived("voters")?;
     (0..4).try_for_each(|node| service.restart(node))?;
+    recover_on_request(service, "127.0.0.1:9311")?;
     await_that(service, |service| service.log().matches(r#""serving""#).count() == 4)?;
     bench::golden::run(service, &formats().join("shop.slt"))?;
     service.restart(4)?;
