@@ -1,0 +1,17 @@
+# Many nodes that start at once keep the first voter from adding a second
+
+State: open
+Class: faults
+Found by: a run on 1,000 machines
+
+**How it showed.** 999 nodes of one core had one voter two minutes after the founding. On one machine, 80 nodes do the same to an etcd with 9% of a core.
+After 60 s it was still alone, and rejected about 7 abandoned handshakes a second. With all but the seeds paused, four voted by then.
+
+**Cause.** Every node calls the first etcd as soon as it is founded, gives up a handshake after 5 s, and begins another at once. etcd still works on the old ones.
+The founder's own calls, by which it would add a voter, wait among them and are given up after 5 s too.
+
+**Fix.** None yet. [collapse.md](../collapse.md) says what must change.
+
+**Test.** `bugs/open/faults/nodes_that_start_at_once_never_form.py`, also with the argument `control`.
+
+**Cost.** None.

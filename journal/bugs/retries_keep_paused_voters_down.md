@@ -1,0 +1,17 @@
+# After all voters were paused, the nodes' retries keep them down
+
+State: open
+Class: faults
+Found by: scaling down a collapse on 1,000 machines
+
+**How it showed.** 40 nodes, whose etcds have 9% of a core each, take writes and renew every lease. All voters are then paused for 30 s. No write was taken
+in the 90 s after they woke, with no other client. Once the other nodes had been paused too, and woken one by one, the same voters took it.
+
+**Cause.** A node without an answer calls all five voters, and shakes hands with each anew every 5 s. The kernel keeps the abandoned connections of a paused etcd,
+which works through them when it wakes, while new ones are abandoned behind them. Transactions are sent again and the leader is searched for, with no budget.
+
+**Fix.** None yet. [collapse.md](../collapse.md) says what must change.
+
+**Test.** `bugs/open/faults/retries_keep_paused_voters_down.py`. With the argument `control` it takes over four minutes.
+
+**Cost.** None.
