@@ -20,7 +20,8 @@ Only a bare quorum is started, the best log among them, so no election can pass 
 that M is the last. A write has four voters, so one such log may be passed by, and not two.
 
 Three voters that have all restarted could never pass, so all of them together are believed. So is a lone one, unless the cluster was founded
-with three or more: it is then in the midst of a founding or a recovery. Before the first map nothing has been written, so a voter on which all founders
+with three or more: it is then in the midst of a founding or a recovery. Two are believed if a third node answers. We first
+refused them, and a rolling restart of three nodes then stopped for good, while one voter was being replaced. Before the first map nothing has been written, so a voter on which all founders
 have called, none of them knowing a cluster's id, [needs no other proof](bugs/interrupted_founding_waits_for_an_operator.md).
 
 ## What witnesses cannot prove
@@ -64,7 +65,7 @@ other unless a mark had been saved. The fourth now starts only if a quorum runs 
 
 ## What stays
 
-Images from when the cluster had three voters or one. If two of the three are put back, the third has been down since, and no later node is heard,
+Images from when the cluster had three voters or fewer. If two of the three are put back, the third has been down since, and no later node is heard,
 they have the same bytes as after an ordinary restart. So has the image of a lone voter. Only an operator's step at every cold start of a small
 cluster would close that. They stop when any node that knows better is heard. Take new backups when a cluster has grown.
 

@@ -37,6 +37,8 @@ pub(crate) enum Testimony {
 pub(super) struct Attendance {
     pub voters: Vec<Testimony>,
     pub founders: usize,
+    /// How many nodes answer, with a vote or without.
+    pub nodes: usize,
     /// How many of the voters cannot start, and have more than those that can.
     pub ahead: usize,
     /// Whether a log has a change of members that the membership lacks.
@@ -54,9 +56,10 @@ impl Attendance {
         let blind = missing + self.ahead + count(Testimony::FromDisk).min(OLD_IMAGES_MAX);
         let is_last_membership = blind <= voters / 2 && !self.has_later_change;
         // Of three voters or fewer no more can be asked, though two images would be their quorum. But a cluster that was founded
-        // with three has fewer only while they are being added.
+        // with three has fewer only while they are being added. Two count as three if the node that is to be the third answers.
+        let seats = if voters == 2 { self.nodes } else { voters };
         let are_all_here = missing == 0
-            && voters >= voters_wanted(self.founders.min(FOUNDERS_WITHOUT_INIT_MIN))
+            && seats >= voters_wanted(self.founders.min(FOUNDERS_WITHOUT_INIT_MIN))
             && (self.ahead == 0 || (blind < voters_for_a_change(voters) && !self.has_later_change))
             && (self.covers_learners || !self.has_later_change);
         count(Testimony::Founding) > 0 || (self.reaches_membership && (is_last_membership || are_all_here))

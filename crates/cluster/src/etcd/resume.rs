@@ -177,6 +177,7 @@ fn attendance(
     let attendance = Attendance {
         voters: membership.voters().map(|it| log_of(it).map_or(Testimony::Missing, |it| it.testimony)).collect(),
         founders,
+        nodes: reports.len(),
         ahead: logs.clone().filter(|report| !is_covered(report)).count(),
         has_later_change: logs.clone().any(|report| report.members_changed_at > membership.as_of),
         covers_learners: missing.clone().all(|member| !member.learner),
@@ -338,6 +339,13 @@ mod tests {
         let two = stopped(&[9; 2]);
         assert!(resumes(stopped(&[9; 3])) && !resumes(two.clone()));
         assert!(resumes(first_hand(two)));
+    }
+
+    #[test]
+    fn two_voters_resume_beside_the_node_whose_voter_they_were_replacing() {
+        let two = Membership { members: membership().members[..2].to_vec(), ..membership() };
+        let resumes = |reports| who_resumes(&two, &reports, 3, FORGETS_AFTER, None).is_ok();
+        assert!(resumes(stopped(&[9; 3])) && !resumes(stopped(&[9; 2])));
     }
 
     #[test]
