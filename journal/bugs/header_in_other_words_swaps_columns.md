@@ -8,6 +8,6 @@ Found by: a second reader
 
 **Cause.** A field counted as misplaced only if it had all of another column's name, and not its own.
 
-**Fix.** Fields that would all resemble their columns more if they changed places are refused (`in_a_ring` in `load/src/delimited/header.rs`). One shared word alone, such as `id`, is too common to refuse. A header in another language, or in synonyms, still goes by place.
+**Fix.** Fields that would all resemble their columns more if they changed places are refused (`better_elsewhere` in `load/src/delimited/header.rs`). [One telling name](one_telling_name_in_a_header_is_ignored.md) was mended later. A header in another language, or in synonyms, still goes by place.
 
 **Test.** `load_text::a_swap_is_seen_in_names_that_only_resemble_the_columns`.

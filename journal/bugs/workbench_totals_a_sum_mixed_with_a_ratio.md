@@ -8,6 +8,6 @@ Found by: a second reader
 
 **Cause.** An expression counted as an amount if any operand was one.
 
-**Fix.** A ratio, a window's value or a repeated sum now prevails, except that a repeated sum times a row's own number is an amount. An extreme does not prevail, since `sum(usage) + max(monthly_fee)` is a bill. A function that is not linear, as in `sqrt(sum(x))`, still gets a total.
+**Fix.** A ratio, a window's value or a repeated sum now prevails, except that a repeated sum times a row's own number is an amount. An extreme does not prevail, since `sum(usage) + max(monthly_fee)` is a bill. [Other functions](workbench_totals_a_root_or_a_doubled_set.md) were mended later.
 
 **Test.** `http::the_plan_tells_keys_totals_and_subtotals`.

@@ -139,7 +139,14 @@ impl Trace {
             Plan::Aggregate { keys, aggregates, .. } => {
                 self.group(keys, aggregates);
                 let rows = Rows::from(&[&inputs[0]], Some(keys.clone()));
-                if inputs[0].subtotals == Subtotals::Coming { Rows { subtotals: Subtotals::All, ..rows } } else { rows }
+                if inputs[0].subtotals == Subtotals::Coming {
+                    Rows { subtotals: Subtotals::All, ..rows }
+                } else if self.set_number(plan.inputs()[0]).is_some_and(|number| self.are_among(&[number], keys)) {
+                    // No key was masked, so the sets are all the same, and each group comes once for each.
+                    Rows { subtotals: Subtotals::Some, ..rows }
+                } else {
+                    rows
+                }
             }
             // The other input only sees to it that the empty set has a group.
             Plan::Union { inputs: sides, columns } if inputs[0].subtotals == Subtotals::Coming => {
@@ -155,6 +162,18 @@ impl Trace {
 
     fn set_origins(&mut self, columns: Vec<Column>, origin: Origin) {
         self.origins.extend(columns.into_iter().map(|column| (column, origin)));
+    }
+
+    /// The column that numbers the grouping sets, if every row has just been paired with each.
+    fn set_number(&self, plan: &Plan) -> Option<Column> {
+        match plan {
+            Plan::Extend { .. } | Plan::Window { .. } | Plan::Keep { .. } => self.set_number(plan.inputs()[0]),
+            Plan::Union { inputs, columns } => self.set_number(inputs.first()?).and(columns.first().copied()),
+            Plan::Join { right, on, .. } if on.is_empty() && matches!(**right, Plan::Values { .. }) => {
+                right.columns().first().copied().filter(|number| self.by_set.contains_key(number))
+            }
+            _ => None,
+        }
     }
 
     /// Whether it makes a key NULL in the sets that lack it, as `language/src/build/grouping.rs` does.
@@ -217,8 +236,12 @@ impl Trace {
             // A customer's seconds times the rate of the plan that was joined to them belong to that pair alone.
             return Amount;
         }
+        let is_bent = (has(Amount) || has(Figure(NoTotal::Repeated))) && !keeps_amounts(function);
+        if (is_bent && value.ty() != Type::Bool) || (is_product && origins == [Amount, Amount]) {
+            return Figure(NoTotal::Nonlinear);
+        }
         // An amount prevails only over an extreme or the like, since `sum(usage) + max(monthly_fee)` is a bill.
-        let figures = [NoTotal::Stacked, NoTotal::Relative, NoTotal::Repeated].map(Figure);
+        let figures = [NoTotal::Stacked, NoTotal::Relative, NoTotal::Nonlinear, NoTotal::Repeated].map(Figure);
         let others = [Amount, Figure(NoTotal::Statistic), Stored, Regrouped, Key];
         figures.into_iter().chain(others).find(|own| has(*own)).unwrap_or(Constant)
     }
@@ -293,6 +316,13 @@ impl Trace {
             }
         }
     }
+}
+
+/// Whether it makes an amount of an amount, as the steps of a bill do: adding, scaling, rounding and choosing.
+fn keeps_amounts(function: &Function) -> bool {
+    use Function::*;
+    matches!(function, Add | Subtract | Negate | Multiply | Divide | Quotient | Round | Truncate | Ceil | Floor)
+        || matches!(function, Case | Coalesce | NullIf | Greatest | Least | Cast | Canonical | Spelled | Presumed(_))
 }
 
 /// The column whose values the expression tells apart just as the column does.

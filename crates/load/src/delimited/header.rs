@@ -6,6 +6,7 @@
 use exact::{Error, Result};
 use itertools::Itertools;
 use language::Header;
+use serde::de::IgnoredAny;
 
 use super::chunks::Chunk;
 use super::diagnosis;
@@ -15,8 +16,8 @@ use crate::names::{has_words, places_of, resemblance};
 use crate::paths::with_folder_values;
 use crate::target::Target;
 
-const BY_NAME_OR_PLACE: &str =
-    "HEADER BY NAME takes the columns by their names. SKIP 1, in place of HEADER, takes them by their places.";
+const BY_NAME_OR_PLACE: &str = "HEADER BY NAME takes the columns by their names. SKIP 1, in place of HEADER, takes them by \
+    their places. A list, as in COPY table (b, a), gives the file's order.";
 
 pub(super) struct Columns {
     pub target: Target,
@@ -56,7 +57,14 @@ pub(super) fn read(
         }
         return Ok((Columns::by_place(with_folder_values(target, paths, |_| true)?), head.clone()));
     }
+    if is_json(reader.line()) {
+        let hint = "Save it as CSV or Parquet. Without HEADER, each line is read as a row of text.";
+        return Err(target.refusal(malformed("it is JSON, not a header").with_hint(hint), format_args!("line {line}")));
+    }
     let columns = reader.names().and_then(|names| {
+        if target.count_among(&names) == 0 && reader.rest().trim_ascii().is_empty() {
+            target.remarks.note(format!("line {line} names none of the columns, and is passed over as the header"));
+        }
         if target.count_among(&names) == 0
             && let Some(cause) = diagnosis::title(head, dialect, target)
         {
@@ -78,6 +86,10 @@ pub(super) fn read(
         columns,
         Chunk { bytes: head.bytes.slice(reader.at..), first_line: head.first_line + reader.lines_before(reader.at) },
     ))
+}
+
+fn is_json(line: &[u8]) -> bool {
+    matches!(line.trim_ascii_start(), [b'[' | b'{', ..]) && serde_json::from_slice::<IgnoredAny>(line).is_ok()
 }
 
 fn columns(names: &[&str], header: Header, listed: &Target, paths: &[String]) -> Result<Columns> {
@@ -110,24 +122,31 @@ fn conflict(names: &[&str], target: &Target) -> Option<Error> {
     let means = |name: &str, column: &str| !places_of(column, &[name]).is_empty();
     let named = strangers()
         .find(|((name, own), other)| **name == other.name || (means(name, &other.name) && !means(name, &own.name)));
-    // One name such as "Rate (EUR)" over another column may be chance. Two are a swap.
+    // Two names such as "Rate (EUR)" over other columns are a swap, even if the statement does not list theirs.
     let hinted = strangers().filter(|((name, own), other)| has_words(name, &other.name) && !has_words(name, &own.name));
     let misplaced =
         named.or_else(|| hinted.unique_by(|((name, _), _)| *name).unique_by(|(_, other)| &other.name).nth(1));
     let (name, own) = misplaced
         .map(|(field, _)| field)
-        .or_else(|| names.iter().zip(target.given()).nth(in_a_ring(names, target)?))?;
+        .or_else(|| names.iter().zip(target.given()).nth(better_elsewhere(names, target)?))?;
     let message = format!("the header has \"{name}\" in the place of column \"{}\"", own.name);
     Some(malformed(message).with_hint(BY_NAME_OR_PLACE))
 }
 
-/// The place of one of some fields that would all resemble their columns more if they changed places, as `rate,fee` would
-/// over `(monthly_fee, rate_per_minute)`.
-fn in_a_ring(names: &[&str], target: &Target) -> Option<usize> {
+/// The place of a field that is unlike its column, and as like another as that one's own field is. Or of one of some fields
+/// that would all resemble their columns more if they changed places, as `Setup fee (EUR),Fee (EUR)` over `(fee, setup_fee)`.
+fn better_elsewhere(names: &[&str], target: &Target) -> Option<usize> {
     let fields = names.iter().zip(target.given()).enumerate();
     let unlike = fields.filter(|(_, (name, own))| places_of(&own.name, &[name]).is_empty()).collect_vec();
     let mut better = vec![None; names.len()];
     for (place, (name, own)) in &unlike {
+        let claims = |column: &str, rival: &str| {
+            resemblance(name, column).is_some_and(|likeness| Some(likeness) >= resemblance(rival, column))
+        };
+        if resemblance(name, &own.name).is_none() && unlike.iter().any(|(_, (rival, other))| claims(&other.name, rival))
+        {
+            return Some(*place);
+        }
         let best = unlike.iter().map(|(place, (_, other))| (resemblance(name, &other.name), *place)).max();
         better[*place] = best.filter(|best| best.0 > resemblance(name, &own.name)).map(|best| best.1);
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, StringArray, make_array};
 use arrow::compute::cast;
-use arrow::datatypes::{DataType, Field, Int64Type, Schema, TimeUnit};
+use arrow::datatypes::{ArrowPrimitiveType, DataType, Field, Float16Type, Float32Type, Int64Type, Schema, TimeUnit};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use exact::{Code, Error, Result, Type};
 use itertools::Itertools;
@@ -117,12 +117,13 @@ impl<'a> Footer<'a> {
 
 impl Convention {
     pub fn apply(&self, array: &ArrayRef) -> Result<ArrayRef> {
-        let array = match (array.data_type(), &self.julian_in) {
+        let array: ArrayRef = match (array.data_type(), &self.julian_in) {
             (DataType::FixedSizeBinary(16), _) if self.is_uuid => {
                 let texts =
                     array.as_fixed_size_binary().iter().map(|bytes| Some(Uuid::from_slice(bytes?).ok()?.to_string()));
                 Arc::new(StringArray::from_iter(texts))
             }
+            (DataType::Float16, _) => Arc::new(array.as_primitive::<Float16Type>().unary::<_, Float32Type>(widened)),
             (DataType::Date32, Some(_)) => from_julian(array, 1, "UTC")?,
             (DataType::Timestamp(TimeUnit::Millisecond, _), Some(zone)) => from_julian(array, 86_400_000, zone)?,
             (DataType::Timestamp(TimeUnit::Microsecond, _), Some(zone)) => from_julian(array, 86_400_000_000, zone)?,
@@ -136,6 +137,16 @@ impl Convention {
             _ => Ok(array),
         }
     }
+}
+
+type Half = <Float16Type as ArrowPrimitiveType>::Native;
+
+/// The number with the fewest decimal places that stands for it. A cast would make 9.9921875 of 9.99.
+fn widened(half: Half) -> f32 {
+    let rounded =
+        [1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8].map(|unit| (half.to_f64() * unit).round_ties_even() / unit);
+    // `Half::from_f64` rounds wrongly near a tie, as at 0.00667.
+    rounded.into_iter().map(|it| it as f32).find(|number| Half::from_f32(*number) == half).unwrap_or(half.to_f32())
 }
 
 /// The same dates and times of day, in the Gregorian calendar.

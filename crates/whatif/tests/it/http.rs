@@ -212,6 +212,14 @@ fn the_plan_tells_keys_totals_and_subtotals() {
         ("SELECT * FROM rolled WHERE sum > 100", "kn"),
         ("SELECT plan_id, sum(sum) FROM rolled GROUP BY 1", "kn"),
         ("SELECT plan_id, seconds, count(*) FROM calls GROUP BY GROUPING SETS (1, 2)", "kkn"),
+        ("SELECT plan_id, count(*) FROM calls GROUP BY GROUPING SETS (1, 1)", "kn"),
+        ("SELECT plan_id, count(*) FROM calls GROUP BY GROUPING SETS (1, 1, ())", "kn"),
+        ("SELECT name, sum(rate) FROM plans GROUP BY name, ROLLUP (name)", "kn"),
+        ("SELECT count(*) FROM calls GROUP BY GROUPING SETS ((), ())", "n"),
+        ("SELECT name, sqrt(sum(rate)), ln(count(*)) + sum(rate), count(*) % 2 FROM plans GROUP BY 1", "knnn"),
+        ("SELECT name, sum(rate) * count(*), power(sum(rate), 2), sign(sum(rate)) FROM plans GROUP BY 1", "knnn"),
+        ("SELECT name, greatest(ceil(sum(rate)), 5), -coalesce(sum(rate), 0)::float8 FROM plans GROUP BY 1", "kff"),
+        ("SELECT name, CASE WHEN count(*) > 1 THEN sum(rate)::float8 END FROM plans GROUP BY 1", "kf"),
     ] {
         let (status, response) = http.sql(json!({ "sql": format!("WHAT IF () {query}"), "with_baseline": true }));
         assert_eq!(status, 200, "{query}: {response}");

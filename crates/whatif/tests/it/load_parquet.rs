@@ -44,6 +44,16 @@ fn a_float_keeps_its_cents() {
 }
 
 #[test]
+fn a_half_float_gains_no_digits() {
+    let numbers = Float32Array::from(vec![Some(0.00667), Some(0.1), Some(1.25), Some(9.99), None]);
+    let halves = arrow::compute::cast(&numbers, &DataType::Float16).unwrap();
+    assert_eq!(
+        Loading::start("v numeric").load(file(Float16Array::from(halves.to_data()), &[]), PARQUET),
+        "0.00667 0.1 1.25 9.99 NULL"
+    );
+}
+
+#[test]
 fn a_zone_holds_though_the_unit_was_changed() {
     let seconds = DataType::Timestamp(TimeUnit::Second, Some("Europe/Paris".into()));
     let stored = TimestampMillisecondArray::from(vec![1_774_994_400_000]).with_timezone("UTC");

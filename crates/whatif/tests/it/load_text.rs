@@ -32,6 +32,29 @@ fn a_swap_is_seen_in_names_that_only_resemble_the_columns() {
 }
 
 #[test]
+fn one_name_that_resembles_only_another_column_is_refused() {
+    let mut node = Loading::start("fee int, rate int");
+    for header in ["Minute,Monthly fees", "Rate (EUR),Price"] {
+        assert_says(node.load(format!("{header}\n1,2\n"), HEADER), &["22P04", "SKIP 1", "A list"]);
+    }
+    assert_eq!(node.copy("(rate, fee) FROM '~/file' CSV HEADER"), "2|1");
+    assert_eq!(node.load("Flat rate,Rate\n1,2\n", HEADER), "1|2");
+}
+
+#[test]
+fn a_document_of_one_line_does_not_pass_for_a_header() {
+    let mut node = Loading::start("fee int, rate int");
+    for json in [r#"[{"fee":1,"rate":2},{"fee":3,"rate":4}]"#, "{\"a\": 1, \"b\": 2}\r\n", "\u{feff}[[1,2]]"] {
+        for options in [HEADER, "HEADER"] {
+            assert_says(node.load(json, options), &["22P04", "JSON"]);
+        }
+    }
+    assert_eq!(node.load("<prices><row>1</row></prices>", HEADER), "");
+    assert_says(node.notices(), &["names none of the columns"]);
+    assert_eq!(node.load("[fee],[rate]\n1,2\n", HEADER), "1|2");
+}
+
+#[test]
 fn a_header_can_be_matched_or_taken_by_name() {
     let mut node = Loading::start("plan text, monthly_fee int, rate int DEFAULT 7");
     assert_eq!(node.load("plan,monthly_fee,rate\na,1,2\n", "FORMAT csv, HEADER MATCH"), "a|1|2");
