@@ -2,6 +2,45 @@
 
 [docs/promises.md](../docs/promises.md) says what the check does, and what holds now. These are its runs, the latest first, failed ones too.
 
+## Format 2 and the cold start
+
+A tester who had written neither began these, and then wrote the [stricter cold start](cold-start.md) and its steps in the lab. The programs had little optimisation, and the
+load on 32 cores was 70 to 740. "eed8cb22" is that commit's code before its last rebase. The runs of `promises/` dealt chosen episodes once: **no whole deck was played.**
+
+| Commit | Seed (nodes) | Episodes | Outcome |
+|---|---|---|---|
+| about ad71a7b9 | 61001 (5) | Upgrade from b3086fd; blackouts | **No verdict.** The lab ran the old program's `recover` after the upgrade. Mended. |
+| eed8cb22 | 61002 (5) | Upgrade; five blackouts; a third voter's restart; a clone; a foreign folder; two short disks; other names | Passed, with seven recoveries |
+| eed8cb22 | 61003 (7) | Upgrade; blackouts; forgetting voters | **Failed.** In `blank_voter_without_spares` a voter is wiped and two restart. The rule then demands a recovery, the logs asked for it, and the episode had no such step. So nothing could be read back. No answer was wrong. |
+| eed8cb22 | 61004 (12) | Two blackouts; a learner; a racing clone; other names; a forgetful voter | Passed, with no recovery |
+| 5a43b952 | 61005 (7) | `blank_voter_without_spares` with that step; `many_down` | Passed |
+| eed8cb22 | 9901 (7), 9902 (5) | `bugs/history.py`, for 200 and 150 s | Passed |
+
+**By hand.** Four clusters of b3086fd were killed amid writes, captures, DDL and a `PURGE`. Two were then killed six times as they started and migrated, one of them with `--etcd`.
+Two, of five and of seven nodes, migrated without two voters, which took `recover`, and on five also `retire`. Old folders joined late, and old programs were refused.
+No write was lost, no answer changed, and each purge was finished. One was still migrating after 70 s, at a load of 700 and with etcd timing out, and ended by itself.
+In a fifth, an old node that was paused throughout gave only `WI002`. Its message, which we cannot change, wrongly advises a restore.
+
+Other trials found [two](bugs/two_images_from_before_the_cluster_grew.md) [wrong answers](bugs/old_images_beside_voters_that_were_replaced.md), a [founding](bugs/interrupted_founding_waits_for_an_operator.md)
+and a [migration](bugs/full_disk_is_never_migrated.md) that never ended, and a rolling restart of three nodes that the stricter rule at first stopped. All are mended.
+
+### A second reader's rulings on the checks of clusters, from b3086fd to dd4d2758
+
+| File | Ruling |
+|---|---|
+| `promises/lab/stage.py`, `episodes.py`, `instants.py`, `cluster.py` | **Looser; mended.** Any request for a recovery was granted, its outcome was not read, and the deadline could double. The upgrade that stops all nodes is right. |
+| `promises/lab/members.py` | Unchanged, but its clone now only exited. **Mended** with `--moved-from`. |
+| `promises/lab/identities.py`, `promises/__main__.py`, `bugs/lab.py` | As strict. `bugs/history.py` is unchanged. |
+| `bugs/mended`: `first_node…`, `full_etcd…`, `wiped_seed…`, `seed_founds…` | As strict: they gain only `init`. |
+| `older_copy…`, `restore_drill…`, `copies_with…`, `two_old_images…`, `etcd_drill…`, `old_images_outvote…` | As strict, or stricter. |
+| `only_seed…` | As strict. The write that it read back is now refused. |
+| `simulation/catalogs.rs`, `it/writes.rs` | Rightly cut, with the code for running beside 0.2. Lost and altered names are still tested. |
+| `simulation/senders.rs`, `machines.rs`, `world.rs`; `together.rs`; `it/access.rs`, `asking.rs`, `migration.rs`, `cluster.rs`, `voters.rs` | As strict, or new. |
+| `it/formats.rs` | **Looser; mended.** The rolling upgrade was also the only rolling restart under load, which is now in `voters.rs`. |
+
+The stricter rule then gave the operator's step to more checks, which that reader wrote and so cannot rule on. One asks less now:
+`shown_by_three_voters_after_a_restart` no longer expects the three to serve after the restart.
+
 ## The runs at d2c3f3a and 8bc537e
 
 A developer started these, each once, with the unchanged recorders of the tester below, beside the whole test suite. **All eleven passed.** The program has not changed since 8bc537e.

@@ -241,9 +241,11 @@ def _forget(stage, rng, spares_lag, absence_s, old=True):
             for node in witnesses:
                 absent.enter_context(stage.inflict(faults.kill, node, rng))
             forgetful.kill()
-            stage.swap_disk(forgetful, old=old and (spares_lag or rng.random() < 0.5))
+            old = old and (spares_lag or rng.random() < 0.5)
+            stage.swap_disk(forgetful, old)
         forgetful.start()
         time.sleep(absence_s)
+    stage.recover_if_asked([] if old else [forgetful])
 
 
 def two_of_four_forget(stage, rng):
