@@ -169,8 +169,16 @@ impl Writer<'_> {
             None if mention.is_read() => self.item_of_from(entry).await?,
             None => quote_with_schema(name),
         };
-        if !mention.is_read() || binding.has_columns_of(entry) {
+        if binding.has_columns_of(entry) {
             return Ok(item);
+        } else if !mention.is_read() {
+            let filled = Vec::from_iter(binding.columns.iter().take(mention.columns_taken).map(|it| it.name.as_str()));
+            let now = Vec::from_iter(entry.column_ids().map(|column| column.0));
+            return match filled.iter().find(|name| !now.contains(name)) {
+                Some(lost) => Err(Mismatch::Gone.of_column(lost, &binding.name, holder)),
+                None if now.starts_with(&filled) => Ok(item),
+                None => Ok(with_list(&item, filled)),
+            };
         }
         let goes_by_id = entry.id == binding.id && entry.kind() == Kind::Table;
         let mut columns = vec![];
@@ -203,8 +211,13 @@ fn by_reference(mention: &Mention, holder: &Entry, place: usize) -> String {
     match mention.columns_taken {
         0 => item,
         _ if mention.is_read() => with_columns(columns.map(|name| (name, name)), &item),
-        taken => format!("{item} ({})", Vec::from_iter(columns.take(taken).map(quote)).join(", ")),
+        taken => with_list(&item, columns.take(taken)),
     }
+}
+
+/// The table of an `INSERT`, with the columns that it fills.
+fn with_list<'a>(item: &str, columns: impl IntoIterator<Item = &'a str>) -> String {
+    format!("{item} ({})", Vec::from_iter(columns.into_iter().map(quote)).join(", "))
 }
 
 /// A subquery that has these columns of an item of `FROM`, each under the second of its names.

@@ -193,6 +193,14 @@ impl World {
         let mut superseded = old.map(|old| old.superseded.clone()).unwrap_or_default();
         let mut before = old.map(|old| old.pinned.clone()).unwrap_or_default();
         before.retain(|_, old| pinned.values().any(|new| new.name == old.name));
+        // A name that none of a table's columns has any longer means nothing to the capture from here on.
+        for (id, _, now) in tables(&pinned) {
+            if let Some(Relation { name, body: Body::Table(then) }) = before.get_mut(&id)
+                && *name == pinned[&id].name
+            {
+                then.columns.retain(|old| now.columns.iter().any(|new| new.name == old.name));
+            }
+        }
         superseded.extend(meanings(&before));
         meanings(&pinned).iter().for_each(|meaning| _ = superseded.remove(meaning));
         let id = self.put(name, Body::Capture(Capture { select, classes, pinned, superseded, is_unpurged: false }))?;

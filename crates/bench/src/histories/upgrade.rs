@@ -73,6 +73,12 @@ fn compare(trial: &mut Trial, question: &Statement, before: &Outcome, blurred: &
     let is_blurred = readings(blurred, question).iter().any(|it| it.result == Err(Stop::Unknown));
     let verdict = match (trial.judge(question, &after), &after) {
         (verdict, Err(failure)) if failure.is_a_fault() => verdict,
+        // A name that a table had only in between is forgotten, so nothing could say what it meant.
+        (verdict @ Verdict::Refused(_), Err(failure))
+            if failure.code == "42P01" && failure.message.ends_with("does not exist") =>
+        {
+            verdict
+        }
         (_, Err(failure)) if before.is_ok() && failure.hint.is_none() => {
             Verdict::Failed(format!("{} has no hint", failure.code))
         }
@@ -81,7 +87,7 @@ fn compare(trial: &mut Trial, question: &Statement, before: &Outcome, blurred: &
             Verdict::Excused("the earlier release kept no meaning")
         }
         // The earlier release went by a table's name, and the migration keeps that.
-        (Verdict::Failed(fault), Ok(_)) if !was_right && is_blurred && fault.ends_with(OTHER_TABLE) => {
+        (Verdict::Failed(fault), Ok(_)) if before.is_err() && is_blurred && fault.ends_with(OTHER_TABLE) => {
             Verdict::Unjudged
         }
         (Verdict::Failed(_), Ok(_)) if rows(before) == rows(&after) => Verdict::Unjudged,

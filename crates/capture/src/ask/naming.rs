@@ -57,9 +57,10 @@ async fn renamed(
                 Ok(Some(Match { place, table, meant: (!own.is_empty()).then_some((name, id)) }))
             }
             TableMatch::Namesake(place) => {
-                // Whoever names both tables can tell them apart, and whoever only reads one misses nothing.
-                let aware = tables.names(place).1.map_or(vec![], naming);
-                let is_aware = changes().all(|step| aware.iter().any(|other| step.is_written_with(other)));
+                // Whoever changes both tables can tell them apart, and whoever only reads one misses nothing. To read the
+                // captured one shows nothing, since a view that was written out may have brought its name.
+                let aware = steps.iter().filter(|step| step.table().map(|it| &*it.text) == tables.names(place).1);
+                let is_aware = changes().all(|step| aware.clone().any(|other| step.is_written_with(other)));
                 if is_aware { Ok(None) } else { Err(tables.namesake_error(place)) }
             }
             TableMatch::Other => Ok(None),

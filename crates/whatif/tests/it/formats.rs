@@ -81,13 +81,20 @@ fn captures_whose_query_0_2_misread_are_refused() -> Result<()> {
     bench::golden::run(&service, &archive(1).with_file_name("misread-captures.slt"))
 }
 
-/// Version 0.2.2 made these folders, 0.2.3 the first three and 0.2 the last, from the statements beside them.
+/// Version 0.2.2 made these folders, 0.2.3 the first four and 0.2 the last, from the statements beside them.
 #[test]
 fn what_an_earlier_version_stored_is_answered_rightly_or_refused() -> Result<()> {
     let mut service = Service::start(WHATIF, 1)?;
-    for folder in
-        ["renames", "time-zones", "hidden-errors", "incomplete-records", "older-sums", "older-views", "padded-texts"]
-    {
+    for folder in [
+        "passed-names",
+        "renames",
+        "time-zones",
+        "hidden-errors",
+        "incomplete-records",
+        "older-sums",
+        "older-views",
+        "padded-texts",
+    ] {
         service.wipe(0)?;
         fs::create_dir(service.data(0))?;
         tar("--extract", &archive(1).with_file_name(format!("{folder}.tar.gz")), service.data(0))?;

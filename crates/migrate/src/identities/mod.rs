@@ -4,6 +4,8 @@
 //! of two, it gets [`Id::UNKNOWN`], and its view or scenario has to be made again. Ids are hashes, so that a run which is
 //! resumed gives the same.
 
+mod doubts;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use exact::Result;
@@ -155,12 +157,7 @@ impl<'a> Identities<'a> {
             let mut binding =
                 Binding::new(name, id, columns.iter().map(|it| (it.0.as_str(), it.1)), &text, &mentions, &|_, _| false);
             let inserted = changes().map(|mention| mention.columns_taken).max().unwrap_or(0);
-            let mut used = binding.columns.iter().filter(|column| column.is_used && column.id != Id::UNKNOWN);
-            let mut seen = BTreeSet::new();
-            let names_one_twice = used.any(|column| !seen.insert(column.id));
-            if names_one_twice
-                || self.captures_of(id).any(|pinned| self.is_in_doubt(holder, recorded, &binding, inserted, pinned))
-            {
+            if self.is_in_doubt(holder, recorded, &binding, inserted) {
                 binding.id = Id::UNKNOWN;
             }
             bindings.push(binding);
@@ -185,12 +182,8 @@ impl<'a> Identities<'a> {
         let mut earlier: BTreeSet<_> = holder.meant.iter().filter(|it| it.0 == *name).map(|it| Id(it.1.0)).collect();
         let pinned = self.old.values().filter_map(v1::Entry::origin).flat_map(|origin| &origin.tables);
         if let Some(now) = now {
-            // One that has lost the name counts only if a capture would not answer for it to the name of today.
-            earlier.retain(|id| {
-                *id != now
-                    && self.captures_of(*id).count() > 0
-                    && (self.tables.contains_key(id) || !is_captured_by_it(id))
-            });
+            // One that was dropped counts only if a capture would not answer for it to the name of today.
+            earlier.retain(|id| *id != now && (self.tables.contains_key(id) || !is_captured_by_it(id)));
             // A capture that was made once the name was taken did not answer to it, and by the id it would.
             let mut put_aside =
                 pinned.filter(|it| it.name != *name && it.former_names.contains(name) && !it.free_names.contains(name));
@@ -225,35 +218,6 @@ impl<'a> Identities<'a> {
             }
         }
         columns
-    }
-
-    /// Whether the text may mean other columns of a captured table than the binding says. It may fill the first so many
-    /// that are `inserted`, or be older than the passing of a name from one of them to another.
-    fn is_in_doubt(
-        &self,
-        holder: &v1::Entry,
-        recorded: Option<&v1::ViewInput>,
-        binding: &Binding,
-        inserted: usize,
-        pinned: &PinnedTable,
-    ) -> bool {
-        let knows_of_it = |place: usize, name: &String| {
-            let Some((now, version)) = self.tables.get(&pinned.id) else { return true };
-            if recorded.is_some() {
-                return recorded.and_then(|input| input.structure) == structure(now)
-                    && now.table.columns[place].name == *name;
-            }
-            let taken = version.renames.iter().rfind(|rename| rename.to == *name);
-            taken.is_some_and(|taken| {
-                holder.versions_seen.iter().any(|it| it.0 == version.table && it.1 >= taken.made_in)
-            })
-        };
-        binding.columns.iter().enumerate().filter(|(_, column)| column.is_used).any(|(place, column)| {
-            let has_moved = place < inserted && pinned.columns.get(place).is_some_and(|it| it.1 != column.id);
-            let has_passed = pinned.columns.iter().any(|it| it.0 == column.name && it.1 != column.id)
-                && pinned.columns.iter().any(|it| it.1 == column.id);
-            has_moved || (has_passed && !knows_of_it(place, &column.name))
-        })
     }
 }
 
