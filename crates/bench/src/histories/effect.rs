@@ -79,11 +79,14 @@ impl World {
                 let today = names(&mut class).and_then(|(it, _)| Some((it.id?, self.find(&written)?.0)));
                 let has_passed =
                     today.is_some_and(|(then, now)| then != now).then_some("the name has passed to another");
+                let is_elsewhere = names(&mut class).is_some_and(|(it, _)| !it.whole.starts_with("public."));
+                let lacks_schema = (today.is_none() && is_elsewhere && !written.contains('.'))
+                    .then_some("a former name lacks its schema");
                 capture.classes.push(class);
                 let excuse = (!self.has_versions(&capture) || self.vague.contains(&id))
                     .then_some("the pinned versions are gone");
                 self.relation(id).body = Body::Capture(capture);
-                return Ok(excuse.or(has_passed));
+                return Ok(excuse.or(has_passed).or(lacks_schema));
             }
             Statement::Purge(name) => return Ok(self.purge(self.id_of(Kind::Table, &name)?)),
             Statement::Alter(kind, name, alteration) => {

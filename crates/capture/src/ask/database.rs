@@ -17,7 +17,7 @@ use language::{BoundChange, Change, Declaration, Declared, Edit, Relations, Scen
 use statement::{Call, Renamed, Scope};
 use tables::{Found, Kind};
 
-use super::naming::is_for;
+use super::naming::{is_for, with_hint_at_renames};
 use crate::stored::Capture;
 
 /// Answers the subqueries of a scenario's statements, which may themselves read captures.
@@ -82,7 +82,8 @@ impl<'a> Database<'a> {
                 continue;
             }
             self.check_names(step)?;
-            let change = earlier.change(step).await?;
+            let hinted = |error| if self.renamed.is_some() { with_hint_at_renames(error) } else { error };
+            let change = earlier.change(step).await.map_err(hinted)?;
             if let Some(table) = self.captured_name(&change.table) {
                 self.scenario.changes.push(Change { table: table.to_owned(), ..change });
             } else {

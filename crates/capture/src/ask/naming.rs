@@ -139,6 +139,15 @@ impl Match<'_> {
     }
 }
 
+/// An error in a statement on a capture whose tables have been altered, with a hint if it is about a column's name.
+pub(super) fn with_hint_at_renames(error: Error) -> Error {
+    if error.code != Code::UNKNOWN_COLUMN || error.hint.is_some() {
+        return error;
+    }
+    error
+        .with_hint("If the column has been renamed, write its name of today. If it is new, send REFRESH CAPTURE first.")
+}
+
 /// The capture's declaration, with its tables as statements name them now.
 pub(super) fn declaration_now<'a>(scope: &'a Scope, found: &Found, capture: &'a Capture) -> &'a Declaration {
     scope.renamed.get(&found.entry.table.name).map_or(&capture.declaration, |renamed| &renamed.declaration)

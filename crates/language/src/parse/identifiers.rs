@@ -32,11 +32,12 @@ pub fn columns_written(text: &str, mentions: &[Mention], relation: &str, has_col
             BTreeSet::from_iter(mentions.flat_map(|(mention, _)| qualifiers_of(mention, statement)))
         };
         let (own, others) = (qualifiers(true), qualifiers(false));
-        for (three, query) in statement.windows(3).zip(queries.innermost.iter().skip(2)) {
-            let Some(name) = word(&three[2]).filter(|_| !is_word(&three[1].token, "as")) else { continue };
+        for (place, query) in queries.innermost.iter().enumerate().skip(1) {
+            let (before, qualifier) = (&statement[place - 1].token, statement[..place - 1].last().and_then(word));
+            let Some(name) = word(&statement[place]).filter(|_| !is_word(before, "as")) else { continue };
             let mut beside = placed.iter().filter(|(_, own)| own == query).map(|(mention, _)| mention);
-            let is_anothers = match (three[1].token == Token::Period, beside.next(), beside.next()) {
-                (true, ..) => word(&three[0]).is_some_and(|it| others.contains(it) && !own.contains(it)),
+            let is_anothers = match (*before == Token::Period, beside.next(), beside.next()) {
+                (true, ..) => qualifier.is_some_and(|it| others.contains(it) && !own.contains(it)),
                 (false, Some(only), None) => {
                     queries.are_plain[*query]
                         && only.name != relation
@@ -55,7 +56,7 @@ pub fn columns_written(text: &str, mentions: &[Mention], relation: &str, has_col
     written
 }
 
-/// A statement, which has the number 0, and each `(SELECT …)` in it.
+/// A statement, which has the number 0, and each `(SELECT …)` or `(WHAT IF …)` in it.
 struct Queries {
     /// For each token.
     innermost: Vec<usize>,
@@ -72,9 +73,10 @@ impl Queries {
         for (place, TokenWithSpan { token, .. }) in tokens.iter().enumerate() {
             if *token == Token::LParen {
                 around.push(current);
-                if tokens.get(place + 1).is_some_and(|next| is_word(&next.token, "select")) {
+                let opens = |word| tokens.get(place + 1).is_some_and(|next| is_word(&next.token, word));
+                if opens("select") || opens("what") {
                     queries.parents.push(Some(current));
-                    queries.are_plain.push(true);
+                    queries.are_plain.push(opens("select"));
                     current = queries.parents.len() - 1;
                 }
             } else if *token == Token::RParen {
