@@ -145,6 +145,14 @@ impl Writer<'_> {
             return Ok(by_reference(mention, holder, place));
         }
         let found = found.ok_or_else(|| Mismatch::Gone.of_relation(&binding.name, holder))?;
+        if !mention.is_read() && found.entry.id != binding.id && holder.asked().len() > 1 {
+            // A capture that has the dropped table by another name would miss a change to the namesake.
+            let entries = transaction.entries().await?;
+            let mut pinned = entries.iter().filter_map(|entry| entry.origin()).flat_map(|origin| &origin.tables);
+            if pinned.any(|table| table.id == binding.id && table.name != binding.name) {
+                return Err(Mismatch::InDoubt.of_relation(&binding.name, holder));
+            }
+        }
         self.as_bound(mention, binding, &found.entry, holder).await
     }
 
