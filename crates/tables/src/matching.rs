@@ -233,11 +233,13 @@ impl<'a> CapturedTables<'a> {
     /// The `captured` table at this place, with its columns as statements of today name them in which these are `written`.
     ///
     /// A name is `contested` if it may be another relation's column. It must then be this table's both today and in the
-    /// capture, or in neither, for otherwise a subquery would silently read from the wrong one.
+    /// capture, or in neither, for otherwise a subquery would silently read from the wrong one. If the table has been
+    /// dropped, that of today is the `holder` of its name.
     pub fn name_as_typed(
         &self,
         place: usize,
         captured: &Table,
+        holder: Option<&Entry>,
         written: &BTreeSet<String>,
         contested: &BTreeSet<String>,
     ) -> Result<Table> {
@@ -257,7 +259,7 @@ impl<'a> CapturedTables<'a> {
             }
         }
         let has = |table: &Table, name: &str| table.columns.iter().any(|column| column.name == name);
-        let today = self.now[place].as_ref().map_or(&table, |now| &now.table);
+        let today = self.now[place].as_deref().or(holder).map_or(&table, |now| &now.table);
         match contested.iter().find(|name| has(today, name) != has(&table, name)) {
             Some(name) => Err(in_doubt(name)),
             None => Ok(table),

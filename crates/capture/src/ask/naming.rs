@@ -52,8 +52,10 @@ async fn renamed(
         let matched = tables.typed(name, holder.as_deref()).and_then(|found| match found {
             TableMatch::Own(place, id) => {
                 changes().try_for_each(|step| tables.check_places(place, holder.as_deref(), step.columns_taken()))?;
-                let table =
-                    Table { name: name.into(), ..tables.name_as_typed(place, captured(place), &written, &contested)? };
+                let table = Table {
+                    name: name.into(),
+                    ..tables.name_as_typed(place, captured(place), holder.as_deref(), &written, &contested)?
+                };
                 Ok(Some(Match { place, table, meant: (!own.is_empty()).then_some((name, id)) }))
             }
             TableMatch::Namesake(place) => {
