@@ -79,8 +79,7 @@ impl World {
                 let today = names(&mut class).and_then(|(it, _)| Some((it.id?, self.find(&written)?.0)));
                 let has_passed =
                     today.is_some_and(|(then, now)| then != now).then_some("the name has passed to another");
-                let is_elsewhere = names(&mut class).is_some_and(|(it, _)| !it.whole.starts_with("public."));
-                let lacks_schema = (today.is_none() && is_elsewhere && !written.contains('.'))
+                let lacks_schema = (today.is_none() && self.candidates(&written).len() > 2)
                     .then_some("a former name lacks its schema");
                 capture.classes.push(class);
                 let excuse = (!self.has_versions(&capture) || self.vague.contains(&id))

@@ -115,8 +115,7 @@ impl<'a> Reader<'a> {
         let on_path = world.candidates(&name.text).iter().find_map(captured_as);
         match captured_as(&name.whole) {
             _ if name.id.is_none() => {
-                let is_elsewhere = on_path.is_some_and(|it| !it.captured_as.starts_with("public."));
-                self.may_refuse(is_elsewhere && !name.text.contains('.'), "a former name lacks its schema");
+                self.may_refuse(world.candidates(&name.text).len() > 2, "a former name lacks its schema");
                 self.may_refuse(on_path.is_some_and(|it| self.is_written(&it.called)), TWO_NAMES);
                 Ok(on_path.map(|it| it.id))
             }
