@@ -59,7 +59,19 @@ impl<'a> Identities<'a> {
             Some(_) => self.column_after_renames(table, name, number),
             None => column_id(table, name),
         };
-        then.columns.iter().enumerate().map(|(place, column)| (column.name.clone(), id(place, &column.name))).collect()
+        let mut columns =
+            Vec::from_iter(then.columns.iter().enumerate().map(|(place, it)| (it.name.clone(), id(place, &it.name))));
+        // Columns keep their order, so one that now comes after a later one was dropped and added again.
+        let now = self.tables.get(&table).map_or(vec![], |(now, _)| columns_of(now));
+        let mut next = now.len();
+        for (name, id) in columns.iter_mut().rev() {
+            match now.iter().position(|column| column.1 == *id) {
+                Some(place) if place < next => next = place,
+                Some(_) => *id = hashed("dropped", table, name),
+                None => {}
+            }
+        }
+        columns
     }
 
     fn column_after_renames(&self, table: Id, then: &str, number: u64) -> Id {

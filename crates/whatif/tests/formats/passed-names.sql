@@ -34,3 +34,8 @@ CREATE TABLE new_rents AS SELECT 20 AS rent, 2 AS tax;
 ALTER TABLE new_rents RENAME rent TO deposit;
 DROP TABLE rents;
 ALTER TABLE new_rents RENAME TO rents;
+
+CREATE TABLE levies AS SELECT 1 AS a, 2 AS b;
+CREATE CAPTURE all_levies AS SELECT a, b FROM levies;
+ALTER TABLE levies DROP a;
+ALTER TABLE levies ADD a integer;
