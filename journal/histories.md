@@ -46,6 +46,47 @@ Two more wrong answers were in both b3086fd and the first build with identities:
 With `--earlier`, twenty histories begin on the earlier program. Its nodes are killed, and the new ones up to six times more while they start. Every question
 is asked on both sides. That found a view which had been refused, and after the migration showed one column twice: two names had been given one id.
 
+## The runs
+
+| Program | Run | Seeds | Failing histories | With a wrong answer |
+|---|---|---|--:|---|
+| dd4d2758 | alone | 2000–2999 | 2 | 2623 |
+| dd4d2758 | upgrade, alone | 1000–1699 | 22 | 1007, 1098, 1170, 1317, 1340, 1350, 1435, 1545, 1565 |
+| 3e14a831 | alone | 100000–109999 | 31 | 102929, 106308, 106323, 108439, 109951 |
+| 3e14a831 | three nodes | 200000–200299 | 1 | none |
+| 3e14a831 with the first two commits of fixes | upgrade, alone | 300000–300999 | 11 | 300428 |
+| the same | upgrade, three nodes | 400000–400159 | 2 | none |
+
+Of the 348,494 questions of the 10,000, 74% were answered. Every failure was read, but for seven of the second row's errors without a hint.
+The wrong answers have seven causes, each with a page in `bugs/` that links here. **1565 stays**: a column was dropped and added again before the upgrade, and an
+older scenario changes the new one. Format 1 recorded no drops, and 0.2.3 took the two for one. The other failures:
+
+| Cause | Seeds | State |
+|---|---|---|
+| A view's first column was not counted as used | 100646, 103806, 106961 | Mended |
+| A word outside a question counted for its tables | 100756 | Mended |
+| A column's former name is refused with no hint | 1014, 1088, 1096, 1200 | It has a hint now |
+| The model promised more than the manual: a bare former name in `ALLOW`, a name that was free at one refresh, a hint for a name that a table had in between | 100362, 105665, 107364, 109440; 2618; 1319, 1523 | The model is changed |
+| The model lacks the documented `WI004` for a temporary table, and that 0.2.3's `PURGE` widened a `SELECT *` | 100077, 102316; 300598 | Left |
+| A narrower excuse, which was wrong and is undone | 300048, 300281, 300641, 400061 | |
+| Statements around a view's question are also tried on the tables of today | 101069, 101545, 101634, 102226, 106465, 108014 | Needless errors, left |
+| A word is taken for another table's column | 101816, 103049, 103077 | The same |
+| A scenario does not go along when a refresh follows both a rename and a drop, or several renames | 103948, 104132, 105533, 106339, 107718, 400057 | Left; the name has indeed meant two things |
+| Other precautions | 103019, 103535, 200231 | Left |
+| The migration refuses what 0.2.3 answered: after two reloads, after a reload that lacks a column, or after a name came back | 300224, 300624; 300018, 300838; 300342, 300578 | Needless errors, left |
+
+## A second reading of the excuses
+
+These were added after the product had been seen to refuse. Another model than their author read them.
+
+| Excuse | Verdict |
+|---|---|
+| All in `rules.rs` | None can pass a wrong answer: `judge` looks at an excuse only after an error. But it takes any error that is no fault, whatever its code. |
+| "a former name lacks its schema" | Sound: the manual promises whole names. It is wider than it need be. To except `public` was wrong, since the path's first schema completes a bare name. |
+| "both an old and a new name are written", "a word may be another table's column", "a subquery reads a table that was replaced" | **They excused errors where the manual promised an answer**, for 392 of 35,003 questions. The manual now states these limits. That narrows a promise and mends nothing. |
+| `55000` and `42702` at the upgrade | Sound: only for a text whose names had moved, and only with a hint. |
+| "a name went to another table" at the upgrade | **It could pass a wrong answer** that differed from the earlier wrong one. It now holds only where the earlier release gave an error. There it still passes an answer from the table that has the name, which the migration chooses on purpose for one that was dropped or is only read. |
+
 ## Wrong guesses, and limits
 
 - Most early failures on the new program were the model's. For example, a scenario that has gone along with a capture keeps that capture's columns, and `REFRESH` looks for whole names.
