@@ -22,6 +22,6 @@ with Cluster(n=5, flags=["--memory-mib", "512"]) as c:
     c.start(*dead), time.sleep(40)
     has_stopped = any("stops for good" in c.log(i, 1000) for i in range(5))
     # That node's voter is missing now, so it takes the command again.
-    os.remove(f"{LAB}/etcd"), c.order("recover", via=3), c.whole(), c.wait(3)
+    os.remove(f"{LAB}/etcd"), c.recover_when_asked(via=3), c.whole(), c.wait(3)
     print("we give", got := c.sql(3, "SELECT * FROM t"), "\nright   [(1,)]")
     verdict(has_stopped or got != [(1,)], "an interrupted recovery stops the sound voters")

@@ -27,7 +27,7 @@ with OneSeed(n=5, flags=["--memory-mib", "512"]) as c:
     assert not failed(c.sql(0, "CREATE TABLE earlier AS SELECT 1 AS id"))
     c.kill(*range(5)), c.wipe(0), c.start(0), c.wait(0, within=20)
     read, written = c.sql(0, "SELECT * FROM earlier"), c.sql(0, "CREATE TABLE later AS SELECT 2 AS id")
-    c.start(1, 2, 3, 4), c.wait(1, within=10), c.order("recover", via=1), c.wait(1, 2, 3, 4)
+    c.start(1, 2, 3, 4), c.recover_when_asked(via=1), c.wait(1, 2, 3, 4)
     at_last = c.sql(1, "SELECT * FROM later")
     print(f"the seed alone reads {read}, and writes with {written}\nthe others then give {at_last}")
     if failed(written):

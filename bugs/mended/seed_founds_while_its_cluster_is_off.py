@@ -27,7 +27,7 @@ with OneSeed(n=5, flags=["--memory-mib", "512"]) as c:
     while c.sql(0, "SELECT count(*) FROM whatif.nodes WHERE voter") != [(5,)]: c.whole()
     assert not failed(c.sql(0, "CREATE TABLE t (id int) DISTRIBUTED BY (id); INSERT INTO t SELECT generate_series(1, 1000)"))
     c.kill(*range(5)), c.wipe(0), c.start(0), c.order("init"), c.wait(0)
-    c.start(1, 2, 3, 4), c.wait(1, within=10), c.order("recover", via=1), c.wait(1, 2, 3, 4, within=120)
+    c.start(1, 2, 3, 4), c.recover_when_asked(via=1), c.wait(1, 2, 3, 4, within=120)
     others, seed = c.sql(1, COUNT), c.sql(0, COUNT)
     c.kill(0), c.wipe(0), c.start(0), c.wait(0)
     print(f"the others count {others}, the seed {seed}, and once emptied again {(at_last := c.sql(0, COUNT))}")

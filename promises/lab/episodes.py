@@ -309,10 +309,11 @@ def _show_and_forget(stage, rng, restart):
                     time.sleep(2)
                     stage.look_at_rush(three)
                 if restart:
-                    with stage.inflict(faults.kill, rng.choice(three), rng):
+                    restarted = rng.choice(three)
+                    with stage.inflict(faults.kill, restarted, rng):
                         pass
                     # The three cannot prove anything now, and the others are not gone for good.
-                    time.sleep(30)
+                    stage.expect_refusal(restarted, "after its restart without two voters")
                     stage.look_at_rush(three)
                 for node in witnesses:
                     absent.enter_context(stage.inflict(faults.kill, node, rng))

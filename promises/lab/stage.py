@@ -12,6 +12,8 @@ from .cluster import Node
 
 RECOVERY_S = 120
 ASKS_FOR_RECOVERY = "cannot prove that they have its latest changes"
+# Longer than voters that have proof wait for a silent one.
+REFUSAL_S = 30
 FIRST_CALM_S, CALM_S, COLLECTING_S = 5, 1, 3
 
 
@@ -173,6 +175,14 @@ class Stage:
     def expect_commit(self, circumstance):
         if not self._clients.await_load(RECOVERY_S):
             self.breach(f"no load was acknowledged in {RECOVERY_S} s, {circumstance}")
+
+    def expect_refusal(self, node: Node, circumstance: str) -> None:
+        deadline = now() + REFUSAL_S
+        while now() < deadline:
+            if ask(node.address, "SELECT count(*) FROM shops"):
+                self.breach(f"node {node.index} answers without proof, {circumstance}")
+                return
+            time.sleep(0.3)
 
     def expect_service_without(self, nodes, voters, circumstance):
         """After a restart of all, the others have to come to read and to write."""
