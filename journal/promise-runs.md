@@ -2,6 +2,41 @@
 
 [docs/promises.md](../docs/promises.md) says what the check does, and what holds now. These are its runs, the latest first, failed ones too.
 
+## A whole deck on the new cold start
+
+By a tester who wrote none of the product. The program was optimised: 8ac1ab53 with two fixes of names that had not yet landed. Up to seven runs went side by side, next to the
+test suite, at a load of up to 670 on 32 cores. Between them, each of the deck's 60 episodes was dealt on five nodes. The nine runs of `promises/` from 62011 up made 195 faults, and held 43,705 answers to PostgreSQL's.
+
+| Seed (nodes) | Episodes | Recoveries | Outcome |
+|---|---|---:|---|
+| 62011 (5) | 14: blackouts, forgetting voters, damaged disks and catalogs, wiped seeds, a clone | 4 | Passed |
+| 62012 (5) | 11: more of those, a foreign folder, short disks, a learner | 3 | Passed |
+| 62013 (5) | 8: three old catalogs, full disks, rot, a frozen leader | 0 | Passed |
+| 62014, 62015, 62016 (5) | 9, 9 and 7: networks, retirements, shuffles, twins, hostile statements and the rest | 0 | Passed |
+| 62017 (5) | Upgrade from b3086fd; a racing clone; a blackout | 5 | Passed |
+| 62018 (5) | The 7 of `--own-etcd` | 0 | Passed |
+| 62019 (5) | `shown_by_three_voters_after_a_restart`, which now demands a refusal | 0 | Passed |
+| 9911 (7) | `bugs/history.py`, for 200 s | | Passed |
+| 62001 (5), first, on an unoptimised build | A draft of 62019's episode | 2 | **Failed**, as told below. Nothing was lost or wrong. |
+
+With nodes down, the longest scenario took 573 ms. Not run: `--by-name`, `--large-rows`, `--ruin`, several placement groups, and the planted bugs. On five nodes every node votes, so the episodes about
+spares and learners have less to do.
+
+**The draft** recovered after the restart, so that the restarted node would show something, as it did under the old rule. But that gives up two voters who then return, and makes the
+old image a third lost log. A second recovery then said only that "no node knows of a change that it lacks", where the lab demands "every change". That answer is right
+past two losses, so the draft was at fault. The episode as kept has no operator, and the restarted node must refuse for 30 s. What such a node shows after a recovery is read in
+`two_voters_lost_in_commits_then_a_restart`, but no episode has it forgotten afterwards.
+
+**A second reading** of 72a1099b, 5a43b952 and 7e38a099, and of their changed checks, found no fault within two losses.
+
+| What | Verdict |
+|---|---|
+| The rule (72a1099b) | It follows [the argument](cold-start.md). The model's excuse for three voters is the documented limit. That limit also covers images taken during a founding or just after a recovery, while a larger cluster has few voters. Lists that are two changes behind stay unproven. |
+| Two voters (5a43b952) | Within that limit. *Any* third node that answers will do, even an empty one, though the comment speaks of the one that is to vote. |
+| The lent reserve (7e38a099) | Sound. It is taken back when the migration ends, which the script checks. A disk with less than half of its reserve still waits. |
+| The lab's and the integration tests' recoveries | Right for the narrower promise: only with a voter missing, only on request, and every change must be kept. The lab's deadline includes the recovery. It takes any request since a node's start for a present one. |
+| `only_seed…`, `seed_founds_while…`, `interrupted_recovery…` | They recovered unasked. They now fail unless the log asks, and all three pass, on the unoptimised build. |
+
 ## Format 2 and the cold start
 
 A tester who had written neither began these, and then wrote the [stricter cold start](cold-start.md) and its steps in the lab. The programs had little optimisation, and the
