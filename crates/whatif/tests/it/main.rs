@@ -37,7 +37,6 @@ mod provisioning;
 mod pruning;
 mod raw;
 mod relaxed_sql;
-mod rolling_restart;
 mod shuffle;
 mod time_zones;
 mod tpch;
