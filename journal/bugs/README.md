@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 529 are mended, 20 are open, and 3 were closed by narrowing a promise. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 552 are mended, 23 are open, and 3 were closed by narrowing a promise. Each page says who found it, where that was recorded.
 
 ## Open
 
@@ -13,7 +13,10 @@ Each has a page: how it showed, its cause, its fix and its test. 529 are mended,
 | [After a power cut that two of five machines do not survive, a name that was being committed cannot be read](name_unreadable_after_power_cut.md) | faults |
 | [Once every seed has been retired, a new node with the same `--seeds` never joins](no_node_joins_once_the_seeds_are_retired.md) | faults |
 | [Whole folders at new addresses can neither start nor be recovered](no_restore_at_new_addresses.md) | faults |
+| [Many nodes that start at once keep the first voter from adding a second](nodes_that_start_at_once_never_form.md) | faults |
+| [Overload alone takes the answers a second to near nothing](overload_takes_busy_nodes_for_dead.md) | faults |
 | [Reads are refused while something else keeps every disk full, the ballast's room too](reads_stop_while_every_disk_stays_full.md) | faults |
+| [After all voters were paused, the nodes' retries keep them down](retries_keep_paused_voters_down.md) | faults |
 | [A scenario on a capture that is being changed waits over 2 s if the catalog needs two elections](scenario_waits_out_the_catalogs_elections.md) | faults |
 | [Sixty nodes that share 32 cores with their clients do not pass the promise check](sixty_starved_nodes_fail_the_check.md) | faults |
 | [Voters that hold no room ahead all exit, if their disks fill just as a file of their logs ends](voters_without_room_ahead_outgrow_a_log_file.md) | faults |
@@ -45,6 +48,7 @@ The [promise](../../docs/sql.md#how-exact-an-answer-is) now allows these.
 | [A small compressed file was skipped as a header](compressed_file_is_taken_for_a_header.md) |  |
 | [Backups that are started with the original's seeds join it, and its rows go when they are thrown away](copies_with_the_originals_seeds_take_its_rows.md) | A move takes a flag, and a lease's wait. |
 | [`COPY` of a folder left out data files without a word](copy_skips_files_in_silence.md) | A folder with such files gets a notice. |
+| [`COPY … TO` replaced a file without a word](copy_to_replaces_a_file.md) |  |
 | [A node that failed at every start kept its shards, on two copies](crash_loop_keeps_its_shards.md) | After the controller is killed and restarted, the role is vacant for about 4 s. |
 | [A node that reached only the catalog kept its shards and was given more, whose copies it could never fetch](cut_off_node_is_given_shards.md) | A partition that spares the catalog and lasts about a minute now moves the shards of its smaller side, and their votes if other nodes are free, as any other partition does. |
 | [A catalog that had lost a name, and the same writes of two stamps, was believed](damage_to_two_stamps_passes_for_version_0_2.md) | An optional field in each heartbeat, and a key during an upgrade. A node that finds the stamps so also reads all heartbeats. |
@@ -144,6 +148,7 @@ The [promise](../../docs/sql.md#how-exact-an-answer-is) now allows these.
 | [A cursor sees writes that came after it was opened, and gives rows that were rolled back](cursor_reads_the_wrong_moment.md) |  |
 | [01/04/2026 was always loaded as 4 January](day_first_dates_cannot_be_declared.md) |  |
 | [Two overlapping DDL statements leave a view that reads the wrong relation, or a table without a schema](ddl_races_break_dependencies.md) | One of the two gets `40001`, or is tried again if it stands alone. |
+| [A decimal comma passed for the delimiter, and floats had none](decimal_comma_is_misread.md) |  |
 | [A default keeps its old rounding after `ALTER … TYPE`](default_keeps_its_old_rounding.md) | An optional field in manifests. |
 | [A default that is a time lost its hours when the column's type changed](default_time_is_cast_twice.md) | A column has a new field, `uncast_default`, which is safe to lose. Defaults that are already stored lack it. |
 | [A view's question gives the baseline after a swap of columns, once another column is dropped](drop_column_lifts_the_views_refusal.md) | None of its own. |
@@ -169,15 +174,19 @@ The [promise](../../docs/sql.md#how-exact-an-answer-is) now allows these.
 | [A row of totals kept a key's value where it should have had NULL](grouping_sets_keep_a_key_that_is_rolled_up.md) |  |
 | [CASE and OR did not keep a row from a subquery, which then failed on it](guard_does_not_protect_a_subquery.md) | A gate reads the outer rows a second time. Only a guarded subquery that can fail has one, and it is left out if it would have over 400 operators. |
 | [CASE and WHERE did not keep a row from what a subquery in FROM computes](guard_does_not_reach_into_from.md) | Such a subquery is planned once for each guarded use. Recipes are no longer followed once a statement has copied 5,000 parts. The plan that a capture with `WHY NOT` stores is larger. See also `recipes_make_a_plan_too_large`. |
+| [A float of 16 bits gained digits](half_float_gains_digits.md) |  |
 | [An `s3://` path with `#` or `?` loaded other objects than it named](hash_or_question_mark_loads_other_files.md) | `%20` in a path is no longer decoded: write the space. |
+| [A header in nearly the columns' words swapped them](header_in_other_words_swaps_columns.md) |  |
 | [`pg_table_is_visible` was true for a table that another hides](hidden_table_is_visible_in_pg_catalog.md) |  |
 | [HTTP answers 503, "nothing happened", after a write of the same request has committed](http_says_nothing_happened_after_a_write.md) | A request of several statements is no longer tried again by the node after a conflict. |
 | [Of a numeric, `fee + 2` and `fee + 2::numeric` were two keys of grouping sets](implied_cast_of_a_number_makes_two_keys.md) | Such a query gets `0A000`, and a stored capture of one `WI001`. So does one that has both keys in every set, as in `GROUP BY fee + 2, fee + 2::numeric, ROLLUP (k)`, which version 0.2.2 answered rightly. Since [a later fix](quoted_number_makes_a_twin_key.md) the plain cases are one key, and are answered. |
 | [An `IN` list lost its members to one that only seemed to fail](in_list_loses_its_members.md) |  |
+| [An inferred scale rounded the next file](inferred_scale_rounds_later_files.md) |  |
 | [A capture that a crash interrupted was pushed out of `whatif.captures` by other people's conflicts](interrupted_capture_is_not_listed.md) | Nodes cache up to 512 failures. |
 | [An interval on `pg_catalog` was written in ISO 8601](interval_on_pg_catalog_is_misspelt.md) |  |
 | [On `pg_catalog`, three days were not longer than one](intervals_on_pg_catalog_are_compared_by_their_parts.md) |  |
 | [An UPDATE with a subquery reported a NULL where PostgreSQL reports a later column's overflow](joined_update_checks_not_null_too_early.md) |  |
+| [A JSON file of one line was taken for a header](json_is_taken_for_a_header.md) |  |
 | [Under grouping sets, a key in another spelling was not found where PostgreSQL finds it](key_in_another_spelling.md) | A stored capture whose subtotals had the mistake binds to another plan, so it is rerun until it is refreshed. `d AT TIME ZONE 'UTC'` under `ROLLUP (d::timestamptz)` alone now gets `42803`, as in PostgreSQL. |
 | [Under grouping sets, `HAVING` took a key's value where PostgreSQL has taken the key apart](key_is_found_in_an_or_that_having_factors.md) | `HAVING k > 1 AND b OR k > 1 AND e` is refused under `ROLLUP (b OR e)`. |
 | [Under grouping sets, a subquery or a NOT took a key's value, where PostgreSQL reads its columns](key_is_found_where_postgresql_computes_it_anew.md) |  |
@@ -196,6 +205,9 @@ The [promise](../../docs/sql.md#how-exact-an-answer-is) now allows these.
 | [A point that is an error by itself was answered in a sweep of eight points or more](long_sweep_hides_an_error.md) | A sweep in one plan binds its statements once for each point. |
 | [A condition failed on rows that a MATERIALIZED query had left out](materialized_is_no_fence.md) | No condition is pushed through a fence, and a capture folds no terms through one. |
 | [A `character` that `USING` had merged with a `text` was compared with its trailing spaces](merged_character_keeps_trailing_spaces.md) | That refusal, also where the value is only shown, which version 0.2.2 answered rightly. An older capture with such a join is bound to another plan, and so is rerun until it is refreshed. |
+| [After the migration, a scenario changed a table that had swapped names with its own](migrated_scenario_changes_another_table.md) | While the old table is kept, to ask the reloaded one itself takes `REFRESH SCENARIO`, as after any later reload. |
+| [After the migration, a view or a scenario took two swapped columns for each other](migrated_view_shows_swapped_columns.md) | Such a text is also refused where 0.2.3 answered by the name. |
+| [The migration took a column that was dropped and added again for the captured one](migration_takes_an_added_column_for_a_dropped_one.md) | None. If no later column is left, format 1 cannot tell this from a change of type, and the two count as one, as they did in 0.2.3. |
 | [A capture whose query is now refused kept the wrong rows that an earlier version gave it](misread_capture_keeps_its_rows.md) | Such a capture is refused even if its rows happen to be right. It has to be made again from its tables. |
 | [After a table was renamed and captured anew, its named scenarios gave the baseline](named_scenario_loses_its_renamed_table.md) | An optional field in a table's record, of up to 64 names. A rename that an earlier version made is not known, so scenarios from before it have to be written anew. A node of an earlier version forgets the names when it writes to the table. |
 | [A named scenario changed a dropped table that had lost its name before the scenario was made](named_scenario_passes_to_a_dropped_namesake.md) |  |
@@ -212,11 +224,13 @@ The [promise](../../docs/sql.md#how-exact-an-answer-is) now allows these.
 | [Under grouping sets, a NULL in an `AND` of `HAVING` changed which subtotals were kept](null_in_having_hides_a_key.md) | That refusal. |
 | [A capture missed the error of an operand in a row where another operand is NULL](null_operand_hides_another_operands_error.md) | A fixed piece that can fail is computed twice at capture if another piece may be NULL. Captures that are already stored [are in doubt](older_records_keep_their_mistakes.md) until they are refreshed, if they may have this mistake. |
 | [Numbering the items of FROM made relaxed SQL fail on rerun, or be refused](numbering_rows_spoils_relaxed_sql.md) | There, two windows may again take rows that look alike in different orders in PostgreSQL: see `relaxed_sql_numbers_rows_too_coarsely`. |
+| [Two old images and two voters that were down while a node was added answer without an acknowledged load](old_images_beside_voters_that_were_replaced.md) |  |
 | [An older capture can miss an overflow, or the error of a subquery's column, beside a NULL](older_capture_skips_an_overflow.md) | Everyday sums of 0.2.2 have the mark too. Without their tables they need that statement once. |
 | [A named scenario lost a renamed table that an older node had written to](older_node_forgets_former_names.md) |  |
 | [A scenario, a view or a capture that an earlier version stored could keep that version's mistake](older_records_keep_their_mistakes.md) | An optional field in every entry. Some older records that were right are refused with those that were not, and [the manual](../../docs/operating.md#upgrading) says what to make again: a scenario over a dropped table that no capture knows, a view with a list of aliases over a capture's `*`, and a capture whose operands never are NULL, which is rerun until it is refreshed and gets `WI001` if its tables are gone. |
 | [An older view lost its rows at the upgrade](older_view_is_reordered_with_nothing_changed.md) | Such a comparison gets `55000` until the view is made again. An older view that has a `t.*`, and compares with a subquery over a named scenario's capture, can get `55000` though it is right. |
 | [Grouping sets that listed one key in two spellings could differ in their subtotals](one_key_is_listed_in_two_spellings.md) | Such a query is not answered, even if the difference would not have shown in its rows: 15 of 4,000 such random queries are refused, of which 2 had been wrong. A stored capture of one can no longer be rerun or refreshed. |
+| [One telling name in a header was ignored](one_telling_name_in_a_header_is_ignored.md) |  |
 | [A subquery that PostgreSQL runs before it reads any row raised no error if there were none](one_time_test_raises_no_error.md) |  |
 | [An outer join lost rows if it told 1.0 from 1.00 in what a window had picked](outer_join_computes_a_window_twice.md) | Such a side is gathered, and has to fit in memory. So is one that aggregates or sorts by a `numeric`, a float or an `interval` after its rows were numbered. |
 | [An outer join lost rows if it told 1.0 from 1.00 in a minimum or a group's key](outer_join_computes_other_spellings_twice.md) | Such a side is gathered, and has to fit in memory. So is one that aggregates, sorts or limits by such a value again. A comparison by value is planned as before. |
@@ -287,6 +301,7 @@ The [promise](../../docs/sql.md#how-exact-an-answer-is) now allows these.
 | [A subquery inside FROM failed on a row that the outer query drops](subquery_in_from_fails_on_a_row_dropped_later.md) | Only in a second try, which tests those conditions twice. |
 | [A key that holds another key's subquery was NULL in its own subtotals](subquery_key_inside_another_key.md) | A capture that was made of such a query before has to be refreshed. [Rarer forms still differ](key_that_is_shown_twice_has_other_subtotals.md). |
 | [A key with a subquery that two grouping sets list was NULL in one](subquery_key_listed_twice.md) | A capture that was made of such a query before has to be refreshed. |
+| [A subquery's column that only a reloaded table has was read from the table around it](subquery_of_a_reloaded_table_reads_the_outer_one.md) |  |
 | [On `pg_catalog`, a correlated subquery in a select list was null, and so was every default](subquery_on_pg_catalog_is_null.md) | A correlated subquery that DataFusion cannot plan even so, as one with a `LIMIT`, gets `0A000` where it gave null. |
 | [A subquery that no row asked for raised an error](subquery_that_no_row_asks_for_fails.md) | Such a statement holds back its first 100,000 rows, and one that truly fails runs twice: under a scenario, the second time as a rerun, whatever `undeclared` says. If the capture's tables are gone, or the error comes after those rows, it stands. |
 | [`substr(text, $1)` with 3 looked for the pattern "3"](substr_takes_a_number_for_a_pattern.md) |  |
@@ -305,6 +320,7 @@ The [promise](../../docs/sql.md#how-exact-an-answer-is) now allows these.
 | [A what-if's count or sum over no matching rows gave no row at all](total_over_no_rows_has_no_row.md) |  |
 | [A long name was not found among `COMPARE`'s columns, nor in `pg_catalog`](truncated_name_is_not_found.md) | `COMPARE`'s columns for a name of 62 or 63 bytes are truncated alike, and get `42702` if a query around it names one. |
 | [Two processes of one address could both hold its lease](twin_takes_over_within_a_heartbeat.md) |  |
+| [Two images from when the cluster had three nodes answer without an acknowledged load](two_images_from_before_the_cluster_grew.md) | On three or four nodes, a power cut that ruins a voter's disk takes `whatif cluster recover`. |
 | [Two old images of disks and a laggard answer without an acknowledged load while the other two voters are away](two_old_images_answer_the_old_way.md) | An operator's step, if a voter and any other node do not come through a power cut. |
 | [A scenario that changed nothing changed the answer of a query with two windows](two_windows_break_ties_apart.md) | Further sort keys for each window after the first. |
 | [Once a capture's tables were dropped, a subquery that no row asked for raised its error under a scenario](unasked_subquery_fails_without_its_tables.md) | A scenario or a relaxed query that truly fails, in a capture with a subquery that can, runs twice. |
@@ -313,7 +329,10 @@ The [promise](../../docs/sql.md#how-exact-an-answer-is) now allows these.
 | [After `40003` a change to a user, or probably to a view, can take effect though the system views showed no sign of it](users_view_does_not_tell_after_40003.md) | A new view, and a new column. One more transaction of the catalog for a commit of several names, and two for a change to a user. A query on `pg_roles` takes a heartbeat, and so is refused without the catalog. |
 | [The merged column of JOIN USING showed 1 where PostgreSQL shows 1.00](using_shows_the_other_sides_digits.md) |  |
 | [A view did not keep the columns that a question in its `FROM` read](view_does_not_bind_its_question.md) | An optional field in a view's record, which a view of an earlier version lacks. A view whose question has a `*` gets `42703` once a column of anything that the question reads is dropped or renamed, even one that it does not use. |
+| [A change to a reloaded table gave a capture's baseline if it read a view of the old one](view_in_a_subquery_lifts_a_refusal.md) | One that changes the new table and itself reads the old is refused too. |
 | [A view read other columns once its capture had been replaced](view_misreads_a_replaced_capture.md) | An optional field in a view's record. A view that an earlier version made lacks it until it is made again. |
+| [After a reload, a view's change missed a capture that has the table by an earlier name](views_change_misses_a_renamed_capture.md) | That holds for any such view of several relations, whether or not it reads that capture. |
+| [A view's `INSERT` without a list filled other columns after a reload](views_insert_fills_other_columns.md) |  |
 | [A view's question gives the baseline after some reloads](views_question_misses_a_reload.md) | Such views have to be made again, or their captures refreshed. The checks go by the view's words, so a word that only looks like the column or the scenario counts too. A scenario that version 0.2 made does not record its tables, and is not checked; nor is one that only another scenario names. [One refusal is still needless](view_is_refused_for_a_table_that_its_scenario_leaves.md), and so is [another](view_is_refused_after_a_rename_and_back.md). [A dropped column lifts the second refusal.](drop_column_lifts_the_views_refusal.md) |
 | [A WHERE over a large capture lost rows when the scenario was answered by a correction](where_hides_a_doubtful_correction.md) | One `CASE` for each corrected value of each group. |
 | [A change whose `WHERE` widens an integer could succeed where PostgreSQL fails](widened_conjunct_is_tested_too_early.md) |  |
@@ -327,7 +346,10 @@ The [promise](../../docs/sql.md#how-exact-an-answer-is) now allows these.
 | [The workbench took an integer figure for a key](workbench_takes_an_integer_figure_for_a_key.md) | A result whose keys are in doubt is shown uncompared, and its measure may change when a lever first moves. A key that is cast to `text` leaves no doubt. |
 | [The workbench took a float for a key, and sorted floats as text](workbench_takes_floats_for_keys.md) |  |
 | [The workbench took revenue for a key when a year came after it](workbench_takes_revenue_for_a_key.md) | A key with a fraction was then taken for a figure, [which is mended too](workbench_takes_an_integer_figure_for_a_key.md). |
+| [The workbench added up roots of sums, and a grouping set that was listed twice](workbench_totals_a_root_or_a_doubled_set.md) |  |
+| [The workbench added up a sum that was mixed with a ratio or a window](workbench_totals_a_sum_mixed_with_a_ratio.md) |  |
 | [One node showed a write, and after that another answered without it](write_vanishes_after_it_was_seen.md) | One more round of messages for each write. A read of a name in the milliseconds of its commit takes a heartbeat, and so waits out an election if the catalog loses its leader just then. A write that meets a dead node takes up to a second longer. |
+| [A folder of a local midnight fell on the day before](zoned_partition_falls_on_the_day_before.md) |  |
 
 ## Mended: crashes and hangs
 
@@ -440,8 +462,10 @@ The [promise](../../docs/sql.md#how-exact-an-answer-is) now allows these.
 | [On slow disks, a shuffle was refused for one lost node](false_alarms_use_up_a_shuffles_attempts.md) | After four alarms, a shuffle that cannot succeed is refused two attempts later. |
 | [A node that nobody had retired exited with success, as if it had been](forgotten_node_exits_as_retired.md) |  |
 | [While the node whose voter leads is frozen, no voter is replaced](frozen_leader_node_stops_writes.md) |  |
+| [A folder of format 1 on a full disk is never served again](full_disk_is_never_migrated.md) |  |
 | [Health was 0 while a temporary table's files lacked copies](health_overlooks_temporary_tables.md) | For each look at health, a node whose sessions have temporary files asks their holders about them. |
 | [The node with a failed disk said that no copy was missing](health_says_whole_on_a_failed_disk.md) |  |
+| [A founding that is interrupted never goes on](interrupted_founding_waits_for_an_operator.md) |  |
 | [A voter whose node stops in the midst of a recovery resumes among the old members, with the new epoch](interrupted_recovery_resumes_as_an_old_member.md) | After such a crash the command must be run again, unless the other voters are a quorum. |
 | [One file for which no node had room kept all later ones from their substitutes](large_file_keeps_small_ones_from_substitutes.md) |  |
 | [A scenario that shuffles was refused while one node's disk was full](large_scenario_refused_for_one_node.md) | A new request between nodes, which a node of 0.2 refuses without harm. Each statement finds the fault out for itself, at the price of one attempt. |
@@ -520,6 +544,7 @@ The [promise](../../docs/sql.md#how-exact-an-answer-is) now allows these.
 | [A capture of version 0.2 or 0.2.1 with a subquery in a select list of FROM was refused once its tables were gone](eager_capture_of_0_2_1_is_refused.md) | One more binding of a capture whose plan differs. From its terms, a scenario may fail on a row that the outer condition drops, as it did before. Of 148 random captures of 0.2.1 with such subqueries, 72 were in doubt, and 4 still are. Those have an `IN` or `EXISTS` behind a `CASE`. That doubt is needless, and a regression that remains: such a capture is rerun until it is refreshed, and gets `WI001` once its tables are gone. Its script would need the old program. |
 | [An everyday capture of an earlier version could not be read once its tables were dropped](everyday_older_capture_is_lost_with_its_tables.md) | From its terms, such a capture [can miss an overflow](older_capture_skips_an_overflow.md), as it did in the version that made it. |
 | [After two names were swapped, a declared statement that failed was called undeclared](failing_statement_after_a_swap_is_refused.md) |  |
+| [A flag from an outer join had a new table refused](flag_of_an_outer_join_refuses_a_new_table.md) |  |
 | [`grouping` missed a key that reads the clock](grouping_misses_a_key_that_reads_the_clock.md) |  |
 | [Two harmless changes are taken for conflicts](harmless_changes_are_taken_for_conflicts.md) | None of its own. |
 | [Grouping sets with `k + 2` beside `k + 02` or `k + 2::integer` were refused](idle_cast_makes_a_twin_key.md) |  |
@@ -565,6 +590,7 @@ The [promise](../../docs/sql.md#how-exact-an-answer-is) now allows these.
 | [pandas' categories, UUIDs, and a pattern beside a lake table were refused](sound_parquet_files_and_patterns_are_refused.md) |  |
 | [sources() ran out of memory numbering the twins of a table that has none](sources_sorts_a_table_without_twins.md) | That aggregate. A table that has twins is still sorted. |
 | [A stable expression without columns failed though there was no row](stable_constant_fails_without_rows.md) | An expression that has a stable call is copied before it is folded. |
+| [A named scenario's `INSERT … SELECT *` failed after any change to its table](stored_insert_with_a_star_fails_after_an_alter.md) |  |
 | [A view, capture or scenario that version 0.2 stored failed if its text was now refused](stored_text_of_0_2_is_refused.md) | Each text that is not marked is tokenised once more on each node. `whatif.captures` shows the new spelling. |
 | [The ALLOW line that a rerun suggested did not parse](suggested_allow_line_does_not_work.md) |  |
 | [The line that was suggested for a parameter outside its domain got 42710 from ALTER CAPTURE](suggested_parameter_line_is_refused.md) |  |
