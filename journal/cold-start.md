@@ -39,6 +39,7 @@ vote, and its mark can refute a log. Its silence about a write proves nothing.
 | Four of five voters | one, and any other nodes' | Wrong from six nodes up: two former voters and two images are four of the five that they know. |
 | Fewer than four blind among *all* nodes (9bccf0cd) | one disk | Wrong with two images, as below. |
 | **Fewer than a quorum blind among the voters** | only disks that have no vote | Chosen. |
+| The third, and no node is added while two are down until an operator has given those up | one disk | Not built. It would ask when an operator is there anyway. But adding a node would no longer make five with two down writable, and a disk that was given up must never start again. |
 | From seven nodes up, a write waits for a fifth node to sync its mark | two disks | Not built. Every commit would pay a sync more, and seven nodes with three down would refuse writes that they take today. |
 
 The third kept a list of all nodes in each folder, and called their roll. But that list comes from the images too. A tester broke it twice on real nodes:
