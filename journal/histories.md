@@ -94,3 +94,9 @@ These were added after the product had been seen to refuse. Another model than t
 - Stored text whose names had moved before an upgrade is compared at the upgrade, and then not judged until it is made again.
 - The kills go by the clock, so nothing shows that one fell inside the migration.
 - Not drawn: `SET scenario`, `USING` and `NATURAL`, views in a scenario's subqueries, other users, and sessions that overlap. Captures and schemas cannot be renamed.
+
+## After the fixes
+
+Seeds 500000 to 509999, on one node of 95298879's code: 29 of 10,000 histories failed, and 73% of 348,937 questions were answered. Two gave a wrong answer, and are open:
+[501353](bugs/views_question_turns_to_a_swapped_column.md) and [509700](bugs/added_column_in_a_subquery_reads_the_outer_one.md).
+The other 27 got an error where the model has an answer. Their scripts were not read.

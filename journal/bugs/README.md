@@ -1,11 +1,12 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 552 are mended, 24 are open, and 3 were closed by narrowing a promise. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 552 are mended, 25 are open, and 3 were closed by narrowing a promise. Each page says who found it, where that was recorded.
 
 ## Open
 
 | Bug | Class |
 |---|---|
+| [A subquery's column that was added since the capture reads the outer table's](added_column_in_a_subquery_reads_the_outer_one.md) | wrong |
 | [After a reload, a swap of columns turns a view's question to the other column](views_question_turns_to_a_swapped_column.md) | wrong |
 | [Values that version 0.2 quoted in a failure stay in the voters' files after `PURGE`](old_failure_texts_stay_in_the_voters_files.md) | security |
 | [Rows that were rolled back outlive a `PURGE` if they were written with a temporary table that remains](purge_misses_rolled_back_rows_beside_a_temporary_table.md) | security |
