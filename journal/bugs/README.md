@@ -1,13 +1,11 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 552 are mended, 25 are open, and 3 were closed by narrowing a promise. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 554 are mended, 23 are open, and 3 were closed by narrowing a promise. Each page says who found it, where that was recorded.
 
 ## Open
 
 | Bug | Class |
 |---|---|
-| [A subquery's column that was added since the capture reads the outer table's](added_column_in_a_subquery_reads_the_outer_one.md) | wrong |
-| [After a reload, a swap of columns turns a view's question to the other column](views_question_turns_to_a_swapped_column.md) | wrong |
 | [Values that version 0.2 quoted in a failure stay in the voters' files after `PURGE`](old_failure_texts_stay_in_the_voters_files.md) | security |
 | [Rows that were rolled back outlive a `PURGE` if they were written with a temporary table that remains](purge_misses_rolled_back_rows_beside_a_temporary_table.md) | security |
 | [Under overload a query can go for many minutes without a reply](crowded_query_goes_a_minute_without_a_reply.md) | faults |
@@ -119,6 +117,7 @@ The [promise](../../docs/sql.md#how-exact-an-answer-is) now allows these.
 |---|---|
 | [Rows vanished in some runs of a query over a float sum or over groups of a plain numeric](a_subquery_computed_twice_disagrees.md) | Only in what is computed twice: the terms of one float sum are sorted, and have to fit in one node's memory, and `min`, `max` and group keys of plain numerics, floats and intervals go through text. `Function::Spelled` is a new variant, so a node of 0.2 refuses such plans. |
 | [A query with the word `version` or `current_user` in it is computed in floats, or loses its error](a_word_sends_a_query_to_another_engine.md) | Such constructs get `0A000` beside the catalog's relations. No document offered them. |
+| [A subquery's column that was added since the capture reads the outer table's](added_column_in_a_subquery_reads_the_outer_one.md) |  |
 | [The difference of two times on `pg_catalog` had no days](age_on_pg_catalog_has_no_days.md) |  |
 | [A question in `FROM` brought the session's scenario, though it read no capture](answer_takes_the_sessions_scenario_without_a_capture.md) | Under `SET scenario`, a question's names are looked up once more. |
 | [An array on `pg_catalog` was spelt in Arrow's way](array_on_pg_catalog_is_misspelt.md) |  |
@@ -336,6 +335,7 @@ The [promise](../../docs/sql.md#how-exact-an-answer-is) now allows these.
 | [After a reload, a view's change missed a capture that has the table by an earlier name](views_change_misses_a_renamed_capture.md) | That holds for any such view of several relations, whether or not it reads that capture. |
 | [A view's `INSERT` without a list filled other columns after a reload](views_insert_fills_other_columns.md) |  |
 | [A view's question gives the baseline after some reloads](views_question_misses_a_reload.md) | Such views have to be made again, or their captures refreshed. The checks go by the view's words, so a word that only looks like the column or the scenario counts too. A scenario that version 0.2 made does not record its tables, and is not checked; nor is one that only another scenario names. [One refusal is still needless](view_is_refused_for_a_table_that_its_scenario_leaves.md), and so is [another](view_is_refused_after_a_rename_and_back.md). [A dropped column lifts the second refusal.](drop_column_lifts_the_views_refusal.md) |
+| [After a reload, a swap of columns turns a view's question to the other column](views_question_turns_to_a_swapped_column.md) |  |
 | [A WHERE over a large capture lost rows when the scenario was answered by a correction](where_hides_a_doubtful_correction.md) | One `CASE` for each corrected value of each group. |
 | [A change whose `WHERE` widens an integer could succeed where PostgreSQL fails](widened_conjunct_is_tested_too_early.md) |  |
 | [`width_bucket` differed from PostgreSQL 15 just below the upper bound](width_bucket_differs_near_the_upper_bound.md) | Such a value is now counted as beyond the range, which is PostgreSQL's answer and not the mathematical one. A capture that has stored the old bucket keeps it until it is refreshed. |

@@ -148,12 +148,10 @@ impl<'a> CapturedTables<'a> {
         Ok(CapturedTables { capture, origin, now })
     }
 
-    /// Whether all its tables and their columns still have the names that they were captured by.
+    /// Whether all its tables and their columns still have the names that they were captured by, and no column is new.
     pub fn are_as_captured(&self) -> bool {
         self.origin.tables.iter().zip(&self.now).all(|(table, now)| {
-            now.as_ref().is_some_and(|now| {
-                now.table.name == table.name && table.column_ids().eq(now.column_ids().take(table.columns.len()))
-            })
+            now.as_ref().is_some_and(|now| now.table.name == table.name && table.column_ids().eq(now.column_ids()))
         })
     }
 
@@ -261,6 +259,11 @@ impl<'a> CapturedTables<'a> {
         let has = |table: &Table, name: &str| table.columns.iter().any(|column| column.name == name);
         let today = self.now[place].as_deref().or(holder).map_or(&table, |now| &now.table);
         match contested.iter().find(|name| has(today, name) != has(&table, name)) {
+            Some(name) if has(today, name) && columns.captured_as(name).is_none() => {
+                let capture = &self.capture.table.name;
+                let message = format!("column \"{name}\" of \"{}\" is newer than capture \"{capture}\"", today.name);
+                Err(Error::new(Code::UNKNOWN_COLUMN, message).with_hint(self.hint_at_new_columns()))
+            }
             Some(name) => Err(in_doubt(name)),
             None => Ok(table),
         }
@@ -302,11 +305,14 @@ impl<'a> CapturedTables<'a> {
         // A scenario that has gone along with the capture has left its own table behind.
         let own = reference.table.as_deref().filter(|_| !columns.once_meant(&binding.name, binding.id));
         columns.name_as_bound(captured, name, binding, &reference.holder, own).map_err(|error| {
-            let refresh =
-                format!("REFRESH CAPTURE {} brings in new columns.", quote_relation(&self.capture.table.name));
-            let hint = error.hint.iter().cloned().chain((error.code == Code::UNKNOWN_COLUMN).then_some(refresh));
+            let refresh = (error.code == Code::UNKNOWN_COLUMN).then(|| self.hint_at_new_columns());
+            let hint = error.hint.iter().cloned().chain(refresh);
             Error { hint: Some(Vec::from_iter(hint).join(" ")), ..error }
         })
+    }
+
+    fn hint_at_new_columns(&self) -> String {
+        format!("REFRESH CAPTURE {} brings in new columns.", quote_relation(&self.capture.table.name))
     }
 }
 

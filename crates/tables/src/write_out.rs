@@ -145,15 +145,37 @@ impl Writer<'_> {
             return Ok(by_reference(mention, holder, place));
         }
         let found = found.ok_or_else(|| Mismatch::Gone.of_relation(&binding.name, holder))?;
-        if !mention.is_read() && found.entry.id != binding.id && holder.asked().len() > 1 {
-            // A capture that has the dropped table by another name would miss a change to the namesake.
-            let entries = transaction.entries().await?;
-            let mut pinned = entries.iter().filter_map(|entry| entry.origin()).flat_map(|origin| &origin.tables);
-            if pinned.any(|table| table.id == binding.id && table.name != binding.name) {
-                return Err(Mismatch::InDoubt.of_relation(&binding.name, holder));
-            }
+        if found.entry.id != binding.id {
+            self.check_namesake(mention, binding, &found.entry, holder).await?;
         }
         self.as_bound(mention, binding, &found.entry, holder).await
+    }
+
+    /// Fails if some capture shows that the `namesake` of a binding's dropped relation cannot stand in for it.
+    async fn check_namesake(
+        &self,
+        mention: &Mention,
+        binding: &Binding,
+        namesake: &Entry,
+        holder: &Entry,
+    ) -> Result<()> {
+        let entries = self.transaction.entries().await?;
+        let is_changed_for_another = !mention.is_read() && holder.asked().len() > 1;
+        for table in entries.iter().filter_map(|entry| entry.origin()).flat_map(|origin| &origin.tables) {
+            // A capture that has the dropped table by another name would miss a change to the namesake.
+            if is_changed_for_another && table.id == binding.id && table.name != binding.name {
+                return Err(Mismatch::InDoubt.of_relation(&binding.name, holder));
+            }
+            let has_passed_on = |(name, id): &(&str, Id)| {
+                binding.columns.iter().any(|column| column.is_used && column.name == *name)
+                    && namesake.column_ids().any(|now| now.1 == *id && now.0 != *name)
+                    && namesake.column_ids().any(|now| now.0 == *name)
+            };
+            if let Some((name, _)) = table.column_ids().find(has_passed_on).filter(|_| table.id == namesake.id) {
+                return Err(Mismatch::InDoubt.of_column(name, &binding.name, holder));
+            }
+        }
+        Ok(())
     }
 
     /// Whether the text goes on with what has the name of a relation that was dropped. It does not where it changes that

@@ -120,6 +120,10 @@ async fn columns_written(
         for (other, theirs) in step.columns_written(&|_, _| false)?.iter().filter(|(other, _)| *other != table) {
             contested.extend(own.intersection(theirs).filter(|name| has(other, name).contains(&true)).cloned());
         }
+        // Around a subquery, an alias or a function's column may have the name too.
+        if !step.relations().is_empty() {
+            contested.extend(own.iter().filter(|name| has_today(table, name)).cloned());
+        }
         written.extend(own);
     }
     Ok((written, contested))
