@@ -12,8 +12,9 @@ use crate::Error;
 use crate::catalog::record::Standing;
 use crate::disk::folder::Folder;
 use crate::disk::pulse::Pulse;
+use crate::retry::Backoff;
 
-/// The pause before something that failed is tried again.
+/// The pause between two looks at something on this machine. What asks another follows [`crate::retry`].
 pub(crate) const RETRY_AFTER: Duration = Duration::from_millis(100);
 
 tokio::task_local! {
@@ -45,6 +46,13 @@ pub(crate) struct Settings {
     pub busy_for: Arc<dyn Fn() -> Duration + Send + Sync>,
     /// The time since boot and since 1970, which go on while the machine is suspended.
     pub other_clocks: Arc<dyn Fn() -> [Duration; 2] + Send + Sync>,
+}
+
+impl Settings {
+    /// The pauses for a loop that asks another machine.
+    pub fn backoff(&self) -> Backoff {
+        Backoff::seeded(self.incarnation)
+    }
 }
 
 /// Whether this node may found a cluster, if it finds none. See [`crate::founding`].

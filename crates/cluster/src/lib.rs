@@ -42,6 +42,7 @@ mod node;
 mod placement;
 mod remote;
 mod replication;
+mod retry;
 mod segment;
 #[cfg(test)]
 mod simulation;
@@ -72,6 +73,7 @@ pub use placement::losses_survived;
 pub use remote::Remote;
 pub use replication::names::Names;
 pub use replication::scratch::Scratch;
+pub use retry::{Backoff, Budget};
 pub use segment::{NodeId, Place, Segment, Shard, Staged, WriteId};
 pub use statement::StatementId;
 pub use store::SegmentWriter;

@@ -10,12 +10,12 @@ use futures::future::{BoxFuture, OptionFuture};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::sync::SetOnce;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
 
 use super::receipt::Partial;
 use super::task::AnyTask;
 use crate::catalog::view::View;
-use crate::context::{RETRY_AFTER, UNREACHABLE_TIMEOUT};
+use crate::context::UNREACHABLE_TIMEOUT;
 use crate::placement::GroupId;
 use crate::replication::repair::Repair;
 use crate::statement::StatementId;
@@ -31,6 +31,8 @@ const LAG_FLOOR: Duration = Duration::from_millis(25);
 const REPEAT_LAG_FLOOR: Duration = Duration::from_millis(500);
 /// The `unreachable_timeout` of the other holders, once one has waited for all of the statement's.
 const SECOND_OPINION_TIMEOUT: Duration = Duration::from_secs(1);
+const INSIST_AFTER_FIRST: Duration = Duration::from_millis(100);
+const INSIST_AFTER_MAX: Duration = Duration::from_secs(1);
 /// Long work may have large outputs, so they are combined as they arrive.
 const OUTPUTS_HELD_MAX: usize = 6;
 /// After so many nodes have failed a shard, only its holders are still asked.
@@ -410,8 +412,9 @@ impl Gather<'_> {
     async fn insist(&self, shards: &[Shard], mut history: History, mut error: Error) -> Result<Partial> {
         let passed_over = std::mem::take(&mut history.passed_over);
         history.tried.retain(|node| !passed_over.contains(node));
-        while matches!(error, Error::Unreachable(_)) && history.deadline.is_some_and(|at| Instant::now() < at) {
-            sleep(RETRY_AFTER).await;
+        let deadline = history.deadline.unwrap_or_else(Instant::now);
+        let mut backoff = self.peers.context.settings.backoff().between(INSIST_AFTER_FIRST, INSIST_AFTER_MAX);
+        while matches!(error, Error::Unreachable(_)) && backoff.pause_until(deadline).await {
             history.forgive_silence(|node| self.peers.suspicion(&self.view.map, node) == 0);
             match self.cover(shards, History { desperate: true, ..history.clone() }).await {
                 Ok(part) => return Ok(part),

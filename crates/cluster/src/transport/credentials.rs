@@ -14,7 +14,6 @@ use rcgen::{
 };
 use tonic::transport::{Certificate, ClientTlsConfig, Identity, ServerTlsConfig};
 
-use super::grpc::CONNECT_TIMEOUT;
 use crate::disk::folder::sync_folder;
 use crate::{Error, Result};
 
@@ -82,10 +81,8 @@ impl Tls {
         crate::catalog::ledger::checksum(&String::from_iter(self.authority.split_whitespace()), &[])
     }
 
-    /// The handshake is bounded, since every later call to that peer queues behind it.
     pub fn client(&self) -> ClientTlsConfig {
-        let client = ClientTlsConfig::new().ca_certificate(Certificate::from_pem(&self.authority));
-        client.identity(self.identity()).timeout(CONNECT_TIMEOUT)
+        ClientTlsConfig::new().ca_certificate(Certificate::from_pem(&self.authority)).identity(self.identity())
     }
 
     pub fn server(&self) -> ServerTlsConfig {

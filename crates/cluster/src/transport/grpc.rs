@@ -21,13 +21,15 @@ use tonic::codec::{Codec, DecodeBuf, Decoder, EncodeBuf, Encoder};
 use tonic::metadata::MetadataValue;
 use tonic::service::Routes;
 use tonic::transport::server::TcpIncoming;
-use tonic::transport::{Channel, Endpoint, Server};
+use tonic::transport::{Channel, Server};
 use tower::ServiceExt;
 
 use super::address::Address;
 use super::credentials::Tls;
+use super::link::{Link, UNANSWERED_MAX};
 use super::lobby::Lobby;
 use super::message::{Envelope, Network, Reply, Request, Responder};
+use super::{CONNECTION_WINDOW_BYTES, STREAM_WINDOW_BYTES};
 use crate::{Error, Result};
 
 const NODE_METHOD: &str = "/whatif.Peer/Node";
@@ -37,12 +39,6 @@ const ENVELOPE: &str = "whatif-to-bin";
 const NOT_UNDERSTOOD: tonic::Code = tonic::Code::InvalidArgument;
 const MESSAGE_BYTES_MAX: usize = 1 << 30;
 const COPIED_BYTES_MAX: usize = 64 << 10;
-const STREAM_WINDOW_BYTES: u32 = 2 << 20;
-const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
-pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
-/// A connection with calls on it is dropped after this much silence twice over, so that after a
-/// partition a new one is made at once, and not when TCP's back-off gets round to it.
-pub(crate) const KEEPALIVE: Duration = Duration::from_secs(4);
 /// How a node finds out that a caller has vanished, and its work can stop.
 const CALLER_KEEPALIVE: Duration = Duration::from_secs(15);
 /// A node that wakes from a pause finds many calls that have been cancelled, which is no attack.
@@ -54,14 +50,13 @@ const HANG_UP_AFTER: Duration = Duration::from_secs(60);
 pub(crate) struct Connections {
     pub tls: Option<Tls>,
     channels: Mutex<Channels>,
-    is_watched_while_idle: bool,
 }
 
 #[derive(Default)]
 struct Channels {
-    recent: HashMap<String, Channel>,
+    recent: HashMap<String, Link>,
     /// Not used since the last sweep. They are closed at the next, once the calls on them have ended.
-    idle: HashMap<String, Channel>,
+    idle: HashMap<String, Link>,
     swept: Option<Instant>,
 }
 
@@ -71,19 +66,18 @@ impl Channels {
             (self.idle, self.swept) = (std::mem::take(&mut self.recent), Some(Instant::now()));
         }
         self.recent.extend(self.idle.remove_entry(address));
-        self.recent.get(address).cloned()
+        self.recent.get(address).map(Link::channel)
     }
 }
 
 impl Connections {
     pub fn new(tls: Option<Tls>) -> Arc<Connections> {
-        Arc::new(Connections { tls, channels: Mutex::default(), is_watched_while_idle: false })
+        Arc::new(Connections { tls, channels: Mutex::default() })
     }
 
-    /// A second set, for bulk. No ping goes over these to find out that one has gone stale, so they look for
-    /// themselves.
+    /// A second set, for bulk.
     pub fn for_bulk(&self) -> Arc<Connections> {
-        Arc::new(Connections { tls: self.tls.clone(), channels: Mutex::default(), is_watched_while_idle: true })
+        Connections::new(self.tls.clone())
     }
 
     pub fn url(&self, address: impl std::fmt::Display) -> String {
@@ -95,19 +89,8 @@ impl Connections {
             return Ok(channel);
         }
         let invalid = |error| Error::Invalid(format!("node {address} cannot be called: {error}"));
-        let mut endpoint = Endpoint::from_shared(self.url(address))
-            .map_err(invalid)?
-            .connect_timeout(CONNECT_TIMEOUT)
-            .tcp_keepalive(Some(CALLER_KEEPALIVE))
-            .http2_keep_alive_interval(KEEPALIVE)
-            .keep_alive_timeout(KEEPALIVE)
-            .keep_alive_while_idle(self.is_watched_while_idle)
-            .initial_stream_window_size(STREAM_WINDOW_BYTES)
-            .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
-        if let Some(tls) = &self.tls {
-            endpoint = endpoint.tls_config(tls.client()).map_err(invalid)?;
-        }
-        Ok(self.channels.lock().recent.entry(address.into()).or_insert_with(|| endpoint.connect_lazy()).clone())
+        let link = Link::new(&self.url(address), self.tls.as_ref()).map_err(invalid)?;
+        Ok(self.channels.lock().recent.entry(address.into()).or_insert(link).channel())
     }
 
     pub async fn invoke<Q: Message, A: Message>(&self, address: &str, method: &'static str, question: Q) -> Result<A> {
@@ -204,8 +187,7 @@ pub(crate) async fn serve(
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
     let invalid = |cause: String| Error::Invalid(format!("cannot listen for other nodes on {address}: {cause}"));
     if let Some(tls) = tls {
-        server =
-            server.tls_config(tls.server().timeout(CONNECT_TIMEOUT)).map_err(|error| invalid(error.to_string()))?;
+        server = server.tls_config(tls.server().timeout(UNANSWERED_MAX)).map_err(|error| invalid(error.to_string()))?;
     }
     let listener = super::address::listen(&[address.socket()]).await.map_err(|error| invalid(error.to_string()))?;
     let lobby = Lobby::default();
@@ -319,7 +301,11 @@ mod tests {
         let connections = Connections::new(Some(Tls::for_host(folder.path(), "localhost").unwrap()));
         let frozen = listener();
         let address = frozen.local_addr().unwrap().to_string();
-        let call = tokio::time::timeout(CONNECT_TIMEOUT * 20, connections.call_anyone(&address, Request::Ping));
-        assert!(matches!(call.await, Ok(Err(Error::Unreachable(_)))));
+        let call = tokio::time::timeout(Duration::from_secs(100), connections.call_anyone(&address, Request::Ping));
+        let skip_the_wait = async {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+            tokio::time::pause();
+        };
+        assert!(matches!(tokio::join!(call, skip_the_wait).0, Ok(Err(Error::Unreachable(_)))));
     }
 }
