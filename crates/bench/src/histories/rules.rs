@@ -33,6 +33,15 @@ impl<'a> Reader<'a> {
     pub fn relation(&mut self, name: &Name) -> Result<(Id, &'a Body), Stop> {
         let world = self.world;
         let (id, relation) = name.id.zip(world.meant(name)).or(world.find(&name.whole)).ok_or(Stop::Refused(GONE))?;
+        if name.id.is_some_and(|meant| meant != id) {
+            let today = relation.columns();
+            let pinned = world.relations.values().filter_map(|it| it.capture()?.pinned.get(&id));
+            let has_passed = pinned.flat_map(|it| it.columns()).any(|then| {
+                today.iter().any(|it| it.id == then.id && it.name != then.name)
+                    && today.iter().any(|it| it.name == then.name)
+            });
+            self.may_refuse(has_passed, "a reloaded table's column has passed on its name");
+        }
         if world.vague.contains(&id) { Err(Stop::Unknown) } else { Ok((id, &relation.body)) }
     }
 
