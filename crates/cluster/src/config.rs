@@ -53,6 +53,8 @@ pub struct Peering {
     pub is_fresh: bool,
     /// The address that the folder had, if the operator says that its node has moved.
     pub moved_from: Option<String>,
+    /// Names the nodes that may fail together with this one.
+    pub zone: Option<String>,
     /// The folder with the cluster's credentials. Only a node on loopback may do without.
     pub credentials: Option<PathBuf>,
     /// The URLs of the user's own etcd. If there are none, the nodes run the voters.

@@ -27,6 +27,7 @@ tokio::task_local! {
 pub(crate) struct Settings {
     pub address: String,
     pub label: String,
+    pub zone: Option<String>,
     /// Differs from one start to the next.
     pub incarnation: u64,
     /// Equal for two processes only if they locked the same file in the same boot of one machine, so that the earlier is

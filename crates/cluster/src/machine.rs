@@ -241,6 +241,7 @@ pub(crate) fn settings(config: &Config) -> Result<Settings> {
     Ok(Settings {
         address: config.peering.as_ref().map_or(ADDRESS_ALONE.into(), |peering| peering.address.clone()),
         label: config.label.clone(),
+        zone: config.peering.as_ref().and_then(|peering| peering.zone.clone()),
         incarnation: RandomState::new().hash_one(std::process::id()),
         folder_lock: None,
         authority: 0,

@@ -63,6 +63,7 @@ const NODES: Columns = &[
     ("stored_bytes", Type::Int8),
     ("free_bytes", Type::Int8),
     ("missing_copies", Type::Int8),
+    ("zone", Type::Text),
 ];
 const HEALTH: Columns = &[
     ("under_replicated", Type::Int4),
@@ -71,6 +72,7 @@ const HEALTH: Columns = &[
     ("nodes", Type::Int4),
     ("nodes_up", Type::Int4),
     ("losses_survived", Type::Int4),
+    ("survives_a_zone", Type::Bool),
 ];
 
 /// The system views of one cluster.
@@ -228,6 +230,7 @@ impl Views<'_> {
             let mut row = vec![count(node.id.into()), text(&node.address), text(&node.label), text(node.state)];
             row.extend([count(node.placement_group.into()), Value::Bool(node.voter)]);
             row.extend([node.shards, node.stored_bytes, node.free_bytes, node.missing_copies].map(count));
+            row.push(node.zone.as_deref().map_or(Value::Null, text));
             row
         };
         Ok(self.cluster.nodes().await.map_err(from_cluster)?.into_iter().map(row).collect())
@@ -239,7 +242,7 @@ impl Views<'_> {
         let survived = self.cluster.losses_survived() as u64;
         let counts =
             [under_replicated, health.missing_copies, health.missing_voters, health.nodes, health.nodes_up, survived];
-        Ok(counts.map(count).to_vec())
+        Ok(counts.map(count).into_iter().chain([Value::Bool(health.survives_a_zone)]).collect())
     }
 }
 

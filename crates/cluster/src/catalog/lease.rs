@@ -414,6 +414,7 @@ impl CatalogClient {
         let fitness = self.cache.lock().fitness;
         let heartbeat = Heartbeat {
             label: self.context.settings.label.clone(),
+            zone: self.context.settings.zone.clone(),
             joining: old.me.is_none() && !self.is_struck_off(&old),
             votes: self.votes_here(),
             fitness,

@@ -119,6 +119,7 @@ pub struct Progress {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Heartbeat {
     pub label: String,
+    pub zone: Option<String>,
     /// Whether it asks to be let in, which a node that has been struck off never does again.
     pub joining: bool,
     pub votes: bool,

@@ -91,9 +91,9 @@ pub(crate) async fn stand_for_controller(context: Arc<Context>, catalog: Arc<Cat
     }
 }
 
-/// How long a node may be in trouble, once its lease has run out, while so many are.
-fn lost_after(map: &Map, in_trouble: usize) -> Duration {
-    if in_trouble > (map.members.len() / 3).max(2) { LOST_IN_OUTAGE_AFTER } else { LOST_AFTER }
+/// How long a node may be in trouble, once its lease has run out, while these are.
+fn lost_after(map: &Map, in_trouble: &[NodeId]) -> Duration {
+    if map.is_outage(in_trouble) { LOST_IN_OUTAGE_AFTER } else { LOST_AFTER }
 }
 
 impl Controller<'_> {
@@ -193,7 +193,9 @@ impl Controller<'_> {
         moves_shards |= self.mark_ailing(&mut map);
         moves_shards |= self.admit(view, &mut map);
         moves_shards |= self.dedicate_voters(&mut map);
+        moves_shards |= map.set_zones(|member| Some(self.heartbeats.get(&member.address)?.heartbeat.zone.as_deref()));
         if moves_shards {
+            map.settle(|member| self.standing(member).is_some_and(|it| it.whole_by_map == view.map_stamp));
             map.balance();
         } else if let Some(used) = self.take_usage(&map) {
             map.level_work(&used);
@@ -224,8 +226,8 @@ impl Controller<'_> {
     /// Marks members up, down, lost and retiring. Tells whether shards must move.
     fn mark_liveness(&self, view: &View, map: &mut Map, change: &mut Transaction) -> bool {
         // One that has retired is down for good, and is no sign of an outage.
-        let down = map.members.values().filter(|member| member.liveness == Liveness::Down && !member.retiring);
-        let lost_after = lost_after(map, down.count());
+        let down = map.members.iter().filter(|(_, member)| member.liveness == Liveness::Down && !member.retiring);
+        let lost_after = lost_after(map, &Vec::from_iter(down.map(|(&node, _)| node)));
         let lease = map.lease();
         let mut moves_shards = false;
         let mut is_first_to_limp = true;
@@ -270,9 +272,10 @@ impl Controller<'_> {
         let unsteady = map.members.iter().filter(|(_, member)| is_unsteady(member));
         let since = |id| self.unsteady.get(&id).copied().unwrap_or_else(Instant::now);
         self.unsteady = unsteady.map(|(&id, _)| (id, since(id))).collect();
-        let in_doubt = self.unsteady.keys().filter(|id| map.members[id].takes_shards()).count();
-        let patience = map.lease() + lost_after(map, in_doubt);
-        let has_successors = map.members.values().filter(|member| member.takes_shards()).count() >= in_doubt + COPIES;
+        let in_doubt = Vec::from_iter(self.unsteady.keys().copied().filter(|id| map.members[id].takes_shards()));
+        let patience = map.lease() + lost_after(map, &in_doubt);
+        let has_successors =
+            map.members.values().filter(|member| member.takes_shards()).count() >= in_doubt.len() + COPIES;
         let mut moves_shards = false;
         for (id, member) in &mut map.members {
             let is_overdue = |since: &Instant| has_successors && since.elapsed() > patience;

@@ -43,6 +43,8 @@ pub struct NodeStatus {
     pub address: String,
     /// Where clients reach it.
     pub label: String,
+    /// What it was told with `--zone`.
+    pub zone: Option<String>,
     /// The set of nodes with which it shares shards.
     pub placement_group: u32,
     /// `up`, `limping`, `down`, `lost` or `draining`.
@@ -194,8 +196,10 @@ impl Monitor {
             places.for_each(|node| asked.entry(node).or_default().push(segment));
         }
         let found = self.peers.who_holds(view, asked, None, PingTimeout::Ordinary.duration()).await;
-        let has_all_copies =
-            |segment: &Segment| found.get(segment).is_some_and(|nodes| nodes.len() >= view.map.copies());
+        let has_all_copies = |segment: &Segment| {
+            let (map, nodes) = (&view.map, found.get(segment));
+            nodes.is_some_and(|it| it.len() >= map.copies() && map.are_spread(segment.home(map.shard_count()), it))
+        };
         for audit in audits.values_mut() {
             audit.missing_copies -= audit.lacking.extract_if(.., |segment| has_all_copies(segment)).count() as u64;
         }
@@ -236,6 +240,7 @@ impl Monitor {
                 id,
                 address: member.address.clone(),
                 label: member.label.clone(),
+                zone: member.zone.clone(),
                 placement_group: member.group,
                 state,
                 voter: audit.votes,
@@ -250,8 +255,12 @@ impl Monitor {
 
     pub async fn health(&self) -> Result<Health> {
         let nodes = self.node_statuses().await?;
-        let wanted = self.catalog.backend.voting().map_or(0, |_| voters_wanted(self.catalog.view().map.node_count()));
-        let missing_voters = wanted.saturating_sub(nodes.iter().filter(|node| node.voter).count()) as u64;
+        let (map, voting) = (self.catalog.view().map, self.catalog.backend.voting());
+        let wanted = voting.map_or(0, |_| voters_wanted(map.node_count()));
+        let voters = nodes.iter().filter(|node| node.voter && map.members.contains_key(&node.id));
+        let voters = Vec::from_iter(voters.map(|node| node.id));
+        let seats = wanted.max(voters.len());
+        let missing_voters = wanted.saturating_sub(voters.len()) as u64;
         let missing_copies = nodes.iter().map(|node| node.missing_copies).sum();
         Ok(Health {
             nodes: nodes.len() as u64,
@@ -259,6 +268,7 @@ impl Monitor {
             missing_copies,
             missing_voters,
             under_replicated: missing_copies + missing_voters,
+            survives_a_zone: missing_copies == 0 && map.survives_a_zone(&voters, seats),
         })
     }
 

@@ -3,13 +3,15 @@
 //! Work goes to a shard's first holder, and to the second when the first is away, so each rank is
 //! balanced by itself: within a group, every node is first holder of as many shards as any other, give
 //! or take one, and likewise second and third. Ties are broken by a hash, so that the shards of one node
-//! have their other copies all over the group, and its loss burdens no one in particular.
+//! have their other copies all over the group, and its loss burdens no one in particular. All that holds as far as
+//! `zones` allow.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use super::zones::Spread;
 use super::{COPIES, GroupId, Liveness, Map, Member};
-use crate::NodeId;
+use crate::{NodeId, Shard};
 
 /// A group is split when it grows past this, so groups begin with one or two dozen nodes.
 const GROUP_NODES_MAX: usize = 24;
@@ -33,6 +35,7 @@ impl Map {
                 is_limping: false,
                 is_dedicated_voter: false,
                 is_ailing: false,
+                zone: None,
             },
         );
         self.next_id += 1;
@@ -55,6 +58,7 @@ impl Map {
 
     fn place_shards(&mut self) {
         self.shape_groups();
+        self.mix_groups(&Vec::from_iter(self.groups().into_keys()));
         let groups = self.groups();
         for (group, shards) in self.share_shards(&groups) {
             let nodes = &groups[&group];
@@ -65,10 +69,17 @@ impl Map {
                 // A node that kept a rank which is cut off could not take another.
                 slots.iter_mut().for_each(|slots| slots.sort_by_key(Option::is_none));
             }
-            (0..ranks).for_each(|rank| fill_rank(&mut slots, rank, nodes));
-            (0..ranks).for_each(|rank| level_rank(&mut slots, rank, nodes));
+            let spread = self.spread(nodes);
+            for slots in &mut slots {
+                for rank in 0..COPIES {
+                    slots[rank] =
+                        slots[rank].filter(|&node| spread.allows(node, slots[..rank].iter().flatten().copied()));
+                }
+            }
+            (0..ranks).for_each(|rank| fill_rank(&mut slots, rank, nodes, &spread));
+            (0..ranks).for_each(|rank| level_rank(&mut slots, rank, nodes, &spread));
             for (shard, slots) in shards.into_iter().zip(slots) {
-                self.holders[shard] = slots[..ranks].iter().flatten().copied().collect();
+                self.set_holders(shard as Shard, slots[..ranks].iter().flatten().copied().collect());
             }
         }
     }
@@ -89,7 +100,7 @@ impl Map {
             let large = groups.values().find(|nodes| nodes.len() > GROUP_NODES_MAX);
             let (moving, to) = if let Some(nodes) = large {
                 let unused = self.members.values().map(|member| member.group + 1).max();
-                (nodes[nodes.len() / 2..].to_vec(), unused)
+                (self.half_of(nodes), unused)
             } else if let Some(nodes) = small.and_then(|group| groups.remove(&group)) {
                 (nodes, smallest(&groups))
             } else {
@@ -101,6 +112,16 @@ impl Map {
         }
     }
 
+    /// With half of each zone.
+    fn half_of(&self, nodes: &[NodeId]) -> Vec<NodeId> {
+        let mut nodes = nodes.to_vec();
+        if !self.is_zoned {
+            return nodes.split_off(nodes.len() / 2);
+        }
+        nodes.sort_by_key(|&node| self.zone(node));
+        nodes.into_iter().step_by(2).collect()
+    }
+
     /// Gives each group shards in proportion to its nodes. Moving a shard to another group moves all its
     /// copies, so a group keeps what it has unless that is a quarter more than its share.
     fn share_shards(&self, groups: &BTreeMap<GroupId, Vec<NodeId>>) -> BTreeMap<GroupId, Vec<usize>> {
@@ -108,8 +129,10 @@ impl Map {
         let nodes: usize = groups.values().map(Vec::len).sum();
         let mut homeless = Vec::new();
         for (shard, holders) in self.holders.iter().enumerate() {
-            let mut homes = holders.iter().filter_map(|node| self.members.get(node)).map(|member| member.group);
-            match homes.find(|group| groups.contains_key(group)).and_then(|group| shares.get_mut(&group)) {
+            let homes = holders.iter().filter_map(|node| self.members.get(node)).map(|member| member.group);
+            let homes = homes.filter(|group| groups.contains_key(group));
+            let home = homes.clone().min_by_key(|group| Reverse(homes.clone().filter(|other| other == group).count()));
+            match home.and_then(|group| shares.get_mut(&group)) {
                 Some(share) => share.push(shard),
                 None => homeless.push(shard),
             }
@@ -136,12 +159,16 @@ fn loads(slots: &[Slots], rank: usize, nodes: &[NodeId]) -> BTreeMap<NodeId, usi
     nodes.iter().map(|&node| (node, slots.iter().filter(|slots| slots[rank] == Some(node)).count())).collect()
 }
 
-/// Gives every empty slot of a rank to the least loaded node that lacks the shard.
-fn fill_rank(slots: &mut [Slots], rank: usize, nodes: &[NodeId]) {
+/// Gives every empty slot of a rank to the least loaded node that may have it. Of equals, one with few copies of any
+/// rank is taken, so that many nodes share a repair.
+fn fill_rank(slots: &mut [Slots], rank: usize, nodes: &[NodeId], spread: &Spread) {
+    let held = |node| slots.iter().filter(|slots| slots.contains(&Some(node))).count();
+    let held = BTreeMap::from_iter(nodes.iter().map(|&node| (node, held(node))));
     let mut loads = loads(slots, rank, nodes);
     for (shard, slots) in slots.iter_mut().enumerate().filter(|(_, slots)| slots[rank].is_none()) {
         let free = loads.iter_mut().filter(|(node, _)| !slots.contains(&Some(**node)));
-        if let Some((&node, load)) = free.min_by_key(|(node, load)| (**load, scatter(shard, **node))) {
+        let free = free.filter(|(node, _)| spread.allows(**node, slots.iter().flatten().copied()));
+        if let Some((&node, load)) = free.min_by_key(|(node, load)| (**load, held[node], scatter(shard, **node))) {
             slots[rank] = Some(node);
             *load += 1;
         }
@@ -150,13 +177,16 @@ fn fill_rank(slots: &mut [Slots], rank: usize, nodes: &[NodeId]) {
 
 /// Moves slots of a rank from heavy nodes to light ones. A light node that holds the shard at a later
 /// rank trades places, which moves no data. Every move lowers the sum of the squared loads, so it ends.
-fn level_rank(slots: &mut [Slots], rank: usize, nodes: &[NodeId]) {
+fn level_rank(slots: &mut [Slots], rank: usize, nodes: &[NodeId], spread: &Spread) {
     loop {
         let loads = loads(slots, rank, nodes);
         let moves = slots.iter().enumerate().flat_map(|(shard, slots)| {
             let heavy = slots[rank].map_or(0, |node| loads[&node]);
             let lighter = loads.iter().filter(move |(_, load)| **load + 1 < heavy);
             let allowed = lighter.filter(|(node, _)| !slots[..rank].contains(&Some(**node)));
+            let others =
+                move |node| slots.iter().flatten().copied().filter(move |&it| it != node && Some(it) != slots[rank]);
+            let allowed = allowed.filter(move |(node, _)| spread.allows(**node, others(**node)));
             allowed.map(move |(&node, &load)| (Reverse(heavy - load), scatter(shard, node), shard, node))
         });
         let Some((_, _, shard, node)) = moves.min() else { return };

@@ -2,6 +2,7 @@
 
 mod balance;
 mod work;
+mod zones;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -19,6 +20,7 @@ pub(crate) const SHARDS_MAX: u32 = 1 << 16;
 const DEDICATED_VOTERS_FROM_NODES: usize = 100;
 /// How many nodes beyond a shard's group are tried as substitutes.
 const DISTANT_SUBSTITUTES_MAX: usize = 8;
+const FORMER_HOLDERS_MAX: usize = 4 * COPIES;
 const NODES_FOR_EACH_ASIDE: usize = 20;
 const HEARTBEAT_MIN: Duration = Duration::from_millis(1500);
 /// What the catalog is asked by all nodes together, in a calm second. A voter may have one core.
@@ -50,6 +52,8 @@ pub(crate) struct Member {
     /// Whether its disk has failed, its process keeps dying or it is cut off, for so long that its shards go to others.
     #[serde(default)]
     pub is_ailing: bool,
+    /// As its node last said. See [`Map::zone`].
+    pub zone: Option<String>,
 }
 
 impl Member {
@@ -77,6 +81,12 @@ pub(crate) struct Map {
     holders: Vec<Vec<NodeId>>,
     /// The shards whose first two holders have traded ranks (see `work`).
     handed_over: BTreeSet<Shard>,
+    /// The nodes that have held a shard since its holders last had all of it, the latest first.
+    #[serde(default)]
+    former_holders: BTreeMap<Shard, Vec<NodeId>>,
+    /// Whether `zones` count.
+    #[serde(default)]
+    is_zoned: bool,
     next_id: NodeId,
     heartbeat_ms: u64,
 }
@@ -136,6 +146,30 @@ impl Map {
         self.holders(segment.home(self.shard_count()))
     }
 
+    /// The members that may have copies which the shard's holders have yet to fetch, the latest first.
+    pub fn former_holders(&self, shard: Shard) -> impl Iterator<Item = NodeId> {
+        let former = self.former_holders.get(&shard).into_iter().flatten().copied();
+        former.filter(|node| self.members.contains_key(node))
+    }
+
+    /// Forgets the former holders of the shards whose holders all have what they owe by this map.
+    pub fn settle(&mut self, is_whole: impl Fn(&Member) -> bool) {
+        let is_whole = |node| is_whole(&self.members[node]);
+        self.former_holders.retain(|shard, _| !self.holders[*shard as usize].iter().all(is_whole));
+    }
+
+    fn set_holders(&mut self, shard: Shard, holders: Vec<NodeId>) {
+        let mut former = [self.holders(shard), &Vec::from_iter(self.former_holders(shard))].concat();
+        former.retain(|node| !holders.contains(node));
+        // The earliest are the ones that had all of it.
+        while former.len() > FORMER_HOLDERS_MAX {
+            former.remove(FORMER_HOLDERS_MAX - COPIES);
+        }
+        self.former_holders.remove(&shard);
+        self.former_holders.extend((!former.is_empty()).then_some((shard, former)));
+        self.holders[shard as usize] = holders;
+    }
+
     pub fn group_of(&self, shard: Shard) -> GroupId {
         self.members[&self.holders(shard)[0]].group
     }
@@ -171,10 +205,13 @@ impl Map {
         holders.iter().copied().chain(near).chain(distant).filter(|node| self.members[node].keeps_copies()).collect()
     }
 
-    /// The nodes that are up and may well have a segment: its copy targets, and those that are giving up their copies.
+    /// The nodes that are up and may well have a segment: its copy targets, its shard's former holders, and those that
+    /// are giving up their copies.
     pub fn likely_places(&self, segment: &Segment) -> Vec<NodeId> {
         let mut places = self.copy_targets(segment);
-        places.retain(|node| self.members[node].is_up());
+        let former = self.former_holders(segment.home(self.shard_count()));
+        places.extend(Vec::from_iter(former.filter(|node| !places.contains(node))));
+        places.retain(|node| self.members[node].is_up() && self.members[node].keeps_copies());
         places.extend(self.up().filter(|node| !self.members[node].keeps_copies()));
         places
     }

@@ -4,7 +4,7 @@
 //! Staging, repair and caching are thus one path, which ends with a checksum and a sync.
 //!
 //! Copies belong with the holders of the segment's shard. If a holder is away or has no room, another node
-//! takes its copy, and repair brings it home later. A commit never has fewer copies for that.
+//! takes its copy, in a zone that has none if it can, and repair brings it home later. A commit never has fewer copies for that.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -26,6 +26,7 @@ use crate::catalog::record::Revision;
 use crate::catalog::view::View;
 use crate::context::{Context, RETRY_AFTER};
 use crate::disk::{CHUNK_BYTES, Disk};
+use crate::placement::Member;
 use crate::transport::latency::PingTimeout;
 use crate::transport::message::{Reply, Request};
 use crate::transport::peers::Peers;
@@ -171,9 +172,7 @@ impl Replicator {
             for (segment, found) in self.peers.who_holds(view, asked, by_map, PingTimeout::Ordinary.duration()).await {
                 short.entry(segment).or_default().extend(found);
             }
-            short.retain(|_, copies| {
-                copies.iter().filter(|node| map.members[node].keeps_copies()).count() < map.copies()
-            });
+            short.retain(|segment, copies| !map.are_enough(segment.home(map.shard_count()), copies));
         }
         short
     }
@@ -216,24 +215,41 @@ impl Replicator {
         let mut deadline = None;
         loop {
             let map = self.catalog.view().map;
-            let mut copy_targets = map.copy_targets(&segment);
-            copy_targets.retain(|node| !copies.contains(node));
-            // Cached, since a sort may panic if a suspicion changes meanwhile.
-            copy_targets
-                .sort_by_cached_key(|&node| (self.peers.suspicion(&map, node), !preferred.contains(map.address(node))));
-            let keep =
-                async |node| (node, self.peers.ask(map.address(node), request.clone(), ping_timeout.duration()).await);
-            let mut copy_targets = copy_targets.into_iter();
-            let mut keeping = FuturesUnordered::new();
+            let home = segment.home(map.shard_count());
+            copies.retain(|node| map.members.get(node).is_some_and(Member::keeps_copies));
+            let mut untried = map.copy_targets(&segment);
+            untried.retain(|node| !copies.contains(node));
+            // Adds the best node to those that have a copy or are making one.
+            let mut ask_another = |hoped: &mut Vec<NodeId>| {
+                let places = untried.iter().enumerate().filter_map(|(place, &node)| {
+                    let crowding = map.crowding(home, hoped, node)?;
+                    Some((self.peers.suspicion(&map, node), !preferred.contains(map.address(node)), crowding, place))
+                });
+                let node = untried.remove(places.min()?.3);
+                hoped.push(node);
+                let asking = self.peers.ask(map.address(node), request.clone(), ping_timeout.duration());
+                Some(async move { (node, asking.await) })
+            };
+            let (mut hoped, mut keeping) = (copies.clone(), FuturesUnordered::new());
             let mut refusal = None;
-            while copies.len() < map.copies() {
-                let lacking = (map.copies() - copies.len()).saturating_sub(keeping.len());
-                keeping.extend(copy_targets.by_ref().take(lacking).map(&keep));
+            while !map.are_enough(home, &copies) {
+                while !map.are_enough(home, &hoped)
+                    && let Some(asking) = ask_another(&mut hoped)
+                {
+                    keeping.push(asking);
+                }
                 let Ok(kept) = timeout(overdue_after, keeping.next()).await else {
-                    let is_within_bounds = copies.len() + keeping.len() < 2 * map.copies() - 1;
-                    keeping.extend(copy_targets.by_ref().take(is_within_bounds.into()).map(&keep));
+                    if hoped.len() < 2 * map.copies() - 1 {
+                        // Chosen as if the overdue would never answer.
+                        let mut sure = copies.clone();
+                        keeping.extend(ask_another(&mut sure));
+                        hoped.extend(&sure[copies.len()..]);
+                    }
                     continue;
                 };
+                if let Some((node, _)) = kept.as_ref().filter(|(_, reply)| !matches!(reply, Ok(Reply::Done))) {
+                    hoped.retain(|other| other != node);
+                }
                 match kept {
                     Some((node, Ok(Reply::Done))) => copies.push(node),
                     Some((_, Ok(Reply::Failed(error @ (Error::DiskFull(_) | Error::Io(_)))))) => refusal = Some(error),
@@ -245,12 +261,15 @@ impl Replicator {
                     None => break,
                 }
             }
-            if copies.len() >= map.copies() {
+            if map.are_enough(home, &copies) {
                 return Ok(copies);
             }
             if deadline.is_none_or(|at| Instant::now() >= at) {
                 let (have, need) = (copies.len(), map.copies());
-                let unreachable = format!("only {have} of the {need} nodes needed for its copies are reachable");
+                let unreachable = match have > 1 && !map.are_spread(home, &copies) {
+                    true => "the nodes that are reachable for its copies are all in one zone".into(),
+                    false => format!("only {have} of the {need} nodes needed for its copies are reachable"),
+                };
                 return Err(refusal.unwrap_or(Error::Unreachable(format!("{segment}: {unreachable}"))));
             }
             sleep(RETRY_AFTER).await;

@@ -53,6 +53,8 @@ pub struct Machine {
     pub node: Option<Arc<Node>>,
     pub disk: BTreeMap<Segment, Bytes>,
     pub folder: SmallFiles,
+    /// What its next process is told.
+    pub zone: Option<String>,
     pub is_paused: bool,
     /// For how long its monotonic clock has stood still.
     pub slept: Duration,
@@ -233,10 +235,12 @@ impl World {
         let claim = self.machines.lock()[index].folder.claim;
         let is_respelt = self.machines.lock()[index].is_respelt;
         let folder_lock = (index as u64) << 32 | self.machines.lock()[index].losses;
+        let zone = self.machines.lock()[index].zone.clone();
         let clock = port.clone();
         let settings = Settings {
             address: if is_respelt { format!("0{index}") } else { address(index) },
             label: String::new(),
+            zone,
             incarnation: self.draw(0..u64::MAX),
             folder_lock: Some(folder_lock),
             authority: 0,

@@ -217,4 +217,6 @@ pub struct Health {
     pub missing_voters: u64,
     /// The sum of the two.
     pub under_replicated: u64,
+    /// Whether any one zone could fail now, and take neither data nor the catalog's quorum with it.
+    pub survives_a_zone: bool,
 }

@@ -96,6 +96,11 @@ pub struct ClusterFlags {
     /// More can join later [default: the seeds]
     #[arg(long, value_name = "N", requires = "peer")]
     nodes: Option<usize>,
+    /// The rack or availability zone of this node. With three or more, the cluster survives the loss of any one
+    // Off, since only the operator knows which machines fail together. Give it wherever some do. journal/zones.md has
+    // what was measured.
+    #[arg(long, value_name = "NAME", requires = "peer", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    zone: Option<String>,
     /// The --peer that this folder had, if its node has moved for good. It joins once its former self is down
     // Off, since a backup that is only tried out would take shards, and lose them when it is thrown away. There is no gain
     // to measure. See journal/bugs/copies_with_the_originals_seeds_take_its_rows.md.
@@ -122,6 +127,7 @@ pub fn config(node: &NodeFlags) -> Config {
         founders: flags.nodes.unwrap_or(flags.seeds.len()),
         is_fresh: std::env::var_os(FRESH_VARIABLE).is_some(),
         moved_from: flags.moved_from.clone(),
+        zone: flags.zone.clone(),
         credentials: node.credentials.clone(),
         etcd: flags.etcd.clone(),
     });
