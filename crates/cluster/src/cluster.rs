@@ -159,6 +159,9 @@ impl Cluster {
         if self.node.catalog.view().map.members.len() > 1 {
             fitness::leave(&self.node.catalog).await;
         }
+        if let Some(voter) = &self.machine.voter {
+            voter.resign().await;
+        }
     }
 
     /// Stops background work and lets go of the folder.

@@ -15,10 +15,10 @@ use tokio::time::{Instant, sleep};
 
 use crate::config::Peering;
 use crate::context::RETRY_AFTER;
-use crate::etcd::discovery::CALLED_WITHIN;
 use crate::etcd::voter::Voter;
 use crate::node::Node;
 use crate::transport::grpc::{Connections, method};
+use crate::voters::known::CALLED_WITHIN;
 use crate::{Error, Result};
 
 pub(crate) const INIT_METHOD: &str = "/whatif.Peer/Init";
@@ -72,7 +72,8 @@ impl Founder {
     }
 
     fn knows_of_cluster(&self, node: &Node) -> bool {
-        node.context.cluster().is_some() || self.voter.as_ref().is_some_and(|voter| voter.knows_of_cluster())
+        node.context.cluster().is_some()
+            || self.voter.as_ref().is_some_and(|voter| voter.known.lock().knows_of_cluster())
     }
 
     async fn init(&self, node: &Node, is_passed_on: bool) -> Result<Initialised> {

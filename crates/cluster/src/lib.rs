@@ -17,7 +17,8 @@
 //! | `commit` | a write becomes visible all at once |
 //! | `gather` | an answer is gathered from the shards, and known to be whole |
 //! | `control` | nodes come and go, and how healthy they are |
-//! | `etcd` | the catalog outlives its voters |
+//! | `voters` | the catalog outlives its voters |
+//! | `etcd` | the catalog and its voters run on etcd |
 //!
 //! `node` puts the parts together, `machine` gives them a real disk and network, `simulation` gives them false ones,
 //! and [`Cluster`] is the handle through which the engine uses it all. `founding` and `moving` take an operator's word
@@ -49,6 +50,7 @@ mod simulation;
 mod statement;
 mod timeout;
 mod transport;
+mod voters;
 
 pub use catalog::migration;
 pub use catalog::snapshot::Snapshot;

@@ -58,7 +58,7 @@ pub(crate) struct Machine {
     pub bulk_connections: Arc<Connections>,
     pub mounted: Arc<OnceLock<Routes>>,
     embedded: Option<Embedded>,
-    voter: Option<Arc<Voter>>,
+    pub voter: Option<Arc<Voter>>,
     stop: CancellationToken,
     /// On the folder and on its store.
     locks: Mutex<Vec<File>>,
@@ -136,15 +136,18 @@ impl Machine {
         node.context.spawn(tend_space(machine.store.clone()));
         if let Some(voter) = &machine.voter {
             node.context.spawn(voter.clone().run());
-            node.context.spawn(voter.clone().announce());
             node.context.spawn(voter.clone().advise_if_unanswered());
-            node.context.spawn(voter.clone().keep_memory());
             node.context.spawn(voter.clone().keep_up_database());
         }
         let strangers = OptionFuture::from(machine.voter.as_deref().map(Voter::refusal_by_strangers));
         let joining = async {
             if let Some(arrival) = &arrival {
                 arrival.settle_in(&node.catalog).await?;
+            }
+            if let Some(voter) = &machine.voter {
+                // That names the cluster to the voters, should the folder's claim be damaged.
+                node.catalog.recall_seen().await?;
+                voter.opened.cancelled().await;
             }
             node.join(|cluster| claim_folder(data, cluster)).await
         };

@@ -374,6 +374,9 @@ impl CatalogClient {
         loop {
             let began = Instant::now();
             let renewed = self.refresh().await.inspect_err(|error| tracing::warn!(%error, "the lease was not renewed"));
+            if renewed.is_err() {
+                self.backend.doubt();
+            }
             let pause = match renewed {
                 Ok(view) if view.is_up() || self.cache.lock().is_waived => {
                     view.map.heartbeat().saturating_sub(began.elapsed())

@@ -12,6 +12,7 @@ pub(crate) mod embedded;
 pub(crate) mod lease;
 pub(crate) mod ledger;
 pub(crate) mod lineage;
+pub(crate) mod mark;
 pub mod migration;
 pub(crate) mod notice;
 mod proposal;
@@ -30,10 +31,10 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use self::mark::Mark;
 use self::record::Revision;
 use crate::Result;
 use crate::encoding::{decode, encode};
-use crate::etcd::history::Mark;
 use crate::placement::Map;
 
 /// How long a catalog without a leader waits for silent voters. It then goes on without what only they knew.
@@ -72,6 +73,15 @@ pub(crate) trait Catalog: Send + Sync {
     fn voting(&self) -> Option<Voting> {
         None
     }
+
+    /// The voters' nodes, beginning with the one to which this node has a link. Empty unless the nodes run the voters.
+    #[allow(dead_code)]
+    fn guides(&self) -> Vec<String> {
+        Vec::new()
+    }
+
+    /// To be called by every node whose heartbeat is overdue, so that voters which restart hear of its mark.
+    fn doubt(&self) {}
 
     /// Why it does not answer, if that is known and takes an operator.
     fn obstacle(&self) -> Option<String> {

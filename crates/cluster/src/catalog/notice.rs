@@ -24,12 +24,12 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::lease::CatalogClient;
+use super::mark::Mark;
 use super::record::{self, Heartbeat, Progress, Revision};
 use super::view::{KnownProposal, View};
 use super::{Outcome, Read, Stored, Transaction};
 use crate::NodeId;
 use crate::context::RETRY_AFTER;
-use crate::etcd::history::Mark;
 
 /// Keeps a transaction under etcd's limit of 128 operations.
 const HEARTBEATS_READ_MAX: usize = 100;

@@ -18,8 +18,9 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use super::clients::Clients;
 use super::election::find_leader;
-use super::history::{EPOCH_KEYS, Mark, epoch_key};
+use super::host::{EPOCH_KEYS, epoch_key};
 use super::voter::Voter;
+use crate::catalog::mark::Mark;
 use crate::catalog::record::Revision;
 use crate::catalog::{Catalog, OPERATIONS_MAX, Outcome, Read, Stored, Transaction, Voting, record};
 use crate::context::{RETRY_AFTER, Settings};
@@ -186,20 +187,32 @@ impl Catalog for Etcd {
 
     fn voting(&self) -> Option<Voting> {
         match &self.endpoints {
-            Endpoints::Voters(voter) => Some(voter.voting()),
+            Endpoints::Voters(voter) => Some(voter.known.lock().voting()),
             Endpoints::Given(_) => None,
+        }
+    }
+
+    fn guides(&self) -> Vec<String> {
+        let Endpoints::Voters(voter) = &self.endpoints else { return Vec::new() };
+        let known = voter.known.lock();
+        known.guides().into_iter().filter(|voter| known.may_use(voter)).collect()
+    }
+
+    fn doubt(&self) {
+        if let Endpoints::Voters(voter) = &self.endpoints {
+            voter.doubt();
         }
     }
 
     fn obstacle(&self) -> Option<String> {
         match &self.endpoints {
-            Endpoints::Voters(voter) => voter.obstacle(),
+            Endpoints::Voters(voter) => voter.known.lock().obstacle(),
             Endpoints::Given(_) => self.failure.lock().as_ref().map(|it| format!("the catalog is unreachable: {it}")),
         }
     }
 
     fn succession(&self) -> u64 {
-        if let Endpoints::Voters(voter) = &self.endpoints { voter.succession() } else { 0 }
+        if let Endpoints::Voters(voter) = &self.endpoints { voter.known.lock().succession() } else { 0 }
     }
 
     async fn at_strength(&self) {
@@ -221,18 +234,18 @@ impl Catalog for Etcd {
     }
 
     fn secured(&self) -> Option<Mark> {
-        if let Endpoints::Voters(voter) = &self.endpoints { voter.secured() } else { None }
+        if let Endpoints::Voters(voter) = &self.endpoints { voter.known.lock().memory.secured } else { None }
     }
 
     fn witness(&self, mark: Option<Mark>) {
         if let Endpoints::Voters(voter) = &self.endpoints {
-            voter.witness(mark);
+            voter.note(|known| known.witness(mark));
         }
     }
 
     async fn relieved(&self) {
         while let Endpoints::Voters(voter) = &self.endpoints
-            && voter.has_a_seat()
+            && voter.note(|known| known.has_a_seat())
         {
             voter.recheck_membership();
             tokio::time::sleep(RETRY_AFTER).await;

@@ -10,12 +10,10 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use prost::Message;
-use serde::{Deserialize, Serialize};
 
+use crate::catalog::mark::LogEnd;
 use crate::disk::folder::replace_file;
-
-/// etcd's number for a member. A node that is added again gets a new one.
-pub(super) type MemberId = u64;
+use crate::voters::membership::MemberId;
 
 const METADATA: i64 = 1;
 const ENTRY: i64 = 2;
@@ -29,13 +27,6 @@ pub(super) const FILE_BYTES: u64 = 64_000_000;
 const OVERRUN_BYTES: u64 = 4 << 20;
 /// The names that etcd gives in turn to the file that it allocates ahead. It takes over one that is there.
 const NEXT_FILES: [&str; 2] = ["0.tmp", "1.tmp"];
-
-/// Ordered as Raft orders logs.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct LogEnd {
-    pub term: u64,
-    pub index: u64,
-}
 
 #[derive(Message)]
 struct Record {

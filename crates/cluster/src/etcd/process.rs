@@ -16,12 +16,13 @@ use nix::sys::signal::Signal;
 use store::Space;
 use tokio_util::sync::CancellationToken;
 
-use super::log::{self, MemberId};
-use super::membership::{DiskReport, Membership};
+use super::log;
 use crate::disk::folder::sync_folder;
 use crate::transport::address::Address;
 use crate::transport::credentials::{Tls, write_private};
 use crate::transport::grpc::Connections;
+use crate::voters::host::{Aside, Start};
+use crate::voters::membership::{DiskReport, Membership};
 use crate::{Error, Result};
 
 const PROGRAM: &str = "etcd";
@@ -48,25 +49,8 @@ const FLAGS: [&str; 8] = [
     "--log-level=warn",
 ];
 
-pub(super) enum Start<'a> {
-    Found,
-    Join(&'a Membership, MemberId),
-    Resume,
-    /// From its log, which ends at this index, as the only member.
-    Refound(u64),
-}
-
-/// Why a log is kept that the catalog does not go on from.
-#[derive(Clone, Copy)]
-pub(super) enum Aside {
-    /// Its history was given up, and may have had changes acknowledged. No other log ever takes its place.
-    Refuted,
-    /// It was replaced by a leader that has every mark. That is common, so only the latest is kept.
-    Unproven,
-}
-
 /// Dropping it kills etcd, which is made to survive that.
-pub(super) struct Process {
+pub(crate) struct Process {
     keep_running: mpsc::Sender<()>,
     exited: CancellationToken,
     started: Instant,

@@ -18,21 +18,22 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::acceptance::{Acceptance, epoch_after};
-use super::dispute::Extents;
-use super::history::{History, Mark};
-use super::log::{LogEnd, MemberId};
-use super::membership::{Membership, VoterState};
-use super::process::{Process, Start};
-use super::voter::{REPORT_WITHIN, Voter};
-use super::witness::OwnLog;
-use super::{log, process, resume};
+use super::process::Process;
+use super::voter::Voter;
+use super::{log, process};
 use crate::catalog::FORGETS_AFTER;
+use crate::catalog::mark::{LogEnd, Mark};
 use crate::catalog::record::{Progress, Seen};
 use crate::catalog::trust::SEEN_FILE;
 use crate::context::RETRY_AFTER;
 use crate::disk::blocking;
 use crate::placement::voters_for_a_change;
 use crate::transport::grpc::method;
+use crate::voters::discovery::REPORT_WITHIN;
+use crate::voters::host::{Host, Start};
+use crate::voters::known::{OwnLog, Recovery};
+use crate::voters::membership::{MemberId, Membership, VoterState};
+use crate::voters::resume;
 use crate::{Error, Result};
 
 pub(crate) const RECOVER_METHOD: &str = "/whatif.Peer/Recover";
@@ -87,18 +88,6 @@ impl Survivor {
     fn new(id: MemberId, end: LogEnd, own: OwnLog) -> Survivor {
         Survivor { id, end: own.ended.map_or(end, |ended| ended.min(end)), own }
     }
-}
-
-/// What the voter with the best log is to do.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Recovery {
-    /// The epoch in which the logs were compared.
-    follows: u64,
-    pub epoch: u64,
-    pub settled: Extents,
-    /// Whether there is another log to go on from, should this one's database be damaged.
-    #[serde(default)]
-    has_fallback: bool,
 }
 
 #[derive(Debug, PartialEq)]
@@ -188,7 +177,8 @@ impl Voter {
         };
         let side_to_keep = self.known.lock().side_to_keep(given_up)?;
         if let Some(other) = side_to_keep {
-            let recovered = self.connections.invoke::<_, Result<_>>(&other, RECOVER_METHOD, None::<String>).await?;
+            let recovered =
+                self.host.connections.invoke::<_, Result<_>>(&other, RECOVER_METHOD, None::<String>).await?;
             return recovered.map_err(|error| {
                 Error::Invalid(format!(
                     "{other} has seen changes that this node's catalog lacks, and cannot go on from them ({error}). To do \
@@ -198,7 +188,7 @@ impl Voter {
         }
         let seen = self.furthest_seen(reports.keys()).await;
         let logs = reports.into_keys().map(async |address| {
-            let log = timeout(STEP_WITHIN, self.connections.invoke(&address, LOG_METHOD, ())).await.ok()?.ok()?;
+            let log = timeout(STEP_WITHIN, self.host.connections.invoke(&address, LOG_METHOD, ())).await.ok()?.ok()?;
             Some((address, log))
         });
         let logs = join_all(logs).await.into_iter().flatten().collect();
@@ -225,7 +215,7 @@ impl Voter {
             }
             Recovery { follows, epoch: new_epoch(latest), settled: settled.with(&told), has_fallback }
         };
-        self.connections.invoke::<_, Result<()>>(&from, REFOUND_METHOD, recovery).await??;
+        self.host.connections.invoke::<_, Result<()>>(&from, REFOUND_METHOD, recovery).await??;
         self.recheck_membership();
         // A node that has lost its marks may still remember how many changes there were.
         if let Some(seen) = seen
@@ -239,9 +229,9 @@ impl Voter {
 
     /// How far the catalog has come, by these nodes' folders.
     async fn furthest_seen(&self, nodes: impl Iterator<Item = &String>) -> Option<Progress> {
-        let ask = |node| timeout(REPORT_WITHIN, self.connections.invoke::<_, Seen>(node, SEEN_METHOD, ()));
+        let ask = |node| timeout(REPORT_WITHIN, self.host.connections.invoke::<_, Seen>(node, SEEN_METHOD, ()));
         let told = join_all(Vec::from_iter(nodes.map(String::as_str).map(ask))).await.into_iter().flatten().flatten();
-        let ours = told.filter(|seen| self.cluster.get().is_none_or(|cluster| *cluster == seen.cluster));
+        let ours = told.filter(|seen| self.known.lock().cluster.get().is_none_or(|cluster| *cluster == seen.cluster));
         ours.map(|seen| seen.progress).max_by_key(|progress| (progress.epoch, progress.changes))
     }
 
@@ -253,8 +243,7 @@ impl Voter {
     }
 
     async fn read_log_end(&self) -> Option<(MemberId, LogEnd)> {
-        let folder = process::log_folder(&self.folder);
-        blocking(move || Ok(log::read_end(&folder))).await.ok()?
+        self.host.read_log().await.ok()?
     }
 
     /// Returns once this node's voter leads a catalog of which it is the only member.
@@ -269,7 +258,7 @@ impl Voter {
             }
             if self.look_at_disk().await?.cannot_resume {
                 let problem = "has the best log, but its disk is full or it cannot run etcd; mend that first";
-                return Err(Error::Invalid(format!("{} {problem}", self.address)));
+                return Err(Error::Invalid(format!("{} {problem}", self.host.address)));
             }
             tracing::warn!(epoch, "the catalog is founded anew from this node's log");
             let state = self.halt(&mut process).await?;
@@ -280,7 +269,7 @@ impl Voter {
             self.known.lock().memory.log = OwnLog { is_refounding: true, ended, ..before.clone() };
             self.save_memory().await.inspect_err(|_| self.known.lock().memory.log = before)?;
             self.known.lock().state = VoterState::Idle;
-            let folder = process::log_folder(&self.folder);
+            let folder = process::log_folder(&self.host.folder);
             let (id, end) = blocking(move || Ok(log::commit_all(&folder)?)).await?;
             self.start(&mut process, Start::Refound(end.index), Some(id))?;
             // While the process is held, this node neither notes the epoch nor adds a member.
@@ -294,7 +283,6 @@ impl Voter {
             }
             self.known.lock().recovery = Some(recovery);
         }
-        self.doubted.notify_one();
         let leads = async {
             loop {
                 match &*self.known.lock() {
@@ -327,33 +315,15 @@ impl Voter {
     }
 
     fn unfit(&self, problem: &str) -> Error {
-        Error::Unreachable(format!("the voter of {} {problem}; recover again to go on from another", self.address))
-    }
-
-    /// Fails while a recovery is under way that this node's etcd has yet to note in its history. So the others hear of an epoch
-    /// only once its voter leads, and stay as they are if it never does.
-    pub(super) async fn finish_recovery(&self, history: &History) -> Result<()> {
-        {
-            let known = &mut *self.known.lock();
-            match &known.recovery {
-                None => return Ok(()),
-                Some(recovery) if history.epoch < recovery.epoch => {
-                    return Err(Error::Unreachable("the recovered catalog has yet to note its epoch".into()));
-                }
-                Some(_) => known.memory.log = OwnLog { epoch: history.epoch, ..OwnLog::default() },
-            }
-        }
-        self.save_memory().await?;
-        self.known.lock().recovery = None;
-        Ok(())
+        Error::Unreachable(format!("the voter of {} {problem}; recover again to go on from another", self.host.address))
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::super::history::Reign;
-    use super::super::membership::EtcdMember;
     use super::*;
+    use crate::catalog::mark::Reign;
+    use crate::voters::membership::EtcdMember;
 
     /// Of five voters, with the first ones' logs ending at these indexes.
     fn planned(indexes: &[u64], secured_index: u64, change: impl Fn(&mut Survivor)) -> Option<(String, Changes)> {

@@ -16,11 +16,12 @@ use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
 use super::catalog::{RESPONSE_BYTES_MAX, ROOT, unrooted};
-use super::membership::VoterState;
-use super::voter::{REPORT_WITHIN, Voter};
+use super::voter::Voter;
 use crate::Result;
 use crate::catalog::Outcome;
 use crate::catalog::ledger::{Audit, strip_checksums};
+use crate::voters::discovery::REPORT_WITHIN;
+use crate::voters::membership::VoterState;
 
 const ROUND_EVERY: Duration = Duration::from_secs(1);
 /// How much history is kept. Only the comparison reads any.
@@ -98,7 +99,7 @@ impl Voter {
     }
 
     async fn differs_from_a_quorum(&self, revision: i64) -> bool {
-        let own_url = self.connections.url(self.address.catalog());
+        let own_url = self.host.connections.url(self.host.address.catalog());
         let mut others = self.catalog_urls();
         let quorum = others.len() / 2 + 1;
         others.retain(|url| *url != own_url);
@@ -119,7 +120,7 @@ impl Voter {
     async fn read_all(&self, url: &str, revision: i64) -> Option<Outcome> {
         let options = GetOptions::new().with_prefix().with_serializable().with_revision(revision);
         let reading = async {
-            let client = self.clients.get(url).await?;
+            let client = self.host.clients.get(url).await?;
             client.kv_client().max_decoding_message_size(RESPONSE_BYTES_MAX).get(ROOT, Some(options)).await
         };
         let pairs = timeout(REPORT_WITHIN, reading).await.ok()?.ok()?.take_kvs();

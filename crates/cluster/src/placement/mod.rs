@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::zones::Zone;
 use crate::{NodeId, Segment, Shard};
 
 /// Names a *placement group*, a set of one or two dozen nodes. All copies of a shard lie in one, so losses in different
@@ -180,6 +181,10 @@ impl Map {
 
     pub fn find(&self, address: &str) -> Option<NodeId> {
         self.members.iter().find(|(_, member)| member.address == address).map(|(&id, _)| id)
+    }
+
+    pub fn member_at(&self, address: &str) -> Option<&Member> {
+        self.find(address).map(|node| &self.members[&node])
     }
 
     pub fn up(&self) -> impl Iterator<Item = NodeId> {

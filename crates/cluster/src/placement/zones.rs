@@ -16,8 +16,6 @@ use crate::{NodeId, Shard};
 
 /// A zone has a copy of every shard of a group only if that gives its nodes at most so many times their share.
 const OVERLOAD_MAX: usize = 2;
-/// A group trades nodes once it is so many off its share of a zone. Less is not worth the copies that would move.
-const NODES_OFF_SHARE: i64 = 2;
 const ZONES_TO_LOSE_ONE: usize = 3;
 
 /// Nodes without a name for theirs share one.
@@ -172,12 +170,12 @@ impl Mixture {
         self.cells[group][zone].len() as i64 * self.unit - (self.group_sizes[group] * self.zone_sizes[zone]) as i64
     }
 
-    /// The group and zone of two nodes that should trade places, if this group is lopsided. Every trade lowers the sum
-    /// of the squared surpluses, so they end.
+    /// The group and zone of two nodes that should trade places, if this group has one zone alone, or is a whole
+    /// node off its share of any. Every trade lowers the sum of the squared surpluses, so they end.
     fn best_trade(&self, group: usize) -> Option<[(usize, usize); 2]> {
         let zones = 0..self.zone_sizes.len();
         let zones_of = |group: usize| zones.clone().filter(move |&zone| !self.cells[group][zone].is_empty());
-        let is_off = |zone| self.surplus(group, zone).abs() >= NODES_OFF_SHARE * self.unit;
+        let is_off = |zone| self.surplus(group, zone).abs() >= self.unit;
         if zones_of(group).count() > 1 && !zones.clone().any(is_off) {
             return None;
         }

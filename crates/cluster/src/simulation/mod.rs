@@ -6,7 +6,7 @@
 //! or slow. In a *wild* run the network and the catalog fail too, and reads must only not be wrong. After
 //! either, the disks must come to hold exactly what the catalog names. `transactions` is a second load under the same faults,
 //! and `keeping` has the faults that last: failed disks, crash loops and retirements. `assortment` draws from all of
-//! these at once, with twins, cloned disks and false catalogs.
+//! these at once, with twins, cloned disks and false catalogs. `voting` runs the voters' supervision on a model of etcd.
 //!
 //! `SEEDS=100..200 cargo test --release -p cluster simulation` chooses the seeds.
 
@@ -22,12 +22,15 @@ mod keeping;
 mod leases;
 mod machines;
 mod pending;
+mod quorum;
 mod reading;
 mod senders;
 mod stepping_aside;
 mod stranded;
 mod transactions;
+mod voting;
 mod world;
+mod zones;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

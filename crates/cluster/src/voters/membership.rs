@@ -1,76 +1,73 @@
 //! Who the voters are, and what they tell each other.
 
-use std::path::Path;
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::history::{History, Mark};
-use super::log::{LogEnd, MemberId};
+use super::history::History;
 use super::proof::Testimony;
-use crate::encoding::{decode, encode};
+use crate::catalog::mark::{LogEnd, Mark};
 
-pub(super) const MEMBERSHIP_FILE: &str = "membership";
+/// etcd's number for a member. A node that is added again gets a new one.
+pub(crate) type MemberId = u64;
+
+/// Of the nodes that were asked and have answered, by the address that led to each.
+pub(crate) type Reports = BTreeMap<String, Report>;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Membership {
     /// The members are at least as new as this index of the log.
-    pub(super) as_of: u64,
-    pub(super) members: Vec<EtcdMember>,
+    pub as_of: u64,
+    pub members: Vec<EtcdMember>,
     /// Whose voters they are. Unknown before a cluster's first map.
-    pub(super) cluster: Option<u64>,
+    pub cluster: Option<u64>,
     /// etcd's own number for the catalog.
-    pub(super) etcd_cluster: Option<u64>,
+    pub etcd_cluster: Option<u64>,
     /// At least as new as `as_of`.
     #[serde(default)]
-    pub(super) history: History,
+    pub history: History,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct EtcdMember {
-    pub(super) id: MemberId,
-    pub(super) address: String,
-    pub(super) learner: bool,
+pub(crate) struct EtcdMember {
+    pub id: MemberId,
+    pub address: String,
+    pub learner: bool,
 }
 
 impl EtcdMember {
-    pub(super) fn is_filled_by(&self, state: VoterState) -> bool {
+    pub fn is_filled_by(&self, state: VoterState) -> bool {
         state == VoterState::Running { id: Some(self.id), has_leader: true }
     }
 }
 
 impl Membership {
-    /// One that is missing or damaged is empty, and so is asked for again.
-    pub(super) fn read(folder: &Path) -> Membership {
-        let twice = std::fs::read(folder.join(MEMBERSHIP_FILE)).ok().and_then(|bytes| decode(&bytes).ok());
-        twice.filter(|(first, second): &(Membership, Membership)| encode(first) == encode(second)).unwrap_or_default().0
-    }
-
-    pub(super) fn voters(&self) -> impl Iterator<Item = &EtcdMember> + Clone {
+    pub fn voters(&self) -> impl Iterator<Item = &EtcdMember> + Clone {
         self.members.iter().filter(|member| !member.learner)
     }
 
-    pub(super) fn quorum(&self) -> usize {
+    pub fn quorum(&self) -> usize {
         self.voters().count() / 2 + 1
     }
 
     /// Greater for a later membership of one history.
-    pub(super) fn recency(&self) -> (u64, u64) {
+    pub fn recency(&self) -> (u64, u64) {
         (self.history.epoch, self.as_of)
     }
 
     /// Where a log must end at least, to have all that was decided before these members.
-    pub(super) fn end(&self) -> LogEnd {
+    pub fn end(&self) -> LogEnd {
         let reign = self.history.reigns.iter().rfind(|reign| reign.after < self.as_of);
         LogEnd { term: reign.map_or(0, |reign| reign.term), index: self.as_of }
     }
 
-    pub(super) fn lacks(&self, mark: Option<Mark>) -> bool {
+    pub fn lacks(&self, mark: Option<Mark>) -> bool {
         mark.is_some_and(|mark| self.history.lacks(mark, self.as_of))
     }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) enum VoterState {
+pub(crate) enum VoterState {
     /// Has no log that it could use.
     #[default]
     Idle,
@@ -83,43 +80,59 @@ pub(super) enum VoterState {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Question {
-    /// `is_new` if the node that asks has never heard of a cluster. `membership` is the newest that it knows.
-    Report {
-        from: String,
-        is_new: bool,
-        membership: Membership,
-        secured: Option<Mark>,
-        /// Whether the caller is a voter that is in touch with a leader.
-        is_led: bool,
-        seeds: Vec<String>,
-    },
+    Report(Call),
     /// Start as the learner that this membership has at your address.
     JoinAsLearner(Membership),
+}
+
+/// What a node says of itself when it asks for a [`Report`].
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Call {
+    pub from: String,
+    pub zone: Option<String>,
+    /// Whether it has never heard of a cluster.
+    pub is_new: bool,
+    /// The newest that it knows.
+    pub membership: Membership,
+    pub secured: Option<Mark>,
+    /// Whether it is a voter that is in touch with a leader.
+    pub is_led: bool,
+    pub seeds: Vec<String>,
+    pub is_open: bool,
+    pub is_leaving: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Report {
     /// The address that the node goes by, which need not be spelt as the one that led to it.
-    pub(super) node: String,
-    pub(super) state: VoterState,
-    pub(super) membership: Membership,
+    pub node: String,
+    pub state: VoterState,
+    pub membership: Membership,
     /// The latest mark that the node is a witness of.
-    pub(super) secured: Option<Mark>,
-    pub(super) disk: DiskReport,
+    pub secured: Option<Mark>,
+    pub disk: DiskReport,
     /// The index that a running voter's log reaches at least.
-    pub(super) reach: u64,
+    pub reach: u64,
     /// Whether a stopped voter means to start beside the leader, with the log that it has.
-    pub(super) is_returning: bool,
+    pub is_returning: bool,
     /// The voters that its log has, if that is known.
-    pub(super) electorate: Vec<MemberId>,
+    pub electorate: Vec<MemberId>,
     /// The index of the last change of members in its log. It is the highest of all until the log has been read.
-    pub(super) members_changed_at: u64,
-    pub(super) testimony: Testimony,
+    pub members_changed_at: u64,
+    pub testimony: Testimony,
+    /// Whether it votes in a catalog that nodes may join.
+    pub is_open: bool,
+    /// Whether its etcd runs, but has not said in time whether it has a leader.
+    pub is_slow: bool,
+    /// Whether the node is about to stop.
+    pub is_leaving: bool,
+    /// How many nodes it knows of.
+    pub nodes: usize,
 }
 
 /// What a look at a voter's folder tells.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(super) struct DiskReport {
+pub(crate) struct DiskReport {
     /// For want of room, or because no etcd can run there.
     pub cannot_resume: bool,
     pub cannot_join: bool,
@@ -128,8 +141,12 @@ pub(super) struct DiskReport {
 }
 
 impl Report {
+    pub fn stays_as(&self, member: &EtcdMember) -> bool {
+        member.is_filled_by(self.state) && !self.is_leaving
+    }
+
     /// A learner's word does not count: it never stands for election, so it never gives a dead leader up.
-    pub(super) fn has_leader(&self) -> bool {
+    pub fn has_leader(&self) -> bool {
         self.membership.voters().any(|member| member.is_filled_by(self.state))
     }
 }

@@ -7,12 +7,12 @@
 
 use std::collections::BTreeMap;
 
-use super::history::{History, Reign};
-use super::log::LogEnd;
+use super::history::History;
 use super::membership::{EtcdMember, Membership, Report, VoterState};
 use super::proof::Testimony;
 use super::resume::who_resumes;
 use crate::catalog::FORGETS_AFTER;
+use crate::catalog::mark::{LogEnd, Reign};
 
 /// A set of nodes, with a bit for each.
 type Nodes = u32;

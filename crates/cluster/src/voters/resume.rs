@@ -18,15 +18,14 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::history::Mark;
-use super::log::{LogEnd, MemberId};
-use super::membership::{EtcdMember, Membership, Report, VoterState};
+use super::membership::{EtcdMember, MemberId, Membership, Report, VoterState};
 use super::proof::{Attendance, Testimony};
 use crate::catalog::FORGETS_AFTER;
+use crate::catalog::mark::{LogEnd, Mark};
 
 /// Why no voter resumes.
 #[derive(Debug, PartialEq)]
-pub(super) enum Obstacle {
+pub(crate) enum Obstacle {
     /// Too few answer to tell whether the others have a leader.
     OutOfTouch {
         heard: usize,
@@ -86,7 +85,7 @@ impl Obstacle {
 
 /// The addresses whose stopped voters are to start. `reports` has the nodes that were asked and answered.
 /// `waited` is how long none has had a leader, and `secured` is the latest mark that any node has told of.
-pub(super) fn who_resumes(
+pub(crate) fn who_resumes(
     membership: &Membership,
     reports: &BTreeMap<String, Report>,
     founders: usize,
@@ -189,7 +188,7 @@ fn attendance(
 
 /// Whether a stopped log, which has this electorate and end, may start beside the voters that have a leader. It may not if it lags, and
 /// could elect another without them.
-pub(super) fn may_return(
+pub(crate) fn may_return(
     membership: &Membership,
     reports: &BTreeMap<String, Report>,
     electorate: &[MemberId],
@@ -213,8 +212,8 @@ fn could_elect(electorate: &[MemberId], membership: &Membership, may_lag: impl F
 mod tests {
     use proptest::prelude::*;
 
-    use super::super::history::Reign;
     use super::*;
+    use crate::catalog::mark::Reign;
 
     type Reports = BTreeMap<String, Report>;
 

@@ -12,72 +12,21 @@
 //! While nodes of the two sides are in touch they are in *dispute*. Neither takes anything from the other, their voters stop
 //! and keep their logs, and no node asks a catalog. It ends with a recovery that settles both, or when one side is off.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::discovery::CALLED_WITHIN;
-use super::history::{History, Mark};
-use super::log::LogEnd;
-use super::voter::Known;
+use super::history::History;
+use super::known::{CALLED_WITHIN, Known, Opponent};
+use crate::catalog::mark::Mark;
 use crate::{Error, Result};
 
-/// A mark from before so many recoveries is void.
-const EPOCHS_KEPT: usize = 16;
 /// Nodes without a leader keep calling on each other, so one that has been silent for so long is off.
 const DISPUTED_FOR: Duration = CALLED_WITHIN.saturating_mul(2);
 
-/// How far each of some epochs has come. Term and index count apart, since an epoch may have had several histories.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Extents(BTreeMap<u64, LogEnd>);
-
-impl Extents {
-    pub fn extend(&mut self, epoch: u64, end: LogEnd) {
-        let extent = self.0.entry(epoch).or_default();
-        *extent = LogEnd { term: extent.term.max(end.term), index: extent.index.max(end.index) };
-        if self.0.len() > EPOCHS_KEPT {
-            self.0.pop_first();
-        }
-    }
-
-    pub fn with(mut self, other: &Extents) -> Extents {
-        other.0.iter().for_each(|(epoch, end)| self.extend(*epoch, *end));
-        self
-    }
-
-    /// Whether these reach a place. Nothing is recorded of the epochs before the first, which all count as covered.
-    fn cover(&self, epoch: u64, end: LogEnd) -> bool {
-        let is_recorded = self.0.first_key_value().is_some_and(|(first, _)| *first <= epoch);
-        !is_recorded || self.0.get(&epoch).is_some_and(|extent| end.term <= extent.term && end.index <= extent.index)
-    }
-
-    pub fn cover_all(&self, other: &Extents) -> bool {
-        other.0.iter().all(|(epoch, end)| self.cover(*epoch, *end))
-    }
-}
-
-impl History {
-    fn overlooks(&self, mark: Option<Mark>) -> bool {
-        mark.is_some_and(|mark| mark.epoch < self.epoch && !self.settled.cover(mark.epoch, mark.end()))
-    }
-}
-
-/// What is known of a node of the other side.
-pub(super) struct Opponent {
-    met: Instant,
-    /// The later of the two sides' epochs.
-    pub epoch: u64,
-    /// What that has settled.
-    pub settled: Extents,
-    /// Whether its side may have acknowledged changes in the epoch that it has.
-    has_acknowledged: bool,
-}
-
 impl Known {
     /// The opponent that a node with this history and this mark is, if any.
-    pub(super) fn opposed_by(&self, theirs: &History, secured: Option<Mark>) -> Option<Opponent> {
+    pub fn opposed_by(&self, theirs: &History, secured: Option<Mark>) -> Option<Opponent> {
         let ours = &self.membership.history;
         let later = if theirs.epoch > ours.epoch { theirs } else { ours };
         (later.overlooks(self.memory.secured) || later.overlooks(secured)).then(|| Opponent {
@@ -89,13 +38,13 @@ impl Known {
     }
 
     /// The nodes that this one is in dispute with.
-    pub(super) fn opponents(&self) -> impl Iterator<Item = (&String, &Opponent)> {
+    pub fn opponents(&self) -> impl Iterator<Item = (&String, &Opponent)> {
         let epoch = self.recovery.as_ref().map_or(self.membership.history.epoch, |recovery| recovery.epoch);
         self.opponents.iter().filter(move |(_, it)| it.epoch >= epoch && it.met.elapsed() < DISPUTED_FOR)
     }
 
     /// What an operator is told, if there is a dispute.
-    pub(super) fn dispute(&self) -> Option<String> {
+    pub fn dispute(&self) -> Option<String> {
         let (address, _) = self.opponents().next()?;
         Some(format!(
             "the catalog was recovered without changes that had been acknowledged, and this node and {address} are on \
@@ -105,7 +54,7 @@ impl Known {
 
     /// To be called when this side's voters have a leader. If they have one in a dispute, the other side does not reach them, and
     /// no recovery may begin beside a catalog that goes on acknowledging.
-    pub(super) fn check_for_dispute_beside_leader(&self) -> Result<()> {
+    pub fn check_for_dispute_beside_leader(&self) -> Result<()> {
         let Some((address, _)) = self.opponents().next() else { return Ok(()) };
         Err(Error::Invalid(format!(
             "this node and {address} have two catalogs, and this node's goes on, since {address} does not reach its \
@@ -115,7 +64,7 @@ impl Known {
 
     /// The node that a recovery is passed on to, since only its side has something to lose. `given_up` is a node of the side
     /// that the operator does not want.
-    pub(super) fn side_to_keep(&self, given_up: Option<&str>) -> Result<Option<String>> {
+    pub fn side_to_keep(&self, given_up: Option<&str>) -> Result<Option<String>> {
         if let Some(given_up) = given_up {
             let is_opponent = self.opponents().any(|(address, _)| address == given_up);
             let mistake = || Error::Invalid(format!("this node is not in dispute with {given_up}"));
@@ -134,10 +83,12 @@ impl Known {
 
 #[cfg(test)]
 mod tests {
-    use super::super::history::Reign;
+    use super::super::history::Extents;
+    use super::super::known::Memory;
     use super::super::membership::Membership;
-    use super::super::witness::{Memory, Verdict};
+    use super::super::witness::Verdict;
     use super::*;
+    use crate::catalog::mark::{LogEnd, Reign};
 
     fn mark(epoch: u64, term: u64, index: u64) -> Option<Mark> {
         Some(Mark { epoch, index, reign: Reign { term, after: 0, name: term } })

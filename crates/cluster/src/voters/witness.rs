@@ -1,69 +1,16 @@
-//! What a node believes of what others tell it. Every question and every reply comes in through [`Voter::hear`].
+//! What a node believes of what others tell it. Every question and every reply comes in through [`Known::hear`].
 //!
 //! A membership counts only if it is of this node's cluster, and of a `history` that has every mark which the node knows.
 //! Of two histories, the one with the later mark goes on. The other's voters stop, and keep their logs for an operator.
 
-use std::sync::Arc;
-use std::time::Duration;
-
-use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
-
-use super::dispute::Extents;
-use super::history::{History, Mark, Reign};
-use super::log::{LogEnd, MemberId};
-use super::membership::{MEMBERSHIP_FILE, Membership, VoterState};
+use super::history::{Extents, History};
+use super::known::Known;
+use super::membership::{MemberId, Membership, VoterState};
 use super::proof::Testimony;
-use super::strangers::Stranger;
-use super::voter::{Known, Voter};
-use crate::Result;
-use crate::context::RETRY_AFTER;
-use crate::disk::blocking;
-use crate::disk::folder::replace_file;
-use crate::encoding::encode;
-
-pub(super) const MEMORY_FILE: &str = "voter/memory";
-pub(super) const RECOVER: &str = "run `whatif cluster recover`";
-
-/// What outlives the process, beside the membership.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Memory {
-    /// The latest mark that this node is a witness of.
-    pub secured: Option<Mark>,
-    pub log: OwnLog,
-}
-
-/// What etcd's log does not tell of itself.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct OwnLog {
-    pub epoch: u64,
-    /// The last reign in which it was seen to vote.
-    pub followed: Option<Reign>,
-    /// It has never been seen to vote, and so has only what its leader has.
-    #[serde(default)]
-    pub is_learning: bool,
-    /// It is of a history that has been given up, and never votes again.
-    pub is_refuted: bool,
-    /// A recovery has begun to rewrite it, so only a recovery starts it.
-    #[serde(default)]
-    pub is_refounding: bool,
-    /// Where it ended before that. What it has gained since is in a later term, but no other voter's log lacks it.
-    pub ended: Option<LogEnd>,
-    /// The voters that it was last seen to have. etcd counts its votes among those, whoever the voters are by now.
-    #[serde(default)]
-    pub electorate: Vec<MemberId>,
-}
-
-impl OwnLog {
-    /// Whether a history is known to have all of this log.
-    pub fn is_within(&self, end: LogEnd, history: &History) -> bool {
-        let reign = self.followed.filter(|reign| reign.term == end.term);
-        reign.is_some_and(|reign| history.has(Mark { epoch: self.epoch, index: end.index, reign }))
-    }
-}
+use crate::catalog::mark::Mark;
 
 #[derive(Debug, PartialEq)]
-pub(super) enum Verdict {
+pub(crate) enum Verdict {
     Stranger,
     /// It is on the other side of a `dispute`.
     Disputed,
@@ -75,16 +22,24 @@ pub(super) enum Verdict {
 }
 
 impl Known {
-    pub(super) fn latest_mark(&self) -> Option<Mark> {
+    /// Makes this node a witness that more voters than a bare quorum have a mark.
+    pub fn witness(&mut self, mark: Option<Mark>) {
+        // One of a later epoch would take the place of a mark that this epoch may have overlooked.
+        if mark > self.memory.secured && mark.is_some_and(|mark| mark.epoch <= self.membership.history.epoch) {
+            self.memory.secured = mark;
+        }
+    }
+
+    pub fn latest_mark(&self) -> Option<Mark> {
         self.memory.secured.max(self.heard).filter(|mark| mark.epoch >= self.membership.history.epoch)
     }
 
-    pub(super) fn testimony(&self) -> Testimony {
+    pub fn testimony(&self) -> Testimony {
         if self.map.is_some() && self.knows_its_log { Testimony::FirstHand } else { Testimony::FromDisk }
     }
 
     /// Whether this node's log can never become part of the history that is to go on.
-    pub(super) fn log_is_ruled_out(&self) -> bool {
+    pub fn log_is_ruled_out(&self) -> bool {
         let log = &self.memory.log;
         let has_forked =
             |mark: Mark| mark.epoch == log.epoch && log.followed.is_some_and(|reign| mark.rules_out(reign));
@@ -94,20 +49,20 @@ impl Known {
     }
 
     /// Whether this node's stopped voter could start again beside the leader of this history.
-    pub(super) fn could_return(&self, history: &History) -> bool {
+    pub fn could_return(&self, history: &History) -> bool {
         let is_sound = !self.has_failed && !self.is_outdated && !self.disk.cannot_resume;
         is_sound && matches!(self.state, VoterState::Stopped(_, end) if self.memory.log.is_within(end, history))
     }
 
     /// Whether the membership is known to have gone on without this node's voter. One that founds a catalog, or recovers it,
     /// is ahead of any membership.
-    pub(super) fn has_removed(&self, own: MemberId) -> bool {
+    pub fn has_removed(&self, own: MemberId) -> bool {
         let is_current = self.membership.as_of > 0 && self.memory.log.epoch <= self.membership.history.epoch;
         is_current && self.recovery.is_none() && self.membership.members.iter().all(|member| member.id != own)
     }
 
     /// `cluster` is the one that this node is tied to.
-    pub(super) fn hear(
+    pub fn hear(
         &mut self,
         from: &str,
         cluster: Option<u64>,
@@ -161,94 +116,12 @@ impl Known {
     }
 }
 
-impl Voter {
-    /// The latest mark that this node is a witness of.
-    pub fn secured(&self) -> Option<Mark> {
-        self.known.lock().memory.secured
-    }
-
-    /// Makes this node a witness that more voters than a bare quorum have a mark.
-    pub fn witness(&self, mark: Option<Mark>) {
-        let Known { memory, membership, .. } = &mut *self.known.lock();
-        // One of a later epoch would take the place of a mark that this epoch may have overlooked.
-        if mark > memory.secured && mark.is_some_and(|mark| mark.epoch <= membership.history.epoch) {
-            memory.secured = mark;
-            self.unsaved.notify_one();
-        }
-    }
-
-    /// Takes in what a node knows, and tells whether that is of this cluster and its history.
-    pub(super) async fn hear(&self, from: &str, theirs: Membership, secured: Option<Mark>, is_led: bool) -> bool {
-        let stranger = Stranger { met: Instant::now(), running_voters: theirs.voters().filter(|_| is_led).count() };
-        let verdict = self.revise(|known| known.hear(from, self.cluster.get().copied(), theirs, secured, is_led)).await;
-        if verdict == Verdict::Stranger {
-            self.known.lock().strangers.insert(from.into(), stranger);
-        } else {
-            self.known.lock().strangers.remove(from);
-        }
-        if verdict == Verdict::Rival && is_led {
-            self.complain(format!(
-                "this node has seen changes acknowledged that the catalog of {from} lacks, so it stays out of that \
-                 catalog and keeps its log; empty its folder to give those changes up"
-            ));
-        }
-        verdict == Verdict::Ours
-    }
-
-    /// Changes what is known, and saves it.
-    pub(super) async fn revise<T>(&self, change: impl FnOnce(&mut Known) -> T) -> T {
-        let (outcome, is_new) = {
-            let known = &mut *self.known.lock();
-            let (before, memory) = (known.membership.clone(), known.memory.clone());
-            let outcome = change(known);
-            if known.memory != memory {
-                self.unsaved.notify_one();
-            }
-            if known.state != VoterState::Idle && known.log_is_ruled_out() {
-                self.ruled_out.notify_one();
-            }
-            (outcome, known.membership.members != before.members || known.membership.history != before.history)
-        };
-        if is_new && let Err(error) = self.save_membership().await {
-            tracing::warn!(%error, "the voters' membership could not be saved");
-        }
-        outcome
-    }
-
-    async fn save_membership(&self) -> Result<()> {
-        let _saving = self.saving.lock().await;
-        let membership = self.report().membership;
-        // Written twice, so that damage shows.
-        let (path, content) = (self.folder.join(MEMBERSHIP_FILE), encode(&(&membership, &membership)));
-        blocking(move || Ok(replace_file(&path, &content)?)).await
-    }
-
-    pub(super) async fn save_memory(&self) -> Result<()> {
-        let _saving = self.saving.lock().await;
-        let memory = self.known.lock().memory.clone();
-        self.records.remember(MEMORY_FILE, &memory).await
-    }
-
-    /// Saves the memory as soon as it changes, so that no write waits for it, and keeps the report on the disk fresh.
-    pub async fn keep_memory(self: Arc<Self>) {
-        const LOOK_EVERY: Duration = Duration::from_secs(1);
-        loop {
-            if tokio::time::timeout(LOOK_EVERY, self.unsaved.notified()).await.is_ok() {
-                if let Err(error) = self.save_memory().await {
-                    tracing::debug!(%error, "what the voter has seen could not be saved");
-                    self.unsaved.notify_one();
-                }
-                sleep(RETRY_AFTER).await;
-            }
-            _ = self.look_at_disk().await;
-        }
-    }
-}
-
 #[cfg(test)]
 mod tests {
+    use super::super::known::{Memory, OwnLog};
     use super::super::membership::EtcdMember;
     use super::*;
+    use crate::catalog::mark::Reign;
 
     const FIRST: Reign = Reign { term: 2, after: 1, name: 0xa7 };
     const FORK: Reign = Reign { term: 3, after: 90, name: 0x3c };

@@ -34,7 +34,7 @@ pub(crate) enum Testimony {
 }
 
 /// Who is there, by the newest membership that any of them knows.
-pub(super) struct Attendance {
+pub(crate) struct Attendance {
     pub voters: Vec<Testimony>,
     pub founders: usize,
     /// How many nodes answer, with a vote or without.

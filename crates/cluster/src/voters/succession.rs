@@ -1,7 +1,7 @@
 //! Which change of members comes next. The successor comes first: a voter is removed only when another votes in its stead.
 //!
 //! ```text
-//! A B C D e        E is silent, stopped, limping or retiring
+//! A B C D e        E is silent, stopped, limping, leaving, or one too many in its zone
 //! A B C D e (F)    F learns
 //! A B C D e F      F votes, and any two of the six may be lost
 //! A B C D F
@@ -10,11 +10,13 @@
 //! The one exception is a voter whose log is of no use. etcd has one member for each address, so that member must go before its
 //! own node can learn again. It is lost already, so nothing is given up.
 
-use super::log::MemberId;
+use std::cmp::Reverse;
+
+use super::membership::MemberId;
 use crate::placement::voters_wanted;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Condition {
+pub(crate) enum Condition {
     /// It has no log that could ever vote again.
     Wiped,
     /// It has been out of touch for too long.
@@ -28,15 +30,17 @@ pub(super) enum Condition {
 
 /// A member, as its leader sees it.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Seat {
+pub(crate) struct Seat {
     pub id: MemberId,
     pub is_learner: bool,
     pub condition: Condition,
-    /// Its node retires, limps, ails or does not answer.
+    /// Its node stops, retires, limps, ails or does not answer.
     pub should_go: bool,
     /// Its node could start a learner.
     pub can_rejoin: bool,
     pub is_seed: bool,
+    /// How many voters are to stay in its zone. It is 0 without zones.
+    pub votes_in_zone: usize,
 }
 
 impl Seat {
@@ -44,13 +48,13 @@ impl Seat {
         self.condition < Condition::Troubled
     }
 
-    fn stays(&self) -> bool {
+    pub fn stays(&self) -> bool {
         !self.is_learner && !self.is_broken() && !self.should_go
     }
 }
 
 #[derive(Debug, PartialEq)]
-pub(super) enum Step {
+pub(crate) enum Step {
     Rest,
     /// Look again soon.
     Wait,
@@ -63,11 +67,12 @@ pub(super) enum Step {
 }
 
 /// Whether a spare node is worth looking for.
-pub(super) fn is_short(seats: &[Seat], wanted: usize) -> bool {
+pub(crate) fn is_short(seats: &[Seat], wanted: usize) -> bool {
     seats.iter().all(|seat| !seat.is_learner) && seats.iter().filter(|seat| seat.stays()).count() < wanted
 }
 
-pub(super) fn next_step(seats: &[Seat], wanted: usize, has_spare: bool) -> Step {
+/// `has_spare` if a node could take a seat that is empty, or would spread the votes better.
+pub(crate) fn next_step(seats: &[Seat], wanted: usize, has_spare: bool) -> Step {
     let voters = Vec::from_iter(seats.iter().filter(|seat| !seat.is_learner));
     let working = voters.iter().filter(|seat| seat.condition == Condition::Works).count();
     // A leader that has just lost its quorum does not know it yet. Its removal of a stopped voter would wait in the
@@ -77,8 +82,10 @@ pub(super) fn next_step(seats: &[Seat], wanted: usize, has_spare: bool) -> Step 
     }
     let broken = voters.iter().filter(|seat| seat.is_broken()).min_by_key(|seat| seat.condition);
     let leaving = voters.iter().find(|seat| seat.should_go);
-    // One that was being replaced has come back. Seeds stay, since that is where a wiped node looks.
-    let surplus = voters.iter().filter(|_| voters.len() > voters_wanted(usize::MAX)).min_by_key(|seat| seat.is_seed);
+    // A vote is moving to another zone, or one that was being replaced has come back. Seeds stay if they can, since that
+    // is where a wiped node looks.
+    let surplus = voters.iter().filter(|seat| voters.len() > voters_wanted(usize::MAX) || seat.votes_in_zone > 1);
+    let surplus = surplus.min_by_key(|seat| (Reverse(seat.votes_in_zone), seat.is_seed));
     let relieved = broken.filter(|_| voters.len() > wanted).or(leaving.or(surplus).filter(|_| working > wanted));
     if let Some(seat) = relieved {
         return Step::Remove(seat.id);
@@ -93,7 +100,7 @@ pub(super) fn next_step(seats: &[Seat], wanted: usize, has_spare: bool) -> Step 
     let renewable = |condition| voters.iter().find(|seat| seat.condition == condition && seat.can_rejoin);
     if let Some(seat) = renewable(Condition::Wiped) {
         Step::Renew(seat.id)
-    } else if has_spare && voters.len() <= wanted && is_short(seats, wanted) {
+    } else if has_spare && voters.len() <= wanted {
         Step::Add
     } else if let Some(seat) = renewable(Condition::Stopped) {
         Step::Renew(seat.id)
@@ -119,6 +126,7 @@ mod tests {
             should_go: false,
             can_rejoin: matches!(condition, Wiped | Stopped),
             is_seed: true,
+            votes_in_zone: 0,
         };
         (0..).zip(conditions).map(seat).collect()
     }
@@ -128,7 +136,7 @@ mod tests {
         let mut steps = Vec::new();
         for new in 10..100 {
             let learner = Seat { id: new, is_learner: true, is_seed: false, ..self::seats(&[Works])[0] };
-            let step = next_step(seats, 5, spares > 0);
+            let step = next_step(seats, 5, spares > 0 && is_short(seats, 5));
             match step {
                 Step::Rest | Step::Wait => return steps,
                 Step::Add => spares -= 1,

@@ -12,54 +12,20 @@
 //! notice. Within the losses that are promised, the catalog never goes back behind such a mark. So any node that has one
 //! is a witness: no log that ends before it resumes, and a history that lacks it stops.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
-use super::dispute::Extents;
-use super::log::LogEnd;
+use crate::catalog::mark::{LogEnd, Mark, Reign};
 use crate::encoding::{decode, encode};
 
-/// It is the voters' own, and so lies outside the catalog's keys.
-pub(super) const HISTORY_KEY: &str = "whatif-history";
-/// An empty value for each epoch but 0, by which a transaction can require that the catalog has no later one.
-pub(super) const EPOCH_KEYS: &str = "whatif-epochs/";
 /// A mark from before so many elections is taken on trust.
 const REIGNS_KEPT: usize = 32;
-
-pub(super) fn epoch_key(epoch: u64) -> String {
-    format!("{EPOCH_KEYS}{epoch:020}")
-}
-
-/// The time of one leader.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct Reign {
-    pub term: u64,
-    /// It keeps nothing of earlier reigns beyond this index.
-    pub after: u64,
-    pub name: u64,
-}
-
-/// A place in one history. The greater of two is the later.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Mark {
-    pub(super) epoch: u64,
-    pub(super) index: u64,
-    pub(super) reign: Reign,
-}
-
-impl Mark {
-    /// Where a log must end at least, to have this.
-    pub(super) fn end(&self) -> LogEnd {
-        LogEnd { term: self.reign.term, index: self.index }
-    }
-
-    /// Whether a log that has followed this reign can never come to have the mark.
-    pub(super) fn rules_out(&self, reign: Reign) -> bool {
-        reign != self.reign && reign.term >= self.reign.term && reign.after < self.index
-    }
-}
+/// A mark from before so many recoveries is void.
+const EPOCHS_KEPT: usize = 16;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct History {
+pub(crate) struct History {
     /// An operator raises it to go on from one log, which makes earlier marks void. See `recover`.
     pub epoch: u64,
     /// How far the earlier epochs' marks are void. See `dispute`.
@@ -106,6 +72,41 @@ impl History {
         let is_covered = self.reigns.first().is_some_and(|first| first.after < mark.index);
         let has_gone_by = as_of >= mark.index || self.reigns.iter().any(|reign| mark.rules_out(*reign));
         is_covered && has_gone_by && !self.has(mark)
+    }
+}
+
+/// How far each of some epochs has come. Term and index count apart, since an epoch may have had several histories.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Extents(pub(super) BTreeMap<u64, LogEnd>);
+
+impl Extents {
+    pub fn extend(&mut self, epoch: u64, end: LogEnd) {
+        let extent = self.0.entry(epoch).or_default();
+        *extent = LogEnd { term: extent.term.max(end.term), index: extent.index.max(end.index) };
+        if self.0.len() > EPOCHS_KEPT {
+            self.0.pop_first();
+        }
+    }
+
+    pub fn with(mut self, other: &Extents) -> Extents {
+        other.0.iter().for_each(|(epoch, end)| self.extend(*epoch, *end));
+        self
+    }
+
+    /// Whether these reach a place. Nothing is recorded of the epochs before the first, which all count as covered.
+    pub(super) fn cover(&self, epoch: u64, end: LogEnd) -> bool {
+        let is_recorded = self.0.first_key_value().is_some_and(|(first, _)| *first <= epoch);
+        !is_recorded || self.0.get(&epoch).is_some_and(|extent| end.term <= extent.term && end.index <= extent.index)
+    }
+
+    pub fn cover_all(&self, other: &Extents) -> bool {
+        other.0.iter().all(|(epoch, end)| self.cover(*epoch, *end))
+    }
+}
+
+impl History {
+    pub fn overlooks(&self, mark: Option<Mark>) -> bool {
+        mark.is_some_and(|mark| mark.epoch < self.epoch && !self.settled.cover(mark.epoch, mark.end()))
     }
 }
 

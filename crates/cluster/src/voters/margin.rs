@@ -1,0 +1,77 @@
+//! Finding out how many voters have all that the catalog has.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::Instant;
+
+use super::discovery::REPORT_WITHIN;
+use super::host::{CaughtUp, Host};
+use super::known::Known;
+use super::supervisor::{Supervisor, within};
+use crate::placement::{voters_for_a_change, voters_wanted};
+
+/// A reign that is not noted by then never will be, as when its record is damaged.
+const REIGN_NOTED_WITHIN: Duration = Duration::from_secs(10);
+
+impl Known {
+    /// After a recovery, a later reign may have a lower term.
+    fn awaits_reign_since(&mut self, term: u64) -> Instant {
+        self.unnoted.take_if(|(awaited, _)| *awaited != term);
+        self.unnoted.get_or_insert((term, Instant::now())).1
+    }
+}
+
+impl<H: Host> Supervisor<H> {
+    /// Whether every voter that the cluster should have, and could have now, is in touch with a leader.
+    pub async fn is_at_strength(&self) -> bool {
+        let map = self.known.lock().map.clone();
+        self.caught_up(map.map_or(0, |map| voters_wanted(map.node_count()).min(map.up().count()))).await.is_some()
+    }
+
+    /// Whether more voters than a bare quorum have all that the catalog has now. This node is then a witness of that.
+    pub async fn has_margin(&self) -> bool {
+        let nodes = self.known.lock().map.as_ref().map(|map| map.node_count());
+        let Some(voters) = self.caught_up(voters_for_a_change(nodes.unwrap_or(0))).await else { return false };
+        // Without a mark, nothing would stop a recovery that has overlooked what is acknowledged now.
+        if let Some(unmarked) = voters.iter().find(|voter| voter.applied.is_none() && nodes.is_some())
+            && self.known.lock().awaits_reign_since(unmarked.term).elapsed() < REIGN_NOTED_WITHIN
+        {
+            return false;
+        }
+        let mark = voters.iter().map(|voter| voter.applied).min().flatten().filter(|_| nodes.is_some());
+        self.note(|known| known.witness(mark));
+        true
+    }
+
+    /// The first so many voters to be caught up, unless there are fewer.
+    pub(super) async fn caught_up(&self, wanted: usize) -> Option<Vec<CaughtUp>> {
+        let membership = self.known.lock().membership.clone();
+        let mut reads: FuturesUnordered<_> =
+            membership.voters().map(|member| within(REPORT_WITHIN, self.host.catch_up(&member.address))).collect();
+        let mut voters = Vec::new();
+        // A voter that a recovery has gone on from is caught up with itself alone. So is a stranger's, at a voter's address.
+        let is_ours = |voter: &CaughtUp| {
+            voter.history.epoch <= membership.history.epoch
+                && membership.etcd_cluster.is_none_or(|ours| voter.etcd_cluster == Some(ours))
+        };
+        while voters.len() < wanted {
+            voters.extend(reads.next().await?.ok().filter(is_ours));
+        }
+        Some(voters)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_reign_is_awaited_though_one_of_a_higher_term_was_before_a_recovery() {
+        let mut known = Known::default();
+        let first = known.awaits_reign_since(9);
+        tokio::time::advance(REIGN_NOTED_WITHIN).await;
+        assert_eq!([9, 4].map(|term| known.awaits_reign_since(term)), [first, Instant::now()]);
+    }
+}
