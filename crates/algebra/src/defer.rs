@@ -87,7 +87,7 @@ impl Deferrer<'_> {
         let is_deferred = |column: &Column| own.contains(column) && self.deferrable.contains(column);
         let positions: Vec<usize> = (0..self.outputs.len()).filter(|at| is_deferred(&self.outputs[*at])).collect();
         let deferred: Vec<Column> = positions.iter().map(|at| self.outputs[*at]).collect();
-        let is_one_number = matches!(deferred[..], [column] if column.ty != Type::Text);
+        let is_one_number = matches!(deferred[..], [column] if !column.ty.is_held_as_text());
         // Real stages are numbered from 0 up.
         let source = Source::Stage(u32::MAX - self.lookups.len() as u32);
         if deferred.is_empty() || is_one_number {

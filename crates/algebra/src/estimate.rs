@@ -49,7 +49,13 @@ impl Estimate {
                 }
                 estimate
             }
-            Plan::Values { rows, .. } => Estimate::new(rows.len() as f64),
+            Plan::Values { rows, .. } => {
+                // Said now, or a join would make them as many as its own rows.
+                let mut estimate = Estimate::new(rows.len() as f64);
+                let spread = Spread { distinct: estimate.rows, range: None };
+                estimate.columns.extend(plan.columns().into_iter().map(|column| (column, spread)));
+                estimate
+            }
             Plan::Filter { input, conditions } => conditions.iter().fold(of(input), Estimate::filtered),
             Plan::Extend { input, column, value } => {
                 let mut estimate = of(input);

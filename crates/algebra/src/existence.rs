@@ -10,9 +10,11 @@
 //! ```
 //!
 //! That leaves one row for each key if the other conditions read the right side in one inequality, or in one for each
-//! branch of an `OR`. Whatever else they read of it, such as the second end of a band, is a further grouping key.
+//! branch of an `OR`. The inequality may compute with the right side's value, as `b.day + 30 > a.day` does.
+//! Whatever else they read of it, such as the second end of a band, is a further grouping key.
 
-use exact::{Aggregate, Column, Expr, Fold, Function, Result};
+use exact::{Aggregate, Column, Expr, Fold, Function, Result, Type, Value};
+use itertools::Itertools;
 
 use crate::{Fresh, JoinKey, Plan, join_keys};
 
@@ -93,6 +95,9 @@ impl Condensed<'_> {
         let (operand, is_first) = match () {
             _ if self.decides(first) && is_left(second) => (first.clone(), true),
             _ if self.decides(second) && is_left(first) => (second.clone(), false),
+            _ if matches!(comparison, Inequality::Less | Inequality::Greater) => {
+                return self.restate_monotonic(condition);
+            }
             _ => return Ok(false),
         };
         let folds: &[Fold] = match comparison {
@@ -105,12 +110,34 @@ impl Condensed<'_> {
         if comparison == Inequality::Distinct {
             self.key(Expr::call(Function::IsNull, vec![operand.clone()])?);
         }
+        self.try_extremes(condition, &operand, folds)
+    }
+
+    /// The arithmetic stays in the join, since it may fail on rows that meet no left row. With both extremes it does
+    /// not matter whether it rises or falls, and it overflows if it would for any row.
+    fn restate_monotonic(&mut self, condition: &mut Expr) -> Result<bool> {
+        let Some((_, mut operands)) = inequality(condition) else { return Ok(false) };
+        let operand = loop {
+            let Ok(only) = operands.iter().filter(|operand| self.is_read_by(operand)).exactly_one() else {
+                return Ok(false);
+            };
+            match only {
+                _ if self.decides(only) => break only.clone(),
+                Expr::Call { args, .. } if is_monotonic(only) => operands = args,
+                _ => return Ok(false),
+            }
+        };
+        self.try_extremes(condition, &operand, &[Fold::Min, Fold::Max])
+    }
+
+    /// Makes the condition hold if it does with any of these extremes in the operand's place.
+    fn try_extremes(&mut self, condition: &mut Expr, operand: &Expr, folds: &[Fold]) -> Result<bool> {
         let mut branches = vec![];
         for &fold in folds {
             let extreme = self.fresh.column(operand.ty());
             self.extremes.push((extreme, Aggregate::new(fold, operand.clone(), false)?));
             let mut branch = condition.clone();
-            branch.replace(&mut |part| (*part == operand).then_some(extreme.into()));
+            branch.replace(&mut |part| (part == operand).then_some(extreme.into()));
             branches.push(branch);
         }
         *condition = Expr::any(branches);
@@ -130,6 +157,20 @@ impl Condensed<'_> {
         }
         right.aggregate(keys, self.extremes)
     }
+}
+
+/// Whether the call only rises or only falls with any one argument, while the others stay.
+fn is_monotonic(call: &Expr) -> bool {
+    use Function::{Add, Cast, Multiply, Negate, Subtract};
+    let Expr::Call { function, args, ty } = call else { return false };
+    let is_linear = |arg: &Expr| match arg.literal() {
+        // A month later, the evening of the 30th can come after the morning of the 31st.
+        Some(Value::Interval(span)) => span.months == 0,
+        _ => arg.ty().is_number() || arg.ty().is_moment(),
+    };
+    matches!(function, Add | Subtract | Multiply | Negate | Cast)
+        && (ty.is_number() || ty.is_moment() || *ty == Type::Interval)
+        && args.iter().all(is_linear)
 }
 
 /// A comparison that holds for an extreme of some values if it holds for any of them.

@@ -178,7 +178,7 @@ impl ShardTask {
         let mut batches = step.batches(step.start(shards, Some(&permit)).await?);
         let mut encoder = Encoder::new(&step.types(), &Layout::default());
         let mut rows = step.dataflow.node.transit.hold();
-        let release = Release::around(&step.inputs);
+        let release = Release::around(step);
         let encoding = async move {
             while let Some(batch) = batches.try_next().await? {
                 encoder.push(&batch).into_iter().try_for_each(|segment| rows.push_segment(segment))?;

@@ -201,7 +201,7 @@ impl Store {
             narrow_steps.push(narrow);
         }
         let (scan, rows) = start_together(&narrow_steps, shard.as_slice(), &permit).await?;
-        let release = Release::around(&step.inputs);
+        let release = Release::around(step);
         let writing = async move {
             let draining = writers.into_iter().zip(rows).map(|(writer, batches)| writer.drain(batches));
             let ((), drained) = try_join(scan, try_join_all(draining)).await?;

@@ -83,7 +83,7 @@ impl Accumulator {
         let Aggregate { fold, ty, .. } = *aggregate;
         let state = match fold {
             Fold::Count => State::Counts(Vec::new()),
-            _ if ty.is_number() || ty.is_moment() => State::Narrow(Numbers { scale: ty.scale(), ..Numbers::default() }),
+            _ if ty.is_held_as_digits() => State::Narrow(Numbers { scale: ty.scale(), ..Numbers::default() }),
             _ if ty == Type::Bool => State::Truths(Vec::new()),
             _ => State::Values(Vec::new()),
         };
@@ -122,7 +122,7 @@ impl Accumulator {
             }
             State::Wide(numbers) => {
                 if Number::of(values).and_then(|number| numbers.fold(self.fold, &number, rows)).is_none() {
-                    let carrier = if self.ty.is_moment() { self.ty } else { Type::Numeric };
+                    let carrier = if self.ty.is_number() { Type::Numeric } else { self.ty };
                     self.state = State::Values(numbers.take(numbers.digits.len(), carrier).values().collect());
                     return self.update(values, groups, group_count);
                 }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Accumulator, Code, Error, Expr, Result, Type, Vector, kernel};
+use crate::{Accumulator, Code, Error, Expr, Function, Result, Type, Value, Vector, kernel};
 
 /// How many more digits a sum has room for than its values. No query gets through 10^15 rows.
 const SUM_DIGITS: u32 = 15;
@@ -52,6 +52,15 @@ impl Aggregate {
             Fold::Sum => self.ty.is_float(),
             Fold::Min | Fold::Max => self.ty.has_synonyms(),
         }
+    }
+
+    /// Its result for a group of one row.
+    pub fn of_one_row(&self) -> Result<Expr> {
+        if self.fold != Fold::Count {
+            return self.argument.clone().cast(self.ty);
+        }
+        let [none, one] = [0, 1].map(|count| Expr::Literal(Value::Int(count), self.ty));
+        Expr::call(Function::Case, vec![Expr::call(Function::IsNull, vec![self.argument.clone()])?, none, one])
     }
 
     /// Its result for each run of its argument's values. `ends` has the row after each run's last. Not for `DISTINCT`.

@@ -60,6 +60,9 @@ impl Vector {
                 let value = |digits: i128| Value::from_digits(digits.clamp(*legal.start(), *legal.end()), self.ty);
                 Some((value(min), value(max)))
             }
+            None if let Data::Scaled(scaled) = &self.data => {
+                scaled.fixed.bounds().range.map(|(min, max)| (min.canonical(), max.canonical()))
+            }
             None if let Data::Text(texts) = &self.data => {
                 let texts = || (0..self.len).filter(|row| !self.is_null(*row)).map(|row| texts.value(row));
                 texts().min().zip(texts().max()).map(|(min, max)| (Value::Text(min.into()), Value::Text(max.into())))
@@ -190,6 +193,7 @@ impl Expr {
             Cast if (first.is_number() && ty.is_number()) || (first.is_moment() && ty.is_moment()) => {
                 self.corners(ranges)
             }
+            Cast if first.is_held_as_text() && ty == Type::Text => Some(ranges[0].clone()),
             DateTrunc if fixed(0) => self.corners(ranges),
             Extract
                 if self.args()[1].ty().is_moment() && Unit::named(self.args()[0].literal_text()?)? == Unit::Year =>
@@ -239,9 +243,11 @@ impl Expr {
 
 fn cast_can_fail(from: Type, to: Type) -> bool {
     match (from, to) {
+        (Type::Time, Type::Interval) | (Type::Interval, Type::Time) => false,
+        (Type::Text, _) => to != Type::Text,
         _ if from.is_float() => !matches!(to, Type::Text | Type::Float8),
         (Type::Decimal { precision: Some(_), .. }, Type::Float4 | Type::Float8) => false,
-        (_, Type::Text | Type::Numeric | Type::Decimal { precision: None, .. }) if from != Type::Text => false,
+        (_, Type::Text | Type::Numeric | Type::Decimal { precision: None, .. }) => false,
         (Type::Bool, _) | (Type::Int4, Type::Bool) | (Type::Timestamp | Type::Timestamptz, _) => false,
         _ if from.is_integer() && (to.is_integer() || to.is_float()) => to < from,
         _ if from.is_number() && to.is_number() => {

@@ -196,6 +196,7 @@ impl Unit {
         let unit = Unit::named(name).ok_or_else(|| unrecognized(name, ty))?;
         let lacking = match ty {
             Type::Date => unit < Unit::Day,
+            Type::Time => (Unit::Day..Unit::Epoch).contains(&unit),
             Type::Interval => unit == Unit::Week || (Unit::DayOfWeek..Unit::Epoch).contains(&unit),
             _ => false,
         };

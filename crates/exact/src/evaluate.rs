@@ -35,6 +35,14 @@ impl Expr {
         .evaluate(self)
     }
 
+    /// As [`Expr::evaluate`], without floats.
+    pub(crate) fn evaluate_unfused(&self, rows: usize, input: &dyn Fn(Column) -> Vector) -> Result<Vector> {
+        if rows == 0 {
+            return Ok(Vector::from_values(&[], self.ty()));
+        }
+        Batch { rows, input, fusing: None, careful: false }.evaluate(self)
+    }
+
     /// As [`Expr::evaluate`], for at least one row. `operands` supplies the same columns in whatever form they are held,
     /// which spares most arithmetic from making vectors of them.
     pub fn evaluate_factored<'a>(

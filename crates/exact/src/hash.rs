@@ -61,6 +61,19 @@ fn hash_decimal(mut digits: i64, mut scale: u16) -> u64 {
     hash_bytes(&digits.to_le_bytes()[..bits_with_sign.div_ceil(8) as usize], u64::from(scale) << 32)
 }
 
+/// As [`hash_decimal`], in 128 bits.
+fn hash_wide_decimal(mut digits: i128, mut scale: u16) -> u64 {
+    loop {
+        match i64::try_from(digits) {
+            Ok(narrow) => return hash_decimal(narrow, scale),
+            Err(_) if scale > 0 && digits & 1 == 0 && digits % 10 == 0 => (digits, scale) = (digits / 10, scale - 1),
+            Err(_) => break,
+        }
+    }
+    let bits_with_sign = i128::BITS + 1 - (digits ^ (digits >> 127)).leading_zeros();
+    hash_bytes(&digits.to_le_bytes()[..bits_with_sign.div_ceil(8) as usize], u64::from(scale) << 32)
+}
+
 impl Vector {
     /// Each row's [`Value::stable_hash`].
     pub fn hashes(&self) -> ScalarBuffer<u64> {
@@ -83,6 +96,8 @@ impl Vector {
             Data::Text(texts) => self.mix_each(hashes, |row| hash_bytes(texts.value(row).as_bytes(), 0)),
             Data::Bool(truths) => self.mix_each(hashes, |row| scramble(truths.value(row).into())),
             Data::Narrow { values, .. } => self.mix_each(hashes, |row| hash_decimal(values[row], self.ty.scale())),
+            Data::Wide(values) => self.mix_each(hashes, |row| hash_wide_decimal(values[row], self.ty.scale())),
+            Data::Scaled(scaled) => scaled.fixed.clone().masked(self.nulls.as_ref()).mix_hashes(hashes),
             _ => self.mix_each(hashes, |row| self.value(row).stable_hash()),
         }
     }

@@ -30,7 +30,7 @@ impl Interval {
     }
 
     /// The microseconds by which intervals are compared.
-    pub(crate) fn span(self) -> i128 {
+    pub fn span(self) -> i128 {
         calendar::midnight(i64::from(self.months) * MONTH_DAYS + i64::from(self.days)) + i128::from(self.micros)
     }
 

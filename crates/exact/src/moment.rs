@@ -28,7 +28,7 @@ impl DateOrder {
         governor::checkpoint();
         match ty {
             Type::Date => Ok(Value::Date(parse(text, ty, self)? as i32)),
-            Type::Timestamp | Type::Timestamptz => parse(text, ty, self).map(Value::Timestamp),
+            Type::Timestamp | Type::Timestamptz | Type::Time => parse(text, ty, self).map(Value::Timestamp),
             _ => Value::parse(text, ty),
         }
     }
@@ -46,7 +46,7 @@ impl DateOrder {
     }
 }
 
-/// Days since 1970 for a date, and microseconds for a timestamp.
+/// Days since 1970 for a date, and microseconds for a timestamp. For a time, microseconds since midnight.
 pub(crate) fn parse(text: &str, ty: Type, order: DateOrder) -> Result<i64> {
     let lower = crate::value::trim(text).to_ascii_lowercase();
     match lower.as_str() {
@@ -63,18 +63,28 @@ pub(crate) fn parse(text: &str, ty: Type, order: DateOrder) -> Result<i64> {
         Some((moment, place)) if is_a_place(place) => (moment.trim_end(), Some(place)),
         _ => (lower.as_str(), None),
     };
-    let Some(Written { date, is_in_doubt, clock: [hour, minute, second], fraction, offset }) =
-        Scanner(moment).moment(order).filter(|written| place.is_none() || written.offset.is_none())
+    let written = match ty {
+        // A date before the time and a zone after it count for nothing.
+        Type::Time if moment.contains(':') => Scanner(moment).time_of_day().or_else(|| Scanner(moment).moment(order)),
+        Type::Time => None,
+        _ => Scanner(moment).moment(order),
+    };
+    let Some(Written { date, is_in_doubt, time, offset }) =
+        written.filter(|written| place.is_none() || written.offset.is_none())
     else {
-        return Err(Error::new(Code::BAD_DATETIME, format!("invalid input syntax for type {ty}: \"{text}\""))
-            .with_hint("Write it as 2026-03-01 or 2026-03-01 14:30:00, with any time zone as +01 or Europe/Paris."));
+        let hint = match ty {
+            Type::Time => "Write it as 14:30 or 14:30:00.",
+            _ => "Write it as 2026-03-01 or 2026-03-01 14:30:00, with any time zone as +01 or Europe/Paris.",
+        };
+        return Err(
+            Error::new(Code::BAD_DATETIME, format!("invalid input syntax for type {ty}: \"{text}\"")).with_hint(hint)
+        );
     };
     if is_in_doubt && order == DateOrder::Undeclared {
         let message = format!("DateStyle has not been set, and must tell the day from the month in \"{text}\"");
         return Err(Error::new(Code::BAD_DATETIME, message).with_hint(SET_DATESTYLE));
     }
-    let time = hour * HOUR + minute * MINUTE + second * SECOND + fraction;
-    let Some(date) = date.filter(|date| date.exists() && minute < 60 && second <= 60 && time <= DAY) else {
+    let Some((date, time)) = date.filter(|date| date.exists()).zip(time) else {
         let error = Error::new(Code::DATETIME_OVERFLOW, format!("date/time field value out of range: \"{text}\""));
         return Err(if DateOrder::matters_to(text) { error.with_hint(SET_DATESTYLE) } else { error });
     };
@@ -85,6 +95,7 @@ pub(crate) fn parse(text: &str, ty: Type, order: DateOrder) -> Result<i64> {
     let clock = calendar::midnight(date.days()) + i128::from(time);
     match (ty, zone) {
         (Type::Date, _) => calendar::date(date.days()).map(i64::from),
+        (Type::Time, _) => Ok(time),
         (Type::Timestamp, _) => calendar::timestamp(clock),
         (_, Some(zone)) => zone.instant_of(calendar::timestamp(clock)?),
         (_, None) => calendar::timestamp(clock - i128::from(offset)),
@@ -112,8 +123,8 @@ struct Written {
     /// None in year 0, which nobody lived in.
     date: Option<Civil>,
     is_in_doubt: bool,
-    clock: [i64; 3],
-    fraction: i64,
+    /// Microseconds since midnight. None if no clock shows it.
+    time: Option<i64>,
     offset: Option<i64>,
 }
 
@@ -181,28 +192,38 @@ impl<'a> Scanner<'a> {
         }
     }
 
+    /// Reads [`Written::time`].
+    fn clock(&mut self) -> Option<Option<i64>> {
+        let (mut hour, minute) = (self.number()?.0, self.eat(":").then(|| self.number())??.0);
+        let (mut second, mut fraction) = (0, 0);
+        if self.eat(":") {
+            second = self.number()?.0;
+            if self.eat(".") {
+                fraction = fraction_micros(self.run(|c| c.is_ascii_digit()))?;
+            }
+        }
+        let afternoon = self.eat_word("pm");
+        if afternoon || self.eat_word("am") {
+            // Past 12 it is out of range, as 25 is.
+            hour = if hour > 12 { 25 } else { hour % 12 + 12 * i64::from(afternoon) };
+        }
+        let time = hour * HOUR + minute * MINUTE + second * SECOND + fraction;
+        Some((minute < 60 && second <= 60 && time <= DAY).then_some(time))
+    }
+
+    fn time_of_day(mut self) -> Option<Written> {
+        let (time, offset) = (self.clock()?, Some(self.offset()?));
+        self.0.is_empty().then(|| Written { date: Some(Civil::new(1970, 1, 1)), is_in_doubt: false, time, offset })
+    }
+
     fn moment(mut self, order: DateOrder) -> Option<Written> {
         let WrittenDate { year: (year, year_digits), month, day, is_in_doubt } = self.date(order)?;
         // A time that a hyphen joins to its date would pass for an offset.
         if self.0.starts_with('-') {
             return None;
         }
-        let (mut clock, mut fraction) = ([0; 3], 0);
-        if self.eat_word("t") || self.0.starts_with(|c: char| c.is_ascii_digit()) {
-            clock[0] = self.number()?.0;
-            clock[1] = self.eat(":").then(|| self.number())??.0;
-            if self.eat(":") {
-                clock[2] = self.number()?.0;
-                if self.eat(".") {
-                    fraction = fraction_micros(self.run(|c| c.is_ascii_digit()))?;
-                }
-            }
-            let afternoon = self.eat_word("pm");
-            if afternoon || self.eat_word("am") {
-                // Past 12 it is out of range, as 25 is.
-                clock[0] = if clock[0] > 12 { 25 } else { clock[0] % 12 + 12 * i64::from(afternoon) };
-            }
-        }
+        let has_time = self.eat_word("t") || self.0.starts_with(|c: char| c.is_ascii_digit());
+        let time = if has_time { self.clock()? } else { Some(0) };
         let early_era = self.eat_word("bc");
         let left = self.0.trim_start().len();
         let offset = Some(self.offset()?).filter(|_| self.0.len() < left);
@@ -213,7 +234,7 @@ impl<'a> Scanner<'a> {
             _ => year,
         };
         let date = (year != 0).then(|| Civil::new(if before_christ { 1 - year } else { year }, month, day));
-        self.0.is_empty().then_some(Written { date, is_in_doubt, clock, fraction, offset })
+        self.0.is_empty().then_some(Written { date, is_in_doubt, time, offset })
     }
 
     fn offset(&mut self) -> Option<i64> {

@@ -70,7 +70,7 @@ impl Function {
             (DateTrunc | Extract | DatePart | TimeZone | ToChar | ToTimestamp | Append | Concat | ConcatWith, _) => {
                 Type::Text
             }
-            (Add, Some(Type::Timestamp | Type::Timestamptz)) => Type::Interval,
+            (Add, Some(Type::Timestamp | Type::Timestamptz | Type::Time)) => Type::Interval,
             (Multiply | Divide, Some(Type::Interval)) => Type::Float8,
             _ => peer.unwrap_or(Type::Text),
         }
@@ -135,7 +135,10 @@ impl Expr {
         if function == Function::Substring && args.iter().map(Expr::ty).eq([Type::Text; 2]) {
             function = Function::RegexGroup;
         }
-        let (wanted, ty) = resolve(&function, &args)?;
+        let (wanted, ty) = match resolve(&function, &args) {
+            Err(error) if error.code == Code::UNKNOWN_FUNCTION => resolve_converted(&function, &args).ok_or(error)?,
+            resolved => resolved?,
+        };
         if let Some(Err(refusal @ Error { code: Code::UNSUPPORTED, .. })) = read_pattern(&function, &args) {
             return Err(refusal);
         }
@@ -166,10 +169,23 @@ pub(crate) fn read_pattern(function: &Function, args: &[Expr]) -> Option<Result<
     })
 }
 
+/// What has no form for a `time` takes it as an interval.
+fn resolve_converted(function: &Function, args: &[Expr]) -> Option<(Vec<Type>, Type)> {
+    let convert = |arg: &Expr| match arg.ty() {
+        Type::Time => arg.clone().cast(Type::Interval).ok(),
+        _ => Some(arg.clone()),
+    };
+    let adds_times = *function == Function::Add && args.iter().all(|arg| arg.ty() == Type::Time);
+    if adds_times {
+        return None;
+    }
+    resolve(function, &args.iter().map(convert).collect::<Option<Vec<_>>>()?).ok()
+}
+
 /// The types to cast the arguments to, and the result's.
 fn resolve(function: &Function, args: &[Expr]) -> Result<(Vec<Type>, Type)> {
     use Function::*;
-    use Type::{Bool, Date, Int2, Int4, Interval, Text, Timestamp, Timestamptz};
+    use Type::{Bool, Date, Int2, Int4, Interval, Text, Time, Timestamp, Timestamptz};
     let types: Vec<Type> = args.iter().map(Expr::ty).collect();
     if let Some(in_floats) = float::signature(function, &types) {
         return Ok(in_floats);
@@ -241,6 +257,8 @@ fn resolve(function: &Function, args: &[Expr]) -> Result<(Vec<Type>, Type)> {
         (Subtract, &[a, b]) if a.is_moment() && b.is_moment() => (vec![a.max(b); 2], Interval),
         (Add | Subtract, &[ty, Interval]) if ty.is_moment() => (vec![timestamp(ty), Interval], timestamp(ty)),
         (Add, &[Interval, ty]) if ty.is_moment() => (vec![Interval, timestamp(ty)], timestamp(ty)),
+        (Add | Subtract, [Time, Interval]) | (Add, [Interval, Time]) => unchanged(Time),
+        (Subtract, [Time, Time]) => unchanged(Interval),
         (Add | Subtract, [Interval, Interval]) => unchanged(Interval),
         (Multiply | Divide, [Interval, ty]) | (Multiply, [ty, Interval]) if is_real(ty) => unchanged(Interval),
         (DateTrunc, &[Text, ty]) if ty.is_moment() => {
@@ -248,13 +266,16 @@ fn resolve(function: &Function, args: &[Expr]) -> Result<(Vec<Type>, Type)> {
             args[0].literal_text().map(|unit| Unit::to_truncate(unit, ty)).transpose()?;
             (vec![Text, ty], ty)
         }
-        (Extract, &[Text, ty]) if ty.is_moment() || ty == Interval => {
+        (Extract, &[Text, ty]) if ty.is_moment() || matches!(ty, Interval | Time) => {
             let unit = args[0].literal_text().map(|unit| Unit::to_extract(unit, ty)).transpose()?;
             unchanged(unit.map_or(Type::Numeric, |unit| Type::decimal(Some(field_digits(unit, ty)), unit.scale(ty))))
         }
-        (DatePart, &[Text, ty]) if ty.is_moment() || ty == Interval => (vec![Text, timestamp(ty)], Type::Float8),
+        (DatePart, &[Text, ty]) if ty.is_moment() || matches!(ty, Interval | Time) => {
+            (vec![Text, timestamp(ty)], Type::Float8)
+        }
         (TimeZone, [Text, Timestamp]) | (ToTimestamp, [Text, Text]) => unchanged(Timestamptz),
         (TimeZone, [Text, Date | Timestamptz]) => (vec![Text, Timestamptz], Timestamp),
+        (TimeZone, [_, Time]) => return Err(Error::unsupported("type time with time zone")),
         (TimeZone, [Interval, _]) => return Err(Error::unsupported("an interval as a time zone")),
         (ToTimestamp, [ty]) if is_real(ty) => (vec![Type::Float8], Timestamptz),
         (DateTrunc, [Text, _, Text]) => return Err(Error::unsupported("date_trunc with a time zone")),

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use arrow::datatypes::{DataType, IntervalUnit, TimeUnit};
 use serde::{Deserialize, Serialize};
 
-use crate::calendar::{DATES, TIMESTAMPS};
+use crate::calendar::{DATES, DAY, TIMESTAMPS};
 use crate::numeric::TENS;
 use crate::{Code, Error, Result};
 
@@ -36,6 +36,9 @@ pub enum Type {
     Float8,
     /// Text that clients are told is `jsonb`. Only results hold it.
     Json,
+    /// A time of day, without a zone.
+    Time,
+    Uuid,
 }
 
 impl Type {
@@ -50,7 +53,8 @@ impl Type {
             Type::Decimal { precision: Some(..=18), scale } => DataType::Decimal64(18, scale as i8),
             Type::Decimal { precision: Some(_), scale } => DataType::Decimal128(38, scale as i8),
             Type::Decimal { precision: None, .. } | Type::Numeric => DataType::BinaryView,
-            Type::Text | Type::Json => DataType::Utf8View,
+            Type::Text | Type::Json | Type::Uuid => DataType::Utf8View,
+            Type::Time => DataType::Time64(TimeUnit::Microsecond),
             Type::Date => DataType::Date32,
             Type::Timestamp | Type::Timestamptz => DataType::Timestamp(TimeUnit::Microsecond, None),
             // The nanoseconds' field holds microseconds, or long intervals would not fit.
@@ -72,6 +76,16 @@ impl Type {
     /// See [`crate::Function::Canonical`].
     pub fn has_synonyms(self) -> bool {
         matches!(self, Type::Numeric | Type::Interval) || self.is_float()
+    }
+
+    /// Whether its values are [`crate::Value::Text`], and compare as their bytes do.
+    pub fn is_held_as_text(self) -> bool {
+        matches!(self, Type::Text | Type::Json | Type::Uuid)
+    }
+
+    /// Whether vectors hold its values as integers, where they fit.
+    pub fn is_held_as_digits(self) -> bool {
+        self.is_number() || self.is_moment() || self == Type::Time
     }
 
     /// The type that PostgreSQL gives to `CASE`, `UNION` and the like over these two, if there is one.
@@ -103,6 +117,8 @@ impl Type {
             _ if (real(self) && real(to)) || (self.is_moment() && to.is_moment()) => {
                 Some(if self < to { Coercion::Implicit } else { Coercion::Assignment })
             }
+            (Type::Time, Type::Interval) => Some(Coercion::Implicit),
+            (Type::Timestamp | Type::Timestamptz | Type::Interval, Type::Time) => Some(Coercion::Assignment),
             (_, Type::Text) => Some(Coercion::Assignment),
             (Type::Text, _) | (Type::Int4, Type::Bool) | (Type::Bool, Type::Int4) => Some(Coercion::Explicit),
             _ => None,
@@ -169,6 +185,7 @@ impl Type {
             }
             Type::Date => widen(DATES),
             Type::Timestamp | Type::Timestamptz => widen(TIMESTAMPS),
+            Type::Time => widen(0..=DAY),
             _ => None,
         }
     }
@@ -189,6 +206,8 @@ impl Type {
             Type::Float4 => (700, 4),
             Type::Float8 => (701, 8),
             Type::Json => (3802, -1),
+            Type::Time => (1083, 8),
+            Type::Uuid => (2950, 16),
         }
     }
 
@@ -208,6 +227,8 @@ impl Type {
             Type::Float4 => "real",
             Type::Float8 => "double precision",
             Type::Json => "jsonb",
+            Type::Time => "time without time zone",
+            Type::Uuid => "uuid",
         }
     }
 }

@@ -8,7 +8,7 @@ use num_traits::{Signed, ToPrimitive};
 use serde::{Deserialize, Serialize};
 
 use crate::numeric::{Rounding, write_decimal};
-use crate::{Code, Error, Interval, Numeric, Result, Type, calendar, moment};
+use crate::{Code, Error, Interval, Numeric, Result, Type, calendar, moment, uuid};
 
 /// `==` is identity: 1.0 and 1.00 differ. [`Value::compare`] is SQL's comparison.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -20,7 +20,7 @@ pub enum Value {
     Text(Arc<str>),
     /// Days since 1970.
     Date(i32),
-    /// Microseconds since 1970.
+    /// Microseconds since 1970, or for a time of day since midnight.
     Timestamp(i64),
     Interval(Interval),
     /// The bits of an `f64`.
@@ -75,7 +75,10 @@ impl Value {
             }
             Type::Decimal { .. } | Type::Numeric => Ok(Value::Numeric(Numeric::parse(text)?.fit(ty)?)),
             Type::Text | Type::Json => Ok(Value::Text(text.into())),
-            Type::Date | Type::Timestamp | Type::Timestamptz => moment::DateOrder::MonthFirst.read(text, ty),
+            Type::Date | Type::Timestamp | Type::Timestamptz | Type::Time => {
+                moment::DateOrder::MonthFirst.read(text, ty)
+            }
+            Type::Uuid => uuid::parse(text).map(uuid::value).ok_or_else(invalid),
             Type::Interval => Interval::parse(text).map(Value::Interval),
             Type::Float4 | Type::Float8 => {
                 let parsed =
@@ -114,7 +117,7 @@ impl Value {
         match ty {
             Type::Decimal { scale, .. } => Value::Numeric(Numeric::new(digits, scale)),
             Type::Date => Value::Date(digits as i32),
-            Type::Timestamp | Type::Timestamptz => Value::Timestamp(digits as i64),
+            Type::Timestamp | Type::Timestamptz | Type::Time => Value::Timestamp(digits as i64),
             _ => Value::Int(digits as i64),
         }
     }
@@ -163,6 +166,7 @@ impl Value {
                 write_decimal(digits.is_negative(), &digits.magnitude().to_string(), *scale, out);
             }
             Value::Text(text) => out.extend_from_slice(text.as_bytes()),
+            Value::Timestamp(micros) if ty == Type::Time => moment::write_time(*micros as u64, out),
             Value::Date(days) => moment::write_date((*days).into(), out),
             Value::Timestamp(micros) => {
                 moment::write_timestamp(*micros, b' ', if ty == Type::Timestamptz { "+00" } else { "" }, out);
@@ -208,7 +212,7 @@ impl Value {
             Value::Int(_) | Value::Numeric(_) => text,
             Value::Text(_) if ty == Type::Json => text,
             Value::Float(_) => Numeric::parse(&text).map_or_else(|_| json_string(&text), |number| number.to_string()),
-            Value::Timestamp(micros) => {
+            Value::Timestamp(micros) if ty != Type::Time => {
                 let mut iso = Vec::new();
                 moment::write_timestamp(*micros, b'T', if ty == Type::Timestamptz { "+00:00" } else { "" }, &mut iso);
                 json_string(&String::from_utf8_lossy(&iso))
@@ -285,6 +289,10 @@ impl Value {
             (Value::Date(days), _) if to.is_moment() => {
                 calendar::timestamp(calendar::midnight((*days).into())).map(Value::Timestamp)
             }
+            (Value::Timestamp(micros) | Value::Interval(Interval { micros, .. }), Type::Time) => {
+                Ok(Value::Timestamp(micros.rem_euclid(calendar::DAY)))
+            }
+            (&Value::Timestamp(micros), Type::Interval) => Ok(Value::Interval(Interval { months: 0, days: 0, micros })),
             (Value::Timestamp(micros), Type::Date) => Ok(Value::Date(micros.div_euclid(calendar::DAY) as i32)),
             (Value::Timestamp(_), _) if to.is_moment() => Ok(self.clone()),
             _ => Err(no_cast(from, to)),

@@ -6,7 +6,7 @@ use num_traits::Signed;
 use crate::calendar::{self, Civil};
 use crate::numeric::{MAX_SCALE, Rounding, big_ten, not_finite};
 use crate::value::utf8;
-use crate::{Code, Error, Interval, Numeric, Result, Type, Value};
+use crate::{Code, Error, Interval, Numeric, Result, Type, Value, uuid};
 
 /// The day that PostgreSQL counts from.
 const EPOCH_DAYS: i64 = Civil::new(2000, 1, 1).days();
@@ -32,6 +32,11 @@ impl Value {
             Type::Int8 => Value::Int(i64::from_be_bytes(exactly(bytes)?)),
             Type::Decimal { .. } | Type::Numeric => Value::Numeric(read_numeric(bytes)?.fit(ty)?),
             Type::Text => Value::Text(utf8(bytes)?.into()),
+            Type::Uuid => uuid::value(u128::from_be_bytes(exactly(bytes)?)),
+            Type::Time => match i64::from_be_bytes(exactly(bytes)?) {
+                micros @ 0..=calendar::DAY => Value::Timestamp(micros),
+                _ => return Err(Error::new(Code::DATETIME_OVERFLOW, "time out of range")),
+            },
             Type::Json => Value::Text(utf8(bytes.strip_prefix(&[JSONB_VERSION]).ok_or_else(malformed)?)?.into()),
             Type::Date => match i32::from_be_bytes(exactly(bytes)?) {
                 i32::MIN | i32::MAX => return Err(not_finite("infinity")),
@@ -64,7 +69,9 @@ impl Value {
             (Value::Int(number), _) => out.extend(number.to_be_bytes()),
             (Value::Numeric(number), _) => write_numeric(number, out),
             (Value::Text(text), Type::Json) => out.extend([JSONB_VERSION].into_iter().chain(text.bytes())),
+            (Value::Text(text), Type::Uuid) => out.extend(uuid::parse(text).expect("it was read").to_be_bytes()),
             (Value::Text(text), _) => out.extend_from_slice(text.as_bytes()),
+            (Value::Timestamp(micros), Type::Time) => out.extend(micros.to_be_bytes()),
             (Value::Date(days), _) => out.extend((days - EPOCH_DAYS as i32).to_be_bytes()),
             (Value::Timestamp(micros), _) => out.extend((micros - EPOCH_DAYS * calendar::DAY).to_be_bytes()),
             (Value::Interval(interval), _) => {

@@ -10,7 +10,7 @@ pub fn limit(ty: Type) -> Option<i64> {
         Type::Int2 => Some(i16::MAX.into()),
         Type::Int4 | Type::Date => Some(i32::MAX.into()),
         Type::Decimal { precision: Some(digits @ ..19), .. } => Some(10_i64.pow(digits.into()) - 1),
-        Type::Int8 | Type::Decimal { .. } | Type::Timestamp | Type::Timestamptz => Some(i64::MAX),
+        Type::Int8 | Type::Decimal { .. } | Type::Timestamp | Type::Timestamptz | Type::Time => Some(i64::MAX),
         _ => None,
     }
 }
@@ -32,7 +32,7 @@ pub fn of_value(value: &Value, ty: Type) -> Option<i64> {
     match (value, ty) {
         (Value::Bool(truth), Type::Bool) => Some((*truth).into()),
         (Value::Date(days), Type::Date) => Some((*days).into()),
-        (Value::Timestamp(micros), Type::Timestamp | Type::Timestamptz) => Some(*micros),
+        (Value::Timestamp(micros), Type::Timestamp | Type::Timestamptz | Type::Time) => Some(*micros),
         (Value::Int(whole), _) => rescale(*whole, 0),
         (Value::Numeric(number), _) => rescale(i64::try_from(&number.digits).ok()?, number.scale),
         _ => None,

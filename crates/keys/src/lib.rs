@@ -6,7 +6,9 @@
 //! |---|---|
 //! | [`integers`] | values as plain integers, where they have that form |
 //! | [`ranks`] | numbers for a fixed set of integers: by place, by a bitmap or by a hash table |
-//! | [`numbering`] | numbers for rows of several columns, in the order in which they first appear |
+//! | [`distinct`] | numbers for rows of words, in the order in which they first appear |
+//! | [`numbering`] | words for rows that are all at hand: so dense that an array can mostly stand in for `distinct` |
+//! | [`rows`] | words for rows that come in batches, in a layout that widens as it must |
 //! | [`index`] | from a join's key to the rows that have it |
 //! | [`sketch`] | about how many different keys there are |
 
@@ -27,8 +29,10 @@ macro_rules! vectorised {
     };
 }
 
+pub mod distinct;
 pub mod index;
 pub mod integers;
 pub mod numbering;
 pub mod ranks;
+pub mod rows;
 pub mod sketch;

@@ -8,13 +8,19 @@ use arrow::buffer::NullBuffer;
 use exact::{Data, SmallNumeric, Type, Value, Vector, lanes};
 use hashbrown::HashMap;
 
+use crate::distinct::Distinct;
 use crate::integers::Integers;
 use crate::ranks::Ranks;
-use crate::sketch::Sketch;
 
 /// An array beats a hash table while it has no more than this many slots a row, and this many in all.
 const ARRAY_SLOTS_PER_ROW: usize = 16;
 const ARRAY_SLOTS_MAX: usize = 1 << 22;
+
+/// Keys are looked up in vectors, so many at a time, while none of them is new.
+const STRIP_ROWS: usize = 256;
+
+/// The hash table overlaps the cache misses of so many keys.
+const HASHED_ROWS: usize = 2048;
 
 /// The longest text that Arrow keeps inside its view.
 const INLINE_BYTES: usize = 12;
@@ -44,9 +50,9 @@ impl Keys {
     }
 
     /// Adds a column that is numbered already, below `count`.
-    pub fn push_ids(&mut self, ids: impl Iterator<Item = u32>, count: usize) {
+    pub fn push_ids(&mut self, ids: &[u32], count: usize) {
         if let Some(radix) = self.make_room(count as u64) {
-            self.keys.iter_mut().zip(ids).for_each(|(key, id)| *key += u64::from(id) * radix);
+            add_ids(&mut self.keys, ids, radix);
         }
     }
 
@@ -59,7 +65,7 @@ impl Keys {
             let mut alone = Keys { span: u64::MAX, ..Keys::new(self.keys.len()) };
             add_digits(&mut alone.keys, values, min, 1);
             let Numbered { ids, firsts } = alone.number();
-            self.push_ids(ids.into_iter(), firsts.len());
+            self.push_ids(&ids, firsts.len());
         } else if let Some(radix) = self.make_room(max.abs_diff(min) + 1) {
             add_digits(&mut self.keys, values, min, radix);
         }
@@ -73,12 +79,12 @@ impl Keys {
         let Some(Integers { mut values, nulls }) = Integers::of(vector) else {
             let mut interner = Interner::default();
             let ids = interner.ids(vector);
-            return self.push_ids(ids.into_iter(), interner.len());
+            return self.push_ids(&ids, interner.len());
         };
         if let Some(nulls) = nulls {
             let filler = values[0];
             values = values.iter().zip(&nulls).map(|(&value, valid)| if valid { value } else { filler }).collect();
-            self.push_ids(nulls.iter().map(u32::from), 2);
+            self.push_ids(&Vec::from_iter(nulls.iter().map(u32::from)), 2);
         }
         self.push_integers(&values);
     }
@@ -108,9 +114,6 @@ impl Keys {
         let ranks = (self.span > array_slots(rows) && Ranks::are_bits(rows, self.span)).then(|| Ranks::new(&self.keys));
         let dense = ranks.as_ref().map(|ranks| lanes::map(&ranks.of(&self.keys), u64::from));
         let mut numbering = Ids::new(ranks.map_or(self.span, |ranks| ranks.count as u64), rows);
-        if let Slots::Hashed(ids) = &mut numbering.slots {
-            ids.reserve(Sketch::of(&self.keys).estimate().min(rows as u64) as usize);
-        }
         let ids = numbering.number(dense.as_deref().unwrap_or(&self.keys), usize::MAX).expect("there is no limit");
         Numbered { ids, firsts: numbering.firsts }
     }
@@ -131,7 +134,7 @@ pub struct Ids {
 enum Slots {
     /// Numbers are stored plus one, because zeroed memory is the cheapest to get.
     Array(Vec<u32>),
-    Hashed(HashMap<u64, u32>),
+    Hashed(Distinct),
 }
 
 impl Ids {
@@ -140,28 +143,26 @@ impl Ids {
         let slots = if span <= array_slots(rows) {
             Slots::Array(vec![0; span as usize])
         } else {
-            Slots::Hashed(HashMap::new())
+            Slots::Hashed(Distinct::new(vec![], 1))
         };
         Ids { slots, firsts: vec![], rows: 0 }
     }
 
-    /// The numbers of the next rows' keys. Gives up as soon as there are more than `limit` different ones.
+    /// The numbers of the next rows' keys. None once there are more than `limit` different ones.
     pub fn number(&mut self, keys: &[u64], limit: usize) -> Option<Vec<u32>> {
         let start = self.rows;
         self.rows += keys.len() as u32;
-        match &mut self.slots {
-            Slots::Array(slots) if limit == usize::MAX => Some(number_in(slots, keys, start, &mut self.firsts)),
-            Slots::Array(slots) => number_with(keys, start, &mut self.firsts, limit, |key, next| {
-                let slot = &mut slots[key as usize];
-                if *slot == 0 {
-                    *slot = next + 1;
+        let ids = match &mut self.slots {
+            Slots::Array(slots) => number_in(slots, keys, start, &mut self.firsts),
+            Slots::Hashed(distinct) => {
+                let ids = keys.chunks(HASHED_ROWS).map(|keys| distinct.number(keys)).collect::<Vec<_>>().concat();
+                for (row, id) in (start..).zip(&ids) {
+                    self.firsts.extend((*id as usize == self.firsts.len()).then_some(row));
                 }
-                *slot - 1
-            }),
-            Slots::Hashed(ids) => {
-                number_with(keys, start, &mut self.firsts, limit, |key, next| *ids.entry(key).or_insert(next))
+                ids
             }
-        }
+        };
+        (self.firsts.len() <= limit).then_some(ids)
     }
 }
 
@@ -169,35 +170,46 @@ impl Ids {
 fn number_in(slots: &mut [u32], keys: &[u64], start: u32, firsts: &mut Vec<u32>) -> Vec<u32> {
     let (mut ids, mut count) = (vec![0; keys.len()], firsts.len());
     firsts.resize(slots.len().min(count + keys.len()) + 1, 0);
-    for (row, (id, &key)) in (start..).zip(ids.iter_mut().zip(keys)) {
-        let slot = &mut slots[key as usize];
-        let is_new = *slot == 0;
-        *slot = std::hint::select_unpredictable(is_new, count as u32 + 1, *slot);
-        (*id, firsts[count]) = (*slot - 1, row);
-        count += usize::from(is_new);
+    let mut had_new = true;
+    for ((ids, keys), start) in
+        ids.chunks_mut(STRIP_ROWS).zip(keys.chunks(STRIP_ROWS)).zip((start..).step_by(STRIP_ROWS))
+    {
+        if !had_new && look_up(ids, keys, slots) {
+            continue;
+        }
+        let before = count;
+        for (row, (id, &key)) in (start..).zip(ids.iter_mut().zip(keys)) {
+            let slot = &mut slots[key as usize];
+            let is_new = *slot == 0;
+            *slot = std::hint::select_unpredictable(is_new, count as u32 + 1, *slot);
+            (*id, firsts[count]) = (*slot - 1, row);
+            count += usize::from(is_new);
+        }
+        had_new = count > before;
     }
     firsts.truncate(count);
     ids
 }
 
-fn number_with(
-    keys: &[u64],
-    start: u32,
-    firsts: &mut Vec<u32>,
-    limit: usize,
-    mut id_or: impl FnMut(u64, u32) -> u32,
-) -> Option<Vec<u32>> {
-    let mut ids = vec![0; keys.len()];
-    for (row, (id, &key)) in (start..).zip(ids.iter_mut().zip(keys)) {
-        *id = id_or(key, firsts.len() as u32);
-        if *id as usize == firsts.len() {
-            if firsts.len() == limit {
-                return None;
-            }
-            firsts.push(row);
+vectorised! {
+    /// Tells whether all the keys had numbers.
+    fn look_up(ids: &mut [u32], keys: &[u64], slots: &[u32]) -> bool {
+        let Some(slot) = lanes::clamped(slots) else { return false };
+        let mut least = u32::MAX;
+        for (id, key) in ids.iter_mut().zip(keys) {
+            least = least.min(slot(*key as u32));
+            *id = slot(*key as u32).wrapping_sub(1);
+        }
+        least > 0
+    }
+}
+
+vectorised! {
+    fn add_ids(keys: &mut [u64], ids: &[u32], radix: u64) {
+        for (key, id) in keys.iter_mut().zip(ids) {
+            *key += u64::from(*id) * radix;
         }
     }
-    Some(ids)
 }
 
 vectorised! {

@@ -58,7 +58,8 @@ impl Sketch {
     /// About how many different values it has seen.
     pub fn estimate(&self) -> u64 {
         let registers = self.0.len() as f64;
-        let harmonic: f64 = self.0.iter().map(|&zeros| 0.5_f64.powi(zeros.into())).sum();
+        // 2 to the power of minus the zeros, written as a float's exponent.
+        let harmonic: f64 = self.0.iter().map(|&zeros| f64::from_bits((1023 - u64::from(zeros)) << 52)).sum();
         let raw = 0.7213 / (1.0 + 1.079 / registers) * registers * registers / harmonic;
         // While many registers are untouched, counting those is the more exact.
         let untouched = self.0.iter().filter(|&&zeros| zeros == 0).count() as f64;

@@ -154,6 +154,8 @@ impl PgType {
             "timestamp" => Type::Timestamp,
             "timestamptz" => Type::Timestamptz,
             "interval" => Type::Interval,
+            "time" => Type::Time,
+            "uuid" => Type::Uuid,
             _ => Type::Text,
         }
     }

@@ -122,7 +122,7 @@ impl Estimates {
             _ => vec![],
         };
         for (column, estimate) in learned {
-            self.0.insert(column, ColumnEstimate { is_text: column.ty == Type::Text, ..estimate });
+            self.0.insert(column, ColumnEstimate { is_text: column.ty.is_held_as_text(), ..estimate });
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use algebra::{Fresh, Plan, Source, Vary};
+use algebra::{Fresh, JoinKind, Plan, Source, Vary};
 use exact::{Column, Expr, Function, Result, Value};
 use language::{Declaration, Edit, Table};
 
@@ -180,6 +180,7 @@ fn union(mut inputs: Vec<Plan>, columns: Vec<Column>) -> Plan {
         match plan {
             Plan::Values { rows, .. } => rows.is_empty(),
             Plan::Filter { input, .. } | Plan::Extend { input, .. } | Plan::Keep { input, .. } => is_empty(input),
+            Plan::Join { kind, left, .. } => *kind != JoinKind::Full && is_empty(left),
             Plan::Aggregate { input, keys, .. } => !keys.is_empty() && is_empty(input),
             _ => false,
         }

@@ -96,7 +96,11 @@ impl Lowering<'_> {
         let guards = rows.pending.guards(&arguments, &mut self.fresh);
         let reads = arguments.into_iter().flat_map(Expr::columns).chain(guards.iter().flatten().chain(&keys).copied());
         let chain = Chain::new(rows.columns, rows.pending.links, reads);
-        let group = Group::new(chain, &keys, &aggregates, additive, self.options.thresholds).guarded(guards);
+        // An estimate of filters may be far too low, which would make the group give up far too soon.
+        let scanned = self.options.statistics.values().map(|source| source.rows).max().unwrap_or(0) as usize;
+        let rows_max = scanned.max(estimate as usize) / partitions(&rows.operator);
+        let group = Group::new(chain, &keys, &aggregates, additive, self.options.thresholds);
+        let group = group.guarded(guards).of_at_most(rows_max);
         let columns = group.outputs.clone();
         let schema = group.schema.clone();
         let mut groups = Rows::new(StepExec::operator(Arc::new(group), vec![rows.operator], schema), columns);

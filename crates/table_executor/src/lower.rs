@@ -6,7 +6,7 @@
 //! It is already part of running the plan, because a join reads its right side before it chooses how to join, and before
 //! its left side is lowered (see [`crate::join`]).
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use algebra::{Estimate, Fresh, Plan, Source};
@@ -210,9 +210,7 @@ impl<'a> Lowering<'a> {
         value: &Expr,
         mut demand: Demand,
     ) -> Result<Rows> {
-        if let Expr::Column(original) = value {
-            demand.tests = demand.tests.renamed(&HashMap::from([(column, *original)]));
-        }
+        demand.tests.substitute(column, value);
         let mut rows = self.lower(input, demand.through(plan, input)).await?;
         rows.pending.extend(column, value.clone(), &mut self.fresh);
         Ok(rows)

@@ -37,6 +37,9 @@ pub struct Trace {
     pub constant_partners: u64,
     /// Sums and counts that were proved to fit machine words, and added without checks.
     pub packed_sums: u64,
+    /// Sums that are not linear, and were computed straight from the blocks of terms.
+    #[serde(default)]
+    pub computed_sums: u64,
     /// Terms that were added up a run at a time.
     pub terms_added_by_run: u64,
     /// Rows whose groups or windows were computed a chunk at a time, with no table of all of them.
@@ -62,6 +65,7 @@ impl fmt::Display for Trace {
             (self.sifted_joins, "joins sifted"),
             (self.constant_partners, "partners as constants"),
             (self.packed_sums, "packed sums"),
+            (self.computed_sums, "computed sums"),
             (self.terms_added_by_run, "terms added by run"),
             (self.terms_streamed, "terms streamed"),
             (self.slices_merged, "slices merged"),

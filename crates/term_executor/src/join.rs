@@ -35,7 +35,8 @@ pub struct Join<'a> {
     rest: &'a [Expr],
     /// What `rest` and the operators above read of the left side.
     left_columns: Columns,
-    /// Likewise of the right side.
+    /// Likewise of the right side, and those columns.
+    right_columns: Columns,
     right: Table,
     index: Arc<Index>,
     right_unique: bool,
@@ -52,7 +53,7 @@ impl<'a> Join<'a> {
             |key: &JoinKey| Ok((key.right.evaluate(right.rows, &|column| right.vector(column))?, key.nulls_equal));
         let index = Index::new(right.rows, &keys.iter().map(evaluate).collect::<Result<Vec<_>>>()?);
         let (right, right_unique) = (right.project(&right_columns), index.is_unique());
-        Ok(Join { kind, keys, rest, left_columns, right, index: Arc::new(index), right_unique })
+        Ok(Join { kind, keys, rest, left_columns, right_columns, right, index: Arc::new(index), right_unique })
     }
 
     /// Joins a frame of the left side.
@@ -80,6 +81,8 @@ impl<'a> Join<'a> {
             JoinKind::Inner | JoinKind::Left if is_lookup => {
                 if let Some(index) = left.dimension_of(partner) {
                     self.attach(&mut left.dimensions[index].1, partner);
+                } else if let Some(&Value::Int(row)) = left.constant(partner) {
+                    self.attach_constants(&mut left, row as usize, context);
                 } else if !self.right.is_bare() {
                     let mut table = left.settle(&needed, context)?;
                     self.attach(&mut table, partner);
@@ -122,6 +125,15 @@ impl<'a> Join<'a> {
         let right = if pads { self.right.padded() } else { self.right.clone() };
         let last = right.rows as u32 - 1;
         home.attach(lanes::map(&partners, move |row| row.min(last)), right);
+    }
+
+    /// The same, where all rows have this partner. If there is no such row, they get NULLs.
+    fn attach_constants(&self, left: &mut Frame, row: usize, context: &mut Context) {
+        let partner = (row < self.right.rows).then(|| self.right.take(&[row as u32]));
+        for &column in &self.right_columns {
+            let value = partner.as_ref().map_or(Value::Null, |partner| partner.vector(column).value(0));
+            left.extend(column, &Expr::Literal(value, column.ty), context);
+        }
     }
 
     /// Columns of one dimension with each row's first partner that meets all conditions, its second, and so on. None

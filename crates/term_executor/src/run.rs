@@ -84,6 +84,12 @@ fn with_columns(mut table: Table, columns: impl IntoIterator<Item = (Column, Vec
     table
 }
 
+/// A limit, a series and a window may refuse the values of expressions that do not fail themselves.
+fn can_fail(operator: &Plan) -> bool {
+    matches!(operator, Plan::Limit { .. } | Plan::Series { .. } | Plan::Window { .. })
+        || operator.exprs().into_iter().any(Expr::can_fail)
+}
+
 fn constant(expr: &Expr) -> Result<Value> {
     Ok(expr.evaluate(1, &|_| unreachable!("it reads no column"))?.value(0))
 }
@@ -213,7 +219,7 @@ impl Run<'_> {
     ) -> Result<()> {
         let mut all = Gathered::default();
         self.frames(input, read, &mut |mut frame, context| match aggregation.key_ranges(&mut frame) {
-            Some(key_ranges) if additive => sink(aggregation.stream(frame, &key_ranges, context), context),
+            Some(key_ranges) if additive => sink(aggregation.stream_parts(frame, &key_ranges, context)?, context),
             Some(key_ranges) => context.hold_frame(&frame).map(|()| all.frames.push((frame, key_ranges))),
             None if additive && aggregation.parts_are_rows() => sink(aggregation.part(frame, context)?.into(), context),
             None => aggregation.part(frame, context).and_then(|part| context.hold(part, &mut all.parts)),
@@ -299,6 +305,10 @@ impl Run<'_> {
         let with = |exprs: &[Expr]| needed.iter().copied().chain(exprs.iter().flat_map(Expr::columns)).collect();
         let (read, kept): (Columns, Columns) = (with(on), with(&rest));
         let table = self.table(right, &within(&read, right))?;
+        let gives_nothing = table.rows == 0 && matches!(kind, JoinKind::Inner | JoinKind::Semi);
+        if gives_nothing && !on.iter().any(Expr::can_fail) && !left.contains(&can_fail) {
+            return sink(Table::concat(vec![], needed).into(), &mut self.context);
+        }
         if kind == JoinKind::Inner && keys.is_empty() && (table.rows == 1 || (on.is_empty() && table.rows > 0)) {
             return self.product(left, &table, &read, &mut |mut frame, context| {
                 on.iter().for_each(|condition| frame.filter(condition, context));

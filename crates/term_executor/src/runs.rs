@@ -12,8 +12,12 @@
 
 use std::ops::Range;
 
+use arrow::array::BooleanBufferBuilder;
 use arrow::buffer::{BooleanBuffer, ScalarBuffer};
-use exact::lanes;
+use exact::{Data, Vector, lanes};
+
+/// Shorter runs than this, on average, are no quicker to work with than a code for each row.
+pub const LONG_RUN_ROWS: usize = 4;
 
 /// Ranges of rows: ascending, apart, and none empty.
 pub type RowRanges = Vec<Range<usize>>;
@@ -25,6 +29,7 @@ pub struct Runs {
     pub codes: ScalarBuffer<u32>,
     /// By run, the row after its last.
     pub ends: ScalarBuffer<u32>,
+    is_numbered: bool,
 }
 
 /// Runs in the making. It leaves out empty ones and joins neighbours with the same code.
@@ -49,11 +54,20 @@ impl Builder {
     }
 
     fn finish(self) -> Runs {
-        Runs { codes: self.codes.into(), ends: self.ends.into() }
+        Runs::new(self.codes.into(), self.ends.into())
     }
 }
 
 impl Runs {
+    pub fn new(codes: ScalarBuffer<u32>, ends: ScalarBuffer<u32>) -> Runs {
+        Runs { codes, ends, is_numbered: false }
+    }
+
+    /// One run for each code in turn.
+    pub fn numbered(ends: ScalarBuffer<u32>) -> Runs {
+        Runs { codes: (0..ends.len() as u32).collect(), ends, is_numbered: true }
+    }
+
     /// One run for each code in turn. None if one is empty, or unless they come to so many rows.
     pub fn of_lengths(lengths: &[u32], rows: usize) -> Option<Runs> {
         let mut end = 0_u32;
@@ -62,20 +76,31 @@ impl Runs {
             Some(end)
         };
         let ends: Vec<u32> = lengths.iter().map(next).collect::<Option<_>>()?;
-        (end as usize == rows).then(|| Runs { codes: (0..lengths.len() as u32).collect(), ends: ends.into() })
+        (end as usize == rows).then(|| Runs::numbered(ends.into()))
     }
 
     /// The same codes as runs.
     pub fn of_codes(codes: &[u32]) -> Runs {
         let Some(later) = codes.get(1..) else { return Builder::default().finish() };
         let changes = lanes::test(&lanes::map_pairs(codes, later, |a, b| a ^ b), |change| change != 0);
-        let lasts: Vec<u32> = changes.set_indices_u32().chain([later.len() as u32]).collect();
-        Runs { codes: lanes::take(codes, &lasts, 0), ends: lanes::map(&lasts, |last| last + 1) }
+        let mut lasts = lanes::set_places(&changes);
+        lasts.push(later.len() as u32);
+        Runs::new(lanes::take(codes, &lasts, 0), lanes::map(&lasts, |last| last + 1))
     }
 
     /// How many runs there are.
     pub fn count(&self) -> usize {
         self.ends.len()
+    }
+
+    /// Whether it is known that each run has its own number for a code.
+    pub fn is_numbered(&self) -> bool {
+        self.is_numbered
+    }
+
+    /// Whether they are long enough to be worth treating as runs.
+    pub fn are_long(&self) -> bool {
+        self.count() * LONG_RUN_ROWS <= self.rows()
     }
 
     /// How many rows they have.
@@ -104,7 +129,7 @@ impl Runs {
             let first = self.run_at(rows.start, 0);
             let last = self.run_at(rows.end - 1, first);
             let ends = lanes::map(&self.ends[first..=last], |end| end.min(rows.end as u32) - rows.start as u32);
-            return Runs { codes: self.codes.slice(first, ends.len()), ends };
+            return Runs::new(self.codes.slice(first, ends.len()), ends);
         }
         let mut kept = Builder::default();
         let mut run = 0;
@@ -126,13 +151,57 @@ impl Runs {
         let ends = lanes::set_bits_before(passing, &self.ends);
         let starts = [&[0], &ends[..]].concat();
         let kept = lanes::set_places(&lanes::test_pairs(&ends, &starts[..ends.len()], |end, start| end > start));
-        Runs { codes: lanes::take(&self.codes, &kept, 0), ends: lanes::take(&ends, &kept, 0) }
+        if kept.len() == ends.len() {
+            return Runs::new(self.codes.clone(), ends.into());
+        }
+        Runs::new(lanes::take(&self.codes, &kept, 0), lanes::take(&ends, &kept, 0))
     }
 
     /// With `new[code]` in the place of each code.
     pub fn recoded(&self, new: &[u32]) -> Runs {
-        let Runs { codes, ends: lasts } = Runs::of_codes(&lanes::take(new, &self.codes, 0));
-        Runs { codes, ends: lanes::take(&self.ends, &lanes::map(&lasts, |end| end - 1), 0) }
+        if self.is_numbered {
+            return self.joined(&Runs::of_codes(&new[..self.count()]));
+        }
+        self.joined(&Runs::of_codes(&lanes::take(new, &self.codes, 0)))
+    }
+
+    /// The same, for new codes that are runs themselves, if that takes no look at each of these.
+    pub fn coarsened(&self, new: &Runs) -> Option<Runs> {
+        (self.is_numbered && new.rows() == self.count()).then(|| self.joined(new))
+    }
+
+    /// With those runs joined that are rows of one of the `longer`.
+    fn joined(&self, longer: &Runs) -> Runs {
+        Runs { ends: lanes::take(&self.ends, &lanes::map(&longer.ends, |end| end - 1), 0), ..longer.clone() }
+    }
+
+    /// Each run's truth, from each code's.
+    pub fn truths(&self, by_code: &BooleanBuffer) -> BooleanBuffer {
+        if self.is_numbered { by_code.slice(0, self.count()) } else { lanes::take_bits(by_code, &self.codes) }
+    }
+
+    /// Each row's truth, from each code's.
+    pub fn spread_truths(&self, by_code: &BooleanBuffer) -> BooleanBuffer {
+        let mut truths = BooleanBufferBuilder::new(self.rows());
+        for rows in self.ranges(&self.truths(by_code)) {
+            truths.append_n(rows.start - truths.len(), false);
+            truths.append_n(rows.len(), true);
+        }
+        truths.append_n(self.rows() - truths.len(), false);
+        truths.finish()
+    }
+
+    /// Each row's value, from each code's.
+    pub fn spread(&self, by_code: &Vector) -> Vector {
+        let data = match &by_code.data {
+            _ if by_code.nulls.is_some() => return by_code.take(&self.expand()),
+            Data::Bool(bits) => Data::Bool(self.spread_truths(bits)),
+            &Data::Narrow { ref values, min, max } => {
+                Data::Narrow { values: lanes::repeated(&lanes::take(values, &self.codes, min), &self.ends), min, max }
+            }
+            _ => return by_code.take(&self.expand()),
+        };
+        Vector { ty: by_code.ty, len: self.rows(), data, nulls: None }
     }
 
     /// The rows of some runs.
@@ -145,7 +214,7 @@ impl Runs {
     pub fn only(&self, chosen: &[u32]) -> Runs {
         let mut ends = lanes::take(&self.ends, chosen, 0).to_vec();
         ends.last_mut().into_iter().for_each(|end| *end = self.rows() as u32);
-        Runs { codes: (0..chosen.len() as u32).collect(), ends: ends.into() }
+        Runs::numbered(ends.into())
     }
 
     /// The codes of some rows, which ascend.
@@ -156,6 +225,11 @@ impl Runs {
             self.codes[run]
         };
         rows.iter().map(code).collect()
+    }
+
+    /// For each row but the last, whether the next is in the same run. There must be some.
+    pub fn with_next(&self) -> BooleanBuffer {
+        !&lanes::set_only(&self.ends[..self.count() - 1], self.rows()).slice(1, self.rows() - 1)
     }
 
     /// Each row's code.

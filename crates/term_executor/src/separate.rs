@@ -60,6 +60,11 @@ impl Gathered {
 
         let column = context.fresh.column(Type::Int8);
         let (slices, are_any_alone) = self.assign_slices(&keys, column, context)?;
+        if slices == 0 && !are_any_alone.contains(&true) {
+            // There is no row, and yet there has to be a frame.
+            let (frame, key_ranges) = &self.frames[0];
+            return sink(operator.stream(frame.clone(), key_ranges, context), context);
+        }
         for (frame, _) in self.frames.iter().zip(are_any_alone).filter(|(_, any)| *any).map(|(frame, _)| frame) {
             context.for_segment(|context| {
                 let mut alone = frame.part_where(&is_slice(column, ALONE)?, context);

@@ -1,11 +1,12 @@
 //! Statistics that can be gathered in pieces and merged.
 
 use algebra::ColumnStatistics;
-use exact::{Value, Vector};
+use exact::{Type, Value, Vector};
 pub(crate) use keys::sketch::Sketch;
 use serde::{Deserialize, Serialize};
 
 use crate::Batch;
+use crate::segment::StoredColumn;
 
 /// A column with a longer text at either end has no known range, since every node keeps these in memory.
 const BOUND_BYTES_MAX: usize = 256;
@@ -45,8 +46,24 @@ impl Summary {
 
     /// Takes note of values, and not of how often they occur: a dictionary serves as well as the rows that use it.
     pub(crate) fn observe_column(&mut self, position: usize, vector: &Vector) {
+        self.columns[position].sketch.insert_all(&vector.hashes());
+        self.observe_bounds(position, vector);
+    }
+
+    /// Counts a stored column's integers and not the values that they stand for, whose hashes are dear for decimals.
+    pub(crate) fn observe_stored(&mut self, position: usize, stored: &StoredColumn) {
+        let sketch = &mut self.columns[position].sketch;
+        stored.for_each_integer(|integers| {
+            sketch.insert_all(&Vector::narrow(integers.to_vec().into(), Type::Int8, None).hashes());
+        });
+        if stored.valid.as_ref().is_some_and(|valid| valid.range() == (0, 1)) {
+            sketch.insert(Value::Null.stable_hash());
+        }
+        stored.extremes().iter().for_each(|vector| self.observe_bounds(position, vector));
+    }
+
+    fn observe_bounds(&mut self, position: usize, vector: &Vector) {
         let column = &mut self.columns[position];
-        column.sketch.insert_all(&vector.hashes());
         if vector.present().count_set_bits() == 0 {
             column.nullable |= vector.len > 0;
             return;

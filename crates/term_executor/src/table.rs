@@ -7,9 +7,10 @@ use std::collections::BTreeSet;
 
 use algebra::Fresh;
 use arrow::buffer::{BooleanBuffer, ScalarBuffer};
-use exact::{Column, Data, Expr, Result, Value, Vector, lanes};
+use exact::{Column, Data, Expr, Result, Type, Value, Vector, lanes};
 
 use crate::numbering::{Keys, Numbered};
+use crate::runs::Runs;
 
 const WIDE_COLUMNS: usize = 4;
 /// How many different values a column has is counted only within these bounds.
@@ -34,7 +35,15 @@ pub struct Table {
 #[derive(Clone, Debug)]
 pub struct Dimension {
     pub codes: ScalarBuffer<u32>,
+    /// The same codes, if they are known to come in long runs, as those of customers do among their months.
+    pub runs: Option<Runs>,
     pub table: Table,
+}
+
+impl Dimension {
+    pub fn new(codes: ScalarBuffer<u32>, table: Table) -> Dimension {
+        Dimension { codes, runs: None, table }
+    }
 }
 
 /// The rows of a table, sorted into groups that agree on some keys. This crate calls such a group a "class", as in
@@ -124,7 +133,7 @@ impl Table {
         if let Some(vector) = self.own(column) {
             return (vector, None);
         }
-        let Dimension { codes, table } = self.dimension_of(column);
+        let Dimension { codes, table, .. } = self.dimension_of(column);
         let (vector, places) = table.locate(column);
         (vector, Some(places.map_or_else(|| codes.clone(), |places| compose(&places, codes))))
     }
@@ -136,8 +145,11 @@ impl Table {
     /// A column's value in each row.
     pub fn vector(&self, column: Column) -> Vector {
         self.own(column).cloned().unwrap_or_else(|| {
-            let Dimension { codes, table } = self.dimension_of(column);
-            table.vector(column).take(codes)
+            let Dimension { codes, runs, table } = self.dimension_of(column);
+            let by_code = table.vector(column);
+            runs.as_ref()
+                .filter(|_| column.ty == Type::Bool)
+                .map_or_else(|| by_code.take(codes), |runs| runs.spread(&by_code))
         })
     }
 
@@ -162,11 +174,11 @@ impl Table {
             table.distinct &= !names.is_empty();
             table.columns.extend(names.into_iter().map(|name| (name, vector.clone())));
         }
-        for Dimension { codes, table: dimension } in &self.dimensions {
+        for Dimension { codes, runs, table: dimension } in &self.dimensions {
             let dimension = dimension.renamed(names);
             table.distinct &= dimension.distinct;
             if !dimension.is_bare() {
-                table.dimensions.push(Dimension { codes: codes.clone(), table: dimension });
+                table.dimensions.push(Dimension { codes: codes.clone(), runs: runs.clone(), table: dimension });
             }
         }
         table
@@ -190,13 +202,27 @@ impl Table {
         if other.rows > rows_max {
             self.merge(other.take(&codes));
         } else if !other.is_bare() {
-            self.dimensions.push(Dimension { codes, table: other });
+            self.dimensions.push(Dimension::new(codes, other));
         }
     }
 
     pub fn take(&self, rows: &[u32]) -> Table {
         let mut taken = Table::flat(rows.len(), self.columns.iter().map(|(name, vector)| (*name, vector.take(rows))));
-        self.dimensions.iter().for_each(|Dimension { codes, table }| taken.attach(compose(codes, rows), table.clone()));
+        for Dimension { codes, runs, table } in &self.dimensions {
+            let codes = compose(codes, rows);
+            // Runs that stay long stay runs, of only those of the dimension's rows that they use.
+            match runs.as_ref().map(|_| Runs::of_codes(&codes)) {
+                Some(used) if used.are_long() && (1..=table.rows).contains(&used.count()) => {
+                    let runs = Runs::numbered(used.ends);
+                    taken.dimensions.push(Dimension {
+                        codes: runs.expand(),
+                        runs: Some(runs),
+                        table: table.take(&used.codes),
+                    });
+                }
+                _ => taken.attach(codes, table.clone()),
+            }
+        }
         taken
     }
 
@@ -205,9 +231,8 @@ impl Table {
         let column = |(name, vector): &(Column, Vector)| {
             (*name, Vector::concat(&[vector.clone(), Vector::constant(Value::Null, name.ty, 1)], name.ty))
         };
-        let dimension = |Dimension { codes, table }: &Dimension| Dimension {
-            codes: codes.iter().copied().chain([table.rows as u32]).collect(),
-            table: table.padded(),
+        let dimension = |Dimension { codes, table, .. }: &Dimension| {
+            Dimension::new(codes.iter().copied().chain([table.rows as u32]).collect(), table.padded())
         };
         Table {
             rows: self.rows + 1,
@@ -285,15 +310,15 @@ impl Table {
         if table.distinct {
             return KeyGroups { ids: None, keys: table };
         }
-        if let ([], [Dimension { codes, table }]) = (&table.columns[..], &table.dimensions[..]) {
+        if let ([], [Dimension { codes, table, .. }]) = (&table.columns[..], &table.dimensions[..]) {
             let classes = table.classes(keys);
             return KeyGroups { ids: Some(classes.ids_of(codes)), keys: classes.keys };
         }
         let mut digits = Keys::new(self.rows);
         table.columns.iter().for_each(|(_, vector)| digits.push_vector(vector));
-        for Dimension { codes, table } in &table.dimensions {
+        for Dimension { codes, table, .. } in &table.dimensions {
             let classes = table.classes(keys);
-            digits.push_ids(classes.ids_of(codes).iter().copied(), classes.keys.rows);
+            digits.push_ids(&classes.ids_of(codes), classes.keys.rows);
         }
         match digits.number() {
             Numbered { firsts, .. } if firsts.len() == self.rows => KeyGroups { ids: None, keys: table },

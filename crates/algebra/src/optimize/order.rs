@@ -21,6 +21,14 @@ const SHRINKAGE_TO_BUILD: f64 = 8.0;
 /// A semi or anti join goes straight onto the largest input if its right side has this many times fewer rows.
 const FEWER_TO_PROBE_EARLY: f64 = 4.0;
 
+/// Terms are joined by looking up their dimensions, which costs next to nothing for each term. So a join that multiplies
+/// small inputs, and is listed and indexed anew in every shard, costs as much for each row as so many terms do.
+const FAN_OUT_MAX: f64 = 2.0;
+const PRODUCT_ROW_COST: f64 = 64.0;
+
+/// A key that has grown to so many parts is written out no further.
+const KEY_PARTS_MAX: usize = 100;
+
 /// Trees, each named by one of its leaves.
 type Trees = BTreeSet<usize>;
 
@@ -249,6 +257,20 @@ impl<'a> Forest<'a> {
         }
     }
 
+    /// The key with the values of the columns that still wait, of which the trees' estimates know nothing. They would
+    /// take `extract(hour FROM made)` to be unique, and a join on it to be selective.
+    fn written_out(&self, key: &Expr) -> Expr {
+        let mut key = key.clone();
+        for (_, item) in Vec::from_iter(self.waiting()).into_iter().rev() {
+            let mut parts = 0;
+            key.walk(&mut |_| parts += 1);
+            if let (Action::Extend(column, value), ..KEY_PARTS_MAX) = (&item.action, parts) {
+                key.replace(&mut |part| (*part == Expr::Column(*column)).then(|| value.clone()));
+            }
+        }
+        key
+    }
+
     /// The trees to join next: the one to stream, and the one to build on.
     fn cheapest_pair(&self) -> (usize, usize) {
         let survey = self.survey();
@@ -263,8 +285,15 @@ impl<'a> Forest<'a> {
             trees.sort_by(|a, b| self.trees[a].estimate.rows.total_cmp(&self.trees[b].estimate.rows));
             links.insert((trees[0], trees[1]), vec![]);
         }
-        let costs =
-            links.iter().map(|(&(a, b), keys)| (self.trees[&a].estimate.matches(&self.trees[&b].estimate, keys), a, b));
+        let costs = links.iter().map(|(&(a, b), keys)| {
+            let keys =
+                Vec::from_iter(keys.iter().map(|(ours, theirs)| [ours, theirs].map(|key| self.written_out(key))));
+            let keys = Vec::from_iter(keys.iter().map(|[ours, theirs]| (ours, theirs)));
+            let (ours, theirs) = (&self.trees[&a].estimate, &self.trees[&b].estimate);
+            let rows = ours.matches(theirs, &keys);
+            let is_dear = self.optimizer.careful && rows > FAN_OUT_MAX * ours.rows.max(theirs.rows);
+            (if is_dear { rows * PRODUCT_ROW_COST } else { rows }, a, b)
+        });
         let (_, a, b) = costs.min_by(|x, y| x.0.total_cmp(&y.0)).expect("there is a link");
         let (heavy, light) = if self.trees[&a].weight >= self.trees[&b].weight { (a, b) } else { (b, a) };
         let shrunk = self.trees[&heavy].estimate.rows * SHRINKAGE_TO_BUILD < self.trees[&light].estimate.rows;

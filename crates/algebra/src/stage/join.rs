@@ -59,9 +59,10 @@ impl Join<'_> {
         let keys = (!left.is_replicated() || !right.is_replicated()).then(|| match self.kind {
             JoinKind::Inner => {
                 let mut keys = [left.keys(), right.keys()].concat();
-                for (known, equal, _) in self.equalities() {
-                    let split = keys.iter().find(|key| key.column == known).map(|key| key.split.clone());
-                    keys.extend(split.map(|split| Key { column: equal, split }));
+                let mut pairs = Vec::from_iter(self.equalities().map(|(known, equal, _)| (known, equal)));
+                pairs.extend([self.left, self.right].into_iter().flat_map(copies));
+                while let Some(key) = pairs.iter().find_map(|pair| carried_over(&keys, *pair)) {
+                    keys.push(key);
                 }
                 keys
             }
@@ -83,6 +84,24 @@ impl Join<'_> {
         });
         pairs.min_by_key(|(a, b)| a.split.len() + b.split.len())
     }
+}
+
+/// The columns of a plan of which one is a copy of the other, each pair both ways round.
+fn copies(plan: &Plan) -> Vec<(Column, Column)> {
+    let mut pairs = vec![];
+    plan.walk(&mut |node| {
+        if let Plan::Extend { column, value: Expr::Column(original), .. } = node {
+            pairs.extend([(*original, *column), (*column, *original)]);
+        }
+    });
+    pairs
+}
+
+/// The key that a column is by being `equal` to a `known` one, unless it is as good a key already.
+fn carried_over(keys: &[Key], (known, equal): (Column, Column)) -> Option<Key> {
+    let best = |column| keys.iter().filter(|key| key.column == column).min_by_key(|key| key.split.len());
+    let split = &best(known)?.split;
+    best(equal).is_none_or(|own| own.split.len() > split.len()).then(|| Key { column: equal, split: split.clone() })
 }
 
 /// Whether equal values of these types are the same kind of [`Value`], and so hash to the same shard.
@@ -112,6 +131,13 @@ impl Planner<'_> {
             (right, b) = self.spread_by(right, &key.right, &needs);
             shared = Some((a, b));
         }
+        // A full join must see all of a replicated row's matches in one place, to tell that it has none.
+        if kind == JoinKind::Full && shared.is_none() && self.rows(join.left).max(self.rows(join.right)) > self.few_rows
+        {
+            right = self.beside(join, right, &left)?;
+            left = self.beside(join, left, &right)?;
+            shared = join.shared_key(&left, &right);
+        }
         match shared {
             Some((a, b)) if a.split.is_empty() && b.split.is_empty() => Ok(join.local(left, right)),
             Some(keys) if left.may_be_copied() && right.may_be_copied() => {
@@ -125,6 +151,18 @@ impl Planner<'_> {
         estimate_rows(plan, self.sources)
     }
 
+    /// A replicated part with each row in the one shard where the `other` side has its matches, if that can be told.
+    fn beside(&mut self, join: Join, part: Part, other: &Part) -> Result<Part> {
+        let own = part.plan.columns();
+        let has_one_shard = |column: Column| other.key(&column.into()).is_some_and(|key| key.split.is_empty());
+        match join.equalities().find(|(ours, theirs, _)| own.contains(ours) && has_one_shard(*theirs)) {
+            Some((column, ..)) if part.is_replicated() && !reads_a_stage(&part.plan) => {
+                self.repeatable(part, &join.needs()).in_own_shards(column, &mut self.fresh)
+            }
+            _ => Ok(part),
+        }
+    }
+
     /// If both sides are too large to gather: the key that moves the fewest rows, and then spreads them best.
     fn key_to_shuffle_by(&self, join: Join, left: &Part, right: &Part) -> Option<JoinKey> {
         if left.is_replicated() || right.is_replicated() {
@@ -132,8 +170,9 @@ impl Planner<'_> {
         }
         let ours = Estimate::of(join.left, self.sources);
         let theirs = Estimate::of(join.right, self.sources);
-        let moved =
-            |part: &Part, value, estimate: &Estimate| if part.key(value).is_some() { 0 } else { estimate.rows as u64 };
+        let moved = |part: &Part, value, estimate: &Estimate| {
+            if part.key(value).is_some() { 0 } else { estimate.rows as u64 }
+        };
         let (keys, _) = join_keys(join.on, &join.left.columns());
         let best = keys.iter().min_by_key(|key| {
             let spread = ours.distinct(&key.left).min(theirs.distinct(&key.right));

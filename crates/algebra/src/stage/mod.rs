@@ -42,6 +42,22 @@ pub struct Stage {
     pub runs: Runs,
 }
 
+impl Stage {
+    /// The same stage, but for its own number and those of its columns. If two are then equal, one result serves both.
+    fn canonical(&self) -> Stage {
+        let mut runs = self.runs.clone();
+        if let Runs::PerShard { combine: Some(combine) } = &mut runs {
+            *combine = combine.renumbered(&mut Fresh::default());
+            combine.walk_mut(&mut |node| {
+                if let Plan::Scan { source, .. } = node {
+                    *source = Source::Stage(0);
+                }
+            });
+        }
+        Stage { plan: self.plan.renumbered(&mut Fresh::default()), runs }
+    }
+}
+
 /// Where a stage runs, and where its rows go.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Runs {
@@ -94,6 +110,7 @@ pub fn stage(
         few_groups: goal == Goal::Merge,
         fresh: Fresh::after([&plan]),
         stages: vec![],
+        gathered: vec![],
     };
     let mut part = planner.part(&plan, &wanted, None)?;
     if goal != Goal::Store {
@@ -140,6 +157,8 @@ struct Planner<'a> {
     few_groups: bool,
     fresh: Fresh,
     stages: Vec<Stage>,
+    /// Those whose results are replicated, by number and in their [canonical](Stage::canonical) form.
+    gathered: Vec<(usize, Stage)>,
 }
 
 impl Planner<'_> {
@@ -246,8 +265,15 @@ impl Planner<'_> {
     fn cut(&mut self, part: Part, combine: impl FnOnce(&Plan) -> Option<Plan>) -> Part {
         let result = self.next_result(&part.plan);
         let runs = if part.is_replicated() { Runs::Once } else { Runs::PerShard { combine: combine(&result) } };
-        self.stages.push(Stage { plan: part.plan, runs });
-        Part::replicated(result)
+        let stage = Stage { plan: part.plan, runs };
+        let canonical = stage.canonical();
+        let Some(&(twin, _)) = self.gathered.iter().find(|(_, earlier)| *earlier == canonical) else {
+            self.gathered.push((self.stages.len(), canonical));
+            self.stages.push(stage);
+            return Part::replicated(result);
+        };
+        let columns = result.columns().into_iter().enumerate().collect();
+        Part::replicated(Plan::Scan { source: Source::Stage(twin as u32), columns })
     }
 
     /// The part, spread by one of its columns.

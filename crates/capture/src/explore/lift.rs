@@ -8,7 +8,9 @@
 //! SELECT p.f, sum(k * round(rate * p.f, 6)) FROM terms, points p GROUP BY p.number, p.f
 //! ```
 
-use algebra::{Fresh, JoinKind, Plan, SortKey, Source};
+use std::collections::BTreeSet;
+
+use algebra::{Fresh, JoinKey, JoinKind, Plan, SortKey, Source, join_keys};
 use exact::{Column, Expr, Fold, Function, Type, Value};
 
 pub(super) struct Lifter {
@@ -44,7 +46,7 @@ impl Lifter {
     }
 
     fn lift(&mut self, mut plan: Plan) -> Option<Lifted> {
-        if !plan.contains(&|node| has_parameter(node) || matches!(node, Plan::Sort { .. })) {
+        if is_same_at_all_points(&plan) {
             let (points, point) = self.scan_points();
             return Some((plan.join(JoinKind::Inner, points, vec![]), point));
         }
@@ -55,6 +57,16 @@ impl Lifter {
         let point = match &mut plan {
             Plan::Union { inputs, columns } => return self.union(std::mem::take(inputs), columns),
             Plan::Join { kind: JoinKind::Full, .. } | Plan::Limit { .. } | Plan::Values { .. } => return None,
+            Plan::Join { kind, left, right, on }
+                if is_same_at_all_points(left)
+                    && right.contains(&has_parameter)
+                    && let Some(partners) = as_partners(*kind, left, right, on) =>
+            {
+                let (rows, point) = self.lift(partners)?;
+                let mut join = left.take().join(JoinKind::Inner, rows, std::mem::take(on));
+                self.fill(&mut join, &point);
+                return Some((join, point));
+            }
             other => {
                 let input = other.inputs_mut().remove(0);
                 let point;
@@ -119,6 +131,28 @@ impl Lifter {
                 _ => None,
             });
         }
+    }
+}
+
+fn is_same_at_all_points(plan: &Plan) -> bool {
+    !plan.contains(&|node| has_parameter(node) || matches!(node, Plan::Sort { .. }))
+}
+
+/// A right side with which an inner join gives the same rows. Left rows then learn their points from their partners, and
+/// need not be paired with all.
+fn as_partners(kind: JoinKind, left: &Plan, right: &Plan, on: &[Expr]) -> Option<Plan> {
+    let (keys, rest) = join_keys(on, &left.columns());
+    let column = |key: &JoinKey| match key.right {
+        Expr::Column(column) if !column.ty.has_synonyms() => Some(column),
+        _ => None,
+    };
+    match kind {
+        JoinKind::Inner => Some(right.clone()),
+        JoinKind::Semi if rest.is_empty() && !keys.is_empty() => {
+            let columns: BTreeSet<Column> = keys.iter().map(column).collect::<Option<_>>()?;
+            Some(right.clone().aggregate(columns.into_iter().collect(), vec![]))
+        }
+        _ => None,
     }
 }
 

@@ -1,8 +1,8 @@
 //! From an expression to a program, by PostgreSQL's rules for scales and NULLs. None, wherever a rule gives up.
 
 use super::bounded::Bounded;
-use super::emit::{Emitter, Lane};
-use super::operand::{Loader, Operand, Part};
+use super::emit::{Emitter, FloatColumn};
+use super::operand::{Loader, NumberColumn, Operand};
 use super::program::{Operation, Program};
 use crate::calendar::DAY;
 use crate::{Column, Expr, Function, Rounding, Type, Value};
@@ -27,10 +27,10 @@ pub(super) struct Compiler<'a, 'b> {
 /// A value in each row: `digits` × 10^-`scale`. Truths and moments have a scale of zero.
 #[derive(Clone, Copy)]
 struct Number {
-    digits: Lane,
+    digits: FloatColumn,
     scale: i32,
     /// How many places it shows. Those of a quotient are not worked out, so it must be rounded or compared.
-    places: Option<Lane>,
+    places: Option<FloatColumn>,
 }
 
 /// Whether the outermost part is one that can be compiled, if its ranges allow.
@@ -51,8 +51,8 @@ pub(super) fn knows(expr: &Expr) -> bool {
 }
 
 impl Number {
-    fn fixed(digits: Lane, scale: i32) -> Number {
-        Number { digits, scale, places: Some(Lane::integer(scale.into())) }
+    fn fixed(digits: FloatColumn, scale: i32) -> Number {
+        Number { digits, scale, places: Some(FloatColumn::integer(scale.into())) }
     }
 }
 
@@ -70,12 +70,12 @@ impl<'a> Compiler<'a, '_> {
     fn number(&mut self, expr: &Expr) -> Option<Number> {
         let number = match expr {
             Expr::Column(column) => self.column(*column)?,
-            Expr::Literal(Value::Null, ty) => Number::fixed(Lane::NULL, ty.scale().into()),
-            Expr::Literal(Value::Bool(truth), _) => Number::fixed(Lane::integer((*truth).into()), 0),
+            Expr::Literal(Value::Null, ty) => Number::fixed(FloatColumn::NULL, ty.scale().into()),
+            Expr::Literal(Value::Bool(truth), _) => Number::fixed(FloatColumn::integer((*truth).into()), 0),
             Expr::Literal(value @ Value::Numeric(number), _) => {
-                Number::fixed(Lane::integer(value.digits()?), number.scale.into())
+                Number::fixed(FloatColumn::integer(value.digits()?), number.scale.into())
             }
-            Expr::Literal(value, _) => Number::fixed(Lane::integer(value.digits()?), 0),
+            Expr::Literal(value, _) => Number::fixed(FloatColumn::integer(value.digits()?), 0),
             Expr::Call { function, args, ty } => {
                 let number = self.call(function, args, *ty)?;
                 // An operation on decimals cannot leave its type, whose precision was worked out for it.
@@ -99,9 +99,9 @@ impl<'a> Compiler<'a, '_> {
         }
         let ([digits, places], scale) = self.operands[index].1.bounds();
         Some(Number {
-            digits: self.emitter.emit(Operation::Load(index, Part::Digits), &[], digits),
+            digits: self.emitter.emit(Operation::Load(index, NumberColumn::Digits), &[], digits),
             scale: scale.into(),
-            places: Some(self.emitter.emit(Operation::Load(index, Part::Places), &[], places)),
+            places: Some(self.emitter.emit(Operation::Load(index, NumberColumn::Places), &[], places)),
         })
     }
 
@@ -122,7 +122,7 @@ impl<'a> Compiler<'a, '_> {
         {
             function.is_comparison().then_some(())?;
             let days = &mut numbers[usize::from(b.ty() == Type::Date)].digits;
-            *days = self.emitter.times(*days, Lane::integer(DAY.into()));
+            *days = self.emitter.times(*days, FloatColumn::integer(DAY.into()));
         }
         let truth = |digits| Number::fixed(digits, 0);
         let emitter = &mut self.emitter;
@@ -146,7 +146,7 @@ impl<'a> Compiler<'a, '_> {
             (_, &[a, b]) if function.is_comparison() => truth(self.compare(function, a, b)?),
             (NullIf, &[a, b]) => {
                 let equal = self.compare(&Equal, a, b)?;
-                Number { digits: self.emitter.choose(equal, Lane::NULL, a.digits), ..a }
+                Number { digits: self.emitter.choose(equal, FloatColumn::NULL, a.digits), ..a }
             }
             (Case, [branches @ .., otherwise]) => {
                 let mut branches = branches.as_chunks().0.iter();
@@ -161,8 +161,8 @@ impl<'a> Compiler<'a, '_> {
     }
 
     /// The digits at another scale.
-    fn rescaled(&mut self, number: Number, scale: i32) -> Option<Lane> {
-        let power = Lane::power_of_ten(scale.abs_diff(number.scale));
+    fn rescaled(&mut self, number: Number, scale: i32) -> Option<FloatColumn> {
+        let power = FloatColumn::power_of_ten(scale.abs_diff(number.scale));
         if scale >= number.scale {
             Some(self.emitter.times(number.digits, power))
         } else {
@@ -171,24 +171,29 @@ impl<'a> Compiler<'a, '_> {
     }
 
     /// The digits of both at the larger scale, and that scale.
-    fn align(&mut self, a: Number, b: Number) -> Option<(Lane, Lane, i32)> {
+    fn align(&mut self, a: Number, b: Number) -> Option<(FloatColumn, FloatColumn, i32)> {
         let scale = a.scale.max(b.scale);
         Some((self.rescaled(a, scale)?, self.rescaled(b, scale)?, scale))
     }
 
     /// An operation on aligned digits, whose result shows as many places as either operand.
-    fn aligned(&mut self, a: Number, b: Number, f: fn(&mut Emitter, Lane, Lane) -> Option<Lane>) -> Option<Number> {
+    fn aligned(
+        &mut self,
+        a: Number,
+        b: Number,
+        f: fn(&mut Emitter, FloatColumn, FloatColumn) -> Option<FloatColumn>,
+    ) -> Option<Number> {
         let (left, right, scale) = self.align(a, b)?;
         let places = a.places.zip(b.places).map(|(a, b)| self.emitter.extreme(true, a, b));
         Some(Number { digits: f(&mut self.emitter, left, right)?, scale, places })
     }
 
-    fn compare(&mut self, function: &Function, a: Number, b: Number) -> Option<Lane> {
+    fn compare(&mut self, function: &Function, a: Number, b: Number) -> Option<FloatColumn> {
         let (a, b, _) = self.align(a, b)?;
         Some(self.emitter.compare(function, a, b))
     }
 
-    fn choose(&mut self, when: Lane, yes: Number, no: Number) -> Option<Number> {
+    fn choose(&mut self, when: FloatColumn, yes: Number, no: Number) -> Option<Number> {
         let (a, b, scale) = self.align(yes, no)?;
         let places = yes.places.zip(no.places).map(|(a, b)| self.emitter.choose(when, a, b));
         Some(Number { digits: self.emitter.choose(when, a, b), scale, places })
@@ -232,7 +237,7 @@ impl<'a> Compiler<'a, '_> {
             }
             _ => {
                 let number = self.number(argument)?;
-                (self.quotient(number, Number::fixed(Lane::integer(1), 0), places, rounding), number)
+                (self.quotient(number, Number::fixed(FloatColumn::integer(1), 0), places, rounding), number)
             }
         };
         exact.or_else(|| {

@@ -1,7 +1,7 @@
 //! Operations on floats: each emits its steps, and works out what is known of their result.
 
 use super::bounded::{Bounded, MAGNITUDES};
-use super::program::{Operation, Program, Step};
+use super::program::{Instruction, Operation, Program};
 use crate::kernel::FLOAT_EXACT;
 use crate::{Function, Rounding};
 
@@ -10,34 +10,37 @@ const ERROR_MAX: f64 = 1.0 / 64.0;
 
 /// A float in each row: a step's result times a factor, which the next step can mostly multiply by for nothing.
 #[derive(Clone, Copy)]
-pub(super) struct Lane {
+pub(super) struct FloatColumn {
     /// None for a constant, which is the factor.
     step: Option<usize>,
     factor: f64,
     pub bounded: Bounded,
 }
 
-impl Lane {
-    pub const NULL: Lane =
-        Lane { step: None, factor: f64::NAN, bounded: Bounded { min: 0.0, max: 0.0, error: 0.0, nullable: true } };
+impl FloatColumn {
+    pub const NULL: FloatColumn = FloatColumn {
+        step: None,
+        factor: f64::NAN,
+        bounded: Bounded { min: 0.0, max: 0.0, error: 0.0, nullable: true },
+    };
 
-    pub fn integer(value: i128) -> Lane {
-        Lane { step: None, factor: value as f64, bounded: Bounded::of_integers((value, value)) }
+    pub fn integer(value: i128) -> FloatColumn {
+        FloatColumn { step: None, factor: value as f64, bounded: Bounded::of_integers((value, value)) }
     }
 
-    pub fn power_of_ten(exponent: u32) -> Lane {
-        let Some(rest) = exponent.checked_sub(38) else { return Lane::integer(10_i128.pow(exponent)) };
-        Lane::power_of_ten(rest + 1).scaled(Lane::integer(10_i128.pow(37)))
+    pub fn power_of_ten(exponent: u32) -> FloatColumn {
+        let Some(rest) = exponent.checked_sub(38) else { return FloatColumn::integer(10_i128.pow(exponent)) };
+        FloatColumn::power_of_ten(rest + 1).scaled(FloatColumn::integer(10_i128.pow(37)))
     }
 
-    pub fn negated(self) -> Lane {
-        Lane { factor: -self.factor, bounded: self.bounded.negated(), ..self }
+    pub fn negated(self) -> FloatColumn {
+        FloatColumn { factor: -self.factor, bounded: self.bounded.negated(), ..self }
     }
 
-    fn scaled(self, constant: Lane) -> Lane {
+    fn scaled(self, constant: FloatColumn) -> FloatColumn {
         let bounded = self.bounded.times(constant.bounded);
         let factor = self.factor * constant.factor;
-        Lane { step: self.step.filter(|_| bounded.nullable || factor != 0.0), factor, bounded }
+        FloatColumn { step: self.step.filter(|_| bounded.nullable || factor != 0.0), factor, bounded }
     }
 
     /// Whether it and its step's result are safe from overflow and underflow.
@@ -55,33 +58,33 @@ impl Lane {
 /// The steps so far.
 #[derive(Default)]
 pub(super) struct Emitter {
-    steps: Vec<Step>,
+    steps: Vec<Instruction>,
     /// The steps that look for zero divisors. They run even if no output depends on the quotient.
     checks: Vec<usize>,
 }
 
 impl Emitter {
     /// A program with these outputs.
-    pub fn finish(mut self, outputs: impl Iterator<Item = Lane>) -> Program {
+    pub fn finish(mut self, outputs: impl Iterator<Item = FloatColumn>) -> Program {
         let outputs = outputs.map(|lane| (self.step_of(lane), lane.bounded)).collect();
         Program::new(self.steps, &self.checks, outputs)
     }
 
     /// A step on whole lanes. What is known to be constant needs none.
-    pub fn emit(&mut self, operation: Operation, args: &[Lane], bounded: Bounded) -> Lane {
+    pub fn emit(&mut self, operation: Operation, args: &[FloatColumn], bounded: Bounded) -> FloatColumn {
         let args = args.iter().map(|arg| self.step_of(*arg)).collect();
         self.lane(operation, args, bounded)
     }
 
-    fn lane(&mut self, operation: Operation, args: Vec<usize>, bounded: Bounded) -> Lane {
+    fn lane(&mut self, operation: Operation, args: Vec<usize>, bounded: Bounded) -> FloatColumn {
         match bounded.constant() {
-            Some(factor) => Lane { step: None, factor, bounded },
-            None => Lane { step: Some(self.add(operation, args)), factor: 1.0, bounded },
+            Some(factor) => FloatColumn { step: None, factor, bounded },
+            None => FloatColumn { step: Some(self.add(operation, args)), factor: 1.0, bounded },
         }
     }
 
     fn add(&mut self, operation: Operation, args: Vec<usize>) -> usize {
-        let step = Step { operation, args };
+        let step = Instruction { operation, args };
         self.steps.iter().position(|earlier| *earlier == step).unwrap_or_else(|| {
             self.steps.push(step);
             self.steps.len() - 1
@@ -89,18 +92,20 @@ impl Emitter {
     }
 
     /// A step whose result is the lane, factor and all.
-    fn step_of(&mut self, lane: Lane) -> usize {
+    fn step_of(&mut self, lane: FloatColumn) -> usize {
         match lane {
-            Lane { step: None, factor, .. } => self.add(Operation::Constant(factor), vec![]),
-            Lane { step: Some(step), factor: 1.0, .. } => step,
-            Lane { step: Some(step), factor, .. } => self.add(Operation::Affine { factor, addend: 0.0 }, vec![step]),
+            FloatColumn { step: None, factor, .. } => self.add(Operation::Constant(factor), vec![]),
+            FloatColumn { step: Some(step), factor: 1.0, .. } => step,
+            FloatColumn { step: Some(step), factor, .. } => {
+                self.add(Operation::Affine { factor, addend: 0.0 }, vec![step])
+            }
         }
     }
 
-    pub fn plus(&mut self, a: Lane, b: Lane) -> Lane {
+    pub fn plus(&mut self, a: FloatColumn, b: FloatColumn) -> FloatColumn {
         let bounded = a.bounded.plus(b.bounded);
         match (a.step, b.step) {
-            (None, None) => Lane { step: None, factor: a.factor + b.factor, bounded },
+            (None, None) => FloatColumn { step: None, factor: a.factor + b.factor, bounded },
             (None, Some(_)) => self.plus(b, a),
             (Some(step), None) => {
                 self.lane(Operation::Affine { factor: a.factor, addend: b.factor }, vec![step], bounded)
@@ -111,29 +116,29 @@ impl Emitter {
         }
     }
 
-    pub fn times(&mut self, a: Lane, b: Lane) -> Lane {
+    pub fn times(&mut self, a: FloatColumn, b: FloatColumn) -> FloatColumn {
         match (a.step, b.step) {
             (_, None) => a.scaled(b),
             (None, _) => b.scaled(a),
             (Some(left), Some(right)) => {
                 let step = Some(self.add(Operation::Multiply, vec![left, right]));
-                Lane { step, factor: a.factor * b.factor, bounded: a.bounded.times(b.bounded) }
+                FloatColumn { step, factor: a.factor * b.factor, bounded: a.bounded.times(b.bounded) }
             }
         }
     }
 
     /// A quotient to within PostgreSQL's rounding.
-    pub fn over(&mut self, a: Lane, b: Lane) -> Option<Lane> {
+    pub fn over(&mut self, a: FloatColumn, b: FloatColumn) -> Option<FloatColumn> {
         let bounded = a.bounded.over(b.bounded)?;
         if b.step.is_none() {
-            return (b.factor != 0.0).then_some(Lane { step: a.step, factor: a.factor / b.factor, bounded });
+            return (b.factor != 0.0).then_some(FloatColumn { step: a.step, factor: a.factor / b.factor, bounded });
         }
         self.check_divisor(b);
         Some(self.emit(Operation::Divide, &[a, b], bounded))
     }
 
     /// Makes the rows doubtful in which it is zero.
-    fn check_divisor(&mut self, lane: Lane) {
+    fn check_divisor(&mut self, lane: FloatColumn) {
         if lane.bounded.min <= 0.0 && lane.bounded.max >= 0.0 {
             let step = self.step_of(lane);
             let check = self.add(Operation::AwayFromZero { tolerance: 0.0 }, vec![step]);
@@ -142,7 +147,7 @@ impl Emitter {
     }
 
     /// The exact quotient of small integers, rounded once. `divide` has the proof.
-    pub fn quotient(&mut self, a: Lane, b: Lane, rounding: Rounding) -> Option<Lane> {
+    pub fn quotient(&mut self, a: FloatColumn, b: FloatColumn, rounding: Rounding) -> Option<FloatColumn> {
         if b.bounded.constant() == Some(1.0) {
             return a.bounded.is_exact().then_some(a);
         }
@@ -164,32 +169,32 @@ impl Emitter {
     }
 
     /// With the dividend's sign.
-    pub fn remainder(&mut self, a: Lane, b: Lane) -> Option<Lane> {
+    pub fn remainder(&mut self, a: FloatColumn, b: FloatColumn) -> Option<FloatColumn> {
         let quotient = self.quotient(a, b, Rounding::Truncate)?;
         // No product is larger than its dividend, whatever the ranges of its factors.
         let within_dividend = a.bounded.or(Bounded { nullable: b.bounded.nullable, ..Bounded::of_integers((0, 0)) });
-        let product = Lane { bounded: within_dividend, ..self.times(quotient, b) };
+        let product = FloatColumn { bounded: within_dividend, ..self.times(quotient, b) };
         let most = (b.bounded.magnitude() - 1.0).max(0.0);
         let bounded =
             Bounded { min: within_dividend.min.max(-most), max: within_dividend.max.min(most), ..within_dividend };
-        Some(Lane { bounded, ..self.plus(a, product.negated()) })
+        Some(FloatColumn { bounded, ..self.plus(a, product.negated()) })
     }
 
     /// A value that is known to within its error, rounded to a whole number.
-    pub fn round(&mut self, a: Lane, rounding: Rounding) -> Option<Lane> {
+    pub fn round(&mut self, a: FloatColumn, rounding: Rounding) -> Option<FloatColumn> {
         let tolerance = a.bounded.tolerance();
         (tolerance < ERROR_MAX).then_some(())?;
         let (step, factor) = a.step.map_or_else(|| (self.step_of(a), 1.0), |step| (step, a.factor));
         Some(self.lane(Operation::Round { factor, rounding, tolerance }, vec![step], a.bounded.whole()))
     }
 
-    pub fn abs(&mut self, a: Lane) -> Lane {
+    pub fn abs(&mut self, a: FloatColumn) -> FloatColumn {
         let bounded = Bounded { min: 0.0, max: a.bounded.max.max(-a.bounded.min), ..a.bounded };
         self.emit(Operation::Abs, &[a], bounded)
     }
 
     /// The greater or the lesser. NULL loses.
-    pub fn extreme(&mut self, greatest: bool, a: Lane, b: Lane) -> Lane {
+    pub fn extreme(&mut self, greatest: bool, a: FloatColumn, b: FloatColumn) -> FloatColumn {
         let mut bounded = a.bounded.or(b.bounded);
         let operation = Operation::Extreme { greatest, nullable: bounded.nullable };
         bounded.nullable = a.bounded.nullable && b.bounded.nullable;
@@ -204,12 +209,12 @@ impl Emitter {
     }
 
     /// One of the six comparisons.
-    pub fn compare(&mut self, function: &Function, mut a: Lane, mut b: Lane) -> Lane {
+    pub fn compare(&mut self, function: &Function, mut a: FloatColumn, mut b: FloatColumn) -> FloatColumn {
         if !(a.bounded.is_exact() && b.bounded.is_exact()) {
             let difference = self.plus(a, b.negated());
             let operation = Operation::AwayFromZero { tolerance: difference.bounded.tolerance() };
             a = self.emit(operation, &[difference], difference.bounded);
-            b = Lane::integer(0);
+            b = FloatColumn::integer(0);
         }
         let bounded = Bounded::truth(a.bounded.nullable || b.bounded.nullable);
         let holds = match function {
@@ -221,12 +226,12 @@ impl Emitter {
         if is_opposite { self.not(holds) } else { holds }
     }
 
-    pub fn not(&mut self, a: Lane) -> Lane {
-        self.plus(a.negated(), Lane::integer(1))
+    pub fn not(&mut self, a: FloatColumn) -> FloatColumn {
+        self.plus(a.negated(), FloatColumn::integer(1))
     }
 
     /// `OR` or `AND` of one truth or more.
-    pub fn connect(&mut self, is_or: bool, mut truths: impl Iterator<Item = Lane>) -> Option<Lane> {
+    pub fn connect(&mut self, is_or: bool, mut truths: impl Iterator<Item = FloatColumn>) -> Option<FloatColumn> {
         let flipped = |emitter: &mut Emitter, lane| if is_or { emitter.not(lane) } else { lane };
         let mut all = flipped(self, truths.next()?);
         for truth in truths {
@@ -236,11 +241,15 @@ impl Emitter {
         Some(flipped(self, all))
     }
 
-    pub fn is_null(&mut self, a: Lane) -> Lane {
-        if a.bounded.nullable { self.emit(Operation::IsNull, &[a], Bounded::truth(false)) } else { Lane::integer(0) }
+    pub fn is_null(&mut self, a: FloatColumn) -> FloatColumn {
+        if a.bounded.nullable {
+            self.emit(Operation::IsNull, &[a], Bounded::truth(false))
+        } else {
+            FloatColumn::integer(0)
+        }
     }
 
-    pub fn coalesce(&mut self, a: Lane, b: Lane) -> Lane {
+    pub fn coalesce(&mut self, a: FloatColumn, b: FloatColumn) -> FloatColumn {
         if !a.bounded.nullable {
             return a;
         }
@@ -248,7 +257,7 @@ impl Emitter {
     }
 
     /// `yes` where the condition is true, and `no` elsewhere.
-    pub fn choose(&mut self, condition: Lane, yes: Lane, no: Lane) -> Lane {
+    pub fn choose(&mut self, condition: FloatColumn, yes: FloatColumn, no: FloatColumn) -> FloatColumn {
         match condition.bounded.constant() {
             Some(1.0) => yes,
             Some(_) => no,

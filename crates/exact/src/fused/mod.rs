@@ -23,12 +23,14 @@ mod compile;
 mod emit;
 mod operand;
 mod program;
+mod stream;
 
 use arrow::buffer::NullBuffer;
 
 use self::compile::Compiler;
 pub use self::operand::{Floats, Operand};
 use self::program::Output;
+pub use self::stream::{Feed, Stream};
 use crate::kernel::{Digits, Number, lanes};
 use crate::{Column, Expr, Function, Result, Type, Vector};
 

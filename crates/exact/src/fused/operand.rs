@@ -24,15 +24,15 @@ pub enum Operand<'a> {
 
 /// A vector's values as floats, to be looked up by the rows of many batches.
 pub struct Floats {
-    vector: Vector,
+    pub(super) vector: Vector,
     scale: u16,
     /// The digits, which are NaN for NULL, and the places.
-    parts: [(ScalarBuffer<f64>, Bounded); 2],
+    pub(super) parts: [(ScalarBuffer<f64>, Bounded); 2],
 }
 
 /// Which of a number's two columns is meant.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) enum Part {
+pub(super) enum NumberColumn {
     Digits,
     Places,
 }
@@ -138,7 +138,7 @@ impl<'a> Loader<'a> {
     }
 
     /// A reader of one part, from the first row on.
-    pub fn reader(&self, part: Part) -> Reader<'_> {
+    pub fn reader(&self, part: NumberColumn) -> Reader<'_> {
         match self {
             Loader::Narrow(_, digits, _) => Reader::Narrow(digits),
             Loader::Each(floats) => Reader::Each(&floats.parts[part as usize].0),
@@ -176,7 +176,7 @@ pub(super) enum Reader<'a> {
 
 impl Reader<'_> {
     /// Neighbouring runs often agree in the one column that is read, and are then joined.
-    fn of_runs(table: &[f64], codes: &[u32], all_ends: &[u32]) -> Reader<'static> {
+    pub fn of_runs(table: &[f64], codes: &[u32], all_ends: &[u32]) -> Reader<'static> {
         let mut values = vec![table[codes[0] as usize]; codes.len()];
         let mut ends = vec![0; codes.len()];
         let mut last = 0;
@@ -202,7 +202,6 @@ impl Reader<'_> {
     }
 
     /// Fills a tile with the rows from `start`, unless they are [in place](Reader::in_place).
-    #[inline(always)]
     pub fn read(&mut self, start: usize, tile: &mut [f64]) {
         match self {
             Reader::Narrow(digits) => convert(tile, &digits[start..]),
@@ -217,13 +216,13 @@ impl Reader<'_> {
 
 // Only as arguments are the slices known to lie apart, without which no vector instruction may gather from one.
 lanes::vectorised! {
-    fn convert(tile: &mut [f64], digits: &[i64]) {
+    pub(super) fn convert(tile: &mut [f64], digits: &[i64]) {
         for (value, digits) in tile.iter_mut().zip(digits) {
             *value = float(*digits);
         }
     }
 
-    fn look_up(tile: &mut [f64], codes: &[u32], table: &[f64]) {
+    pub(super) fn look_up(tile: &mut [f64], codes: &[u32], table: &[f64]) {
         let Some(value_of) = lanes::clamped(table) else { return };
         for (value, code) in tile.iter_mut().zip(codes) {
             *value = value_of(*code);

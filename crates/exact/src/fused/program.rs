@@ -1,10 +1,14 @@
 //! Steps over tiles of floats, and their interpreter. A truth is 0 or 1, and NULL is NaN.
 
+use std::mem::MaybeUninit;
+use std::ops::Range;
+
 use arrow::array::BooleanBufferBuilder;
 
 use super::bounded::Bounded;
-use super::operand::{Loader, Part, Reader};
-use crate::kernel::{lanes, whole};
+use super::operand::{Loader, NumberColumn, Reader};
+use crate::kernel::lanes::{self, WORD};
+use crate::kernel::whole;
 use crate::{Column, Rounding};
 
 /// Enough rows to dwarf the choosing of a step, and few enough for a program's tiles to fit the first-level cache.
@@ -14,7 +18,7 @@ pub(super) const TILE_ROWS: usize = 512;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Operation {
     /// By the operand's place.
-    Load(usize, Part),
+    Load(usize, NumberColumn),
     Constant(f64),
     /// `a × factor + addend`.
     Affine {
@@ -61,7 +65,7 @@ pub(super) enum Operation {
 
 /// An operation, and the earlier steps whose results are its arguments.
 #[derive(Clone, Debug, PartialEq)]
-pub(super) struct Step {
+pub(super) struct Instruction {
     pub operation: Operation,
     pub args: Vec<usize>,
 }
@@ -69,7 +73,7 @@ pub(super) struct Step {
 /// Steps in an order in which they can be run.
 pub(super) struct Program {
     /// Each with the tile that it writes. Its arguments are tiles too.
-    steps: Vec<(Step, usize)>,
+    steps: Vec<(Instruction, usize)>,
     /// What each tile holds at first. Those of constants are never written, and those of loads by no other step.
     tiles: Vec<f64>,
     outputs: Vec<(usize, Bounded)>,
@@ -84,11 +88,11 @@ pub(super) struct Output {
 }
 
 #[repr(align(64))]
-struct Tile([f64; TILE_ROWS]);
+pub(super) struct Tile(pub [f64; TILE_ROWS]);
 
 impl Program {
     /// Of those steps that the checks and outputs need. A tile is used again once its last reader has run.
-    pub fn new(all: Vec<Step>, checks: &[usize], outputs: Vec<(usize, Bounded)>) -> Program {
+    pub fn new(all: Vec<Instruction>, checks: &[usize], outputs: Vec<(usize, Bounded)>) -> Program {
         let mut last_readers = vec![None; all.len()];
         let kept = outputs.iter().map(|(step, _)| step).chain(checks);
         kept.for_each(|step| last_readers[*step] = Some(usize::MAX));
@@ -100,7 +104,7 @@ impl Program {
         let mut program = Program { steps: vec![], tiles: vec![], outputs: vec![] };
         let mut tile_of = vec![0; all.len()];
         let mut free = vec![];
-        for (index, Step { operation, args }) in all.into_iter().enumerate() {
+        for (index, Instruction { operation, args }) in all.into_iter().enumerate() {
             if last_readers[index].is_none() {
                 continue;
             }
@@ -112,9 +116,10 @@ impl Program {
             let is_load = matches!(operation, Operation::Load(..));
             last_readers[index] = last_readers[index].map(|last| if is_load { usize::MAX } else { last });
             tile_of[index] = free.pop_if(|_| !is_load).unwrap_or_else(|| program.new_tile(0.0));
-            program
-                .steps
-                .push((Step { operation, args: args.iter().map(|arg| tile_of[*arg]).collect() }, tile_of[index]));
+            program.steps.push((
+                Instruction { operation, args: args.iter().map(|arg| tile_of[*arg]).collect() },
+                tile_of[index],
+            ));
             for arg in args {
                 free.extend(last_readers[arg].take_if(|last| *last == index).map(|_| tile_of[arg]));
             }
@@ -128,60 +133,87 @@ impl Program {
         self.tiles.len() - 1
     }
 
+    /// Its tiles, ready for the first rows.
+    pub fn tiles(&self) -> Vec<Tile> {
+        self.tiles.iter().map(|value| Tile([*value; TILE_ROWS])).collect()
+    }
+
+    /// The tiles that are to be filled before each [`compute`], each with the operand's place and its part.
+    pub fn loads(&self) -> impl Iterator<Item = (usize, usize, NumberColumn)> {
+        self.steps.iter().filter_map(|(step, tile)| match step.operation {
+            Operation::Load(operand, part) => Some((*tile, operand, part)),
+            _ => None,
+        })
+    }
+
+    /// The tile of each output, and what is known of it.
+    pub fn outputs(&self) -> &[(usize, Bounded)] {
+        &self.outputs
+    }
+
     /// The outputs, and the rows in which they are doubtful, which ascend.
     pub fn run(&self, operands: &[(Column, Loader)], rows: usize) -> (Vec<Output>, Vec<u32>) {
         let mut readers = Vec::from_iter(self.tiles.iter().map(|_| None));
-        for (step, tile) in &self.steps {
-            if let Operation::Load(operand, part) = step.operation {
-                readers[*tile] = Some(operands[operand].1.reader(part));
-            }
-        }
+        self.loads().for_each(|(tile, operand, part)| readers[tile] = Some(operands[operand].1.reader(part)));
         let output = |(_, bounded): &(usize, Bounded)| Output {
             values: Vec::with_capacity(rows),
             range: (bounded.min as i64, bounded.max as i64),
             present: bounded.nullable.then(|| BooleanBufferBuilder::new(rows)),
         };
         let mut outputs: Vec<_> = self.outputs.iter().map(output).collect();
-        let mut doubtful = run_tiles(self, &mut readers, rows, &mut outputs);
-        doubtful.sort_unstable();
-        doubtful.dedup();
+        let (mut tiles, mut doubtful) = (self.tiles(), vec![]);
+        for start in (0..rows).step_by(TILE_ROWS) {
+            governor::checkpoint();
+            let len = TILE_ROWS.min(rows - start);
+            for (reader, tile) in readers.iter_mut().zip(&mut tiles) {
+                reader.iter_mut().for_each(|reader| reader.read(start, &mut tile.0[..len]));
+            }
+            compute(self, &mut tiles, &readers, start..start + len, &mut doubtful);
+            for (output, (tile, _)) in outputs.iter_mut().zip(&self.outputs) {
+                output.append(&in_place(&readers, *tile, start).unwrap_or(&tiles[*tile].0)[..len]);
+            }
+        }
         (outputs, doubtful)
     }
 }
 
 lanes::vectorised! {
-    /// The readers are by tile.
-    fn run_tiles(program: &Program, readers: &mut [Option<Reader>], rows: usize, outputs: &mut [Output]) -> Vec<u32> {
-        let mut tiles: Vec<Tile> = program.tiles.iter().map(|value| Tile([*value; TILE_ROWS])).collect();
-        let mut doubtful = vec![];
-        for start in (0..rows).step_by(TILE_ROWS) {
-            governor::checkpoint();
-            let len = TILE_ROWS.min(rows - start);
-            for (step, tile) in &program.steps {
-                if let Some(reader) = &mut readers[*tile] {
-                    reader.read(start, &mut tiles[*tile].0[..len]);
-                    continue;
-                }
-                let (out, mut args) = borrow(&mut tiles, *tile, &step.args, len);
-                for (values, arg) in args.iter_mut().zip(&step.args) {
-                    *values = in_place(readers, *arg, start).map_or(values, |own| &own[..len]);
-                }
-                if step.operation.apply(out, args) {
-                    let is_doubtful = |row: &usize| step.operation.is_doubtful(args[0][*row]);
-                    doubtful.extend((0..len).filter(is_doubtful).map(|row| (start + row) as u32));
-                }
+    /// Runs all steps but the loads, and appends those of the rows that are doubtful, in order. The readers are by tile,
+    /// and are asked only for rows that they have in place.
+    pub(super) fn compute(
+        program: &Program,
+        tiles: &mut [Tile],
+        readers: &[Option<Reader>],
+        rows: Range<usize>,
+        doubtful: &mut Vec<u32>,
+    ) {
+        let mut doubts = [0_u64; TILE_ROWS / WORD];
+        for (step, tile) in program.steps.iter().filter(|(step, _)| !matches!(step.operation, Operation::Load(..))) {
+            let (out, mut args) = borrow(tiles, *tile, &step.args, rows.len());
+            for (values, arg) in args.iter_mut().zip(&step.args) {
+                *values = in_place(readers, *arg, rows.start).map_or(values, |own| &own[..rows.len()]);
             }
-            for (output, (tile, _)) in outputs.iter_mut().zip(&program.outputs) {
-                output.append(&in_place(readers, *tile, start).unwrap_or(&tiles[*tile].0)[..len]);
+            step.operation.apply(out, args, &mut doubts);
+        }
+        for (mut word, start) in doubts.into_iter().zip((rows.start as u32..).step_by(WORD)) {
+            while word != 0 {
+                doubtful.push(start + word.trailing_zeros());
+                word &= word - 1;
             }
         }
-        doubtful
+    }
+
+    /// Of floats that are whole numbers. Others give any integer.
+    pub(super) fn write_whole(slots: &mut [MaybeUninit<i64>], tile: &[f64]) {
+        for (slot, value) in slots.iter_mut().zip(tile) {
+            slot.write(whole(*value));
+        }
     }
 }
 
 #[inline(always)]
 fn in_place<'a>(readers: &'a [Option<Reader>], tile: usize, start: usize) -> Option<&'a [f64]> {
-    readers[tile].as_ref()?.in_place(start)
+    readers.get(tile)?.as_ref()?.in_place(start)
 }
 
 /// The rows of one tile to write, and those of some others to read.
@@ -210,15 +242,30 @@ fn zip(out: &mut [f64], a: &[f64], b: &[f64], f: impl Fn(f64, f64) -> f64) {
     }
 }
 
-/// As [`map`], and tells whether any row is doubtful.
+/// As [`map`], and sets the bits of the rows that are doubtful.
 #[inline(always)]
-fn map_doubting(out: &mut [f64], a: &[f64], f: impl Fn(f64) -> f64, is_doubtful: impl Fn(f64) -> bool) -> bool {
-    let mut any = false;
-    for (out, a) in out.iter_mut().zip(a) {
-        *out = f(*a);
-        any |= is_doubtful(*a);
+fn map_doubting(
+    out: &mut [f64],
+    a: &[f64],
+    doubts: &mut [u64],
+    f: impl Fn(f64) -> f64,
+    is_doubtful: impl Fn(f64) -> bool,
+) {
+    let ((outs, last_out), (words, last)) = (out.as_chunks_mut::<WORD>(), a.as_chunks::<WORD>());
+    for ((out, a), doubts) in outs.iter_mut().zip(words).zip(&mut *doubts) {
+        let mut any = false;
+        for (out, a) in out.iter_mut().zip(a) {
+            *out = f(*a);
+            any |= is_doubtful(*a);
+        }
+        if any {
+            *doubts |= lanes::pack(WORD, |bit| is_doubtful(a[bit]));
+        }
     }
-    any
+    if !last.is_empty() {
+        map(last_out, last, f);
+        doubts[words.len()] |= lanes::pack(last.len(), |bit| is_doubtful(last[bit]));
+    }
 }
 
 #[inline(always)]
@@ -237,9 +284,9 @@ fn is_near_whole(value: f64, tolerance: f64) -> bool {
 }
 
 impl Operation {
-    /// Whether any row is doubtful.
+    /// It also sets the bits of the rows that it finds doubtful.
     #[inline(always)]
-    fn apply(self, out: &mut [f64], [a, b, c]: [&[f64]; 3]) -> bool {
+    fn apply(self, out: &mut [f64], [a, b, c]: [&[f64]; 3], doubts: &mut [u64]) {
         use Operation::*;
         match self {
             Load(..) | Constant(_) => unreachable!("they compute nothing"),
@@ -267,14 +314,14 @@ impl Operation {
             Round { factor, rounding, tolerance } => {
                 let near_half = |a: f64| is_near_half(a * factor, tolerance);
                 let near_whole = |a: f64| is_near_whole(a * factor, tolerance);
-                return match rounding {
-                    Rounding::Nearest => map_doubting(out, a, |a| (a * factor).round_ties_even(), near_half),
-                    Rounding::Truncate => map_doubting(out, a, |a| (a * factor).trunc(), near_whole),
-                    Rounding::Floor => map_doubting(out, a, |a| (a * factor).floor(), near_whole),
-                    Rounding::Ceil => map_doubting(out, a, |a| (a * factor).ceil(), near_whole),
-                };
+                match rounding {
+                    Rounding::Nearest => map_doubting(out, a, doubts, |a| (a * factor).round_ties_even(), near_half),
+                    Rounding::Truncate => map_doubting(out, a, doubts, |a| (a * factor).trunc(), near_whole),
+                    Rounding::Floor => map_doubting(out, a, doubts, |a| (a * factor).floor(), near_whole),
+                    Rounding::Ceil => map_doubting(out, a, doubts, |a| (a * factor).ceil(), near_whole),
+                }
             }
-            AwayFromZero { tolerance } => return map_doubting(out, a, |a| a, |a| a.abs() <= tolerance),
+            AwayFromZero { tolerance } => map_doubting(out, a, doubts, |a| a, |a| a.abs() <= tolerance),
             Less => zip(out, a, b, |a, b| if a.is_nan() | b.is_nan() { f64::NAN } else { truth(a < b) }),
             Equal => zip(out, a, b, |a, b| if a.is_nan() | b.is_nan() { f64::NAN } else { truth(a == b) }),
             And => zip(out, a, b, |a, b| if (a == 0.0) | (b == 0.0) { 0.0 } else { a * b }),
@@ -286,35 +333,18 @@ impl Operation {
                 }
             }
         }
-        false
-    }
-
-    /// Of a row with this first argument.
-    #[inline(always)]
-    fn is_doubtful(self, a: f64) -> bool {
-        match self {
-            Operation::Round { factor, rounding: Rounding::Nearest, tolerance } => is_near_half(a * factor, tolerance),
-            Operation::Round { factor, tolerance, .. } => is_near_whole(a * factor, tolerance),
-            Operation::AwayFromZero { tolerance } => a.abs() <= tolerance,
-            _ => false,
-        }
     }
 }
 
 impl Output {
-    #[inline(always)]
     fn append(&mut self, tile: &[f64]) {
-        let filler = self.range.0;
-        let slots = self.values.spare_capacity_mut()[..tile.len()].iter_mut().zip(tile);
+        let slots = &mut self.values.spare_capacity_mut()[..tile.len()];
         if let Some(present) = &mut self.present {
+            let filler = self.range.0 as f64;
             present.append_buffer(&lanes::test(tile, |value| !value.is_nan()));
-            for (slot, value) in slots {
-                slot.write(if value.is_nan() { filler } else { whole(*value) });
-            }
+            write_whole(slots, &lanes::map(tile, move |value| if value.is_nan() { filler } else { value }));
         } else {
-            for (slot, value) in slots {
-                slot.write(whole(*value));
-            }
+            write_whole(slots, tile);
         }
         // SAFETY: that many slots were just written, from the first.
         unsafe { self.values.set_len(self.values.len() + tile.len()) };

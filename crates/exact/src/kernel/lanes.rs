@@ -8,6 +8,8 @@ use std::mem::MaybeUninit;
 use arrow::buffer::{BooleanBuffer, Buffer, ScalarBuffer};
 use arrow::datatypes::ArrowNativeType;
 
+use super::compress;
+
 macro_rules! vectorised {
     ($($function:item)*) => {$(
         #[multiversion::multiversion(targets(
@@ -28,7 +30,9 @@ pub(crate) enum Lane<'a, T> {
 }
 
 /// The rows in a word of a mask.
-const WORD: usize = 64;
+pub(crate) const WORD: usize = 64;
+/// Bits are looked up for so many words at a time.
+const STRIP_WORDS: usize = 8;
 /// How many copies of a value [`repeat`] writes at once.
 const COPIES: usize = 32;
 /// How many running totals [`sum_runs`] keeps.
@@ -73,7 +77,7 @@ fn gather<T: ArrowNativeType>(items: impl ExactSizeIterator<Item = T>) -> Scalar
 }
 
 #[inline(always)]
-fn pack(len: usize, truth: impl Fn(usize) -> bool) -> u64 {
+pub(crate) fn pack(len: usize, truth: impl Fn(usize) -> bool) -> u64 {
     let mut word = 0;
     for bit in 0..len {
         word |= u64::from(truth(bit)) << bit;
@@ -176,6 +180,17 @@ vectorised! {
         }
     }
 
+    /// Vector instructions can gather words, but not in the same loop as they pack bits. So it goes a strip at a time.
+    fn take_words(taken: &mut [u64], rows: &[u32], words: &[u32], end: u32) {
+        let mut strip = [0; STRIP_WORDS * WORD];
+        for (taken, rows) in taken.chunks_mut(STRIP_WORDS).zip(rows.chunks(STRIP_WORDS * WORD)) {
+            spread_bits(&mut strip, rows, words, end);
+            for (taken, bits) in taken.iter_mut().zip(strip.as_chunks::<WORD>().0) {
+                *taken = pack(WORD, |bit| bits[bit] & 1 != 0);
+            }
+        }
+    }
+
     /// Fills `out` with each value up to its end, going on from the row `start`. Returns how many values are used up.
     ///
     /// Short runs would each cost a branch that cannot be foreseen. So a fixed number of copies is written, and the
@@ -191,7 +206,8 @@ vectorised! {
                     break;
                 };
                 *copies = [value; COPIES];
-                at += COPIES;
+                // A vector that lies across two lines of the cache takes twice as long to write.
+                at = (at + COPIES) / (COPIES / 2) * (COPIES / 2);
             }
             if end > out.len() {
                 return used;
@@ -288,6 +304,9 @@ vectorised! {
 
     /// The places of the set bits.
     pub fn set_places(bits: &BooleanBuffer) -> Vec<u32> {
+        if let Some(places) = compress::set_places(bits, None) {
+            return places;
+        }
         let count = bits.count_set_bits();
         let mut all = Vec::with_capacity(count + 8);
         let places = all.spare_capacity_mut();
@@ -392,6 +411,24 @@ pub fn prefetch<T>(_values: &[T], _at: usize) {
     }
 }
 
+/// So many bits, of which those at these places are set. The places ascend.
+pub fn set_only(places: &[u32], len: usize) -> BooleanBuffer {
+    let mut words = vec![0_u64; len.div_ceil(WORD)];
+    // The word is kept in a register, since reading it back would wait for the last write.
+    let (mut word, mut last) = (0, 0);
+    for &place in places {
+        let index = place as usize / WORD;
+        word = std::hint::select_unpredictable(index == last, word, 0) | 1 << (place as usize % WORD);
+        (words[index], last) = (word, index);
+    }
+    BooleanBuffer::new(Buffer::from_vec(words), 0, len)
+}
+
+/// The codes at the mask's set bits, if they can be found without listing those.
+pub fn compressed(codes: &[u32], mask: &BooleanBuffer) -> Option<ScalarBuffer<u32>> {
+    compress::set_places(mask, Some(codes)).map(Into::into)
+}
+
 /// The values at these rows. None if one is past the end.
 pub(crate) fn take_all<T: ArrowNativeType>(values: &[T], rows: &[u32]) -> Option<ScalarBuffer<T>> {
     let mut taken = Vec::with_capacity(rows.len());
@@ -434,12 +471,29 @@ pub fn take_bits(bits: &BooleanBuffer, rows: &[u32]) -> BooleanBuffer {
         let word = bits.set_indices().fold(0_u64, |word, place| word | 1 << place);
         return test(rows, move |row| (row < u32::BITS) & (word as u32 >> (row % u32::BITS) & 1 != 0));
     }
-    // Vector instructions can gather words if they are aligned, but not in the same loop as they pack bits.
-    let (bytes, mut words) = (bits.sliced(), Vec::with_capacity(len / 32 + 1));
-    let (whole, rest) = bytes[..len.div_ceil(8)].split_at(len / 32 * 4);
-    words.extend(whole.as_chunks().0.iter().map(|word| u32::from_le_bytes(*word)));
-    words.push(rest.iter().rev().fold(0, |word, byte| word << 8 | u32::from(*byte)) & !(u32::MAX << (len % 32)));
-    let mut picked = vec![0; rows.len()];
-    spread_bits(&mut picked, rows, &words, len as u32);
-    test(&picked, |bits| bits & 1 != 0)
+    BitTable::new(bits).take(rows)
+}
+
+/// Bits that are ready to be looked up in vectors.
+#[derive(Clone, Debug)]
+pub struct BitTable {
+    /// They end with at least one bit that is not set.
+    words: Vec<u32>,
+    len: u32,
+}
+
+impl BitTable {
+    /// Of fewer than 2^32 bits.
+    pub fn new(bits: &BooleanBuffer) -> BitTable {
+        let halves = |word: u64| [word as u32, (word >> u32::BITS) as u32];
+        let words = bits.bit_chunks().iter_padded().flat_map(halves).chain([0]).collect();
+        BitTable { words, len: bits.len() as u32 }
+    }
+
+    /// The bits at these rows, and false for a row past the end.
+    pub fn take(&self, rows: &[u32]) -> BooleanBuffer {
+        let mut taken = vec![0; rows.len().div_ceil(WORD)];
+        take_words(&mut taken, rows, &self.words, self.len);
+        BooleanBuffer::new(Buffer::from_vec(taken), 0, rows.len())
+    }
 }

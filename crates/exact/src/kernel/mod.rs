@@ -4,6 +4,7 @@
 //! divisor, a result out of its type's range. The rows then go through [`crate::scalar`], which decides.
 
 mod bucket;
+pub(crate) mod compress;
 mod digits;
 mod divide;
 pub mod lanes;
@@ -15,6 +16,7 @@ use arrow::buffer::{BooleanBuffer, NullBuffer};
 
 pub(crate) use self::digits::Digits;
 pub(crate) use self::divide::{FLOAT_EXACT, float, whole};
+pub use self::number::MAX_KERNEL_SCALE;
 pub(crate) use self::number::Number;
 pub(crate) use self::runs::{fold_interleaved, fold_runs, sum_groups};
 use self::text::Texts;
@@ -78,11 +80,18 @@ fn strict(function: &Function, args: &[Vector], ty: Type, nulls: Option<NullBuff
         (Varchar { chars, .. }, [arg @ Vector { data: Data::Text(texts), .. }]) => {
             return texts.lengths().all(|bytes| bytes <= *chars).then(|| arg.clone());
         }
+        (Cast, [arg]) if ty == Type::Text && arg.ty.is_held_as_text() => return Some(Vector { ty, ..arg.clone() }),
+        (Cast, [arg]) if ty == Type::Time && arg.ty.is_moment() => {
+            let day = Digits::Constant(DAY.into());
+            let since_midnight = micros(arg)?.remainder(&day)?.plus(&day)?.remainder(&day)?;
+            return finish(Number::fixed(since_midnight, 0), ty, len, nulls, false);
+        }
         (Cast, [Vector { data: Data::Text(texts), .. }]) => return Builder::parse_all(texts, nulls, ty).ok(),
         // A boolean's cast spells out what its output function abbreviates.
         (Append | Cast, _) if ty == Type::Text && args[0].ty != Type::Bool => {
             return Some(Vector { ty, len, data: Data::Text(text::written(args)?), nulls });
         }
+        _ if args.iter().any(|arg| arg.ty == Type::Time) => return None,
         _ if ty.is_number() || ty.is_moment() => {
             let number = arithmetic(function, args, ty, nulls.as_ref())?;
             // An operation on decimals cannot leave its type, whose precision was worked out for it.
@@ -114,7 +123,7 @@ fn constant_places(args: &[Vector]) -> Option<i128> {
 
 fn compare(function: &Function, a: &Vector, b: &Vector) -> Option<BooleanBuffer> {
     match a.ty {
-        Type::Text => Some(Texts::of(a)?.compare(function, &Texts::of(b)?, a.len)),
+        ty if ty.is_held_as_text() => Some(Texts::of(a)?.compare(function, &Texts::of(b)?, a.len)),
         Type::Bool => {
             let integers =
                 |vector: &Vector| Some(Digits::select(&vector.bits()?, &Digits::Constant(1), &Digits::Constant(0)));

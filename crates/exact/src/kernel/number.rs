@@ -14,7 +14,7 @@ use crate::numeric::{Leading, Rounding, TENS, quotient_scale};
 use crate::{Data, Function, Scaled, Type, Value, Vector};
 
 /// The most places that kernels work with. Beyond it PostgreSQL's limits on scale start to matter.
-const MAX_KERNEL_SCALE: u16 = 1000;
+pub const MAX_KERNEL_SCALE: u16 = 1000;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Number {

@@ -154,7 +154,7 @@ pub(crate) fn apply(function: &Function, args: &[Value], types: &[Type], ty: Typ
         (ConcatWith, [Value::Text(separator), rest @ ..]) => {
             Value::Text(text::join(rest, &types[1..], separator)?.into())
         }
-        _ if ty.is_moment() || types.iter().any(|ty| ty.is_moment() || *ty == Type::Interval) => {
+        _ if ty.is_moment() || types.iter().any(|ty| ty.is_moment() || matches!(ty, Type::Interval | Type::Time)) => {
             temporal::apply(function, args, types, ty)?
         }
         _ if types[0].is_float() => float::apply(function, args, ty)?,

@@ -19,10 +19,22 @@ pub(super) fn apply(function: &Function, args: &[Value], types: &[Type], ty: Typ
         _ => Err(mistyped(function, args)),
     };
     Ok(match (function, args) {
+        // A time's fields are those of the interval since midnight, in which 24:00 has hour 24.
+        (Extract | DatePart, [name @ Text(unit), time]) if types[1] == Type::Time => {
+            Unit::to_extract(unit, Type::Time)?;
+            let since_midnight = [name.clone(), time.cast(Type::Time, Type::Interval)?];
+            apply(function, &since_midnight, &[Type::Text, Type::Interval], ty)?
+        }
         (Add | Subtract, [Date(days), Int(more)] | [Int(more), Date(days)]) => {
             Date(calendar::date(i64::from(*days) + sign * more)?)
         }
         (Subtract, [Date(a), Date(b)]) => Int(i64::from(*a) - i64::from(*b)),
+        (Subtract, [Timestamp(a), Timestamp(b)]) if types[0] == Type::Time => {
+            Span(Interval { months: 0, days: 0, micros: a - b })
+        }
+        (Add | Subtract, [Timestamp(micros), Span(span)] | [Span(span), Timestamp(micros)]) if ty == Type::Time => {
+            Timestamp((micros + sign * (span.micros % DAY)).rem_euclid(DAY))
+        }
         (Subtract, [Timestamp(a), Timestamp(b)]) => Span(Interval::between(*a, *b)?),
         (Add | Subtract, [Timestamp(micros), Span(span)] | [Span(span), Timestamp(micros)]) => {
             Timestamp(calendar::add_interval(*micros, Interval::default().plus(*span, sign.into())?)?)

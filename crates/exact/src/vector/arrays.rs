@@ -49,7 +49,10 @@ impl Vector {
                     None => each(&|row| Value::Numeric(key::read(keys.value(row)))),
                 }
             }
-            Type::Text | Type::Json => Vector { ty, len, data: Data::Text(array.as_string_view().clone()), nulls },
+            Type::Text | Type::Json | Type::Uuid => {
+                Vector { ty, len, data: Data::Text(array.as_string_view().clone()), nulls }
+            }
+            Type::Time => Vector::narrow(values::<Time64MicrosecondType>(array).clone(), ty, nulls),
             Type::Interval => each(&|row| {
                 let IntervalMonthDayNano { months, days, nanoseconds } = values::<IntervalMonthDayNanoType>(array)[row];
                 Value::Interval(Interval { months, days, micros: nanoseconds })
@@ -78,7 +81,8 @@ impl Vector {
                 Arc::new(Decimal128Array::new(self.converted(|digits| digits), nulls).with_data_type(self.ty.arrow()))
             }
             Type::Decimal { .. } | Type::Numeric => Arc::new(self.keys(nulls)),
-            Type::Text | Type::Json => Arc::new(match &self.data {
+            Type::Time => Arc::new(Time64MicrosecondArray::new(self.longs(), nulls)),
+            Type::Text | Type::Json | Type::Uuid => Arc::new(match &self.data {
                 Data::Text(texts) => text::with_nulls(texts, nulls),
                 Data::Constant(Value::Text(one)) => {
                     text::with_nulls(&text::take(&vec![&**one].into(), &vec![0; len]), nulls)

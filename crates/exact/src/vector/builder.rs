@@ -128,6 +128,7 @@ fn read_digits(field: &[u8], ty: Type) -> Option<i64> {
     match ty {
         Type::Date => read_date(field.try_into().ok()?),
         Type::Timestamp | Type::Timestamptz => read_timestamp(field),
+        Type::Time => None,
         _ => {
             let (sign, unsigned) = field.strip_prefix(b"-").map_or((1, field), |unsigned| (-1, unsigned));
             Some(

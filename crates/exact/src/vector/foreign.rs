@@ -149,6 +149,10 @@ fn nearest(array: &dyn Array, of_nanoseconds: crate::Rounding) -> Result<Vector>
             };
             moments(micros, Type::Timestamp)
         }
+        Time32(_) | Time64(_) => {
+            let micros = convert(array, &Type::Time.arrow())?;
+            moments(Some(Digits::from_narrow(values::<Time64MicrosecondType>(&micros).clone())), Type::Time)
+        }
         ref other => Err(Error::unsupported(format_args!("a file's column of type {other}"))),
     }
 }

@@ -14,7 +14,7 @@ use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
 pub use self::builder::Builder;
 pub(crate) use self::key::write as sortable_bytes;
 use crate::kernel::text::MAX_INLINE;
-use crate::kernel::{Digits, Number, lanes};
+use crate::kernel::{Digits, MAX_KERNEL_SCALE, Number, lanes};
 use crate::numeric::{TENS, write_decimal};
 use crate::{Function, Numeric, Result, Type, Value};
 
@@ -68,6 +68,11 @@ impl Vector {
         Vector { ty, len: values.len(), data: Data::Narrow { values, min, max }, nulls }
     }
 
+    /// A [`Type::Numeric`] from the two parts of [`Scaled`].
+    pub fn scaled(fixed: Vector, places: Vector, nulls: Option<NullBuffer>) -> Vector {
+        Vector { ty: Type::Numeric, len: fixed.len, data: Data::Scaled(Arc::new(Scaled { fixed, places })), nulls }
+    }
+
     pub fn booleans(bits: BooleanBuffer, nulls: Option<NullBuffer>) -> Vector {
         Vector { ty: Type::Bool, len: bits.len(), data: Data::Bool(bits), nulls }
     }
@@ -82,14 +87,14 @@ impl Vector {
         });
         let data = match ty {
             Type::Bool => Data::Bool(values.iter().map(|value| matches!(value, Value::Bool(true))).collect()),
-            Type::Text | Type::Json => {
+            _ if ty.is_held_as_text() => {
                 let values = values.iter().inspect(|_| governor::checkpoint());
                 Data::Text(StringViewArray::from_iter_values(values.map(|value| match value {
                     Value::Text(text) => &**text,
                     _ => "",
                 })))
             }
-            _ if (ty.is_number() || ty.is_moment())
+            _ if ty.is_held_as_digits()
                 && let Some(number) = from_numerics(numbers, ty) =>
             {
                 return number.into_vector(ty, len, nulls);
@@ -120,6 +125,26 @@ impl Vector {
         let Data::Scaled(scaled) = &self.data else { return None };
         governor::checkpoint();
         Some((0..self.len).map(|row| (!self.is_null(row)).then(|| scaled.at(row))))
+    }
+
+    /// The scale at which its numbers' digits are held, if all fit 128 bits.
+    pub fn digits_scale(&self) -> Option<u16> {
+        self.number().map(|number| number.scale).filter(|scale| *scale <= MAX_KERNEL_SCALE)
+    }
+
+    /// The two parts of [`Scaled`] at this scale, if the digits fit 128 bits there.
+    pub fn digits_and_places(&self, scale: u16) -> Option<(Vector, Vector)> {
+        let number = self.number().filter(|number| number.scale <= scale)?;
+        let digits = Number::fixed(number.digits_at(scale)?, scale);
+        let places = Number::fixed(number.places, 0);
+        Some((
+            digits.into_vector(Type::decimal(None, scale), self.len, None),
+            places.into_vector(Type::Int4, self.len, None),
+        ))
+    }
+
+    fn number(&self) -> Option<Number> {
+        if self.is_all_null() { Some(Number::fixed(Digits::Constant(0), self.ty.scale())) } else { Number::of(self) }
     }
 
     /// The inverse of [`Vector::small_numerics`].

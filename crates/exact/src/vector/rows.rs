@@ -6,7 +6,7 @@ use arrow::array::{Array, AsArray, BooleanBufferBuilder};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 
 use crate::kernel::text::{self, Texts};
-use crate::kernel::{Digits, Number, lanes};
+use crate::kernel::{Digits, Number, compress, lanes};
 use crate::{Data, Scaled, Type, Value, Vector};
 
 impl Scaled {
@@ -64,13 +64,22 @@ impl Vector {
 
     pub fn filter(&self, keep: &BooleanBuffer) -> Vector {
         assert_eq!(keep.len(), self.len);
-        let count = keep.count_set_bits();
-        if count == self.len {
+        if keep.count_set_bits() == self.len {
             return self.clone();
         }
-        let mut rows = Vec::with_capacity(count);
-        rows.extend(keep.set_indices_u32());
-        self.take_or_any(&rows)
+        self.compressed(keep).unwrap_or_else(|| self.take_or_any(&lanes::set_places(keep)))
+    }
+
+    /// As [`Vector::filter`], if that can be done without listing the rows.
+    pub fn compressed(&self, keep: &BooleanBuffer) -> Option<Vector> {
+        let (&Data::Narrow { ref values, min, max }, None) = (&self.data, &self.nulls) else { return None };
+        let values = compress::filter(values, keep)?;
+        Some(Vector {
+            ty: self.ty,
+            len: values.len(),
+            data: Data::Narrow { values: values.into(), min, max },
+            nulls: None,
+        })
     }
 
     /// The same, but NULL also where `nulls` says.
@@ -125,7 +134,7 @@ impl Vector {
             ([], _) => Vector::from_values(&[], ty),
             ([only], _) => Vector { ty, ..only.clone() },
             (_, Type::Bool) => Vector::booleans(join(Vector::truths), nulls()),
-            (_, Type::Text | Type::Json) => {
+            _ if ty.is_held_as_text() => {
                 let arrays: Vec<_> = parts.iter().map(Vector::to_arrow).collect();
                 let joined =
                     arrow::compute::concat(&arrays.iter().map(|array| array as &dyn Array).collect::<Vec<_>>());
@@ -139,7 +148,7 @@ impl Vector {
 }
 
 fn concat_numbers(parts: &[Vector], ty: Type) -> Option<Number> {
-    let filler = (ty.is_number() || ty.is_moment()).then(|| Number::fixed(Digits::Constant(0), ty.scale()))?;
+    let filler = ty.is_held_as_digits().then(|| Number::fixed(Digits::Constant(0), ty.scale()))?;
     let numbers = parts.iter().map(|part| if part.is_all_null() { Some(filler.clone()) } else { Number::of(part) });
     let numbers: Vec<Number> = numbers.collect::<Option<_>>()?;
     let scale = numbers.iter().map(|number| number.scale).max()?;

@@ -7,7 +7,7 @@
 
 use std::ops::Range;
 
-use arrow::buffer::NullBuffer;
+use arrow::buffer::{NullBuffer, ScalarBuffer};
 
 use super::frame::{Comparer, Exclusion, FrameBound, FrameUnit, Frames, WindowFrame};
 use super::{SortedRows, pick};
@@ -59,8 +59,8 @@ pub(super) fn fold(fold: Fold, frames: &Frames, values: &Vector, ty: Type) -> Re
     }
 }
 
-/// Sums and counts from the partition's start, which are differences between the totals of all rows so far. None for
-/// any other frame, or unless there are no NULLs and 64 bits will do.
+/// Sums and counts from the partition's start. None for any other frame, or
+/// unless there are no NULLs and 64 bits will do.
 pub(super) fn running(fold: Fold, frame: &WindowFrame, rows: &SortedRows, values: &Vector) -> Option<Vector> {
     let is_plain = frame.start == FrameBound::Unbounded && frame.exclusion == Exclusion::NoOthers;
     (is_plain && values.validity().is_none()).then_some(())?;
@@ -70,31 +70,40 @@ pub(super) fn running(fold: Fold, frame: &WindowFrame, rows: &SortedRows, values
         (FrameBound::CurrentRow, _) => Some(&rows.peers).filter(|peers| peers.len() <= values.len),
         _ => return None,
     };
-    let (totals, ty) = match (fold, &values.data) {
-        (Fold::Count, _) => (Vec::from_iter(1..=values.len as i64), Type::Int8),
+    let ones;
+    let (digits, (min, max), ty) = match (fold, &values.data) {
+        (Fold::Count, _) => {
+            ones = vec![1; values.len];
+            (&ones[..], (1, 1), Type::Int8)
+        }
         (Fold::Sum, Data::Narrow { values: digits, min, max }) if values.ty.is_number() => {
-            i64::try_from(min.unsigned_abs().max(max.unsigned_abs())).ok()?.checked_mul(values.len as i64)?;
-            let mut totals = digits.to_vec();
-            let mut total = 0;
-            for slot in &mut totals {
-                total += *slot;
-                *slot = total;
-            }
-            (totals, Type::decimal(None, values.ty.scale()))
+            (&digits[..], (*min, *max), Type::decimal(None, values.ty.scale()))
         }
         _ => return None,
     };
-    // For each row, the total just before one of the boundaries of its range.
-    let spread = |before: &[u32], ends: &[u32]| {
-        lanes::repeated(&lanes::take(&totals, &lanes::map(&before[..ends.len()], |row| row.wrapping_sub(1)), 0), ends)
-    };
-    let at_start = spread(&rows.partitions, &rows.partitions[1..]);
-    let at_end = last_rows.map(|boundaries| spread(&boundaries[1..], &boundaries[1..]));
-    Some(Vector::narrow(
-        lanes::map_pairs(at_end.as_deref().unwrap_or(&totals), &at_start, |end, start| end - start),
-        ty,
-        None,
-    ))
+    let longest = rows.partitions.windows(2).map(|ends| ends[1] - ends[0]).max()?;
+    let (min, max) = (min.min(0).checked_mul(longest.into())?, max.max(0).checked_mul(longest.into())?);
+    let mut totals = running_totals(digits, &rows.partitions);
+    if let Some(boundaries) = last_rows {
+        let ends = &boundaries[1..];
+        totals = lanes::repeated(&lanes::take(&totals, &lanes::map(ends, |end| end - 1), 0), ends);
+    }
+    Some(Vector { ty, len: values.len, data: Data::Narrow { values: totals, min, max }, nulls: None })
+}
+
+/// Of each partition by itself. A loop for each would end with a branch that cannot be foreseen, so there is only one.
+fn running_totals(values: &[i64], partitions: &[u32]) -> ScalarBuffer<i64> {
+    let mut totals = Vec::with_capacity(values.len());
+    let starts = lanes::set_only(&partitions[..partitions.len() - 1], values.len());
+    let mut total = 0;
+    for (values, mut starts) in values.chunks(lanes::WORD).zip(starts.bit_chunks().iter_padded()) {
+        totals.extend(values.iter().map(|value| {
+            total = std::hint::select_unpredictable(starts & 1 == 1, 0, total) + value;
+            starts >>= 1;
+            total
+        }));
+    }
+    totals.into()
 }
 
 /// The fold of each frame. None where it has no value but NULL.

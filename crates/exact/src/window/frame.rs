@@ -62,6 +62,14 @@ impl Default for WindowFrame {
     }
 }
 
+impl WindowFrame {
+    /// Whether it reads the values of the order's key, and not only which rows are peers.
+    pub fn measures_keys(&self) -> bool {
+        let has_offset = |bound: &FrameBound| matches!(bound, FrameBound::Preceding(_) | FrameBound::Following(_));
+        self.unit == FrameUnit::Range && (has_offset(&self.start) || has_offset(&self.end))
+    }
+}
+
 /// Each row's frame. An exclusion cuts it into pieces, and from row to row each piece moves only forwards, as a rule.
 pub(super) struct Frames {
     /// For each piece, its range in each row's frame.

@@ -27,7 +27,11 @@ pub const TYPES: &[Type] = &[
     Type::Timestamp,
     Type::Timestamptz,
     Type::Interval,
+    Type::Time,
+    Type::Uuid,
 ];
+
+const DAY: i64 = 86_400_000_000;
 
 const TEXTS: &[&str] = &[
     "",
@@ -164,6 +168,8 @@ pub fn value(rng: &mut StdRng, ty: Type, size: u32) -> Value {
             let mut field = |most| if rng.random() { number(rng, most) } else { 0 };
             Value::Interval(Interval { months: field(3) as i32, days: field(3) as i32, micros: field(12) })
         }
+        Type::Time => Value::Timestamp(*[number(rng, 11).abs() % DAY, 0, DAY].choose(rng).unwrap()),
+        Type::Uuid => Value::parse(&format!("{:032x}", (number(rng, 2) as u128).rotate_right(4)), ty).unwrap(),
         _ => Value::Text((*TEXTS.choose(rng).unwrap()).into()),
     }
 }
@@ -247,7 +253,7 @@ impl Calls<'_> {
     fn attempt(&mut self) -> Option<Written> {
         let (number, text, boolean): (Wanted, Wanted, Wanted) =
             (Some(Type::is_number), Some(|ty| ty == Type::Text), Some(|ty| ty == Type::Bool));
-        let temporal: Wanted = Some(|ty| ty.is_moment() || ty == Type::Interval);
+        let temporal: Wanted = Some(is_temporal);
         let family = *[number, number, number, text, boolean, temporal, None].choose(self.rng)?;
         let pick = |rng: &mut StdRng, functions: &[Function]| functions.choose(rng).cloned();
         let (function, args) = match self.rng.random_range(0..24) {
@@ -297,11 +303,15 @@ impl Calls<'_> {
     fn cast(&mut self, family: Wanted) -> Option<Written> {
         let (arg, ty) = (self.argument(family), *TYPES.choose(self.rng)?);
         // Odd texts are read as dates and intervals by a test of their own.
-        if arg.expr.ty() == Type::Text && (ty.is_moment() || ty == Type::Interval) {
+        if arg.expr.ty() == Type::Text && is_temporal(ty) {
             return None;
         }
         Some(Written { expr: arg.expr.cast(ty).ok()?, sql: format!("CAST({} AS {ty})", arg.sql) })
     }
+}
+
+fn is_temporal(ty: Type) -> bool {
+    ty.is_moment() || matches!(ty, Type::Interval | Type::Time)
 }
 
 fn call_sql(function: &Function, args: &[Written]) -> String {

@@ -23,6 +23,20 @@ proptest! {
     }
 
     #[test]
+    fn a_mask_picks_the_same_rows_wherever_it_begins_and_ends(seed in any::<u64>()) {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let (offset, len, share) = (rng.random_range(0..70), rng.random_range(0..300), rng.random_range(0.0..1.0));
+        let mask = BooleanBuffer::from_iter((0..offset + len + 70).map(|_| rng.random_bool(share))).slice(offset, len);
+        let rows = Vec::from_iter(mask.set_indices_u32());
+        assert_eq!(lanes::set_places(&mask), rows);
+        assert_eq!(lanes::set_only(&rows, len), mask);
+        let codes: Vec<u32> = (0..len).map(|_| rng.random()).collect();
+        assert!(lanes::compressed(&codes, &mask).is_none_or(|picked| picked == lanes::take(&codes, &rows, 0)));
+        let values = Vector::narrow(codes.iter().copied().map(i64::from).collect(), Type::Int8, None);
+        assert!(values.filter(&mask).values().eq(values.take(&rows).values()));
+    }
+
+    #[test]
     fn every_row_of_a_run_has_its_value(seed in any::<u64>()) {
         let rng = &mut StdRng::seed_from_u64(seed);
         let longest = rng.random_range(1..80);

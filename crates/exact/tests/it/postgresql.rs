@@ -98,10 +98,12 @@ fn random_expressions() {
 
 #[test]
 fn aggregates() {
+    // For these, the binder decides which aggregates exist.
+    let is_folded = |ty| !matches!(ty, Type::Bool | Type::Uuid | Type::Time);
     let mut referee = Referee::start();
     for seed in rounds() {
         let table = referee.fill(&mut StdRng::seed_from_u64(seed));
-        for ((&ty, values), id) in TYPES.iter().zip(&table).zip(0..).filter(|((ty, _), _)| **ty != Type::Bool) {
+        for ((&ty, values), id) in TYPES.iter().zip(&table).zip(0..).filter(|((ty, _), _)| is_folded(**ty)) {
             let run = |fold| {
                 let aggregate = Aggregate::new(fold, Column { id, ty }.into(), false)?;
                 let mut accumulator = Accumulator::new(&aggregate);
@@ -207,8 +209,17 @@ const SPELLINGS: &[(Type, &str)] = &[
         "1 day|90|1.5 months|-1.5 weeks|1.3 years|1 year 2 mons -3 days +04:05:06.7|3 days ago|1-2|-1-2|2 10:00|-00:30\
         |1h 30m|0.5 hours|@ 2 decades|P1Y2M3DT4H5M6S|P2W|1 day 1 day|day||1 quarter|3000000000 days|100:00|1 ms 5 us|1:75|1:30.5|1-12",
     ),
-    (Type::Float4, "1.5|0.1|1e6|100000|1e-5|1e39|NaN|-Infinity|x"),
-    (Type::Float8, "0.1|1e15|123456789012345|0.0001|-0|1e400|1e-400|inf"),
+    (
+        Type::Time,
+        "10:20|24:00|24:00:01|23:59:60|10:61|1:05 PM|12:00 am|10:20:30.1234565|10:20+02|10:20+16|2026-03-01 10:20|2026-02-30 10:20|2026-03-01|10|",
+    ),
+    (
+        Type::Uuid,
+        "A0EEBC99-9C0B-4EF8-BB6D-6BB9BD380A11|{a0eebc999c0b4ef8bb6d6bb9bd380a11}|a0ee-bc99-9c0b-4ef8-bb6d-6bb9-bd38-0a11\
+        |a0e-ebc999c0b4ef8bb6d6bb9bd380a11|a0eebc999c0b4ef8bb6d6bb9bd380a11-|+0eebc999c0b4ef8bb6d6bb9bd380a11|a0ee|",
+    ),
+    (Type::Float4, "1.5|0.1|1e6|33554448|134217776|100000|1e-5|1e39|NaN|-Infinity|x"),
+    (Type::Float8, "0.1|37424479521013776|1e23|-9007199254740994|5e22|1e15|123456789012345|0.0001|-0|1e400|1e-400|inf"),
 ];
 
 #[test]

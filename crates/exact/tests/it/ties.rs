@@ -1,8 +1,10 @@
 //! Arithmetic in floats, aimed at the values where floats are least sure: halves, whole numbers and equal sides.
 
+use std::cell::OnceCell;
+use std::ops::Range;
 use std::sync::Arc;
 
-use exact::{Column, Expr, Floats, Function, Numeric, Operand, Type, Value, Vector};
+use exact::{Column, Data, Expr, Feed, Floats, Function, Numeric, Operand, Stream, Type, Value, Vector};
 use proptest::prelude::{ProptestConfig, any, proptest};
 use rand::prelude::*;
 
@@ -133,6 +135,33 @@ fn check(expr: &Expr, table: &[Vec<Value>], rng: &mut StdRng) {
         let is_inside = |(min, max): &(Value, Value)| min.compare(&value).is_le() && max.compare(&value).is_ge();
         assert!(value.is_null() || range.as_ref().is_none_or(is_inside), "{expr}");
     }
+    if let Some(stream) = Stream::new(expr, usize::MAX, &operand) {
+        let each = TYPES.map(|_| OnceCell::new());
+        let feed = |column: Column, rows: Range<usize>| match forms[column.id as usize] {
+            0 => Feed::Codes(&codes[rows], 0),
+            _ => match &each[column.id as usize].get_or_init(|| input(column)).data {
+                Data::Narrow { values, .. } => Feed::Digits(&values[rows]),
+                _ => unreachable!("no other operand can be fed"),
+            },
+        };
+        assert!(
+            streamed(stream, codes.len(), &feed).into_iter().map(Some).eq(got.values().map(|value| value.digits())),
+            "{expr}"
+        );
+    }
+}
+
+/// The digits of so many rows, which are fed in blocks that do not line up with tiles.
+fn streamed<'a>(mut stream: Stream, rows: usize, feed: &dyn Fn(Column, Range<usize>) -> Feed<'a>) -> Vec<i128> {
+    let (mut digits, mut doubtful) = (vec![], vec![]);
+    for block in (0..rows).step_by(700).map(|start| start..rows.min(start + 700)) {
+        let (values, doubts) = stream.next(block.len(), &|column| feed(column, block.clone()));
+        digits.extend(values.iter().copied().map(i128::from));
+        doubtful.extend_from_slice(doubts);
+    }
+    let exact = stream.resolve(&Vec::from_iter(0..doubtful.len() as u32)).unwrap();
+    doubtful.iter().zip(exact.values()).for_each(|(row, value)| digits[*row as usize] += value.digits().unwrap());
+    digits
 }
 
 proptest! {

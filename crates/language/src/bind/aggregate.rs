@@ -146,6 +146,8 @@ impl Binder<'_> {
                 self.typing.typed(operand, if function.takes(Type::Text) { Type::Text } else { Type::Bool })?
             }
         };
+        let adds_up = matches!(function, AggregateFunction::Plain(Fold::Sum) | AggregateFunction::Average);
+        let value = if adds_up && value.ty() == Type::Time { value.cast(Type::Interval)? } else { value };
         if !function.takes(value.ty()) {
             return Err(no_such_function(name, value.ty().name()));
         }

@@ -225,6 +225,7 @@ pub(super) fn cast_name(ty: Type) -> &'static str {
         Type::Int8 => "int8",
         Type::Timestamp => "timestamp",
         Type::Timestamptz => "timestamptz",
+        Type::Time => "time",
         Type::Float4 => "float4",
         Type::Float8 => "float8",
         other => other.name(),

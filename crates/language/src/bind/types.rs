@@ -32,6 +32,8 @@ pub fn declared(name: &DataType) -> Result<(Type, Option<u32>)> {
             TimezoneInfo::None | TimezoneInfo::WithoutTimeZone => Type::Timestamp,
             TimezoneInfo::WithTimeZone | TimezoneInfo::Tz => Type::Timestamptz,
         },
+        DataType::Time(None | Some(TIMESTAMP_PLACES), TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => Type::Time,
+        DataType::Uuid => Type::Uuid,
         DataType::Interval { fields: None, precision: None } => Type::Interval,
         DataType::Real | DataType::Float4 | DataType::Float(ExactNumberInfo::Precision(..=REAL_BITS)) => Type::Float4,
         DataType::DoublePrecision | DataType::Float8 | DataType::Float(_) => Type::Float8,
@@ -46,7 +48,7 @@ pub fn declared(name: &DataType) -> Result<(Type, Option<u32>)> {
                 false => Error::new(Code::UNKNOWN_OBJECT, format!("type \"{name}\" does not exist")),
             };
             return Err(error.with_hint(
-                "The types are smallint, integer, bigint, numeric, text, varchar, boolean, date and timestamp.",
+                "The types are smallint, integer, bigint, numeric, text, varchar, uuid, boolean, date, time and timestamp.",
             ));
         }
     };

@@ -267,6 +267,10 @@ impl Binder<'_> {
             }
         };
         let wanted = match key {
+            Some(Type::Time) => {
+                return Err(Error::unsupported("a RANGE frame at a distance from a time")
+                    .with_hint("Order by the time cast to an interval."));
+            }
             Some(key) if key.is_moment() || key == Type::Interval => Type::Interval,
             Some(key) if key.is_float() => Type::Float8,
             Some(key) if key.is_numeric() => Type::Numeric,

@@ -61,6 +61,7 @@ pub(super) fn type_of(read: &Field, stored: &Stored) -> Result<Option<Type>> {
         Utf8 | LargeUtf8 | Utf8View | Binary | LargeBinary | BinaryView => Type::Text,
         FixedSizeBinary(_) if is_uuid(stored) => Type::Text,
         Date32 | Date64 => Type::Date,
+        Time32(_) | Time64(_) => Type::Time,
         Timestamp(_, None) => Type::Timestamp,
         Timestamp(_, Some(_)) => Type::Timestamptz,
         ref other => {

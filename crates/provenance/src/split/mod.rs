@@ -19,6 +19,7 @@ mod narrow;
 mod polynomial;
 mod reduce;
 mod region;
+mod twins;
 
 use std::collections::BTreeSet;
 
@@ -143,8 +144,15 @@ impl<'a> Splitter<'a> {
         }
     }
 
-    fn store(&mut self, plan: Plan) -> Result<Plan> {
-        self.registry.add(plan, self.cut.declaration)
+    /// Registers the plan as a table of terms, and gives one that reads the same columns from there.
+    fn store(&mut self, mut plan: Plan) -> Result<Plan> {
+        let columns = plan.columns();
+        let removed = twins::remove_twins(&mut plan, self.registry);
+        let scan = self.registry.add(plan, self.cut.declaration)?;
+        if removed.is_empty() {
+            return Ok(scan);
+        }
+        Ok(removed.into_iter().fold(scan, |plan, (twin, stored)| plan.extend(twin, stored.into())).keep(columns))
     }
 
     /// Registers the largest fixed subplans, with only the columns that are `needed` above. Stored rows have no order, so

@@ -9,7 +9,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
 
 use algebra::{JoinKind, Plan, Vary, Window, estimate_rows};
-use exact::{Column, Expr, Function, Result, Value};
+use exact::{Column, Expr, Function, Result, Type, Value};
 
 use super::Splitter;
 use crate::build::{is_null, is_true, name, not};
@@ -331,7 +331,9 @@ impl Region {
         if !matches!(expr, Expr::Call { .. }) || expr.columns().is_subset(stored) {
             return;
         }
-        if let Some(home) = self.home_of(expr, splitter) {
+        // A cast to a number of any places tells no fewer rows apart, and is dearer to group by and to store.
+        let only_widens = matches!(expr, Expr::Call { function: Function::Cast, ty: Type::Numeric, args } if args[0].ty().is_number());
+        if let Some(home) = self.home_of(expr, splitter).filter(|_| !only_widens) {
             let plan = &mut self.parts[home].plan;
             *expr = computed(plan, expr).unwrap_or_else(|| name(plan, expr.clone(), &mut splitter.fresh)).into();
             return;

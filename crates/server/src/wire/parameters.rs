@@ -9,7 +9,7 @@ use super::socket::not_utf8;
 use crate::limits::{self, ARGUMENTS_BYTES_MAX};
 
 /// The types that a parameter can have, each with its array's.
-const TYPES: [(Type, Named); 12] = [
+const TYPES: [(Type, Named); 14] = [
     (Type::Bool, Named::BOOL_ARRAY),
     (Type::Int2, Named::INT2_ARRAY),
     (Type::Int4, Named::INT4_ARRAY),
@@ -20,6 +20,8 @@ const TYPES: [(Type, Named); 12] = [
     (Type::Timestamp, Named::TIMESTAMP_ARRAY),
     (Type::Timestamptz, Named::TIMESTAMPTZ_ARRAY),
     (Type::Interval, Named::INTERVAL_ARRAY),
+    (Type::Time, Named::TIME_ARRAY),
+    (Type::Uuid, Named::UUID_ARRAY),
     (Type::Float4, Named::FLOAT4_ARRAY),
     (Type::Float8, Named::FLOAT8_ARRAY),
 ];

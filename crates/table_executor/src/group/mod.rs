@@ -6,10 +6,10 @@
 //! this same step, which may split it again. `DISTINCT` has been rewritten away by then ([`algebra::without_distinct`]).
 //!
 //! A table is a single one until it outgrows the processor's cache, and is then [`parted`].
+//!
+//! An additive aggregate is only there to make fewer rows. If a good part of its input has gone by and hardly two rows have
+//! met in a group, it stops trying, and hands each further row on as a group of its own.
 
-mod digits;
-mod numbering;
-mod packing;
 mod parted;
 mod spill;
 
@@ -18,13 +18,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use algebra::Thresholds;
+use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use exact::{Accumulator, Aggregate, Column, Result, Type, Vector, lanes};
 use futures::{StreamExt, TryStreamExt, stream};
 
-pub(crate) use self::numbering::Numbering;
 use self::parted::Parted;
 use self::spill::Spill;
 use crate::bounds::pieces;
@@ -32,6 +32,7 @@ use crate::compute::Chain;
 use crate::frame::Frame;
 use crate::step::Step;
 use crate::{BATCH_ROWS, Batches, batch, schema};
+pub(crate) use keys::rows::Numbering;
 
 /// The size at which an additive aggregate hands its groups on, even if the pool has more to give.
 const ADDITIVE_BYTES_MAX: usize = 128 << 20;
@@ -47,6 +48,12 @@ const CACHED_GROUPS_MAX: usize = 100_000;
 /// Rows are scattered over the table if one in so many is of a group in its older half.
 const SCATTERED_ONE_IN: usize = 64;
 
+/// Rows do not fold if, among the first eighth of them, only one in 32 met an earlier one. All of them together would
+/// then shrink by a fifth. Keys that go round and round fool this test, but the rows had folded at most eightfold.
+const TRIAL_ONE_IN: usize = 8;
+const TRIAL_ROWS_MIN: usize = 8192;
+const FOLDED_ONE_IN: usize = 32;
+
 /// So many groups: their keys, and then their results.
 type Sheet = (usize, Vec<Vector>);
 type Sheets = Box<dyn Iterator<Item = Result<Sheet>> + Send>;
@@ -59,6 +66,8 @@ pub(crate) struct Group {
     /// For each aggregate: if its argument is a column that was looked up, one that is true wherever that is not NULL.
     guards: Vec<Option<Column>>,
     additive: bool,
+    /// At most about how many rows one run of it takes.
+    rows_max: usize,
     /// How many times these rows have been through a file.
     spills: u64,
     thresholds: Thresholds,
@@ -79,11 +88,41 @@ impl Group {
         let outputs = [keys, &results].concat();
         let schema = schema(outputs.iter().map(|column| column.ty));
         let guards = vec![None; aggregates.len()];
-        Group { chain, keys: keys.to_vec(), aggregates, guards, additive, spills: 0, thresholds, outputs, schema }
+        Group {
+            chain,
+            keys: keys.to_vec(),
+            aggregates,
+            guards,
+            additive,
+            rows_max: usize::MAX,
+            spills: 0,
+            thresholds,
+            outputs,
+            schema,
+        }
     }
 
     pub fn guarded(self, guards: Vec<Option<Column>>) -> Group {
         Group { guards, ..self }
+    }
+
+    pub fn of_at_most(self, rows_max: usize) -> Group {
+        Group { rows_max, ..self }
+    }
+
+    /// Whether it had better stop grouping, after so many rows have made so many groups.
+    fn gives_up(&self, rows: usize, groups: usize) -> bool {
+        let trial_rows = (self.rows_max / TRIAL_ONE_IN).max(self.thresholds.shrink(TRIAL_ROWS_MIN));
+        self.additive && rows >= trial_rows && (rows - groups) * FOLDED_ONE_IN < rows
+    }
+
+    /// Each row as a group of its own.
+    fn unfolded(&self, frame: &Frame) -> Result<RecordBatch> {
+        let mut vectors = self.keys(frame);
+        for aggregate in &self.aggregates {
+            vectors.push(frame.evaluate(&aggregate.of_one_row()?)?);
+        }
+        batch(&self.schema, vectors.iter().map(Vector::to_arrow).collect(), frame.rows)
     }
 
     fn keys(&self, frame: &Frame) -> Vec<Vector> {
@@ -108,7 +147,7 @@ impl Group {
 impl Step for Group {
     fn start(self: Arc<Self>, mut inputs: Vec<Batches>, context: Arc<TaskContext>) -> Result<Batches> {
         let memory = MemoryConsumer::new("groups").with_can_spill(true).register(context.memory_pool());
-        let run = Run { group: self, input: Some(inputs.remove(0)), memory, spill: None, context };
+        let run = Run { group: self, input: Some(inputs.remove(0)), memory, spill: None, rows_to_pass: None, context };
         let rounds = stream::try_unfold(run, |mut run| async { Ok(run.round().await?.map(|rows| (rows, run))) });
         Ok(rounds.try_flatten().boxed())
     }
@@ -120,12 +159,25 @@ struct Run {
     input: Option<Batches>,
     memory: MemoryReservation,
     spill: Option<Spill>,
+    /// Once it has given up: how many more rows it hands on ungrouped. More than were expected are grouped again.
+    rows_to_pass: Option<usize>,
     context: Arc<TaskContext>,
 }
 
 impl Run {
     /// Works until there are rows to hand on.
     async fn round(&mut self) -> Result<Option<Batches>> {
+        while let (Some(input), Some(rows_left @ 1..)) = (&mut self.input, &mut self.rows_to_pass) {
+            self.memory.free();
+            let Some(rows) = input.try_next().await? else {
+                self.input = None;
+                break;
+            };
+            if let Some(frame) = self.group.chain.apply(&rows)? {
+                *rows_left = rows_left.saturating_sub(frame.rows);
+                return Ok(Some(stream::iter([self.group.unfolded(&frame)]).boxed()));
+            }
+        }
         while self.input.is_some() {
             let schema = self.group.schema.clone();
             let groups = self.fill().await?.into_sheets()?.map(move |sheet| {
@@ -151,10 +203,18 @@ impl Run {
     async fn fill(&mut self) -> Result<Table> {
         self.memory.free();
         let mut table = Table::new(&self.group);
+        let mut rows_folded = 0;
         while let Some(input) = &mut self.input {
             let Some(rows) = input.try_next().await? else { break };
             if let Some(frame) = self.group.chain.apply(&rows)? {
                 table = table.fold(&self.group, &frame)?;
+                rows_folded += frame.rows;
+            }
+            if let (Table::Single(single), None) = (&table, self.rows_to_pass)
+                && self.group.gives_up(rows_folded, single.groups.len())
+            {
+                self.rows_to_pass = Some(self.group.rows_max);
+                return Ok(table);
             }
             let bytes = table.size_bytes();
             let granted = self.memory.try_resize(bytes);

@@ -16,10 +16,9 @@ use exact::lanes::{self, prefetch};
 use exact::{Accumulator, Result, Vector};
 use foldhash::fast::RandomState;
 use itertools::Itertools;
+use keys::distinct::Distinct;
+use keys::rows::{Digits, LANES, Lane, Numbering, Packing, decode, encode};
 
-use super::digits::{Digits, LANES};
-use super::numbering::{Distinct, Numbering, decode, encode};
-use super::packing::{Lane, Packing};
 use super::{Group, Sheets, sheets};
 
 const PART_BITS: u32 = 6;
@@ -43,12 +42,12 @@ pub(super) struct Parted {
     packing: Arc<Packing>,
     /// Of the keys in the parts.
     key_packing: Packing,
-    parts: Vec<Part>,
+    parts: Vec<GroupPartition>,
     waiting: Vec<Waiting>,
     waiting_bytes_min: usize,
 }
 
-struct Part {
+struct GroupPartition {
     groups: Distinct,
     accumulators: Vec<Accumulator>,
 }
@@ -81,7 +80,7 @@ impl Parted {
         let part = |numbers: Vec<u32>| {
             let packed = numbers.iter().flat_map(|number| &distinct.packed[*number as usize * words..][..words]);
             let accumulators = accumulators.iter_mut().map(|accumulator| accumulator.select(&numbers, count)).collect();
-            Part { groups: Distinct::new(packed.copied().collect(), words), accumulators }
+            GroupPartition { groups: Distinct::new(packed.copied().collect(), words), accumulators }
         };
         Parted {
             keys,
@@ -127,9 +126,9 @@ impl Parted {
     pub fn into_sheets(mut self) -> Sheets {
         let parts = self.take_parts();
         let shared = Arc::new(self);
-        let of_part = move |(place, mut part): (usize, Part)| {
+        let of_part = move |(place, mut part): (usize, GroupPartition)| {
             shared.fold(place, &mut part)?;
-            let (Part { groups, accumulators }, shared) = (part, shared.clone());
+            let (GroupPartition { groups, accumulators }, shared) = (part, shared.clone());
             let count = groups.len();
             let keys = move |numbers| decode(&shared.keys, 0, &shared.key_packing, &groups.packed, numbers);
             sheets(count, keys, accumulators)
@@ -147,7 +146,7 @@ impl Parted {
     }
 
     /// In a layout that holds the keys of all rows that wait.
-    fn take_parts(&mut self) -> Vec<Part> {
+    fn take_parts(&mut self) -> Vec<GroupPartition> {
         let wider = self.packing.first(self.keys.len() * LANES);
         if wider != self.key_packing {
             self.parts.iter_mut().for_each(|part| part.groups.repack(&self.key_packing, &wider));
@@ -157,7 +156,7 @@ impl Parted {
     }
 
     /// Folds the rows that wait for the part at this place.
-    fn fold(&self, place: usize, part: &mut Part) -> Result<()> {
+    fn fold(&self, place: usize, part: &mut GroupPartition) -> Result<()> {
         let mut packed = vec![];
         for (at, rows) in self.waiting.iter().enumerate() {
             let packing = &rows.packing;

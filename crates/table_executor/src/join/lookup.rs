@@ -160,7 +160,7 @@ impl Links {
         for home in 0..self.sides.len() {
             let side = &self.sides[home];
             let own: BTreeSet<Column> = keys.iter().copied().filter(|key| side.get(*key).is_some()).collect();
-            let is_number_already = own.len() < 2 && own.iter().all(|key| key.ty != Type::Text);
+            let is_number_already = own.len() < 2 && own.iter().all(|key| !key.ty.is_held_as_text());
             if is_number_already || side.rows as f64 > grouped_rows {
                 continue;
             }

@@ -128,7 +128,7 @@ impl Lowering<'_> {
 fn mergeable(key: Expr) -> Result<Expr> {
     match key.ty() {
         Type::Decimal { precision: Some(_), scale } => key.cast(Type::Decimal { precision: Some(38), scale }),
-        Type::Interval => key.cast(Type::Text),
+        Type::Interval | Type::Time => key.cast(Type::Text),
         _ => Ok(key),
     }
 }

@@ -12,7 +12,7 @@ use arrow::datatypes::{DataType, Schema};
 use datafusion::error::DataFusionError;
 use datafusion::physical_expr::{PhysicalExpr, conjunction_opt};
 use datafusion::physical_plan::ColumnarValue;
-use exact::{Bounds, Column, Expr, Vector};
+use exact::{Bounds, Column, Expr, Type, Vector};
 use keys::index::Index;
 
 use crate::failure::theirs;
@@ -21,6 +21,8 @@ use crate::failure::theirs;
 const FILTERED_SHARE_MAX: f64 = 0.2;
 /// And of its tests, only those that each let through less than this.
 const TESTED_SHARE_MAX: f64 = 0.5;
+/// A test with so many parts takes in no further expression, each of which could double it.
+const TEST_SIZE_MAX: usize = 32;
 
 /// A test that a row must pass if it is to matter. It cannot fail.
 #[derive(Clone)]
@@ -117,6 +119,19 @@ impl RowTests {
         renamed
     }
 
+    /// Makes the tests compute a column's `value` for themselves, if that is cheap and cannot fail.
+    pub fn substitute(&mut self, column: Column, value: &Expr) {
+        let is_costly =
+            |part: &Expr| matches!(part, Expr::Call { ty, .. } if !ty.is_held_as_digits() && *ty != Type::Bool);
+        if !self.reads(column) || value.can_fail() || value.contains(&is_costly) || value.columns().is_empty() {
+            return;
+        }
+        let is_renaming = matches!(value, Expr::Column(_));
+        for test in self.0.iter_mut().filter(|test| is_renaming || size(&test.value) < TEST_SIZE_MAX) {
+            test.value.replace(&mut |part| (*part == Expr::Column(column)).then(|| value.clone()));
+        }
+    }
+
     pub fn reads(&self, column: Column) -> bool {
         self.0.iter().any(|test| test.value.columns().contains(&column))
     }
@@ -156,6 +171,10 @@ impl IntoIterator for RowTests {
     fn into_iter(self) -> Self::IntoIter {
         self.0.into_iter()
     }
+}
+
+fn size(expr: &Expr) -> usize {
+    1 + expr.args().iter().map(size).sum::<usize>()
 }
 
 /// The tests as one expression of DataFusion's, which calls each column by its `reference`.

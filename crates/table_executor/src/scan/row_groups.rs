@@ -48,5 +48,6 @@ fn bounds_of_each(file: &OpenFile, position: usize, ty: Type) -> Result<Vec<Boun
 fn has_statistics(ty: Type) -> bool {
     ty.is_integer()
         || ty.is_moment()
-        || matches!(ty, Type::Bool | Type::Text | Type::Decimal { precision: Some(_), .. })
+        || ty.is_held_as_text()
+        || matches!(ty, Type::Bool | Type::Decimal { precision: Some(_), .. })
 }

@@ -76,35 +76,40 @@ impl RunSums {
         self.words.iter().flat_map(|(word, _)| word.reads()).chain(masks).collect()
     }
 
-    /// Adds all rows that a block moves over. The runs' codes are their slots.
-    pub fn add<'a>(&mut self, mut block: Block<'a>, runs: &Runs, mut prefetcher: Prefetcher<'a>) {
-        if self.presence.is_none() {
-            let mut start = 0;
-            for (slot, end) in runs.codes.iter().zip(&runs.ends) {
-                self.counts[*slot as usize] += i64::from(end - std::mem::replace(&mut start, *end));
-            }
+    /// Counts the rows of some runs, whose codes are their slots.
+    pub fn count(&mut self, runs: &Runs) {
+        if self.presence.is_none() && runs.count() > 0 {
+            self.counts[runs.codes[0] as usize] += i64::from(runs.ends[0]);
+            add_lengths(&mut self.counts, &runs.ends, (!runs.is_numbered()).then(|| &runs.codes[1..]));
         }
+    }
+
+    /// Whether counting is not enough.
+    pub fn reads_rows(&self) -> bool {
+        !self.words.is_empty()
+    }
+
+    /// Adds a block of those runs' rows, which begins in the `first`.
+    pub fn add(&mut self, block: &Block, runs: &Runs, first: usize, prefetcher: &mut Prefetcher) {
         let Buffers { mask, words, totals, sums } = &mut self.buffers;
-        let mut first = 0;
-        while !self.words.is_empty() && block.advance() {
-            governor::checkpoint();
-            block.look_ahead(&mut prefetcher);
-            let lines = prefetcher.lines().div_ceil(3 * self.words.len());
-            let start = block.range().start;
-            first = runs.run_at(start, first);
-            if !self.masks.is_empty() {
-                mask.clear();
-                mask.resize(block.rows, -1);
-                self.masks.iter().for_each(|(dimension, by_code)| restrict(mask, block.codes(*dimension), by_code));
-            }
-            let mask = (!self.masks.is_empty()).then_some(&mask[..]);
-            for (word, lanes) in &mut self.words {
-                prefetcher.fetch(lines);
-                let values = word.values(&block, words);
-                prefetcher.fetch(lines);
-                lanes::sum_runs(values, mask, &runs.ends[first..], start, totals, sums);
-                prefetcher.fetch(lines);
-                lanes.iter_mut().for_each(|(lane, by_slot)| add_lane(by_slot, *lane, sums, &runs.codes[first..]));
+        let lines = prefetcher.lines().div_ceil(3 * self.words.len().max(1));
+        if !self.masks.is_empty() {
+            mask.clear();
+            mask.resize(block.rows, -1);
+            self.masks.iter().for_each(|(dimension, by_code)| restrict(mask, block.codes(*dimension), by_code));
+        }
+        let mask = (!self.masks.is_empty()).then_some(&mask[..]);
+        for (word, lanes) in &mut self.words {
+            prefetcher.fetch(lines);
+            let values = word.values(block, words);
+            prefetcher.fetch(lines);
+            lanes::sum_runs(values, mask, &runs.ends[first..], block.range().start, totals, sums);
+            prefetcher.fetch(lines);
+            for (lane, by_slot) in lanes {
+                match runs.is_numbered() {
+                    true => add_lane(&mut by_slot[first..], *lane, sums, None),
+                    false => add_lane(by_slot, *lane, sums, Some(&runs.codes[first..])),
+                }
             }
         }
     }
@@ -133,9 +138,24 @@ impl RunSums {
 }
 
 vectorised! {
-    fn add_lane(by_slot: &mut [i64], lane: Lane, words: &[i64], slots: &[u32]) {
+    /// Without `slots`, each word has the next.
+    fn add_lane(by_slot: &mut [i64], lane: Lane, words: &[i64], slots: Option<&[u32]>) {
+        let Some(slots) = slots else {
+            return by_slot.iter_mut().zip(words).for_each(|(sum, word)| *sum = sum.wrapping_add(lane.of(*word)));
+        };
         for (word, slot) in words.iter().zip(slots) {
             by_slot[*slot as usize] = by_slot[*slot as usize].wrapping_add(lane.of(*word));
+        }
+    }
+}
+
+vectorised! {
+    /// Of all runs but the first. Without `slots`, each has the next.
+    fn add_lengths(counts: &mut [i64], ends: &[u32], slots: Option<&[u32]>) {
+        let lengths = ends[1..].iter().zip(ends).map(|(end, start)| i64::from(end - start));
+        match slots {
+            Some(slots) => lengths.zip(slots).for_each(|(length, slot)| counts[*slot as usize] += length),
+            None => lengths.zip(&mut counts[1..]).for_each(|(length, count)| *count += length),
         }
     }
 }

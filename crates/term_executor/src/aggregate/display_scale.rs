@@ -4,10 +4,8 @@
 //! fewer places than none, both questions ask for a maximum over the rows. Where a dimension decides a row's places and
 //! they have few values, that maximum can be read off sums: for each value, count the rows that show as many or more.
 
-use std::sync::Arc;
-
 use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
-use exact::{Column, Data, Scaled, Type, Vector, lanes};
+use exact::{Column, Data, Type, Vector, lanes};
 
 use crate::integers::Integers;
 use crate::table::Table;
@@ -129,6 +127,6 @@ impl Parts {
             return Vector { nulls, ..fixed };
         }
         let places = Vector::narrow(lanes::map(&places, |places| places.max(0)), Type::Int4, None);
-        Vector { ty, len, data: Data::Scaled(Arc::new(Scaled { fixed, places })), nulls }
+        Vector::scaled(fixed, places, nulls)
     }
 }

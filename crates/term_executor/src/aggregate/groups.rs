@@ -6,10 +6,11 @@
 
 use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use exact::{Column, Result, Vector, lanes};
+use itertools::Itertools;
 
 use crate::context::Context;
 use crate::frame::{Block, Frame};
-use crate::runs::Runs;
+use crate::runs::{LONG_RUN_ROWS, Runs};
 use crate::table::{Columns, KeyGroups, Table};
 
 /// Slots that no row uses must still be cleared and searched, so there may be only so many.
@@ -19,8 +20,6 @@ const SLOTS_ALWAYS_ALLOWED: usize = 1 << 10;
 const DRAIN_SLOTS: u32 = 16;
 /// A dimension's values are counted only if it has this many times fewer rows than the frame.
 const COUNTING_SAVING: usize = 8;
-/// Shorter runs are added up a row at a time.
-const RUN_ROWS_MIN: usize = 4;
 
 /// The slots of one frame's groups.
 pub struct Groups {
@@ -34,10 +33,18 @@ pub struct Groups {
 struct Digit {
     dimension: usize,
     radix: u32,
-    /// By code, the class times the radix, or the drain. None if that is the code times the radix.
-    offsets: Option<Vec<u32>>,
+    offsets: Offsets,
     /// By class.
     keys: Table,
+}
+
+/// What a digit adds to a row's slot: its class times the radix, or the drain.
+enum Offsets {
+    /// Each code is a class.
+    Classes,
+    ByCode(Vec<u32>),
+    /// The codes themselves. Only [`Groups::look_up_by_run`] makes these, after all filters and where slots go by row.
+    Codes,
 }
 
 impl Groups {
@@ -52,7 +59,8 @@ impl Groups {
         let classes = table.classes(keys);
         let mut frame = Frame::from(table);
         let dimension = frame.add_dimension(classes.all_ids().into(), Table::new(classes.keys.rows));
-        let (count, digit) = (classes.keys.rows, Digit { dimension, radix: 1, offsets: None, keys: classes.keys });
+        let (count, digit) =
+            (classes.keys.rows, Digit { dimension, radix: 1, offsets: Offsets::Classes, keys: classes.keys });
         Ok((frame, Groups { digits: vec![digit], count, constants: Table::new(1) }))
     }
 
@@ -69,12 +77,15 @@ impl Groups {
         for &key in keys.iter().filter(|key| frame.dimension_of(**key).is_none()) {
             groups.constants.columns.push((key, Vector::constant(frame.constant(key)?.clone(), key.ty, 1)));
         }
-        for (dimension, (_, table)) in frame.dimensions.iter().enumerate() {
+        // The digit that changes most seldom comes last, so that neighbouring rows have neighbouring slots.
+        let dimensions = frame.dimensions.iter().enumerate().sorted_by_key(|(_, (codes, _))| codes.runs().is_some());
+        for (dimension, (_, table)) in dimensions {
             if keys.iter().any(|key| table.has(*key)) {
                 let (KeyGroups { ids, keys }, radix) = (table.classes(keys), groups.count as u32);
                 groups.count *= keys.rows;
                 (groups.count <= SLOTS_ALWAYS_ALLOWED.max(frame.live_rows() * SLOTS_PER_ROW_MAX)).then_some(())?;
-                let offsets = ids.map(|ids| ids.iter().map(|id| id * radix).collect());
+                let offsets =
+                    ids.map_or(Offsets::Classes, |ids| Offsets::ByCode(ids.iter().map(|id| id * radix).collect()));
                 groups.digits.push(Digit { dimension, radix, offsets, keys });
             }
         }
@@ -87,7 +98,12 @@ impl Groups {
     }
 
     pub fn slots(&self) -> usize {
-        self.count + if self.is_one() { 0 } else { DRAIN_SLOTS as usize }
+        if self.is_one() { self.count } else { self.slots_with_drain() }
+    }
+
+    /// The most that there can be, whatever filters are added.
+    pub fn slots_with_drain(&self) -> usize {
+        self.count + DRAIN_SLOTS as usize
     }
 
     /// Sends the rows whose code in a dimension does not pass to the drain.
@@ -99,11 +115,32 @@ impl Groups {
 
     fn offsets(&mut self, dimension: usize, codes: usize) -> &mut [u32] {
         let index = self.digits.iter().position(|digit| digit.dimension == dimension).unwrap_or_else(|| {
-            self.digits.push(Digit { dimension, radix: 1, offsets: Some(vec![0; codes]), keys: Table::new(1) });
+            self.digits.push(Digit {
+                dimension,
+                radix: 1,
+                offsets: Offsets::ByCode(vec![0; codes]),
+                keys: Table::new(1),
+            });
             self.digits.len() - 1
         });
         let Digit { radix, offsets, .. } = &mut self.digits[index];
-        offsets.get_or_insert_with(|| (0..codes as u32).map(|code| code * *radix).collect())
+        if let Offsets::Classes = offsets {
+            *offsets = Offsets::ByCode((0..codes as u32).map(|code| code * *radix).collect());
+        }
+        let Offsets::ByCode(offsets) = offsets else { unreachable!("no filter comes after the look-up by run") };
+        offsets
+    }
+
+    /// Has the offsets of digits that come in runs looked up once a run. No filter may be added afterwards.
+    pub fn look_up_by_run(&mut self, frame: &mut Frame) {
+        for digit in &mut self.digits {
+            if let (Offsets::ByCode(offsets), Some(runs)) = (&digit.offsets, frame.runs(digit.dimension))
+                && runs.are_long()
+            {
+                digit.dimension = frame.add_dimension(runs.recoded(offsets).into(), Table::new(0));
+                digit.offsets = Offsets::Codes;
+            }
+        }
     }
 
     /// Whether all rows have the first slot.
@@ -119,28 +156,29 @@ impl Groups {
     /// The dimension whose runs decide the slots, if there is one and they are long enough to be worth it.
     pub fn run_dimension(&self, frame: &Frame) -> Option<usize> {
         let [Digit { dimension, .. }] = self.digits[..] else { return None };
-        (frame.runs(dimension)?.count() * RUN_ROWS_MIN <= frame.live_rows()).then_some(dimension)
+        (frame.runs(dimension)?.count() * LONG_RUN_ROWS <= frame.live_rows()).then_some(dimension)
     }
 
     /// Some of that dimension's runs, with their slots for codes.
     pub fn slots_of_runs(&self, runs: &Runs) -> Runs {
-        let Some(offsets) = &self.digits[0].offsets else { return runs.clone() };
+        let Offsets::ByCode(offsets) = &self.digits[0].offsets else { return runs.clone() };
         let mut slots = vec![0; runs.count()];
         add_offsets(&mut slots, &runs.codes, offsets, self.count as u32);
-        Runs { codes: slots.into(), ends: runs.ends.clone() }
+        Runs::new(slots.into(), runs.ends.clone())
     }
 
     /// Each is below [`Groups::slots`].
     pub fn slots_of<'a>(&self, block: &'a Block, slots: &'a mut Vec<u32>) -> &'a [u32] {
-        if let [Digit { dimension, offsets: None, .. }] = self.digits[..] {
+        if let [Digit { dimension, offsets: Offsets::Classes, .. }] = self.digits[..] {
             return block.codes(dimension);
         }
         slots.clear();
         slots.resize(block.rows, 0);
         for Digit { dimension, radix, offsets, .. } in &self.digits {
             match offsets {
-                Some(offsets) => add_offsets(slots, block.codes(*dimension), offsets, self.count as u32),
-                None => add_codes(slots, block.codes(*dimension), *radix, self.count as u32),
+                Offsets::ByCode(offsets) => add_offsets(slots, block.codes(*dimension), offsets, self.count as u32),
+                Offsets::Classes => add_codes(slots, block.codes(*dimension), *radix, self.count as u32),
+                Offsets::Codes => add_codes(slots, block.codes(*dimension), 1, self.count as u32),
             }
         }
         slots

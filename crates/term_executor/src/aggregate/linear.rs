@@ -51,16 +51,16 @@ struct Number {
 }
 
 /// An aggregate as linear sums.
-pub struct Packing {
+pub struct LinearSums {
     pub sums: Vec<(Column, Linear)>,
     /// None if the only sum is the aggregate itself.
     pub parts: Option<Parts>,
 }
 
-impl Packing {
-    pub fn of(column: Column, aggregate: &Aggregate, frame: &Frame, fresh: &mut Fresh) -> Option<Packing> {
+impl LinearSums {
+    pub fn of(column: Column, aggregate: &Aggregate, frame: &Frame, fresh: &mut Fresh) -> Option<LinearSums> {
         let fits = |linear: &Linear| limit(aggregate.ty).is_some_and(|limit| linear.total() <= limit);
-        let alone = |linear| Packing { sums: vec![(column, linear)], parts: None };
+        let alone = |linear| LinearSums { sums: vec![(column, linear)], parts: None };
         let number = match aggregate.fold {
             Fold::Count => return present(&aggregate.argument, frame).filter(fits).map(alone),
             Fold::Sum => Number::of(&aggregate.argument, frame)?.of_type(aggregate.ty, frame.rows)?,
@@ -82,7 +82,7 @@ impl Packing {
             parts.steps.push((places, count));
             sums.push((count, Linear::indicator(&rows, frame.rows)));
         }
-        Some(Packing { sums, parts: Some(parts) })
+        Some(LinearSums { sums, parts: Some(parts) })
     }
 }
 
@@ -224,8 +224,8 @@ impl Number {
         }
         let (Bounds { range, total }, scale, display) = match frame.by_row(column)? {
             ByRow::Stored(stored) => {
-                let scale = column.ty.scale();
-                (stored.valid.is_none().then(|| stored.values.bounds())?, scale, DisplayScale::Always(scale.into()))
+                let (scale, places) = stored.uniform_scale()?;
+                (stored.values.bounds(), scale, DisplayScale::Always(places.into()))
             }
             ByRow::Memory(vector) => {
                 let (display, fixed) = (DisplayScale::of(vector, None)?, integers::fixed(vector));

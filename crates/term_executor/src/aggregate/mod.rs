@@ -2,11 +2,13 @@
 //!
 //! Each frame is folded by itself, in one scan. `groups` turns a row's codes into a slot of an array. Sums that are
 //! linear in the plain columns (`linear`) are added there several to a machine word, without checks (`words`), and so
-//! are the counts that tell their NULLs and places (`display_scale`). Any other aggregate is computed by `exact`.
+//! are the counts that tell their NULLs and places (`display_scale`). Other sums are compiled to floats, and fed the
+//! same blocks of rows (`computed`). Any aggregate that is left is computed by `exact`, a chunk at a time.
 //! Where the keys lie in a dimension of runs, either kind is first added up for each run (`by_run`). The result is
 //! factored like the input: its keys are codes into the same dimensions.
 
 mod by_run;
+mod computed;
 mod display_scale;
 mod groups;
 mod lanes;
@@ -25,16 +27,18 @@ use crate::integers::{self, Bounds, Integers};
 use crate::separate::Partitioned;
 use crate::table::{Columns, Table};
 use groups::Groups;
-use linear::Packing;
-use pass::add_up;
+use linear::LinearSums;
+use pass::{General, add_up};
 
 /// Groups are streamed if an array of slots would have fewer rows than this for each, and the key ranges on average no
 /// more rows than this.
 const ROWS_A_SLOT_MIN: usize = 6;
 const STREAMED_KEY_RANGE_ROWS_MAX: usize = 1 << 14;
 /// Each chunk is aggregated by itself first, if that leaves one row in this many, in a frame of at least so many rows.
-const CHUNK_GAIN_MIN: usize = 8;
+const CHUNK_GAIN_MIN: f64 = 8.0;
 const CHUNKED_ROWS_MIN: usize = 1 << 16;
+/// Groups that need not be made are streamed only if they have so many rows each.
+const STREAMED_GAIN_MIN: f64 = 1.3;
 
 type Aggregates = [(Column, Aggregate)];
 /// The slots that some row reached, and their packed sums.
@@ -83,6 +87,21 @@ impl<'a> Aggregation<'a> {
         frame.key_ranges(&self.keys).filter(|key_ranges| key_ranges.count() * STREAMED_KEY_RANGE_ROWS_MAX >= rows)
     }
 
+    /// As [`Partitioned::stream`], for an aggregate that may leave a group in several parts. If hardly two rows are of one
+    /// group, each is left as a part.
+    pub fn stream_parts(&self, mut frame: Frame, key_ranges: &KeyRanges, context: &mut Context) -> Result<Frame> {
+        let grouped = self.stream(frame.clone(), key_ranges, context);
+        if frame.live_rows() < context.thresholds().shrink(CHUNKED_ROWS_MIN)
+            || sampled_gain(&frame, &grouped, context)? >= STREAMED_GAIN_MIN
+        {
+            return Ok(grouped);
+        }
+        for (column, aggregate) in &self.ordinary {
+            frame.extend(*column, &aggregate.of_one_row()?, context);
+        }
+        Ok(frame)
+    }
+
     /// The value in the first row of each group that has it, and NULL in the others.
     fn once_each(&self, table: &mut Table, value: Column, fresh: &mut Fresh) -> Result<Expr> {
         let canonical = Expr::Call { function: Function::Canonical, args: vec![value.into()], ty: value.ty };
@@ -116,9 +135,7 @@ impl Partitioned for Aggregation<'_> {
         let by_chunk: Vec<_> = self.ordinary.iter().map(rename).collect();
         let mut grouped = frame.clone();
         grouped.group(None, &self.part_keys, &by_chunk, context);
-        let first_rows =
-            |frame: &Frame| Scan::new(frame.clone(), context.thresholds()).chunk(0).map(|chunk| chunk.rows());
-        if first_rows(&grouped)?.max(1) * CHUNK_GAIN_MIN > first_rows(&frame)? {
+        if sampled_gain(&frame, &grouped, context)? < CHUNK_GAIN_MIN {
             return fold(frame, &self.part_keys, &self.ordinary, context);
         }
         let columns = self.ordinary.iter().map(|(column, _)| *column);
@@ -146,6 +163,13 @@ impl Partitioned for Aggregation<'_> {
     }
 }
 
+/// About how many of a frame's rows make one of its groups, going by a chunk from the middle.
+fn sampled_gain(frame: &Frame, grouped: &Frame, context: &mut Context) -> Result<f64> {
+    let mut share_left = |frame: &Frame| Scan::new(frame.clone(), context.thresholds()).sampled_share(context);
+    let groups = share_left(grouped)?;
+    Ok(if groups > 0.0 { share_left(frame)? / groups } else { 0.0 })
+}
+
 fn of_no_rows(aggregates: &Aggregates) -> Table {
     let column = |(column, aggregate): &(Column, Aggregate)| {
         let value = if aggregate.fold == Fold::Count { Value::Int(0) } else { Value::Null };
@@ -166,8 +190,8 @@ fn fold(mut frame: Frame, keys: &Columns, aggregates: &Aggregates, context: &mut
 
     let (mut packed, mut in_parts, mut general, mut constants) = (vec![], vec![], vec![], vec![]);
     for (column, aggregate) in hoisted {
-        match Packing::of(column, &aggregate, &frame, &mut context.fresh) {
-            Some(Packing { sums, parts }) => {
+        match LinearSums::of(column, &aggregate, &frame, &mut context.fresh) {
+            Some(LinearSums { sums, parts }) => {
                 context.trace.packed_sums += 1;
                 packed.extend(sums);
                 in_parts.extend(parts.map(|parts| (column, parts)));
@@ -175,7 +199,10 @@ fn fold(mut frame: Frame, keys: &Columns, aggregates: &Aggregates, context: &mut
             None if let (Fold::Min | Fold::Max, Some(value)) = (aggregate.fold, aggregate.argument.literal()) => {
                 constants.push((column, value.clone()));
             }
-            None => general.push((column, Accumulator::new(&aggregate), aggregate.argument)),
+            None => {
+                let accumulator = Accumulator::new(&aggregate);
+                general.push(General { column, fold: aggregate.fold, argument: aggregate.argument, accumulator });
+            }
         }
     }
     context.trace.general_aggregates += general.len() as u64;
@@ -196,7 +223,7 @@ fn fold(mut frame: Frame, keys: &Columns, aggregates: &Aggregates, context: &mut
     table
         .columns
         .extend(constants.into_iter().map(|(column, value)| (column, Vector::constant(value, column.ty, used.len()))));
-    for (column, mut accumulator, _) in general {
+    for General { column, mut accumulator, .. } in general {
         let vector = if used.is_empty() {
             Vector::from_values(&[], column.ty)
         } else {

@@ -4,7 +4,6 @@ use std::cell::{OnceCell, RefCell};
 use std::ops::Range;
 
 use algebra::SortKey;
-use arrow::array::BooleanBufferBuilder;
 use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use exact::{Column, Expr, Operand, Result, Vector, lanes};
 
@@ -16,10 +15,34 @@ use crate::segment::{Prefetcher, in_ranges};
 use crate::sort::{self, Ordinals};
 use crate::table::{compose, set_rows};
 
-/// The values of shorter runs are looked up for each row.
-const REPEATED_ROWS_MIN: usize = 4;
-/// And shorter runs than this are filtered a row at a time.
-const FILTERED_ROWS_MIN: usize = 16;
+/// The values of shorter runs than this are looked up for each row.
+const SPREAD_ROWS_MIN: usize = 16;
+
+/// What one step kept of the rows that reached it.
+struct Selection {
+    count: usize,
+    /// Which they are, unless it has changed their order.
+    mask: Option<BooleanBuffer>,
+    /// Their places. With a mask, those are listed only if they are needed.
+    rows: OnceCell<ScalarBuffer<u32>>,
+}
+
+impl Selection {
+    fn rows(&self) -> &ScalarBuffer<u32> {
+        self.rows.get_or_init(|| set_rows(self.mask.as_ref().expect("it has a mask or its rows")))
+    }
+
+    fn of_codes(&self, codes: &[u32]) -> ScalarBuffer<u32> {
+        self.mask
+            .as_ref()
+            .and_then(|mask| lanes::compressed(codes, mask))
+            .unwrap_or_else(|| compose(codes, self.rows()))
+    }
+
+    fn of(&self, vector: &Vector) -> Vector {
+        self.mask.as_ref().and_then(|mask| vector.compressed(mask)).unwrap_or_else(|| vector.take(self.rows()))
+    }
+}
 
 /// Columns that were made on first use, each with how many selections had been made by then.
 #[derive(Default)]
@@ -27,9 +50,9 @@ struct Memo(RefCell<Vec<(Column, Vector, usize)>>);
 
 impl Memo {
     /// A column goes through the later `selections` only now, since most are not read again after a filter.
-    fn get_or(&self, column: Column, selections: &[ScalarBuffer<u32>], make: impl FnOnce() -> Vector) -> Vector {
+    fn get_or(&self, column: Column, selections: &[Selection], make: impl FnOnce() -> Vector) -> Vector {
         if let Some((_, vector, seen)) = self.0.borrow_mut().iter_mut().find(|(name, ..)| *name == column) {
-            selections[*seen..].iter().for_each(|rows| *vector = vector.take(rows));
+            selections[*seen..].iter().for_each(|selection| *vector = selection.of(vector));
             *seen = selections.len();
             return vector.clone();
         }
@@ -45,11 +68,7 @@ pub struct Chunk<'a> {
     ranges: &'a [Range<usize>],
     /// Before filtering.
     len: usize,
-    /// Counted among the rows of the ranges. None for all.
-    passing: Option<ScalarBuffer<u32>>,
-    /// What each step kept of the rows that reached it, and the same as bits unless one has changed their order.
-    selections: Vec<ScalarBuffer<u32>>,
-    masks: Option<Vec<BooleanBuffer>>,
+    selections: Vec<Selection>,
     vectors: Memo,
     /// By dimension, the codes of all rows, and of those that pass.
     all_codes: Vec<OnceCell<ScalarBuffer<u32>>>,
@@ -66,9 +85,7 @@ impl<'a> Chunk<'a> {
             scan,
             ranges,
             len: ranges.iter().map(Range::len).sum(),
-            passing: None,
             selections: vec![],
-            masks: Some(vec![]),
             vectors: Memo::default(),
             all_codes: vec![OnceCell::new(); dimensions],
             codes: vec![OnceCell::new(); dimensions],
@@ -78,7 +95,7 @@ impl<'a> Chunk<'a> {
 
     /// How many are left.
     pub fn rows(&self) -> usize {
-        self.passing.as_ref().map_or(self.len, |rows| rows.len())
+        self.selections.last().map_or(self.len, |selection| selection.count)
     }
 
     pub fn evaluate(&self, expr: &Expr) -> Result<Vector> {
@@ -86,12 +103,10 @@ impl<'a> Chunk<'a> {
     }
 
     fn operand(&self, column: Column) -> Operand<'_> {
-        let coded = self.scan.frame.dimension_of(column).and_then(|dimension| {
+        let coded = self.scan.frame.last_dimension_of(column).and_then(|dimension| {
             let floats = self.scan.floats(dimension, column)?;
             Some(match self.runs(dimension) {
-                Some(runs) if runs.count() * REPEATED_ROWS_MIN <= self.rows() => {
-                    Operand::Runs(floats, &runs.codes, &runs.ends)
-                }
+                Some(runs) if runs.are_long() => Operand::Runs(floats, &runs.codes, &runs.ends),
                 _ if let Some(Digit::Cycle(_)) = self.scan.frame.dimensions[dimension].0.digit()
                     && let Some(rows) = self.whole_range() =>
                 {
@@ -105,17 +120,22 @@ impl<'a> Chunk<'a> {
 
     pub fn vector(&self, column: Column) -> Vector {
         let frame = &self.scan.frame;
-        self.vectors.get_or(column, &self.selections, || match (frame.dimension_of(column), &self.passing) {
-            (Some(index), _) => self.scan.flattened(index, column).take(self.codes(index)),
-            (None, Some(passing)) => frame.read(column, self.ranges).take(passing),
-            (None, None) => frame.read(column, self.ranges),
+        self.vectors.get_or(column, &self.selections, || match frame.last_dimension_of(column) {
+            Some(index) => match self.runs(index) {
+                Some(runs) if runs.count() * SPREAD_ROWS_MIN <= self.rows() => {
+                    runs.spread(&self.scan.flattened(index, column))
+                }
+                _ => self.scan.flattened(index, column).take(self.codes(index)),
+            },
+            None => {
+                self.selections.iter().fold(frame.read(column, self.ranges), |vector, selection| selection.of(&vector))
+            }
         })
     }
 
     /// Those of a sort key.
     pub fn ordinals(&self, key: &SortKey) -> Result<Ordinals> {
-        let frame = &self.scan.frame;
-        let Some(dimension) = frame.dimension_of(key.column) else {
+        let Some(dimension) = self.scan.frame.last_dimension_of(key.column) else {
             return sort::ordinals(&self.vector(key.column), key);
         };
         Ok(lanes::take(&self.scan.ordinals(dimension, key)?, self.codes(dimension), 0))
@@ -133,7 +153,7 @@ impl<'a> Chunk<'a> {
 
     /// Its rows in the frame, if they are all of one range, and in its order.
     pub fn whole_range(&self) -> Option<&Range<usize>> {
-        if let ([only], None) = (self.ranges, &self.passing) { Some(only) } else { None }
+        if let ([only], []) = (self.ranges, &self.selections[..]) { Some(only) } else { None }
     }
 
     /// Gives a column its values in the rows that are left.
@@ -144,26 +164,37 @@ impl<'a> Chunk<'a> {
     /// Each is below the number of rows in that dimension.
     pub fn codes(&self, dimension: usize) -> &ScalarBuffer<u32> {
         self.codes[dimension].get_or_init(|| {
-            if let Some(runs) = self.masks.as_ref().and_then(|_| self.runs(dimension)) {
+            if let Some(runs) = self.is_in_order().then(|| self.runs(dimension)).flatten() {
                 return runs.expand();
             }
             let all = self.all_codes[dimension].get_or_init(|| self.unfiltered_codes(dimension));
-            self.passing.as_ref().map_or_else(|| all.clone(), |passing| compose(all, passing))
+            self.selections.iter().fold(all.clone(), |codes, selection| selection.of_codes(&codes))
         })
     }
 
     /// The same codes, if the frame holds them as runs.
     pub fn runs(&self, dimension: usize) -> Option<&Runs> {
         let all = self.scan.frame.runs(dimension)?;
-        Some(self.runs[dimension].get_or_init(|| match &self.masks {
-            Some(masks) => masks.iter().fold(all.within(self.ranges), |runs, mask| runs.filter(mask)),
-            None => Runs::of_codes(self.codes(dimension)),
+        Some(self.runs[dimension].get_or_init(|| {
+            match self.is_in_order() {
+                true => self
+                    .selections
+                    .iter()
+                    .flat_map(|own| &own.mask)
+                    .fold(all.within(self.ranges), |runs, mask| runs.filter(mask)),
+                false => Runs::of_codes(self.codes(dimension)),
+            }
         }))
+    }
+
+    /// Whether its rows are in the same order as in the frame.
+    pub fn is_in_order(&self) -> bool {
+        self.selections.iter().all(|selection| selection.mask.is_some())
     }
 
     /// Those of the dimension that a column lies in.
     pub fn runs_of(&self, column: Column) -> Option<&Runs> {
-        self.runs(self.scan.frame.dimension_of(column)?)
+        self.runs(self.scan.frame.last_dimension_of(column)?)
     }
 
     /// The next chunk's bits, of all that has been read of this one.
@@ -192,45 +223,25 @@ impl<'a> Chunk<'a> {
 
     /// The rows in which a condition is true.
     pub(super) fn truths(&self, condition: &Expr) -> Result<BooleanBuffer> {
-        Ok(match condition {
-            Expr::Column(column)
-                if let Some(dimension) = self.scan.frame.dimension_of(*column)
-                    && let Some(runs) =
-                        self.runs(dimension).filter(|runs| runs.count() * FILTERED_ROWS_MIN <= self.rows()) =>
-            {
-                let passing = self.scan.flattened(dimension, *column).take(&runs.codes).truths();
-                let mut truths = BooleanBufferBuilder::new(self.rows());
-                for rows in runs.ranges(&passing) {
-                    truths.append_n(rows.start - truths.len(), false);
-                    truths.append_n(rows.len(), true);
-                }
-                truths.append_n(self.rows() - truths.len(), false);
-                truths.finish()
-            }
-            _ => self.evaluate(condition)?.truths(),
-        })
+        Ok(self.evaluate(condition)?.truths())
     }
 
-    /// Drops the rows that are not true, and tells where the others were.
-    pub fn keep(&mut self, truths: &BooleanBuffer) -> ScalarBuffer<u32> {
-        let rows = set_rows(truths);
-        if rows.len() < truths.len() {
-            self.masks.iter_mut().for_each(|masks| masks.push(truths.clone()));
-            self.select(rows.clone());
+    /// Drops the rows that are not true.
+    pub fn keep(&mut self, truths: &BooleanBuffer) {
+        let count = truths.count_set_bits();
+        if count < truths.len() {
+            self.select(Selection { count, mask: Some(truths.clone()), rows: OnceCell::new() });
         }
-        rows
     }
 
     /// Puts the rows into another order.
     pub fn reorder(&mut self, rows: ScalarBuffer<u32>) {
-        self.masks = None;
-        self.select(rows);
+        self.select(Selection { count: rows.len(), mask: None, rows: rows.into() });
     }
 
-    fn select(&mut self, rows: ScalarBuffer<u32>) {
+    fn select(&mut self, selection: Selection) {
         self.codes.fill(OnceCell::new());
         self.runs.fill(OnceCell::new());
-        self.passing = Some(self.passing.as_ref().map_or_else(|| rows.clone(), |passing| compose(passing, &rows)));
-        self.selections.push(rows);
+        self.selections.push(selection);
     }
 }

@@ -22,7 +22,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use exact::{Column, Expr, Function, Type, Value, Vector};
 
 use super::ranges::RangeTest;
-use super::{Codes, Digit, Frame, Step};
+use super::{Codes, Digit, Frame, FrameOperator};
 use crate::context::Context;
 use crate::table::{Columns, Dimension, KeyGroups, Table};
 
@@ -67,7 +67,9 @@ impl Frame {
     /// Crosses each condition that rows are filtered by with the one dimension that these factors lie in. The filter
     /// can then be made part of the factors.
     pub fn cross_filters(&mut self, factors: &Columns, keys: &Columns, context: &mut Context) {
-        let filtered = |step: &Step| if let Step::Filter(Expr::Column(column)) = step { Some(*column) } else { None };
+        let filtered = |step: &FrameOperator| {
+            if let FrameOperator::Filter(Expr::Column(column)) = step { Some(*column) } else { None }
+        };
         for column in self.steps.iter().filter_map(filtered).collect::<Vec<_>>() {
             let homes: BTreeSet<usize> = factors.iter().filter_map(|factor| self.dimension_of(*factor)).collect();
             let (Some(&home), 1, Some(test)) = (homes.first(), homes.len(), self.dimension_of(column)) else {
@@ -258,10 +260,7 @@ impl Frame {
         let minor_codes = (0..minors).collect::<Vec<_>>().repeat(major.rows);
         let mut major_codes = Vec::with_capacity(table.rows);
         (0..majors).for_each(|code| major_codes.extend(std::iter::repeat_n(code, minor.rows)));
-        table.dimensions = vec![
-            Dimension { codes: minor_codes.into(), table: minor },
-            Dimension { codes: major_codes.into(), table: major },
-        ];
+        table.dimensions = vec![Dimension::new(minor_codes.into(), minor), Dimension::new(major_codes.into(), major)];
     }
 }
 

@@ -53,7 +53,7 @@ pub struct Frame {
     pub is_stored: bool,
     plain: Vec<(Column, Plain)>,
     pub dimensions: Vec<(Codes, Table)>,
-    steps: Vec<Step>,
+    steps: Vec<FrameOperator>,
     /// Columns that are quotients, and have no step yet. Written into an expression that rounds them, they cost far
     /// less.
     deferred: Vec<(Column, Expr)>,
@@ -77,7 +77,7 @@ pub enum ByRow<'a> {
 }
 
 #[derive(Clone)]
-enum Step {
+enum FrameOperator {
     Extend(Column, Expr),
     Filter(Expr),
     /// Drops rows that the index plainly lacks, going by the first of their keys.
@@ -103,18 +103,20 @@ impl From<Table> for Frame {
     }
 }
 
-impl Step {
+impl FrameOperator {
     fn can_fail(&self) -> bool {
         match self {
-            Step::Extend(_, expr) | Step::Filter(expr) => expr.can_fail(),
-            Step::Group(grouping) => grouping.aggregates.iter().any(|(_, aggregate)| aggregate.argument.can_fail()),
-            Step::Sift(..) | Step::LookUp(..) | Step::Window(_) => false,
+            FrameOperator::Extend(_, expr) | FrameOperator::Filter(expr) => expr.can_fail(),
+            FrameOperator::Group(grouping) => {
+                grouping.aggregates.iter().any(|(_, aggregate)| aggregate.argument.can_fail())
+            }
+            FrameOperator::Sift(..) | FrameOperator::LookUp(..) | FrameOperator::Window(_) => false,
         }
     }
 
     /// Whether what it makes of a row depends on the others, so that no filter may move past it.
     fn reads_neighbours(&self) -> bool {
-        matches!(self, Step::Group(_) | Step::Window(_))
+        matches!(self, FrameOperator::Group(_) | FrameOperator::Window(_))
     }
 }
 
@@ -125,9 +127,8 @@ fn may_defer(value: &Expr) -> bool {
     value.is_quotient() && !value.can_fail() && parts <= DEFERRED_PARTS_MAX
 }
 
-fn first_rows(index: &Index, rows: usize, keys: &[Column], input: impl Fn(Column) -> Vector) -> Vector {
-    let firsts = index.firsts(rows, &keys.iter().copied().map(input).collect::<Vec<_>>());
-    Vector::narrow(lanes::map(&firsts, i64::from), Type::Int8, None)
+fn first_rows(index: &Index, rows: usize, keys: &[Vector]) -> Vector {
+    Vector::narrow(lanes::map(&index.firsts(rows, keys), i64::from), Type::Int8, None)
 }
 
 impl Frame {
@@ -151,14 +152,14 @@ impl Frame {
     pub fn product(many: Table, few: Table) -> Frame {
         let mut frame = Frame::new(many.rows * few.rows);
         let ends = (1..=many.rows).map(|row| (row * few.rows) as u32).collect();
-        frame.add_dimension(Runs { codes: (0..many.rows as u32).collect(), ends }.into(), many);
+        frame.add_dimension(Runs::numbered(ends).into(), many);
         frame.add_dimension(Digit::Cycle(few.rows as u32).into(), few);
         frame
     }
 
     /// Into how many copies it may yet be made. Each runs the steps so far once more, and mostly for all rows.
     pub fn copies_max(&self) -> usize {
-        if self.steps.iter().any(Step::reads_neighbours) { 1 } else { (COPIES_MAX / self.copies).max(1) }
+        if self.steps.iter().any(FrameOperator::reads_neighbours) { 1 } else { (COPIES_MAX / self.copies).max(1) }
     }
 
     /// One of so many copies.
@@ -262,6 +263,11 @@ impl Frame {
         self.dimensions.iter().position(|(_, table)| table.has(column))
     }
 
+    /// Of the dimensions that have a column, the one with the longest runs.
+    pub fn last_dimension_of(&self, column: Column) -> Option<usize> {
+        self.dimensions.iter().rposition(|(_, table)| table.has(column))
+    }
+
     pub fn extend(&mut self, column: Column, value: &Expr, context: &mut Context) {
         match self.hoist(value, context) {
             Expr::Literal(value, ty) => {
@@ -272,14 +278,14 @@ impl Frame {
                 self.dimensions[index].1.alias(same, column)
             }
             value if may_defer(&value) => self.deferred.push((column, value)),
-            value => self.steps.push(Step::Extend(column, value)),
+            value => self.steps.push(FrameOperator::Extend(column, value)),
         }
     }
 
     /// Gives steps to those of the columns that were deferred.
     fn compute_deferred(&mut self, columns: &Columns) {
         let wanted = self.deferred.extract_if(.., |(column, _)| columns.contains(column));
-        self.steps.extend(wanted.map(|(column, value)| Step::Extend(column, value)));
+        self.steps.extend(wanted.map(|(column, value)| FrameOperator::Extend(column, value)));
     }
 
     /// A column with the expression's values.
@@ -294,8 +300,8 @@ impl Frame {
 
     /// Drops most of the rows that have no partner in the index, if that is much cheaper than looking them up.
     pub fn sift(&mut self, index: &Arc<Index>, keys: &[Column], context: &mut Context) {
-        if index.can_sift() && self.dimension_of(keys[0]).is_none() {
-            self.steps.push(Step::Sift(index.clone(), keys[0]));
+        if index.can_sift() && self.dimension_of(keys[0]).is_none() && self.constant(keys[0]).is_none() {
+            self.steps.push(FrameOperator::Sift(index.clone(), keys[0]));
             context.trace.sifted_joins += 1;
         }
     }
@@ -303,14 +309,28 @@ impl Frame {
     /// A column with each row's first partner in the index.
     pub fn look_up(&mut self, index: &Arc<Index>, keys: Vec<Column>, context: &mut Context) -> Column {
         let partner = context.fresh.column(Type::Int8);
-        let keys = self.unite(&keys, context).map_or(keys, |(_, names)| names);
-        let set = keys.iter().copied().collect();
-        if let Some((_, dimension)) = self.dimensions.iter_mut().find(|(_, table)| table.has_all(&set)) {
-            let home = dimension.home(&set);
-            home.columns.push((partner, first_rows(index, home.rows, &keys, |key| home.vector(key))));
+        let varying = Vec::from_iter(keys.iter().copied().filter(|key| self.constant(*key).is_none()));
+        let constants = Vec::from_iter(keys.iter().map(|key| Some((self.constant(*key)?.clone(), key.ty))));
+        let look_up_in = |home: &Table, names: &[Column]| {
+            let mut names = names.iter();
+            let key = |constant: &Option<(Value, Type)>| match constant {
+                Some((value, ty)) => Vector::constant(value.clone(), *ty, home.rows),
+                None => home.vector(*names.next().expect("each key that varies has a name")),
+            };
+            first_rows(index, home.rows, &Vec::from_iter(constants.iter().map(key)))
+        };
+        if varying.is_empty() && !keys.is_empty() {
+            self.extend(partner, &Expr::Literal(look_up_in(&Table::new(1), &[]).value(0), partner.ty), context);
+        } else if let Some((dimension, names)) = self.unite(&varying, context) {
+            let home = self.dimensions[dimension].1.home(&names.iter().copied().collect());
+            home.columns.push((partner, look_up_in(home, &names)));
+            context.trace.dimension_joins += 1;
+        } else if let ([], Some((_, dimension))) = (&keys[..], self.dimensions.first_mut()) {
+            let home = dimension.home(&Columns::new());
+            home.columns.push((partner, look_up_in(home, &[])));
             context.trace.dimension_joins += 1;
         } else {
-            self.steps.push(Step::LookUp(partner, index.clone(), keys));
+            self.steps.push(FrameOperator::LookUp(partner, index.clone(), keys));
         }
         partner
     }
@@ -343,18 +363,22 @@ impl Frame {
             Expr::Column(column)
                 if self.can_filter_first() && self.skip_runs(column, self.rows / SPARED_ONE_IN, context) => {}
             Expr::Column(column) if let Some(rows) = self.few_with(column) => self.pick(rows, context),
-            condition => self.steps.push(Step::Filter(condition)),
+            condition => self.steps.push(FrameOperator::Filter(condition)),
         }
     }
 
     /// Takes out the filters that read only a dimension, as which of its rows pass, for the caller to apply last.
-    /// `later` is what the caller will compute for each row: rejected rows must not make that fail, or slow.
-    pub fn take_filters(&mut self, later: &[&Expr], may_take: impl Fn(usize) -> bool) -> Vec<(usize, BooleanBuffer)> {
-        let (mut filters, mut rejected_rows_cost) = (vec![], !later.is_empty());
-        let mut is_guard = later.iter().any(|expr| expr.can_fail());
+    /// None is taken if the rejected rows could make the caller fail, and none that rejects most if they cost it anything.
+    pub fn take_filters(
+        &mut self,
+        mut rejected_rows_cost: bool,
+        mut is_guard: bool,
+        may_take: impl Fn(usize) -> bool,
+    ) -> Vec<(usize, BooleanBuffer)> {
+        let mut filters = vec![];
         for index in (0..self.steps.len()).rev() {
             if !is_guard
-                && let Step::Filter(Expr::Column(column)) = self.steps[index]
+                && let FrameOperator::Filter(Expr::Column(column)) = self.steps[index]
                 && let Some(dimension) = self.dimension_of(column).filter(|own| may_take(*own))
                 && let passing = self.dimensions[dimension].1.vector(column).truths()
                 && (!rejected_rows_cost || passing.count_set_bits() * 2 >= passing.len())

@@ -22,10 +22,11 @@ use arrow::array::BooleanBufferBuilder;
 use arrow::buffer::BooleanBuffer;
 use exact::{Aggregate, Column, Result, SortedRows, Type, Vector, lanes};
 
-use super::{Chunk, Digit, Frame, Step};
+use super::{ByRow, Chunk, Digit, Frame, FrameOperator};
 use crate::context::Context;
 use crate::numbering::{Keys, Numbered};
 use crate::runs::Runs;
+use crate::segment::Slopes;
 use crate::sort::order;
 use crate::table::{Columns, Table, set_rows};
 
@@ -62,6 +63,8 @@ pub(super) struct Grouping {
 pub(super) struct Windowing {
     key_range: Column,
     window: Window,
+    /// Whether it is known that each key range is a partition, whose rows are in order and have no peers.
+    is_sorted: bool,
 }
 
 impl Frame {
@@ -106,7 +109,7 @@ impl Frame {
         });
         let column = context.fresh.column(Type::Int8);
         let numbers = Vector::narrow((0..ends.len() as i64).collect(), column.ty, None);
-        let runs = Runs { codes: (0..ends.len() as u32).collect(), ends: ends.clone() };
+        let runs = Runs::numbered(ends.clone());
         self.add_dimension(runs.into(), Table::flat(ends.len(), [(column, numbers)]));
         column
     }
@@ -131,7 +134,7 @@ impl Frame {
         let aggregates = aggregates.iter().map(hoist).collect();
         let cycle_rows = self.cycle_rows(&keys).filter(|(_, own)| *own == keys).map(|(rows, _)| rows);
         let grouping = Grouping { key_range, keys: keys.into_iter().collect(), cycle_rows, aggregates };
-        self.steps.push(Step::Group(Arc::new(grouping)));
+        self.steps.push(FrameOperator::Group(Arc::new(grouping)));
         context.trace.terms_streamed += self.live_rows() as u64;
     }
 
@@ -148,8 +151,32 @@ impl Frame {
         let key_range = self.number_key_ranges(key_ranges, context);
         let mut window = window.clone();
         window.partition.retain(|key| !key_ranges.keys.contains(key));
-        self.steps.push(Step::Window(Arc::new(Windowing { key_range, window })));
+        let is_sorted = window.partition.is_empty() && self.ascends_within(&key_ranges.runs, &window.order);
+        self.steps.push(FrameOperator::Window(Arc::new(Windowing { key_range, window, is_sorted })));
         context.trace.terms_streamed += self.live_rows() as u64;
+    }
+
+    /// Whether the stored columns show that each row comes strictly before the next of its run.
+    fn ascends_within(&self, runs: &Runs, keys: &[SortKey]) -> bool {
+        if self.rows == 0 || self.steps.iter().any(FrameOperator::reads_neighbours) {
+            return false;
+        }
+        let mut ties = runs.with_next();
+        for key in keys {
+            let stored = match self.by_row(key.column) {
+                Some(ByRow::Stored(stored)) if stored.is_simple() && !key.descending => stored,
+                _ => return false,
+            };
+            let Slopes { rises, falls } = stored.values.slopes();
+            if (&ties & falls).count_set_bits() > 0 {
+                return false;
+            }
+            ties = &ties & &!rises;
+            if ties.count_set_bits() == 0 {
+                return true;
+            }
+        }
+        false
     }
 }
 
@@ -163,11 +190,7 @@ impl<'a> Ties<'a> {
     /// Within the key ranges. None if those are out of order.
     fn in_key_ranges(chunk: &'a Chunk<'a>, key_range: Column) -> Option<Ties<'a>> {
         let runs = chunk.runs_of(key_range).filter(|runs| runs.codes.is_sorted())?;
-        let mut with_next = BooleanBufferBuilder::new(chunk.rows());
-        with_next.append_n(chunk.rows(), true);
-        runs.ends.iter().for_each(|end| with_next.set_bit(*end as usize - 1, false));
-        with_next.truncate(chunk.rows() - 1);
-        Some(Ties { chunk, with_next: with_next.finish() })
+        Some(Ties { chunk, with_next: runs.with_next() })
     }
 
     /// Goes on to further keys. False if the rows are not sorted by those.
@@ -217,22 +240,20 @@ impl Grouping {
             chunk.keep(&lasts.finish());
             folds.map(|(aggregate, values)| aggregate.of_interleaved(values, width, &ends)).collect()
         } else if let Some(lasts) = self.sorted_groups(chunk)? {
-            let ends = lanes::map(&chunk.keep(&lasts), |last| last + 1);
+            let ends = lanes::map(&set_rows(&lasts), |last| last + 1);
+            chunk.keep(&lasts);
             folds.map(|(aggregate, values)| aggregate.of_runs(values, &ends)).collect()
         } else {
             let mut keys = Keys::new(chunk.rows());
             if let Some(key_range) = self.key_range {
-                let Runs { codes, ends } = chunk.runs_of(key_range).expect("key ranges are runs");
+                let Runs { codes, ends, .. } = chunk.runs_of(key_range).expect("key ranges are runs");
                 let (least, most) = lanes::extremes(codes);
                 let numbers = lanes::repeated(&lanes::map(codes, move |code| code - least), ends);
-                keys.push_ids(numbers.iter().copied(), (most - least) as usize + 1);
+                keys.push_ids(&numbers, (most - least) as usize + 1);
             }
             self.keys.iter().for_each(|key| chunk.push_key(*key, &mut keys));
             let Numbered { ids, firsts } = keys.number();
-            let mut is_first = BooleanBufferBuilder::new(chunk.rows());
-            is_first.append_n(chunk.rows(), false);
-            firsts.iter().for_each(|row| is_first.set_bit(*row as usize, true));
-            chunk.keep(&is_first.finish());
+            chunk.keep(&lanes::set_only(&firsts, chunk.rows()));
             folds.map(|(aggregate, values)| aggregate.of_groups(values, &ids, firsts.len())).collect()
         };
         self.aggregates.iter().zip(results?).for_each(|((column, _), values)| chunk.define(*column, values));
@@ -277,6 +298,15 @@ impl Windowing {
     /// None if they are not.
     fn sorted_rows(&self, chunk: &Chunk) -> Result<Option<SortedRows>> {
         let Window { partition, order, tie_breakers, .. } = &self.window;
+        let leading_key = || {
+            let key = order.first().filter(|_| self.window.calls.iter().any(|(_, call)| call.frame.measures_keys()))?;
+            Some((chunk.vector(key.column), key.descending))
+        };
+        if self.is_sorted {
+            let partitions = [&[0], &chunk.runs_of(self.key_range).expect("key ranges are runs").ends[..]].concat();
+            let peers = (0..chunk.rows() as u32 + 1).collect();
+            return Ok(Some(SortedRows::with_boundaries(partitions, peers, leading_key())));
+        }
         let Some(mut ties) = Ties::in_key_ranges(chunk, self.key_range) else { return Ok(None) };
         if !ties.break_by(partition.iter().copied().map(SortKey::ascending))? {
             return Ok(None);
@@ -286,9 +316,8 @@ impl Windowing {
             return Ok(None);
         }
         let peers = ties.boundaries();
-        let leading_key = order.first().map(|key| (chunk.vector(key.column), key.descending));
         Ok(ties
             .break_by(tie_breakers.iter().copied())?
-            .then(|| SortedRows::with_boundaries(partitions, peers, leading_key)))
+            .then(|| SortedRows::with_boundaries(partitions, peers, leading_key())))
     }
 }

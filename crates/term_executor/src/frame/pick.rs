@@ -5,14 +5,13 @@
 
 use std::ops::Range;
 
-use arrow::buffer::BooleanBuffer;
 use exact::{Column, Expr, Vector, lanes};
 
 use super::ranges::RangeTest;
-use super::{Frame, Plain, Step};
+use super::{Frame, FrameOperator, Plain};
 use crate::context::Context;
 use crate::runs::intersection;
-use crate::segment::{BLOCK_ROWS, Packed};
+use crate::segment::{BLOCK_ROWS, Packed, prefetch};
 use crate::table::{Table, set_rows};
 
 /// A filter is selective if it keeps at most one row in this many.
@@ -44,7 +43,7 @@ impl Frame {
     pub(super) fn can_pick(&self) -> bool {
         self.dimensions.iter().all(|(codes, _)| codes.stands_alone())
             && self.can_filter_first()
-            && !self.steps.iter().any(Step::reads_neighbours)
+            && !self.steps.iter().any(FrameOperator::reads_neighbours)
     }
 
     /// One of some parts that together have all rows: those for which a condition on runs is true. Since each row is in
@@ -63,8 +62,7 @@ impl Frame {
     pub(super) fn skip_runs(&mut self, column: Column, rows_min: usize, context: &mut Context) -> bool {
         let Some(dimension) = self.dimension_of(column) else { return false };
         let Some(runs) = self.runs(dimension).cloned() else { return false };
-        let passing: BooleanBuffer =
-            lanes::take_bits(&self.dimensions[dimension].1.vector(column).truths(), &runs.codes);
+        let passing = runs.truths(&self.dimensions[dimension].1.vector(column).truths());
         let mut ranges = runs.ranges(&passing);
         if !self.are_whole_key_ranges(&ranges) {
             return false;
@@ -78,9 +76,9 @@ impl Frame {
         }
         self.count_skipped(skipped, context);
         // What is hoisted later is computed for fewer rows too.
-        let chosen = set_rows(&passing);
         let (codes, table) = &mut self.dimensions[dimension];
-        if !chosen.is_empty() && chosen.len() * 2 <= table.rows {
+        if (1..=table.rows / 2).contains(&passing.count_set_bits()) {
+            let chosen = set_rows(&passing);
             *table = table.take(&lanes::take(&runs.codes, &chosen, 0));
             *codes = runs.only(&chosen).into();
         }
@@ -92,7 +90,7 @@ impl Frame {
     pub(super) fn are_whole_key_ranges(&self, ranges: &[Range<usize>]) -> bool {
         let is_cut =
             |row: usize| row == 0 || self.cuts.as_ref().is_some_and(|cuts| cuts.binary_search(&(row as u32)).is_ok());
-        !self.steps.iter().any(Step::reads_neighbours)
+        !self.steps.iter().any(FrameOperator::reads_neighbours)
             || ranges.iter().all(|range| is_cut(range.start) && is_cut(range.end))
     }
 
@@ -128,11 +126,12 @@ impl Frame {
 
 /// The rows whose code passes, unless they are more than `limit`.
 fn sift(codes: &Packed, passing: &Vector, limit: usize) -> Option<Vec<u32>> {
-    let passing = passing.truths();
-    let mut rows = vec![];
+    let passing = lanes::BitTable::new(&passing.truths());
+    let (mut rows, mut block) = (vec![], vec![]);
     for start in (0..codes.len()).step_by(BLOCK_ROWS) {
-        let codes = codes.read_codes(start, BLOCK_ROWS.min(codes.len() - start));
-        rows.extend(set_rows(&lanes::take_bits(&passing, &codes)).iter().map(|row| start as u32 + row));
+        prefetch(codes.bits_of(start + BLOCK_ROWS, BLOCK_ROWS));
+        codes.read_codes_into(start, BLOCK_ROWS.min(codes.len() - start), &mut block);
+        rows.extend(passing.take(&block).set_indices_u32().map(|row| start as u32 + row));
         (rows.len() <= limit).then_some(())?;
     }
     Some(rows)

@@ -3,6 +3,8 @@
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
+use arrow::buffer::BooleanBuffer;
+use exact::lanes::{self, BitTable};
 use exact::{Column, Expr, Function, Type, Value};
 
 use super::{Frame, Plain};
@@ -11,9 +13,11 @@ use crate::segment::{BLOCK_ROWS, Between, LoadOrdered, Packed, prefetch};
 
 /// With more ranges than this in a block's zone, a sieve beats trying each.
 const RANGES_TRIED_MAX: usize = 3;
+/// With more ranges than that, at most one in so many rows should have to be looked up among them.
+const SEARCHED_ONE_IN: usize = 64;
 /// A search asks for the bits of a block this many before it reads them.
 const BLOCKS_AHEAD: usize = 4;
-const SIEVE_SLOTS: usize = 1 << 15;
+const SIEVE_SLOTS: usize = 1 << 17;
 
 /// Inclusive, ascending and apart.
 type Ranges = Vec<(i64, i64)>;
@@ -28,7 +32,7 @@ pub struct RangeTest {
     /// Whether the test is for lying outside the ranges. `NOT IN` is then as few values as `IN`.
     outside: bool,
     /// By a value's low bits, whether it could be in some range.
-    sieve: OnceLock<Vec<bool>>,
+    sieve: OnceLock<BitTable>,
 }
 
 impl RangeTest {
@@ -40,7 +44,7 @@ impl RangeTest {
             Plain::LoadOrdered(load_ordered) => (&load_ordered.column, Some(load_ordered.clone())),
             Plain::Memory(_) => return None,
         };
-        let ranges = ranges(condition, column).filter(|_| stored.valid.is_none())?;
+        let ranges = ranges(condition, column).filter(|_| stored.is_simple())?;
         let outside = matches!(ranges[..], [(i64::MIN, _), .., (_, i64::MAX)]);
         let ranges = if outside { complement(&ranges) } else { ranges };
         Some(RangeTest { values: stored.values.clone(), load_ordered, ranges, outside, sieve: OnceLock::new() })
@@ -63,7 +67,12 @@ impl RangeTest {
     pub fn by_row(self) -> RangeTest {
         let Some(load_ordered) = self.load_ordered.clone() else { return self };
         let (outside, inside) = (self.outside, RangeTest { outside: false, load_ordered: None, ..self });
-        let Some(places) = inside.runs(usize::MAX, inside.values.blocks().len()) else {
+        // Each run of places is a range in every block of ranks. Beyond a few, each row that passes is searched for.
+        let is_cheap = |places: &Vec<Range<u32>>| {
+            places.len() <= RANGES_TRIED_MAX
+                || places.iter().map(Range::len).sum::<usize>() * SEARCHED_ONE_IN <= inside.values.len()
+        };
+        let Some(places) = inside.runs(usize::MAX, inside.values.blocks().len()).filter(is_cheap) else {
             return RangeTest { values: load_ordered.by_row().values.clone(), outside, ..inside };
         };
         let ranges = load_ordered.ranks_of(&places).into_iter().map(|run| (run.start.into(), i64::from(run.end) - 1));
@@ -173,19 +182,28 @@ impl RangeTest {
     }
 
     fn try_each(&self, values: &[i64], near: &[(i64, i64)], report: &mut impl FnMut(Range<usize>)) {
-        let sieve = (near.len() > RANGES_TRIED_MAX).then(|| self.sieve.get_or_init(|| self.make_sieve()));
-        let inside = |value: i64| match sieve {
-            Some(sieve) if !sieve[value as usize % SIEVE_SLOTS] => false,
-            _ => near.get(near.partition_point(|(_, high)| *high < value)).is_some_and(|(low, _)| *low <= value),
+        let is_inside = |row: &usize| {
+            let value = values[*row];
+            near.get(near.partition_point(|(_, high)| *high < value)).is_some_and(|(low, _)| *low <= value)
         };
-        (0..values.len()).filter(|&row| inside(values[row])).for_each(|row| report(row..row + 1));
+        let candidates = if near.len() > RANGES_TRIED_MAX {
+            let slots = lanes::map(values, |value| value as u32 % SIEVE_SLOTS as u32);
+            self.sieve.get_or_init(|| self.make_sieve()).take(&slots)
+        } else {
+            BooleanBuffer::new_set(values.len())
+        };
+        candidates.set_indices().filter(is_inside).for_each(|row| report(row..row + 1));
     }
 
-    fn make_sieve(&self) -> Vec<bool> {
+    fn make_sieve(&self) -> BitTable {
         let mut values = self.ranges.iter().flat_map(|&(low, high)| low..=high);
-        let mut sieve = vec![false; SIEVE_SLOTS];
-        values.by_ref().take(SIEVE_SLOTS).for_each(|value| sieve[value as usize % SIEVE_SLOTS] = true);
-        if values.next().is_some() { vec![true; SIEVE_SLOTS] } else { sieve }
+        let mut slots =
+            Vec::from_iter(values.by_ref().take(SIEVE_SLOTS).map(|value| value as u32 % SIEVE_SLOTS as u32));
+        if values.next().is_some() {
+            return BitTable::new(&BooleanBuffer::new_set(SIEVE_SLOTS));
+        }
+        slots.sort_unstable();
+        BitTable::new(&lanes::set_only(&slots, SIEVE_SLOTS))
     }
 }
 

@@ -8,12 +8,13 @@ use std::sync::Arc;
 use algebra::{SortKey, Thresholds};
 use exact::{Column, Floats, Result, Vector};
 
-use super::{ByRow, Chunk, Digit, Frame, Step, first_rows};
+use super::{ByRow, Chunk, Digit, Frame, FrameOperator, first_rows};
 use crate::Batch;
 use crate::context::Context;
 use crate::runs::RowRanges;
 use crate::segment::BLOCK_ROWS;
 use crate::sort::Ordinals;
+use crate::table::Dimension;
 
 /// Enough rows to dwarf what each chunk costs, and few enough for several columns to stay in the cache.
 pub(super) const CHUNK_ROWS: usize = 16 * BLOCK_ROWS;
@@ -39,7 +40,8 @@ pub struct Scan {
 
 impl Scan {
     /// Of the rows that the frame has left.
-    pub fn new(frame: Frame, thresholds: Thresholds) -> Scan {
+    pub fn new(mut frame: Frame, thresholds: Thresholds) -> Scan {
+        frame.add_coarser_runs();
         let all = 0..frame.rows;
         let chunks = cut(
             frame.ranges.as_deref().unwrap_or(std::slice::from_ref(&all)),
@@ -100,6 +102,14 @@ impl Scan {
         })
     }
 
+    /// The share of the middle chunk's rows that the steps leave.
+    pub fn sampled_share(&self, context: &mut Context) -> Result<f64> {
+        let middle = self.chunks.len() / 2;
+        let Some(ranges) = self.chunks.get(middle) else { return Ok(0.0) };
+        let rows = ranges.iter().map(Range::len).sum::<usize>().max(1);
+        Ok(self.chunk_within(middle, context)?.rows() as f64 / rows as f64)
+    }
+
     /// A chunk, if there is memory for it. A key range may make it far larger than chunks should be.
     pub(super) fn chunk_within(&self, index: usize, context: &mut Context) -> Result<Chunk<'_>> {
         let rows = self.chunks[index].iter().map(Range::len).sum::<usize>();
@@ -114,25 +124,24 @@ impl Scan {
         let mut steps = self.frame.steps.iter().peekable();
         while let Some(step) = steps.next() {
             match step {
-                Step::Filter(condition) => {
+                FrameOperator::Filter(condition) => {
                     // Testing some rows in vain costs less than picking out the others.
                     let mut truths = chunk.truths(condition)?;
                     while truths.count_set_bits() * TESTED_PER_LIVE_ROW_MAX >= truths.len()
-                        && let Some(Step::Filter(next)) =
-                            steps.next_if(|next| matches!(next, Step::Filter(_)) && !next.can_fail())
+                        && let Some(FrameOperator::Filter(next)) =
+                            steps.next_if(|next| matches!(next, FrameOperator::Filter(_)) && !next.can_fail())
                     {
                         truths = &truths & &chunk.truths(next)?;
                     }
-                    if truths.count_set_bits() < truths.len() {
-                        chunk.keep(&truths);
-                    }
+                    chunk.keep(&truths);
                 }
-                Step::Group(grouping) => grouping.apply(&mut chunk)?,
-                Step::Window(windowing) => windowing.apply(&mut chunk)?,
-                Step::Extend(column, value) => chunk.define(*column, chunk.evaluate(value)?),
-                Step::Sift(index, key) => _ = chunk.keep(&index.sift(&chunk.vector(*key))),
-                Step::LookUp(column, index, keys) => {
-                    chunk.define(*column, first_rows(index, chunk.rows(), keys, |key| chunk.vector(key)));
+                FrameOperator::Group(grouping) => grouping.apply(&mut chunk)?,
+                FrameOperator::Window(windowing) => windowing.apply(&mut chunk)?,
+                FrameOperator::Extend(column, value) => chunk.define(*column, chunk.evaluate(value)?),
+                FrameOperator::Sift(index, key) => chunk.keep(&index.sift(&chunk.vector(*key))),
+                FrameOperator::LookUp(column, index, keys) => {
+                    let keys = Vec::from_iter(keys.iter().map(|key| chunk.vector(*key)));
+                    chunk.define(*column, first_rows(index, chunk.rows(), &keys));
                 }
             }
             if chunk.rows() == 0 {
@@ -170,11 +179,25 @@ fn cut(ranges: &[Range<usize>], cuts: Option<&[u32]>, chunk_rows: usize) -> Vec<
 }
 
 impl Frame {
+    /// Adds once more each nested dimension whose codes come in runs, such as the customers within their months. What it
+    /// decides then changes far less often, and is looked up in a smaller table.
+    pub fn add_coarser_runs(&mut self) {
+        let mut next = 0;
+        while let Some((codes, table)) = self.dimensions.get(next) {
+            let coarser = |nested: &Dimension| {
+                Some((codes.runs()?.coarsened(nested.runs.as_ref()?)?.into(), nested.table.clone()))
+            };
+            let coarser = Vec::from_iter(table.dimensions.iter().filter_map(coarser));
+            self.dimensions.extend(coarser);
+            next += 1;
+        }
+    }
+
     fn chunk_rows(&self) -> usize {
         let is_product = self.dimensions.iter().any(|(codes, _)| matches!(codes.digit(), Some(Digit::Cycle(_))));
         match is_product {
             true => PRODUCT_CHUNK_ROWS,
-            false if self.steps.iter().any(Step::reads_neighbours) => PARTITIONED_CHUNK_ROWS,
+            false if self.steps.iter().any(FrameOperator::reads_neighbours) => PARTITIONED_CHUNK_ROWS,
             false => CHUNK_ROWS,
         }
     }

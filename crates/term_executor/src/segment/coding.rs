@@ -4,9 +4,7 @@ use super::packed::{BLOCK_ROWS, Packed, Packer};
 use crate::numbering::{Ids, add_digits};
 use crate::summary::Sketch;
 
-/// Before the table of numbers grows past this, a sketch tells whether it would only grow to the limit and be dropped.
-const IDS_BEFORE_COUNTING: usize = 100_000;
-const BLOCKS_A_COUNT: usize = 32;
+const BLOCKS_A_COUNT: usize = 16;
 
 /// Each row's number, given in the order of first appearance, and the first row with each number. None, if there are
 /// more than about `limit` different rows. There must be a column at least.
@@ -34,25 +32,24 @@ pub fn number(columns: &[&Packed], limit: usize) -> Option<(Packed, Vec<u32>)> {
         }
         keys
     };
-    let (mut ids, mut codes, mut may_fail) =
-        (Ids::new(radices[columns.len()], rows), Packer::for_codes(), limit < rows);
+    let span = radices[columns.len()];
+    // A table for keys that turn out to be too many would only be filled and dropped, and a sketch costs far less.
+    if span.min(rows as u64) > limit as u64 {
+        count_up_to(limit, blocks, |block, sketch| sketch.insert_all(&keys_of(block)))?;
+    }
+    let mut ids = Ids::new(span, rows);
+    let mut codes = Packer::for_codes();
     for block in 0..blocks {
         codes.extend(&ids.number(&keys_of(block), limit)?);
-        if may_fail && ids.firsts.len() > IDS_BEFORE_COUNTING {
-            if exceeds(limit, blocks, |block, sketch| keys_of(block).into_iter().for_each(|key| sketch.insert(key))) {
-                return None;
-            }
-            may_fail = false;
-        }
     }
     Some((codes.finish(), ids.firsts))
 }
 
-/// Whether there are more than about `limit` different values in so many blocks. It stops as soon as there are.
-pub fn exceeds(limit: usize, blocks: usize, mut insert_block: impl FnMut(usize, &mut Sketch)) -> bool {
+/// About how many different values there are in so many blocks. None as soon as those are more than `limit`.
+pub fn count_up_to(limit: usize, blocks: usize, mut insert_block: impl FnMut(usize, &mut Sketch)) -> Option<usize> {
     let mut sketch = Sketch::default();
-    (0..blocks).step_by(BLOCKS_A_COUNT).any(|first| {
+    (0..blocks).step_by(BLOCKS_A_COUNT).try_fold(0, |_, first| {
         (first..blocks.min(first + BLOCKS_A_COUNT)).for_each(|block| insert_block(block, &mut sketch));
-        sketch.estimate() > limit as u64
+        Some(sketch.estimate() as usize).filter(|count| *count <= limit)
     })
 }

@@ -1,13 +1,20 @@
-//! A stored column of integers, and the staging of any column on its way into a segment.
+//! A stored column of integers, or of numbers that are made of them.
+//!
+//! A decimal is its digits. Two kinds of number need more, and get further packed columns beside the digits:
+//!
+//! ```text
+//! greatest(fee, charge)     digits  12500  37125  20000      at the most places that any row shows
+//!                           places      2      4      2
+//! a product of many rates   digits  the low 64 bits, and `high` for what lies above them
+//! ```
 
 use std::ops::Range;
 
-use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
-use exact::{Type, Vector};
+use arrow::buffer::{NullBuffer, ScalarBuffer};
+use exact::{Data, Type, Vector, lanes};
 
 use super::packed::{BLOCK_ROWS, Packed, Packer, in_ranges};
 use crate::integers::Integers;
-use crate::numbering::Interner;
 
 /// With so many rows for each value in a column's range, it pays to flag those that occur.
 const ROWS_PER_FLAG_MIN: usize = 4;
@@ -15,13 +22,35 @@ const ROWS_PER_FLAG_MIN: usize = 4;
 #[derive(Clone, Debug)]
 pub struct StoredColumn {
     pub ty: Type,
-    /// The same integer lies under every NULL.
+    /// The same integer lies under every NULL, here and in the other parts.
     pub values: Packed,
     /// Zero where the row is NULL.
     pub valid: Option<Packed>,
+    /// If some digits need more than 64 bits: how many times 2^64 is to be added to each value.
+    pub high: Option<Packed>,
+    /// For [`Type::Numeric`]: the scale of the digits, and how many places each row shows.
+    pub places: Option<(u16, Packed)>,
 }
 
 impl StoredColumn {
+    /// Without NULLs, of a type whose values are integers.
+    pub fn new(ty: Type, values: Packed) -> StoredColumn {
+        StoredColumn { ty, values, valid: None, high: None, places: None }
+    }
+
+    /// Whether `values` is all that there is to it.
+    pub fn is_simple(&self) -> bool {
+        self.parts().count() == 1
+    }
+
+    /// The scale of `values` and the places that all rows show, if those two say all about every row.
+    pub fn uniform_scale(&self) -> Option<(u16, u16)> {
+        (self.valid.is_none() && self.high.is_none()).then_some(())?;
+        let Some((scale, places)) = &self.places else { return Some((self.ty.scale(), self.ty.scale())) };
+        let (fewest, most) = places.range();
+        (fewest == most).then_some((*scale, most as u16))
+    }
+
     /// `len` rows from `start`, where a block begins.
     pub fn read(&self, start: usize, len: usize) -> Vector {
         self.vector(self.values.range_of(start, len), |packed| packed.read(start, len).into())
@@ -42,23 +71,30 @@ impl StoredColumn {
 
     /// A column of only these rows.
     pub fn repack(&self, rows: &[u32]) -> StoredColumn {
-        let repack = |packed: &Packed| {
+        let mut column = self.clone();
+        for part in column.parts_mut() {
             let mut packer = Packer::default();
-            packer.extend(&packed.take(rows));
-            packer.finish()
-        };
-        StoredColumn { ty: self.ty, values: repack(&self.values), valid: self.valid.as_ref().map(repack) }
+            packer.extend(&part.take(rows));
+            *part = packer.finish();
+        }
+        column
     }
 
     /// The one value that all rows have, if there is one.
     pub fn constant(&self) -> Option<Vector> {
-        let (min, max) = self.values.range();
-        (min == max && self.valid.is_none())
+        (self.valid.is_none() && self.parts().all(|part| part.range().0 == part.range().1))
             .then(|| Vector::constant(self.take(&[0]).value(0), self.ty, self.values.len()))
     }
 
+    /// Rows are equal if they are in all of these. `values` comes first.
     pub fn parts(&self) -> impl Iterator<Item = &Packed> {
-        std::iter::once(&self.values).chain(&self.valid)
+        let places = self.places.iter().map(|(_, places)| places);
+        std::iter::once(&self.values).chain(&self.valid).chain(&self.high).chain(places)
+    }
+
+    pub fn parts_mut(&mut self) -> impl Iterator<Item = &mut Packed> {
+        let places = self.places.iter_mut().map(|(_, places)| places);
+        std::iter::once(&mut self.values).chain(&mut self.valid).chain(&mut self.high).chain(places)
     }
 
     pub fn blocks(&self) -> impl Iterator<Item = Vector> {
@@ -66,90 +102,46 @@ impl StoredColumn {
         (0..len).step_by(BLOCK_ROWS).map(move |start| self.read(start, BLOCK_ROWS.min(len - start)))
     }
 
-    /// Visits every value at least once, and if the range is small, only once.
-    pub fn for_each_value(&self, mut visit: impl FnMut(Vector)) {
+    /// Visits each of `values` at least once, and if their range is small, only once.
+    pub fn for_each_integer(&self, mut visit: impl FnMut(&[i64])) {
         let (min, max) = self.values.range();
-        if self.valid.is_some() || max.abs_diff(min) >= (self.values.len() / ROWS_PER_FLAG_MIN) as u64 {
-            return self.blocks().for_each(visit);
+        if max.abs_diff(min) >= (self.values.len() / ROWS_PER_FLAG_MIN) as u64 {
+            return self.values.for_each_block(visit);
         }
         let mut seen = vec![false; max.abs_diff(min) as usize + 1];
         self.values.for_each_block(|block| block.iter().for_each(|value| seen[(value - min) as usize] = true));
-        let values = (min..=max).zip(seen).filter_map(|(value, seen)| seen.then_some(value)).collect();
-        visit(Integers { values, nulls: None }.into_vector(self.ty, (min, max)));
+        visit(&Vec::from_iter((min..=max).zip(seen).filter_map(|(value, seen)| seen.then_some(value))));
+    }
+
+    /// Vectors whose bounds together are those of all rows.
+    pub fn extremes(&self) -> Vec<Vector> {
+        if self.high.is_some() || self.ty == Type::Bool {
+            return self.blocks().collect();
+        }
+        // Kernels take a vector's bounds from all its integers, those under NULLs too.
+        let ends = |part: &Packed| vec![part.range().0, part.range().1].into();
+        vec![self.vector(self.values.range(), ends)]
     }
 
     fn vector(&self, range: (i64, i64), read: impl Fn(&Packed) -> ScalarBuffer<i64>) -> Vector {
         let valid = self.valid.as_ref().map(&read);
-        let nulls = valid.map(|valid| NullBuffer::new(BooleanBuffer::collect_bool(valid.len(), |row| valid[row] != 0)));
+        let nulls = valid.map(|valid| NullBuffer::new(lanes::test(&valid, |valid| valid != 0)));
         let nulls = nulls.filter(|nulls| nulls.null_count() > 0);
-        Integers { values: read(&self.values), nulls }.into_vector(self.ty, range)
-    }
-}
-
-/// A column's rows so far. They are packed as they come, so a segment in the making is little larger than when made.
-pub struct Staging {
-    ty: Type,
-    rows: usize,
-    /// The integers, or the values' numbers once there is an interner.
-    values: Packer,
-    /// From the first NULL on: what is stored under NULLs, and which rows are valid.
-    nulls: Option<(i64, Packer)>,
-    /// From the first value that is no 64-bit integer on.
-    interner: Option<Interner>,
-}
-
-pub enum Staged {
-    Integers(StoredColumn),
-    Coded { codes: Packed, values: Vector },
-}
-
-impl Staging {
-    pub fn new(ty: Type) -> Staging {
-        Staging { ty, rows: 0, values: Packer::default(), nulls: None, interner: None }
-    }
-
-    pub fn size_bytes(&self) -> usize {
-        self.values.size_bytes() + self.interner.as_ref().map_or(0, Interner::size_bytes)
-    }
-
-    pub fn push(&mut self, vector: &Vector) {
-        if let Some(interner) = &mut self.interner {
-            self.values.extend(&interner.ids(vector));
-        } else if let Some(integers) = Integers::of(vector) {
-            self.push_integers(integers);
-        } else {
-            let coded =
-                Staging { values: Packer::for_codes(), interner: Some(Interner::default()), ..Staging::new(self.ty) };
-            if let Staged::Integers(earlier) = std::mem::replace(self, coded).finish() {
-                earlier.blocks().for_each(|block| self.push(&block));
+        let values = read(&self.values);
+        let digits_type = self.places.as_ref().map_or(self.ty, |(scale, _)| Type::decimal(None, *scale));
+        let digits = match &self.high {
+            None => Integers { values, nulls: None }.into_vector(digits_type, range),
+            Some(high) => {
+                let whole = |low: i64, high: i64| (i128::from(high) << 64).wrapping_add(low.into());
+                let data = Data::Wide(lanes::map_pairs(&values, &read(high), whole));
+                Vector { ty: digits_type, len: values.len(), data, nulls: None }
             }
-            return self.push(vector);
-        }
-        self.rows += vector.len;
-    }
-
-    fn push_integers(&mut self, Integers { values, nulls }: Integers) {
-        let Some(nulls) = nulls else {
-            self.values.extend(&values);
-            self.nulls.iter_mut().for_each(|(_, valid)| valid.extend(&vec![true; values.len()]));
-            return;
         };
-        let (filler, valid) = self.nulls.get_or_insert_with(|| {
-            let mut valid = Packer::for_codes();
-            valid.extend(&vec![true; self.rows]);
-            // A real value widens the blocks least.
-            (nulls.valid_indices().next().map_or(0, |row| values[row]), valid)
-        });
-        let filled = values.iter().zip(&nulls).map(|(&value, valid)| if valid { value } else { *filler });
-        self.values.extend(&filled.collect::<Vec<_>>());
-        valid.extend(&nulls.iter().collect::<Vec<_>>());
-    }
-
-    pub fn finish(self) -> Staged {
-        let (ty, values) = (self.ty, self.values.finish());
-        match self.interner {
-            Some(interner) => Staged::Coded { codes: values, values: interner.into_vector(ty) },
-            None => Staged::Integers(StoredColumn { ty, values, valid: self.nulls.map(|(_, valid)| valid.finish()) }),
-        }
+        let Some((_, places)) = &self.places else { return Vector { nulls, ..digits } };
+        Vector::scaled(
+            digits,
+            Integers { values: read(places), nulls: None }.into_vector(Type::Int4, places.range()),
+            nulls,
+        )
     }
 }

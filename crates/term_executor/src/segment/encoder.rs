@@ -13,16 +13,17 @@
 //! becomes a run for each (customer, month), a code for (seconds, kind), and a plain `call_id`.
 
 use bytes::Bytes;
-use exact::{Type, Vector};
+use exact::{Type, Vector, lanes};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use super::coding::{exceeds, number};
-use super::column::{Staged, Staging, StoredColumn};
+use super::coding::{count_up_to, number};
+use super::column::StoredColumn;
 use super::dictionary::Dictionary;
 use super::format::{self, SEGMENT_ROWS_MAX, StoredTable};
 use super::order::into_runs;
 use super::packed::{BLOCK_ROWS, Packed, pack_codes};
+use super::staging::{PendingColumn, Staging};
 use crate::{Batch, Summary};
 
 /// A dimension pays for its codes only if its rows are used this often on average.
@@ -121,7 +122,7 @@ impl Encoder {
         }
         let mut homes: Vec<usize> = (0..self.types.len()).collect();
         for (dictionary, numbers) in self.dictionaries.iter().zip(staged) {
-            let Staged::Integers(numbers) = numbers else { unreachable!("numbers are integers") };
+            let PendingColumn::Integers(numbers) = numbers else { unreachable!("numbers are integers") };
             unplaced[dictionary.positions[0]] = Some(Member::looked_up(&numbers.values, dictionary));
             dictionary.positions.iter().for_each(|position| homes[*position] = dictionary.positions[0]);
         }
@@ -156,10 +157,10 @@ enum Member {
 }
 
 impl Member {
-    fn new(position: usize, column: Staged) -> Member {
+    fn new(position: usize, column: PendingColumn) -> Member {
         match column {
-            Staged::Integers(column) => Member::Integers(position, column),
-            Staged::Coded { codes, values } => Member::Coded(position, codes, values),
+            PendingColumn::Integers(column) => Member::Integers(position, column),
+            PendingColumn::Coded { codes, values } => Member::Coded(position, codes, values),
         }
     }
 
@@ -188,9 +189,10 @@ impl Member {
         let (min, max) = values.range();
         let mut buffer = vec![];
         max.abs_diff(min) >= limit as u64
-            && exceeds(limit, values.blocks().len(), |block, sketch| {
-                values.read_block(block, &mut buffer).iter().for_each(|&value| sketch.insert(value as u64));
+            && count_up_to(limit, values.blocks().len(), |block, sketch| {
+                sketch.insert_all(&lanes::map(values.read_block(block, &mut buffer), |value| value as u64));
             })
+            .is_none()
     }
 }
 
@@ -320,7 +322,7 @@ fn table(members: Vec<Member>, rows: usize, firsts: Option<&[u32]>, summary: &mu
         match member {
             Member::Integers(position, column) => {
                 let column = if let Some(firsts) = firsts { column.repack(firsts) } else { column };
-                column.for_each_value(|values| summary.observe_column(position, &values));
+                summary.observe_stored(position, &column);
                 stored.columns.push((position, column));
             }
             Member::Coded(position, codes, values) => {

@@ -4,6 +4,9 @@
 //! bits … | header (postcard) | header's length (u32) | "WIT5"
 //! ```
 //!
+//! If some column has `high` bits or `places`, a list of where those lie follows the header, and the magic number is
+//! "WIT6".
+//!
 //! The store detects damage by checksums. Here it is enough that no bytes, however damaged, can cause a panic.
 
 use std::sync::Arc;
@@ -20,6 +23,7 @@ use super::prefetch::CACHE_LINE_BYTES;
 use crate::integers;
 
 const MAGIC: &[u8; 4] = b"WIT5";
+const MAGIC_WITH_NUMBERS: &[u8; 4] = b"WIT6";
 
 /// The encoder starts a new segment here, which bounds its memory.
 pub const SEGMENT_ROWS_MAX: usize = 1 << 22;
@@ -74,6 +78,14 @@ struct TableHeader {
     codes: Vec<PackedHeader>,
 }
 
+/// The further parts of the column at this position.
+#[derive(Serialize, Deserialize)]
+struct NumberHeader {
+    position: usize,
+    high: Option<PackedHeader>,
+    places: Option<(u16, PackedHeader)>,
+}
+
 type ColumnHeader = (usize, PackedHeader, Option<PackedHeader>);
 type PackedHeader = (Directory, Extent);
 type Extent = std::ops::Range<usize>;
@@ -83,16 +95,20 @@ pub fn damaged() -> Error {
 }
 
 pub fn write(types: &[Type], terms: &StoredTable) -> Bytes {
-    let mut writer = Writer { bytes: Vec::with_capacity(room_bytes(terms)), tables: vec![] };
+    let mut writer = Writer { bytes: Vec::with_capacity(room_bytes(terms)), tables: vec![], numbers: vec![] };
     terms.runs.iter().for_each(|runs| writer.table(&runs.1));
     writer.table(terms);
     let runs = terms.runs.as_ref().map(|runs| writer.packed(&runs.0));
     let load_ordered =
         (terms.load_ordered.as_ref()).map(|(position, own)| (*position, own.parts().map(|part| writer.packed(part))));
     let header = Header { types: types.to_vec(), tables: writer.tables, runs, load_ordered };
-    let header = postcard::to_stdvec(&header).expect("a header serialises");
+    let (header, magic) = match writer.numbers.is_empty() {
+        true => (postcard::to_stdvec(&header), MAGIC),
+        false => (postcard::to_stdvec(&(header, writer.numbers)), MAGIC_WITH_NUMBERS),
+    };
+    let header = header.expect("a header serialises");
     let mut bytes = writer.bytes;
-    bytes.extend([&header[..], &(header.len() as u32).to_le_bytes(), MAGIC].concat());
+    bytes.extend([&header[..], &(header.len() as u32).to_le_bytes(), magic].concat());
     bytes.into()
 }
 
@@ -110,18 +126,25 @@ fn room_bytes(table: &StoredTable) -> usize {
 struct Writer {
     bytes: Vec<u8>,
     tables: Vec<TableHeader>,
+    numbers: Vec<NumberHeader>,
 }
 
 impl Writer {
     fn table(&mut self, table: &StoredTable) {
         table.dimensions.iter().for_each(|(_, dimension)| self.table(dimension));
-        let column = |(position, column): &(usize, StoredColumn)| {
-            (*position, self.packed(&column.values), column.valid.as_ref().map(|valid| self.packed(valid)))
-        };
-        let columns = table.columns.iter().map(column).collect();
+        let columns = table.columns.iter().map(|(position, column)| self.column(*position, column)).collect();
         let lists = table.lists.iter().map(|(position, list)| (*position, self.extent(list))).collect();
         let codes = table.dimensions.iter().map(|(codes, _)| self.packed(codes)).collect();
         self.tables.push(TableHeader { rows: table.rows, columns, lists, codes });
+    }
+
+    fn column(&mut self, position: usize, column: &StoredColumn) -> ColumnHeader {
+        let high = column.high.as_ref().map(|high| self.packed(high));
+        let places = column.places.as_ref().map(|(scale, places)| (*scale, self.packed(places)));
+        if high.is_some() || places.is_some() {
+            self.numbers.push(NumberHeader { position, high, places });
+        }
+        (position, self.packed(&column.values), column.valid.as_ref().map(|valid| self.packed(valid)))
     }
 
     fn packed(&mut self, packed: &Packed) -> PackedHeader {
@@ -138,11 +161,16 @@ impl Writer {
 }
 
 pub fn read(bytes: &Bytes) -> Option<(Vec<Type>, StoredTable)> {
-    let (rest, length) = bytes.strip_suffix(MAGIC)?.split_last_chunk()?;
+    let (rest, magic) = bytes.split_last_chunk()?;
+    let (rest, length) = rest.split_last_chunk()?;
     let header = &rest[rest.len().checked_sub(u32::from_le_bytes(*length) as usize)?..];
-    let Header { types, tables, runs, load_ordered } = postcard::from_bytes(header).ok()?;
+    let (Header { types, tables, runs, load_ordered }, numbers) = match magic {
+        MAGIC => (postcard::from_bytes(header).ok()?, vec![]),
+        MAGIC_WITH_NUMBERS => postcard::from_bytes(header).ok()?,
+        _ => return None,
+    };
 
-    let mut reader = Reader { bytes, unseen: types.iter().copied().map(Some).collect() };
+    let mut reader = Reader { bytes, unseen: types.iter().copied().map(Some).collect(), numbers };
     let mut stack: Vec<(StoredTable, usize)> = vec![];
     for table in tables {
         let dimensions = stack.split_off(stack.len().checked_sub(table.codes.len())?);
@@ -169,6 +197,7 @@ struct Reader<'a> {
     bytes: &'a Bytes,
     /// The types of the columns not yet found. Each must be found exactly once.
     unseen: Vec<Option<Type>>,
+    numbers: Vec<NumberHeader>,
 }
 
 impl Reader<'_> {
@@ -191,11 +220,23 @@ impl Reader<'_> {
 
     fn column(&mut self, rows: usize, (position, values, valid): ColumnHeader) -> Option<StoredColumn> {
         let (ty, values) = (self.unseen.get_mut(position)?.take()?, self.packed(rows, values)?);
-        let valid = match valid {
-            Some(valid) => Some(self.packed(rows, valid)?),
-            None => None,
-        };
-        integers::limit(ty).map(|_| StoredColumn { ty, values, valid })
+        let mut column = StoredColumn::new(ty, values);
+        if let Some(valid) = valid {
+            column.valid = Some(self.packed(rows, valid)?);
+        }
+        let own = self.numbers.iter().position(|number| number.position == position);
+        let (high, places) =
+            own.map(|at| self.numbers.swap_remove(at)).map_or((None, None), |own| (own.high, own.places));
+        if let Some(high) = high {
+            let may_be_wide = matches!(ty, Type::Numeric | Type::Decimal { precision: None | Some(19..), .. });
+            column.high = Some(self.packed(rows, high).filter(|_| may_be_wide)?);
+        }
+        let Some((scale, places)) = places else { return integers::limit(ty).map(|_| column) };
+        let places = self.packed(rows, places)?;
+        let (fewest, most) = places.range();
+        column.places = Some((scale, places));
+        (ty == Type::Numeric && scale <= exact::MAX_KERNEL_SCALE && 0 <= fewest && most <= scale.into())
+            .then_some(column)
     }
 
     fn packed(&self, rows: usize, (directory, extent): PackedHeader) -> Option<Packed> {
@@ -243,9 +284,9 @@ pub fn read_list(list: &[u8], ty: Type, rows: usize) -> Result<Vector> {
         }
         (Value::Null, _)
         | (Value::Numeric(_), Type::Numeric)
-        | (Value::Text(_), Type::Text | Type::Json)
         | (Value::Interval(_), Type::Interval)
         | (Value::Float(_), Type::Float4 | Type::Float8) => true,
+        (Value::Text(_), _) => ty.is_held_as_text(),
         _ => false,
     };
     match postcard::from_bytes(list).map_err(|_| damaged())? {

@@ -43,9 +43,8 @@ pub struct LoadOrdered {
 impl LoadOrdered {
     /// None if the parts do not fit together.
     pub fn new(column: StoredColumn, order: Permutation) -> Option<LoadOrdered> {
-        let is_sound = column.valid.is_none()
-            && order.buckets.holds_codes(BUCKETS_MAX)
-            && order.ranks.holds_codes(order.ranks.len());
+        let is_sound =
+            column.is_simple() && order.buckets.holds_codes(BUCKETS_MAX) && order.ranks.holds_codes(order.ranks.len());
         is_sound.then(|| LoadOrdered { column, order, marks: OnceLock::new(), by_row: OnceLock::new() })
     }
 
@@ -67,7 +66,7 @@ impl LoadOrdered {
     pub fn by_row(&self) -> &StoredColumn {
         self.by_row.get_or_init(|| {
             let values = self.order.apply(&self.column.values, Packer::default);
-            StoredColumn { ty: self.column.ty, values, valid: None }
+            StoredColumn::new(self.column.ty, values)
         })
     }
 

@@ -11,6 +11,7 @@ mod order;
 mod packed;
 mod permutation;
 mod prefetch;
+mod staging;
 
 use std::sync::{Arc, OnceLock};
 
@@ -23,7 +24,7 @@ pub use dictionary::Dictionary;
 pub use encoder::{Encoder, Layout};
 use format::StoredTable;
 pub use load_order::LoadOrdered;
-pub use packed::{BLOCK_ROWS, Packed, in_ranges};
+pub use packed::{BLOCK_ROWS, Packed, Slopes, in_ranges};
 pub use prefetch::{Prefetcher, prefetch};
 
 use crate::Batch;
@@ -31,9 +32,13 @@ use crate::frame::{Codes, Frame, Scan};
 use crate::runs::Runs;
 use crate::table::{Dimension, Table};
 
-/// One segment, open for reading, and where its columns are stored if not at their own positions. Cheap to clone.
+/// One segment, open for reading. Cheap to clone.
 #[derive(Clone, Debug)]
-pub struct Terms(Arc<Segment>, Option<Arc<[usize]>>);
+pub struct Terms {
+    segment: Arc<Segment>,
+    /// Where its columns are stored, if not at their own positions.
+    positions: Option<Arc<[usize]>>,
+}
 
 #[derive(Debug)]
 struct Segment {
@@ -47,47 +52,50 @@ impl Terms {
     /// Reads only the header. Dimensions are decoded on first use and then kept; the terms themselves never are.
     pub fn open(bytes: Bytes) -> Result<Terms> {
         let (types, terms) = format::read(&bytes).ok_or_else(format::damaged)?;
-        Ok(Terms(Arc::new(Segment { types, terms, dimensions: OnceLock::new() }), None))
+        let segment = Arc::new(Segment { types, terms, dimensions: OnceLock::new() });
+        Ok(Terms { segment, positions: None })
     }
 
     /// The same rows, with the stored columns at these positions as their columns.
     pub fn select(self, positions: Option<Arc<[usize]>>) -> Terms {
-        Terms(self.0, positions)
+        Terms { positions, ..self }
     }
 
     fn stored(&self, position: usize) -> usize {
-        self.1.as_ref().map_or(position, |positions| positions[position])
+        self.positions.as_ref().map_or(position, |positions| positions[position])
     }
 
     pub fn rows(&self) -> usize {
-        self.0.terms.rows
+        self.segment.terms.rows
     }
 
     /// Of the stored columns.
     pub fn types(&self) -> &[Type] {
-        &self.0.types
+        &self.segment.types
     }
 
     /// About how much heap it holds once its dimensions are decoded.
     pub fn size_bytes(&self) -> usize {
         fn decoded_bytes(table: &StoredTable) -> usize {
-            let row_bytes = table.columns.len() * 8 + table.lists.len() * 16 + table.dimensions.len() * 4;
+            let parts = table.columns.iter().flat_map(|(_, column)| column.parts()).count();
+            let row_bytes = parts * 8 + table.lists.len() * 16 + table.dimensions.len() * 6;
             let lists: usize = table.lists.iter().map(|(_, list)| list.len()).sum();
             table.rows * row_bytes + lists + dimension_bytes(table)
         }
         fn dimension_bytes(table: &StoredTable) -> usize {
             table.all_dimensions().map(|(_, dimension)| decoded_bytes(dimension)).sum()
         }
-        let terms = &self.0.terms;
+        let terms = &self.segment.terms;
         let blocks = terms.rows.div_ceil(BLOCK_ROWS) * (terms.columns.len() + terms.dimensions.len());
         let load_ordered_bytes = terms.load_ordered.as_ref().map_or(0, |(_, load_ordered)| load_ordered.size_bytes());
         let runs_bytes = terms.runs.as_ref().map_or(0, |runs| runs.1.rows * 2 * size_of::<u32>());
-        blocks * size_of::<packed::Block>() + runs_bytes + dimension_bytes(terms) + load_ordered_bytes
+        let slopes_bytes = (2 * terms.rows * terms.columns.len()).div_ceil(u8::BITS as usize);
+        blocks * size_of::<packed::Block>() + slopes_bytes + runs_bytes + dimension_bytes(terms) + load_ordered_bytes
     }
 
     /// Decodes now what would otherwise be decoded on first use.
     pub fn prepare(&self) -> Result<()> {
-        self.0.terms.load_ordered.iter().for_each(|(_, load_ordered)| _ = load_ordered.marks());
+        self.segment.terms.load_ordered.iter().for_each(|(_, load_ordered)| _ = load_ordered.marks());
         self.frame(&[]).map(drop)
     }
 
@@ -97,8 +105,9 @@ impl Terms {
             (position, Column { id: id as u32, ty: self.types()[self.stored(position)] })
         };
         let columns: Vec<_> = positions.iter().enumerate().map(name).collect();
+        let names = columns.iter().map(|(_, column)| *column).collect();
         let (batches, failure) = match self.frame(&columns) {
-            Ok(frame) => (Some(Scan::batches(frame, columns.into_iter().map(|(_, column)| column).collect())), None),
+            Ok(frame) => (Some(Scan::batches(frame, names)), None),
             Err(error) => (None, Some(Err(error))),
         };
         failure.into_iter().chain(batches.into_iter().flatten())
@@ -106,7 +115,7 @@ impl Terms {
 
     /// The columns at these positions, under these names.
     pub(crate) fn frame(&self, columns: &[(usize, Column)]) -> Result<Frame> {
-        let Segment { types, terms, dimensions } = &*self.0;
+        let Segment { types, terms, dimensions } = &*self.segment;
         let columns: Vec<_> = columns.iter().map(|(position, column)| (self.stored(*position), *column)).collect();
         if columns.iter().any(|(position, column)| types.get(*position) != Some(&column.ty)) {
             return Err(Error::internal(format!("a plan reads {columns:?} from terms of {types:?}")));
@@ -155,9 +164,9 @@ fn decode(stored: &StoredTable, types: &[Type]) -> Result<Table> {
         table.columns.push((name(*position), format::read_list(list, types[*position], stored.rows)?));
     }
     for (codes, dimension) in &stored.dimensions {
-        table
-            .dimensions
-            .push(Dimension { codes: codes.read_codes(0, stored.rows).into(), table: decode(dimension, types)? });
+        let codes = codes.read_codes(0, stored.rows);
+        let runs = Some(Runs::of_codes(&codes)).filter(Runs::are_long);
+        table.dimensions.push(Dimension { codes: codes.into(), runs, table: decode(dimension, types)? });
     }
     Ok(table)
 }

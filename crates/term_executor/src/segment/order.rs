@@ -9,7 +9,7 @@
 //! ```
 //!
 //! Only speed depends on any of this, since the operators look at the rows before they rely on an order. So the keys
-//! within a run get a fixed number of bits, and terms that those cannot tell apart keep their order of loading.
+//! within a run get a fixed number of bits, and the terms that those cannot tell apart are sorted again if they are few.
 //!
 //! Where a plain column ascends, as an id does, that column alone keeps its order (`load_order`).
 
@@ -17,6 +17,7 @@ use std::sync::Arc;
 
 use algebra::SortKey;
 use exact::{Column, Type, lanes};
+use itertools::Itertools;
 
 use super::column::StoredColumn;
 use super::format::{self, SEGMENT_ROWS_MAX, StoredTable};
@@ -28,6 +29,9 @@ use crate::table::Table;
 
 /// A term is sorted within its run as one word, with its place in these bits and its keys above them.
 const PLACE_BITS: u32 = SEGMENT_ROWS_MAX.ilog2();
+
+/// Ties are broken in a segment only if it has no more of them than this.
+const TIED_TERMS_MAX: usize = 1 << 16;
 
 /// Makes runs of the dimension at `index`. `keys` are positions of columns.
 pub fn into_runs(mut terms: StoredTable, index: usize, keys: &[usize], types: &[Type]) -> StoredTable {
@@ -62,9 +66,9 @@ pub fn into_runs(mut terms: StoredTable, index: usize, keys: &[usize], types: &[
     };
     drop(digits);
 
-    let id = terms.columns.iter().position(|(_, column)| column.valid.is_none() && column.values.mostly_ascends());
+    let id = terms.columns.iter().position(|(_, column)| column.is_simple() && column.values.mostly_ascends());
     let id = id.map(|index| terms.columns.remove(index));
-    for_each_packed(&mut terms, |packed, packer| permutation.apply(packed, packer));
+    for_each_packed(&mut terms, permutation.mover());
     terms.runs = Some(Box::new((pack_codes(&lengths), dimension)));
     if let Some((position, column)) = id {
         let by_row = LoadOrdered::new(column, permutation).expect("it was just made");
@@ -83,8 +87,8 @@ fn ordinals(table: &Table, column: Column) -> Ordinals {
 
 /// Replaces each of a table's columns and codes. `make` is also told how to pack it.
 fn for_each_packed(table: &mut StoredTable, make: impl Fn(&Packed, fn() -> Packer) -> Packed) {
-    for (_, StoredColumn { values, valid, .. }) in &mut table.columns {
-        std::iter::once(values).chain(valid).for_each(|packed| *packed = make(packed, Packer::default));
+    for (_, column) in &mut table.columns {
+        column.parts_mut().for_each(|packed| *packed = make(packed, Packer::default));
     }
     table.dimensions.iter_mut().for_each(|(codes, _)| *codes = make(codes, Packer::for_codes));
 }
@@ -105,12 +109,19 @@ struct Digit {
     /// By code, if there are codes.
     ordinals: Option<Ordinals>,
     least: i64,
-    /// The low bits for which there was no room, and where the others lie.
+    /// The low bits for which there was no room, how many others there are, and where those lie.
     dropped_bits: u32,
+    kept_bits: u32,
     shift: u32,
 }
 
-/// For as many of the keys as a word has room for.
+impl Digit {
+    fn ordinal(&self, value: i64) -> i64 {
+        self.ordinals.as_ref().map_or(value, |ordinals| ordinals[value as usize])
+    }
+}
+
+/// For each key that varies. The later ones may have no room in the word.
 fn digits<'a>(terms: &StoredTable, keys: impl Iterator<Item = &'a Column>, types: &[Type]) -> Vec<Digit> {
     let mut digits = vec![];
     let mut shift = u64::BITS;
@@ -127,9 +138,16 @@ fn digits<'a>(terms: &StoredTable, keys: impl Iterator<Item = &'a Column>, types
         };
         let bits = u64::BITS - most.abs_diff(least).leading_zeros();
         let kept_bits = bits.min(shift - PLACE_BITS);
-        if kept_bits > 0 {
+        if bits > 0 {
             shift -= kept_bits;
-            digits.push(Digit { values: values.clone(), ordinals, least, dropped_bits: bits - kept_bits, shift });
+            digits.push(Digit {
+                values: values.clone(),
+                ordinals,
+                least,
+                dropped_bits: bits - kept_bits,
+                kept_bits,
+                shift,
+            });
         }
     }
     digits
@@ -149,19 +167,41 @@ fn sort_within_runs(
         rows.clear();
         by_codes(block, &mut rows);
         let mut words: Vec<u64> = (block as u64 * BLOCK_ROWS as u64..).take(rows.len()).collect();
-        for Digit { values, ordinals, least, dropped_bits, shift } in digits {
-            for (word, value) in words.iter_mut().zip(values.read_block(block, &mut buffer)) {
-                let key = ordinals.as_ref().map_or(*value, |ordinals| ordinals[*value as usize]).abs_diff(*least);
-                *word |= key >> dropped_bits << shift;
+        for digit in digits.iter().filter(|digit| digit.kept_bits > 0) {
+            for (word, value) in words.iter_mut().zip(digit.values.read_block(block, &mut buffer)) {
+                *word |= digit.ordinal(*value).abs_diff(digit.least) >> digit.dropped_bits << digit.shift;
             }
         }
         rows.iter().zip(words).for_each(|(row, word)| sorted[*row as usize] = word);
     }
     let mut rest = &mut sorted[..];
+    let may_tie = digits.iter().any(|digit| digit.dropped_bits > 0);
+    let mut ties = vec![];
     for length in lengths {
-        rest.split_off_mut(..*length as usize).expect("the runs have all rows").sort_unstable();
+        let run = rest.split_off_mut(..*length as usize).expect("the runs have all rows");
+        run.sort_unstable();
+        if may_tie {
+            ties.extend(run.chunk_by_mut(|a, b| a >> PLACE_BITS == b >> PLACE_BITS).filter(|tie| tie.len() > 1));
+        }
     }
+    break_ties(ties, digits);
     let mut rows = vec![0; count];
     (0..).zip(sorted).for_each(|(row, word)| rows[word as usize % SEGMENT_ROWS_MAX] = row);
     rows
+}
+
+/// Sorts each of some groups of words by the whole keys.
+fn break_ties(ties: Vec<&mut [u64]>, digits: &[Digit]) {
+    if ties.iter().map(|tie| tie.len()).sum::<usize>() > TIED_TERMS_MAX {
+        return;
+    }
+    let place = |word: &u64| (*word as usize % SEGMENT_ROWS_MAX) as u32;
+    let places = Vec::from_iter(ties.iter().flat_map(|tie| tie.iter().map(place)).sorted_unstable());
+    let keys = Vec::from_iter(digits.iter().map(|digit| (digit, digit.values.take(&places))));
+    for tie in ties {
+        tie.sort_by_cached_key(|word| {
+            let at = places.binary_search(&place(word)).expect("all were listed");
+            Vec::from_iter(keys.iter().map(|(digit, values)| digit.ordinal(values[at])))
+        });
+    }
 }

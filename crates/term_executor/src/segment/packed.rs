@@ -9,11 +9,13 @@
 //! than 32 bits are two such planes, the low one first.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
-use arrow::buffer::ScalarBuffer;
+use arrow::array::BooleanBufferBuilder;
+use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use arrow::datatypes::ArrowNativeType;
 use bytes::Bytes;
+use exact::lanes;
 use serde::{Deserialize, Serialize};
 
 use super::bits::{Between, Bits};
@@ -62,6 +64,14 @@ pub struct Packed {
     range: (i64, i64),
     directory: Arc<Directory>,
     bits: Bytes,
+    slopes: Arc<OnceLock<Slopes>>,
+}
+
+/// For each value but the last, whether the next is greater, and whether it is less.
+#[derive(Debug)]
+pub struct Slopes {
+    pub rises: BooleanBuffer,
+    pub falls: BooleanBuffer,
 }
 
 impl Packed {
@@ -78,7 +88,13 @@ impl Packed {
         let blocks = &directory.blocks;
         let range = blocks.iter().map(|block| (block.min, block.max)).reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)));
         let sound = blocks.len() == len.div_ceil(BLOCK_ROWS) && blocks.iter().all(fits);
-        sound.then(|| Packed { len, range: range.unwrap_or((0, 0)), directory: directory.into(), bits })
+        sound.then(|| Packed {
+            len,
+            range: range.unwrap_or((0, 0)),
+            directory: directory.into(),
+            bits,
+            slopes: Arc::default(),
+        })
     }
 
     pub fn parts(&self) -> (&Directory, &[u8]) {
@@ -103,6 +119,24 @@ impl Packed {
 
     pub fn mostly_ascends(&self) -> bool {
         self.blocks().iter().filter(|block| block.ascends()).count() * 2 > self.blocks().len()
+    }
+
+    /// They are found on first use, and then kept. They tell whether rows are in order for a sixty-fourth of the work.
+    pub fn slopes(&self) -> &Slopes {
+        self.slopes.get_or_init(|| {
+            let [mut rises, mut falls] = [0; 2].map(|_| BooleanBufferBuilder::new(self.len));
+            let mut last = None;
+            self.for_each_block(|values| {
+                if let Some(last) = last.replace(values[values.len() - 1]) {
+                    rises.append(last < values[0]);
+                    falls.append(last > values[0]);
+                }
+                let (own, next) = (&values[..values.len() - 1], &values[1..]);
+                rises.append_buffer(&lanes::test_pairs(own, next, |own, next| own < next));
+                falls.append_buffer(&lanes::test_pairs(own, next, |own, next| own > next));
+            });
+            Slopes { rises: rises.finish(), falls: falls.finish() }
+        })
     }
 
     /// The bits of those of `len` rows from `start` that there are.

@@ -6,6 +6,8 @@ use super::packed::{BLOCK_ROWS, Packed, Packer};
 
 /// Each bucket in the making holds a block of 8 KiB.
 pub const BUCKETS_MAX: usize = 256;
+/// So many values stay in the processor's cache.
+const UNPACKED_ROWS_MAX: usize = 1 << 18;
 
 /// Which row each term goes to from its *place* in the order of loading.
 ///
@@ -44,6 +46,22 @@ impl Permutation {
             ranks.extend(&own[..part.len()]);
         }
         Permutation { buckets: buckets.finish(), ranks: ranks.finish() }
+    }
+
+    /// As [`Permutation::apply`], for several columns. Those of a short segment are moved in one step, unpacked.
+    pub fn mover(&self) -> impl Fn(&Packed, fn() -> Packer) -> Packed {
+        let rows = self.ranks.len();
+        let places = (rows <= UNPACKED_ROWS_MAX).then(|| {
+            let mut places = Packer::for_codes();
+            places.extend(&Vec::from_iter(0..rows as u32));
+            self.apply(&places.finish(), Packer::for_codes).read_codes(0, rows)
+        });
+        move |packed, packer| {
+            let Some(places) = &places else { return self.apply(packed, packer) };
+            let (values, mut moved) = (packed.read(0, rows), packer());
+            places.chunks(BLOCK_ROWS).for_each(|places| moved.extend(&lanes::take(&values, places, 0)));
+            moved.finish()
+        }
     }
 
     /// Values by place, in the order of the rows.

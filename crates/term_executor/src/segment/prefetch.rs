@@ -14,6 +14,10 @@ impl Prefetcher<'_> {
         self.0.iter().map(|bytes| bytes.len().div_ceil(CACHE_LINE_BYTES)).sum()
     }
 
+    pub fn fetch_all(&mut self) {
+        self.0.drain(..).for_each(prefetch);
+    }
+
     #[inline]
     pub fn fetch(&mut self, lines: usize) {
         let Some(bytes) = self.0.last_mut() else { return };

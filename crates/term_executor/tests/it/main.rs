@@ -1,5 +1,6 @@
 //! The executor against its naive twin, the fast paths one by one, and the stored format.
 
+mod computed;
 mod partitions;
 mod paths;
 mod random;

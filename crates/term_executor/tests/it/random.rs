@@ -13,8 +13,19 @@ use crate::{Rows, batch, rows, run_within, sorted, stored};
 
 const MONEY: Type = Type::Decimal { precision: Some(12), scale: 2 };
 const HUGE: Type = Type::Decimal { precision: None, scale: 1 };
-pub const TYPES: [Type; 10] =
-    [Type::Int8, Type::Int4, Type::Text, Type::Int2, Type::Bool, MONEY, Type::Date, Type::Int8, MONEY, HUGE];
+pub const TYPES: [Type; 11] = [
+    Type::Int8,
+    Type::Int4,
+    Type::Text,
+    Type::Int2,
+    Type::Bool,
+    MONEY,
+    Type::Date,
+    Type::Int8,
+    MONEY,
+    HUGE,
+    Type::Numeric,
+];
 const LARGE: Source = Source::Terms(0);
 const SMALL: Source = Source::Terms(1);
 
@@ -26,6 +37,11 @@ fn value(ty: Type, number: i64) -> Value {
         }
         Type::Date => Value::Date(number as i32),
         HUGE if number == 11 => Value::Numeric(Numeric { digits: (-1_i128 << 100).into(), scale: 1 }),
+        // The last digit is never zero, so equal numbers show the same places.
+        Type::Numeric => {
+            let scale = if number == 100 { 25 } else { number.rem_euclid(3) as u16 };
+            Value::Numeric(Numeric { digits: (number * 10 + 1).into(), scale })
+        }
         Type::Decimal { scale, .. } => Value::Numeric(Numeric { digits: number.into(), scale }),
         _ => Value::Int(number),
     }
@@ -294,6 +310,11 @@ fn check(seed: u64) {
         (Err(expected), Ok(_)) => panic!("missed {expected}\n{plan}"),
         (Ok(_), Err(error)) => panic!("{error}\n{plan}"),
     }
+}
+
+#[test]
+fn a_window_over_several_empty_frames_still_gives_one() {
+    [4246415534992518314, 4425535787107747056, 10670174353811228642].into_iter().for_each(check);
 }
 
 proptest! {

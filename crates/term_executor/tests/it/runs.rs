@@ -3,7 +3,7 @@
 use algebra::{Fresh, Plan, Source};
 use exact::{Aggregate, Column, Expr, Fold, Function, Type, Value};
 use rand::prelude::*;
-use term_executor::{Inputs, Trace};
+use term_executor::{Inputs, Layout, Part, Trace};
 
 use crate::twin::{self, Tables};
 use crate::{Rows, call, layout, rows, run, sorted, stored};
@@ -135,4 +135,18 @@ fn a_few_owners_terms_are_read_from_their_runs() {
     let plan = Plan::Scan { source: Source::Terms(0), columns }.filter(vec![listed]);
     let plan = plan.aggregate(vec![purchases.owner], vec![(purchases.fresh.column(sum.ty), sum)]);
     assert!(purchases.check(&plan).terms_read < 200);
+}
+
+#[test]
+fn a_run_is_in_order_even_by_keys_that_no_word_holds() {
+    let rng = &mut StdRng::seed_from_u64(8);
+    let term =
+        |_| [rng.random_range(0..9), rng.random_range(0..900) << 45, rng.random_range(0..1 << 40)].map(Value::Int);
+    let terms: Rows = (0..2000).map(term).map(Vec::from).collect();
+    let layout = Layout { dimensions: vec![vec![0]], runs: vec![0, 1, 2] };
+    let [Part::Terms(segment)] = &stored(&terms, &[Type::Int8; 3], &layout)[..] else {
+        panic!("one segment holds them")
+    };
+    let stored = segment.decode(&[0, 1, 2]).flat_map(|batch| rows(&batch.unwrap()));
+    assert!(stored.map(|row| Vec::from_iter(row.iter().map(Value::digits))).is_sorted());
 }

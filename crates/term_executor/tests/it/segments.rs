@@ -1,7 +1,7 @@
 //! The stored format.
 
 use algebra::{Fresh, Plan, Source};
-use exact::{Aggregate, Expr, Fold, Function, Type, Value, Vector};
+use exact::{Aggregate, Expr, Fold, Function, Numeric, Type, Value, Vector};
 use proptest::prelude::{any, prop, proptest};
 use rand::prelude::*;
 use term_executor::{Batch, Encoder, Inputs, Layout, Part, Terms};
@@ -36,6 +36,23 @@ proptest! {
         }
         let rows: Rows = values.into_iter().map(|value| vec![Value::Int(value)]).collect();
         assert!(decode(encode(&rows, &[Type::Int8], &layout(&[&[0]], 0)), 1) == rows);
+    }
+
+    #[test]
+    fn numbers_of_any_places_and_width_come_back(seed: u64) {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let mut rows = Rows::new();
+        // Each stretch may need another form than those before it.
+        for _ in 0..rng.random_range(1..5) {
+            let bits = *[4, 40, 63, 64, 100, 127].choose(rng).unwrap();
+            let places = *[0, 2, 7, 30, 2000].choose(rng).unwrap();
+            let nulls = *[0.0, 0.0, 0.1, 1.0].choose(rng).unwrap();
+            for _ in 0..rng.random_range(1..1500) {
+                let number = Numeric::new(rng.random::<i128>() >> (127 - bits), rng.random_range(0..=places));
+                rows.push(vec![if rng.random_bool(nulls) { Value::Null } else { Value::Numeric(number) }]);
+            }
+        }
+        assert!(decode(encode(&rows, &[Type::Numeric], &Layout::default()), 1) == rows);
     }
 
     #[test]
@@ -96,6 +113,17 @@ fn a_long_stream_is_cut_into_small_segments() {
     for (statistics, distinct) in summary.columns().iter().zip([ROWS, 4000, 200, 4000]) {
         assert!((0.9..1.1).contains(&(statistics.distinct as f64 / distinct as f64)), "{statistics:?}");
     }
+}
+
+#[test]
+fn numbers_of_mixed_places_are_packed() {
+    let rng = &mut StdRng::seed_from_u64(3);
+    let number = |_| vec![Value::Numeric(Numeric::new(rng.random_range(0..1 << 20), rng.random_range(2..4)))];
+    let rows: Rows = (0..50_000).map(number).collect();
+    let segments = encode(&rows, &[Type::Numeric], &Layout::default());
+    // 24 bits for the digits and one for the places.
+    assert!(segments[0].len() * 8 < rows.len() * 26);
+    assert!(decode(segments, 1) == rows);
 }
 
 #[test]

@@ -110,3 +110,9 @@ SELECT q FROM (SELECT id, (SELECT sum(r) FROM (SELECT DISTINCT k, 30 / z AS r FR
 SELECT q FROM c, LATERAL (SELECT sum(id / z) AS q FROM a) s WHERE z > 0
 SELECT q FROM c LEFT JOIN LATERAL (SELECT id / z AS q FROM a ORDER BY 1 LIMIT 2) s ON true WHERE z > 0
 SELECT q FROM (SELECT z, sum((SELECT sum(id / z) FROM a)) AS q FROM c GROUP BY z) s WHERE z > 0
+
+
+-- Arithmetic in a test of existence
+SELECT id, EXISTS (SELECT FROM c WHERE c.k = a.k AND 3 - c.z * a.id < -20) FROM a
+SELECT id FROM a WHERE NOT EXISTS (SELECT FROM a other WHERE other.d + INTERVAL '30 days' <= a.d)
+SELECT id FROM a WHERE EXISTS (SELECT FROM c WHERE c.k = a.k AND c.z * 1000000000 < -a.id)

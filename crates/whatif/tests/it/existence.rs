@@ -15,6 +15,8 @@ const CONDITIONS: &[(&str, u64)] = &[
     ("NOT EXISTS (SELECT FROM b WHERE b.plan = a.plan AND b.flat <> a.flat)", ROWS),
     ("EXISTS (SELECT FROM b WHERE b.plan = a.plan AND b.flat IS DISTINCT FROM a.flat)", 0),
     ("EXISTS (SELECT FROM b WHERE b.plan = a.plan AND (b.n <= a.n OR b.flat > a.flat))", 0),
+    ("EXISTS (SELECT FROM b WHERE b.plan = a.plan AND b.n + 1 < a.n)", 0),
+    ("EXISTS (SELECT FROM b WHERE b.plan = a.plan AND a.n - b.n >= 0)", 0),
     ("n >= ALL (SELECT n FROM b)", 0),
 ];
 

@@ -1,16 +1,10 @@
-//! Numbers the distinct rows of some columns, in the order in which they first appear.
-//!
-//! A capture groups by many columns that each take few values. So every column is turned into small integers, and
-//! those are packed into a word or two: nine keys then cost one hash, one comparison and 16 bytes a group.
+//! The one hash table by which groups are numbered: from rows of a few words to numbers, in the order of first appearance.
 
 use std::hash::BuildHasher;
-use std::ops::Range;
 
 use exact::lanes::prefetch;
-use exact::{Type, Vector};
 
-use super::digits::{Digits, LANES};
-use super::packing::{Lane, Packing};
+use crate::rows::Packing;
 
 const VACANT: u32 = u32::MAX;
 
@@ -24,70 +18,8 @@ const NEAR_SLOTS: usize = 4;
 /// Up to here a table grows fourfold, since its size matters less than the time spent on moving it.
 const QUADRUPLED_SLOTS_MAX: usize = 1 << 20;
 
-pub(crate) struct Numbering {
-    pub(super) columns: Vec<Digits>,
-    pub(super) packing: Packing,
-    pub(super) distinct: Distinct,
-}
-
-impl Numbering {
-    /// Without columns there is one distinct row from the start, as an ungrouped aggregate needs.
-    pub fn new(types: impl IntoIterator<Item = Type>) -> Numbering {
-        let columns: Vec<_> = types.into_iter().map(Digits::new).collect();
-        let distinct = Distinct::new(if columns.is_empty() { vec![0] } else { vec![] }, 1);
-        Numbering { columns, packing: Packing::new(), distinct }
-    }
-
-    pub fn len(&self) -> usize {
-        self.distinct.len()
-    }
-
-    pub fn size_bytes(&self) -> usize {
-        self.columns.iter().map(Digits::size_bytes).sum::<usize>() + self.distinct.size_bytes()
-    }
-
-    /// The number of each row.
-    pub fn number(&mut self, keys: &[Vector], rows: usize) -> Vec<u32> {
-        if keys.is_empty() || rows == 0 {
-            return vec![0; rows];
-        }
-        let lanes = encode(&mut self.columns, keys);
-        let packed = self.packing.pack(&lanes, rows).unwrap_or_else(|| {
-            let wider = self.packing.widened(&lanes);
-            self.distinct.repack(&self.packing, &wider);
-            self.packing = wider;
-            self.packing.pack(&lanes, rows).expect("the layout was widened for these lanes")
-        });
-        self.distinct.number(&packed)
-    }
-
-    /// The rows that have these numbers.
-    pub fn keys(&self, numbers: Range<usize>) -> Vec<Vector> {
-        decode(&self.columns, 0, &self.packing, &self.distinct.packed, numbers)
-    }
-}
-
-pub(super) fn encode<'a>(columns: &mut [Digits], values: &'a [Vector]) -> Vec<Lane<'a>> {
-    columns.iter_mut().zip(values).flat_map(|(digits, vector)| digits.encode(vector)).collect()
-}
-
-/// Some packed rows of the columns, of which the first is at this place in the layout.
-pub(super) fn decode(
-    columns: &[Digits],
-    first: usize,
-    packing: &Packing,
-    packed: &[u64],
-    rows: Range<usize>,
-) -> Vec<Vector> {
-    let column = |(digits, place): (&Digits, usize)| {
-        let lane = |lane| packing.unpack(packed, place * LANES + lane, rows.clone());
-        digits.decode(std::array::from_fn(lane), rows.len())
-    };
-    columns.iter().zip(first..).map(column).collect()
-}
-
 /// The distinct ones among rows of so many words.
-pub(super) struct Distinct {
+pub struct Distinct {
     /// The words of each, by its number.
     pub packed: Vec<u64>,
     words: usize,
@@ -104,6 +36,10 @@ impl Distinct {
 
     pub fn len(&self) -> usize {
         self.packed.len() / self.words
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.packed.is_empty()
     }
 
     pub fn size_bytes(&self) -> usize {
@@ -220,7 +156,7 @@ fn differ(a: &[u64], b: &[u64]) -> bool {
 
 /// Folded multiplication. The last round spreads the high bits of a packed word, which one round alone does badly.
 #[inline(always)]
-pub(super) fn hash(seed: u64, words: &[u64]) -> usize {
+pub(crate) fn hash(seed: u64, words: &[u64]) -> usize {
     let mix = |value: u64| {
         let product = u128::from(value) * 0x9e37_79b9_7f4a_7c15;
         product as u64 ^ (product >> 64) as u64

@@ -14,10 +14,10 @@ use exact::{Data, Numeric, Type, Value, Vector};
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 
-use super::numbering::hash;
 use super::packing::Lane;
+use crate::distinct::hash;
 
-pub(super) const LANES: usize = 3;
+pub const LANES: usize = 3;
 
 /// The low and high words are the value itself, or for text the low word is its code.
 const PLAIN: i64 = 0;
@@ -34,7 +34,7 @@ const COPIED_BYTES_MAX: usize = 256;
 /// The size of the cache that spares most rows of a batch the dictionary.
 const RECENT_VIEWS: usize = 512;
 
-pub(super) struct Digits {
+pub struct Digits {
     ty: Type,
     texts: Texts,
     odd: Vec<Value>,
@@ -100,7 +100,7 @@ impl Digits {
     }
 
     pub fn decode(&self, lanes: [Lane; LANES], len: usize) -> Vector {
-        if let ([Lane::Same(PLAIN), _, Lane::Same(0)], true) = (&lanes, self.ty.is_number() || self.ty.is_moment()) {
+        if let ([Lane::Same(PLAIN), _, Lane::Same(0)], true) = (&lanes, self.ty.is_held_as_digits()) {
             let [_, low, _] = lanes;
             return Vector::narrow(low.into_values(len).into(), self.ty, None);
         }
@@ -122,7 +122,7 @@ impl Digits {
                 return Vector::from_values(&(0..len).map(value).collect::<Vec<_>>(), self.ty);
             }
             Type::Bool => Data::Bool(test(&low, |value| value != 0)),
-            Type::Text | Type::Json => Data::Text(self.texts.array(&low)),
+            _ if self.ty.is_held_as_text() => Data::Text(self.texts.array(&low)),
             _ if narrow => return Vector::narrow(low.into(), self.ty, nulls),
             _ => Data::Wide(low.iter().zip(high).map(|(low, high)| join(*low, high)).collect()),
         };

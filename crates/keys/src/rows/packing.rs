@@ -38,7 +38,7 @@ impl Field {
 }
 
 /// An integer for each row of a batch.
-pub(super) enum Lane<'a> {
+pub enum Lane<'a> {
     Same(i64),
     Each(Cow<'a, [i64]>),
     /// Zeros and ones, and some of each.
@@ -105,16 +105,18 @@ fn put(words: &mut [u64], field: Field, lane: &Lane) -> bool {
 
 /// A layout for rows of lanes. It has no fields until it has seen a row.
 #[derive(Clone, PartialEq)]
-pub(super) struct Packing {
+pub struct Packing {
     fields: Vec<Field>,
     pub words: usize,
 }
 
-impl Packing {
-    pub fn new() -> Packing {
+impl Default for Packing {
+    fn default() -> Packing {
         Packing { fields: vec![], words: 1 }
     }
+}
 
+impl Packing {
     /// The words of each row, one row after another, if all values fit.
     pub fn pack(&self, lanes: &[Lane], rows: usize) -> Option<Vec<u64>> {
         if self.fields.len() != lanes.len() {
