@@ -1,5 +1,7 @@
 # Where a scenario's nanoseconds go
 
+This was measured in [version 0.3](version-0.3.md). The kernels were carried over; its corrections and its budget for levels were not.
+
 **The problem.** Version 0.2 missed 18 of the 25 scenario targets of the `tariffs` workload. We guessed that the arithmetic was to blame, and
 that kernels for narrow integers or fused loops would mend it. We timed the loops alone before building either.
 
@@ -145,7 +147,7 @@ Shares are of the replayed profile.
 | `itemised`: `cut_prices`, `close_a_family`, `apply_the_price_sheet` | Float steps 22%, the look-up 19%, repeating 12%, sums of runs 9%; the rest is work for each of 600,000 runs. | Chunks, as above. The hand-made program needs a level of 5 million terms, which [cost more than the whole budget](factorised.md#levels-within-a-budget). |
 | `retain_those_at_risk`, `reprice_one_plan` | Whole blocks are unpacked for runs of 300 terms, once as they are now and once as they were. | [Separate plans for before and now, and swapping runs.](factorised.md#corrections-or-only-swapping-runs) |
 | `cap_every_call` | Sums by group 10%, numbering 10%, timestamps 8%, and a dozen passes of 2% to 6%. | The other numbering, and other chunks. |
-| `raise_a_family`, `one_very_long_call`, `waive_the_heaviest_callers` | The 50 best customers' calls, the bests, and a join index of all customers for each shard. | [Restricting the customers too.](corrections.md#bests-under-a-new-factor) |
+| `raise_a_family`, `one_very_long_call`, `waive_the_heaviest_callers` | The 50 best customers' calls, the bests, and a join index of all customers for each shard. | Restricting the customers too. |
 | `every_parameter`, `change_carrier_and_plans` | Adding to slots 25% to 36%, finding the slots 12% to 19%. | Neighbouring slots for a run, looked up once a run: under a tenth. |
 | `lose_listed_customers` | Reading 10 million codes of the customer called 30%, picking 15%. There is no index on that side. | A look-up table made once and not for each block: 19 ms to 17. |
 | `reprice_every_plan` | Five float steps for each of 120 million pairs 41%, repeating 12%. | Fusing, timed above; other chunks. |
