@@ -1,6 +1,6 @@
 //! The handle through which the engine uses the cluster.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -31,7 +31,9 @@ use crate::replication::given_up;
 use crate::transport::latency::{LatencyClass, PingTimeout};
 use crate::transport::message::Health;
 use crate::transport::message::{Reply, Request};
-use crate::{Fault, Names, Place, Result, Scratch, Segment, Shard, Staged, Timeout, WriteId};
+use crate::{
+    Draft, Edit, Fault, Link, List, Names, Place, Result, Scratch, Segment, Shard, Staged, Timeout, Tree, WriteId,
+};
 
 const BROADCAST_PING_TIMEOUT: Duration = Duration::from_secs(1);
 /// A stalled disk must not keep a node from stopping.
@@ -384,6 +386,21 @@ impl Cluster {
     /// The same for a segment that is in memory.
     pub async fn stage_bytes(&self, write: WriteId, place: Place, content: Bytes) -> Result<Staged> {
         self.timed(self.node.replicator.stage_bytes(write, place, content)).await
+    }
+
+    /// Stages the tree that these edits make of another, or of none. The caller must hold a snapshot that has `base`.
+    pub async fn relist(&self, write: WriteId, base: Option<Tree>, edits: BTreeMap<Shard, Edit>) -> Result<Draft> {
+        self.timed(Box::pin(self.node.trees.relist(write, base, edits))).await
+    }
+
+    /// The lists that have a shard's items, in their order. No I/O if they were lately read.
+    pub async fn lists(&self, tree: Tree, shard: Shard) -> Result<Vec<Arc<List>>> {
+        self.timed(self.node.trees.lists_of(tree, shard)).await
+    }
+
+    /// The totals of each shard in which a tree has anything.
+    pub async fn heads(&self, tree: Tree) -> Result<Vec<Link>> {
+        Ok(self.timed(self.node.trees.list(tree.0)).await?.links.clone())
     }
 
     /// A verified copy of a segment, aligned to 64 bytes. Each call reads it anew, from another node if need be.

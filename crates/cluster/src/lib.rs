@@ -1,7 +1,7 @@
 //! The machines: catalog, placement, repair and gather. Nothing here knows SQL or polynomials.
 //!
 //! Data lives in immutable segments. Each belongs to a shard, and the map gives every shard three holders
-//! within one *placement group* of one or two dozen nodes. A name stands for a manifest, which lists segments; the
+//! within one *placement group* of one or two dozen nodes. A name stands for a manifest, the root of a tree of lists of segments; the
 //! catalog holds only the names, the map and the running writes. A node that runs alone is the same code with one
 //! holder a shard, an embedded catalog and no port.
 //!
@@ -75,6 +75,8 @@ pub use placement::losses_survived;
 pub use remote::Remote;
 pub use replication::names::Names;
 pub use replication::scratch::Scratch;
+pub use replication::tree::relist::{Draft, Edit};
+pub use replication::tree::{Item, Link, List, Tree};
 pub use retry::{Backoff, Budget};
 pub use segment::{NodeId, Place, Segment, Shard, Staged, WriteId};
 pub use statement::StatementId;

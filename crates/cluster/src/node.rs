@@ -36,6 +36,7 @@ use crate::replication::manifests::Manifests;
 use crate::replication::repair::Repair;
 use crate::replication::scratch::ScratchWrites;
 use crate::replication::surplus::Surplus;
+use crate::replication::tree::Trees;
 use crate::transport::latency::PingTimeout;
 use crate::transport::message::{Envelope, Network, Reply, Request, Responder};
 use crate::transport::peers::Peers;
@@ -57,6 +58,7 @@ pub(crate) struct Node {
     pub scratch: Arc<ScratchWrites>,
     pub surplus: Arc<Surplus>,
     pub replicator: Arc<Replicator>,
+    pub trees: Arc<Trees>,
     pub repair: Arc<Repair>,
     pub watchdog: Arc<Watchdog>,
     pub committer: Arc<Committer>,
@@ -89,11 +91,12 @@ impl Node {
             let scratch = ScratchWrites::new(&context, &disk, &catalog, &peers);
             let surplus = Surplus::new(&disk, &catalog, &peers);
             let replicator = Replicator::new(&context, &disk, &catalog, &peers, &fetcher, &surplus, &scratch);
-            let repair = Repair::new(&disk, &catalog, &fetcher, &manifests, &surplus, &replicator);
+            let trees = Trees::new(&disk, &peers, &fetcher, &manifests, &replicator, &scratch);
+            let repair = Repair::new(&disk, &catalog, &fetcher, &manifests, &surplus, &replicator, &trees);
             let watchdog = Watchdog::new(&disk, &catalog, &peers, &repair);
-            let committer = Committer::new(&context, &catalog, &manifests, &replicator);
+            let committer = Committer::new(&context, &catalog, &manifests, &replicator, &trees);
             let gatherer = Gatherer::new(&context, &catalog, &peers, &repair);
-            let monitor = Monitor::new(&disk, &catalog, &peers, &manifests, &repair, &replicator);
+            let monitor = Monitor::new(&disk, &catalog, &peers, &manifests, &repair, &replicator, &trees);
             let lookout = Lookout::new(&peers, &disk);
             Node {
                 context,
@@ -106,6 +109,7 @@ impl Node {
                 scratch,
                 surplus,
                 replicator,
+                trees,
                 repair,
                 watchdog,
                 committer,
@@ -183,6 +187,7 @@ impl Node {
             Request::FreeBytes => Reply::FreeBytes(self.disk.free_bytes().await?),
             Request::Read { segment, offset } => self.fetcher.read_chunk(segment, offset).await?,
             Request::Holds { segments, map } => Reply::Held(self.surplus.confirm(&segments, map).await),
+            Request::Keeps(claims) => Reply::Held(Box::pin(self.trees.vouch(claims)).await),
             Request::Lacks(segment) => {
                 // Reading it moves a damaged file to quarantine.
                 let may_have = self.disk.holds(segment).await? || self.disk.has_file(segment).await?;
@@ -200,6 +205,7 @@ impl Node {
                 Reply::Done
             }
             Request::Keep { segment, sources, content } => self.replicator.keep(segment, sources, content).await?,
+            Request::Relist { write, edits } => Reply::Relisted(Box::pin(self.trees.relist_here(write, edits)).await?),
             Request::Audit { map } => Reply::Audit(self.monitor.audit(map).await?),
             Request::Ask { topic, question } => {
                 let answer = self.answerers.read().get(&*topic).and_then(|answer| answer(&question));

@@ -43,6 +43,11 @@ impl Segment {
         if self.0.tag == Place::Replicated.tag() { Place::Replicated } else { Place::Shard(self.0.tag) }
     }
 
+    /// Absent if it is replicated.
+    pub fn shard(&self) -> Option<Shard> {
+        if let Place::Shard(shard) = self.place() { Some(shard) } else { None }
+    }
+
     /// Its length.
     pub fn bytes(&self) -> u64 {
         self.0.bytes

@@ -200,6 +200,16 @@ impl ShardTask {
         }
         whole
     }
+
+    fn request(&self) -> cluster::Result<StageRequest> {
+        let step = self.step.request().map_err(to_cluster)?;
+        Ok(StageRequest {
+            step,
+            combine: self.combine.clone(),
+            source: self.source.clone(),
+            is_encoded: self.is_encoded,
+        })
+    }
 }
 
 #[async_trait]
@@ -207,14 +217,15 @@ impl cluster::Task for ShardTask {
     type Output = Output;
 
     fn encode(&self) -> cluster::Result<Bytes> {
-        let step = self.step.request().map_err(to_cluster)?;
-        Ok(StageRequest {
-            step,
-            combine: self.combine.clone(),
-            source: self.source.clone(),
-            is_encoded: self.is_encoded,
-        }
-        .to_bytes())
+        Ok(self.request()?.to_bytes())
+    }
+
+    fn encode_for(&self, shards: &[Shard]) -> Option<cluster::Result<Bytes>> {
+        let narrow = |mut request: StageRequest| {
+            request.step.narrow_to(shards);
+            request.to_bytes()
+        };
+        self.step.sends_many_files().then(|| self.request().map(narrow))
     }
 
     async fn run(&self, shard: Shard) -> cluster::Result<Output> {

@@ -29,6 +29,8 @@ const JOB_BYTES_MIN: usize = 8 << 10;
 const BATCH_ROWS: usize = 8192;
 /// How many segments are fetched or verified at once.
 const OPENING: usize = 8;
+/// A request with no more files than this is the same for all nodes, and so is encoded once.
+const FILES_SENT_TO_ALL_MAX: usize = 64;
 
 /// Which executor a stage is given to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -108,7 +110,7 @@ impl Step {
     /// All its rows. There are no `shards` for a stage that runs once.
     pub async fn collect(&self, shards: &[Shard]) -> Result<(Held, Option<Trace>)> {
         // Bulk work is little enough at a time, and must not keep room from scenarios while it waits for a core.
-        let read = if self.priority == Priority::Bulk { vec![] } else { self.sharded_terms(shards) };
+        let read = if self.priority == Priority::Bulk { vec![] } else { self.sharded_terms(shards).await? };
         let _room = self.dataflow.node.open_terms.room_for(&read).await?;
         let mut held = self.dataflow.node.transit.hold();
         let (mut batches, trace) = match self.start(shards, None).await? {
@@ -131,10 +133,14 @@ impl Step {
     }
 
     /// The segments of terms that it reads of these shards.
-    fn sharded_terms(&self, shards: &[Shard]) -> Vec<cluster::Segment> {
-        let relations = self.inputs.values().filter_map(Input::relation);
-        let terms = relations.filter(|relation| relation.format == Format::Terms && !relation.is_replicated());
-        Vec::from_iter(terms.flat_map(|terms| terms.files_for(shards)).map(|file| file.segment))
+    async fn sharded_terms(&self, shards: &[Shard]) -> Result<Vec<cluster::Segment>> {
+        let mut segments = vec![];
+        for input in self.inputs.values() {
+            if let Some(terms) = input.relation().filter(|it| it.format == Format::Terms && !it.is_replicated()) {
+                segments.extend(terms.files_for(&self.dataflow.cluster, shards).await?.iter().map(|file| file.segment));
+            }
+        }
+        Ok(segments)
     }
 
     /// The rows of a stage that runs once, as they come.
@@ -328,12 +334,12 @@ impl Step {
         };
         let Dataflow { cluster, node, .. } = &self.dataflow;
         let part = |terms: Terms| Part::Terms(terms.select(relation.positions.clone()));
-        let mut files = relation.files_for(shards);
+        let mut files = relation.files_for(cluster, shards).await?;
         Ok(match relation.format {
             Format::Parquet => {
                 let selection = Selection::of(&self.plan, source);
                 files.retain(|file| selection.may_overlap(&|position| file.bounds(position)));
-                let opening: Vec<_> = files.into_iter().map(|file| TableFile::open(cluster, file)).collect();
+                let opening: Vec<_> = files.iter().map(|file| TableFile::open(cluster, file)).collect();
                 Opened::Parquet(stream::iter(opening).buffered(OPENING).try_collect().await?)
             }
             Format::Terms => {
@@ -349,6 +355,14 @@ impl Step {
                 Opened::Parts(parts.buffered(OPENING).try_collect().await?)
             }
         })
+    }
+
+    /// Whether its request is worth [narrowing](StepRequest::narrow_to) for each node.
+    pub fn sends_many_files(&self) -> bool {
+        let is_sent = |input: &&Input| !matches!(input, Input::Committed(Found { snapshot: Some(_), .. }, _));
+        let sent = self.inputs.values().filter(is_sent).filter_map(Input::relation);
+        sent.map(|relation| relation.narrowable_files()).sum::<usize>()
+            > self.dataflow.thresholds.shrink(FILES_SENT_TO_ALL_MAX)
     }
 
     pub fn request(&self) -> Result<StepRequest> {
@@ -492,6 +506,15 @@ enum Sent {
 }
 
 impl StepRequest {
+    /// Leaves out the files of all other shards.
+    pub fn narrow_to(&mut self, shards: &[Shard]) {
+        for (_, sent) in &mut self.inputs {
+            if let Sent::Staged(relation) = sent {
+                *relation = Arc::new(relation.narrowed(shards));
+            }
+        }
+    }
+
     pub async fn resolve(self, dataflow: &Dataflow) -> Result<Step> {
         self.zones.check_are_ours()?;
         let mut inputs = Inputs::new();

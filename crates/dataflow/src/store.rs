@@ -294,6 +294,14 @@ impl Job for Store {
         Ok(StoreRequest { steps: steps.collect::<Result<_>>()?, storing: self.storing.clone() })
     }
 
+    fn request_for(&self, shards: &[Shard]) -> Option<Result<StoreRequest>> {
+        let narrow = |mut request: StoreRequest| {
+            request.steps.iter_mut().for_each(|(step, _)| step.narrow_to(shards));
+            request
+        };
+        self.steps.iter().any(|(step, _)| step.sends_many_files()).then(|| self.request().map(narrow))
+    }
+
     async fn run(&self, _: &Dataflow, shard: Shard) -> Result<Report> {
         Ok(Report { written: self.write(Some(shard)).await?, shards: 1 })
     }

@@ -94,6 +94,11 @@ pub trait Job: Sized + Send + Sync + 'static {
 
     fn request(&self) -> Result<Self::Request>;
 
+    /// See [`cluster::Task::encode_for`].
+    fn request_for(&self, _shards: &[Shard]) -> Option<Result<Self::Request>> {
+        None
+    }
+
     fn latency(&self) -> LatencyClass {
         LatencyClass::Batch
     }
@@ -136,6 +141,10 @@ impl<J: Job> cluster::Task for JobTask<J> {
 
     fn encode(&self) -> cluster::Result<Bytes> {
         Ok(self.job.request().map_err(to_cluster)?.to_bytes())
+    }
+
+    fn encode_for(&self, shards: &[Shard]) -> Option<cluster::Result<Bytes>> {
+        Some(self.job.request_for(shards)?.map(|request| request.to_bytes()).map_err(to_cluster))
     }
 
     async fn run(&self, shard: Shard) -> cluster::Result<J::Report> {

@@ -18,8 +18,8 @@ pub async fn commit(call: &Call, loader: &Loader) -> Result<()> {
     let commit = Commit { call, loader, turn: Default::default() };
     let written = call.transaction.commit(&commit).await;
     commit.turn.into_inner().end(loader);
-    for name in written? {
-        compact::start(loader, &name);
+    for (name, shards) in written? {
+        compact::start(loader, &name, shards);
     }
     Ok(())
 }

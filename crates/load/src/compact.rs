@@ -4,6 +4,7 @@
 //! changes no row. A segment joins a run only if it is not much larger than the rest of the run, so a row is rewritten
 //! a logarithmic number of times, and a shard has a logarithmic number of small segments.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -11,9 +12,10 @@ use cluster::{AnyTask, Decision, Names, Shard, WriteId};
 use dataflow::{Job, JobTask, Priority, Request};
 use exact::{Error, Result, Type, Value};
 use serde::{Deserialize, Serialize};
-use tables::{CONFLICT, Entry, File, Found, Kind, NewFiles, Relation, from_cluster, to_cluster};
+use tables::{CONFLICT, Entry, File, Found, Kind, NewFiles, NumberedFile, from_cluster, to_cluster};
 
 use crate::loader::Loader;
+use crate::survey::{Question, survey};
 use crate::writer::{FileContent, FileWriter};
 
 const MIN_RUN: usize = 6;
@@ -25,36 +27,44 @@ const MAX_RATIO: u64 = 2;
 /// Below this many rows, a segment costs the same whatever it holds.
 const TRIVIAL_ROWS: u64 = 4096;
 
-/// Returns at once.
-pub(crate) fn start(loader: &Loader, name: &str) {
-    if loader.loads.compacting.lock().insert(name.to_owned(), true).is_some() {
+/// Has these shards of a table looked at, or all of it if it is replicated. Returns at once.
+pub(crate) fn start(loader: &Loader, name: &str, shards: BTreeSet<Shard>) {
+    let mut compacting = loader.loads.compacting.lock();
+    let is_running = compacting.contains_key(name);
+    compacting.entry(name.to_owned()).or_default().get_or_insert_default().extend(shards);
+    if is_running {
         return;
     }
     let (loader, name) = (loader.clone(), name.to_owned());
     tokio::spawn(async move {
-        while take_request(&loader, &name) {
-            if let Err(error) = compact(&loader, &name).await {
-                tracing::info!(table = name, %error, "small segments stay as they are until the next write");
+        let mut left = BTreeSet::new();
+        while let Some(shards) = take_request(&loader, &name) {
+            left.extend(shards);
+            match compact(&loader, &name, left.clone()).await {
+                Ok(()) => left.clear(),
+                Err(error) => {
+                    tracing::info!(table = name, %error, "small segments stay as they are until the next write")
+                }
             }
         }
     });
 }
 
-fn take_request(loader: &Loader, name: &str) -> bool {
+fn take_request(loader: &Loader, name: &str) -> Option<BTreeSet<Shard>> {
     let mut compacting = loader.loads.compacting.lock();
-    let requested = compacting.insert(name.to_owned(), false) == Some(true);
-    if !requested {
+    let requested = compacting.get_mut(name)?.take();
+    if requested.is_none() {
         compacting.remove(name);
     }
     requested
 }
 
-async fn compact(loader: &Loader, name: &str) -> Result<()> {
+async fn compact(loader: &Loader, name: &str, written: BTreeSet<Shard>) -> Result<()> {
     let cluster = &loader.dataflow.cluster;
     let Some(snapshot) = cluster.lookup(name).await.map_err(from_cluster)? else { return Ok(()) };
     let table = Entry::of(&snapshot)?;
     let Some(version) = table.version() else { return Ok(()) };
-    let runs = runs(&table.relations[0]);
+    let runs = survey(cluster, table.relations.clone(), written, Runs).await?;
     if runs.is_empty() {
         return Ok(());
     }
@@ -75,21 +85,66 @@ async fn compact(loader: &Loader, name: &str) -> Result<()> {
             now.entry.id == table.id && now.entry.version().is_some_and(|now| now.altered_in == version.altered_in)
         };
         let now = Found::among(&names, name).await?.filter(is_alike).ok_or_else(overtaken)?;
-        let mut files = now.entry.relations[0].files().to_vec();
-        for (run, merged) in runs.iter().zip(&merged.files) {
-            let start = files.windows(run.len()).position(|window| window == run).ok_or_else(overtaken)?;
-            files.splice(start..start + run.len(), [merged.clone()]);
+        let homes = shards.iter().copied().collect();
+        let found = survey(cluster, now.entry.relations.clone(), homes, SameRuns(runs.clone())).await?;
+        if found.len() < runs.len() {
+            return Err(overtaken());
         }
-        Ok(Decision::of(name, now.entry.compacted(files).manifest([&now])?))
+        let mut replacements = vec![];
+        for (run, merged) in found.into_iter().zip(&merged.files) {
+            let mut merged = Some(merged.clone());
+            replacements.extend(run.into_iter().map(|file| (file, merged.take())));
+        }
+        let listing = now.entry.compacted(replacements).listing(cluster, id).await?;
+        Ok(Decision { promises_only_new: true, ..Decision::of(name, listing.manifest([&now])?) })
     };
     let decide = async |names| replace(names).await.map_err(to_cluster);
     write.commit(merged.staged.clone(), decide).await.map_err(from_cluster)
 }
 
-/// The runs that are worth merging, by shard.
-fn runs(relation: &Relation) -> Vec<Vec<File>> {
+/// Which runs are worth merging.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Runs;
+
+impl Question for Runs {
+    const KIND: &'static str = "runs";
+    type Finding = Vec<File>;
+
+    fn answer(&self, files: Vec<Vec<NumberedFile>>) -> Vec<Vec<File>> {
+        runs(&Vec::from_iter(files.into_iter().flatten().map(|(_, file)| file)))
+    }
+}
+
+/// Where these runs are now. One that is gone is left out.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct SameRuns(Vec<Vec<File>>);
+
+impl Question for SameRuns {
+    const KIND: &'static str = "same runs";
+    type Finding = Vec<NumberedFile>;
+
+    fn answer(&self, mut files: Vec<Vec<NumberedFile>>) -> Vec<Vec<NumberedFile>> {
+        let files = &mut files[0];
+        let shard = files.first().map(|(_, file)| file.shard());
+        let take = |run: &Vec<File>| {
+            let start = files.windows(run.len()).position(|window| window.iter().map(|(_, file)| file).eq(run))?;
+            Some(files.drain(start..start + run.len()).collect())
+        };
+        self.0.iter().filter(|run| Some(run[0].shard()) == shard).filter_map(take).collect()
+    }
+
+    fn narrowed(&self, shards: &[Shard]) -> SameRuns {
+        SameRuns(runs_in(&self.0, shards))
+    }
+}
+
+fn runs_in(runs: &[Vec<File>], shards: &[Shard]) -> Vec<Vec<File>> {
+    runs.iter().filter(|run| shards.contains(&home(run))).cloned().collect()
+}
+
+fn runs(files: &[File]) -> Vec<Vec<File>> {
     let mut runs = vec![];
-    for mut rest in relation.groups() {
+    for mut rest in files.chunk_by(|a, b| a.compare_groups(b).is_eq()) {
         while !rest.is_empty() {
             let (mut rows, mut bytes) = (0, 0);
             let joins = |file: &&File| {
@@ -132,6 +187,10 @@ impl Job for Compaction {
 
     fn request(&self) -> Result<Compaction> {
         Ok(self.clone())
+    }
+
+    fn request_for(&self, shards: &[Shard]) -> Option<Result<Compaction>> {
+        Some(Ok(Compaction { write: self.write, types: self.types.clone(), runs: runs_in(&self.runs, shards) }))
     }
 
     async fn run(&self, loader: &Loader, shard: Shard) -> Result<(Shard, NewFiles)> {

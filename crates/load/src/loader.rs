@@ -1,6 +1,6 @@
 //! One node's means of loading.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -68,8 +68,8 @@ pub struct Loads {
     pub(crate) parts: Queue,
     buffer_bytes: usize,
     shares: AtomicUsize,
-    /// The tables that this node is compacting, and whether each has been written to since that began.
-    pub(crate) compacting: Mutex<HashMap<String, bool>>,
+    /// The tables that this node is compacting, each with the shards that have been written to since that began.
+    pub(crate) compacting: Mutex<HashMap<String, Option<BTreeSet<cluster::Shard>>>>,
     pub(crate) reservations: Reservations,
     pub(crate) claims: Claims,
 }

@@ -4,20 +4,23 @@
 //! counts the rows that meet it in each file. The second reads the files that have any, and its rows are loaded like new
 //! ones, so a row whose key has changed finds its new shard. A file whose rows are all deleted is simply left out.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use algebra::{Plan, Source};
+use cluster::Shard;
 use dataflow::{Batches, Executor, Input, Inputs, Priority, statistics};
 use edits::Edits;
 use exact::{Aggregate, Column, Expr, Fold, Function, Result, Type, Value};
 use futures::TryStreamExt;
 use language::{Edit, Table};
+use serde::{Deserialize, Serialize};
 use statement::Call;
-use tables::{Entry, File, NewFiles, Relation};
+use tables::{Entry, File, FileNumber, NewFiles, NumberedFile, Relation};
 
 use crate::append::{Load, append};
 use crate::loader::Loader;
+use crate::survey::{Question, survey};
 
 /// Carries out an `UPDATE` or a `DELETE`. Gives the count of rows that it changed.
 pub async fn edit(call: &Call, loader: &Loader, table: &Entry, edit: &Edit) -> Result<u64> {
@@ -28,23 +31,39 @@ pub async fn edit(call: &Call, loader: &Loader, table: &Entry, edit: &Edit) -> R
     if counts.is_empty() {
         return Ok(0);
     }
-    let mut kept = vec![];
-    let mut replaced = vec![];
-    for (number, file) in table.relations[0].files().iter().enumerate() {
-        match counts.get(&number) {
-            None => kept.push(file.clone()),
-            Some(rows) if *rows == file.rows && matches!(edit, Edit::Delete { .. }) => {}
-            Some(_) => replaced.push(file.clone()),
-        }
-    }
+    let shards = counts.keys().map(|number| number.shard()).collect();
+    let question = WithNumbers(counts.keys().copied().collect());
+    let removed = survey(&call.dataflow.cluster, table.relations.clone(), shards, question).await?;
+    assert_eq!(removed.len(), counts.len(), "a table has the files that were read");
+    let has_rows_left =
+        |(number, file): &&NumberedFile| counts[number] < file.rows || matches!(edit, Edit::Update { .. });
+    let replaced = Vec::from_iter(removed.iter().filter(has_rows_left).map(|(_, file)| file.clone()));
     let mut new = NewFiles::default();
     if !replaced.is_empty() {
         let plan = Edits { table: &table.table, edits: vec![edit] }.applied_in(scan(&table.table));
         let rows = run(call, plan, &table.table, table.relations[0].with_files(replaced)).await?;
         new = stage(call, loader, table, rows).await?;
     }
-    call.transaction.put(table.rewritten(kept, &new), new.staged);
+    call.transaction.put(table.rewritten(removed, &new), new.staged);
     Ok(counts.values().sum())
+}
+
+/// Which files have these numbers.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct WithNumbers(BTreeSet<FileNumber>);
+
+impl Question for WithNumbers {
+    const KIND: &'static str = "numbered files";
+    type Finding = NumberedFile;
+
+    fn answer(&self, files: Vec<Vec<NumberedFile>>) -> Vec<NumberedFile> {
+        files.into_iter().flatten().filter(|(number, _)| self.0.contains(number)).collect()
+    }
+
+    fn narrowed(&self, shards: &[Shard]) -> WithNumbers {
+        let shards = BTreeSet::from_iter(shards);
+        WithNumbers(self.0.iter().filter(|number| shards.contains(&number.shard())).copied().collect())
+    }
 }
 
 /// Adds whole rows to a table. Gives their count.
@@ -69,7 +88,10 @@ pub async fn has_row(call: &Call, table: &Entry, condition: &Expr) -> Result<boo
 /// The table's files, with bounds that are values of their rows. A file of version 0.2 may have, for a column with NULLs, a
 /// bound that is the value which a NULL replaced.
 pub async fn files_with_tight_bounds(call: &Call, table: &Entry) -> Result<Vec<File>> {
-    let mut files = table.relations[0].files().to_vec();
+    let cluster = &call.dataflow.cluster;
+    let all = survey(cluster, table.relations.clone(), (0..cluster.shard_count()).collect(), AllFiles).await?;
+    let places = BTreeMap::from_iter(all.iter().enumerate().map(|(place, (number, _))| (*number, place)));
+    let mut files = Vec::from_iter(all.into_iter().map(|(_, file)| file));
     let width = table.table.columns.len();
     for position in 0..width {
         let column = table.table.column(position);
@@ -89,9 +111,9 @@ pub async fn files_with_tight_bounds(call: &Call, table: &Entry) -> Result<Vec<F
         while let Some(batch) = batches.try_next().await? {
             for row in 0..batch.rows {
                 let [Value::Int(file), min, max] = [0, 1, 2].map(|column| batch.columns[column].value(row)) else {
-                    unreachable!("a file's place is an integer, and never NULL")
+                    unreachable!("a file's number is an integer, and never NULL")
                 };
-                if let Some(file) = Some(&mut files[file as usize]).filter(|file| is_doubtful(file)) {
+                if let Some(file) = Some(&mut files[places[&FileNumber(file)]]).filter(|file| is_doubtful(file)) {
                     Arc::make_mut(&mut file.columns)[position].range = (!min.is_null()).then_some((min, max));
                 }
             }
@@ -100,8 +122,20 @@ pub async fn files_with_tight_bounds(call: &Call, table: &Entry) -> Result<Vec<F
     Ok(files)
 }
 
-/// By the place of each file that has any: how many of its rows meet the condition.
-async fn count_by_file(call: &Call, table: &Entry, condition: &Expr) -> Result<BTreeMap<usize, u64>> {
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct AllFiles;
+
+impl Question for AllFiles {
+    const KIND: &'static str = "all files";
+    type Finding = NumberedFile;
+
+    fn answer(&self, files: Vec<Vec<NumberedFile>>) -> Vec<NumberedFile> {
+        files.concat()
+    }
+}
+
+/// For each file that has any: how many of its rows meet the condition.
+async fn count_by_file(call: &Call, table: &Entry, condition: &Expr) -> Result<BTreeMap<FileNumber, u64>> {
     let width = table.table.columns.len();
     let [file, count] = [width, width + 1].map(|id| Column { id: id as u32, ty: Type::Int8 });
     let mut columns = row(&table.table);
@@ -124,7 +158,7 @@ async fn count_by_file(call: &Call, table: &Entry, condition: &Expr) -> Result<B
             let [Value::Int(file), Value::Int(count)] = [0, 1].map(|column| batch.columns[column].value(row)) else {
                 unreachable!("both are integers, and never NULL")
             };
-            counts.insert(file as usize, count as u64);
+            counts.insert(FileNumber(file), count as u64);
         }
     }
     Ok(counts)

@@ -14,9 +14,10 @@
 use std::collections::BTreeMap;
 use std::future::ready;
 
-use cluster::{Change, Cluster, Decision, Error, Names, Result, Snapshot};
+use bytes::Bytes;
+use cluster::{Change, Cluster, Decision, Error, Names, Result, Snapshot, Write};
 use futures::{FutureExt, StreamExt, stream};
-use tables::{Kind, Note, encode};
+use tables::{Entry, Kind, Note, decode, encode, to_cluster};
 
 use crate::{steps, stop_here};
 
@@ -41,19 +42,20 @@ pub(crate) async fn migrate(cluster: &Cluster) -> Result<()> {
         due.sort_by_key(|(name, old)| (name.len() > u8::MAX.into(), old.id()));
         let mut batches = due.chunks(NAMES_A_COMMIT).peekable();
         while let Some(batch) = batches.next() {
-            let mut changes = BTreeMap::new();
+            let (write, mut changes) = (begin(cluster).await?, BTreeMap::new());
             for &(name, old) in batch {
-                let (body, segments) = (bodies[name].clone(), old.segments().to_vec());
-                changes.insert(name.clone(), Change::Put { body, segments, sources: vec![old.clone()] });
+                changes.insert(name.clone(), manifest(cluster, &write, bodies[name].clone(), old).await?);
                 changes.extend(batches.peek().map(|_| (format!("{KEPT}{name}"), Change::Alias(old.clone()))));
             }
-            commit(cluster, &names, changes).await?;
+            stop_here("migrate::listed");
+            commit(write, &names, changes).await?;
             stop_here("migrate::entries");
         }
     }
     let names = cluster.fresh_names(|_| true).await?;
     for batch in Vec::from_iter(names.starting_with(KEPT)).chunks(NAMES_A_COMMIT) {
-        commit(cluster, &names, batch.iter().map(|name| (name.to_string(), Change::Remove)).collect()).await?;
+        commit(begin(cluster).await?, &names, batch.iter().map(|name| (name.to_string(), Change::Remove)).collect())
+            .await?;
         stop_here("migrate::released");
     }
     Ok(())
@@ -84,15 +86,28 @@ async fn manifests(names: &Names) -> Result<BTreeMap<String, Snapshot>> {
     Ok(found)
 }
 
+/// A manifest of format 1 has all its files loose. If they are many, they go into lists, unless the entry could not be converted.
+async fn manifest(cluster: &Cluster, write: &Write, body: Bytes, old: &Snapshot) -> Result<Change> {
+    match decode::<Entry>(&body) {
+        Ok(entry) => Ok(entry.listing(cluster, write.id()).await.map_err(to_cluster)?.in_place_of(old)),
+        Err(_) => {
+            Ok(Change::Put { body, segments: old.segments().to_vec(), trees: vec![], sources: vec![old.clone()] })
+        }
+    }
+}
+
+async fn begin(cluster: &Cluster) -> Result<Write> {
+    cluster.begin("", encode(&Note { kind: Kind::Schema, owner: String::new(), purge: None })).await
+}
+
 /// Fails if one of the names is no longer as it was `read`.
-async fn commit(cluster: &Cluster, read: &Names, changes: BTreeMap<String, Change>) -> Result<()> {
-    let note = Note { kind: Kind::Schema, owner: String::new(), purge: None };
+async fn commit(write: Write, read: &Names, changes: BTreeMap<String, Change>) -> Result<()> {
     let decide = |now: Names| {
         ready(if changes.keys().all(|name| now.agrees_on(name, read)) {
-            Ok(Decision { changes: changes.clone(), only_relists: true, ..Decision::default() })
+            Ok(Decision { changes: changes.clone(), promises_only_new: true, ..Decision::default() })
         } else {
             Err(Error::Aborted("another node is migrating too".into()))
         })
     };
-    cluster.begin("", encode(&note)).await?.commit(vec![], decide).await
+    write.commit(vec![], decide).await
 }

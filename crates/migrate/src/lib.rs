@@ -4,7 +4,7 @@
 //! |---|---|---|---|
 //! | Folder | Its claim is raised, so that the previous program refuses it | `cluster` | it is raised, or untouched |
 //! | Keys | One transaction converts the catalog's own keys, and notes that a migration runs | `keys` | all of it, or none |
-//! | Entries | The controller gives each name a new manifest, over the same files | `entries` | the same is computed again |
+//! | Entries | The controller gives each name a new manifest, and lists if it is large, over the same files | `entries` | the same is computed again |
 //! | Values | It does the same for each account | `values` | those that are left are converted |
 //! | End | The note is removed. Only now do nodes serve, or collect a file | here | |
 //!

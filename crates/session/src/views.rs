@@ -9,8 +9,12 @@ use exact::{Numeric, Result, Type, Value};
 use language::{Table, TableColumn, is_temporary};
 use statement::{MissingLine, Reruns};
 use tables::{Aspect, Entry, Format, Kind, Note, Relation, Transaction, decode, from_cluster, is_pin};
+use tokio::time::timeout;
 
 use crate::purge::orphaned_captures;
+
+/// For what `whatif.tables` needs of one table's lists.
+const LISTS_AWAITED_FOR: std::time::Duration = std::time::Duration::from_secs(2);
 
 const FRACTION: Type = Type::Decimal { precision: Some(3), scale: 2 };
 
@@ -186,16 +190,18 @@ impl Views<'_> {
                     (format!("by ({})", language::quote(&table.columns[*key].name)), split.len() as u64)
                 }
             };
-            let shards = relation.files().chunk_by(|a, b| a.shard() == b.shard());
-            let largest = shards.map(|files| files.iter().map(|file| file.rows).sum()).max().unwrap_or(0);
-            let counts =
-                [split_keys, relation.statistics.rows, relation.bytes(), relation.files().len() as u64, largest];
+            let counts = [split_keys, relation.statistics.rows, relation.bytes(), relation.file_count()];
             let pinned = listing.pinned_versions(entry.id).await?;
-            let all_bytes =
-                Relation::bytes_of(pinned.iter().flat_map(|found| &found.entry.relations).chain([relation]));
+            let older = pinned.iter().map(|found| found.entry.relations[0].clone()).collect();
+            // These two need lists, and a table is shown though those are out of reach.
+            let largest = timeout(LISTS_AWAITED_FOR, relation.rows_of_largest_shard(self.cluster)).await;
+            let pinned_bytes =
+                timeout(LISTS_AWAITED_FOR, Box::pin(load::bytes_beyond(self.cluster, relation, older))).await;
+            let [largest, pinned_bytes] =
+                [largest, pinned_bytes].map(|it| it.ok().and_then(Result::ok).map_or(Value::Null, count));
             let mut row = vec![text(&table.name), text(&distribution)];
             row.extend(counts.map(count));
-            row.extend([version.number, all_bytes - Relation::bytes_of([relation])].map(count));
+            row.extend([largest, count(version.number), pinned_bytes]);
             row.push(Value::Bool(listing.is_pending(&table.name).await?));
             rows.push(row);
         }

@@ -80,7 +80,8 @@ impl Call {
             may_replace(current)?;
             self.interrupt.pass_point_of_no_return()
         };
-        tables::publish(write, entry, staged, tables, || self.check_rights_again(), let_through).await
+        tables::publish(&self.dataflow.cluster, write, entry, staged, tables, || self.check_rights_again(), let_through)
+            .await
     }
 }
 

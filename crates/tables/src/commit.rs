@@ -14,11 +14,11 @@
 //! hold between names. A serializable transaction also needs whatever it read to be unchanged (`reads`), so that it could as well
 //! have run at the instant of its commit.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use cluster::{Change, Decision, Names, WriteId};
+use cluster::{Change, Cluster, Decision, Names, Shard, WriteId};
 use exact::{Code, Error, Result};
 use language::{Kind, is_temporary};
 
@@ -30,11 +30,15 @@ use crate::file::File;
 use crate::pins::{pins_of_capture, pins_of_table};
 use crate::reads::Reads;
 use crate::records::Version;
+use crate::relation::Relation;
 use crate::transaction::{Changes, State, Transaction};
 use crate::version::{NewFiles, Tail};
 
 /// Among the names at stake in a commit, it stands for all.
 pub const ALL_NAMES: &str = "";
+
+/// The names that a commit wrote to, each with the shards in which it has new files.
+pub type Written = BTreeMap<String, BTreeSet<Shard>>;
 
 /// What a commit needs from the statement that asks for it.
 #[async_trait]
@@ -62,7 +66,7 @@ pub trait Committing: Sync {
     fn pass_point_of_no_return(&self) -> Result<()>;
 }
 
-fn in_doubt_at_failpoint(written: Vec<String>) -> Result<Vec<String>> {
+fn in_doubt_at_failpoint(written: Written) -> Result<Written> {
     fail::fail_point!("commit::in_doubt", !written.is_empty(), |_| {
         Err(Error::new(Code::OUTCOME_UNKNOWN, "a failpoint was reached"))
     });
@@ -71,7 +75,7 @@ fn in_doubt_at_failpoint(written: Vec<String>) -> Result<Vec<String>> {
 
 impl Transaction {
     /// Makes all its changes at once, or none. Gives the names that it wrote to.
-    pub async fn commit(&self, statement: &dyn Committing) -> Result<Vec<String>> {
+    pub async fn commit(&self, statement: &dyn Committing) -> Result<Written> {
         let mut state = std::mem::take(&mut *self.state.lock());
         let temporary: Changes = state.changes.extract_if(.., |name, _| is_temporary(name)).collect();
         let written = self.commit_to_cluster(state, statement).await.and_then(in_doubt_at_failpoint);
@@ -94,14 +98,14 @@ impl Transaction {
         self.at_stake.lock().clone()
     }
 
-    async fn commit_to_cluster(&self, state: State, statement: &dyn Committing) -> Result<Vec<String>> {
+    async fn commit_to_cluster(&self, state: State, statement: &dyn Committing) -> Result<Written> {
         let State { mut changes, mut staged } = state;
         if changes.is_empty() {
-            return Ok(vec![]);
+            return Ok(Written::new());
         }
         let base = &self.snapshot().await?;
         changes.retain(|name, entry| entry.is_some() || base.contains(name));
-        let Some(first) = changes.keys().next() else { return Ok(vec![]) };
+        let Some(first) = changes.keys().next() else { return Ok(Written::new()) };
         let read = if statement.is_serializable() { std::mem::take(&mut *self.read.lock()) } else { Reads::default() };
         let kept = read.to_keep(|name| changes.contains_key(name));
         let mut at_stake = Vec::from_iter(changes.keys().map(String::as_str));
@@ -117,23 +121,31 @@ impl Transaction {
             None => begin(&self.cluster, Kind::Table, first, &self.user).await?,
         };
         let relations = changes.values().flatten().flat_map(|entry| &entry.relations);
-        let listed: HashSet<_> = relations.flat_map(|relation| relation.files()).map(|file| file.segment).collect();
+        let listed: HashSet<_> =
+            relations.flat_map(|relation| relation.loose_files()).map(|file| file.segment).collect();
         staged.retain(|staged| listed.contains(&staged.segment()));
 
         let id = write.id();
         let decide = async |now: Names| {
             statement.begin_attempt(id, &at_stake).await;
             let keeps = kept.iter().flatten().map(|name| (name.clone(), Change::Keep)).collect();
-            let decision = Decision { changes: keeps, keeps_all: kept.is_none(), ..Decision::default() };
-            let merge = Merge { statement, write: id, base, now: &now, changes: &changes, decision };
+            let decision =
+                Decision { changes: keeps, keeps_all: kept.is_none(), promises_only_new: true, ..Decision::default() };
+            let merge =
+                Merge { cluster: &self.cluster, statement, write: id, base, now: &now, changes: &changes, decision };
             merge.decide(&read).await.map_err(to_cluster)
         };
         write.commit(staged, decide).await.map_err(from_cluster)?;
-        Ok(changes.into_iter().filter_map(|(name, entry)| entry.and(Some(name))).collect())
+        let shards = |entry: Arc<Entry>| {
+            let files = entry.relations.iter().flat_map(|relation| relation.loose_files());
+            files.filter(|file| file.segment.write() == id).filter_map(File::shard).collect()
+        };
+        Ok(changes.into_iter().filter_map(|(name, entry)| Some((name, shards(entry?)))).collect())
     }
 }
 
 struct Merge<'a> {
+    cluster: &'a Cluster,
     statement: &'a dyn Committing,
     write: WriteId,
     base: &'a Names,
@@ -157,7 +169,7 @@ impl Merge<'_> {
             let change = match ours {
                 None => Change::Remove,
                 Some(ours) => match tables.iter().position(|(base, _)| base.entry.id == ours.id) {
-                    None => ours.manifest([])?,
+                    None => Box::pin(Entry::clone(ours).listing(self.cluster, self.write)).await?.manifest([])?,
                     Some(place) => {
                         let (base, theirs) = tables.swap_remove(place);
                         if *name != base.entry.table.name {
@@ -166,8 +178,11 @@ impl Merge<'_> {
                         self.announce_renamed_columns(&base.entry, ours).await?;
                         if ours.table_version().purged_in > base.entry.table_version().number {
                             self.remove_pins_of(ours);
+                            // So it concerns every node, and none keeps an old manifest with the bounds of erased rows.
+                            self.decision.promises_only_new = false;
                         }
-                        self.merge_table(&base.entry, ours, &theirs.entry).await?.manifest([&theirs, &base])?
+                        let merged = Box::pin(self.merge_table(&base.entry, ours, &theirs.entry)).await?;
+                        Box::pin(merged.listing(self.cluster, self.write)).await?.manifest([&theirs, &base])?
                     }
                 },
             };
@@ -245,17 +260,17 @@ impl Merge<'_> {
             return Err(conflict(name, "loaded from the same files"));
         }
         let number = their_version.number + (our_version.number - base_version.number);
-        if let Some(appended) = ours.appended_since(base) {
+        if let Some(appended) = ours.appended_since(self.cluster, base).await? {
             let new = self.files_of(ours, appended).await?;
             let version = Version {
                 number,
                 loaded: their_version.loaded.merged(&our_version.loaded, &base_version.loaded),
                 ..their_version.clone()
             };
-            let merged = theirs.with_files(version, theirs.relations[0].files().to_vec(), &new);
+            let merged = theirs.with_files(version, Relation::clone(&theirs.relations[0]), &new);
             return Ok(Entry { table: ours.table.clone(), ..merged });
         }
-        let appended = theirs.appended_since(base).ok_or_else(|| conflict(name, "updated"))?;
+        let appended = theirs.appended_since(self.cluster, base).await?.ok_or_else(|| conflict(name, "updated"))?;
         let new = self.files_of(theirs, appended).await?;
         let version = Version {
             number,
@@ -263,7 +278,7 @@ impl Merge<'_> {
             loaded: our_version.loaded.merged(&their_version.loaded, &base_version.loaded),
             ..our_version.clone()
         };
-        Ok(ours.with_files(version, ours.relations[0].files().to_vec(), &new))
+        Ok(ours.with_files(version, Relation::clone(&ours.relations[0]), &new))
     }
 
     /// Some of a table's rows as files of their own, to be added to another version of it.

@@ -1,9 +1,8 @@
 //! What names stand for. Tables, captures and scenarios share one space of names.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use cluster::{Change, Cluster, Names, Snapshot, Write};
+use cluster::{Cluster, Names, Snapshot, Write};
 use exact::{Code, Error, Result};
 use futures::future::join_all;
 use language::{Kind, Name, Table};
@@ -15,7 +14,7 @@ use crate::records::{Id, NamedScenario, Origin, Purge, Version, View};
 use crate::relation::Relation;
 
 /// Every node keeps every manifest in memory, outside any statement's account and at several times its encoded size. So
-/// one may have this much, besides an allowance for each file that it lists.
+/// one may have this much, besides an allowance for each loose file.
 const MANIFEST_BYTES_MAX: usize = 4 << 20;
 
 /// The body of a manifest.
@@ -77,18 +76,8 @@ impl Entry {
         })
     }
 
-    /// A manifest for it. Its files must be staged for the commit, or be listed by `sources`.
-    pub fn manifest<'a>(&self, sources: impl IntoIterator<Item = &'a Found>) -> Result<Change> {
-        let body = encode(self);
-        self.check_size(body.len())?;
-        let files = self.relations.iter().flat_map(|relation| relation.files());
-        let segments: BTreeSet<_> = files.map(|file| file.segment).collect();
-        let sources = sources.into_iter().filter_map(|found| found.snapshot.clone()).collect();
-        Ok(Change::Put { body, segments: segments.into_iter().collect(), sources })
-    }
-
     /// Fails if it is too large for every node to keep.
-    fn check_size(&self, encoded_bytes: usize) -> Result<()> {
+    pub(crate) fn check_size(&self, encoded_bytes: usize) -> Result<()> {
         if encoded_bytes <= MANIFEST_BYTES_MAX || self.definition_bytes() <= MANIFEST_BYTES_MAX {
             return Ok(());
         }
@@ -104,7 +93,7 @@ impl Entry {
         if self.kind() == Kind::Table {
             return encode(&self.table).len();
         }
-        let files_bytes = self.relations.iter().map(|relation| encode(&relation.files()).len()).sum();
+        let files_bytes = self.relations.iter().map(|relation| encode(&relation.loose_files()).len()).sum();
         encode(self).len().saturating_sub(files_bytes)
     }
 

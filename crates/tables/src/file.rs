@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use cluster::{Place, Segment, Shard};
+use cluster::{Segment, Shard};
 use exact::{Bounds, Value};
 use serde::{Deserialize, Serialize};
 use term_executor::Summary;
 
-/// A longer text is no bound. Every node holds every file's bounds.
+/// A longer text is no bound. A node holds the bounds of all the files that it scans.
 const MAX_BOUND_BYTES: usize = 64;
 
 /// A segment, and what is known of its rows without reading it.
@@ -23,6 +23,35 @@ pub struct File {
     pub constants: Vec<Value>,
     /// What the stored columns take in memory, if that is known.
     pub decoded_bytes: Option<u64>,
+}
+
+/// Tells a file from the others of one relation, and can be made by a node that knows only the file's shard. A segment would not
+/// do, since a transaction that inserts the same rows twice has one segment twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FileNumber(pub i64);
+
+pub type NumberedFile = (FileNumber, File);
+
+impl FileNumber {
+    const IS_LOOSE: i64 = 1 << 31;
+
+    pub(crate) fn listed(shard: Shard, position: u64) -> FileNumber {
+        FileNumber(i64::from(shard) << 32 | position as i64)
+    }
+
+    pub(crate) fn loose(shard: Shard, position: u64) -> FileNumber {
+        FileNumber(FileNumber::listed(shard, position).0 | FileNumber::IS_LOOSE)
+    }
+
+    /// 0 in a replicated relation.
+    pub fn shard(self) -> Shard {
+        (self.0 >> 32) as Shard
+    }
+
+    /// Its position in the lists of its shard, unless it is loose.
+    pub(crate) fn listed_at(self) -> Option<u64> {
+        (self.0 & FileNumber::IS_LOOSE == 0).then_some(u64::from(self.0 as u32))
+    }
 }
 
 /// Certain bounds on one column of one file. They need not be tight.
@@ -41,10 +70,7 @@ impl File {
 
     /// Absent for a file of a replicated relation.
     pub fn shard(&self) -> Option<Shard> {
-        match self.segment.place() {
-            Place::Shard(shard) => Some(shard),
-            Place::Replicated => None,
-        }
+        self.segment.shard()
     }
 
     /// What is known of the column at this position.

@@ -80,7 +80,8 @@ impl Entry {
 
     /// The next version, which has no rows and has loaded no files.
     pub fn truncated(&self) -> Entry {
-        self.with_loaded(LoadedFiles::default()).rewritten(vec![], &NewFiles::default())
+        self.with_loaded(LoadedFiles::default())
+            .rewritten_to(self.relations[0].with_files(vec![]), &NewFiles::default())
     }
 
     fn with_loaded(&self, loaded: LoadedFiles) -> Entry {

@@ -15,7 +15,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use cluster::{Change, Decision, Names, Staged, Write};
+use cluster::{Change, Cluster, Decision, Names, Staged, Write};
 use exact::{Code, Error, Result};
 
 use crate::definitions::check_room;
@@ -131,6 +131,7 @@ impl Transaction {
 /// `may_replace` sees what the name stands for now, just before each attempt to commit. `check_rights` is as
 /// [`Committing::check_rights`](crate::Committing::check_rights).
 pub async fn publish<Checking: Future<Output = Result<Option<String>>> + Send>(
+    cluster: &Cluster,
     write: Write,
     entry: &Entry,
     staged: Vec<Staged>,
@@ -139,9 +140,16 @@ pub async fn publish<Checking: Future<Output = Result<Option<String>>> + Send>(
     may_replace: impl Fn(Option<&Found>) -> Result<()> + Send + Sync,
 ) -> Result<()> {
     let name = &entry.table.name;
+    let listing = match Box::pin(entry.clone().listing(cluster, write.id())).await {
+        Ok(listing) => listing,
+        Err(error) => {
+            write.fail(error.without_values()).await;
+            return Err(error);
+        }
+    };
     let decide = async |names: Names| {
         let current = Found::among(&names, name).await?;
-        let mut decision = Decision::of(name, entry.manifest(tables.iter().chain(&current))?);
+        let mut decision = Decision::of(name, listing.manifest(tables.iter().chain(&current))?);
         check_room(&names, [entry]).await?;
         decision.changes.extend(pins_of_capture(&names, name).map(|pin| (pin, Change::Remove)));
         if current.is_none() {

@@ -1,15 +1,20 @@
 //! Stored rows, as manifests describe them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use algebra::{ColumnStatistics, Distribution, Statistics};
-use cluster::{Segment, Shard};
-use exact::{Type, Value};
+use cluster::{Cluster, Segment, Shard, Tree};
+use exact::{Result, Type, Value};
 use serde::{Deserialize, Serialize};
 use term_executor::Summary;
 
-use crate::file::File;
+use crate::errors::from_cluster;
+use crate::file::{File, FileNumber, NumberedFile};
+use crate::listed::Listed;
+
+/// A file of a relation, and what is to take its place.
+pub type Replacement = (NumberedFile, Option<File>);
 
 /// A table's rows, or one of a capture's tables of terms.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -19,8 +24,14 @@ pub struct Relation {
     pub statistics: Statistics,
     /// Where the segments have its columns, if they have others too, which they share with another relation.
     pub positions: Option<Arc<[usize]>>,
-    /// By shard and partition, and then in the order written.
-    files: Vec<File>,
+    /// The loose files: by shard and partition, and then in the order written. They are later than the listed ones of their group.
+    pub(crate) files: Vec<File>,
+    pub(crate) listed: Option<Listed>,
+    /// See [`Relation::with_file_numbers`].
+    #[serde(default)]
+    is_numbered: bool,
+    /// See [`Relation::narrowed`].
+    narrowed_to: Option<BTreeSet<Shard>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,15 +46,34 @@ impl Relation {
         types: Vec<Type>,
         format: Format,
         distribution: Distribution,
-        mut files: Vec<File>,
+        files: Vec<File>,
         summary: &Summary,
     ) -> Relation {
-        let rows = files.iter().map(|file| file.rows).sum();
-        assert_eq!(rows, summary.rows, "every row is in one file");
-        files.sort_by(File::compare_groups);
+        let statistics = Statistics { rows: 0, distribution, columns: vec![] };
+        Relation {
+            types,
+            format,
+            statistics,
+            positions: None,
+            files,
+            listed: None,
+            is_numbered: false,
+            narrowed_to: None,
+        }
+        .summarized(summary)
+    }
+
+    /// With its loose files in order, and the statistics of a summary that has seen exactly its rows.
+    pub(crate) fn summarized(mut self, summary: &Summary) -> Relation {
+        assert_eq!(self.rows_in_files(), summary.rows, "every row is in one file");
+        self.files.sort_by(File::compare_groups);
         let mut columns = summary.columns();
-        columns.resize(types.len(), ColumnStatistics { distinct: 0, nullable: true, range: None });
-        Relation { types, format, statistics: Statistics { rows, distribution, columns }, positions: None, files }
+        columns.resize(self.types.len(), ColumnStatistics { distinct: 0, nullable: true, range: None });
+        Relation { statistics: Statistics { rows: summary.rows, columns, ..self.statistics }, ..self }
+    }
+
+    pub(crate) fn rows_in_files(&self) -> u64 {
+        self.files.iter().map(|file| file.rows).chain(self.listed.iter().map(|listed| listed.rows)).sum()
     }
 
     /// Only the columns at these positions.
@@ -69,61 +99,150 @@ impl Relation {
         self.statistics.distribution == Distribution::Replicated
     }
 
-    /// By shard and partition, and then in the order written.
-    pub fn files(&self) -> &[File] {
+    /// Those that are in no list. That is all of a relation that is replicated, or has never been committed.
+    pub fn loose_files(&self) -> &[File] {
         &self.files
     }
 
-    /// Only these of its files. What is known of its columns still holds.
+    /// That which lists its other files, if it has any.
+    pub fn tree(&self) -> Option<Tree> {
+        self.listed.as_ref().map(|listed| listed.tree)
+    }
+
+    /// Whether two versions of a table are sure to differ only in their loose files.
+    pub fn has_lists_of(&self, other: &Relation) -> bool {
+        let is_unedited = |it: &&Relation| it.listed.as_ref().is_none_or(|listed| listed.replaced.is_empty());
+        self.tree() == other.tree() && [self, other].iter().all(is_unedited)
+    }
+
+    /// What a run for these shards reads: of a replicated relation, everything. By shard and partition, and then in the order
+    /// written. It reads only those shards' lists, and nothing if they were lately read.
+    pub async fn files_for(&self, cluster: &Cluster, shards: &[Shard]) -> Result<Vec<File>> {
+        let shards = if self.is_replicated() { &[0] } else { shards };
+        assert!(!shards.is_empty(), "a stage that runs once reads only replicated relations");
+        let mut files = vec![];
+        for &shard in shards {
+            for (number, mut file) in self.numbered_files(cluster, shard).await? {
+                file.constants.extend(self.is_numbered.then_some(Value::Int(number.0)));
+                files.push(file);
+            }
+        }
+        Ok(files)
+    }
+
+    /// The same for one shard, with their numbers.
+    pub async fn numbered_files(&self, cluster: &Cluster, shard: Shard) -> Result<Vec<NumberedFile>> {
+        let loose = (0..).zip(self.loose_in(shard)).map(|(at, file)| (FileNumber::loose(shard, at), file.clone()));
+        let loose = Vec::from_iter(loose);
+        let Some(listed) = &self.listed else { return Ok(loose) };
+        let mut files = Box::pin(listed.read(cluster, shard)).await?;
+        files.extend(loose);
+        files.sort_by(|(_, a), (_, b)| a.compare_groups(b));
+        Ok(files)
+    }
+
+    pub(crate) fn loose_in(&self, shard: Shard) -> &[File] {
+        if self.is_replicated() {
+            return &self.files;
+        }
+        assert!(
+            self.narrowed_to.as_ref().is_none_or(|only| only.contains(&shard)),
+            "a node is sent the shards that it reads"
+        );
+        let start = self.files.partition_point(|file| file.shard() < Some(shard));
+        &self.files[start..self.files.partition_point(|file| file.shard() <= Some(shard))]
+    }
+
+    /// The same relation for a node that reads no other shards than these.
+    pub fn narrowed(&self, shards: &[Shard]) -> Relation {
+        if self.is_replicated() {
+            return self.clone();
+        }
+        let shards = BTreeSet::from_iter(shards.iter().copied());
+        let files = shards.iter().flat_map(|&shard| self.loose_in(shard)).cloned().collect();
+        let listed = self.listed.as_ref().map(|listed| {
+            let replaced = shards.iter().flat_map(|&shard| listed.replaced.range((shard, 0)..=(shard, u64::MAX)));
+            let replaced = replaced.map(|(at, file)| (*at, file.clone())).collect();
+            Listed { replaced, added_columns: listed.added_columns.clone(), ..*listed }
+        });
+        Relation { statistics: self.statistics.clone(), listed, narrowed_to: Some(shards), ..self.with_files(files) }
+    }
+
+    /// How many records of files it has that only their own shards need.
+    pub fn narrowable_files(&self) -> usize {
+        let replaced = self.listed.as_ref().map_or(0, |listed| listed.replaced.len());
+        if self.is_replicated() { 0 } else { self.files.len() + replaced }
+    }
+
+    /// Only these of its files, which are in order. What is known of its columns still holds.
     pub fn with_files(&self, files: Vec<File>) -> Relation {
         let rows = files.iter().map(|file| file.rows).sum();
         let mut statistics = Statistics { rows, ..self.statistics.clone() };
         statistics.columns.iter_mut().for_each(|column| column.distinct = column.distinct.min(rows));
-        Relation {
-            types: self.types.clone(),
-            format: self.format,
-            statistics,
-            positions: self.positions.clone(),
-            files,
-        }
+        let (types, positions) = (self.types.clone(), self.positions.clone());
+        Relation { types, statistics, positions, files, listed: None, narrowed_to: None, ..*self }
     }
 
-    /// A table's rows with one more column, which tells the place of each row's file.
+    /// The same but for its files, so its statistics are yet to be made anew.
+    pub(crate) fn replacing(&self, replacements: Vec<Replacement>) -> Relation {
+        let (mut next, mut loose) = (self.clone(), BTreeMap::new());
+        for ((number, old), new) in replacements {
+            match number.listed_at() {
+                Some(at) => next.listed.as_mut().expect("it has the file").replace((number.shard(), at), &old, new),
+                None => _ = loose.insert(number, new),
+            }
+        }
+        next.listed.take_if(|listed| listed.files == 0);
+        let files = self.files.chunk_by(|a, b| a.shard() == b.shard()).flat_map(|files| (0..).zip(files));
+        let current = |(at, file): (u64, &File)| {
+            loose.remove(&FileNumber::loose(file.shard().unwrap_or(0), at)).unwrap_or_else(|| Some(file.clone()))
+        };
+        next.files = files.filter_map(current).collect();
+        assert!(loose.is_empty(), "it has the files that are replaced");
+        next
+    }
+
+    /// A table's rows with one more column, which has the [`FileNumber`] of each row's file.
     pub fn with_file_numbers(&self) -> Relation {
-        let mut numbered = self.clone();
+        let mut numbered = Relation { is_numbered: true, ..self.clone() };
         numbered.types.push(Type::Int8);
-        let distinct = self.files.len() as u64;
-        numbered.statistics.columns.push(ColumnStatistics { distinct, nullable: false, range: None });
-        numbered.files.iter_mut().zip(0..).for_each(|(file, number)| file.constants.push(Value::Int(number)));
+        numbered.statistics.columns.push(ColumnStatistics {
+            distinct: self.file_count(),
+            nullable: false,
+            range: None,
+        });
         numbered
     }
 
-    /// The runs of files that agree on shard and partition.
-    pub fn groups(&self) -> impl Iterator<Item = &[File]> {
-        self.files.chunk_by(|a, b| a.compare_groups(b).is_eq())
+    pub fn file_count(&self) -> u64 {
+        self.files.len() as u64 + self.listed.as_ref().map_or(0, |listed| listed.files)
     }
 
-    /// What a run for these shards reads: of a whole relation, everything.
-    pub fn files_for(&self, shards: &[Shard]) -> Vec<&File> {
-        if self.is_replicated() {
-            return self.files.iter().collect();
-        }
-        assert!(!shards.is_empty(), "a stage that runs once reads only replicated relations");
-        let of_shard = |shard: &Shard| {
-            let start = self.files.partition_point(|file| file.shard() < Some(*shard));
-            &self.files[start..self.files.partition_point(|file| file.shard() <= Some(*shard))]
-        };
-        shards.iter().flat_map(of_shard).collect()
+    /// As of the last commit, where listed files have been replaced since. It reads no shard's list.
+    pub async fn rows_of_largest_shard(&self, cluster: &Cluster) -> Result<u64> {
+        let mut rows = BTreeMap::<Option<Shard>, u64>::new();
+        self.files.iter().for_each(|file| *rows.entry(file.shard()).or_default() += file.rows);
+        self.heads(cluster).await?.iter().for_each(|head| *rows.entry(head.list.shard()).or_default() += head.rows);
+        Ok(rows.into_values().max().unwrap_or(0))
+    }
+
+    pub(crate) async fn heads(&self, cluster: &Cluster) -> Result<Vec<cluster::Link>> {
+        let Some(tree) = self.tree() else { return Ok(vec![]) };
+        cluster.heads(tree).await.map_err(from_cluster)
     }
 
     /// Of one copy.
     pub fn bytes(&self) -> u64 {
-        self.files.iter().map(|file| file.segment.bytes()).sum()
+        self.files.iter().map(|file| file.segment.bytes()).chain(self.listed.iter().map(|listed| listed.bytes)).sum()
     }
 
     /// Of one copy of relations that may share segments.
     pub fn bytes_of<'a>(relations: impl IntoIterator<Item = &'a Arc<Relation>>) -> u64 {
-        let files = relations.into_iter().flat_map(|relation| &relation.files);
-        files.map(|file| file.segment).collect::<BTreeSet<_>>().iter().map(Segment::bytes).sum()
+        let (mut loose, mut listed) = (BTreeSet::new(), BTreeMap::new());
+        for relation in relations {
+            loose.extend(relation.files.iter().map(|file| file.segment));
+            listed.extend(relation.listed.iter().map(|it| ((it.tree, it.label), it.bytes - it.shared_bytes)));
+        }
+        loose.iter().map(Segment::bytes).chain(listed.into_values()).sum()
     }
 }

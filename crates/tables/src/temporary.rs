@@ -143,7 +143,7 @@ impl Temporary {
     async fn end_unused_writes(&self) {
         let mut used = BTreeMap::<WriteId, Vec<Segment>>::new();
         for relation in self.entries.lock().values().flat_map(|entry| &entry.relations) {
-            for file in relation.files() {
+            for file in relation.loose_files() {
                 used.entry(file.segment.write()).or_default().push(file.segment);
             }
         }
@@ -160,7 +160,7 @@ impl Temporary {
     /// Entries change only at a commit, so one that none of them uses cannot be a later transaction's either.
     fn end_if_unused(&self, write: WriteId) {
         let has_file = |entry: &Arc<Entry>| {
-            entry.relations.iter().flat_map(|relation| relation.files()).any(|file| file.segment.write() == write)
+            entry.relations.iter().flat_map(|relation| relation.loose_files()).any(|file| file.segment.write() == write)
         };
         if !self.entries.lock().values().any(has_file) {
             let unused = self.writes.lock().extract_if(.., |charged| charged.write.id() == write).next();

@@ -6,19 +6,24 @@
 //! Appending and merging both keep the order of the rows within a group of files. So as long as nothing was rewritten,
 //! the rows that are new since an older version are those past its count in each group ([`Entry::appended_since`]).
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use algebra::Distribution;
-use cluster::Staged;
-use exact::{Expr, Value, Vector};
+use cluster::{Cluster, Segment, Staged};
+use exact::{Expr, Result, Value, Vector};
+use futures::{StreamExt, TryStreamExt, stream};
 use language::Table;
 use serde::{Deserialize, Serialize};
 use term_executor::Summary;
 
 use crate::entry::{Body, Entry};
-use crate::file::File;
+use crate::file::{File, NumberedFile};
 use crate::records::{Id, Version};
-use crate::relation::{Format, Relation};
+use crate::relation::{Format, Relation, Replacement};
+
+/// How many shards' lists are compared at a time.
+const SHARDS_AT_ONCE: usize = 16;
 
 /// Files that a write has staged for a table.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -81,14 +86,18 @@ impl Entry {
     /// The next version, with more files.
     pub fn appended(&self, new: &NewFiles) -> Entry {
         let version = Version { number: self.table_version().number + 1, ..self.table_version().clone() };
-        self.with_files(version, self.relations[0].files().to_vec(), new)
+        self.with_files(version, Relation::clone(&self.relations[0]), new)
     }
 
-    /// The next version, with only some of its files, and others in the place of the rest.
-    pub fn rewritten(&self, kept: Vec<File>, new: &NewFiles) -> Entry {
+    /// The next version, with other files in the place of these.
+    pub fn rewritten(&self, removed: Vec<NumberedFile>, new: &NewFiles) -> Entry {
+        self.rewritten_to(self.relations[0].replacing(removed.into_iter().map(|file| (file, None)).collect()), new)
+    }
+
+    pub(crate) fn rewritten_to(&self, kept: Relation, new: &NewFiles) -> Entry {
         let number = self.table_version().number + 1;
         let mut version = Version { number, rewritten_in: number, ..self.table_version().clone() };
-        if kept.is_empty() {
+        if kept.file_count() == 0 {
             version.summary = Summary::default();
         }
         self.with_files(version, kept, new)
@@ -100,19 +109,21 @@ impl Entry {
         let mut version = self.next_alteration();
         version.columns.resize_with(table.columns.len(), Id::fresh);
         let mut relation = Relation::clone(&self.relations[0]);
-        let mut files = relation.files().to_vec();
+        let is_empty = relation.file_count() == 0;
         for column in &table.columns[relation.types.len()..] {
-            files.iter_mut().for_each(|file| file.constants.push(column.default.clone()));
-            if !files.is_empty() {
+            relation.files.iter_mut().for_each(|file| file.constants.push(column.default.clone()));
+            if let Some(listed) = &mut relation.listed {
+                listed.added_columns.insert(relation.types.len(), column.default.clone());
+            }
+            if !is_empty {
                 version.summary.add_column(&Vector::constant(column.default.clone(), column.ty, 1));
             }
             relation.types.push(column.ty);
         }
-        if files.is_empty() {
+        if is_empty {
             version.summary = Summary::default();
         }
-        let widened = Entry { table, relations: vec![Arc::new(relation)], ..self.clone() };
-        widened.with_files(version, files, &NewFiles::default())
+        Entry { table, ..self.with_files(version, relation, &NewFiles::default()) }
     }
 
     /// The next version, as yet without rows. It lacks the columns at the positions `dropped`, and may go on with new ones.
@@ -136,19 +147,19 @@ impl Entry {
         }
     }
 
-    /// The next version, which has the same rows and remembers no others. Of its split keys, only these still have rows.
-    pub fn purged(&self, split: Vec<Value>) -> Entry {
+    /// The next version, which has the same rows and remembers no others. `files` are all its files, with their bounds made
+    /// tight. Of its split keys, only these still have rows.
+    pub fn purged(&self, files: Vec<File>, split: Vec<Value>) -> Entry {
         let next = self.next_alteration();
         let mut version = Version { purged_in: next.number, ..next };
-        let mut relation = Relation::clone(&self.relations[0]);
+        let mut relation = self.relations[0].with_files(files);
         for position in 0..relation.types.len() {
-            version.summary.narrow(position, relation.files().iter().map(|file| file.bounds(position).range));
+            version.summary.narrow(position, relation.files.iter().map(|file| file.bounds(position).range));
         }
         if let Distribution::Sharded { split: old, .. } = &mut relation.statistics.distribution {
             *old = split;
         }
-        let files = relation.files().to_vec();
-        Entry { relations: vec![Arc::new(relation)], ..self.clone() }.with_files(version, files, &NewFiles::default())
+        self.with_files(version, relation, &NewFiles::default())
     }
 
     fn next_alteration(&self) -> Version {
@@ -157,30 +168,33 @@ impl Entry {
     }
 
     /// The same version, with the same rows in other files.
-    pub fn compacted(&self, files: Vec<File>) -> Entry {
-        self.with_files(self.table_version().clone(), files, &NewFiles::default())
+    pub fn compacted(&self, replacements: Vec<Replacement>) -> Entry {
+        self.with_files(self.table_version().clone(), self.relations[0].replacing(replacements), &NewFiles::default())
     }
 
-    /// The rows that it has and `older` has not, if nothing but appends came between the two.
-    pub fn appended_since(&self, older: &Entry) -> Option<Vec<Tail>> {
+    /// The rows that it has and `older` has not, if nothing but appends came between the two. It reads the lists of the shards in
+    /// which theirs differ.
+    pub async fn appended_since(&self, cluster: &Cluster, older: &Entry) -> Result<Option<Vec<Tail>>> {
         let version = self.table_version();
-        let older_version = older.version()?;
-        if self.id != older.id || version.rewritten_in > older_version.number {
-            return None;
+        match older.version().filter(|then| self.id == older.id && version.rewritten_in <= then.number) {
+            None => return Ok(None),
+            Some(then) if then.number == version.number => return Ok(Some(vec![])),
+            Some(_) => {}
         }
-        let mut older_groups = older.relations[0].groups().peekable();
-        let mut tails = vec![];
-        for group in self.relations[0].groups() {
-            let older_group = older_groups.next_if(|older| older[0].compare_groups(&group[0]).is_eq());
-            let mut old_rows: u64 = older_group.into_iter().flatten().map(|file| file.rows).sum();
-            for file in group {
-                if old_rows < file.rows {
-                    tails.push(Tail { file: file.clone(), skipped_rows: old_rows });
-                }
-                old_rows = old_rows.saturating_sub(file.rows);
-            }
+        let (now, then) = (&self.relations[0], &older.relations[0]);
+        let mut relisted = BTreeSet::new();
+        if !now.has_lists_of(then) {
+            let heads = [now.heads(cluster).await?, then.heads(cluster).await?];
+            let [ours, theirs] = heads.map(|heads| BTreeSet::from_iter(heads.iter().map(|head| head.list)));
+            relisted.extend(ours.symmetric_difference(&theirs).filter_map(Segment::shard));
         }
-        Some(tails)
+        let is_elsewhere = |file: &&File| file.shard().is_none_or(|shard| !relisted.contains(&shard));
+        let [ours, theirs] = [now, then].map(|it| Vec::from_iter(it.files.iter().filter(is_elsewhere).cloned()));
+        let of_shard = |shard| async move {
+            Result::<_>::Ok(tails(&now.files_for(cluster, &[shard]).await?, &then.files_for(cluster, &[shard]).await?))
+        };
+        let listed: Vec<_> = stream::iter(relisted).map(of_shard).buffered(SHARDS_AT_ONCE).try_concat().await?;
+        Ok(Some([tails(&ours, &theirs), listed].concat()))
     }
 
     pub(crate) fn table_version(&self) -> &Version {
@@ -195,22 +209,38 @@ impl Entry {
         }
     }
 
-    pub(crate) fn with_files(&self, mut version: Version, mut files: Vec<File>, new: &NewFiles) -> Entry {
-        let old = &self.relations[0];
-        let mut distribution = old.statistics.distribution.clone();
-        if let Distribution::Sharded { split, .. } = &mut distribution {
-            if files.is_empty() {
+    pub(crate) fn with_files(&self, mut version: Version, mut kept: Relation, new: &NewFiles) -> Entry {
+        let is_empty = kept.file_count() == 0;
+        if let Distribution::Sharded { split, .. } = &mut kept.statistics.distribution {
+            if is_empty {
                 split.retain(|key| new.split.contains(key));
             }
             add_missing(split, &new.split);
         }
-        files.extend_from_slice(&new.files);
+        kept.files.extend_from_slice(&new.files);
         version.summary.merge(&new.summary);
-        version.summary.rows = files.iter().map(|file| file.rows).sum();
-        let relation = Relation::new(old.types.clone(), Format::Parquet, distribution, files, &version.summary);
-        let relations = vec![Arc::new(relation)];
+        version.summary.rows = kept.rows_in_files();
+        let relations = vec![Arc::new(kept.summarized(&version.summary))];
         Entry { id: self.id, ..Entry::new(self.owner.clone(), self.table.clone(), relations, Body::Table(version)) }
     }
+}
+
+/// The rows of `files` past those that `older` has in each group. Both are in order.
+fn tails(files: &[File], older: &[File]) -> Vec<Tail> {
+    let agree = |a: &File, b: &File| a.compare_groups(b).is_eq();
+    let mut older_groups = older.chunk_by(agree).peekable();
+    let mut tails = vec![];
+    for group in files.chunk_by(agree) {
+        let older_group = older_groups.next_if(|older| agree(&older[0], &group[0]));
+        let mut old_rows: u64 = older_group.into_iter().flatten().map(|file| file.rows).sum();
+        for file in group {
+            if old_rows < file.rows {
+                tails.push(Tail { file: file.clone(), skipped_rows: old_rows });
+            }
+            old_rows = old_rows.saturating_sub(file.rows);
+        }
+    }
+    tails
 }
 
 fn add_missing(values: &mut Vec<Value>, more: &[Value]) {

@@ -236,6 +236,8 @@ impl Proposal {
 pub struct Superseded {
     pub name: String,
     pub manifest: Segment,
-    /// Whether the next manifest of the name lists all its segments too.
+    /// Whether the next manifest of the name has all its loose files and its trees too.
     pub carried: bool,
+    /// The few shards whose holders have anything to fetch or collect for this change. Absent if any node may.
+    pub concerns: Option<Vec<crate::Shard>>,
 }

@@ -10,13 +10,16 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::OnceCell;
 
 use crate::encoding::decode;
-use crate::{Result, Segment};
+use crate::{Result, Segment, Tree};
 
 /// Stored as a replicated segment, whose name is what the catalog swaps.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Manifest {
     pub body: Bytes,
+    /// The loose files.
     pub segments: Vec<Segment>,
+    #[serde(default)]
+    pub trees: Vec<Tree>,
 }
 
 /// A manifest that something on this node uses. While one exists, the node's heartbeats keep its segments alive.
@@ -41,13 +44,9 @@ impl Pin {
         Ok(Snapshot(self))
     }
 
-    pub fn is_loaded(&self) -> bool {
-        self.manifest.initialized()
-    }
-
     /// None before the manifest has been read.
-    pub fn segments(&self) -> &[Segment] {
-        self.manifest.get().map_or(&[], |manifest| &manifest.segments)
+    pub fn loaded(self: &Arc<Self>) -> Option<Snapshot> {
+        self.manifest.initialized().then(|| Snapshot(self.clone()))
     }
 }
 
@@ -87,9 +86,14 @@ impl Snapshot {
         &self.manifest().body
     }
 
-    /// Every segment that the name keeps alive.
+    /// The segments that it keeps alive beside those in its trees.
     pub fn segments(&self) -> &[Segment] {
         &self.manifest().segments
+    }
+
+    /// The trees that it keeps alive.
+    pub fn trees(&self) -> &[Tree] {
+        &self.manifest().trees
     }
 
     /// What the caller makes of the body, made once and kept as long as the snapshot. It must not hold the snapshot.

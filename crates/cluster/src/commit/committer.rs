@@ -15,6 +15,7 @@ use crate::context::Context;
 use crate::encoding::encode;
 use crate::replication::copies::Replicator;
 use crate::replication::manifests::Manifests;
+use crate::replication::tree::Trees;
 use crate::{Error, Place, Result, WriteId};
 
 /// How often a swap may lose to other writers of the same name.
@@ -43,6 +44,7 @@ pub(crate) struct Committer {
     pub(super) catalog: Arc<CatalogClient>,
     pub(super) manifests: Arc<Manifests>,
     pub(super) replicator: Arc<Replicator>,
+    pub(super) trees: Arc<Trees>,
     pub(super) begun: AtomicU64,
     /// Swaps of one name from this node take turns rather than defeat each other.
     turns: [tokio::sync::Mutex<()>; TURNS],
@@ -54,12 +56,14 @@ impl Committer {
         catalog: &Arc<CatalogClient>,
         manifests: &Arc<Manifests>,
         replicator: &Arc<Replicator>,
+        trees: &Arc<Trees>,
     ) -> Arc<Committer> {
         Arc::new(Committer {
             context: context.clone(),
             catalog: catalog.clone(),
             manifests: manifests.clone(),
             replicator: replicator.clone(),
+            trees: trees.clone(),
             begun: AtomicU64::default(),
             turns: Default::default(),
         })

@@ -5,13 +5,16 @@
 //! stage      any node syncs segments on three nodes
 //! secure     those copies are confirmed, and any that were lost meanwhile are made again
 //! decide     the writer looks at the names as they are, and says what is to become of some (`change`)
-//! manifest   each new list of segments is staged like one of them, and what it takes up from older ones is secured
+//! manifest   each new manifest is staged like one of them, and all that the write answers for is secured
 //! declare    its record lists those names, so that they show as pending for as long as the swap could arrive
 //! swap       if the write still runs and those names are as they were: all change, and the write is
 //!            committed; this takes two steps (`catalog::proposal`)
 //! announce   no node can answer the old way any more, and the record is removed
-//! look again all that the new manifests list has three copies now, or the outcome is unknown
+//! look again all that has three copies now, or the outcome is unknown
 //! ```
+//!
+//! A write answers for what it has staged. Unless it [promises only that](crate::Decision::promises_only_new), it also answers for all
+//! that its manifests take up from older ones, for which the holders vouch list by list.
 //!
 //! Whoever gives a write up, its coordinator or the controller, moves the same record from running to
 //! failed. One of the two swaps wins, and a late one finds the record changed. So an error is reported

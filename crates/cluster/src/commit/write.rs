@@ -10,14 +10,14 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::time::{sleep, timeout};
 
-use super::change::Swap;
+use super::change::{Promise, Swap};
 use super::committer::{Committer, SWAPS_MAX, check_size, contended, step, unknown};
 use crate::catalog::notice::{Notice, names_digest};
 use crate::catalog::record::{INTERRUPTED, Revision, WriteRecord, WriteState};
 use crate::catalog::{Outcome, Read, Transaction, record};
 use crate::context::UNREACHABLE_TIMEOUT;
 use crate::timeout::Timeout;
-use crate::{Change, Decision, Error, Names, Result, Segment, Snapshot, Staged, WriteId};
+use crate::{Change, Decision, Error, Names, Result, Segment, Staged, WriteId};
 
 const REASON_CHARS_MAX: usize = 1000;
 /// How long the caller is kept for tidying that the controller would otherwise do.
@@ -36,15 +36,13 @@ pub struct Write {
     pub(crate) timeout: Timeout,
     /// Whether the catalog has not answered its last swap, which may then still be on its way.
     is_swap_unanswered: bool,
-    /// See [`Decision::only_relists`].
-    only_relists: bool,
 }
 
 /// The last swap that was sent.
 #[derive(Default)]
 pub(super) struct Sent {
     pub keys: Vec<String>,
-    manifests: Vec<Snapshot>,
+    promise: Promise,
 }
 
 impl Write {
@@ -138,8 +136,7 @@ impl Write {
         self.tidy(&committed.set(&self.key, None)).await;
         margin.map_err(unknown)?;
         // Last of all, since a node that held a copy may be the very one that all this has waited for.
-        let segments = Vec::from_iter(self.depended_on(&swapped.manifests));
-        let secured = Box::pin(self.committer.replicator.secure_at_once(&segments));
+        let secured = Box::pin(self.committer.replicator.secure_at_once(|| self.due(&swapped.promise)));
         UNREACHABLE_TIMEOUT.scope(self.timeout.get(), secured).await.map_err(unknown)
     }
 
@@ -160,7 +157,6 @@ impl Write {
         for swaps in 0..SWAPS_MAX {
             let (view, names) = committer.manifests.fresh_names(|_| true).await?;
             let decision = decide(names.clone()).await?;
-            self.only_relists = decision.only_relists;
             let staged: BTreeSet<_> = staged.iter().chain(&decision.staged).map(Staged::segment).collect();
             if decision.changes.is_empty() || staged.iter().any(|segment| segment.write() != self.id) {
                 return Err(Error::Invalid("a commit changes a name, and takes only what was staged for it".into()));
@@ -174,20 +170,28 @@ impl Write {
             if let Some(key) = decision.relied_on.map(|key| format!("{}{key}", record::VALUES)) {
                 transaction = transaction.expect(&key, view.state.bindings.get(&key).map_or(0, |value| value.stamp));
             }
-            let manifests = Vec::new();
-            let mut swap =
-                Swap { committer, write: self.id, view: &view, names: &names, staged, manifests, transaction };
+            let mut swap = Swap {
+                committer,
+                write: self.id,
+                view: &view,
+                names: &names,
+                staged,
+                promises_only_new: decision.promises_only_new,
+                promise: Promise::default(),
+                transaction,
+            };
             for (name, change) in decision.changes {
                 check_size(&name, &[])?;
                 swap = swap.add(&name, change).await?;
             }
             // What it borrows or pins too, for repair may take hours to get to that.
-            let unsecured = self.depended_on(&swap.manifests).into_iter().filter(|segment| secured.insert(*segment));
+            let unsecured =
+                Box::pin(self.due(&swap.promise)).await?.into_iter().filter(|segment| secured.insert(*segment));
             committer.replicator.secure(&Vec::from_iter(unsecured)).await?;
             step("commit::manifest");
             // At the last moment, so that voters that were lost earlier make a refusal, and no proposal that must wait.
             committer.catalog.await_margin().await?;
-            *swapped = Sent { keys, manifests: swap.manifests };
+            *swapped = Sent { keys, promise: swap.promise };
             if let Some(outcome) = self.swap(swap.transaction, swaps).await? {
                 return Ok(outcome);
             }
@@ -239,11 +243,11 @@ impl Write {
         Ok(record.state)
     }
 
-    /// The segments that must have their copies. A node that runs alone can do nothing for those of earlier writes.
-    fn depended_on(&self, manifests: &[Snapshot]) -> BTreeSet<Segment> {
-        let is_alone = self.committer.catalog.view().map.members.len() == 1;
-        let listed = manifests.iter().flat_map(|manifest| manifest.segments().iter().copied().chain([manifest.id()]));
-        listed.filter(|segment| !(is_alone || self.only_relists) || segment.write() == self.id).collect()
+    /// The segments that must be found to have their copies: the new ones, and the old ones that their holders do not vouch for.
+    async fn due(&self, promise: &Promise) -> Result<Vec<Segment>> {
+        let view = self.committer.catalog.view().without_names();
+        let unvouched = self.committer.trees.unvouched(&view, promise.old.clone()).await;
+        unvouched.unread.map_or_else(|| Ok(promise.new.union(&unvouched.segments).copied().collect()), Err)
     }
 
     pub(super) fn leave_running(&self, state: WriteState) -> Transaction {
@@ -309,7 +313,6 @@ impl Committer {
             stamp: 0,
             timeout,
             is_swap_unanswered: false,
-            only_relists: false,
         };
         write.set_progress(0.0);
         let outcome = self.catalog.transact(&begin).await?;

@@ -15,11 +15,15 @@ use crate::catalog::record;
 use crate::catalog::record::Revision;
 use crate::catalog::snapshot::Pin;
 use crate::catalog::view::View;
+use crate::context::UNREACHABLE_TIMEOUT;
 use crate::disk::Disk;
 use crate::placement::{Liveness, voters_wanted};
+use crate::replication::agenda::held_shards;
 use crate::replication::copies::Replicator;
 use crate::replication::manifests::{LiveSet, Manifests};
 use crate::replication::repair::Repair;
+use crate::replication::tree::Trees;
+use crate::replication::tree::vouch::Claim;
 use crate::transport::latency::PingTimeout;
 use crate::transport::message::{Audit, Health, Reply, Request};
 use crate::transport::peers::Peers;
@@ -69,6 +73,7 @@ pub(crate) struct Monitor {
     manifests: Arc<Manifests>,
     repair: Arc<Repair>,
     replicator: Arc<Replicator>,
+    trees: Arc<Trees>,
     /// The last answer to [`Monitor::shared_health`], with when it was found and by which map.
     shared: tokio::sync::Mutex<Option<(Instant, Revision, Health)>>,
 }
@@ -81,6 +86,7 @@ impl Monitor {
         manifests: &Arc<Manifests>,
         repair: &Arc<Repair>,
         replicator: &Arc<Replicator>,
+        trees: &Arc<Trees>,
     ) -> Monitor {
         Monitor {
             disk: disk.clone(),
@@ -89,6 +95,7 @@ impl Monitor {
             manifests: manifests.clone(),
             repair: repair.clone(),
             replicator: replicator.clone(),
+            trees: trees.clone(),
             shared: tokio::sync::Mutex::default(),
         }
     }
@@ -112,9 +119,11 @@ impl Monitor {
         let count = async {
             let names = self.catalog.bindings(record::NAMES).await?;
             let live = self.manifests.live(names.into_iter().filter_map(|(_, binding)| binding.pin).collect()).await;
-            let mut owed: Vec<_> = live.segments().filter(is_owed).collect();
+            let part = self.trees.part(live.manifests(), held_shards(&view), &[]);
+            let part = UNREACHABLE_TIMEOUT.scope(Duration::ZERO, Box::pin(part)).await;
+            let mut owed = Vec::from_iter(BTreeSet::from_iter(part.segments().filter(is_owed)));
             owed.sort_unstable_by_key(|segment| Reverse(segment.write()));
-            audit.missing_copies = owed.len() as u64 + live.unread;
+            audit.missing_copies = (owed.len() + part.unread.len()) as u64;
             for segment in owed {
                 if self.disk.holds(segment).await? {
                     audit.missing_copies -= 1;
@@ -153,16 +162,16 @@ impl Monitor {
         // A notice takes a version off its name at once, but only the next view has it as superseded.
         let manifests = named.manifests();
         let is_listed = |pin: &Arc<Pin>| {
-            let lists_it = || named.unlisted(pin.segments().iter().copied().collect()).is_empty();
-            manifests.contains(&pin.id) || (pin.is_loaded() && lists_it())
+            let lists_it = |it| named.unclaimed(Claim::all_of(&it).collect()) == [Claim::File(pin.id)].into();
+            manifests.contains(&pin.id) || pin.loaded().is_some_and(lists_it)
         };
         if !self.catalog.view().state.pins().iter().all(is_listed) {
             self.catalog.refresh().await?;
         }
         let unread = self.manifests.load_held().await;
         let view = self.catalog.view().without_names();
-        let segments = Vec::from_iter(named.unlisted(self.replicator.being_read()));
-        let missing = missing_among(&view, &self.replicator.find_short_being_read(&view, &segments).await);
+        let short = self.trees.find_short_being_read(&view, self.trees.being_read_beside(named), manifests).await;
+        let missing = missing_among(&view, &short);
         // What those list is unknown. One that has no copy left is beyond repair, and does not count.
         let short = self.replicator.find_short(&view, &unread, None).await;
         Ok(missing + unread.iter().filter(|id| !short.get(id).is_some_and(Vec::is_empty)).count() as u64)
@@ -212,15 +221,14 @@ impl Monitor {
         let mut audits = if view.map_stamp == known.map_stamp { audits } else { self.audits(&view).await };
         // Only what a silent node owes has to be counted here.
         let pins = if audits.len() < view.map.members.len() { view.state.pins() } else { Vec::new() };
-        let live = timeout(AUDIT_FOR, self.manifests.live(pins)).await;
         // A manifest that cannot be read here may list anything.
-        let unread = live.as_ref().map_or(1, |live| live.unread);
+        let (counts, unread) = timeout(AUDIT_FOR, self.count_by_shard(&view, pins)).await.unwrap_or((Vec::new(), 1));
         let (mut owed, mut shards) = (BTreeMap::<NodeId, u64>::new(), BTreeMap::<NodeId, u64>::new());
-        for node in live.iter().flat_map(|live| live.segments()).flat_map(|segment| view.map.holders_of(&segment)) {
-            *owed.entry(*node).or_default() += 1;
-        }
-        for node in (0..view.map.shard_count()).flat_map(|shard| view.map.holders(shard)) {
-            *shards.entry(*node).or_default() += 1;
+        for shard in 0..view.map.shard_count() {
+            for node in view.map.holders(shard) {
+                *owed.entry(*node).or_default() += counts.get(shard as usize).unwrap_or(&0);
+                *shards.entry(*node).or_default() += 1;
+            }
         }
         let statuses = view.map.members.iter().map(|(&id, member)| {
             let (audit, state) = match (audits.remove(&id), member.liveness) {
@@ -251,6 +259,23 @@ impl Monitor {
             }
         });
         Ok(statuses.collect())
+    }
+
+    /// About how many segments these have in each shard, and how many manifests and indexes could not be read. It reads no shard's list.
+    async fn count_by_shard(&self, view: &View, pins: Vec<Arc<Pin>>) -> (Vec<u64>, u64) {
+        let live = self.manifests.live(pins).await;
+        let shard_count = view.map.shard_count();
+        let (mut counts, mut unread) = (vec![0; shard_count as usize], live.unread);
+        for claim in BTreeSet::from_iter(live.claims()) {
+            counts[claim.segment().home(shard_count) as usize] += 1;
+            let Claim::List(index) = claim else { continue };
+            let index = self.trees.list(index).await;
+            unread += u64::from(index.is_err());
+            for head in index.iter().flat_map(|index| &index.links) {
+                counts[head.list.home(shard_count) as usize] += 1 + head.items;
+            }
+        }
+        (counts, unread)
     }
 
     pub async fn health(&self) -> Result<Health> {
@@ -306,20 +331,22 @@ impl Monitor {
             .bindings
             .iter()
             .filter_map(|(key, it)| Some((key.strip_prefix(record::NAMES)?, it.pin.clone()?)));
-        let names =
-            names.map(async |(name, pin)| (name, Vec::from_iter(self.manifests.live(vec![pin]).await.segments())));
-        let mut names = join_all(names).await;
+        let unvouched = async |(name, pin)| {
+            let claims = self.manifests.live(vec![pin]).await.claims().collect();
+            (name, self.trees.unvouched_by(&view, claims, &|_, nodes| !nodes.is_empty()).await)
+        };
+        let mut names = join_all(names.map(unvouched)).await;
         // The holders have nearly all. Everyone is asked twice for the rest, since a copy may move home during one look.
-        for asks_everyone in [false, true, true] {
+        for _ in 0..2 {
             let mut asked = BTreeMap::<NodeId, Vec<Segment>>::new();
-            for segment in names.iter().flat_map(|(_, segments)| segments) {
-                let nodes = view.map.up().filter(|node| asks_everyone || view.map.holders_of(segment).contains(node));
-                nodes.for_each(|node| asked.entry(node).or_default().push(*segment));
+            for segment in names.iter().flat_map(|(_, missing)| &missing.segments) {
+                view.map.up().for_each(|node| asked.entry(node).or_default().push(*segment));
             }
             let found = self.peers.who_holds(&view, asked, None, PingTimeout::Ordinary.duration()).await;
-            names.iter_mut().for_each(|(_, segments)| segments.retain(|segment| !found.contains_key(segment)));
+            names.iter_mut().for_each(|(_, missing)| missing.segments.retain(|segment| !found.contains_key(segment)));
         }
-        Ok(names.into_iter().filter(|(_, missing)| !missing.is_empty()).map(|(name, _)| name.into()).collect())
+        names.retain(|(_, missing)| !missing.segments.is_empty() || missing.unread.is_some());
+        Ok(names.into_iter().map(|(name, _)| name.into()).collect())
     }
 
     /// Shards are spread evenly, but one full disk only sends its copies to substitutes, so the median decides.

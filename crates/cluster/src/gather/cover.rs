@@ -436,7 +436,8 @@ impl Gather<'_> {
             let _turn = self.admission.accept(role, shards).await.ok_or_else(declined)?;
             return self.run_here(shards).await.map_err(blame);
         }
-        let task = self.encoded.get_or_init(|| self.task.encode_any()).clone().map_err(Miss::Anywhere)?;
+        let whole = || self.encoded.get_or_init(|| self.task.encode_any()).clone();
+        let task = self.task.encode_any_for(shards).unwrap_or_else(whole).map_err(Miss::Anywhere)?;
         let request = TaskRequest {
             task,
             shards: shards.to_vec(),

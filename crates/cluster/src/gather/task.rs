@@ -23,6 +23,11 @@ pub trait Task: Send + Sync + 'static {
     /// What [`Handler::decode`] is given on other nodes. Called once, and only if another node is asked.
     fn encode(&self) -> Result<Bytes>;
 
+    /// The same for a node that is asked for only these shards, if that is much less. Called for each node that is asked.
+    fn encode_for(&self, _shards: &[Shard]) -> Option<Result<Bytes>> {
+        None
+    }
+
     /// Runs one shard.
     async fn run(&self, shard: Shard) -> Result<Self::Output>;
 
@@ -63,6 +68,7 @@ pub(crate) type AnyOutput = Box<dyn Any + Send>;
 #[async_trait]
 pub trait AnyTask: Send + Sync {
     fn encode_any(&self) -> Result<Bytes>;
+    fn encode_any_for(&self, shards: &[Shard]) -> Option<Result<Bytes>>;
     async fn run_any(&self, shards: &[Shard]) -> Result<Vec<AnyOutput>>;
     async fn combine_any(&self, outputs: Vec<AnyOutput>) -> Result<Vec<AnyOutput>>;
     fn encode_any_output(&self, output: AnyOutput) -> Result<Bytes>;
@@ -81,6 +87,10 @@ fn untyped<T: Task>(outputs: Vec<T::Output>) -> Vec<AnyOutput> {
 impl<T: Task> AnyTask for T {
     fn encode_any(&self) -> Result<Bytes> {
         self.encode()
+    }
+
+    fn encode_any_for(&self, shards: &[Shard]) -> Option<Result<Bytes>> {
+        self.encode_for(shards)
     }
 
     async fn run_any(&self, shards: &[Shard]) -> Result<Vec<AnyOutput>> {

@@ -128,10 +128,11 @@ impl Replicator {
     }
 
     /// Returns only after a look that found every copy in place, since making some takes time in which others can go.
-    pub async fn secure_at_once(&self, segments: &[Segment]) -> Result<()> {
+    /// Each look asks anew which segments are `due`.
+    pub async fn secure_at_once<F: Future<Output = Result<Vec<Segment>>>>(&self, due: impl Fn() -> F) -> Result<()> {
         let deadline = Instant::now() + self.context.unreachable_timeout();
         let mut looks = 0;
-        while !self.secure(segments).await? {
+        while !self.secure(&due().await?).await? {
             looks += 1;
             if looks < LOOKS_MIN {
                 continue;
@@ -173,29 +174,6 @@ impl Replicator {
                 short.entry(segment).or_default().extend(found);
             }
             short.retain(|segment, copies| !map.are_enough(segment.home(map.shard_count()), copies));
-        }
-        short
-    }
-
-    /// What this node's statements read that no name need list: their shuffles, and versions that have been superseded.
-    /// A holder cannot know that it owes these, so the reader's node sees to their copies. Of a manifest that is yet to be
-    /// [loaded](super::manifests::Manifests::load_held) it has only the manifest itself.
-    pub fn being_read(&self) -> BTreeSet<Segment> {
-        let mut segments = self.scratch.kept();
-        for pin in self.catalog.superseded_pins() {
-            segments.insert(pin.id);
-            segments.extend(pin.segments());
-        }
-        segments
-    }
-
-    /// As [`Replicator::find_short`], but only those that are still being read, and have a copy to make more from.
-    pub async fn find_short_being_read(&self, view: &View, segments: &[Segment]) -> BTreeMap<Segment, Vec<NodeId>> {
-        let mut short = self.find_short(view, segments, None).await;
-        if !short.is_empty() {
-            // The statement may have ended, and the others have collected theirs.
-            let being_read = self.being_read();
-            short.retain(|segment, copies| !copies.is_empty() && being_read.contains(segment));
         }
         short
     }

@@ -175,7 +175,7 @@ impl Fetcher {
     }
 
     /// Reads a segment from other nodes without keeping it.
-    async fn borrow(&self, segment: Segment) -> Result<Bytes> {
+    pub async fn borrow(&self, segment: Segment) -> Result<Bytes> {
         let memory = Aligned::with_capacity(segment.bytes() as usize);
         let mut download = Download { segment, offset: 0, receiver: None, memory, was_declined: false };
         self.download(&mut download, &[], Instant::now() + self.context.unreachable_timeout()).await?;

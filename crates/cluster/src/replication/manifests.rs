@@ -10,6 +10,7 @@ use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
 use super::fetch::Fetcher;
+use super::tree::vouch::Claim;
 use crate::catalog::lease::CatalogClient;
 use crate::catalog::record;
 use crate::catalog::snapshot::{Pin, Snapshot};
@@ -33,23 +34,21 @@ pub(crate) struct LiveSet {
 }
 
 impl LiveSet {
-    /// Manifests included. These are the whole cluster's, so a node should keep only those that concern it.
-    pub fn segments(&self) -> impl Iterator<Item = Segment> {
-        self.snapshots.iter().flat_map(Snapshot::segments).chain(&self.manifests).copied()
-    }
-
     pub fn manifests(&self) -> BTreeSet<Segment> {
         self.manifests.iter().copied().collect()
     }
 
-    /// Those of the segments that are not among these.
-    pub fn unlisted(&self, mut segments: BTreeSet<Segment>) -> BTreeSet<Segment> {
-        if !segments.is_empty() {
-            for segment in self.segments() {
-                segments.remove(&segment);
-            }
+    /// Those that cover all that could be read.
+    pub fn claims(&self) -> impl Iterator<Item = Claim> {
+        self.snapshots.iter().flat_map(Claim::all_of).chain(self.manifests.iter().copied().map(Claim::File))
+    }
+
+    /// Those of the claims that are not among its own.
+    pub fn unclaimed(&self, mut claims: BTreeSet<Claim>) -> BTreeSet<Claim> {
+        if !claims.is_empty() {
+            self.claims().for_each(|claim| _ = claims.remove(&claim));
         }
-        segments
+        claims
     }
 }
 

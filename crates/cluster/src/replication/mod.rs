@@ -1,7 +1,9 @@
-//! Where segments' bytes are: reading them from wherever they lie (`fetch`, `manifests`, `names`), giving new ones their three
-//! `copies`, and the `repair` that restores lost copies and collects garbage and `surplus`. `scratch` segments have a collector of their own.
+//! Where segments' bytes are: reading them from wherever they lie (`fetch`, `manifests`, `tree`, `names`), giving new ones their three
+//! `copies`, and the `repair` that restores lost copies and sheds `surplus` and garbage (`collect`). `scratch` segments have a collector of their own.
 //! So have the files that a recovery has `given_up`.
 
+pub(crate) mod agenda;
+mod collect;
 pub(crate) mod copies;
 pub(crate) mod fetch;
 pub(crate) mod given_up;
@@ -10,3 +12,4 @@ pub(crate) mod names;
 pub(crate) mod repair;
 pub(crate) mod scratch;
 pub(crate) mod surplus;
+pub(crate) mod tree;

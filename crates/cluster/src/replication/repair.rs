@@ -1,12 +1,9 @@
 //! Each node makes its own disk match the catalog: it fetches what it owes, sheds what others now hold,
 //! and collects what nothing names.
 //!
-//! Collection cannot race with a commit. A segment carries the number of the write that staged it, which
-//! is the catalog's revision when that write began. A view at that revision or later shows whether the
-//! write still runs, and once it does not, no manifest can ever take up a segment of it that none lists
-//! now (`change`). So what one view finds to be garbage is garbage for ever, however stale the view. But a catalog that
-//! forgets gives the same numbers to new writes, so a view judges only files that were here before that can have happened.
-//! It may also forget that a write has ended, so the files of one whose swap may yet arrive wait until it cannot.
+//! A pass reads the lists of the shards that the node holds or has files of. Most passes look only at the files that have come since
+//! the last, and at those in lists that have changed (`agenda`). A *survey* is a pass that looks at all: it follows each change
+//! of the map, and finds what was lost behind the node's back.
 //!
 //! No copy waits for its holder. One that has no room, or whose disk has failed, has substitutes keep its copies.
 //! Nor does a copy wait for a file that cannot be removed.
@@ -20,26 +17,27 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::task::coop::consume_budget;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
+use super::agenda::{Agenda, held_shards};
 use super::copies::Replicator;
 use super::fetch::Fetcher;
-use super::manifests::{LiveSet, Manifests};
+use super::manifests::Manifests;
 use super::scratch::is_scratch;
 use super::surplus::Surplus;
+use super::tree::Trees;
+use super::tree::vouch::Claim;
 use crate::catalog::lease::CatalogClient;
 use crate::catalog::record::Revision;
-use crate::catalog::snapshot::Manifest;
 use crate::catalog::view::View;
 use crate::context::UNREACHABLE_TIMEOUT;
 use crate::disk::Disk;
-use crate::encoding::decode;
 use crate::placement::COPIES;
-use crate::{Error, NodeId, Place, Result, Segment, Shard, WriteId};
+use crate::{Error, NodeId, Result, Segment, Shard};
 
-/// A pass also follows every change in the catalog, but not more often than `PASS_GAP` allows.
-const PASS_EVERY: Duration = Duration::from_secs(30);
+const SURVEY_EVERY: Duration = Duration::from_secs(30);
+/// A pass follows every change in the catalog that concerns the node, but not more often than this allows.
 const PASS_GAP: Duration = Duration::from_millis(500);
 const UNFINISHED_PASS_GAP: Duration = Duration::from_secs(2);
 /// What repair and scrubbing may take from a node that is also serving.
@@ -77,12 +75,13 @@ struct Restoration {
 
 /// Keeps this node's disk as the catalog says it should be.
 pub(crate) struct Repair {
-    disk: Arc<dyn Disk>,
-    catalog: Arc<CatalogClient>,
+    pub(super) disk: Arc<dyn Disk>,
+    pub(super) catalog: Arc<CatalogClient>,
     fetcher: Arc<Fetcher>,
     manifests: Arc<Manifests>,
     surplus: Arc<Surplus>,
-    replicator: Arc<Replicator>,
+    pub(super) replicator: Arc<Replicator>,
+    pub(super) trees: Arc<Trees>,
     wanted: Notify,
     /// The shards of which this node held every segment at the last pass.
     whole_shards: Mutex<BTreeSet<Shard>>,
@@ -93,9 +92,9 @@ pub(crate) struct Repair {
     /// The segments of running writes that were here at the last pass.
     unnamed: Mutex<BTreeSet<Segment>>,
     /// Those that no name listed at the last pass, and that this node's statements were reading.
-    being_read: Mutex<BTreeSet<Segment>>,
+    being_read: Mutex<BTreeSet<Claim>>,
     /// Those whose writes were above the catalog's revision at the last pass.
-    ahead: Mutex<BTreeSet<Segment>>,
+    pub(super) ahead: Mutex<BTreeSet<Segment>>,
     /// See [`Repair::cannot_list`].
     cannot_list: AtomicBool,
     /// Set once the node knows which shards it has.
@@ -112,6 +111,7 @@ impl Repair {
         manifests: &Arc<Manifests>,
         surplus: &Arc<Surplus>,
         replicator: &Arc<Replicator>,
+        trees: &Arc<Trees>,
     ) -> Arc<Repair> {
         Arc::new(Repair {
             disk: disk.clone(),
@@ -120,6 +120,7 @@ impl Repair {
             manifests: manifests.clone(),
             surplus: surplus.clone(),
             replicator: replicator.clone(),
+            trees: trees.clone(),
             wanted: Notify::new(),
             whole_shards: Mutex::default(),
             first_fetched: AtomicUsize::default(),
@@ -133,6 +134,7 @@ impl Repair {
         })
     }
 
+    /// Asks for a survey.
     pub fn wake(&self) {
         self.wanted.notify_one();
     }
@@ -148,86 +150,119 @@ impl Repair {
     }
 
     pub async fn keep_copies(self: Arc<Self>) {
+        let (mut agenda, mut survey_at, mut left) = (Agenda::default(), Instant::now(), Left::Nothing);
         loop {
-            let left = self.pass().await;
-            let pause = match left.inspect_err(|error| tracing::warn!(%error, "repair failed")) {
-                Ok(Left::Work) => continue,
-                Ok(Left::Nothing) => PASS_EVERY,
-                Ok(Left::Waiting) | Err(_) => UNFINISHED_PASS_GAP,
+            agenda.note_arrivals(self.disk.take_arrivals());
+            let view = self.catalog.view();
+            let is_survey = Instant::now() >= survey_at || agenda.needs_survey(&view) || self.is_leaving(&view);
+            let is_due = is_survey || left != Left::Nothing || agenda.is_due(&view);
+            drop(view);
+            if is_due {
+                let passed = self.pass(&mut agenda, is_survey).await;
+                if matches!(passed, Ok(Left::Work) | Err(_)) {
+                    survey_at = Instant::now();
+                } else if is_survey {
+                    survey_at = Instant::now() + SURVEY_EVERY;
+                }
+                left = passed.inspect_err(|error| tracing::warn!(%error, "repair failed")).unwrap_or(Left::Waiting);
+            }
+            let next_at = match left {
+                Left::Work => continue,
+                Left::Nothing => survey_at,
+                Left::Waiting => Instant::now() + PASS_GAP + UNFINISHED_PASS_GAP,
             };
             sleep(PASS_GAP).await;
             tokio::select! {
                 biased;
+                () = self.wanted.notified() => survey_at = Instant::now(),
                 () = self.catalog.reloaded.notified() => {}
-                () = self.wanted.notified() => {}
-                () = sleep(pause) => {}
+                () = sleep_until(next_at) => {}
             }
         }
     }
 
-    async fn pass(&self) -> Result<Left> {
-        let here = self.disk.list().await;
-        self.cannot_list.store(here.is_err(), Ordering::Relaxed);
-        let mut here = here?;
-        let quarantined = tolerate(self.disk.list_quarantined().await).unwrap_or_default();
+    async fn pass(&self, agenda: &mut Agenda, is_survey: bool) -> Result<Left> {
+        let here = if is_survey { self.list_disk().await? } else { self.present(&agenda.unsettled).await };
+        let quarantined = BTreeSet::from_iter(tolerate(self.disk.list_quarantined().await).unwrap_or_default());
+        let files = &here | &quarantined;
         let remembered_until = self.catalog.vouches_until(Revision::MAX);
         let view = self.catalog.view();
+        if !is_survey && agenda.needs_survey(&view) {
+            return Ok(Left::Work);
+        }
+        let has_news = agenda.take_news(&view);
         let live = self.manifests.live(view.state.pins()).await;
-        let has_read_all = live.unread == 0;
         let has_read_held = self.manifests.load_held().await.is_empty();
-        let being_read = live.unlisted(self.replicator.being_read());
-        let live = concerning(&view, live, here.iter().chain(&quarantined));
+        let (being_read, manifests) = (self.trees.being_read_beside(&live), live.manifests());
+        drop(live);
+
+        // A writer's own copy of another shard's file is shed in a moment, and is not worth reading that shard's lists for.
+        let open = view.state.open_writes()?;
+        let stays = |it: &&Segment| !open.contains(&it.write()) && !is_scratch(it) && !agenda.fresh.contains(it);
+        let mut shards = held_shards(&view);
+        shards.extend(files.iter().filter(stays).filter_map(Segment::shard));
+        let before = std::mem::take(&mut agenda.named);
+        agenda.named =
+            UNREACHABLE_TIMEOUT.scope(Duration::ZERO, self.trees.part(manifests.clone(), shards, &[&before])).await;
+        let dropped = if is_survey { BTreeSet::new() } else { &before.beyond(&agenda.named) - &files };
         let is_owed = |segment: &Segment| view.me.is_some_and(|me| view.map.holders_of(segment).contains(&me));
-        let owed: Vec<_> = live.iter().copied().filter(is_owed).collect();
-        let absent: Vec<_> = owed.iter().filter(|segment| here.binary_search(segment).is_err()).copied().collect();
-        self.note_whole_shards(&view, &absent);
+        let (owed, absent) = if is_survey {
+            let owed = BTreeSet::from_iter(agenda.named.segments().filter(is_owed));
+            (owed.clone(), &owed - &here)
+        } else {
+            let still_missing = &agenda.missing - &agenda.named.unlisted(agenda.missing.clone());
+            let owed = agenda.named.beyond(&before).into_iter().filter(is_owed).chain(still_missing).collect();
+            let present = self.present(&owed).await;
+            (owed.clone(), &owed - &present)
+        };
+        self.note_whole_shards(&view, absent.iter().chain(&agenda.named.unread));
+        let unnamed = agenda.named.unlisted(files.clone());
+        let named = &files - &unnamed;
+        let surplus = Vec::from_iter((&named & &here).into_iter().filter(|it| it.shard().is_some() && !is_owed(it)));
 
         // Collecting comes first, as it may free the room that fetching needs.
-        let open = view.state.open_writes()?;
-        let is_open = |write: WriteId| write.0 > view.revision || open.contains(&write);
-        let ended = here.iter().chain(&quarantined).copied().filter(|segment| !is_open(segment.write()));
-        let is_proof = has_read_all && remembered_until.is_some() && !view.state.is_migrating;
-        let mut garbage = if is_proof { self.find_garbage(&view, &live, ended.collect()).await? } else { None };
-        let has_spared = match (&mut garbage, remembered_until) {
-            (Some(garbage), Some(until)) => self.spare_interrupted(&view, until, garbage).await,
-            _ => false,
-        };
-        if garbage.as_ref().is_some_and(|garbage| !garbage.is_empty()) {
-            self.catalog.save_seen().await;
-        }
-        let mut removed = Ok(());
-        for segment in garbage.iter().flatten() {
-            removed = removed.and(self.disk.remove(*segment).await);
-        }
-        let files = [&here[..], &quarantined].concat();
-        let are_judged = is_proof && tolerate(self.collect_given_up(&view, &live, files).await) == Some(true);
-        let is_collected = tolerate(removed).is_some() && garbage.is_some() && !has_spared && are_judged;
-        here.retain(|segment| garbage.as_ref().is_none_or(|garbage| !garbage.contains(segment)));
+        let verdict = self.collect(&view, remembered_until, agenda, &unnamed).await?;
         let view = view.without_names();
+        let spared = unnamed.difference(&verdict.garbage).filter(|segment| !is_scratch(segment));
+        agenda.unsettled = spared.chain(&surplus).chain(&dropped).copied().collect();
 
         let restoration = self.restore(&view, &owed, absent).await;
-        self.note_whole_shards(&view, &restoration.missing);
+        self.note_whole_shards(&view, restoration.missing.iter().chain(&agenda.named.unread));
+        agenda.missing = restoration.missing.iter().copied().collect();
         let has_substitutes = restoration.is_disk_at_fault && self.secure(&view, &restoration.missing).await;
+        let has_read_all = agenda.named.unread.is_empty();
         let is_whole =
             has_read_all && !restoration.is_out_of_time && (restoration.missing.is_empty() || has_substitutes);
         self.catalog.context.standing.lock().whole_by_map = if is_whole { view.map_stamp } else { 0 };
 
-        let unnamed = here.iter().copied().filter(|segment| open.contains(&segment.write()));
-        let are_unnamed_secure = self.secure_unnamed(&view, unnamed.collect()).await?;
-        let are_read_secure = self.secure_being_read(&view, being_read).await && has_read_held;
+        let of_open_writes = here.iter().copied().filter(|segment| open.contains(&segment.write()));
+        let are_unnamed_secure = self.secure_unnamed(&view, of_open_writes.collect()).await?;
+        let are_read_secure = self.secure_being_read(&view, being_read, manifests).await && has_read_held;
 
-        let is_surplus = |segment: &Segment| {
-            live.contains(segment) && owed.binary_search(segment).is_err() && segment.place() != Place::Replicated
-        };
-        let surplus: Vec<_> = here.iter().copied().filter(is_surplus).collect();
         let is_shed = view.me.is_none() || tolerate(self.surplus.shed(&view, &surplus).await) == Some(true);
         let is_leaving = self.is_leaving(&view);
-        if is_leaving && self.hand_over(&view, &live, &garbage.unwrap_or_default()).await? {
+        if is_leaving && self.hand_over(&view, &named, &verdict.garbage).await? {
             self.drained.cancel();
         }
+        let is_collected = has_read_all && verdict.is_final && (dropped.is_empty() || !has_news);
         let is_done =
             is_collected && restoration.missing.is_empty() && are_unnamed_secure && are_read_secure && is_shed;
         Ok(if restoration.is_out_of_time { Left::Work } else { Left::waiting_if(!is_done || is_leaving) })
+    }
+
+    async fn list_disk(&self) -> Result<BTreeSet<Segment>> {
+        let here = self.disk.list().await;
+        self.cannot_list.store(here.is_err(), Ordering::Relaxed);
+        here.map(BTreeSet::from_iter)
+    }
+
+    /// Those of the segments that have a file here.
+    async fn present(&self, segments: &BTreeSet<Segment>) -> BTreeSet<Segment> {
+        let mut present = BTreeSet::new();
+        for &segment in segments {
+            present.extend((self.disk.has_file(segment).await == Ok(true)).then_some(segment));
+        }
+        present
     }
 
     fn is_leaving(&self, view: &View) -> bool {
@@ -288,11 +323,11 @@ impl Repair {
         Ok(false)
     }
 
-    /// See [`Replicator::being_read`]. Most statements are over before the next pass, so what is new is left to that.
-    async fn secure_being_read(&self, view: &View, segments: BTreeSet<Segment>) -> bool {
-        let before = std::mem::replace(&mut *self.being_read.lock(), segments.clone());
-        let (due, new): (Vec<_>, Vec<_>) = segments.into_iter().partition(|segment| before.contains(segment));
-        let short = self.replicator.find_short_being_read(view, &due).await;
+    /// Most statements are over before the next pass, so what is new is left to that.
+    async fn secure_being_read(&self, view: &View, claims: BTreeSet<Claim>, named: BTreeSet<Segment>) -> bool {
+        let before = std::mem::replace(&mut *self.being_read.lock(), claims.clone());
+        let (due, new): (BTreeSet<_>, BTreeSet<_>) = claims.into_iter().partition(|claim| before.contains(claim));
+        let short = self.trees.find_short_being_read(view, due, named).await;
         let are_secure = short.is_empty() && new.is_empty();
         self.have_copied(view, short).await;
         are_secure
@@ -327,73 +362,15 @@ impl Repair {
         }
     }
 
-    fn note_whole_shards(&self, view: &View, missing: &[Segment]) {
-        let held = (0..view.map.shard_count()).filter(|&shard| holds(view, shard));
-        let whole = held.filter(|&shard| missing.iter().all(|segment| segment.place() != Place::Shard(shard)));
-        *self.whole_shards.lock() = whole.collect();
+    fn note_whole_shards<'a>(&self, view: &View, missing: impl Iterator<Item = &'a Segment>) {
+        *self.whole_shards.lock() = &held_shards(view) - &missing.filter_map(Segment::shard).collect();
         self.begun.cancel();
     }
 
-    /// Those of the segments of ended writes that nothing names, unless a manifest cannot be read.
-    async fn find_garbage(
-        &self,
-        view: &View,
-        live: &BTreeSet<Segment>,
-        mut garbage: BTreeSet<Segment>,
-    ) -> Result<Option<BTreeSet<Segment>>> {
-        garbage.retain(|segment| !live.contains(segment));
-        let superseded = view.state.superseded.iter().map(|(.., it)| (it.manifest, it.carried));
-        let proposed = view.state.proposed_manifests()?.into_iter().map(|manifest| (manifest, false));
-        for (manifest, is_listed_elsewhere) in superseded.chain(proposed) {
-            garbage.remove(&manifest);
-            if !is_listed_elsewhere && !garbage.is_empty() {
-                // It may have been released and collected since this view, so it is not waited for.
-                let Ok(manifest) = UNREACHABLE_TIMEOUT.scope(Duration::ZERO, self.fetcher.read(manifest)).await else {
-                    return Ok(None);
-                };
-                let manifest: Manifest = decode(&manifest)?;
-                for segment in &manifest.segments {
-                    garbage.remove(segment);
-                }
-            }
-        }
-        Ok(Some(garbage))
-    }
-
-    /// See [`super::given_up`]. The view may just lag behind a write, so a file that is new here is left to the next pass. Tells
-    /// whether all were judged.
-    async fn collect_given_up(&self, view: &View, live: &BTreeSet<Segment>, files: Vec<Segment>) -> Result<bool> {
-        if self.catalog.highest_seen().epoch == 0 {
-            return Ok(true);
-        }
-        let ahead = BTreeSet::from_iter(files.into_iter().filter(|it| it.write().0 > view.revision && !is_scratch(it)));
-        let before = std::mem::replace(&mut *self.ahead.lock(), ahead.clone());
-        let (due, new): (BTreeSet<_>, BTreeSet<_>) = ahead.into_iter().partition(|segment| before.contains(segment));
-        let Some(unnamed) = self.find_garbage(view, live, due).await? else { return Ok(false) };
-        if !unnamed.is_empty() {
-            self.replicator.given_up.collect(&self.catalog, &*self.disk, unnamed).await?;
-        }
-        Ok(new.is_empty())
-    }
-
-    /// Takes the segments of interrupted writes out of the garbage, if the catalog could yet forget that those failed. Tells
-    /// whether it took any.
-    async fn spare_interrupted(&self, view: &View, remembered_until: Instant, garbage: &mut BTreeSet<Segment>) -> bool {
-        let interrupted = view.state.writes.values().filter(|write| write.record.was_interrupted());
-        let interrupted = BTreeSet::from_iter(interrupted.map(|write| write.id));
-        let is_interrupted = |segment: &Segment| interrupted.contains(&segment.write());
-        if !garbage.iter().any(is_interrupted) || (self.catalog.has_margin().await && Instant::now() < remembered_until)
-        {
-            return false;
-        }
-        garbage.retain(|segment| !is_interrupted(segment));
-        true
-    }
-
     /// Fetches what is absent or damaged of the segments that this node owes.
-    async fn restore(&self, view: &View, owed: &[Segment], absent: Vec<Segment>) -> Restoration {
+    async fn restore(&self, view: &View, owed: &BTreeSet<Segment>, absent: BTreeSet<Segment>) -> Restoration {
         let mut restoration = Restoration::default();
-        let mut missing = BTreeSet::from_iter(absent);
+        let mut missing = absent;
         let began = Instant::now();
         for &segment in owed {
             // There may be thousands, and scenarios share this thread.
@@ -407,9 +384,11 @@ impl Repair {
                 break;
             }
         }
-        let mut queue = VecDeque::from_iter(missing);
-        queue.rotate_left(self.first_fetched.load(Ordering::Relaxed) % queue.len().max(1));
+        // Shard by shard, so that each can serve as soon as may be.
         let home = |segment: &Segment| segment.home(view.map.shard_count());
+        let mut queue = VecDeque::from_iter(missing);
+        queue.make_contiguous().sort_by_key(home);
+        queue.rotate_left(self.first_fetched.load(Ordering::Relaxed) % queue.len().max(1));
         let mut searched = BTreeSet::new();
         let mut copied_for = Duration::ZERO;
         while !queue.is_empty() && !restoration.is_disk_at_fault && self.catalog.view().map_stamp == view.map_stamp {
@@ -477,32 +456,10 @@ impl Repair {
 }
 
 /// For a failure that must not hold up the work on other files.
-fn tolerate<T>(outcome: Result<T>) -> Option<T> {
+pub(super) fn tolerate<T>(outcome: Result<T>) -> Option<T> {
     outcome.inspect_err(|error| tracing::warn!(%error, "repair passes over a part of the store that fails")).ok()
 }
 
 fn time_to_copy(bytes: u64) -> Duration {
     Duration::from_secs_f64(bytes as f64 / REPAIR_BYTES_A_SECOND)
-}
-
-fn holds(view: &View, shard: Shard) -> bool {
-    view.me.is_some_and(|me| view.map.holders(shard).contains(&me))
-}
-
-/// The named segments of the shards that a node holds or has anything of.
-fn concerning<'a>(view: &View, live: LiveSet, here: impl Iterator<Item = &'a Segment>) -> BTreeSet<Segment> {
-    let shard_count = view.map.shard_count();
-    let mut concerns: Vec<_> = (0..shard_count).map(|shard| holds(view, shard)).collect();
-    for segment in here {
-        if let Place::Shard(shard) = segment.place()
-            && shard < shard_count
-        {
-            concerns[shard as usize] = true;
-        }
-    }
-    let is_of_concern = |segment: &Segment| match segment.place() {
-        Place::Shard(shard) => concerns[shard as usize],
-        Place::Replicated => true,
-    };
-    live.segments().filter(is_of_concern).collect()
 }

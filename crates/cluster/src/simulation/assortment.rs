@@ -207,7 +207,7 @@ async fn replace_if_admitted(world: &Arc<World>, twin: &Node) {
 async fn watch(world: &World) {
     let named = async |node: &Node| {
         let view = node.catalog.refresh().await.ok()?;
-        Some(BTreeSet::from_iter(node.manifests.live(view.state.pins()).await.segments()))
+        super::trees::named(node, &view).await
     };
     let copies = |segment| world.machines.lock().iter().filter(|it| it.disk.contains_key(&segment)).count();
     let look = async |node: &Node| {

@@ -146,7 +146,7 @@ pub async fn read(world: &Arc<World>, index: usize, name: &'static str, hold: Du
 /// A manifest with all the segments of an older one, and then these.
 pub fn listing(kept: Option<Snapshot>, staged: &[Staged]) -> Change {
     let segments = kept.iter().flat_map(Snapshot::segments).copied().chain(staged.iter().map(Staged::segment));
-    Change::Put { body: Bytes::new(), segments: segments.collect(), sources: Vec::from_iter(kept) }
+    Change::Put { body: Bytes::new(), segments: segments.collect(), trees: Vec::new(), sources: Vec::from_iter(kept) }
 }
 
 pub fn all_shards(node: &Node) -> Vec<Shard> {

@@ -138,7 +138,7 @@ async fn an_acknowledgement_waits_for_a_node_that_takes_copies_before_the_map_ha
     sleep(MINUTE).await;
     assert_eq!(writer.catalog.view().map.up().count(), 2);
     let began = Instant::now();
-    assert!(writer.replicator.secure_at_once(table.segments()).await.is_err());
+    assert!(writer.replicator.secure_at_once(|| std::future::ready(Ok(table.segments().to_vec()))).await.is_err());
     let waited = began.elapsed().checked_sub(writer.context.unreachable_timeout());
     assert!(waited.is_some_and(|beyond| beyond < Duration::from_secs(1)), "it gave up after {:?}", began.elapsed());
 

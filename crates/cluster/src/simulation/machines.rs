@@ -170,7 +170,20 @@ impl Keys for BTreeMap<String, Stored> {
 #[async_trait]
 impl Disk for Port {
     async fn holds(&self, segment: Segment) -> Result<bool> {
+        self.world().machines.lock()[self.node].looked_at.insert(segment);
+        if self.is_inherited(segment) {
+            sleep(Duration::from_secs(60)).await;
+            self.world().machines.lock()[self.node].unverified.remove(&segment);
+        }
         self.on_disk(|machine| !machine.is_unreadable && machine.disk.contains_key(&segment)).await
+    }
+
+    fn is_inherited(&self, segment: Segment) -> bool {
+        self.world().machines.lock()[self.node].unverified.contains(&segment)
+    }
+
+    fn take_arrivals(&self) -> Vec<Segment> {
+        std::mem::take(&mut self.world().machines.lock()[self.node].arrivals)
     }
 
     async fn scrub(&self, segment: Segment) -> Result<bool> {
@@ -255,7 +268,12 @@ impl Receiver for (Port, Vec<u8>) {
         let began = Instant::now();
         port.world().wait_while(|machines| began.elapsed() < machines[port.node].writes_take).await;
         let fits = |machine: &Machine| !machine.is_full && machine.fits_bytes.is_none_or(|it| segment.bytes() <= it);
-        let stored = port.writing(|machine| fits(machine).then(|| machine.disk.insert(segment, content.into())));
+        let stored = port.writing(|machine| {
+            fits(machine).then(|| {
+                machine.arrivals.push(segment);
+                machine.disk.insert(segment, content.into())
+            })
+        });
         stored.await?.map(drop).ok_or_else(|| Error::DiskFull("the disk is full".into()))
     }
 }

@@ -4,7 +4,7 @@
 //! Clients append, replace, drop and read throughout, and `history` holds what they saw to the promises.
 //! In a *mild* run two nodes at a time are killed, paused or lose their disks, and no read may be refused
 //! or slow. In a *wild* run the network and the catalog fail too, and reads must only not be wrong. After
-//! either, the disks must come to hold exactly what the catalog names. `transactions` is a second load under the same faults,
+//! either, the disks must come to hold exactly what the catalog names. `transactions` is a second load under the same faults, with or without `trees`,
 //! and `keeping` has the faults that last: failed disks, crash loops and retirements. `assortment` draws from all of
 //! these at once, with twins, cloned disks and false catalogs. `voting` runs the voters' supervision on a model of etcd.
 //!
@@ -28,6 +28,7 @@ mod senders;
 mod stepping_aside;
 mod stranded;
 mod transactions;
+mod trees;
 mod voting;
 mod world;
 mod zones;
@@ -70,10 +71,19 @@ fn simulate(seed: u64) -> u64 {
 
 /// The same faults, under commits of several names.
 fn simulate_transactions(seed: u64) -> u64 {
+    simulate_tables(seed, false)
+}
+
+/// The same, where the tables have their files in lists.
+fn simulate_trees(seed: u64) -> u64 {
+    simulate_tables(seed, true)
+}
+
+fn simulate_tables(seed: u64, has_trees: bool) -> u64 {
     println!("seed {seed}");
     paused_runtime().block_on(async {
         let world = World::found(seed).await;
-        let (load, clients) = transactions::Load::start(&world);
+        let (load, clients) = transactions::Load::start(&world, has_trees);
         rounds(&world).await;
         load.stop(clients).await;
         await_tidy(&world).await;
@@ -109,8 +119,8 @@ async fn fewest_copies(world: &World) -> Option<usize> {
         !(machine.is_paused || machine.is_stalled || machine.is_crashing)
     };
     let node = world.nodes().into_iter().filter(is_spared).find_map(|node| world.serving(node))?;
-    let live = node.manifests.live(node.catalog.refresh().await.ok()?.state.pins()).await;
-    (live.unread == 0).then(|| live.segments().map(|segment| world.copies_of(&segment)).min().unwrap_or(COPIES))
+    let named = trees::named(&node, &node.catalog.refresh().await.ok()?).await?;
+    Some(named.iter().map(|segment| world.copies_of(segment)).min().unwrap_or(COPIES))
 }
 
 async fn await_tidy(world: &World) {
@@ -174,7 +184,7 @@ async fn tidy(world: &World) {
         sleep(Duration::from_secs(2)).await;
         let Some(node) = world.serving(world.any_node()) else { continue };
         let Ok(view) = node.catalog.refresh().await else { continue };
-        let live: BTreeSet<_> = node.manifests.live(view.state.pins()).await.segments().collect();
+        let Some(live) = trees::named(&node, &view).await else { continue };
         let is_tidy = |index: usize| {
             let Some(id) = view.map.find(&world::address(index)) else { return false };
             let owed = live.iter().filter(|segment| view.map.holders_of(segment).contains(&id));
@@ -215,6 +225,11 @@ fn commits_of_several_names_are_whole_and_pins_hold_under_faults() {
     for_each_seed(simulate_transactions);
 }
 
+#[test]
+fn so_they_do_where_tables_are_trees() {
+    for_each_seed(simulate_trees);
+}
+
 fn for_each_seed(simulate: fn(u64) -> u64) {
     let seeds = std::env::var("SEEDS").unwrap_or_else(|_| SEEDS_BY_DEFAULT.into());
     let (first, end) = seeds.split_once("..").expect("SEEDS is a range, such as 0..100");
@@ -228,5 +243,6 @@ fn a_seed_replays_exactly() {
     for seed in 0..5 {
         assert_eq!(simulate(seed), simulate(seed));
         assert_eq!(simulate_transactions(seed), simulate_transactions(seed));
+        assert_eq!(simulate_trees(seed), simulate_trees(seed));
     }
 }

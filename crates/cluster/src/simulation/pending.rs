@@ -22,7 +22,9 @@ async fn write_value(node: &Node) -> Result<()> {
 
 /// It is begun under the first name.
 async fn write_two_names(node: &Node) -> Result<()> {
-    let put = |name: &str| (name.into(), Change::Put { body: Bytes::new(), segments: vec![], sources: vec![] });
+    let put = |name: &str| {
+        (name.into(), Change::Put { body: Bytes::new(), segments: vec![], trees: vec![], sources: vec![] })
+    };
     let decide = async |_| Ok(Decision { changes: ["first", "second"].map(put).into(), ..Decision::default() });
     node.committer.begin("first", Bytes::new()).await?.commit(vec![], decide).await
 }

@@ -126,7 +126,7 @@ async fn a_superseded_version_is_repaired_while_it_is_held_though_it_is_yet_to_b
         let segments = load(&writer, "table").await;
         let pin = reader.catalog.binding(&name_key("table")).await.unwrap().unwrap().pin.unwrap();
         load(&writer, "table").await;
-        if pin.segments().is_empty() {
+        if pin.loaded().is_none() {
             break (pin, segments);
         }
     };

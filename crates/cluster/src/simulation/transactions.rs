@@ -2,7 +2,8 @@
 //!
 //! Each transaction appends its number to two of three tables. A reader must find every number in both of its tables or
 //! in neither. Meanwhile tables are rewritten, which frees their old segments, and old versions are given second names,
-//! which must keep them readable for as long as they have those.
+//! which must keep them readable for as long as they have those. With trees, files move into lists and are merged there, and
+//! a pin may be a manifest of its own that borrows the tree.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -15,10 +16,11 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use super::client::listing;
+use super::trees::{adding, item, named, relisting, walk};
 use super::world::World;
 use crate::encoding::{decode, encode};
 use crate::node::Node;
-use crate::{Change, Decision, Error, Names, Place, Result, Snapshot};
+use crate::{Change, Decision, Edit, Error, Names, Place, Result, Snapshot, Staged};
 
 const TABLES: [&str; 3] = ["a", "b", "c"];
 const PINS: [&str; 2] = ["pin 0", "pin 1"];
@@ -44,13 +46,19 @@ struct Transaction {
 
 pub struct Load {
     world: Arc<World>,
+    has_trees: bool,
     ledger: Mutex<Ledger>,
     stop: CancellationToken,
 }
 
 impl Load {
-    pub fn start(world: &Arc<World>) -> (Arc<Load>, JoinSet<()>) {
-        let load = Arc::new(Load { world: world.clone(), ledger: Mutex::default(), stop: CancellationToken::new() });
+    pub fn start(world: &Arc<World>, has_trees: bool) -> (Arc<Load>, JoinSet<()>) {
+        let load = Arc::new(Load {
+            world: world.clone(),
+            has_trees,
+            ledger: Mutex::default(),
+            stop: CancellationToken::new(),
+        });
         let mut clients = JoinSet::new();
         for client in 0..WRITERS + READERS {
             clients.spawn(load.clone().run(client < WRITERS));
@@ -74,6 +82,11 @@ impl Load {
             let node = self.world.serving(index).expect("all nodes serve");
             self.read(&node, 0).await.unwrap_or_else(|error| panic!("node {index} cannot read: {error}"));
         }
+        if self.has_trees {
+            let node = self.world.serving(self.world.nodes()[0]).expect("all nodes serve");
+            let named = named(&node, &node.catalog.view()).await.expect("all lists can be read");
+            assert!(self.world.thinned.lock().is_disjoint(&named), "a node removed a copy that was needed");
+        }
         let ledger = self.ledger.lock();
         let is_refused = |number: &u64| ledger.transactions[*number as usize].is_committed == Some(false);
         assert!(!ledger.seen.iter().any(is_refused), "a refused transaction was seen");
@@ -92,6 +105,7 @@ impl Load {
                 let (faults, was_harmed) = harm();
                 let work = async {
                     match world.draw(0..8) {
+                        0 if is_writer && self.has_trees && world.draw(0..8) > 0 => self.merge(&node).await,
                         0 if is_writer => self.rewrite(&node).await,
                         1 | 2 if is_writer => self.pin(&node).await,
                         _ if is_writer => self.append(&node).await,
@@ -114,7 +128,45 @@ impl Load {
     }
 
     fn any_place(&self, node: &Node) -> Place {
-        Place::Shard(self.world.draw(0..node.catalog.view().map.shard_count().into()) as u32)
+        // Few shards get long lists.
+        let shards = if self.has_trees { 3 } else { node.catalog.view().map.shard_count() };
+        Place::Shard(self.world.draw(0..shards.into()) as u32)
+    }
+
+    async fn appended(&self, node: &Node, old: Option<Snapshot>, staged: &[Staged; 1]) -> Result<Change> {
+        if !self.has_trees {
+            return Ok(listing(old, staged));
+        }
+        let mut loose = Vec::from_iter(old.iter().flat_map(Snapshot::segments).copied().chain([staged[0].segment]));
+        let moved = if loose.len() > 2 { std::mem::take(&mut loose) } else { Vec::new() };
+        relisting(node, staged[0].segment.write(), old, adding(moved), loose).await
+    }
+
+    /// Makes one of two listed files of a shard.
+    async fn merge(&self, node: &Arc<Node>) -> Result<()> {
+        let (table, place) = (self.any_of(&TABLES), self.any_place(node));
+        let write = node.committer.begin(table, Bytes::new()).await?;
+        let id = write.id();
+        let decide = async |names: Names| {
+            let old = names.get(table).await?;
+            let mut files = Vec::new();
+            for &tree in old.iter().flat_map(Snapshot::trees).collect::<Vec<_>>() {
+                let lists = node.trees.lists_of(tree, place.tag()).await?;
+                files.extend(lists.iter().flat_map(|list| &list.items).map(|item| item.segment));
+            }
+            if files.len() < 2 {
+                return Ok(Decision::of(table, Change::Keep));
+            }
+            let at = self.world.draw(0..files.len() as u64 - 1);
+            let numbers = Vec::from_iter(numbers_in(node, &files[at as usize..][..2]).await?);
+            let merged = node.replicator.stage_bytes(id, place, encode(&numbers)).await?;
+            let replaced = [(at, Some(item(merged.segment))), (at + 1, None)].into();
+            let edits = [(place.tag(), Edit { replaced, added: Vec::new() })].into();
+            let loose = Vec::from_iter(old.iter().flat_map(Snapshot::segments).copied());
+            let decision = Decision::of(table, relisting(node, id, old, edits, loose).await?);
+            Ok(Decision { staged: vec![merged], promises_only_new: true, ..decision })
+        };
+        write.commit(Vec::new(), decide).await
     }
 
     async fn append(&self, node: &Arc<Node>) -> Result<()> {
@@ -129,10 +181,12 @@ impl Load {
             let staged =
                 [node.replicator.stage_bytes(write.id(), self.any_place(node), encode(&vec![number as u64])).await?];
             let decide = async |names: Names| {
-                let mut decision = Decision::default();
+                let mut decision = Decision { promises_only_new: self.has_trees, ..Decision::default() };
                 for table in TABLES {
                     if table != spared {
-                        decision.changes.insert(table.into(), listing(names.get(table).await?, &staged));
+                        decision
+                            .changes
+                            .insert(table.into(), self.appended(node, names.get(table).await?, &staged).await?);
                     }
                 }
                 Ok(decision)
@@ -204,8 +258,13 @@ impl Load {
 }
 
 async fn numbers(node: &Arc<Node>, snapshot: Option<Snapshot>) -> Result<BTreeSet<u64>> {
+    let Some(snapshot) = snapshot else { return Ok(BTreeSet::new()) };
+    numbers_in(node, &walk(node, &snapshot).await?.0).await
+}
+
+async fn numbers_in(node: &Node, files: &[crate::Segment]) -> Result<BTreeSet<u64>> {
     let mut numbers = BTreeSet::new();
-    for segment in snapshot.iter().flat_map(Snapshot::segments) {
+    for segment in files {
         for number in decode::<Vec<u64>>(&node.fetcher.read(*segment).await?)? {
             assert!(numbers.insert(number), "transaction {number} shows twice");
         }

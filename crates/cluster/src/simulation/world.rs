@@ -75,6 +75,11 @@ pub struct Machine {
     pub stuck: BTreeSet<Segment>,
     /// Those with damage that only scrubbing finds.
     pub rotten: BTreeSet<Segment>,
+    /// Those that its process has yet to read, which takes a minute for each.
+    pub unverified: BTreeSet<Segment>,
+    /// Those that its process has asked the disk about.
+    pub looked_at: BTreeSet<Segment>,
+    pub arrivals: Vec<Segment>,
     /// How long its disk takes for each segment, beyond the usual.
     pub writes_take: Duration,
     /// Whether its process dies a moment after each start, and is started again.

@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 use super::latency::LatencyClass;
 use crate::catalog::notice::Notice;
 use crate::catalog::record::Revision;
+use crate::replication::tree::relist::{Relisted, Relisting};
+use crate::replication::tree::vouch::Claim;
 use crate::statement::StatementId;
 use crate::{Error, Fault, NodeId, Result, Segment, Shard, WriteId};
 
@@ -102,6 +104,13 @@ pub(crate) enum Request {
     Watch(BTreeSet<String>),
     /// Answer with `Done` only if the segment is missing or damaged here. A file that cannot be read is neither.
     Lacks(Segment),
+    /// Tell with `Held` which of these this node vouches for.
+    Keeps(Vec<Claim>),
+    /// Stage the next lists of some shards, and answer with `Relisted`.
+    Relist {
+        write: WriteId,
+        edits: Vec<Relisting>,
+    },
 }
 
 impl Request {
@@ -125,6 +134,7 @@ pub(crate) enum Reply {
     Ran(TaskResult),
     Chunk(Bytes),
     Held(Vec<bool>),
+    Relisted(Vec<Relisted>),
     Audit(Audit),
     FreeBytes(u64),
     Health(Health),

@@ -18,7 +18,7 @@ pub async fn append(cluster: &Cluster, name: &str, number: u64) -> Result<()> {
         let sources = Vec::from_iter(names.get(name).await?);
         let kept = sources.iter().flat_map(Snapshot::segments).copied();
         let segments = kept.chain(staged.iter().map(Staged::segment)).collect();
-        Ok(Decision::of(name, Change::Put { body: Bytes::new(), segments, sources }))
+        Ok(Decision::of(name, Change::Put { body: Bytes::new(), segments, trees: vec![], sources }))
     };
     write.commit(staged.clone(), decide).await
 }

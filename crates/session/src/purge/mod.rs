@@ -27,8 +27,8 @@ pub(crate) async fn purge(call: &Call, loader: &Loader, scope: &Scope, names: &[
     let mut purged = vec![];
     for name in names {
         let table = &scope.get(Kind::Table, name)?.entry;
-        let tight = table.compacted(load::files_with_tight_bounds(call, table).await?);
-        let next = tight.purged(split_keys_with_rows(call, table).await?);
+        let tight = load::files_with_tight_bounds(call, table).await?;
+        let next = table.purged(tight, split_keys_with_rows(call, table).await?);
         purged.extend(PinnedTable::of(&next));
         call.transaction.put(next, vec![]);
     }

@@ -6,6 +6,7 @@ mod copy_files;
 mod copy_s3;
 mod copy_text;
 mod limits;
+mod lists;
 mod names;
 mod node;
 mod sessions;

@@ -102,7 +102,12 @@ async fn an_unreadable_entry_spoils_no_listing_and_can_be_dropped() {
     client.run("CREATE TABLE sound (n integer)").await;
     let write = node.engine.cluster().begin("strange", ::tables::encode(&"a later note")).await.unwrap();
     assert_eq!(client.run("SELECT count(*) FROM whatif.captures").await, "0");
-    let later = cluster::Change::Put { body: ::tables::encode(&"a later entry"), segments: vec![], sources: vec![] };
+    let later = cluster::Change::Put {
+        body: ::tables::encode(&"a later entry"),
+        segments: vec![],
+        trees: vec![],
+        sources: vec![],
+    };
     write.commit(vec![], async |_| Ok(cluster::Decision::of("strange", later.clone()))).await.unwrap();
 
     assert_eq!(client.run("SELECT name FROM whatif.tables").await, "sound");

@@ -140,6 +140,16 @@ fn so_is_one_on_an_operators_etcd() -> Result<()> {
 }
 
 #[test]
+fn large_entries_get_lists_though_the_node_is_killed_meanwhile() -> Result<()> {
+    let Archived { service, .. } = &mut archived("alone")?;
+    for step in ["listed", "entries", "listed", "converted"] {
+        run_until(service, &format!("listing::loose_files_max=return(0);migrate::{step}=return"))?;
+    }
+    (0..service.node_count()).try_for_each(|node| service.restart(node))?;
+    check_whole(service)
+}
+
+#[test]
 fn a_commit_of_the_migration_may_be_interrupted() -> Result<()> {
     let Archived { service, .. } = &mut archived("alone")?;
     for step in ["manifest", "swapped", "manifest", "announced"] {

@@ -1,0 +1,156 @@
+//! Taking a holder's word for old files, a whole list at a time.
+//!
+//! Only where the holders cannot vouch is a list opened, and its files looked for one by one.
+//!
+//! A process counts a file as a copy once it has read it whole, and after a restart that takes as long as reading the disk. So a
+//! holder that has had no time for that vouches for a file which lies as an earlier process left it. Nothing is ever removed on
+//! such a word: `surplus` and retirement ask for copies that have been read.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use serde::{Deserialize, Serialize};
+use tokio::task::coop::consume_budget;
+use tokio::time::{Instant, timeout_at};
+
+use super::{LISTS_AT_ONCE, Trees};
+use crate::catalog::view::View;
+use crate::context::UNREACHABLE_TIMEOUT;
+use crate::transport::latency::PingTimeout;
+use crate::transport::message::{Reply, Request};
+use crate::{Error, NodeId, Place, Result, Segment, Shard, Snapshot};
+
+/// For how long one request may have a holder read files that it has not read since it started.
+const VERIFY_FOR: Duration = Duration::from_millis(200);
+
+/// What a holder is asked to vouch for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Claim {
+    File(Segment),
+    /// With all that is beneath it.
+    List(Segment),
+}
+
+impl Claim {
+    /// Those that cover a manifest and all that it reaches.
+    pub fn all_of(manifest: &Snapshot) -> impl Iterator<Item = Claim> {
+        let files = manifest.segments().iter().copied().chain([manifest.id()]).map(Claim::File);
+        files.chain(manifest.trees().iter().map(|tree| Claim::List(tree.0)))
+    }
+
+    pub fn segment(self) -> Segment {
+        let (Claim::File(segment) | Claim::List(segment)) = self;
+        segment
+    }
+
+    /// No one node has all that is beneath an index.
+    fn is_of_an_index(self) -> bool {
+        matches!(self, Claim::List(list) if list.place() == Place::Replicated)
+    }
+}
+
+/// What too few holders have vouched for.
+#[derive(Default)]
+pub(crate) struct Unvouched {
+    /// Files and lists. They may yet have copies on other nodes.
+    pub segments: BTreeSet<Segment>,
+    /// Why a list among them could not be opened, so that there may be more.
+    pub unread: Option<Error>,
+}
+
+impl Trees {
+    /// Whatever is claimed and has not all its copies on its holders.
+    pub async fn unvouched(&self, view: &View, claims: BTreeSet<Claim>) -> Unvouched {
+        self.unvouched_by(view, claims, &|shard, nodes| view.map.are_enough(shard, nodes)).await
+    }
+
+    pub async fn unvouched_by(
+        &self,
+        view: &View,
+        mut claims: BTreeSet<Claim>,
+        are_enough: &(dyn Fn(Shard, &[NodeId]) -> bool + Sync),
+    ) -> Unvouched {
+        let mut unvouched = Unvouched::default();
+        while !claims.is_empty() {
+            let mut opening = Vec::new();
+            for (claim, vouchers) in self.vouchers(view, std::mem::take(&mut claims)).await {
+                if claim.is_of_an_index() {
+                    claims.insert(Claim::File(claim.segment()));
+                } else if are_enough(claim.segment().home(view.map.shard_count()), &vouchers) {
+                    continue;
+                } else {
+                    unvouched.segments.insert(claim.segment());
+                }
+                if let Claim::List(list) = claim {
+                    opening.push(self.list(list));
+                }
+            }
+            let mut opened = stream::iter(opening).buffer_unordered(LISTS_AT_ONCE);
+            while let Some(list) = opened.next().await {
+                match list {
+                    Ok(list) => {
+                        claims.extend(list.links.iter().map(|link| Claim::List(link.list)));
+                        claims.extend(list.items.iter().map(|item| Claim::File(item.segment)));
+                    }
+                    Err(error) => unvouched.unread = Some(error),
+                }
+            }
+        }
+        unvouched
+    }
+
+    async fn vouchers(&self, view: &View, claims: BTreeSet<Claim>) -> BTreeMap<Claim, Vec<NodeId>> {
+        let mut asked = BTreeMap::<NodeId, Vec<Claim>>::new();
+        for &claim in claims.iter().filter(|claim| !claim.is_of_an_index()) {
+            let holders = view.map.holders_of(&claim.segment()).iter().filter(|node| view.map.members[node].is_up());
+            holders.for_each(|&holder| asked.entry(holder).or_default().push(claim));
+        }
+        let mut vouchers = BTreeMap::from_iter(claims.into_iter().map(|claim| (claim, Vec::new())));
+        let requests = asked.iter().map(|(&node, claims)| (node, Request::Keeps(claims.clone()))).collect();
+        for (node, reply) in self.peers.broadcast(view, requests, PingTimeout::Ordinary.duration()).await {
+            let Reply::Held(kept) = reply else { continue };
+            for (claim, _) in asked[&node].iter().zip(kept).filter(|(_, is_kept)| *is_kept) {
+                vouchers.entry(*claim).or_default().push(node);
+            }
+        }
+        vouchers
+    }
+
+    /// Whether this disk has each.
+    pub async fn vouch(&self, claims: Vec<Claim>) -> Vec<bool> {
+        let verify_until = Instant::now() + VERIFY_FOR;
+        let mut kept = Vec::with_capacity(claims.len());
+        for claim in claims {
+            kept.push(UNREACHABLE_TIMEOUT.scope(Duration::ZERO, self.keeps_all(claim, verify_until)).await == Ok(true));
+        }
+        kept
+    }
+
+    async fn keeps_all(&self, claim: Claim, verify_until: Instant) -> Result<bool> {
+        let mut due = vec![claim];
+        while let Some(claim) = due.pop() {
+            // There may be thousands, and scenarios share this thread.
+            consume_budget().await;
+            let segment = claim.segment();
+            if !self.catalog.context.pulse.watch(segment, self.keeps(segment, verify_until)).await? {
+                return Ok(false);
+            }
+            if let Claim::List(list) = claim {
+                let list = self.list(list).await?;
+                due.extend(list.links.iter().map(|link| Claim::List(link.list)));
+                due.extend(list.items.iter().map(|item| Claim::File(item.segment)));
+            }
+        }
+        Ok(true)
+    }
+
+    async fn keeps(&self, segment: Segment, verify_until: Instant) -> Result<bool> {
+        if Instant::now() < verify_until
+            && let Ok(is_held) = timeout_at(verify_until, self.disk.holds(segment)).await
+        {
+            return is_held;
+        }
+        Ok(self.disk.is_inherited(segment) || self.disk.holds(segment).await?)
+    }
+}

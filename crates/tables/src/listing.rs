@@ -1,0 +1,140 @@
+//! From an entry to a manifest: which files stay loose, and which go into the lists of their shards.
+//!
+//! A manifest is written whole by each commit, and read by every node that scans. So it keeps only so many loose files. Past that,
+//! a table's commit moves those of the fullest shards to their lists, and a capture's moves all. An entry's own relations share
+//! one tree, in which a label tells their files apart. A relation that is borrowed stays in its table's tree.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use cluster::{Change, Cluster, Draft, Edit, Item, Shard, WriteId};
+use exact::Result;
+use language::Kind;
+
+use crate::entry::{Entry, Found};
+use crate::errors::{encode, from_cluster};
+use crate::file::File;
+use crate::listed::{Labelled, Listed};
+
+const LOOSE_FILES_MAX: usize = 256;
+/// A table moves this share of them at least, so that few commits need a new index.
+const MOVED_ONE_IN: usize = 4;
+/// A node that runs alone reads all shards anyway. It makes a list only where that adds little to the files that it syncs.
+const LOOSE_FILES_A_SHARD_ALONE: usize = 32;
+
+/// An entry whose lists have been staged.
+pub struct Listing {
+    entry: Entry,
+    draft: Option<Draft>,
+}
+
+impl Listing {
+    /// As [`Entry::manifest`].
+    pub fn manifest<'a>(&self, sources: impl IntoIterator<Item = &'a Found>) -> Result<Change> {
+        self.entry.manifest_with(self.draft.as_ref(), sources)
+    }
+
+    /// A manifest to take the place of one that has the same files. No limit applies to what is stored already.
+    pub fn in_place_of(&self, old: &cluster::Snapshot) -> Change {
+        self.entry.unchecked_manifest(self.draft.as_ref(), vec![old.clone()])
+    }
+}
+
+impl Entry {
+    /// A manifest with the lists that it has. Its files must be staged for the commit, or be listed by `sources`.
+    pub fn manifest<'a>(&self, sources: impl IntoIterator<Item = &'a Found>) -> Result<Change> {
+        self.manifest_with(None, sources)
+    }
+
+    fn manifest_with<'a>(&self, draft: Option<&Draft>, sources: impl IntoIterator<Item = &'a Found>) -> Result<Change> {
+        let sources = sources.into_iter().filter_map(|found| found.snapshot.clone()).collect();
+        let change = self.unchecked_manifest(draft, sources);
+        if let Change::Put { body, .. } = &change {
+            self.check_size(body.len())?;
+        }
+        Ok(change)
+    }
+
+    fn unchecked_manifest(&self, draft: Option<&Draft>, sources: Vec<cluster::Snapshot>) -> Change {
+        let listed = || self.relations.iter().filter_map(|relation| relation.listed.as_ref());
+        assert!(listed().all(|listed| listed.replaced.is_empty()), "a file that is gone has been taken off its list");
+        let loose = self.relations.iter().flat_map(|relation| relation.loose_files());
+        let segments = Vec::from_iter(BTreeSet::from_iter(loose.map(|file| file.segment)));
+        let draft_of = |tree| draft.filter(|it| it.tree() == tree).cloned().unwrap_or_else(|| Draft::sharing(tree));
+        let trees = BTreeSet::from_iter(listed().map(|listed| listed.tree)).into_iter().map(draft_of).collect();
+        Change::Put { body: encode(self), segments, trees, sources }
+    }
+
+    /// Stages the lists that it needs to be committed under this write. No I/O in the usual case.
+    pub async fn listing(mut self, cluster: &Cluster, write: WriteId) -> Result<Listing> {
+        let base = if self.kind() == Kind::Table { self.relations[0].tree() } else { None };
+        let is_own = |at: &usize| !self.relations[*at].is_replicated() && self.relations[*at].tree() == base;
+        let own = Vec::from_iter((0..self.relations.len()).filter(is_own));
+        // Relations that are other columns of the same files share a label.
+        let files = |at: usize| self.relations[at].loose_files();
+        let label_of = |at: usize| *own.iter().find(|&&first| files(first) == files(at)).unwrap_or(&at);
+        let labels = BTreeMap::from_iter(own.iter().map(|&at| (at, label_of(at))));
+        let distinct = BTreeSet::from_iter(labels.values().copied());
+        let loose = || distinct.iter().flat_map(|&label| files(label).iter().map(move |file| (label, file)));
+
+        let moved = self.shards_to_move(cluster, loose().filter_map(|(_, file)| file.shard()));
+        let is_moved = |file: &File| file.shard().is_some_and(|shard| moved.contains(&shard));
+        let mut edits = BTreeMap::<Shard, Edit>::new();
+        let mut first_labels = BTreeMap::new();
+        for (label, file) in loose().filter(|(_, file)| is_moved(file)) {
+            first_labels.entry(file.segment).or_insert(label);
+            edits.entry(file.shard().expect("it is moved")).or_default().added.push(item(label, file));
+        }
+        for listed in own.iter().filter_map(|&at| self.relations[at].listed.as_ref()) {
+            for (&(shard, position), file) in &listed.replaced {
+                let item = file.as_ref().map(|file| item(listed.label, file));
+                edits.entry(shard).or_default().replaced.insert(position, item);
+            }
+        }
+        if edits.is_empty() {
+            return Ok(Listing { entry: self, draft: None });
+        }
+        let draft = cluster.relist(write, base, edits).await.map_err(from_cluster)?;
+        for (at, label) in labels {
+            let relation = Arc::make_mut(&mut self.relations[at]);
+            let listed = relation.listed.get_or_insert_with(|| Listed::new(draft.tree(), label));
+            (listed.tree, listed.replaced) = (draft.tree(), BTreeMap::new());
+            for file in relation.files.extract_if(.., |file| is_moved(file)) {
+                listed.count(&file);
+                listed.shared_bytes += if first_labels[&file.segment] < label { file.segment.bytes() } else { 0 };
+            }
+        }
+        Ok(Listing { entry: self, draft: Some(draft) })
+    }
+
+    /// `loose` has the shard of each loose file.
+    fn shards_to_move(&self, cluster: &Cluster, loose: impl Iterator<Item = Shard>) -> BTreeSet<Shard> {
+        let mut counts = BTreeMap::<Shard, usize>::new();
+        loose.for_each(|shard| *counts.entry(shard).or_default() += 1);
+        let (mut left, most) = (counts.values().sum::<usize>(), loose_files_max(cluster));
+        let kept = match self.kind() {
+            _ if left <= most => left,
+            Kind::Table => most - most / MOVED_ONE_IN,
+            _ => 0,
+        };
+        let mut counts = Vec::from_iter(counts);
+        counts.sort_by_key(|(_, count)| Reverse(*count));
+        let is_needed = |(_, count): &(Shard, usize)| {
+            left -= count;
+            left + count > kept
+        };
+        counts.into_iter().take_while(is_needed).map(|(shard, _)| shard).collect()
+    }
+}
+
+fn loose_files_max(cluster: &Cluster) -> usize {
+    // So that tests and fuzzers, whose tables are small, can have lists.
+    fail::fail_point!("listing::loose_files_max", |most| most.and_then(|most| most.parse().ok()).unwrap_or(0));
+    let shards_alone = if cluster.node_count() == 1 { cluster.shard_count() as usize } else { 0 };
+    LOOSE_FILES_MAX.max(LOOSE_FILES_A_SHARD_ALONE * shards_alone)
+}
+
+fn item(label: usize, file: &File) -> Item {
+    Item { segment: file.segment, rows: file.rows, note: encode(&Labelled { label, file: file.clone() }) }
+}
