@@ -46,8 +46,7 @@ impl<T> Artefact<T> {
 
     /// The inputs for those of the sources that are tables of terms.
     pub(crate) fn inputs(&self, found: &Found, sources: impl IntoIterator<Item = Source>) -> Inputs {
-        let input = |source| if let Source::Terms(id) = source { Some((source, self.input(found, id))) } else { None };
-        sources.into_iter().filter_map(input).collect()
+        terms_among(sources, |id| self.input(found, id))
     }
 
     /// Runs a plan over its tables of terms.
@@ -55,6 +54,12 @@ impl<T> Artefact<T> {
         let inputs = self.inputs(found, plan.sources());
         Ok(call.dataflow.run_or_gather(plan, inputs, executor).await?.batches)
     }
+}
+
+/// The `input` of each of the sources that is a table of terms.
+pub(crate) fn terms_among(sources: impl IntoIterator<Item = Source>, input: impl Fn(u32) -> Input) -> Inputs {
+    let input = |source| if let Source::Terms(id) = source { Some((source, input(id))) } else { None };
+    sources.into_iter().filter_map(input).collect()
 }
 
 /// What a capture keeps for `WHY NOT`. It has at least one of the two.

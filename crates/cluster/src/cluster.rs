@@ -217,6 +217,14 @@ impl Cluster {
         holders.into_iter().map(|node| map.address(node).into()).collect()
     }
 
+    /// The shard itself if it is in this node's placement group, or else one there that the whole group takes for it.
+    pub fn counterpart_nearby(&self, shard: Shard) -> Shard {
+        let view = self.node.catalog.view();
+        let group = view.me.and_then(|me| view.map.members.get(&me)).map(|member| member.group);
+        let nearby = Vec::from_iter((0..view.map.shard_count()).filter(|own| Some(view.map.group_of(*own)) == group));
+        if nearby.is_empty() || nearby.contains(&shard) { shard } else { nearby[shard as usize % nearby.len()] }
+    }
+
     /// The shards that this node holds, each with how many holders are asked for it first.
     pub fn held_shards(&self) -> Vec<(Shard, usize)> {
         let view = self.node.catalog.view();
@@ -289,6 +297,13 @@ impl Cluster {
     /// be read at once is left out.
     pub async fn superseded(&self) -> Vec<Snapshot> {
         self.node.manifests.superseded().await
+    }
+
+    /// Every name with its manifest, as this node last heard. It costs no I/O, and may be out of date.
+    pub fn known_manifests(&self) -> Vec<(String, Segment)> {
+        let state = self.node.catalog.view().state;
+        let bindings = state.bindings.iter();
+        bindings.filter_map(|(key, to)| Some((key.strip_prefix(record::NAMES)?.into(), to.pin.as_ref()?.id))).collect()
     }
 
     /// The snapshot with this id, which the task's coordinator holds.

@@ -10,6 +10,8 @@ use tables::{Found, Relation};
 use term_executor::Batch;
 
 use crate::budget::Held;
+use crate::cache::Key;
+use crate::cached::CachedTable;
 use crate::shards::ShardTask;
 
 /// Cheap to clone.
@@ -24,6 +26,8 @@ pub enum Input {
         relation: Arc<Relation>,
         _scratch: Arc<Scratch>,
     },
+    /// Terms that are only in the nodes' memory.
+    Cached(Arc<CachedTable>),
     Rows(Arc<Held>),
     /// An earlier stage that is run as it is read, a few shards at a time.
     Waves(Arc<ShardTask>),
@@ -41,7 +45,17 @@ impl Input {
         match self {
             Input::Committed(found, place) => Some(&found.entry.relations[*place]),
             Input::Staged(relation) | Input::Shuffled { relation, .. } => Some(relation),
+            Input::Cached(table) => Some(&table.relation),
             Input::Rows(_) | Input::Waves(_) => None,
+        }
+    }
+
+    /// Names its rows on every node and for good, if they are committed or cached.
+    pub fn identity(&self) -> Option<Key> {
+        match self {
+            Input::Committed(found, place) => Some(Key::new(found.snapshot.as_ref()?.id(), place)),
+            Input::Cached(table) => Some(table.key),
+            _ => None,
         }
     }
 

@@ -12,11 +12,13 @@ use term_executor::Batch;
 
 use crate::attempts::Attempts;
 use crate::budget::Budget;
+use crate::cache::Cache;
 use crate::crowding::Line;
 use crate::open_terms::OpenTerms;
 use crate::pools::{PriorityPools, Queue};
 use crate::roll::DiskFaults;
 use crate::stand_in::StandIns;
+use crate::warm::Asked;
 
 /// That one node coordinates. Each has every node hold a segment's worth of rows for each of its shards.
 const MAX_SHUFFLES: usize = 2;
@@ -45,6 +47,8 @@ pub struct Node {
     pub pools: PriorityPools,
     /// For the results of stages, between the stage that makes them and the one that reads them.
     pub transit: Arc<Budget>,
+    pub cache: Cache,
+    pub(crate) asked: Asked,
     pub(crate) table_executor: table_executor::Executor,
     pub(crate) open_terms: OpenTerms,
     pub(crate) shuffles: Queue,
@@ -58,12 +62,15 @@ pub struct Node {
 impl Node {
     /// Queries spill into `scratch`.
     pub fn new(cores: usize, memory_bytes: usize, scratch: &Path) -> Result<Node> {
-        // Each share is a ceiling for one use, and they add up to more than the whole. Only open terms keep theirs filled.
+        // Each share is a ceiling for one use, and they add up to more than the whole. Only open terms and the cache
+        // keep theirs filled.
         let share = |sixteenths: usize| memory_bytes / 16 * sixteenths;
         Ok(Node {
             cores,
             pools: PriorityPools::new(cores, share(6)),
             transit: Budget::new(share(4)),
+            cache: Cache::new(share(2)),
+            asked: Asked::default(),
             table_executor: table_executor::Executor::new(share(5), scratch)?,
             open_terms: OpenTerms::new(share(6)),
             shuffles: Queue::new(

@@ -117,7 +117,7 @@ impl Dataflow {
         loop {
             let Stage { plan, runs } = stages.pop().expect("a plan has a last stage");
             let step = Step::new(self.clone(), plan, &inputs, executor);
-            let step = if goal == Goal::Answer { step } else { step.in_background() };
+            let step = if goal == Goal::Answer || self.is_awaited { step } else { step.in_background() };
             if stages.is_empty() {
                 return Ok((step, report));
             }
@@ -134,12 +134,15 @@ impl Dataflow {
                 Runs::PerShard { combine } => {
                     let is_encoded =
                         goal == Goal::Merge && stages.len() == 1 && matches!(combine, Some(Plan::Aggregate { .. }));
+                    // That a cached piece is lost must show before any row is sent.
+                    let may_be_lost = step.inputs.values().any(|it| matches!(it, Input::Cached(it) if !it.is_merged()));
                     let task = ShardTask::new(step, combine, source.clone(), is_encoded);
                     // Captures and scenarios turn to other plans when memory is short.
                     let is_plain = goal == Goal::Answer && !self.is_awaited;
                     let task = Arc::new(if is_plain { task.with_shrinking_waves() } else { task });
                     let may_come_in_waves = executor == Executor::Tables
                         && !is_encoded
+                        && !may_be_lost
                         && readers.get(&source).is_some_and(|readers| readers.passes == 1);
                     let (result, trace, nodes) = self.gather_or_waves(task, may_come_in_waves).await?;
                     report.nodes = report.nodes.max(nodes);

@@ -14,6 +14,7 @@ use tables::{Format, Found, Relation, from_cluster, hashes_of};
 use term_executor::{Answer, Batch, Limits, Outcome, Part, Remainder, Terms, Trace};
 
 use crate::budget::Held;
+use crate::cached::SentTable;
 use crate::input::{Input, Inputs, batch_of, statistics};
 use crate::node::{Batches, Dataflow};
 use crate::open_terms::read_terms;
@@ -208,7 +209,7 @@ impl Step {
                 input.relation().filter(|relation| relation.format == Format::Terms && !relation.is_replicated());
             terms.is_some_and(|terms| {
                 let bytes_here = terms.bytes() / u64::from(cluster.shard_count()) * shards as u64;
-                !matches!(input, Input::Committed(..)) || !node.open_terms.could_hold(bytes_here)
+                !matches!(input, Input::Committed(..) | Input::Cached(_)) || !node.open_terms.could_hold(bytes_here)
             })
         })
     }
@@ -330,9 +331,13 @@ impl Step {
         let relation = match input {
             Input::Rows(held) => return Ok(Opened::Parts(held.parts())),
             Input::Waves(task) => return Ok(Opened::Scan(task.clone().scan())),
+            Input::Cached(table) => return table.parts(&self.dataflow.node.cache, shards).map(Opened::Parts),
             stored => stored.relation().expect("it is stored"),
         };
         let Dataflow { cluster, node, .. } = &self.dataflow;
+        if let Input::Committed(found, _) = input {
+            node.asked.note(&found.entry);
+        }
         let part = |terms: Terms| Part::Terms(terms.select(relation.positions.clone()));
         let mut files = relation.files_for(cluster, shards).await?;
         Ok(match relation.format {
@@ -372,6 +377,7 @@ impl Step {
                 None => Sent::Staged(found.entry.relations[*place].clone()),
             }),
             Input::Staged(relation) | Input::Shuffled { relation, .. } => Ok(Sent::Staged(relation.clone())),
+            Input::Cached(table) => Ok(Sent::Cached(table.sent())),
             Input::Rows(held) => Packed::new(held).map(Sent::Rows),
             Input::Waves(_) => Err(Error::internal("only a stage that runs once can read another in waves")),
         };
@@ -502,6 +508,7 @@ pub(crate) struct StepRequest {
 enum Sent {
     Committed(cluster::Segment, usize),
     Staged(Arc<Relation>),
+    Cached(SentTable),
     Rows(Packed),
 }
 
@@ -524,6 +531,7 @@ impl StepRequest {
                     Input::Committed(Found::new(dataflow.cluster.snapshot(id).await.map_err(from_cluster)?)?, place)
                 }
                 Sent::Staged(relation) => Input::Staged(relation),
+                Sent::Cached(table) => Input::Cached(Arc::new(table.resolve()?)),
                 Sent::Rows(packed) => Input::Rows(Arc::new(packed.unpack(dataflow.node.transit.hold())?)),
             };
             inputs.insert(source, input);

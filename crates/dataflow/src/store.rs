@@ -111,9 +111,7 @@ impl Dataflow {
         let mut last_steps = vec![];
         let mut distributions = vec![];
         for (plan, sink) in plans {
-            let is_terms =
-                |source| inputs.get(source).and_then(Input::relation).is_none_or(|it| it.format == Format::Terms);
-            let executor = if plan.sources().iter().all(is_terms) { Executor::Terms } else { Executor::Tables };
+            let executor = executor_for(plan, inputs);
             let staged = self.stage((*plan).clone(), inputs, goal)?;
             let (step, _) = self.run_to_last(staged.stages, inputs.clone(), executor, goal).await?;
             last_steps.push((step, (*sink).clone()));
@@ -138,7 +136,13 @@ impl Dataflow {
     }
 }
 
-fn check_rows(rows: u64, rows_max: u64) -> Result<()> {
+/// The one for a plan whose rows are to be terms.
+pub(crate) fn executor_for(plan: &Plan, inputs: &Inputs) -> Executor {
+    let is_terms = |source| inputs.get(source).and_then(Input::relation).is_none_or(|it| it.format == Format::Terms);
+    if plan.sources().iter().all(is_terms) { Executor::Terms } else { Executor::Tables }
+}
+
+pub(crate) fn check_rows(rows: u64, rows_max: u64) -> Result<()> {
     if rows <= rows_max { Ok(()) } else { Err(Error::new(Code::DECLINED, format!("more than {rows_max} terms"))) }
 }
 

@@ -1,17 +1,21 @@
-//! Making captures ready before anyone asks.
+//! Making captures ready before anyone asks, and letting go of those that nobody does.
 //!
 //! In a large cluster most scenarios are the first that their node sees for a capture, so the first must be as quick as
-//! any. Whenever names change, each node therefore opens what it would need of each capture: the replicated relations, and
-//! the terms of the shards for which it is asked first, or second when the first lags. (Its other copies are verified
-//! by the cluster's repair.) It also lets go of what no capture lists any more, since an open segment keeps its memory.
+//! any. But there may be thousands of captures. So a node keeps those *warm* that it was lately asked about, through their
+//! refreshes, and the newest few. It opens what it would need of each: the replicated relations, and the terms of the shards
+//! for which it is asked first, or second when the first lags. (Its other copies are verified by the cluster's repair.)
+//! All else is closed, since an open segment keeps its memory, and the cache loses what no name stands for any more.
 
+use std::cmp::Reverse;
 use std::collections::{HashMap, HashSet};
 use std::time::{Duration, Instant};
 
 use cluster::{Segment, Shard, Snapshot};
 use exact::Result;
 use itertools::iproduct;
-use tables::{Entry, Format, Found, Kind, from_cluster};
+use parking_lot::Mutex;
+use tables::{Entry, Format, Kind};
+use tokio::sync::Notify;
 
 use crate::node::Dataflow;
 use crate::pools::Priority;
@@ -21,6 +25,30 @@ const PASS_GAP: Duration = Duration::from_millis(200);
 const PASS_EVERY: Duration = Duration::from_secs(15);
 /// For so long a table's name is taken to stay a table's, so that its commits have no manifest fetched.
 const TABLES_TRUSTED_FOR: Duration = Duration::from_secs(60);
+const WARM_AFTER_ASKED: Duration = Duration::from_secs(3600);
+/// Of the captures that were asked last, and again of the newest.
+const WARM_CAPTURES_MAX: usize = 48;
+
+/// When this node last read each name for a scenario.
+#[derive(Default)]
+pub(crate) struct Asked(Mutex<HashMap<String, Instant>>);
+
+impl Asked {
+    pub fn note(&self, entry: &Entry) {
+        if entry.kind() == Kind::Capture {
+            self.0.lock().insert(entry.table.name.clone(), Instant::now());
+        }
+    }
+
+    /// Forgets all others.
+    fn latest(&self) -> HashSet<String> {
+        let mut asked = self.0.lock();
+        let mut latest = Vec::from_iter(asked.drain().filter(|(_, at)| at.elapsed() < WARM_AFTER_ASKED));
+        latest.sort_unstable_by_key(|(_, at)| Reverse(*at));
+        asked.extend(latest.into_iter().take(WARM_CAPTURES_MAX));
+        asked.keys().cloned().collect()
+    }
+}
 
 #[derive(Default)]
 struct Warmer {
@@ -34,19 +62,35 @@ struct Warmer {
 
 /// Returns when the cluster is closed.
 pub async fn keep_warm(dataflow: Dataflow, prepare: fn(&Entry)) {
-    let mut warmer = Warmer::default();
-    let passes = async {
+    let Dataflow { cluster, node, .. } = &dataflow;
+    let swept = Notify::new();
+    // Apart from the passes, which may wait long for a segment.
+    let sweeps = async {
         loop {
+            node.cache.keep_only(cluster.known_manifests().into_iter().map(|(_, manifest)| manifest).collect());
+            swept.notify_one();
+            tokio::time::sleep(PASS_GAP).await;
+            tokio::select! {
+                () = cluster.changed() => {}
+                // Its coordinator may know of a newer version than this node does.
+                () = node.cache.doubted.notified() => drop(tokio::time::timeout(PASS_GAP, cluster.names(|_| false)).await),
+                () = tokio::time::sleep(PASS_EVERY) => {}
+            }
+        }
+    };
+    let passes = async {
+        let mut warmer = Warmer::default();
+        loop {
+            swept.notified().await;
             if let Err(error) = warmer.pass(&dataflow, prepare).await {
                 tracing::debug!(%error, "the captures could not be listed");
             }
-            tokio::time::sleep(PASS_GAP).await;
-            _ = tokio::time::timeout(PASS_EVERY, dataflow.cluster.changed()).await;
         }
     };
     tokio::select! {
+        () = sweeps => {}
         () = passes => {}
-        () = dataflow.cluster.closed() => {}
+        () = cluster.closed() => node.cache.keep_only(HashSet::new()),
     }
 }
 
@@ -56,18 +100,8 @@ impl Warmer {
         if shards != self.shards {
             *self = Warmer { shards, ..Warmer::default() };
         }
-        let mut captures = vec![];
-        let names = dataflow.cluster.names(|_| false).await.map_err(from_cluster)?.without_doubts();
-        self.tables.retain(|name, seen_at| names.contains(name) && seen_at.elapsed() < TABLES_TRUSTED_FOR);
-        for name in Vec::from_iter(names.starting_with("").filter(|name| !self.tables.contains_key(*name))) {
-            let Ok(Some(found)) = Found::among(&names, name).await else { continue };
-            match found.entry.kind() {
-                Kind::Capture => captures.extend(found.snapshot),
-                Kind::Table => _ = self.tables.insert(name.to_owned(), Instant::now()),
-                _ => {}
-            }
-        }
-        drop(names);
+        let asked = dataflow.node.asked.latest();
+        let mut captures = self.worth_warming(dataflow, &asked).await;
         self.warm.retain(|id, _| captures.iter().any(|capture| capture.id() == *id));
         captures.retain(|capture| !self.warm.contains_key(&capture.id()));
 
@@ -77,8 +111,11 @@ impl Warmer {
         let mut listed: HashSet<_> = self.warm.values().flatten().copied().collect();
         for capture in &captures {
             let entry = Entry::of(capture)?;
-            // Whatever is wrong with one capture must fail only the statements that ask it.
-            scheduler::contain_panics(async { prepare(&entry) }).await;
+            // What is decoded stays as long as its manifest, so that is not done merely for being new.
+            if asked.contains(&entry.table.name) {
+                // Whatever is wrong with one capture must fail only the statements that ask it.
+                scheduler::contain_panics(async { prepare(&entry) }).await;
+            }
             listed.extend(segments(dataflow, capture, &held).await.unwrap_or_default());
         }
         dataflow.node.open_terms.close_others(&listed);
@@ -96,6 +133,27 @@ impl Warmer {
             }
         }
         Ok(())
+    }
+
+    /// The captures that were asked, and then the newest of the others. No older manifest is read.
+    async fn worth_warming(&mut self, dataflow: &Dataflow, asked: &HashSet<String>) -> Vec<Snapshot> {
+        let mut names = dataflow.cluster.known_manifests();
+        self.tables.retain(|_, seen_at| seen_at.elapsed() < TABLES_TRUSTED_FOR);
+        names.retain(|(name, _)| asked.contains(name) || !self.tables.contains_key(name));
+        names.sort_by_cached_key(|(name, manifest)| (!asked.contains(name), Reverse(manifest.write())));
+        let mut captures = vec![];
+        for (name, manifest) in names {
+            if captures.len() == asked.len() + WARM_CAPTURES_MAX {
+                break;
+            }
+            let Ok(snapshot) = dataflow.cluster.snapshot(manifest).await else { continue };
+            match Entry::of(&snapshot).map(|entry| entry.kind()) {
+                Ok(Kind::Capture) => captures.push(snapshot),
+                Ok(Kind::Table) => _ = self.tables.insert(name, Instant::now()),
+                _ => {}
+            }
+        }
+        captures
     }
 }
 

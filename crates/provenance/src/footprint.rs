@@ -72,7 +72,8 @@ impl Footprint {
         }
     }
 
-    pub(crate) fn covers(&self, other: &Footprint) -> bool {
+    /// Whether it has all that the other has.
+    pub fn covers(&self, other: &Footprint) -> bool {
         self.classes.is_superset(&other.classes) && self.accesses.is_superset(&other.accesses)
     }
 

@@ -195,15 +195,19 @@ impl Registry {
         sink: &mut impl TermSink,
     ) -> Result<()> {
         for id in first..self.len() {
-            let query = self.query(id, residual, declaration, context)?;
-            // Until they are merged, the terms of a small table may be in every partition.
-            let unmerged_max = terms_max.min(context.merge_limit_terms).saturating_mul(context.partitions);
-            let unmerged_max = unmerged_max.min(self.terms_read(&query.plan) / 2);
-            let query = TermQuery { terms_max: terms_max.max(unmerged_max), ..query };
+            let query = self.bounded(self.query(id, residual, declaration, context)?, terms_max, context);
             let statistics = sink.store(query.clone()).await?;
             self.record(query, statistics, context, sink).await?;
         }
         Ok(())
+    }
+
+    /// The same query, for a level that is not wanted with more than `terms_max` terms.
+    pub fn bounded(&self, query: TermQuery, terms_max: u64, context: CostContext) -> TermQuery {
+        // Until they are merged, the terms of a small table may be in every partition.
+        let unmerged_max = terms_max.min(context.merge_limit_terms).saturating_mul(context.partitions);
+        let unmerged_max = unmerged_max.min(self.terms_read(&query.plan) / 2);
+        TermQuery { terms_max: terms_max.max(unmerged_max), ..query }
     }
 
     /// The query for a table of terms.

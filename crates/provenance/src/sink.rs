@@ -6,9 +6,20 @@ use exact::Result;
 use crate::clustering::Clustering;
 
 /// Runs term queries and keeps their rows.
-pub trait TermSink {
+pub trait TermSink: Send {
     /// Stores the rows as `Source::Terms(query.id)`, in place of any that were there, and describes them.
     fn store(&mut self, query: TermQuery) -> impl Future<Output = Result<Statistics>> + Send;
+
+    /// The same for queries that do not read each other's rows, and may run side by side.
+    fn store_all(&mut self, queries: Vec<TermQuery>) -> impl Future<Output = Vec<Result<Statistics>>> + Send {
+        async {
+            let mut outcomes = vec![];
+            for query in queries {
+                outcomes.push(self.store(query).await);
+            }
+            outcomes
+        }
+    }
 }
 
 /// A query whose rows are to be a table of terms.

@@ -86,6 +86,7 @@ impl Engine {
         let mut requests = Requests::default();
         Loader::new(dataflow.clone(), loads.clone()).serve(&mut requests);
         dataflow.serve(requests, capture::prepare);
+        capture::levels::serve(&dataflow);
         let engine = Engine { reruns: Reruns::serve(&dataflow.cluster), dataflow, loads, held: Arc::default() };
         tokio::spawn(time_zones::keep_agreeing(engine.cluster().clone()));
         tokio::spawn(purge::keep_taking_over(engine.clone()));

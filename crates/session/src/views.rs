@@ -3,6 +3,7 @@
 use std::time::UNIX_EPOCH;
 
 use algebra::Distribution;
+use capture::levels::{Listed, Usage};
 use cluster::Cluster;
 use dataflow::Input;
 use exact::{Numeric, Result, Type, Value};
@@ -40,6 +41,14 @@ const RERUNS: Columns = &[
     ("last_rerun_at", Type::Timestamp),
     ("more_terms", Type::Int8),
     ("more_bytes", Type::Int8),
+];
+const CACHED_LEVELS: Columns = &[
+    ("capture", Type::Text),
+    ("allows", Type::Text),
+    ("terms", Type::Int8),
+    ("merged", Type::Bool),
+    ("nodes", Type::Int4),
+    ("scenarios", Type::Int8),
 ];
 const SCENARIOS: Columns = &[("name", Type::Text), ("owner", Type::Text), ("statements", Type::Text)];
 const PENDING: Columns = &[("kind", Type::Text), ("name", Type::Text)];
@@ -91,6 +100,7 @@ impl Views<'_> {
         let (columns, rows) = match name {
             "whatif.captures" => (CAPTURES, self.captures().await?),
             "whatif.reruns" => (RERUNS, self.reruns().await?),
+            "whatif.cached_levels" => (CACHED_LEVELS, self.cached_levels().await),
             "whatif.scenarios" => (SCENARIOS, self.scenarios().await?),
             "whatif.tables" => (TABLES, self.tables().await?),
             "whatif.pending" => (PENDING, self.pending().await?),
@@ -166,6 +176,14 @@ impl Views<'_> {
             rows.push(row);
         }
         Ok(rows)
+    }
+
+    async fn cached_levels(&self) -> Vec<Vec<Value>> {
+        let row = |(level, usage): (Listed, Usage)| {
+            let own = [text(&level.capture), text(&level.allows), count(level.terms), Value::Bool(level.is_merged)];
+            own.into_iter().chain([usage.nodes, usage.scenarios].map(count)).collect()
+        };
+        capture::levels::survey(self.cluster).await.into_iter().map(row).collect()
     }
 
     async fn scenarios(&self) -> Result<Vec<Vec<Value>>> {

@@ -24,6 +24,15 @@ const ISOLATION_LEVELS: &[&str] = &["serializable", "repeatable read", "read com
 
 const DAY_FIRST: &str = "ISO, DMY";
 
+/// What a scenario does about a level that would suit it better than those which its capture has committed.
+#[derive(Clone, Copy, PartialEq)]
+pub enum LevelCache {
+    Off,
+    /// It reads one that is cached, or has it made for the next.
+    On,
+    Wait,
+}
+
 enum Accepts {
     Anything,
     /// Only these values, without case.
@@ -79,6 +88,9 @@ const KNOWN: &[(&str, &str, Accepts)] = &[
     ("jit", "off", Accepts::Switch),
     ("lc_collate", "C", Accepts::Nothing),
     ("lc_ctype", "C", Accepts::Nothing),
+    // With `wait`, a scenario has its level made before it is answered. That is not the default, since making a level takes
+    // several times as long as doing without. Use it to warm a node up, and in tests. See journal/level-cache.md.
+    ("level_cache", "on", Accepts::OneOf(&["on", "off", "wait"])),
     // Gains nothing: see `default_transaction_deferrable`.
     ("lock_timeout", "0", Accepts::Milliseconds),
     ("long_scan_terms", "500000", Accepts::Count),
@@ -388,6 +400,15 @@ impl Settings {
     /// From how many terms on a scenario looks for a way around reading them as they are.
     pub fn long_scan_terms(&self) -> u64 {
         self.amount("long_scan_terms", COUNT_UNITS)
+    }
+
+    /// Answers are the same in any case.
+    pub fn level_cache(&self) -> LevelCache {
+        match self.get("level_cache") {
+            Ok("off") => LevelCache::Off,
+            Ok("wait") => LevelCache::Wait,
+            _ => LevelCache::On,
+        }
     }
 
     /// Whether scenarios run on the term executor. Answers are the same either way.

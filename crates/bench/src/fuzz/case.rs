@@ -116,6 +116,8 @@ impl Case {
                 settings.push(*random.pick(ones));
             }
         }
+        // Most scenarios are the only one of their shape, and would never meet the level that is made for it.
+        settings.extend((seed % 2 == 1).then_some("SET level_cache = wait"));
         let why_not = random.chance(WHY_NOT_PERCENT);
         let spelling = match random.between(0..=9) {
             0 => Spelling::Function,

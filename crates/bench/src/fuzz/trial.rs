@@ -16,7 +16,8 @@ use crate::{Agreement, Connection, Failure, Outcome, Service};
 /// Cases are small, so a node that takes this long is stuck.
 const TIMEOUT: Duration = Duration::from_secs(60);
 /// What `EXPLAIN WHAT IF` says of the ways to an answer. They are counted, to show that each is tested.
-pub const WAYS: [&str; 6] = ["Read directly", "Factorised", "Corrected", "rerun", "term executor", "table executor"];
+pub const WAYS: [&str; 7] =
+    ["Read directly", "Factorised", "Corrected", "rerun", "term executor", "table executor", "A cached level"];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Step {

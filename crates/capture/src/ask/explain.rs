@@ -33,7 +33,7 @@ fn method_lines(asked: &Asked<'_>, method: Method) -> Vec<String> {
     match method {
         Method::Rerun(None) => vec![format!("Capture {name}: traced through its tables")],
         Method::Rerun(Some(reason)) => vec![format!("Capture {name}: rerun, because {}", reason.message)],
-        Method::Terms { route, declined } => {
+        Method::Terms { route, declined, standing } => {
             let live = route.live.text(&asked.capture.declaration);
             let how = match route.strategy {
                 Strategy::Direct => "Read directly",
@@ -47,7 +47,7 @@ fn method_lines(asked: &Asked<'_>, method: Method) -> Vec<String> {
                 format!("Capture {name}: level {}, {} terms, for {live}", route.level, route.terms),
                 format!("  {how}"),
             ];
-            head.into_iter().chain(declined.into_iter().map(reason)).collect()
+            head.into_iter().chain(declined.into_iter().map(reason)).chain([format!("  {standing}")]).collect()
         }
     }
 }

@@ -13,11 +13,11 @@
 use std::sync::OnceLock;
 
 use algebra::Plan;
-use dataflow::{Executor, Flow, Inputs};
+use dataflow::{Executor, Flow, Inputs, LOST};
 use exact::{Code, Error, Result};
 use futures::future::{try_join, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use provenance::{Admission, Declined, Route, Strategy, Valuation};
+use provenance::{Admission, Declined, Polynomials, Route, Strategy, Valuation};
 use statement::Call;
 
 use super::compose::{CapturePlan, compose};
@@ -26,6 +26,7 @@ use super::question::Asked;
 use super::rerun;
 use super::validate::validate;
 use crate::cost_context;
+use crate::levels::{self, Standing};
 
 /// Above this many rows of tables, a plan is work for the table executor, which also gives it a lower priority.
 const TABLE_ROWS_FEW: u64 = 1_000_000;
@@ -33,7 +34,7 @@ const TABLE_ROWS_FEW: u64 = 1_000_000;
 /// How one capture was answered.
 pub(super) enum Method {
     /// From its terms, after these quicker strategies had declined.
-    Terms { route: Box<Route>, declined: Vec<(Strategy, Declined)> },
+    Terms { route: Box<Route>, declined: Vec<(Strategy, Declined)>, standing: Standing },
     /// From its tables. With the reason why the scenario is not declared, or None for `sources()` and for gates.
     Rerun(Option<Error>),
 }
@@ -70,7 +71,8 @@ pub(super) async fn answer_keeping(
 ) -> Result<Answered> {
     let (plan, tables) = database.readable(database.edited(plan)).await?;
     let gated = OnceLock::new();
-    let mut select = BoundSelect { call, plan: &plan, tables: &tables, asked, keeps_plan, is_gated: false };
+    let mut select =
+        BoundSelect { call, plan: &plan, tables: &tables, asked, keeps_plan, is_gated: false, may_lose_levels: true };
     let mut verdicts = try_join_all(asked.iter().map(|asked| presume(call, asked))).await?;
     let mut most_aggressive = Strategy::QUICKEST_FIRST[0];
     loop {
@@ -89,6 +91,10 @@ pub(super) async fn answer_keeping(
             attempt.await?
         };
         match (outcome, plainer(strategy)) {
+            (Err(error), _) if error.code == LOST && select.may_lose_levels => {
+                asked.iter().for_each(|asked| levels::forget_sharded(&call.dataflow.node.cache, asked.found));
+                select.may_lose_levels = false;
+            }
             (Err(error), Some(plainer)) if error.code == Code::DECLINED || error.code.may_depend_on_rows() => {
                 most_aggressive = plainer;
             }
@@ -200,6 +206,8 @@ struct BoundSelect<'a> {
     keeps_plan: bool,
     /// Whether subqueries are kept from running unless a row asks for them. See [`Plan::gated`].
     is_gated: bool,
+    /// Whether it may read cached levels that stay beside their shards.
+    may_lose_levels: bool,
 }
 
 impl BoundSelect<'_> {
@@ -219,18 +227,23 @@ impl BoundSelect<'_> {
         let mut methods = vec![];
         let mut parts = vec![];
         let mut strategy = Strategy::Direct;
+        // Held until the plan has run, so that making a missing level does not delay it.
+        let mut all_levels = vec![];
         for (asked, verdict) in self.asked.iter().zip(verdicts) {
             let (plan, inputs) = if let Verdict::Rerun(reason) = verdict {
                 methods.push(Method::Rerun(reason.clone()));
                 rerun::plan(self.call, asked, self.is_gated).boxed().await?
             } else {
                 let valuation = verdict.valuation().expect("it is no rerun");
-                let (mut route, declined) = self.route(asked, valuation, most_aggressive)?;
+                let levels =
+                    levels::for_scenario(self.call, asked.found, asked.capture, valuation, self.may_lose_levels).await;
+                let (mut route, declined) = self.route(levels.polynomials(), valuation, most_aggressive)?;
                 let needs_gates = self.is_gated && asked.capture.query().has_failing_subquery();
                 let plan = if needs_gates { provenance::gated(route.plan.take())? } else { route.plan.take() };
                 strategy = strategy.max(route.strategy);
-                methods.push(Method::Terms { route: Box::new(route), declined });
-                let inputs = asked.capture.polynomials.inputs(asked.found, plan.sources());
+                methods.push(Method::Terms { route: Box::new(route), declined, standing: levels.standing() });
+                let inputs = levels.inputs(plan.sources());
+                all_levels.push(levels);
                 (plan, inputs)
             };
             parts.push(CapturePlan { source: &asked.source, plan, inputs });
@@ -243,14 +256,14 @@ impl BoundSelect<'_> {
 
     fn route(
         &self,
-        asked: &Asked<'_>,
+        polynomials: &Polynomials,
         valuation: &Valuation,
         most_aggressive: Strategy,
     ) -> Result<(Route, Vec<(Strategy, Declined)>)> {
         let context = cost_context(self.call);
         let mut declined = vec![];
         for strategy in Strategy::QUICKEST_FIRST.into_iter().filter(|strategy| *strategy <= most_aggressive) {
-            match asked.capture.polynomials.content.route(valuation, strategy, context)? {
+            match polynomials.route(valuation, strategy, context)? {
                 Ok(route) => return Ok((route, declined)),
                 Err(reason) => declined.push((strategy, reason)),
             }

@@ -25,6 +25,7 @@ pub use accept::accept;
 pub use explain::size_fields;
 pub use refresh::{Occasion, alter, refresh};
 pub(crate) use refresh::{cost_of_allowing, in_definition, is_still};
+pub(crate) use sink::output;
 pub(crate) use why_not::switches;
 
 /// Makes the capture, or with `EXPLAIN` gives its estimated sizes. `written` is the statement as the user gave it;

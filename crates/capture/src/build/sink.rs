@@ -8,6 +8,7 @@ use algebra::{Source, Statistics};
 use cluster::Write;
 use dataflow::{Input, Inputs, Output, Stored, Storing, check_budget};
 use exact::Result;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use provenance::{Clustering, TermQuery, TermSink};
 use statement::Call;
@@ -148,20 +149,29 @@ impl ArtefactSink<'_> {
 
 impl TermSink for ArtefactSink<'_> {
     async fn store(&mut self, query: TermQuery) -> Result<Statistics> {
+        self.store_all(vec![query]).await.remove(0)
+    }
+
+    async fn store_all(&mut self, queries: Vec<TermQuery>) -> Vec<Result<Statistics>> {
+        let Some(first) = queries.iter().map(|query| query.id).min() else { return vec![] };
         let builder = self.builder;
         let terms = self.stored.iter().map(|(id, stored)| (Source::Terms(*id), Input::Staged(stored.relation.clone())));
-        let inputs = builder.tables.clone().into_iter().chain(terms).collect();
-        let storing = builder.storing(self.stored.range(..query.id).map(|(_, stored)| stored));
+        let inputs = &builder.tables.clone().into_iter().chain(terms).collect();
+        let storing = &builder.storing(self.stored.range(..first).map(|(_, stored)| stored));
         let started = Instant::now();
-        let stored = builder.call.dataflow.store_one(&output(&query), &inputs, &storing).await;
-        let stored =
-            stored.inspect_err(|error| tracing::debug!(%error, took = ?started.elapsed(), "stored no terms"))?;
+        let outputs = Vec::from_iter(queries.iter().map(output));
+        let all = join_all(outputs.iter().map(|output| builder.call.dataflow.store_one(output, inputs, storing))).await;
         builder.advance(|done| done + (1.0 - done) * LATER_SHARE, "summing up levels");
-        Ok(self.put(query.id, stored, started))
+        let put = |(query, stored): (&TermQuery, Result<Stored>)| {
+            let stored =
+                stored.inspect_err(|error| tracing::debug!(%error, took = ?started.elapsed(), "stored no terms"))?;
+            Ok(self.put(query.id, stored, started))
+        };
+        queries.iter().zip(all).map(put).collect()
     }
 }
 
-fn output(query: &TermQuery) -> Output {
+pub(crate) fn output(query: &TermQuery) -> Output {
     tracing::trace!(plan = %query.plan, clustering = ?query.clustering, "storing terms");
     let TermQuery { plan, clustering: Clustering { dimensions, runs }, replicated, terms_max, .. } = query.clone();
     Output { plan, layout: Layout { dimensions, runs }, replicated, rows_max: terms_max, may_subsume: false }

@@ -22,6 +22,7 @@ use super::Subject;
 use super::lift::Lifter;
 use super::roll_up::roll_up;
 use crate::ask;
+use crate::levels::{self, Levels};
 use crate::stored::Capture;
 
 /// With fewer points, or more terms, asking one by one is as quick.
@@ -95,20 +96,21 @@ impl Together<'_> {
         if !fields.ends_with(&query.fields) || !self.is_admitted(&admission).await? {
             return Ok(None);
         }
-        let route = capture.polynomials.content.direct_route(admission.presumed())?;
+        let levels = levels::for_scenario(call, self.found, capture, admission.presumed(), false).await;
+        let route = levels.polynomials().direct_route(admission.presumed())?;
         let over = |rows: &Plan| {
             let mut plan = query.plan.clone();
             ask::splice(&mut plan, &source, rows, &mut Fresh::after([&query.plan])).map(|()| plan)
         };
         // The residual has none of the scenario's statements, whose errors the trials have shown.
-        if can_fail_midway(&algebra::prune(over(capture.polynomials.content.residual(route.level))?)) {
+        if can_fail_midway(&algebra::prune(over(levels.polynomials().residual(route.level))?)) {
             return Ok(None);
         }
 
         let plan = roll_up(over(&route.plan)?);
         let open = (0..self.points[0].len()).map(|axis| Line::Parameter(self.first_parameter() + axis)).collect();
-        let specialised = capture.polynomials.content.specialise(plan, &self.declaration(), &open, false)?;
-        let Some(terms) = self.gather(specialised.terms).await? else { return Ok(None) };
+        let specialised = levels.polynomials().specialise(plan, &self.declaration(), &open, false)?;
+        let Some(terms) = self.gather(&levels, specialised.terms).await? else { return Ok(None) };
         let Some(plan) = self.lifter(&specialised.residual).by_point(specialised.residual) else { return Ok(None) };
         if !self.binds_at_every_point().await {
             return Ok(None);
@@ -155,10 +157,10 @@ impl Together<'_> {
     }
 
     /// The rows of the term queries, unless there are too many.
-    async fn gather(&self, queries: Vec<(u32, Plan)>) -> Result<Option<Inputs>> {
+    async fn gather(&self, levels: &Levels<'_>, queries: Vec<(u32, Plan)>) -> Result<Option<Inputs>> {
         let (dataflow, mut terms, mut count) = (&self.subject.call.dataflow, Inputs::new(), 0);
         for (id, query) in queries {
-            let stored = self.capture.polynomials.inputs(self.found, query.sources());
+            let stored = levels.inputs(query.sources());
             let mut batches = dataflow.run_or_gather(query, stored, Executor::Terms).await?.batches;
             let mut held = dataflow.node.transit.hold();
             while let Some(batch) = batches.try_next().await? {

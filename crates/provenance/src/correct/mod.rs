@@ -229,7 +229,7 @@ fn ignoring(conditions: &[Expr], is_ignored: &dyn Fn(&Function, &Expr) -> bool) 
 }
 
 /// Whether the plan might give other rows each time that it is run, so that no part of it can be recomputed.
-fn is_unrepeatable(plan: &Plan) -> bool {
+pub(crate) fn is_unrepeatable(plan: &Plan) -> bool {
     plan.contains(&|node| match node {
         Plan::Limit { .. } => true,
         Plan::Window { input, window } => ignores_numbering_below(window, input),

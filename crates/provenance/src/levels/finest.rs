@@ -11,7 +11,7 @@ use algebra::{Plan, Source, Sources, Statistics, optimize, prune};
 use exact::{Code, Result};
 use language::{Action, Declaration};
 
-use super::coarser::LevelChooser;
+use super::committed::RollUp;
 use super::{Level, Polynomials};
 use crate::classes::{Classes, Line, acting_in, settable};
 use crate::clustering::Clustering;
@@ -204,9 +204,9 @@ impl<'a> Draft<'a> {
             self.registry.record(query, statistics, self.subject.context, sink).await?;
         }
         let levels = vec![self.finest.optimized(&self.registry)?];
-        let polynomials = Polynomials { registry: self.registry, levels, rankings: vec![] };
-        let chooser = LevelChooser::new(polynomials, self.subject, rows, sink);
-        let mut polynomials = chooser.choose(&self.uncut.residual).await?;
+        let polynomials = Polynomials { registry: self.registry, levels, rankings: vec![], cached: None };
+        let roll_up = RollUp::new(polynomials, self.subject, rows, sink);
+        let mut polynomials = roll_up.store_levels(&self.uncut.residual).await?;
         polynomials.registry.forget_tables();
         Ok(polynomials)
     }

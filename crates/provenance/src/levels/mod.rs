@@ -1,10 +1,12 @@
 //! Levels: the same polynomials, with fewer classes live and so with fewer terms.
 //!
 //! In the finest level all classes are live, and only it is computed from the tables (`finest`). Most scenarios use one
-//! or two classes, so coarser levels are summed up from it (`coarser`). They are the materialised views of a lattice,
-//! and a scenario reads the smallest that covers its [`Footprint`].
+//! or two classes, so coarser levels are summed up from it: a few with the capture (`committed`), and the others when a
+//! scenario wants them (`demand`). They are the materialised views of a lattice, and a scenario reads the smallest that
+//! covers its [`Footprint`].
 
-mod coarser;
+mod committed;
+mod demand;
 mod finest;
 
 use algebra::{Plan, optimize};
@@ -18,6 +20,9 @@ use crate::footprint::Footprint;
 use crate::registry::{Registry, terms_in};
 use crate::split::Cut;
 use crate::vary::bind_to_baseline;
+
+/// A level with no more terms is read in about the time that any request takes.
+const NEGLIGIBLE_TERMS: u64 = 2000;
 
 /// Terms, and the residual that turns them and a scenario into the query's rows.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -39,6 +44,9 @@ pub struct Polynomials {
     pub(crate) registry: Registry,
     pub(crate) levels: Vec<Level>,
     pub(crate) rankings: Vec<Ranking>,
+    /// The level that was added on demand, if one was. It is the last.
+    #[serde(skip)]
+    pub(crate) cached: Option<usize>,
 }
 
 impl Level {
@@ -76,6 +84,9 @@ impl Polynomials {
     /// The level with the fewest terms that covers the footprint; of equals, the coarser.
     pub(crate) fn smallest(&self, footprint: &Footprint) -> usize {
         let needed = footprint.within(&self.levels[0].live.classes);
+        if let Some(cached) = self.cached.filter(|cached| self.levels[*cached].live.covers(&needed)) {
+            return cached;
+        }
         let serving = (0..self.levels.len()).filter(|level| self.levels[*level].live.covers(&needed));
         let cost = |level: &usize| {
             let own = &self.levels[*level];

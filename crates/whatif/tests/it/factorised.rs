@@ -7,10 +7,11 @@ use crate::WHATIF;
 
 const FACTS: u64 = 60_000;
 
-/// A table of facts `f`, and small tables around it. Thresholds are shrunk to suit their size.
-struct Star {
-    client: Connection,
-    _service: Service,
+/// A table of facts `f`, and small tables around it. Thresholds are shrunk to suit their size, and only committed
+/// levels are read.
+pub struct Star {
+    pub client: Connection,
+    pub service: Service,
 }
 
 /// A value below `count` that looks random, and differs with the salt.
@@ -20,9 +21,9 @@ fn scattered(row: u64, salt: u64, count: u64) -> u64 {
 }
 
 impl Star {
-    fn on(nodes: usize) -> Result<Star> {
+    pub fn on(nodes: usize) -> Result<Star> {
         let service = Service::start(WHATIF, nodes)?;
-        let mut star = Star { client: service.connect(0)?, _service: service };
+        let mut star = Star { client: service.connect(0)?, service };
         let fact = |id| {
             let [a, b, h, x] =
                 [(1, 3000), (2, 200), (3, 24), (4, 1000)].map(|(salt, count)| scattered(id, salt, count));
@@ -35,7 +36,7 @@ impl Star {
         star.table("p (k int, m int, h int, z numeric(6, 2)) DISTRIBUTED REPLICATED", 12 * 6 * 24, price)?;
         let tag = |row| vec![row % 200, row / 200, row % 7, row % 500];
         star.table("tags (b int, tag int, w numeric(6, 2), least int) DISTRIBUTED REPLICATED", 2000, tag)?;
-        star.client.execute("SET merge_limit_terms = 5000; SET long_scan_terms = 5000")?;
+        star.client.execute("SET merge_limit_terms = 5000; SET long_scan_terms = 5000; SET level_cache = off")?;
         Ok(star)
     }
 
@@ -48,14 +49,14 @@ impl Star {
     }
 
     /// Captures the query as `c`, and tells how many terms each level has, the finest first.
-    fn capture(&mut self, query: &str, allow: &str) -> Result<Vec<u64>> {
+    pub fn capture(&mut self, query: &str, allow: &str) -> Result<Vec<u64>> {
         self.client.notices.clear();
         self.client.execute(&format!("CREATE OR REPLACE CAPTURE c AS {query} ALLOW ({allow})"))?;
         Ok(self.client.notices.iter().filter_map(|notice| notice.split_once(" terms for ")?.0.parse().ok()).collect())
     }
 
     /// Holds the capture's answer to the query's on the changed tables, and gives the first lines of its explanation.
-    fn ask(&mut self, query: &str, statements: &str) -> Result<String> {
+    pub fn ask(&mut self, query: &str, statements: &str) -> Result<String> {
         let scenario = format!("WHAT IF ({statements}) SELECT * FROM c");
         let rerun = self.client.execute(&format!("WHAT IF ({statements}) {query}"))?;
         let answer = self.client.execute(&scenario)?;
@@ -115,21 +116,6 @@ fn a_join_that_multiplies_is_made_if_its_product_folds() -> Result<()> {
     let query = "SELECT side, sum(x * z) FROM f JOIN twins ON twins.id = f.id / 12 JOIN p ON (p.h, k, m) = (f.h, 0, 0) GROUP BY 1";
     assert!(star.capture(query, "UPDATE p SET z")?[0] <= 4 * 24);
     star.ask(query, "UPDATE p SET z = h").map(drop)
-}
-
-#[test]
-fn one_column_of_a_wide_class_has_a_small_level() -> Result<()> {
-    let mut star = Star::on(1)?;
-    let query = "SELECT tag, sum(x * w) FROM f JOIN tags USING (b) WHERE x >= least AND tag = 0 GROUP BY 1";
-    star.capture(query, "UPDATE tags SET w, least")?;
-    assert!(star.ask(query, "UPDATE tags SET w = w * 2")?.contains("for UPDATE tags SET w BY (b, tag, least)"));
-    assert!(star.ask(query, "UPDATE tags SET least = 3")?.contains("level 0"));
-
-    let query = "SELECT sum(x) FROM f";
-    star.capture(query, "DELETE FROM f")?;
-    assert!(star.ask(query, "DELETE FROM f WHERE h < 12")?.contains("for DELETE FROM f BY (b, h)"));
-    assert!(star.ask(query, "DELETE FROM f WHERE h < 12; DELETE FROM f WHERE x < 500")?.contains("level 0"));
-    Ok(())
 }
 
 #[test]

@@ -19,6 +19,7 @@ mod governing;
 mod histories;
 mod hostile;
 mod http;
+mod level_cache;
 mod load;
 mod load_dates;
 mod load_files;

@@ -1,0 +1,181 @@
+//! Levels as a cache.
+//!
+//! A capture commits only the levels that cost little. Any other is made when a scenario shows that it is wanted: for that
+//! scenario's footprint, from the smallest level at hand that covers it.
+//!
+//! ```text
+//! first of its shape    reads the level at hand; once it has its answer, the new level is begun at the lowest priority
+//! while that is made    waits for it as long as the first one took, and otherwise reads the level at hand
+//! later ones            read the new level, or know at once that it was not worth making
+//! ```
+//!
+//! A level is known by its capture's manifest and its footprint. That names lines of the manifest's own `ALLOW`, and so
+//! their scopes and domains, and no value of any scenario. Its terms are [cached tables](dataflow::CachedTable).
+
+mod making;
+mod survey;
+
+use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use algebra::Source;
+use cluster::Segment;
+use dataflow::{Cache, Input, Inputs, Key};
+use futures::FutureExt;
+use provenance::{Footprint, Polynomials, Valuation};
+use statement::{Call, LevelCache};
+use tables::Found;
+
+use self::making::{Attempt, Order, Wanted};
+pub use self::survey::{Listed, Usage, serve, survey};
+use crate::cost_context;
+use crate::stored::{Capture, terms_among};
+
+/// A level that this node has at hand.
+struct CachedLevel {
+    live: Footprint,
+    /// The capture's, with this level.
+    polynomials: Polynomials,
+    /// Those of its tables that are not the capture's own.
+    tables: Inputs,
+    /// Whether some of those stay beside their shards, where they can be lost.
+    is_sharded: bool,
+    listed: Listed,
+    uses: AtomicU64,
+}
+
+/// Kept in place of a level.
+struct NotWorthMaking;
+
+/// The levels from which one scenario is answered. If it lacks its own, that is begun when this is dropped.
+pub(crate) struct Levels<'a> {
+    found: &'a Found,
+    capture: &'a Capture,
+    cached: Option<Arc<CachedLevel>>,
+    own: Option<Own>,
+    _wanted: Option<Wanted>,
+}
+
+/// Why a scenario does not read a level for just its footprint.
+#[derive(Clone, Copy)]
+enum Own {
+    NotYet,
+    NotWorthMaking,
+}
+
+/// What the cache has done for a scenario, as `EXPLAIN` tells it.
+#[derive(Clone, Copy)]
+pub(crate) struct Standing {
+    is_cached: bool,
+    own: Option<Own>,
+}
+
+/// The best levels at hand. With `may_be_sharded`, a plan over them can fail with [`dataflow::LOST`]: the caller then
+/// calls [`forget_sharded`], and asks again without.
+pub(crate) async fn for_scenario<'a>(
+    call: &Call,
+    found: &'a Found,
+    capture: &'a Capture,
+    valuation: &Valuation<'_>,
+    may_be_sharded: bool,
+) -> Levels<'a> {
+    let mut levels = Levels { found, capture, cached: None, own: None, _wanted: None };
+    let (committed, context, mode) = (&capture.polynomials.content, cost_context(call), call.settings.level_cache());
+    let needed = committed.needed_by(valuation);
+    let Some(snapshot) = &found.snapshot else { return levels };
+    if mode == LevelCache::Off || !committed.might_gain(&needed, context) {
+        return levels;
+    }
+    let (cache, manifest) = (&call.dataflow.node.cache, snapshot.id());
+    // One session's settings must not decide what is worth making for another.
+    let key = Key::new(manifest, &(&needed, context.merge_limit_terms, context.thresholds));
+    let is_refused = || cache.get::<NotWorthMaking>(&key).is_some();
+    let mut own = cache.get::<CachedLevel>(&key);
+    if own.is_none() && !is_refused() {
+        let order = Order {
+            dataflow: call.dataflow.clone(),
+            found: found.clone(),
+            manifest,
+            key,
+            live: needed.clone(),
+            context,
+        };
+        match (mode, cache.get::<Attempt>(&key)) {
+            (LevelCache::Wait, _) => order.begin_and_wait().boxed().await,
+            (_, Some(attempt)) if !attempt.may_be_repeated() => attempt.wait_a_little().boxed().await,
+            _ => levels._wanted = Some(Wanted::new(order)),
+        }
+        own = cache.get(&key);
+    }
+    let own = own.filter(|level| may_be_sharded || !level.is_sharded);
+    levels.own = own.is_none().then(|| if is_refused() { Own::NotWorthMaking } else { Own::NotYet });
+    levels.cached = own.or_else(|| smallest_covering(cache, manifest, committed, &needed, may_be_sharded));
+    if let Some(level) = &levels.cached {
+        level.uses.fetch_add(1, Relaxed);
+        metrics::counter!("whatif_cached_level_reads_total").increment(1);
+    }
+    levels
+}
+
+/// A cached level that covers the footprint, if one is better than all that are `committed`. A merged level is better than
+/// any that needs the shards.
+fn smallest_covering(
+    cache: &Cache,
+    manifest: Segment,
+    committed: &Polynomials,
+    needed: &Footprint,
+    may_be_sharded: bool,
+) -> Option<Arc<CachedLevel>> {
+    let cost = |polynomials: &Polynomials| (polynomials.needs_shards(needed), polynomials.terms_serving(needed));
+    let mut covering = cache.all_of::<CachedLevel>(manifest);
+    covering.retain(|(_, level)| level.live.covers(needed) && (may_be_sharded || !level.is_sharded));
+    let (key, level) = covering.into_iter().min_by_key(|(_, level)| cost(&level.polynomials))?;
+    (cost(&level.polynomials) < cost(committed)).then(|| cache.get(&key)).flatten()
+}
+
+/// Some node has lost its piece of one of the capture's levels. Those that are wanted again are found again, and only the
+/// missing pieces are made.
+pub(crate) fn forget_sharded(cache: &Cache, found: &Found) {
+    let levels = found.snapshot.iter().flat_map(|snapshot| cache.all_of::<CachedLevel>(snapshot.id()));
+    for (key, _) in levels.filter(|(_, level)| level.is_sharded) {
+        cache.remove::<CachedLevel>(&key);
+        count("lost");
+    }
+}
+
+fn count(outcome: &'static str) {
+    metrics::counter!("whatif_cached_levels_total", "outcome" => outcome).increment(1);
+}
+
+impl Levels<'_> {
+    pub fn polynomials(&self) -> &Polynomials {
+        self.cached.as_ref().map_or(&self.capture.polynomials.content, |level| &level.polynomials)
+    }
+
+    /// The inputs for those of the sources that are tables of terms.
+    pub fn inputs(&self, sources: impl IntoIterator<Item = Source>) -> Inputs {
+        terms_among(sources, |id| self.input(id))
+    }
+
+    fn input(&self, id: u32) -> Input {
+        let cached = self.cached.as_ref().and_then(|level| level.tables.get(&Source::Terms(id)));
+        cached.cloned().unwrap_or_else(|| self.capture.polynomials.input(self.found, id))
+    }
+
+    pub fn standing(&self) -> Standing {
+        Standing { is_cached: self.cached.is_some(), own: self.own }
+    }
+}
+
+impl fmt::Display for Standing {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(if self.is_cached { "A cached level covers it" } else { "A committed level covers it" })?;
+        f.write_str(match self.own {
+            None => "",
+            Some(Own::NotYet) => "; one for just this shape is not cached yet",
+            Some(Own::NotWorthMaking) => "; one for just this shape is not worth making",
+        })
+    }
+}

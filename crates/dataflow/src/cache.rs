@@ -1,0 +1,202 @@
+//! What a node has computed from captures, and could compute again.
+//!
+//! Every value belongs to one manifest, and goes when no name stands for that any more (`warm`). So nothing here outlives
+//! a refresh, a drop or a purge. None of it is on a disk. Under the quota, what was used longest ago goes first.
+
+use std::any::{Any, TypeId};
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use cluster::Segment;
+use exact::Result;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Notify, OwnedMutexGuard};
+
+/// What any value counts for, besides its own bytes.
+const ENTRY_BYTES: usize = 1 << 10;
+const IDLE_MAX: Duration = Duration::from_secs(4 * 3600);
+
+/// Names a value on any node. A manifest's id is never used again, as its name and revision are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Key {
+    manifest: Segment,
+    digest: [u8; 32],
+}
+
+impl Key {
+    /// For what is computed from this manifest. The `recipe` must tell all else that the value depends on.
+    pub fn new(manifest: Segment, recipe: &impl Serialize) -> Key {
+        Key { manifest, digest: blake3::hash(&tables::encode(recipe)).into() }
+    }
+
+    /// For a part of the same value.
+    pub(crate) fn part(&self, part: &impl Serialize) -> Key {
+        Key::new(self.manifest, &(self.digest, part))
+    }
+
+    /// A number that looks random, and is the same on every node.
+    pub(crate) fn scatter(&self) -> u32 {
+        u32::from_le_bytes(*self.digest.first_chunk().expect("a digest is longer"))
+    }
+}
+
+/// One node's. Values of different types never share a key.
+pub struct Cache {
+    quota_bytes: usize,
+    state: Mutex<State>,
+    /// Told when a value comes whose manifest is not known to be current.
+    pub(crate) doubted: Notify,
+    /// Held by whoever fills the cache from many terms, so that a node starts one such pass at a time.
+    pub long_pass: tokio::sync::Mutex<()>,
+}
+
+type Slot = (TypeId, Segment, [u8; 32]);
+
+#[derive(Default)]
+struct State {
+    entries: BTreeMap<Slot, Entry>,
+    bytes: usize,
+    current: HashSet<Segment>,
+    turns: HashMap<Key, Weak<tokio::sync::Mutex<()>>>,
+}
+
+struct Entry {
+    value: Arc<dyn Any + Send + Sync>,
+    bytes: usize,
+    used: Instant,
+}
+
+fn slot<T: 'static>(key: &Key) -> Slot {
+    (TypeId::of::<T>(), key.manifest, key.digest)
+}
+
+impl Entry {
+    fn value<T: Send + Sync + 'static>(&self) -> Arc<T> {
+        self.value.clone().downcast().expect("a slot names its type")
+    }
+}
+
+impl Cache {
+    pub(crate) fn new(quota_bytes: usize) -> Cache {
+        Cache { quota_bytes, state: Mutex::default(), doubted: Notify::new(), long_pass: Default::default() }
+    }
+
+    /// The most that one thing should take, in all its parts. More would push out too much else.
+    pub fn value_bytes_max(&self) -> usize {
+        self.quota_bytes / 3
+    }
+
+    pub fn get<T: Send + Sync + 'static>(&self, key: &Key) -> Option<Arc<T>> {
+        let mut state = self.state.lock();
+        let entry = state.entries.get_mut(&slot::<T>(key))?;
+        entry.used = Instant::now();
+        Some(entry.value())
+    }
+
+    /// A manifest's values of one type. This counts as no use of them.
+    pub fn all_of<T: Send + Sync + 'static>(&self, manifest: Segment) -> Vec<(Key, Arc<T>)> {
+        let [first, last] = [0, u8::MAX].map(|byte| slot::<T>(&Key { manifest, digest: [byte; 32] }));
+        let state = self.state.lock();
+        let entries = state.entries.range(first..=last);
+        entries.map(|((_, _, digest), entry)| (Key { manifest, digest: *digest }, entry.value())).collect()
+    }
+
+    /// The same for all manifests.
+    pub fn all<T: Send + Sync + 'static>(&self) -> Vec<Arc<T>> {
+        self.state.lock().entries.values().filter_map(|entry| entry.value.clone().downcast().ok()).collect()
+    }
+
+    /// Keeps a value that holds so many bytes, in place of any other.
+    pub fn insert<T: Send + Sync + 'static>(&self, key: Key, value: Arc<T>, bytes: usize) {
+        let bytes = bytes + ENTRY_BYTES;
+        if bytes > self.quota_bytes {
+            return;
+        }
+        let mut state = self.state.lock();
+        if state.bytes + bytes > self.quota_bytes {
+            // With some room to spare, so that not every value has all the others sorted.
+            state.shrink_to((self.quota_bytes / 8 * 7).saturating_sub(bytes));
+        }
+        let replaced = state.entries.insert(slot::<T>(&key), Entry { value, bytes, used: Instant::now() });
+        state.count(bytes, replaced);
+        if !state.current.contains(&key.manifest) {
+            self.doubted.notify_one();
+        }
+    }
+
+    pub fn remove<T: 'static>(&self, key: &Key) {
+        self.state.lock().remove(&slot::<T>(key));
+    }
+
+    /// The value, made now if need be. `make` also tells its bytes. Of several callers at once, only one makes it.
+    pub async fn get_or_make<T: Send + Sync + 'static>(
+        &self,
+        key: Key,
+        make: impl Future<Output = Result<(T, usize)>>,
+    ) -> Result<Arc<T>> {
+        self.get_or_make_in_line(key, key, make).await
+    }
+
+    /// The same, but it waits only for callers in the same `line`.
+    pub(crate) async fn get_or_make_in_line<T: Send + Sync + 'static>(
+        &self,
+        key: Key,
+        line: Key,
+        make: impl Future<Output = Result<(T, usize)>>,
+    ) -> Result<Arc<T>> {
+        if let Some(value) = self.get(&key) {
+            return Ok(value);
+        }
+        let _turn = self.turn(line).await;
+        if let Some(value) = self.get(&key) {
+            return Ok(value);
+        }
+        let (value, bytes) = make.await?;
+        let value = Arc::new(value);
+        self.insert(key, value.clone(), bytes);
+        Ok(value)
+    }
+
+    fn turn(&self, line: Key) -> impl Future<Output = OwnedMutexGuard<()>> + use<> {
+        let mut state = self.state.lock();
+        state.turns.retain(|_, turn| turn.strong_count() > 0);
+        let turn = state.turns.get(&line).and_then(Weak::upgrade).unwrap_or_default();
+        state.turns.insert(line, Arc::downgrade(&turn));
+        turn.lock_owned()
+    }
+
+    /// Lets go of all but these manifests' values, and of those that have long been idle.
+    pub(crate) fn keep_only(&self, current: HashSet<Segment>) {
+        let mut state = self.state.lock();
+        let goes = |(slot, entry): &(&Slot, &Entry)| !current.contains(&slot.1) || entry.used.elapsed() > IDLE_MAX;
+        for slot in Vec::from_iter(state.entries.iter().filter(goes).map(|(slot, _)| *slot)) {
+            state.remove(&slot);
+        }
+        state.current = current;
+    }
+}
+
+impl State {
+    fn count(&mut self, added_bytes: usize, gone: Option<Entry>) {
+        self.bytes = self.bytes + added_bytes - gone.map_or(0, |gone| gone.bytes);
+        metrics::gauge!("whatif_cache_bytes").set(self.bytes as f64);
+    }
+
+    fn remove(&mut self, slot: &Slot) {
+        let gone = self.entries.remove(slot);
+        self.count(0, gone);
+    }
+
+    fn shrink_to(&mut self, bytes_max: usize) {
+        let mut newest_first = Vec::from_iter(self.entries.iter().map(|(slot, entry)| (entry.used, *slot)));
+        newest_first.sort_unstable_by(|a, b| b.cmp(a));
+        while self.bytes > bytes_max
+            && let Some((_, slot)) = newest_first.pop()
+        {
+            self.remove(&slot);
+            metrics::counter!("whatif_cache_evictions_total").increment(1);
+        }
+    }
+}

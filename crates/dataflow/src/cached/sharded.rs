@@ -1,0 +1,83 @@
+//! A cached table whose rows stay beside the shards that they were made from.
+//!
+//! Each node that wants it asks for every shard, and so reaches the holders that its own stages will reach. Those make the
+//! pieces that they lack, and tell what is in them.
+
+use std::sync::Arc;
+
+use algebra::{Goal, Runs, Staged};
+use async_trait::async_trait;
+use cluster::{AnyTask, LatencyClass, Shard};
+use exact::{Code, Error, Result};
+use serde::{Deserialize, Serialize};
+use term_executor::Summary;
+
+use super::{CachedTable, Made, Recipe, Tally, add_up_fully, to_keep};
+use crate::node::Dataflow;
+use crate::step::{Step, StepRequest};
+use crate::store::check_rows;
+use crate::tasks::{Job, JobTask, Request};
+
+impl Recipe {
+    pub(super) async fn sharded(&self, mut staged: Staged) -> Result<CachedTable> {
+        if staged.stages.iter().any(|stage| matches!(stage.runs, Runs::Shuffled { .. })) {
+            return Err(Error::new(Code::DECLINED, "one lost piece would take a whole shuffle to make again"));
+        }
+        add_up_fully(&mut staged.stages.last_mut().expect("a plan has a last stage").plan, false);
+        // Other stages might leave the same rows in other shards.
+        let key = self.key.part(&staged);
+        let Step { dataflow, inputs, executor, .. } = &self.step;
+        let (last, _) = dataflow.run_to_last(staged.stages, (**inputs).clone(), *executor, Goal::Store).await?;
+        let recipe = Recipe { key, ..self.with_step(last) };
+        let job = JobTask::new(dataflow.clone(), Fill { recipe: recipe.clone(), tally: Arc::default() });
+        let summary = Fill::merge(job.spread(&dataflow.cluster, &dataflow.shards()).await?).remove(0);
+        check_rows(summary.rows, self.rows_max)?;
+        Ok(recipe.table(staged.distribution, &summary, None))
+    }
+}
+
+struct Fill {
+    recipe: Recipe,
+    tally: Arc<Tally>,
+}
+
+#[async_trait]
+impl Job for Fill {
+    type Request = FillRequest;
+    type Report = Summary;
+
+    fn request(&self) -> Result<FillRequest> {
+        self.recipe.request().map(FillRequest)
+    }
+
+    fn latency(&self) -> LatencyClass {
+        self.recipe.step.latency()
+    }
+
+    async fn run(&self, _: &Dataflow, shard: Shard) -> Result<Summary> {
+        let Fill { recipe, tally } = self;
+        let making = async { to_keep(recipe.piece(&[shard], tally.clone()).await) };
+        let made = recipe.cache().get_or_make(recipe.key.part(&shard), making).await?;
+        Ok(Made::clone(&made)?.encoded.summary.clone())
+    }
+
+    fn merge(summaries: Vec<Summary>) -> Vec<Summary> {
+        let mut all = Summary::default();
+        summaries.iter().for_each(|summary| all.merge(summary));
+        vec![all]
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FillRequest(Recipe<StepRequest>);
+
+#[async_trait]
+impl Request for FillRequest {
+    const KIND: &'static str = "fill";
+    type Worker = Dataflow;
+
+    async fn resolve(self, dataflow: Dataflow) -> Result<Arc<dyn AnyTask>> {
+        let job = Fill { recipe: self.0.resolve(&dataflow).await?, tally: Arc::default() };
+        Ok(JobTask::new(dataflow, job))
+    }
+}

@@ -1,0 +1,135 @@
+//! A level for just what one scenario does.
+//!
+//! `UPDATE parcels SET wrapping = 'crate' WHERE fragile` may fit a class that lets statements set three columns and read
+//! three more, and so has a term for each parcel. Cut for `wrapping` and `fragile` alone, it has a few thousand. That level
+//! depends on the scenario's [`Footprint`] and on none of its values, so it serves every scenario of the same shape.
+//!
+//! It is worth having if a scenario does much less with it: for fewer terms, or for less work on each, as when two of three
+//! rounded charges are no longer live and have been summed up.
+
+use algebra::{Plan, estimate_rows};
+use exact::{Code, Expr, Result};
+use language::Declaration;
+
+use super::{NEGLIGIBLE_TERMS, Polynomials};
+use crate::correct::is_unrepeatable;
+use crate::footprint::Footprint;
+use crate::registry::{Registry, terms_in};
+use crate::sink::{CostContext, TermSink};
+use crate::split::Cut;
+use crate::valuation::Valuation;
+
+/// In hundredths, how much more work the level that would serve in a new one's place must be.
+const GAIN_PERCENT: u64 = 60;
+
+impl Polynomials {
+    /// What must be live in a level for it to answer the scenario.
+    pub fn needed_by(&self, valuation: &Valuation) -> Footprint {
+        valuation.footprint().within(&self.levels[0].live.classes)
+    }
+
+    /// Whether a level for just this footprint might be quicker than the one that serves it.
+    pub fn might_gain(&self, needed: &Footprint, context: CostContext) -> bool {
+        let level = self.smallest(needed);
+        !needed.classes.is_empty()
+            && self.levels[level].live != *needed
+            && self.terms(level) > context.thresholds.shrink(NEGLIGIBLE_TERMS)
+    }
+
+    /// The tables of the level that serves the footprint.
+    pub fn tables_serving(&self, needed: &Footprint) -> impl Iterator<Item = u32> + use<> {
+        terms_in(&self.levels[self.smallest(needed)].residual)
+    }
+
+    /// How many terms that level has.
+    pub fn terms_serving(&self, needed: &Footprint) -> u64 {
+        self.terms(self.smallest(needed))
+    }
+
+    /// Whether any of them lie in shards.
+    pub fn needs_shards(&self, needed: &Footprint) -> bool {
+        self.registry.reads_partitions(&self.levels[self.smallest(needed)].residual)
+    }
+
+    /// The same polynomials with one more level, which then serves all that it covers; or none, if it is not worth having.
+    /// The sink may make any part of its terms again later.
+    pub async fn with_level(
+        &self,
+        live: &Footprint,
+        declaration: &Declaration,
+        context: CostContext,
+        sink: &mut impl TermSink,
+    ) -> Result<Option<Polynomials>> {
+        let finer = &self.levels[self.smallest(live)];
+        let first = self.registry.len();
+        for preserves_errors in [false, true] {
+            let mut registry = self.registry.clone();
+            let cut = Cut { preserves_errors, ..Cut::new(declaration, &live.classes) };
+            let level = finer.cut(live, cut, &mut registry)?;
+            let terms_max = terms_max(&finer.residual, &level.residual, &registry, context);
+            let definitions = || (first..registry.len()).map(|id| &registry.get(id).definition);
+            // Estimates of folding err on the high side, so whatever may shrink at all is tried.
+            let is_hopeless = registry.terms_read(&level.residual) > terms_max && !definitions().any(may_shrink);
+            if is_hopeless || definitions().any(may_differ) {
+                break;
+            }
+            match registry.store(first, Some(&level.residual), terms_max, declaration, context, sink).await {
+                Ok(()) if registry.terms_read(&level.residual) <= terms_max => {
+                    let mut levels = self.levels.clone();
+                    levels.truncate(self.cached.unwrap_or(levels.len()));
+                    let cached = Some(levels.len());
+                    levels.push(level.optimized(&registry)?);
+                    return Ok(Some(Polynomials { registry, levels, cached, ..self.clone() }));
+                }
+                // If the query fails at this baseline, scenarios that mend it are still answered from finer levels.
+                Err(error) if error.code.may_depend_on_rows() => {}
+                Err(error) if error.code != Code::DECLINED => return Err(error),
+                _ => break,
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// The most terms with which the `coarser` residual is worth having.
+fn terms_max(finer: &Plan, coarser: &Plan, registry: &Registry, context: CostContext) -> u64 {
+    let work_a_term = |residual| work(residual, registry) / registry.terms_read(residual).max(1) as f64;
+    let lighter = (work_a_term(finer) / work_a_term(coarser)).max(1.0);
+    let gain = 1.0 + (context.thresholds.shrink(GAIN_PERCENT + 1) - 1) as f64 / 100.0;
+    let finer_terms = registry.terms_read(finer);
+    // To be read on one node is gain enough.
+    let merged_max = if registry.reads_partitions(finer) { context.merge_limit_terms } else { 0 };
+    ((finer_terms as f64 * lighter / gain) as u64).max(merged_max).min(finer_terms)
+}
+
+/// About how many values a scenario reads and computes for a residual.
+fn work(residual: &Plan, registry: &Registry) -> f64 {
+    let mut work = 1.0;
+    residual.walk(&mut |node| {
+        let mut values = match node {
+            Plan::Scan { columns, .. } => columns.len(),
+            Plan::Aggregate { keys, aggregates, .. } => keys.len() + aggregates.len(),
+            Plan::Join { .. } | Plan::Window { .. } | Plan::Sort { .. } => node.reads().len(),
+            _ => 0,
+        };
+        for expr in node.exprs() {
+            expr.walk(&mut |part| values += usize::from(matches!(part, Expr::Call { .. })));
+        }
+        let rows = node.inputs().into_iter().chain([node]).map(|plan| estimate_rows(plan, &registry.sources));
+        work += values as f64 * rows.fold(0.0, f64::max);
+    });
+    work
+}
+
+fn may_shrink(definition: &Plan) -> bool {
+    definition.contains(&|node| matches!(node, Plan::Aggregate { .. } | Plan::Filter { .. }))
+}
+
+/// Whether two runs of the plan might give rows that do not belong together.
+fn may_differ(definition: &Plan) -> bool {
+    let depends_on_order = |node: &Plan| match node {
+        Plan::Aggregate { aggregates, .. } => aggregates.iter().any(|(_, aggregate)| aggregate.depends_on_order()),
+        _ => false,
+    };
+    is_unrepeatable(definition) || definition.contains(&depends_on_order)
+}

@@ -1,0 +1,78 @@
+//! Levels that are made on demand, and only cached.
+
+use anyhow::{Context, Result};
+
+use crate::factorised::Star;
+use crate::governing::eventually;
+
+const TOTALS: &str = "SELECT h, sum(x) FROM f GROUP BY 1";
+
+/// With `TOTALS` captured so that each fact is a variable.
+fn wide(nodes: usize, mode: &str) -> Result<Star> {
+    let mut star = Star::on(nodes)?;
+    star.client.execute(&format!("SET level_cache = {mode}"))?;
+    star.capture(TOTALS, "DELETE FROM f; UPDATE f SET h, x")?;
+    Ok(star)
+}
+
+fn cached(star: &mut Star, columns: &str) -> Vec<String> {
+    let rows = star.client.execute(&format!("SELECT {columns} FROM whatif.cached_levels ORDER BY 1")).unwrap();
+    rows.golden_rows().iter().map(|row| row.join(" | ")).collect()
+}
+
+#[test]
+fn one_column_of_a_wide_class_has_a_small_level() -> Result<()> {
+    let mut star = wide(1, "wait")?;
+    assert!(star.ask(TOTALS, "DELETE FROM f WHERE h < 12")?.contains("24 terms, for DELETE FROM f BY (h)"));
+    assert!(star.ask(TOTALS, "UPDATE f SET h = 3 WHERE b < 9")?.contains("for UPDATE f SET h BY (b)"));
+    let by_id = star.ask(TOTALS, "UPDATE f SET x = 1, h = 2 WHERE id % 2 = 0; DELETE FROM f WHERE a + b + id < 99")?;
+    assert!(by_id.contains("level 0") && by_id.contains("not worth making"), "{by_id}");
+
+    let query = "SELECT tag, sum(x * w) FROM f JOIN tags USING (b) WHERE x >= least AND tag = 0 GROUP BY 1";
+    star.capture(query, "UPDATE tags SET w, least")?;
+    assert!(star.ask(query, "UPDATE tags SET w = w * 2")?.contains("for UPDATE tags SET w BY ()"));
+    star.ask(query, "UPDATE tags SET least = 3").map(drop)
+}
+
+#[test]
+fn the_first_of_a_shape_does_not_wait_and_other_values_find_its_level() -> Result<()> {
+    let mut star = wide(1, "on")?;
+    let first = star.client.execute("EXPLAIN WHAT IF (DELETE FROM f WHERE b < 90) SELECT * FROM c")?;
+    assert!(first.golden_rows().concat().concat().contains("is not cached yet"), "{first}");
+    eventually("the level is made", || {
+        cached(&mut star, "capture, allows, terms") == ["c | DELETE FROM f BY (b) | 4800"]
+    });
+    assert!(star.ask(TOTALS, "DELETE FROM f WHERE b % 7 = 1")?.contains("A cached level"));
+    Ok(())
+}
+
+#[test]
+fn no_level_outlives_its_captures_version_on_any_node() -> Result<()> {
+    let mut star = wide(3, "wait")?;
+    let mut other = star.service.connect(2)?;
+    other.execute("SET level_cache = wait")?;
+    for (change, ending) in [("a < 99", "REFRESH CAPTURE c"), ("a < 500", "PURGE TABLE f"), ("a < 0", "DROP CAPTURE c")]
+    {
+        assert!(star.ask(TOTALS, "DELETE FROM f WHERE h < 12")?.contains("A cached level"));
+        other.execute("WHAT IF (DELETE FROM f WHERE h = 1) SELECT * FROM c")?;
+        assert_eq!(cached(&mut star, "nodes"), ["2"]);
+        star.client.execute(&format!("DELETE FROM f WHERE {change}"))?;
+        star.client.execute(ending)?;
+        eventually("the levels go", || cached(&mut star, "allows").is_empty());
+    }
+    Ok(())
+}
+
+#[test]
+fn a_level_beside_its_shards_may_lose_any_node() -> Result<()> {
+    let mut star = wide(5, "wait")?;
+    star.client.execute("SET merge_limit_terms = 0")?;
+    let statement = "DELETE FROM f WHERE h < 12";
+    assert!(star.ask(TOTALS, statement)?.contains("A cached level"));
+    assert_eq!(cached(&mut star, "merged::text"), ["false"]);
+    star.service.kill(3)?;
+    assert!(star.ask(TOTALS, statement).context("without the node")?.contains("A cached level"));
+    star.service.restart(3)?;
+    star.service.connect(3)?;
+    star.ask(TOTALS, statement).context("with its memory empty").map(drop)
+}
