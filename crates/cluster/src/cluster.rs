@@ -301,8 +301,8 @@ impl Cluster {
 
     /// Every name with its manifest, as this node last heard. It costs no I/O, and may be out of date.
     pub fn known_manifests(&self) -> Vec<(String, Segment)> {
-        let state = self.node.catalog.view().state;
-        let bindings = state.bindings.iter();
+        let known = self.node.catalog.bindings_as_heard();
+        let bindings = known.iter();
         bindings.filter_map(|(key, to)| Some((key.strip_prefix(record::NAMES)?.into(), to.pin.as_ref()?.id))).collect()
     }
 

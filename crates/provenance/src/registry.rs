@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use algebra::{ColumnStatistics, Distribution, Fresh, Plan, Source, Sources, Statistics, estimate_rows, optimize};
-use exact::{Column, Expr, Function, Result};
+use exact::{Code, Column, Expr, Function, Result};
 use language::Declaration;
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +21,8 @@ const FEW_ROWS_A_VALUE: f64 = 32.0;
 const SCATTERED: f64 = 4.0;
 /// Fewer rows than this are grouped in any case, since it costs little to find out.
 const SCATTERED_ROWS_MIN: f64 = 500_000.0;
+/// Merging is worth a try for up to so many times the terms that a merged table may have.
+const TRIAL_MERGE_TIMES: u64 = 4;
 
 /// One table of terms.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -245,11 +247,18 @@ impl Registry {
         // Terms that were made along with a larger table's are still in their partitions.
         let is_as_expected =
             query.replicated && self.statistics(id).rows <= context.merge_limit_terms.saturating_mul(2);
-        if (is_small || is_as_expected) && self.statistics(id).distribution != Distribution::Replicated {
-            self.set_statistics(
-                id,
-                sink.store(TermQuery { plan, replicated: true, terms_max: u64::MAX, ..query }).await?,
-            );
+        // Keys that depend on each other make the estimate far too high, and then each shard has nearly the same terms.
+        let Statistics { rows, distribution, .. } = self.statistics(id);
+        let may_repeat = sink.has_time()
+            && matches!((distribution, &plan), (Distribution::Sharded { key: None, .. }, plan) if !matches!(plan, Plan::Scan { .. }))
+            && *rows <= context.merge_limit_terms.saturating_mul(TRIAL_MERGE_TIMES);
+        if *distribution == Distribution::Replicated || !(is_small || is_as_expected || may_repeat) {
+            return Ok(());
+        }
+        let terms_max = if is_small || is_as_expected { u64::MAX } else { context.merge_limit_terms };
+        match sink.store(TermQuery { plan, replicated: true, terms_max, ..query }).await {
+            Err(error) if error.code == Code::DECLINED && sink.has_time() => {}
+            merged => self.set_statistics(id, merged?),
         }
         Ok(())
     }

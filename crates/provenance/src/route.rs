@@ -97,7 +97,11 @@ impl Polynomials {
             Strategy::Direct => return self.direct_route(valuation).map(Ok),
             _ if self.terms(level) < context.long_scan_terms => Err(Declined::FewTerms),
             Strategy::Factorised => self.factorised(level, valuation, context)?.map(|plan| (level, plan)),
-            Strategy::Corrected => self.corrected(self.terms(level), valuation, context)?,
+            Strategy::Corrected => {
+                // A long cached level has no index of its own, so it must not keep a correction from being made.
+                let is_long_cached = self.cached == Some(level);
+                self.corrected(self.terms(if is_long_cached { 0 } else { level }), valuation, context)?
+            }
         };
         Ok(plan.map(|(level, plan)| self.starting_at(level, strategy, plan)))
     }

@@ -10,6 +10,11 @@ pub trait TermSink: Send {
     /// Stores the rows as `Source::Terms(query.id)`, in place of any that were there, and describes them.
     fn store(&mut self, query: TermQuery) -> impl Future<Output = Result<Statistics>> + Send;
 
+    /// Whether nobody waits for it, so that it may be given queries on the chance that they gain something.
+    fn has_time(&self) -> bool {
+        false
+    }
+
     /// The same for queries that do not read each other's rows, and may run side by side.
     fn store_all(&mut self, queries: Vec<TermQuery>) -> impl Future<Output = Vec<Result<Statistics>>> + Send {
         async {

@@ -205,6 +205,10 @@ impl CacheSink<'_> {
 }
 
 impl TermSink for CacheSink<'_> {
+    fn has_time(&self) -> bool {
+        true
+    }
+
     async fn store(&mut self, query: TermQuery) -> Result<Statistics> {
         let inputs = terms_among(query.plan.sources(), |id| self.input(id));
         let (Order { dataflow, manifest, .. }, output) = (self.order, output(&query));

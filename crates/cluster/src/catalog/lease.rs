@@ -236,6 +236,11 @@ impl CatalogClient {
         self.cache.lock().view.clone()
     }
 
+    /// Those of the view, and of the notices since.
+    pub fn bindings_as_heard(&self) -> Arc<Bindings> {
+        self.cache.lock().bindings.clone()
+    }
+
     /// Has the heartbeats say this from now on. A node that is leaving stays so.
     pub fn set_fitness(&self, fitness: Fitness) {
         let mut cache = self.cache.lock();

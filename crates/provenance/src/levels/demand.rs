@@ -21,6 +21,9 @@ use crate::valuation::Valuation;
 
 /// In hundredths, how much more work the level that would serve in a new one's place must be.
 const GAIN_PERCENT: u64 = 60;
+/// A long level of the roll-up chain is read by way of the next one, which a new level lacks. So a long one in its place must
+/// have so many times fewer terms.
+const LONG_GAIN: u64 = 4;
 
 impl Polynomials {
     /// What must be live in a level for it to answer the scenario.
@@ -62,11 +65,19 @@ impl Polynomials {
     ) -> Result<Option<Polynomials>> {
         let finer = &self.levels[self.smallest(live)];
         let first = self.registry.len();
+        let has_shortcut = self
+            .levels
+            .iter()
+            .any(|next| next.in_chain && next.finer == Some(self.smallest(live)) && !next.is_baseline());
+        let long_gain = context.thresholds.shrink(LONG_GAIN);
         for preserves_errors in [false, true] {
             let mut registry = self.registry.clone();
             let cut = Cut { preserves_errors, ..Cut::new(declaration, &live.classes) };
             let level = finer.cut(live, cut, &mut registry)?;
-            let terms_max = terms_max(&finer.residual, &level.residual, &registry, context);
+            let mut terms_max = terms_max(&finer.residual, &level.residual, &registry, context);
+            if has_shortcut {
+                terms_max = terms_max.min(context.long_scan_terms.max(self.terms_serving(live) / long_gain));
+            }
             let definitions = || (first..registry.len()).map(|id| &registry.get(id).definition);
             // Estimates of folding err on the high side, so whatever may shrink at all is tried.
             let is_hopeless = registry.terms_read(&level.residual) > terms_max && !definitions().any(may_shrink);
