@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, VecDeque};
 use algebra::{Distribution, Plan, Source, estimate_rows};
 use exact::{Code, Error, Result};
 
-use super::{Level, Polynomials, Subject, is_aggregate};
+use super::{Level, NEGLIGIBLE_TERMS, Polynomials, Subject, is_aggregate};
 use crate::apart::has_distinct_and_plain;
 use crate::classes::{Classes, Line, parameters_in};
 use crate::correct::Ranking;
@@ -105,7 +105,8 @@ impl<'a, Sink: TermSink> RollUp<'a, Sink> {
         let mut singles = vec![];
         for line in classes.into_iter().filter(|_| always.is_empty()) {
             let live = Footprint::of_classes(Classes::from([line]), declaration);
-            if !self.polynomials.might_gain(&live, context) {
+            // Even a level that has just this class may shrink if it is cut again, now that its terms are counted.
+            if self.polynomials.terms_serving(&live) <= context.thresholds.shrink(NEGLIGIBLE_TERMS) {
                 continue;
             }
             let terms_max = self.polynomials.terms_serving(&live) / SIDE_GAIN;

@@ -183,7 +183,7 @@ fn a_parameter_that_adds_no_terms_joins_a_small_level() -> Result<()> {
     let mut larkspur = Larkspur::with_calls(300_000)?;
     let query = "SELECT kind, sum(seconds * $factor * p.rate)
                  FROM calls JOIN customers USING (customer_id) JOIN plans p USING (plan_id) GROUP BY 1";
-    larkspur.client.execute("SET merge_limit_terms = 0")?;
+    larkspur.client.execute("SET merge_limit_terms = 0; SET level_cache = wait")?;
     larkspur
         .finest(query, "DELETE FROM calls BY (kind); UPDATE customers SET plan_id; SET $factor integer DEFAULT 1")?;
     let scenario = "WHAT IF (DELETE FROM calls WHERE kind = 'local'; SET $factor = 2) SELECT * FROM c";
