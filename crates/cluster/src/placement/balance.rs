@@ -246,6 +246,20 @@ pub(super) mod tests {
     }
 
     #[test]
+    fn the_first_holders_are_remembered_until_the_last_are_whole() {
+        let mut map = founded(24);
+        let first = map.holders(0).to_vec();
+        for _ in 0..6 {
+            map.holders(0).to_vec().iter().for_each(|node| map.members.get_mut(node).unwrap().retiring = true);
+            map.settle(|_| false);
+            map.balance();
+            assert!(first.iter().all(|node| map.former_holders(0).any(|former| former == *node)));
+        }
+        map.settle(|_| true);
+        assert_eq!(map.former_holders(0).count(), 0);
+    }
+
+    #[test]
     fn the_last_nodes_hold_every_shard() {
         for staying in 1..=COPIES {
             let mut map = founded(5);
