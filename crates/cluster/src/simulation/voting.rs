@@ -248,6 +248,26 @@ async fn a_node_that_stops_passes_its_vote_on_unless_all_stop() {
     assert!(began.elapsed() < SECOND && site.0.lock().additions == 4 + 1);
 }
 
+#[test]
+fn a_cluster_starts_again_however_its_nodes_were_stopped() {
+    for_each_seed(|seed| {
+        println!("seed {seed}");
+        paused_runtime().block_on(async {
+            let site = Site::found(seed, &[8]).await;
+            let spread_ms = 50 << site.draw(0..6);
+            let stop = async |node| {
+                sleep(Duration::from_millis(site.draw(0..spread_ms) as u64)).await;
+                site.node(node).unwrap().resign().await;
+                site.0.lock().kill(node);
+            };
+            futures::future::join_all(site.nodes().map(stop)).await;
+            site.boot().await;
+            site.within(60, "start", |site| site.is_whole() && site.all_serve()).await;
+        });
+        seed
+    });
+}
+
 /// Two machines at a time fail or go back to old images, often in a power cut of all.
 #[test]
 fn no_leader_ever_lacks_a_write_that_was_acknowledged() {

@@ -16,6 +16,15 @@ use crate::{Decision, Place, Segment};
 
 const SIZES: [&[usize]; 4] = [&[2, 2, 2], &[3, 3, 3], &[6, 2, 2], &[9, 9, 9]];
 
+async fn give_zones(world: &Arc<World>, zones: &[u32]) {
+    for (node, zone) in zones.iter().enumerate() {
+        world.kill(node);
+        world.harm(node, |machine| machine.zone = Some(format!("{zone}")));
+        world.start(node);
+        healthy(&world).await;
+    }
+}
+
 async fn await_safety(world: &World) {
     let safety = async {
         healthy(world).await;
@@ -55,12 +64,7 @@ fn the_loss_of_any_zone_loses_nothing_and_refuses_no_read() {
             let zones = Vec::from_iter((0..).zip(sizes).flat_map(|(zone, &size)| vec![zone; size]));
             let world = World::found_with(SeedableRng::seed_from_u64(seed), zones.len(), false).await;
             let clients = client::start(&world);
-            for (node, zone) in zones.iter().enumerate() {
-                world.kill(node);
-                world.harm(node, |machine| machine.zone = Some(format!("{zone}")));
-                world.start(node);
-                healthy(&world).await;
-            }
+            give_zones(&world, &zones).await;
             for lost in 0..3 {
                 await_safety(&world).await;
                 sleep(CALM_BETWEEN_ROUNDS).await;
@@ -77,4 +81,22 @@ fn the_loss_of_any_zone_loses_nothing_and_refuses_no_read() {
             world.history.lock().check();
         });
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_substitute_is_in_a_zone_without_a_copy_and_one_zone_alone_takes_no_write() {
+    let world = World::found_with(SeedableRng::seed_from_u64(0), 9, false).await;
+    give_zones(&world, &[0, 0, 0, 1, 1, 1, 2, 2, 2]).await;
+    await_safety(&world).await;
+    let node = world.serving(0).unwrap();
+    let write = node.committer.begin("fresh", Bytes::new()).await.unwrap();
+    let stage =
+        |shard, content: &'static str| node.replicator.stage_bytes(write.id(), Place::Shard(shard), content.into());
+    [3, 4, 6, 7].into_iter().for_each(|node| world.fill_disk(node));
+    for shard in all_shards(&node) {
+        let (staged, map) = (stage(shard, "rows").await.unwrap(), node.catalog.view().map);
+        assert_eq!(BTreeSet::from_iter(staged.copies.iter().map(|&node| map.zone(node))).len(), COPIES);
+    }
+    [5, 8].into_iter().for_each(|node| world.fill_disk(node));
+    assert!(matches!(stage(0, "more rows").await, Err(crate::Error::DiskFull(_))));
 }

@@ -99,7 +99,7 @@ impl Leader {
     pub fn decide(&mut self, known: &mut Known, stock: &Stock, reports: &Reports, now: Instant) -> Plan {
         let Stock { membership, seats, wanted, candidates } = stock;
         let spare = candidates.iter().find(|node| reports.get(*node).is_some_and(|it| can_join(it, membership)));
-        let step = next_step(seats, *wanted, spare.is_some());
+        let step = if known.is_leaving { Step::Wait } else { next_step(seats, *wanted, spare.is_some()) };
         let member = |id| membership.members.iter().find(|it| it.id == id).expect("a seat is a member").clone();
         if (spare.is_none() && !candidates.is_empty()) || matches!(step, Step::Remove(id) if member(id).learner) {
             self.failed_candidates += 1;

@@ -73,6 +73,8 @@ impl<H: Host> Supervisor<H> {
             }
         };
         _ = timeout(RELIEVED_WITHIN, relief).await;
+        // A change that is in a log but on no node's list of members could keep the catalog from starting again.
+        drop(timeout(REPORT_WITHIN, self.process.lock()).await);
     }
 
     async fn make_rounds(&self) {
@@ -283,11 +285,13 @@ impl<H: Host> Supervisor<H> {
         let sightings = join_all(membership.members.iter().map(|it| self.sight(it, leader.patience(it, asked)))).await;
         let stock = leader.take_stock(&self.known.lock(), membership, sightings, asked..Instant::now());
         let reports = self.reports(stock.candidates.clone()).await;
+        let process = self.process.lock().await;
         let Plan { changes, takes_mark, is_busy } =
             self.note(|known| leader.decide(known, &stock, &reports, Instant::now()));
         for change in &changes {
             self.change(change).await?;
         }
+        drop(process);
         // So that former voters can be told that they are behind, even if nothing is written.
         leader.has_marked |= takes_mark && self.has_margin().await;
         Ok(is_busy)
