@@ -53,7 +53,7 @@ Version 0.2.3 went on by itself in all of those.
 
 ## The check
 
-`etcd/histories.rs` runs the real `who_resumes` on every cold start after every history of one write and up to three changes of voters
+`voters/histories.rs` runs the real `who_resumes` on every cold start after every history of one write and up to three changes of voters
 (two, on seven nodes), from three voters or five. Nodes drop out after any step, any are silent or wiped, any two go back to any step, lists of members may be a step
 behind their logs, and no node has a mark. No cold start that lacks the write resumes, but for those of three voters under "What stays".
 In one run a bare quorum could write, and that held too, for 5,641,673 such starts. Lists that are two steps behind on every node are not covered.

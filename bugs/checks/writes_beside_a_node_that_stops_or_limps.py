@@ -2,7 +2,7 @@
 
 A write that does wait for a node waits out its lease, which is 7 s at most and was renewed lately. So each is held to the longest
 wait with all nodes up, plus `GRACE_S`. That is also what docs/operating.md allows if the node was a voter,
-a shorter wait that is a known issue: `bugs/open/slow/writes_wait_for_a_stopped_voter.py`.
+a shorter wait that is a known issue: journal/bugs/writes_wait_for_a_limping_voter.md.
 """
 from concurrent.futures import ThreadPoolExecutor
 from lab import *

@@ -11,6 +11,7 @@ Found by: a tester
 
 **Fix.** None. The node now logs after 12 s that it needs a living node among its seeds, and with one it joins. To keep the promise, the cluster would have to refuse to retire its
 last seed, which would stop a renewal of machines that works today. That was not tried.
+Nor was having `whatif cluster retire` leave living addresses in the credentials folder. Each machine has its own copy of that, and two clusters may share one, so a node could join the wrong cluster.
 
 **Test.** `bugs/open/faults/no_node_joins_once_the_seeds_are_retired.py`.
 

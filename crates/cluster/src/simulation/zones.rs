@@ -21,7 +21,7 @@ async fn give_zones(world: &Arc<World>, zones: &[u32]) {
         world.kill(node);
         world.harm(node, |machine| machine.zone = Some(format!("{zone}")));
         world.start(node);
-        healthy(&world).await;
+        healthy(world).await;
     }
 }
 
