@@ -33,6 +33,8 @@ Reading turned up three more delays, each of one polling interval, which is 10 s
 | … after a power cut | 6.6 s | 12 s |
 | 80 processes, each etcd on 9% of a core, before | never | never |
 | … in order, with every node still calling etcd | 42 s | 17 of 80 in 110 s |
+| … and with delegates | 31 s | 36 s |
+| … after a power cut | | 18 s |
 
 So order alone gets five voters, and does not get the others in. That takes delegates.
 

@@ -42,4 +42,7 @@ One run of 21 processes in three zones, on a machine with a load average of abou
 | Scans answered within 2 s during the loss | 294 of 294 | 264 of 264 | 275 of 275 |
 | The longest wait of a write | 14 s | 15 s | 20 s |
 
-A write waits for a successor, since it needs four voters and three are left. Repair was not timed with real amounts of data.
+A write waits for a successor, since it needs four voters and three are left.
+
+On four cores, 110 processes in 22 racks formed in 37 s, with voters in five racks though all seeds were in one. When that rack was killed, a scan took 0.7 s and a write 11 s, and after 24 s another rack could have gone.
+Repair was not timed with real amounts of data.
