@@ -119,7 +119,7 @@ impl Monitor {
         let count = async {
             let names = self.catalog.bindings(record::NAMES).await?;
             let live = self.manifests.live(names.into_iter().filter_map(|(_, binding)| binding.pin).collect()).await;
-            let part = self.trees.part(live.manifests(), held_shards(&view), &[]);
+            let part = self.trees.part(live.manifests(), held_shards(&view), None);
             let part = UNREACHABLE_TIMEOUT.scope(Duration::ZERO, Box::pin(part)).await;
             let mut owed = Vec::from_iter(BTreeSet::from_iter(part.segments().filter(is_owed)));
             owed.sort_unstable_by_key(|segment| Reverse(segment.write()));

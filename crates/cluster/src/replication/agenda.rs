@@ -4,6 +4,7 @@
 //! cannot make anything garbage: see `collect`.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use super::scratch::is_scratch;
 use super::tree::part::Part;
@@ -17,7 +18,7 @@ const UNSETTLED_MAX: usize = 2000;
 #[derive(Default)]
 pub(super) struct Agenda {
     /// What the names reached at the last pass.
-    pub named: Part,
+    pub named: Arc<Part>,
     /// The same for the manifests that were superseded or proposed.
     pub spared: Part,
     /// The files that may be here, and are not known to belong here.

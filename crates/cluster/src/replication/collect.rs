@@ -80,11 +80,11 @@ impl Repair {
         if files.is_empty() {
             return Ok(Verdict { garbage: files, is_final: true });
         }
-        let (shards, known) = (files.iter().filter_map(Segment::shard).collect(), [&agenda.named, &agenda.spared]);
+        let (shards, known) = (files.iter().filter_map(Segment::shard).collect(), Some(&agenda.spared));
         // They may have been released and collected since this view, so they are not waited for.
-        agenda.spared = UNREACHABLE_TIMEOUT.scope(Duration::ZERO, self.trees.part(live, shards, &known)).await;
+        agenda.spared = UNREACHABLE_TIMEOUT.scope(Duration::ZERO, self.trees.part(live, shards, known)).await;
         let is_proven =
-            |it: &Segment| [&agenda.named, &agenda.spared].iter().all(|part| part.is_complete_in(it.place()));
+            |it: &Segment| [&*agenda.named, &agenda.spared].iter().all(|part| part.is_complete_in(it.place()));
         let (garbage, unproven): (_, BTreeSet<_>) = agenda.spared.unlisted(files).into_iter().partition(is_proven);
         Ok(Verdict { garbage, is_final: unproven.is_empty() })
     }

@@ -42,6 +42,8 @@ const PASS_GAP: Duration = Duration::from_millis(500);
 const UNFINISHED_PASS_GAP: Duration = Duration::from_secs(2);
 /// What repair and scrubbing may take from a node that is also serving.
 const REPAIR_BYTES_A_SECOND: f64 = 48e6;
+/// A file costs calls and syncs however small it is, so it is paced as if it had so much at least.
+const FILE_BYTES_MIN: u64 = 256 << 10;
 const SCRUB_BYTES_A_SECOND: f64 = 8e6;
 const SCRUB_PAUSE: Duration = Duration::from_secs(600);
 const FETCHES_MAX: usize = 4;
@@ -201,9 +203,9 @@ impl Repair {
         let stays = |it: &&Segment| !open.contains(&it.write()) && !is_scratch(it) && !agenda.fresh.contains(it);
         let mut shards = held_shards(&view);
         shards.extend(files.iter().filter(stays).filter_map(Segment::shard));
-        let before = std::mem::take(&mut agenda.named);
-        agenda.named =
-            UNREACHABLE_TIMEOUT.scope(Duration::ZERO, self.trees.part(manifests.clone(), shards, &[&before])).await;
+        let part = UNREACHABLE_TIMEOUT.scope(Duration::ZERO, self.trees.part(manifests.clone(), shards, None)).await;
+        let before = std::mem::replace(&mut agenda.named, Arc::new(part));
+        *self.trees.named.lock() = agenda.named.clone();
         let dropped = if is_survey { BTreeSet::new() } else { &before.beyond(&agenda.named) - &files };
         let is_owed = |segment: &Segment| view.me.is_some_and(|me| view.map.holders_of(segment).contains(&me));
         let (owed, absent) = if is_survey {
@@ -350,7 +352,7 @@ impl Repair {
         short.rotate_left(first);
         let began = Instant::now();
         for batch in short.chunks(FETCHES_MAX).take_while(|_| began.elapsed() < SLICE) {
-            let paced = sleep(time_to_copy(batch.iter().map(Segment::bytes).sum()));
+            let paced = sleep(time_to_copy(batch.iter().map(paced_bytes).sum()));
             let copying = join_all(batch.chunks(1).map(|segment| self.replicator.secure(segment)));
             let copied = UNREACHABLE_TIMEOUT.scope(Duration::ZERO, copying).await;
             if let Some(error) = copied.iter().find_map(|copied| copied.as_ref().err()) {
@@ -404,7 +406,7 @@ impl Repair {
             for (segment, fetched) in batch.into_iter().zip(fetches) {
                 let Err(error) = fetched else {
                     metrics::counter!("whatif_repaired_bytes_total").increment(segment.bytes());
-                    *bytes.get_or_insert(0) += segment.bytes();
+                    *bytes.get_or_insert(0) += paced_bytes(&segment);
                     continue;
                 };
                 tracing::warn!(%error, "a copy could not be made yet");
@@ -458,6 +460,10 @@ impl Repair {
 /// For a failure that must not hold up the work on other files.
 pub(super) fn tolerate<T>(outcome: Result<T>) -> Option<T> {
     outcome.inspect_err(|error| tracing::warn!(%error, "repair passes over a part of the store that fails")).ok()
+}
+
+fn paced_bytes(segment: &Segment) -> u64 {
+    segment.bytes().max(FILE_BYTES_MIN)
 }
 
 fn time_to_copy(bytes: u64) -> Duration {

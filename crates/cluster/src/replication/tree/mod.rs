@@ -56,6 +56,8 @@ pub(crate) struct Trees {
     replicator: Arc<Replicator>,
     scratch: Arc<ScratchWrites>,
     cache: Mutex<Cache>,
+    /// What the names reached at the last pass of repair. No other part need read that again.
+    pub(super) named: Mutex<Arc<part::Part>>,
 }
 
 impl Trees {
@@ -76,6 +78,7 @@ impl Trees {
             replicator: replicator.clone(),
             scratch: scratch.clone(),
             cache: Mutex::default(),
+            named: Mutex::default(),
         })
     }
 

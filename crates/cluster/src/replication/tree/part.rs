@@ -89,8 +89,10 @@ impl Part {
 }
 
 impl Trees {
-    /// Reads what the `known` parts do not have already.
-    pub async fn part(&self, manifests: BTreeSet<Segment>, shards: BTreeSet<Shard>, known: &[&Part]) -> Part {
+    /// Reads what neither repair's part nor the `known` one has already.
+    pub async fn part(&self, manifests: BTreeSet<Segment>, shards: BTreeSet<Shard>, known: Option<&Part>) -> Part {
+        let named = self.named.lock().clone();
+        let known = Vec::from_iter(known.into_iter().chain([&*named]));
         let shards = &Arc::new(shards);
         let mut part = Part { shards: shards.clone(), ..Part::default() };
         let (mut tier, mut are_manifests) = (manifests, true);
@@ -118,7 +120,7 @@ impl Trees {
 
     /// The part that can tell whether the manifests reach these segments.
     pub async fn part_around(&self, manifests: BTreeSet<Segment>, segments: &BTreeSet<Segment>) -> Part {
-        self.part(manifests, segments.iter().filter_map(Segment::shard).collect(), &[]).await
+        self.part(manifests, segments.iter().filter_map(Segment::shard).collect(), None).await
     }
 
     async fn outline(&self, id: Segment, is_manifest: bool, shards: &Arc<BTreeSet<Shard>>) -> Result<Arc<Outline>> {
