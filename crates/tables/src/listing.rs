@@ -16,8 +16,11 @@ use crate::entry::{Entry, Found};
 use crate::errors::{encode, from_cluster};
 use crate::file::File;
 use crate::listed::{Labelled, Listed};
+use crate::relation::Relation;
 
 const LOOSE_FILES_MAX: usize = 256;
+/// A table of at most so many bytes may have one more for each shard, or in a large cluster lists would double its files.
+const SMALL_TABLE_BYTES: u64 = 32 << 20;
 /// A table moves this share of them at least, so that few commits need a new index.
 const MOVED_ONE_IN: usize = 4;
 /// A node that runs alone reads all shards anyway. It makes a list only where that adds little to the files that it syncs.
@@ -112,10 +115,11 @@ impl Entry {
     fn shards_to_move(&self, cluster: &Cluster, loose: impl Iterator<Item = Shard>) -> BTreeSet<Shard> {
         let mut counts = BTreeMap::<Shard, usize>::new();
         loose.for_each(|shard| *counts.entry(shard).or_default() += 1);
-        let (mut left, most) = (counts.values().sum::<usize>(), loose_files_max(cluster));
+        let (mut left, most) = (counts.values().sum::<usize>(), self.loose_files_max(cluster));
+        let usual = usual_loose_files_max(cluster);
         let kept = match self.kind() {
             _ if left <= most => left,
-            Kind::Table => most - most / MOVED_ONE_IN,
+            Kind::Table => most.min(usual) - most.min(usual) / MOVED_ONE_IN,
             _ => 0,
         };
         let mut counts = Vec::from_iter(counts);
@@ -126,11 +130,17 @@ impl Entry {
         };
         counts.into_iter().take_while(is_needed).map(|(shard, _)| shard).collect()
     }
+
+    fn loose_files_max(&self, cluster: &Cluster) -> usize {
+        // So that tests and fuzzers, whose tables are small, can have lists.
+        fail::fail_point!("listing::loose_files_max", |most| most.and_then(|most| most.parse().ok()).unwrap_or(0));
+        let is_small = |rows: &Arc<Relation>| rows.tree().is_none() && rows.bytes() <= SMALL_TABLE_BYTES;
+        let more = if self.kind() == Kind::Table && is_small(&self.relations[0]) { cluster.shard_count() } else { 0 };
+        usual_loose_files_max(cluster) + more as usize
+    }
 }
 
-fn loose_files_max(cluster: &Cluster) -> usize {
-    // So that tests and fuzzers, whose tables are small, can have lists.
-    fail::fail_point!("listing::loose_files_max", |most| most.and_then(|most| most.parse().ok()).unwrap_or(0));
+fn usual_loose_files_max(cluster: &Cluster) -> usize {
     let shards_alone = if cluster.node_count() == 1 { cluster.shard_count() as usize } else { 0 };
     LOOSE_FILES_MAX.max(LOOSE_FILES_A_SHARD_ALONE * shards_alone)
 }
