@@ -1,7 +1,7 @@
 # Three collapses, on one machine
 
 On 1,000 machines b3086fd did not form until its nodes were woken gradually, and two losses under load then stopped it. On one machine, overload alone
-stops its scans. Before the control plane is rebuilt, each needs a test that costs no cluster. These are in `bugs/open/faults`:
+stops its scans. Before the control plane is rebuilt, each needs a test that costs no cluster. These were in `bugs/open/faults`, and moved to `bugs/mended` with the rebuild ([delegates.md](delegates.md)):
 
 | | Script | Size |
 |---|---|---|

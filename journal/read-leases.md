@@ -6,6 +6,8 @@ catalog. Yet once a replace or drop is acknowledged, no node may answer the old 
 **What we do.** A node sends a heartbeat every 1.5 s and trusts its cache for 7 s. A writer sends the new value to every node that
 is up, and waits for each until it confirms, is marked down, or a lease has passed. The argument is atop `lease.rs`.
 
+Heartbeats have since been batched, the lease is the same at any size, and a node without readers gets no value: see [delegates.md](delegates.md).
+
 Choices made on paper, with no second version built:
 
 - *The notice carries the value.* A bare "your cache is stale" would send all nodes to the catalog at once, and make

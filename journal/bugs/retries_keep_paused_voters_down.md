@@ -1,6 +1,6 @@
 # After all voters were paused, the nodes' retries keep them down
 
-State: open
+State: mended
 Class: faults
 Found by: scaling down a collapse on 1,000 machines
 
@@ -10,8 +10,9 @@ in the 90 s after they woke, with no other client. Once the other nodes had been
 **Cause.** A node without an answer calls all five voters, and shakes hands with each anew every 5 s. The kernel keeps the abandoned connections of a paused etcd,
 which works through them when it wakes, while new ones are abandoned behind them. Transactions are sent again and the leader is searched for, with no budget.
 
-**Fix.** None yet. [collapse.md](../collapse.md) says what must change.
+**Fix.** Only voters and [delegates](../delegates.md) call etcd, each with one batch out at a time, and a member whose delegate is overdue turns to other delegates and not to etcd.
+Lateness drops no link. Copies of a transaction back off and come out of a budget, and one search for the leader serves them all.
 
-**Test.** `bugs/open/faults/retries_keep_paused_voters_down.py`. With the argument `control` it takes over four minutes.
+**Test.** `bugs/mended/retries_keep_paused_voters_down.py`, which pauses the voters for a minute and asks for a write and full health in 30 s, and `simulation/crowds.rs`.
 
-**Cost.** None.
+**Cost.** A node that alone can reach the voters, while its three delegates answer it and cannot, loses its lease.

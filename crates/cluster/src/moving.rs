@@ -20,7 +20,7 @@ use crate::config::Peering;
 use crate::context::{RETRY_AFTER, Settings};
 use crate::control::retirement::recall_member;
 use crate::etcd::voter;
-use crate::placement::Map;
+use crate::placement::{HEARTBEAT, LEASE, Map};
 use crate::{Error, Result};
 
 const HOME_FILE: &str = "voter/home";
@@ -91,12 +91,12 @@ impl<'a> Arrival<'a> {
         tracing::warn!("this folder has moved, and stays out of its cluster for as long as a node runs at {former}");
         let key = record::heartbeat_key(former);
         let (mut last_stamp, mut silent_since) = (None, Instant::now());
-        while silent_since.elapsed() <= map.lease() {
-            sleep(map.heartbeat() / 4).await;
+        while silent_since.elapsed() <= LEASE {
+            sleep(HEARTBEAT / 4).await;
             let asked = Instant::now();
             let stamp = read(catalog, Read::Stamp, &key).await.stamp(&key);
             // While the catalog was away, its silence meant nothing.
-            if last_stamp.replace(stamp) != Some(stamp) || asked.elapsed() > map.heartbeat() {
+            if last_stamp.replace(stamp) != Some(stamp) || asked.elapsed() > HEARTBEAT {
                 silent_since = Instant::now();
             }
         }

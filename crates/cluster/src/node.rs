@@ -3,7 +3,7 @@
 //! No part opens a socket or a file, draws a random number, iterates over a hash table or reads any clock but tokio's.
 //! That is what lets the simulation replay a node from a seed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 
 use async_trait::async_trait;
@@ -12,16 +12,16 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::SetOnce;
-use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use crate::catalog::Catalog;
+use crate::catalog::errand::{CatalogAnswer, Errand};
 use crate::catalog::lease::CatalogClient;
-use crate::catalog::notice::{Audience, Notice};
+use crate::catalog::notice::{Audience, Confirmation, Notice};
 use crate::catalog::record::{Revision, Standing};
 use crate::catalog::view::View;
 use crate::commit::committer::Committer;
-use crate::context::{Context, RETRY_AFTER, Settings};
+use crate::context::{Context, Settings};
 use crate::control::controller::stand_for_controller;
 use crate::control::health::Monitor;
 use crate::control::lookout::Lookout;
@@ -155,11 +155,12 @@ impl Node {
     /// This node's number once the map has it as up, or `None` if it has been struck off.
     async fn await_place(&self) -> Option<NodeId> {
         loop {
-            let view = self.catalog.view();
+            let (renewed, view) = (self.catalog.renewed.notified(), self.catalog.view());
             if view.is_up() || self.catalog.is_struck_off(&view) {
                 return view.me;
             }
-            sleep(RETRY_AFTER / 10).await;
+            drop(view);
+            renewed.await;
         }
     }
 
@@ -176,12 +177,9 @@ impl Node {
                 self.context.pulse.beat().await;
                 Reply::Done
             }
-            Request::Notice(notice) => {
-                if self.catalog.take_notice(notice)? {
-                    Reply::Done
-                } else {
-                    Reply::Declined
-                }
+            Request::Notice(notices) => self.catalog.take_notices(notices)?.map_or(Reply::Declined, Reply::Confirmed),
+            Request::Errand(errand) => {
+                Box::pin(self.catalog.run_errand(*errand)).await?.map_or(Reply::Declined, Reply::Carried)
             }
             Request::Vouch(revision) => self.catalog.vouches_until(revision).map_or(Reply::Declined, |_| Reply::Done),
             Request::FreeBytes => Reply::FreeBytes(self.disk.free_bytes().await?),
@@ -226,6 +224,10 @@ impl Responder for Node {
         if envelope.is_some_and(|to| to.address != self.context.settings.address || is_foreign(to)) {
             return None;
         }
+        // It may bring its sender's first heartbeat, and says itself which catalog it is meant for.
+        if matches!(request, Request::Errand(_)) {
+            return Some(self.dispatch(request).await.unwrap_or_else(Reply::Failed));
+        }
         // A node without a view has yet to recall what it holds the catalog to, and so must not ask that.
         let verdict = match envelope.and_then(|it| it.sender.as_ref()).filter(|_| self.catalog.view().revision > 0) {
             Some(sender) => self.senders.judge(sender, !matches!(request, Request::Ping)).await,
@@ -247,11 +249,13 @@ impl Responder for Node {
 
 #[async_trait]
 impl Audience for Node {
-    async fn tell(&self, view: &View, mut nodes: Vec<NodeId>, notice: &Notice) -> Vec<NodeId> {
-        let notices = nodes.iter().map(|&node| (node, Request::Notice(notice.clone())));
-        let replies = self.peers.broadcast(view, notices.collect(), PingTimeout::Ordinary.duration()).await;
-        nodes.retain(|node| !matches!(replies.get(node), Some(Reply::Done)));
-        nodes
+    async fn tell(&self, mut nodes: BTreeSet<NodeId>, notices: Vec<Notice>) -> BTreeMap<NodeId, Confirmation> {
+        let view = self.catalog.view().without_names();
+        nodes.retain(|node| view.map.members.contains_key(node));
+        let notices = nodes.iter().map(|&node| (node, Request::Notice(notices.clone())));
+        let replies = self.peers.broadcast(&view, notices.collect(), PingTimeout::Ordinary.duration()).await;
+        let confirmation = |(node, reply)| if let Reply::Confirmed(it) = reply { Some((node, it)) } else { None };
+        replies.into_iter().filter_map(confirmation).collect()
     }
 
     async fn vouches_for(&self, view: &View, revision: Revision) -> bool {
@@ -260,5 +264,20 @@ impl Audience for Node {
             |&node| self.peers.ask(view.map.address(node), Request::Vouch(revision), PingTimeout::Ordinary.duration());
         let replies = FuturesUnordered::from_iter(nodes.iter().take(VOUCHERS_ASKED).map(ask));
         replies.any(|reply| std::future::ready(matches!(reply, Ok(Reply::Done)))).await
+    }
+
+    async fn send_errand(&self, delegate: &str, errand: Errand) -> Option<CatalogAnswer> {
+        match self.peers.call(delegate, Request::Errand(errand.into())).await {
+            Ok(Reply::Carried(answer)) => Some(answer),
+            _ => None,
+        }
+    }
+
+    async fn silence(&self, address: &str) {
+        self.peers.silence(address, PingTimeout::Short.duration()).await;
+    }
+
+    fn is_suspect(&self, address: &str) -> bool {
+        self.peers.is_suspect(address)
     }
 }

@@ -62,7 +62,8 @@ impl Embedded {
         let database = file.take_database()?;
         let mut write = database.begin_write().map_err(failed)?;
         // A heartbeat means nothing after a restart, and an idle node should not keep its disk busy.
-        if transaction.changes.iter().all(|(key, _)| key.starts_with(record::HEARTBEATS) || key == record::CONTROLLER) {
+        let mut changes = transaction.parts.iter().chain([transaction]).flat_map(|part| &part.changes);
+        if changes.all(|(key, _)| key.starts_with(record::HEARTBEATS) || key == record::CONTROLLER) {
             write.set_durability(Durability::None).map_err(failed)?;
         }
         let outcome = write.open_table(KEYS).map_err(failed)?.run(transaction)?;

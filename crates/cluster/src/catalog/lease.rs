@@ -17,24 +17,29 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout, timeout_at};
 
-use super::clock::Moment;
-use super::notice::{Audience, Notice, names_digest};
+use super::clock::{Moment, Sightings};
+use super::delegate::Delegate;
+use super::errand::Route;
+use super::notice::{Audience, Confirmation, Notice, Telling, names_digest};
 use super::record::{Fitness, Heartbeat, Process, Revision};
 use super::snapshot::{Pin, Pins};
 use super::tenure::Tenure;
-use super::trust::Trust;
+use super::trust::{Trust, Viewing};
 use super::view::{Binding, Bindings, KnownProposal, State, View};
-use super::{Catalog, FORGETS_AFTER, Outcome, Read, Transaction, record};
+use super::{Catalog, FORGETS_AFTER, Outcome, Read, Transaction, catalog_is_unreachable, record};
 use crate::context::{Context, RETRY_AFTER, Settings};
-use crate::placement::polling_interval;
+use crate::placement::{HEARTBEAT, LEASE, polling_interval};
 use crate::{Error, Result};
 
 /// The share of a lease that its holder uses. The rest allows for clocks that run at different rates.
 const LEASE_USED: f64 = 0.95;
+/// A node that has had no reader for so long is a bystander.
+const BYSTANDER_AFTER: Duration = Duration::from_secs(120);
 
 /// This node's way to the catalog: transactions, and a cached view that the lease lets it trust.
 pub(crate) struct CatalogClient {
@@ -48,12 +53,19 @@ pub(crate) struct CatalogClient {
     pub changed: Notify,
     /// Keeps a permit when a heartbeat has brought a new state or map. For repair.
     pub reloaded: Notify,
+    /// Wakes those who wait, at each heartbeat that comes back.
+    pub renewed: Notify,
     /// Keeps a permit when a heartbeat has found proposals.
     pub(super) proposed: Notify,
     pub(super) audience: Weak<dyn Audience>,
     pub(super) trust: Trust,
+    pub(super) delegate: Arc<Delegate>,
+    pub(super) telling: Telling,
+    pub(super) route: Mutex<Route>,
     pub(super) swaps_begun: AtomicU64,
     cache: Mutex<Cache>,
+    /// Keeps a permit when the next heartbeat is not to wait.
+    hurried: Notify,
     heartbeats_begun: AtomicU64,
     /// Held during a heartbeat. The number of the last one that succeeded.
     renewing: tokio::sync::Mutex<(u64, Tenure)>,
@@ -70,6 +82,10 @@ struct Cache {
     notices: BTreeMap<String, Noticed>,
     /// Proposals that are newer than the view.
     warnings: Vec<Warning>,
+    /// The latest warning that this node has confirmed as a bystander.
+    stood_by: Revision,
+    last_reader: Option<Instant>,
+    sightings: Sightings,
     /// Those of the view, with the notices applied.
     bindings: Arc<Bindings>,
     /// Whether a notice has overtaken another, so that the catalog never had the names as `bindings` does.
@@ -127,7 +143,7 @@ pub(crate) struct Proposed {
 impl Cache {
     /// Whether the last heartbeat that came back is so recent that no other process can hold this node's lease.
     fn is_recent(&self, now: Moment) -> bool {
-        self.view.is_up() && self.is_younger_than(self.view.map.lease(), now)
+        self.view.is_up() && self.is_younger_than(LEASE, now)
     }
 
     fn is_younger_than(&self, age: Duration, now: Moment) -> bool {
@@ -149,6 +165,12 @@ impl Cache {
             None => value.is_some(),
         };
         viewed.chain(warned).filter(is_news).map(|(_, (key, value))| (key.as_str(), value.is_some()))
+    }
+
+    /// Whether a change that is under way as far as this node knows may have been acknowledged.
+    fn may_miss_notice(&self) -> bool {
+        let proposed = self.view.state.proposals.values().map(|known| known.created);
+        proposed.chain(self.warnings.iter().map(|warning| warning.stamp)).any(|stamp| stamp <= self.stood_by)
     }
 
     fn get(&self, key: &str) -> Option<Binding> {
@@ -195,6 +217,10 @@ impl CatalogClient {
     pub fn new(context: &Arc<Context>, backend: Arc<dyn Catalog>, audience: Weak<dyn Audience>) -> Arc<CatalogClient> {
         Arc::new(CatalogClient {
             context: context.clone(),
+            delegate: Delegate::new(context, &backend),
+            telling: Telling::default(),
+            route: Mutex::default(),
+            renewed: Notify::new(),
             backend,
             pins: Pins::default(),
             running_writes: Mutex::default(),
@@ -205,6 +231,7 @@ impl CatalogClient {
             trust: Trust::default(),
             swaps_begun: AtomicU64::default(),
             cache: Mutex::default(),
+            hurried: Notify::new(),
             heartbeats_begun: AtomicU64::default(),
             renewing: tokio::sync::Mutex::default(),
         })
@@ -215,6 +242,14 @@ impl CatalogClient {
         self.with_catalog(self.ask(transaction)).await
     }
 
+    /// The last heartbeat under an address. Nodes that ask at once share a transaction.
+    pub async fn heartbeat_at(&self, address: &str) -> Result<Option<Heartbeat>> {
+        let key = record::heartbeat_key(address);
+        let look = Transaction::default().read(Read::Key, &key);
+        let (outcome, _) = self.with_catalog(self.ask_with(&look, Some(Viewing::Map { is_urgent: true }))).await?;
+        Ok(outcome.get(&key).unwrap_or_default())
+    }
+
     /// Bounds something that waits for the catalog.
     async fn with_catalog<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
         let cause = || self.backend.obstacle().or_else(|| self.refusal().map(|(refusal, _)| refusal.to_string()));
@@ -222,7 +257,7 @@ impl CatalogClient {
         outcome.map_err(|_| cause().map_or_else(catalog_is_unreachable, Error::Unreachable))?
     }
 
-    fn now(&self) -> Moment {
+    pub(super) fn now(&self) -> Moment {
         Moment::now(&self.context.settings)
     }
 
@@ -275,6 +310,12 @@ impl CatalogClient {
         cache.remembered_until(self.now()).filter(|_| revision > cache.watched_from)
     }
 
+    /// None are left once the catalog may have given its revisions out again.
+    pub fn sightings(&self) -> Sightings {
+        let cache = self.cache.lock();
+        cache.remembered_until(self.now()).map(|_| cache.sightings.clone()).unwrap_or_default()
+    }
+
     /// A key's value, with every change that any node has shown before the call.
     pub async fn binding(&self, key: &str) -> Result<Option<Binding>> {
         if self.cache.lock().is_valid_for(|other| other == key, self.now()) {
@@ -309,19 +350,24 @@ impl CatalogClient {
     /// All names at one revision, with every change that was acknowledged before the call, and every change that any
     /// node has shown to those that are wanted. The others may be in doubt.
     pub async fn consistent(&self, is_wanted: impl Fn(&str) -> bool) -> Result<Consistent> {
-        {
-            let cache = self.cache.lock();
-            let is_doubted = |known| cache.doubts(known) && known.proposal.keys().any(&is_wanted);
-            if cache.is_valid_for(&is_wanted, self.now())
-                && !cache.has_gap
-                && !cache.view.state.proposals.values().any(is_doubted)
-            {
-                let names = cache.changing().filter(|(key, _)| key.starts_with(record::NAMES));
-                let lagging = names.map(|(key, has_value)| (key.to_owned(), has_value)).collect();
-                return Ok(cache.consistent(&cache.bindings, lagging));
-            }
+        self.cache.lock().last_reader = Some(Instant::now());
+        match self.cached(&is_wanted) {
+            Some(names) => Ok(names),
+            None => Ok(Box::pin(self.fresh(is_wanted)).await?.1),
         }
-        Ok(Box::pin(self.fresh(is_wanted)).await?.1)
+    }
+
+    /// The same, if the cache will do.
+    pub fn cached(&self, is_wanted: impl Fn(&str) -> bool) -> Option<Consistent> {
+        let cache = self.cache.lock();
+        let is_doubted = |known| cache.doubts(known) && known.proposal.keys().any(&is_wanted);
+        let will_do = cache.is_valid_for(|key| is_wanted(key) || cache.may_miss_notice(), self.now())
+            && !cache.has_gap
+            && !cache.view.state.proposals.values().any(is_doubted);
+        will_do.then(|| {
+            let names = cache.changing().filter(|(key, _)| key.starts_with(record::NAMES));
+            cache.consistent(&cache.bindings, names.map(|(key, has_value)| (key.to_owned(), has_value)).collect())
+        })
     }
 
     /// The same with every change that was made before the call, and the view that they are from.
@@ -350,7 +396,7 @@ impl CatalogClient {
                 tokio::select! {
                     biased;
                     () = self.find_witness_since(known.stamp) => Ok(()),
-                    enacted = self.enact(&key, known.clone(), Vec::new()) => {
+                    enacted = self.enact(&key, known.clone()) => {
                         enacted.map_err(waits)?;
                         self.refresh().await.map(drop)
                     }
@@ -376,31 +422,36 @@ impl CatalogClient {
     }
 
     pub async fn keep_lease(self: Arc<Self>) {
+        // A node that has just started looks more often at first whether the controller has let it in.
+        let mut eager = RETRY_AFTER.max(polling_interval(self.context.settings.founders));
         loop {
             let began = Instant::now();
-            let renewed = self.refresh().await.inspect_err(|error| tracing::warn!(%error, "the lease was not renewed"));
+            let renewed =
+                self.renew(false).await.inspect_err(|error| tracing::warn!(%error, "the lease was not renewed"));
             if renewed.is_err() {
                 self.backend.doubt();
             }
-            let pause = match renewed {
-                Ok(view) if view.is_up() || self.cache.lock().is_waived => {
-                    view.map.heartbeat().saturating_sub(began.elapsed())
-                }
-                // The controller has yet to let this node in, and many others may be waiting too.
-                _ => RETRY_AFTER.max(polling_interval(self.context.settings.founders)),
-            };
-            sleep(pause).await;
+            let expected = self.route.lock().next_heartbeat.filter(|_| renewed.is_ok());
+            let is_waiting = renewed.is_ok_and(|view| !view.is_up());
+            eager = if is_waiting { HEARTBEAT.min(eager + eager / 16) } else { HEARTBEAT };
+            self.backend.hang_up();
+            let next = expected.filter(|_| eager == HEARTBEAT).unwrap_or(began + eager);
+            let _ = timeout_at(next, self.hurried.notified()).await;
         }
     }
 
     /// Makes the view at least as new as this call. Callers that wait together share one heartbeat.
     pub async fn refresh(&self) -> Result<View> {
+        self.renew(true).boxed().await
+    }
+
+    async fn renew(&self, is_urgent: bool) -> Result<View> {
         let begun_before = self.heartbeats_begun.load(Ordering::SeqCst);
         self.with_catalog(async {
             let (succeeded, tenure) = &mut *self.renewing.lock().await;
             if *succeeded <= begun_before {
                 let number = self.heartbeats_begun.fetch_add(1, Ordering::SeqCst) + 1;
-                self.heartbeat(number, tenure).await?;
+                self.heartbeat(number, tenure, is_urgent).await?;
                 *succeeded = number;
             }
             Ok(self.view())
@@ -414,7 +465,7 @@ impl CatalogClient {
         state.superseded.iter().filter_map(|(.., superseded)| self.pins.find(&superseded.manifest)).collect()
     }
 
-    async fn heartbeat(&self, number: u64, tenure: &mut Tenure) -> Result<()> {
+    async fn heartbeat(&self, number: u64, tenure: &mut Tenure, is_urgent: bool) -> Result<()> {
         let began = self.now();
         let Settings { incarnation, folder_lock, authority, .. } = self.context.settings;
         let old = self.view();
@@ -435,28 +486,16 @@ impl CatalogClient {
             number,
         };
         self.cache.lock().is_waived |= fitness != Fitness::Fit;
-        let (mut with_state, mut with_map) = (false, false);
-        // Until one transaction has read all that differs from the old view. It takes three at most.
-        let outcome = loop {
-            let mut reads = Transaction::default()
-                .read(Read::Key, record::CONTROLLER)
-                .read(Read::Stamp, record::STATE_STAMP)
-                .read(if with_map { Read::Key } else { Read::Stamp }, record::MAP);
-            if with_state {
-                reads = reads.read(Read::Prefix, record::STATE);
-            }
-            let read = (with_state, with_map);
-            let outcome = self.read_under_heartbeat(tenure, &heartbeat, &reads).await?;
-            let may_be_forgotten = self.cache.lock().remembered_until(self.now()).is_none();
-            with_state |= may_be_forgotten || outcome.stamp(record::STATE_STAMP) != old.state.stamp;
-            with_map |= may_be_forgotten || outcome.stamp(record::MAP) != old.map_stamp;
-            if read == (with_state, with_map) {
-                break outcome;
-            }
-        };
+        let may_be_forgotten = || self.cache.lock().remembered_until(self.now()).is_none();
+        // A state that lacks what a notice has told of is checked again, even if it is the same.
+        let is_checked = !may_be_forgotten() && old.state.audit.changes() >= self.highest_seen().changes;
+        let viewing = Viewing::State { is_urgent, known: old.state.digest.filter(|_| is_checked) };
+        let (outcome, digest) = self.send_heartbeat(tenure, &heartbeat, viewing).await?;
+        let (with_state, with_map) =
+            (digest.is_some(), may_be_forgotten() || outcome.stamp(record::MAP) != old.map_stamp);
         let mut view = View { revision: outcome.revision, map_stamp: outcome.stamp(record::MAP), ..old };
         if with_state {
-            view.state = Arc::new(State::read(&outcome, &self.pins)?);
+            view.state = Arc::new(State { digest, ..State::read(&outcome, &self.pins)? });
         }
         if with_map && let Some(map) = outcome.get(record::MAP)? {
             view.map = Arc::new(map);
@@ -466,6 +505,7 @@ impl CatalogClient {
         let has_proposals = !view.state.proposals.is_empty();
         self.adopt(view, began, &outcome)?;
         self.cache.lock().is_waived = fitness != Fitness::Fit;
+        self.renewed.notify_waiters();
         if has_proposals {
             self.proposed.notify_one();
         }
@@ -491,7 +531,9 @@ impl CatalogClient {
         cache.warnings.retain(|warning| warning.stamp > view.revision && warning.at >= began.instant);
         if cache.remembered_until(self.now()).is_none() {
             cache.watched_from = view.revision;
+            cache.sightings = Sightings::default();
         }
+        cache.sightings.note(view.revision);
         cache.renewed = Some(began);
         if view.me.is_some() {
             self.context.standing.lock().member = view.me;
@@ -501,11 +543,29 @@ impl CatalogClient {
         Ok(())
     }
 
-    /// Tells whether the notice can be confirmed in the name of whoever holds this node's lease.
-    pub fn take_notice(
+    /// Gives nothing unless they can be confirmed in the name of whoever holds this node's lease.
+    pub fn take_notices(&self, notices: Vec<Notice>) -> Result<Option<Confirmation>> {
+        // A change to a value may have to end sessions that ask nothing.
+        let are_names = notices.iter().flat_map(|it| &it.proposed).all(|(key, _)| key.starts_with(record::NAMES));
+        let last_warning = notices.iter().filter(|it| !it.proposed.is_empty()).map(|it| it.revision).max();
+        notices.into_iter().try_for_each(|notice| self.take_notice(notice))?;
+        let mut cache = self.cache.lock();
+        let stands_by = are_names && cache.last_reader.is_none_or(|at| at.elapsed() > BYSTANDER_AFTER);
+        cache.stood_by = cache.stood_by.max(last_warning.filter(|_| stands_by).unwrap_or(0));
+        Ok(cache.is_recent(self.now()).then_some(if stands_by {
+            Confirmation::Bystander
+        } else {
+            Confirmation::Reader
+        }))
+    }
+
+    fn take_notice(
         &self,
-        Notice { revision, keys, names_digest, proposed, progress, secured }: Notice,
-    ) -> Result<bool> {
+        Notice { revision, keys, names_digest, proposed, progress, secured, map_stamp }: Notice,
+    ) -> Result<()> {
+        if map_stamp > self.cache.lock().view.map_stamp {
+            self.hurried.notify_one();
+        }
         self.note_seen(&progress);
         self.backend.witness(secured);
         let mut noticed = Vec::new();
@@ -527,10 +587,6 @@ impl CatalogClient {
         {
             cache.warnings.push(Warning { stamp: revision, proposed, at: Instant::now() });
         }
-        Ok(cache.is_recent(self.now()))
+        Ok(())
     }
-}
-
-pub(crate) fn catalog_is_unreachable() -> Error {
-    Error::Unreachable("the catalog is unreachable".into())
 }

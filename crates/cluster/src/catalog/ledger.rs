@@ -94,7 +94,7 @@ impl Audit {
         Ok(audit)
     }
 
-    fn changes(&self) -> u64 {
+    pub fn changes(&self) -> u64 {
         self.ledger.changes + self.entries.len() as u64
     }
 

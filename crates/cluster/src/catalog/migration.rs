@@ -63,7 +63,7 @@ impl CatalogClient {
             let running = self.may_hold_leases(&all, &map);
             // An empty node may have been given this etcd by mistake.
             if running.is_some() || self.context.cluster() != Some(map.cluster) {
-                sleep(map.heartbeat() / 2).await;
+                sleep(map.lease_of_previous_format() / 10).await;
                 return Ok(Err(Refusal::Unmigrated(running.unwrap_or_default())));
             }
         }
@@ -93,14 +93,14 @@ impl CatalogClient {
             silence.since = now;
         }
         silence.last_stamp = last_stamp;
-        silence.heard.retain(|_, at| now - *at <= map.lease());
-        (now - silence.since <= map.lease()).then(|| silence.heard.keys().cloned().collect())
+        silence.heard.retain(|_, at| now - *at <= map.lease_of_previous_format());
+        (now - silence.since <= map.lease_of_previous_format()).then(|| silence.heard.keys().cloned().collect())
     }
 
     /// See [`crate::Cluster::enact_proposals`].
     pub(crate) async fn enact_all(&self) -> Result<()> {
         while let Some((key, known)) = self.refresh().await?.state.proposals.first_key_value() {
-            self.enact(key, known.clone(), Vec::new()).await?;
+            self.enact(key, known.clone()).await?;
         }
         Ok(())
     }

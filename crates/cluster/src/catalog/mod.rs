@@ -5,18 +5,24 @@
 //!
 //! `record` lists the keys. Each node caches them as a `view`, which its `lease` lets it answer from, and changes those
 //! that readers see by a `proposal`. The keys are kept by etcd or, on a node that runs alone, by an `embedded` file.
+//! Calls reach them as an `errand` to a `delegate`, and bring only what a node's `mirror` lacks.
 //! `trust` decides whether those are believed, and `migration` takes over those of the previous format.
 
-mod clock;
+pub(crate) mod clock;
+mod delegate;
 pub(crate) mod embedded;
+pub(crate) mod errand;
 pub(crate) mod lease;
 pub(crate) mod ledger;
 pub(crate) mod lineage;
 pub(crate) mod mark;
 pub mod migration;
+mod mirror;
 pub(crate) mod notice;
+pub(crate) mod patch;
 mod proposal;
 pub(crate) mod record;
+mod rounds;
 pub(crate) mod snapshot;
 mod tenure;
 pub(crate) mod trust;
@@ -33,9 +39,9 @@ use serde::{Deserialize, Serialize};
 
 use self::mark::Mark;
 use self::record::Revision;
-use crate::Result;
 use crate::encoding::{decode, encode};
 use crate::placement::Map;
+use crate::{Error, Result};
 
 /// How long a catalog without a leader waits for silent voters. It then goes on without what only they knew.
 pub(crate) const FORGETS_AFTER: Duration = Duration::from_secs(20);
@@ -75,13 +81,20 @@ pub(crate) trait Catalog: Send + Sync {
     }
 
     /// The voters' nodes, beginning with the one to which this node has a link. Empty unless the nodes run the voters.
-    #[allow(dead_code)]
     fn guides(&self) -> Vec<String> {
         Vec::new()
     }
 
-    /// To be called by every node whose heartbeat is overdue, so that voters which restart hear of its mark.
+    /// Counts the recoveries of the voters that this node has accepted.
+    fn epoch(&self) -> u64 {
+        0
+    }
+
+    /// To be called by every node whose call is overdue, so that voters which restart hear of its mark.
     fn doubt(&self) {}
+
+    /// Closes the connections that have not been used lately.
+    fn hang_up(&self) {}
 
     /// Why it does not answer, if that is known and takes an operator.
     fn obstacle(&self) -> Option<String> {
@@ -124,25 +137,33 @@ pub(crate) struct Voting {
 }
 
 /// If every key has the stamp expected, makes the changes. Either way it then reads.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Transaction {
     pub expected: Vec<(String, Revision)>,
     /// A key that must exist too, whatever its stamp.
     pub required: Option<String>,
     pub changes: Vec<(String, Option<Bytes>)>,
+    /// More changes, each under conditions of its own. No two change one key.
+    pub parts: Vec<Transaction>,
     pub reads: Vec<Read>,
+    /// The [`Catalog::epoch`] of the member that it is sent for.
+    pub epoch: Option<u64>,
     /// What its changes do to the digest of names and values.
     pub ledger_entry: u64,
     /// For a swap that depends on all names, and on there being no others: their [`notice::names_digest`].
     pub names_digest: Option<u64>,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Read {
     Key(String),
     Prefix(String),
-    /// A key without its value.
+    /// A key without its value, unless another read has that.
     Stamp(String),
+    /// The same for a prefix.
+    Stamps(String),
+    /// The keys with a prefix that were stamped after a revision. It also gives [`Outcome::count`].
+    Changed(String, Revision),
 }
 
 impl Transaction {
@@ -186,13 +207,27 @@ pub struct Stored {
     pub version: u64,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Outcome {
     pub revision: Revision,
     pub found: BTreeMap<String, Stored>,
+    /// How many keys have the prefix of a [`Read::Changed`], changed or not.
+    pub count: usize,
+}
+
+fn under<'a>(keys: &'a BTreeMap<String, Stored>, prefix: &'a str) -> impl Iterator<Item = (&'a String, &'a Stored)> {
+    keys.range(prefix.to_owned()..).take_while(move |(key, _)| key.starts_with(prefix))
+}
+
+pub(crate) fn catalog_is_unreachable() -> Error {
+    Error::Unreachable("the catalog is unreachable".into())
 }
 
 impl Outcome {
+    pub fn under<'a>(&'a self, prefix: &'a str) -> impl Iterator<Item = (&'a String, &'a Stored)> {
+        under(&self.found, prefix)
+    }
+
     pub fn stamp(&self, key: &str) -> Revision {
         self.found.get(key).map_or(0, |stored| stored.stamp)
     }
@@ -211,6 +246,28 @@ pub(crate) trait Keys {
     fn run(&mut self, transaction: &Transaction) -> Result<Outcome> {
         let revision = self.get(record::TICK)?.map_or(0, |tick| tick.stamp) + 1;
         self.set(record::TICK, Some(Stored { value: Bytes::new(), created: 1, stamp: revision, version: revision }))?;
+        self.change(transaction, revision)?;
+        let (mut found, mut bare, mut count) = (BTreeMap::new(), Vec::new(), 0);
+        for read in &transaction.reads {
+            match read {
+                Read::Key(key) => found.extend(self.get(key)?.map(|stored| (key.clone(), stored))),
+                Read::Prefix(prefix) => found.extend(self.starting_with(prefix)?),
+                Read::Stamp(key) => bare.extend(self.get(key)?.map(|stored| (key.clone(), stored))),
+                Read::Stamps(prefix) => bare.extend(self.starting_with(prefix)?),
+                Read::Changed(prefix, since) => {
+                    let all = self.starting_with(prefix)?;
+                    count = all.len();
+                    found.extend(all.into_iter().filter(|(_, stored)| stored.stamp > *since));
+                }
+            }
+        }
+        for (key, stored) in bare {
+            found.entry(key).or_insert(Stored { value: Bytes::new(), ..stored });
+        }
+        Ok(Outcome { revision, found, count })
+    }
+
+    fn change(&mut self, transaction: &Transaction, revision: Revision) -> Result<()> {
         let mut applied = transaction.required.as_ref().map_or(Ok(true), |key| self.get(key).map(|it| it.is_some()))?;
         for (key, stamp) in &transaction.expected {
             applied &= self.get(key)?.map_or(0, |stored| stored.stamp) == *stamp;
@@ -220,13 +277,6 @@ pub(crate) trait Keys {
                 self.get(key)?.map_or((revision, 1), |stored| (stored.created, stored.version + 1));
             self.set(key, value.clone().map(|value| Stored { value, created, stamp: revision, version }))?;
         }
-        let mut found = BTreeMap::new();
-        for read in &transaction.reads {
-            match read {
-                Read::Key(key) | Read::Stamp(key) => found.extend(self.get(key)?.map(|stored| (key.clone(), stored))),
-                Read::Prefix(prefix) => found.extend(self.starting_with(prefix)?),
-            }
-        }
-        Ok(Outcome { revision, found })
+        transaction.parts.iter().filter(|_| applied).try_for_each(|part| self.change(part, revision))
     }
 }

@@ -25,7 +25,7 @@
 //!
 //! [`FORGETS_AFTER`]: crate::catalog::FORGETS_AFTER
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -34,21 +34,23 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
-use super::lease::{CatalogClient, catalog_is_unreachable};
+use super::lease::CatalogClient;
 use super::notice;
 use super::record::{Progress, Proposal, Revision, is_binding};
-use super::view::KnownProposal;
-use super::{Outcome, Read, Transaction, record};
+use super::view::{KnownProposal, State};
+use super::{Outcome, Read, Transaction, catalog_is_unreachable, record};
 use crate::context::RETRY_AFTER;
 use crate::encoding::encode;
 use crate::placement::voters_for_a_change;
-use crate::{Error, Result};
+use crate::{Error, NodeId, Result};
 
 const SUSPEND_AFTER: Duration = Duration::from_millis(500);
 /// Longer than a voter may take to answer, so that one that is only slow does not have a proposal suspended for ever.
 const SUSPEND_AGAIN_AFTER: Duration = Duration::from_millis(2500);
 /// How long tidying waits for the margin, before it leaves its work to the next round.
 const MARGIN_SHOWS_WITHIN: Duration = Duration::from_secs(1);
+/// A proposal is left to a writer whose heartbeats go on, since each who tends it warns all the nodes again.
+const WRITER_SILENT_FOR_MAX: Duration = Duration::from_millis(1400);
 /// After this long, the proposals of the latest heartbeat are taken up instead.
 const TEND_FOR: Duration = Duration::from_secs(3);
 /// What the voters' leader may take for one step, such as to give a voter up, or to let a learner catch up.
@@ -64,7 +66,7 @@ const PROPOSAL_BYTES_MAX: usize = 512 << 10;
 const CONDENSED_TRIES_MAX: usize = 200;
 
 enum Waited {
-    Enough,
+    Enough { bystanders: BTreeSet<NodeId> },
     InVain { suspend_by: Instant },
 }
 
@@ -108,9 +110,10 @@ impl CatalogClient {
             let Some(key) = key.strip_prefix(record::PROPOSALS) else { continue };
             let known = KnownProposal::read(stored, &outcome)?;
             if known.proposal.changes.iter().any(|(key, _)| *key == entry) {
-                let enacted = self.enact(key, known, reads).await?;
+                let (enacted, bystanders) = self.take_steps(key, known, reads, true).await?;
                 if enacted.found.contains_key(&entry) {
                     self.note_enacted(stored.created, &enacted)?;
+                    self.telling.note_bystanders(&enacted, entry, bystanders);
                 }
                 return Ok(enacted);
             } else if names_digest.is_some()
@@ -120,7 +123,7 @@ impl CatalogClient {
             }
         }
         match in_the_way {
-            Some((key, known)) => self.enact(key, known, reads).await,
+            Some((key, known)) => Ok(self.take_steps(key, known, reads, false).await?.0),
             None => Ok(outcome),
         }
     }
@@ -156,34 +159,49 @@ impl CatalogClient {
         Ok(outcome)
     }
 
-    /// Returns an outcome in which the proposal has been enacted, by this node or another.
-    pub async fn enact(&self, key: &str, mut known: KnownProposal, reads: Vec<Read>) -> Result<Outcome> {
+    /// Returns once a proposal of the view has been enacted, by this node or another.
+    pub async fn enact(&self, key: &str, known: KnownProposal) -> Result<()> {
+        // Its writer may have found the catalog damaged in a key that has not changed, which no patched view shows.
+        self.transact(&Transaction::default().read(Read::Prefix, record::STATE)).await?;
+        self.take_steps(key, known, Vec::new(), false).await.map(drop)
+    }
+
+    /// Gives an outcome in which the proposal has been enacted, and the bystanders to the warning that came just before.
+    async fn take_steps(
+        &self,
+        key: &str,
+        mut known: KnownProposal,
+        reads: Vec<Read>,
+        is_own: bool,
+    ) -> Result<(Outcome, BTreeSet<NodeId>)> {
         let key = proposal_key(key);
         loop {
             let step = Transaction { reads: reads.clone(), ..Transaction::default() };
             let step = step.expect(&key, known.stamp).read(Read::Key, &key).read(Read::Stamp, record::MAP);
-            let outcome = match (self.await_next_step(&known).await?, known.proposal.clone()) {
+            let mut warned = BTreeSet::new();
+            let outcome = match (self.await_next_step(&known, is_own).await?, known.proposal.clone()) {
                 (Waited::InVain { suspend_by }, proposal) => {
                     let suspend = step.put(&key, &Proposal { is_suspended: true, ..proposal });
                     timeout_at(suspend_by, self.transact(&suspend)).await.map_err(|_| catalog_is_unreachable())??
                 }
-                (Waited::Enough, Proposal { is_suspended: true, changes, .. }) => {
+                (Waited::Enough { .. }, Proposal { is_suspended: true, changes, .. }) => {
                     let resumed = Proposal { is_suspended: false, changes, was_resumed: true };
                     self.transact(&step.put(&key, &resumed)).await?
                 }
-                (Waited::Enough, Proposal { changes, .. }) => {
+                (Waited::Enough { bystanders }, Proposal { changes, .. }) => {
+                    warned = bystanders;
                     self.transact(&Transaction { changes, ..step }.set(&key, None)).await?
                 }
             };
             match outcome.found.get(&key).filter(|stored| stored.created == known.created) {
                 Some(stored) => known = KnownProposal::read(stored, &outcome)?,
-                None => return Ok(outcome),
+                None => return Ok((outcome, warned)),
             }
         }
     }
 
     /// Waits until a proposal has its margin and all nodes know of it as it is, or until it had better be suspended.
-    async fn await_next_step(&self, known: &KnownProposal) -> Result<Waited> {
+    async fn await_next_step(&self, known: &KnownProposal, is_own: bool) -> Result<Waited> {
         let Proposal { is_suspended, was_resumed, .. } = known.proposal;
         let in_vain = async |after, may_suspend: bool| {
             sleep(after).await;
@@ -199,37 +217,53 @@ impl CatalogClient {
         // Only once, or a node that hears of things late would have it suspended for ever.
         tokio::select! {
             biased;
-            () = self.warn_of(known) => Ok(Waited::Enough),
+            bystanders = self.warn_of(known, is_own) => Ok(Waited::Enough { bystanders }),
             Some(suspend_by) = in_vain(SUSPEND_AFTER, !was_resumed) => Ok(Waited::InVain { suspend_by }),
         }
     }
 
     /// Looks after the proposals whose writers have died. Some voter lives as long as the catalog does.
     pub async fn tend_proposals(self: Arc<Self>) {
+        let mut writers = BTreeMap::new();
         loop {
             self.proposed.notified().await;
-            if self.backend.voting().is_none_or(|voting| voting.votes_here) {
-                let state = self.view().state;
-                let enactments = state.proposals.iter().map(|(key, known)| self.enact(key, known.clone(), Vec::new()));
-                if !matches!(timeout(TEND_FOR, try_join_all(enactments)).await, Ok(Ok(_))) {
-                    tracing::warn!("a change is waiting for the catalog's voters, or for a lease to run out");
+            if !self.backend.voting().map_or_else(|| self.is_own_delegate(), |voting| voting.votes_here) {
+                continue;
+            }
+            let (state, before, mut enactments) = (self.view().state, std::mem::take(&mut writers), Vec::new());
+            for (key, known) in &state.proposals {
+                let number = self.heartbeat_of_writer(&state, known).await;
+                let unchanged = before.get(&known.created).copied().filter(|(last, _)| *last == number);
+                let (_, since) = *writers.entry(known.created).or_insert(unchanged.unwrap_or((number, Instant::now())));
+                if number.is_none() || since.elapsed() > WRITER_SILENT_FOR_MAX {
+                    enactments.push(self.enact(key, known.clone()));
                 }
             }
+            if !matches!(timeout(TEND_FOR, try_join_all(enactments)).await, Ok(Ok(_))) {
+                tracing::warn!("a change is waiting for the catalog's voters, or for a lease to run out");
+            }
         }
+    }
+
+    /// The number of the last heartbeat of a proposal's writer, if that says that the write still runs.
+    async fn heartbeat_of_writer(&self, state: &State, known: &KnownProposal) -> Option<u64> {
+        let (key, write) = known.proposal.changes.iter().find_map(|(key, _)| state.writes.get_key_value(key))?;
+        let heartbeat = self.heartbeat_at(&write.record.coordinator).await.ok()??;
+        heartbeat.writes.iter().any(|(running, _)| running == key).then_some(heartbeat.number)
     }
 
     /// Returns once all that the catalog had at the call is in more logs than a bare quorum.
     pub async fn await_margin(&self) -> Result<()> {
         tokio::select! {
             biased;
-            () = self.backend.with_margin() => Ok(()),
+            () = self.with_margin() => Ok(()),
             reason = self.margin_is_hopeless() => Err(Error::Unreachable(reason)),
         }
     }
 
     /// The same for what can as well be done later. Tells whether it is so.
     pub async fn has_margin(&self) -> bool {
-        timeout(MARGIN_SHOWS_WITHIN, self.backend.with_margin()).await.is_ok()
+        timeout(MARGIN_SHOWS_WITHIN, self.with_margin()).await.is_ok()
     }
 
     async fn margin_is_hopeless(&self) -> String {

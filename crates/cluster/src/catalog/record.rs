@@ -13,6 +13,8 @@ pub type Revision = u64;
 
 /// The [`crate::placement::Map`].
 pub const MAP: &str = "map";
+/// The last few [`super::patch::Patches`] that have led to the map, if it has the same stamp.
+pub const MAP_PATCHES: &str = "map-patches";
 /// Under the cluster's id, the digest of its credentials' authority, as an `Option<u64>`.
 pub const CLUSTERS: &str = "clusters/";
 /// The controller's address, stamped again at each of its rounds.
@@ -49,6 +51,8 @@ pub const WRITES: &str = "state/writes/";
 pub const SUPERSEDED: &str = "state/superseded/";
 /// An empty value for each address that is to leave.
 pub const RETIRING: &str = "state/retiring/";
+/// The incarnation in each member's heartbeat, by [`NodeId`], as the controller last found it.
+pub const PROCESSES: &str = "state/processes";
 /// The [`Ledger`].
 pub const LEDGER: &str = "state/ledger";
 /// For each enacted change that the [`Ledger`] does not count yet, what it does to the digest.

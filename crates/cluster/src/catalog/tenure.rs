@@ -9,9 +9,9 @@ use tokio::time::{Instant, sleep};
 
 use super::lease::CatalogClient;
 use super::record::{self, Heartbeat, Revision};
+use super::trust::Viewing;
 use super::{Outcome, Read, Transaction};
-use crate::context::RETRY_AFTER;
-use crate::placement::Map;
+use crate::placement::{HEARTBEAT, LEASE, Map};
 use crate::{Error, Result};
 
 /// One heartbeat may be the late copy of a dead process's. So many show a living one.
@@ -20,9 +20,8 @@ const HEARTBEATS_OF_A_TWIN: u32 = 3;
 /// What a process knows of the heartbeat under its address.
 #[derive(Default)]
 pub(super) struct Tenure {
-    /// Those of its own last heartbeat.
+    /// That of its own last heartbeat.
     stamp: Revision,
-    number: u64,
     rival: Option<Rival>,
 }
 
@@ -33,44 +32,38 @@ struct Rival {
 }
 
 impl CatalogClient {
-    /// Returns an outcome, with `reads`, in which this very heartbeat is the address's. It is sent if need be.
-    pub(super) async fn read_under_heartbeat(
+    /// Sends a heartbeat until an outcome shows that very one as the address's. Gives that, and the digest of its state.
+    pub(super) async fn send_heartbeat(
         &self,
         tenure: &mut Tenure,
         ours: &Heartbeat,
-        reads: &Transaction,
-    ) -> Result<Outcome> {
+        viewing: Viewing,
+    ) -> Result<(Outcome, Option<u64>)> {
         let key = record::heartbeat_key(&self.context.settings.address);
-        if tenure.number == ours.number {
-            let outcome = self.ask(&reads.clone().read(Read::Stamp, &key)).await?;
-            // A twin may have taken over since it was sent, and it is the twin that the map then has as up.
-            if outcome.stamp(&key) == tenure.stamp {
-                return Ok(outcome);
-            }
-        }
-        let mut conditions = reads.clone().expect(&key, tenure.stamp);
+        let mut conditions = Transaction::default().expect(&key, tenure.stamp);
         loop {
-            let outcome = self.ask(&conditions.put(&key, ours).read(Read::Key, &key)).await?;
+            let (outcome, state) =
+                self.ask_with(&conditions.put(&key, ours).read(Read::Key, &key), Some(viewing)).await?;
             let found: Option<Heartbeat> = outcome.get(&key).unwrap_or_default();
             if found.as_ref().is_some_and(|found| found.process != ours.process) {
-                conditions = Box::pin(self.outlast_rival(tenure, &key, reads)).await?;
+                conditions = Box::pin(self.outlast_rival(tenure, &key, outcome)).await?;
                 continue;
             }
-            *tenure = Tenure { stamp: outcome.stamp(&key), number: found.map_or(0, |found| found.number), rival: None };
-            if tenure.number == ours.number {
-                return Ok(outcome);
+            *tenure = Tenure { stamp: outcome.stamp(&key), rival: None };
+            if found.is_some_and(|found| found.number == ours.number) {
+                return Ok((outcome, state));
             }
-            conditions = reads.clone().expect(&key, tenure.stamp);
+            conditions = Transaction::default().expect(&key, tenure.stamp);
         }
     }
 
-    /// Adds to a transaction the conditions under which no other process holds the address's lease, once there are such.
-    async fn outlast_rival(&self, tenure: &mut Tenure, key: &str, reads: &Transaction) -> Result<Transaction> {
+    /// The conditions under which no other process holds the address's lease, once there are such. The outcome has the
+    /// heartbeat and the map.
+    async fn outlast_rival(&self, tenure: &mut Tenure, key: &str, mut outcome: Outcome) -> Result<Transaction> {
         let settings = &self.context.settings;
         loop {
-            let outcome = self.ask(&Transaction::default().read(Read::Key, key).read(Read::Key, record::MAP)).await?;
             let stamp = outcome.stamp(key);
-            let unchanged = reads.clone().expect(key, stamp);
+            let unchanged = Transaction::default().expect(key, stamp);
             let found: Option<Heartbeat> = outcome.get(key).unwrap_or_default();
             let has_our_lock =
                 |found: Heartbeat| found.process.is_some_and(|it| it.folder_lock == settings.folder_lock);
@@ -91,10 +84,13 @@ impl CatalogClient {
                     Error::Invalid(format!("another process is running as node {address}; stop one of the two"));
                 self.context.fail(error.clone());
                 return Err(error);
-            } else if rival.since.elapsed() > map.lease() {
+            } else if rival.since.elapsed() > LEASE {
                 return Ok(unchanged);
             }
-            sleep(RETRY_AFTER.max(map.heartbeat() / 8)).await;
+            // After a power cut, every node is here at once.
+            sleep((HEARTBEAT / 2).min(LEASE.saturating_sub(rival.since.elapsed()))).await;
+            let look = Transaction::default().read(Read::Key, key);
+            (outcome, _) = self.ask_with(&look, Some(Viewing::Map { is_urgent: false })).await?;
         }
     }
 }

@@ -12,12 +12,13 @@
 //!   the same ones (`lineage`). A node that finds it behind writes that into it, so that those who saw less do not build
 //!   on it either.
 //!
-//! After an answer that fails, the node asks another voter, and only reads until one passes. Meanwhile its lease is
+//! After an answer that fails, the node has another voter asked, and only reads until one passes. Meanwhile its lease is
 //! not renewed, it deletes nothing, and its statements get the [`Refusal`] as their error.
 
 use std::fmt;
 use std::sync::Arc;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::sleep;
@@ -28,7 +29,7 @@ use super::migration::{Takeover, is_unmigrated};
 use super::record::{self, Progress, Seen};
 use super::{Outcome, Read, Transaction};
 use crate::context::RETRY_AFTER;
-use crate::placement::Map;
+use crate::placement::{HEARTBEAT, Map};
 use crate::{Error, Result};
 
 pub(crate) const SEEN_FILE: &str = "seen";
@@ -90,6 +91,19 @@ impl fmt::Display for Refusal {
     }
 }
 
+/// What a transaction is to bring from the `mirror`, and whether someone waits for it.
+#[derive(Clone, Copy)]
+pub(super) enum Viewing {
+    Map {
+        is_urgent: bool,
+    },
+    /// The state too, unless it has the digest that is known.
+    State {
+        is_urgent: bool,
+        known: Option<u64>,
+    },
+}
+
 /// What a node holds the catalog to, and what it last made of it.
 #[derive(Default)]
 pub(super) struct Trust {
@@ -115,11 +129,21 @@ enum Verdict {
 impl CatalogClient {
     /// Runs a transaction until it has an outcome that can be believed. The caller bounds the time.
     pub(super) async fn ask(&self, transaction: &Transaction) -> Result<Outcome> {
+        Ok(self.ask_with(transaction, None).await?.0)
+    }
+
+    /// The same, and with a `viewing`, in a batch that also brings the map. If it brings the state, that has this digest.
+    pub(super) async fn ask_with(
+        &self,
+        transaction: &Transaction,
+        viewing: Option<Viewing>,
+    ) -> Result<(Outcome, Option<u64>)> {
         loop {
             if !matches!(*self.trust.verdict.lock(), Verdict::Believed) {
-                if let Err(refusal) = Box::pin(self.examine()).await? {
+                if let Err(refusal) = self.examine().boxed().await? {
                     self.refuse(refusal);
-                    sleep(RETRY_AFTER).await;
+                    sleep(if self.refusal().is_some_and(|(_, is_sure)| is_sure) { HEARTBEAT } else { RETRY_AFTER })
+                        .await;
                     continue;
                 }
                 *self.trust.verdict.lock() = Verdict::Believed;
@@ -129,10 +153,10 @@ impl CatalogClient {
                 Some(key) => transaction.clone().require(key).read(Read::Stamp, key),
                 None => transaction.clone().expect(record::MAP, 0).read(Read::Stamp, record::MAP),
             };
-            match self.send(guarded).await? {
-                Ok(outcome) if is_unmigrated(&outcome) => *self.trust.verdict.lock() = Verdict::Unexamined,
-                Ok(outcome) if cluster.map_or(outcome.stamp(record::MAP) == 0, |key| outcome.stamp(&key) > 0) => {
-                    return Ok(outcome);
+            let is_guarded = |it: &Outcome| cluster.map_or(it.stamp(record::MAP) == 0, |key| it.stamp(&key) > 0);
+            match self.send_with(guarded, viewing).await? {
+                Ok((outcome, state)) if !is_unmigrated(&outcome) && is_guarded(&outcome) => {
+                    return Ok((outcome, state));
                 }
                 Ok(_) => *self.trust.verdict.lock() = Verdict::Unexamined,
                 Err(refusal) => self.refuse(refusal),
@@ -143,11 +167,11 @@ impl CatalogClient {
     /// Looks at the whole catalog, and changes nothing in it unless it is this cluster's.
     async fn examine(&self) -> Result<Result<(), Refusal>> {
         let settings = &self.context.settings;
-        let look = Transaction::default().read(Read::Key, record::MAP).read(Read::Prefix, record::CLUSTERS);
-        let outcome = match self.send(look).await? {
-            Ok(outcome) => outcome,
-            Err(refusal) => return Ok(Err(refusal)),
-        };
+        let seen = self.highest_seen();
+        let (mut outcome, _) = self.carry_with_view(Transaction::default(), false, |_| true).await?;
+        if let Err(how) = strip_checksums(&mut outcome) {
+            return Ok(Err(Refusal::Damaged(how)));
+        }
         let cluster = match (outcome.get::<Map>(record::MAP), self.context.cluster()) {
             (Err(error), _) => return Ok(Err(Refusal::Damaged(error.to_string()))),
             (Ok(None), None) => return Ok(Ok(())),
@@ -173,11 +197,15 @@ impl CatalogClient {
             audit = audit.put(&key, &authority);
         }
         settings.cluster.get_or_init(|| cluster);
-        let audited = self.send(audit).await?;
+        let audited = if audit.changes.is_empty() && !is_unmigrated(&outcome) {
+            check_state(&outcome, seen).map(|audit| self.note_audited(&audit))
+        } else {
+            self.send(audit).await?.map(drop)
+        };
         if let Err(Refusal::Behind { seen, .. }) = &audited {
             self.mark_as_behind(&key, seen).await?;
         }
-        Ok(audited.map(drop))
+        Ok(audited)
     }
 
     async fn mark_as_behind(&self, cluster_key: &str, seen: &Progress) -> Result<()> {
@@ -194,7 +222,15 @@ impl CatalogClient {
     }
 
     /// One transaction, whose outcome is checked as far as what it has read allows.
-    pub(super) async fn send(&self, mut transaction: Transaction) -> Result<Result<Outcome, Refusal>> {
+    pub(super) async fn send(&self, transaction: Transaction) -> Result<Result<Outcome, Refusal>> {
+        Ok(self.send_with(transaction, None).await?.map(|(outcome, _)| outcome))
+    }
+
+    async fn send_with(
+        &self,
+        mut transaction: Transaction,
+        viewing: Option<Viewing>,
+    ) -> Result<Result<(Outcome, Option<u64>), Refusal>> {
         let reads_state =
             transaction.reads.iter().any(|read| matches!(read, Read::Prefix(key) if key == record::STATE));
         if reads_state {
@@ -202,21 +238,27 @@ impl CatalogClient {
         }
         // As of now, since an answer to a later question may overtake this one.
         let seen = self.highest_seen();
-        let required = transaction.required.clone();
-        let mut outcome = self.backend.transact(&with_checksums(transaction)).await?;
+        let (required, transaction) = (transaction.required.clone(), with_checksums(transaction));
+        let (mut outcome, state) = match viewing {
+            None => (self.carry(transaction).await?, None),
+            Some(Viewing::Map { is_urgent }) => self.carry_with_view(transaction, is_urgent, |_| false).await?,
+            Some(Viewing::State { is_urgent, known }) => {
+                self.carry_with_view(transaction, is_urgent, |digest| Some(digest) != known).await?
+            }
+        };
+        let reads_state = reads_state || state.is_some();
         let is_ours = required.is_none_or(|key| outcome.stamp(&key) > 0);
         let checked = strip_checksums(&mut outcome).map_err(Refusal::Damaged);
         Ok(match checked.and_then(|()| (reads_state && is_ours).then(|| check_state(&outcome, seen)).transpose()) {
             Ok(audit) => {
                 audit.iter().for_each(|audit| self.note_audited(audit));
-                Ok(outcome)
+                Ok((outcome, state))
             }
             Err(refusal) => Err(refusal),
         })
     }
 
     fn refuse(&self, refusal: Refusal) {
-        self.backend.ask_another_voter();
         // The lease may be from this very catalog, taken before a node that had seen more could mark it.
         if !matches!(refusal, Refusal::Damaged(_)) {
             self.give_up_lease();

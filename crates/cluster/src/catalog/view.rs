@@ -29,6 +29,11 @@ impl View {
         View { state: Arc::default(), ..self }
     }
 
+    /// The incarnation of the member at an address, as far as the controller has told.
+    pub fn process_at(&self, address: &str) -> Option<u64> {
+        self.state.processes.get(&self.map.find(address)?).copied()
+    }
+
     pub fn is_up(&self) -> bool {
         self.me.is_some_and(|me| self.map.members[&me].is_up())
     }
@@ -37,7 +42,8 @@ impl View {
 /// The keys under [`record::STATE`], by their full names.
 #[derive(Default)]
 pub(crate) struct State {
-    pub stamp: Revision,
+    /// That of the mirror which it was read from.
+    pub digest: Option<u64>,
     /// Names and values.
     pub bindings: Arc<Bindings>,
     /// By the first key that they would change.
@@ -48,6 +54,8 @@ pub(crate) struct State {
     /// Oldest first.
     pub superseded: Vec<(Revision, String, Superseded)>,
     pub retiring: BTreeSet<String>,
+    /// See [`record::PROCESSES`].
+    pub processes: BTreeMap<NodeId, u64>,
     /// See [`record::MIGRATING`].
     pub is_migrating: bool,
     pub audit: Audit,
@@ -78,12 +86,20 @@ pub(crate) struct KnownProposal {
     pub proposal: Proposal,
     /// That of the map which was found with it.
     pub map_stamp: Revision,
+    /// See [`record::EPOCH`], if that was read with it.
+    pub epoch: u64,
 }
 
 impl KnownProposal {
     pub fn read(stored: &Stored, outcome: &Outcome) -> Result<KnownProposal> {
-        let map_stamp = outcome.stamp(record::MAP);
-        Ok(KnownProposal { created: stored.created, stamp: stored.stamp, proposal: decode(&stored.value)?, map_stamp })
+        let (map_stamp, epoch) = (outcome.stamp(record::MAP), outcome.get(record::EPOCH)?.unwrap_or(0));
+        Ok(KnownProposal {
+            created: stored.created,
+            stamp: stored.stamp,
+            proposal: decode(&stored.value)?,
+            map_stamp,
+            epoch,
+        })
     }
 }
 
@@ -95,8 +111,7 @@ pub(crate) struct KnownWrite {
 
 impl State {
     pub fn read(outcome: &Outcome, pins: &Pins) -> Result<State> {
-        let mut state =
-            State { stamp: outcome.stamp(record::STATE_STAMP), audit: Audit::of(outcome)?, ..State::default() };
+        let mut state = State { audit: Audit::of(outcome)?, ..State::default() };
         for (key, stored) in &outcome.found {
             let (key, stamp, value) = (key.clone(), stored.stamp, &stored.value);
             if record::is_binding(&key) {
@@ -117,6 +132,7 @@ impl State {
                 state.retiring.insert(address.into());
             }
         }
+        state.processes = outcome.get(record::PROCESSES)?.unwrap_or_default();
         state.is_migrating = outcome.stamp(record::MIGRATING) > 0;
         state.superseded.sort_by_key(|(stamp, ..)| *stamp);
         Ok(state)

@@ -128,7 +128,7 @@ impl Write {
         self.committer.catalog.announce(&swapped.keys, &outcome).await;
         step("commit::announced");
         // The segments survive two more losses from now on, and so should the catalog that names them.
-        if timeout(self.timeout.get(), self.committer.catalog.backend.at_strength()).await.is_err() {
+        if timeout(self.timeout.get(), self.committer.catalog.at_strength()).await.is_err() {
             tracing::warn!(name = self.record.name, "a write is acknowledged while the catalog lacks voters");
         }
         let margin = UNREACHABLE_TIMEOUT.scope(self.timeout.get(), self.committer.catalog.await_margin()).await;
@@ -315,9 +315,13 @@ impl Committer {
             is_swap_unanswered: false,
         };
         write.set_progress(0.0);
-        let outcome = self.catalog.transact(&begin).await?;
+        let outcome = self.catalog.transact(&begin.read(Read::Stamp, record::MAP)).await?;
         write.id = WriteId(outcome.found.get(&write.key).ok_or_else(|| contended(name))?.created);
         write.stamp = write.id.0;
+        // Or its first step might wait for a node that has just left.
+        if outcome.stamp(record::MAP) > self.catalog.view().map_stamp {
+            drop(self.catalog.refresh().await);
+        }
         Ok(write)
     }
 }

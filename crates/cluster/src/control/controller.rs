@@ -12,14 +12,18 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::catalog::lease::{CatalogClient, ControllerSeen, catalog_is_unreachable};
+use crate::catalog::lease::{CatalogClient, ControllerSeen};
+use crate::catalog::ledger::with_checksum;
+use crate::catalog::patch::Patches;
 use crate::catalog::record::{Fitness, Heartbeat, INTERRUPTED, Revision, Standing, WriteRecord, WriteState};
 use crate::catalog::view::{KnownWrite, View};
-use crate::catalog::{Read, Transaction, record};
+use crate::catalog::{Outcome, Read, Transaction, catalog_is_unreachable, record};
 use crate::context::{Context, RETRY_AFTER, Settings};
-use crate::encoding::decode;
-use crate::placement::{COPIES, Liveness, Map, Member, dedicated_voters, voters_wanted};
-use crate::{NodeId, Result};
+use crate::encoding::{decode, encode};
+use crate::placement::{
+    COPIES, HEARTBEAT, LEASE, Liveness, Map, Member, dedicated_voters, polling_interval, voters_wanted,
+};
+use crate::{Error, NodeId, Result};
 
 const ROUND_EVERY: Duration = Duration::from_secs(1);
 /// A controller that has made no round for so long is replaced, and if it returns, it distrusts what it saw before.
@@ -50,6 +54,8 @@ struct Controller<'a> {
     unsteady: BTreeMap<NodeId, Instant>,
     /// The stamp of the latest interrupted write whose failure the catalog cannot forget.
     secured_interruption: Option<Revision>,
+    /// Those that it has lately made to the map.
+    patches: Patches,
 }
 
 struct Heard {
@@ -69,10 +75,17 @@ struct Heard {
 pub(crate) async fn stand_for_controller(context: Arc<Context>, catalog: Arc<CatalogClient>) {
     let settings = &context.settings;
     loop {
+        let renewed = catalog.renewed.notified();
         // A node that took its role back at every start would, in a crash loop, keep it and never get anything done.
         let mine = |address: &String| *address == settings.address && catalog.view().map.members.len() <= 1;
         let vacant = catalog.controller_seen().filter(|seen| {
-            seen.address.as_ref().is_none_or(mine) || seen.last.duration_since(seen.first) > ABSENT_AFTER
+            let silent = seen.last.duration_since(seen.first);
+            // The few that call the catalog anyway come first.
+            if catalog.is_own_delegate() {
+                seen.address.as_ref().is_none_or(mine) || silent > ABSENT_AFTER
+            } else {
+                catalog.view().map_stamp > 0 && silent > ABSENT_AFTER + 2 * HEARTBEAT
+            }
         });
         if let Some(ControllerSeen { stamp, .. }) = vacant.filter(|_| !catalog.has_stepped_aside()) {
             Controller {
@@ -83,11 +96,13 @@ pub(crate) async fn stand_for_controller(context: Arc<Context>, catalog: Arc<Cat
                 heartbeats: BTreeMap::new(),
                 unsteady: BTreeMap::new(),
                 secured_interruption: None,
+                patches: Patches::default(),
             }
             .serve()
             .await;
+            sleep(RETRY_AFTER).await;
         }
-        sleep(if catalog.view().is_up() { ROUND_EVERY } else { RETRY_AFTER / 10 }).await;
+        renewed.await;
     }
 }
 
@@ -108,7 +123,8 @@ impl Controller<'_> {
                 let resignation = Transaction::default().expect(record::CONTROLLER, self.stamp);
                 return drop(self.catalog.transact(&resignation.set(record::CONTROLLER, None)).await);
             }
-            sleep(if self.catalog.view().is_up() { ROUND_EVERY } else { RETRY_AFTER }).await;
+            let eager = polling_interval(self.heartbeats.len()).clamp(RETRY_AFTER, ROUND_EVERY);
+            sleep(if self.catalog.view().map_stamp == 0 { eager } else { ROUND_EVERY }).await;
         }
     }
 
@@ -116,9 +132,16 @@ impl Controller<'_> {
     async fn round(&mut self) -> Result<bool> {
         let address = &self.settings.address;
         let claim = Transaction::default().expect(record::CONTROLLER, self.stamp).put(record::CONTROLLER, address);
-        let claim = claim.read(Read::Key, record::CONTROLLER).read(Read::Prefix, record::HEARTBEATS);
-        let outcome = self.catalog.transact(&claim.read(Read::Stamp, record::MAP)).await?;
-        if outcome.get::<String>(record::CONTROLLER)?.as_ref() != Some(address) {
+        let mut claim = claim.read(Read::Key, record::CONTROLLER);
+        let is_ours =
+            |outcome: &Outcome| Ok::<_, Error>(outcome.get::<String>(record::CONTROLLER)?.as_ref() == Some(address));
+        // Many may stand at once, and only the winner needs the heartbeats.
+        if self.heartbeats.is_empty() && !is_ours(&self.catalog.transact(&claim).await?)? {
+            return Ok(false);
+        }
+        claim = claim.read(Read::Prefix, record::HEARTBEATS).read(Read::Stamp, record::MAP);
+        let outcome = self.catalog.transact(&claim).await?;
+        if !is_ours(&outcome)? {
             return Ok(false);
         }
         self.stamp = outcome.stamp(record::CONTROLLER);
@@ -126,13 +149,16 @@ impl Controller<'_> {
         let now = Instant::now();
         let before = std::mem::take(&mut self.heartbeats);
         let was_away = now - std::mem::replace(&mut self.last_round, now) > ABSENT_AFTER;
+        // A new controller need not count anew, or a write would wait for two leases when the old one dies.
+        let sightings = Some(self.catalog.sightings()).filter(|it| before.is_empty() && it.are_steady(ABSENT_AFTER));
         if was_away {
             self.unsteady.clear();
         }
         for (key, stored) in &outcome.found {
             let Some(address) = key.strip_prefix(record::HEARTBEATS) else { continue };
             let unchanged = before.get(address).filter(|heard| heard.stamp == stored.stamp);
-            let since = unchanged.filter(|_| !was_away).map_or(now, |heard| heard.since);
+            let found_at = sightings.as_ref().and_then(|it| it.written_before(stored.stamp)).unwrap_or(now);
+            let since = unchanged.filter(|_| !was_away).map_or(found_at, |heard| heard.since);
             let has_asked_before = before
                 .get(address)
                 .is_some_and(|it| it.heartbeat.joining && (it.has_asked_before || unchanged.is_none()));
@@ -202,7 +228,17 @@ impl Controller<'_> {
         }
         self.strike_off(view, &mut map, &mut change);
         if map != *view.map {
-            self.catalog.transact(&change.put(record::MAP, &map)).await?;
+            let [old, new] = [&view.map, &map].map(|map| with_checksum(record::MAP, &encode(map)));
+            self.patches = self.patches.extended(&old, &new);
+            change = change.put(record::MAP, &map).put(record::MAP_PATCHES, &self.patches);
+        }
+        let process = |member: &Member| Some(self.heartbeats.get(&member.address)?.heartbeat.process?.incarnation);
+        let processes: BTreeMap<_, _> = map.members.iter().filter_map(|(id, it)| Some((*id, process(it)?))).collect();
+        if processes != view.state.processes && map.members.len() > 1 {
+            change = change.put(record::PROCESSES, &processes);
+        }
+        if !change.changes.is_empty() {
+            self.catalog.transact(&change).await?;
             self.catalog.refresh().await?;
         }
         Ok(())
@@ -219,7 +255,7 @@ impl Controller<'_> {
         });
         (self.heartbeats.len() >= settings.founders && is_ready).then(|| {
             settings.founding.begin();
-            Map::found(settings.incarnation, settings.shard_count, settings.founders)
+            Map::found(settings.incarnation, settings.shard_count)
         })
     }
 
@@ -228,7 +264,6 @@ impl Controller<'_> {
         // One that has retired is down for good, and is no sign of an outage.
         let down = map.members.iter().filter(|(_, member)| member.liveness == Liveness::Down && !member.retiring);
         let lost_after = lost_after(map, &Vec::from_iter(down.map(|(&node, _)| node)));
-        let lease = map.lease();
         let mut moves_shards = false;
         let mut is_first_to_limp = true;
         for member in map.members.values_mut() {
@@ -244,13 +279,13 @@ impl Controller<'_> {
             };
             let liveness = match (member.liveness, heard.since.elapsed()) {
                 _ if heard.fresh && !steps_aside => Liveness::Up,
-                (Liveness::Up, silent) if (steps_aside || silent > lease) && change.expected.len() < BATCH_MAX => {
+                (Liveness::Up, silent) if (steps_aside || silent > LEASE) && change.expected.len() < BATCH_MAX => {
                     // Its lease has run out or been waived, unless it has renewed it in this very moment.
                     let heartbeat = format!("{}{}", record::HEARTBEATS, member.address);
                     *change = std::mem::take(change).expect(&heartbeat, heard.stamp);
                     Liveness::Down
                 }
-                (Liveness::Down, silent) if silent > lease + lost_after => Liveness::Lost,
+                (Liveness::Down, silent) if silent > LEASE + lost_after => Liveness::Lost,
                 (unchanged, _) => unchanged,
             };
             let retiring = member.retiring || view.state.retiring.contains(&member.address);
@@ -273,7 +308,7 @@ impl Controller<'_> {
         let since = |id| self.unsteady.get(&id).copied().unwrap_or_else(Instant::now);
         self.unsteady = unsteady.map(|(&id, _)| (id, since(id))).collect();
         let in_doubt = Vec::from_iter(self.unsteady.keys().copied().filter(|id| map.members[id].takes_shards()));
-        let patience = map.lease() + lost_after(map, &in_doubt);
+        let patience = LEASE + lost_after(map, &in_doubt);
         let has_successors =
             map.members.values().filter(|member| member.takes_shards()).count() >= in_doubt.len() + COPIES;
         let mut moves_shards = false;
@@ -345,7 +380,7 @@ impl Controller<'_> {
     fn take_usage(&mut self, map: &Map) -> Option<BTreeMap<NodeId, f64>> {
         let heard = map.up().filter_map(|node| Some((node, self.heartbeats.get(map.address(node))?)));
         let used: BTreeMap<_, _> = heard.map(|(node, it)| (node, it.heartbeat.busy_for - it.was_busy_for)).collect();
-        if used.values().filter(|used| **used > map.heartbeat() * LEVEL_AFTER_HEARTBEATS).count() <= used.len() / 2 {
+        if used.values().filter(|used| **used > HEARTBEAT * LEVEL_AFTER_HEARTBEATS).count() <= used.len() / 2 {
             return None;
         }
         self.heartbeats.values_mut().for_each(|heard| heard.was_busy_for = heard.heartbeat.busy_for);
@@ -356,8 +391,7 @@ impl Controller<'_> {
     fn live_heartbeats<'a>(&'a self, view: &'a View) -> impl Iterator<Item = (&'a str, &'a Heartbeat)> {
         view.map.members.values().filter_map(|member| {
             let heard = self.heartbeats.get(&member.address)?;
-            (member.is_up() || heard.since.elapsed() < view.map.lease())
-                .then_some((member.address.as_str(), &heard.heartbeat))
+            (member.is_up() || heard.since.elapsed() < LEASE).then_some((member.address.as_str(), &heard.heartbeat))
         })
     }
 

@@ -41,6 +41,8 @@ pub(crate) async fn leave(catalog: &CatalogClient) {
                 view = catalog.refresh().await?;
             }
         }
+        // Or they would offer it copies until their next heartbeats.
+        let _ = timeout(LAST_NOTICES_WITHIN, catalog.announce_map_to_group()).await;
         sleep(LAST_NOTICES_WITHIN).await;
         Ok::<_, crate::Error>(())
     };

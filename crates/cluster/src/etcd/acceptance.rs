@@ -55,7 +55,7 @@ impl Acceptance {
     pub async fn read(etcd: Client) -> Result<Result<Acceptance>, etcd_client::Error> {
         let mut keys = etcd.kv_client().max_decoding_message_size(RESPONSE_BYTES_MAX);
         let pairs = keys.get(ROOT, Some(GetOptions::new().with_prefix())).await?.take_kvs();
-        Ok(Acceptance::of(Outcome { revision: 0, found: pairs.into_iter().map(unrooted).collect() }))
+        Ok(Acceptance::of(Outcome { revision: 0, count: 0, found: pairs.into_iter().map(unrooted).collect() }))
     }
 
     pub async fn write(self, mut etcd: Client) -> Result<(), etcd_client::Error> {

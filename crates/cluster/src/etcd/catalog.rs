@@ -17,21 +17,25 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::clients::Clients;
-use super::election::find_leader;
+use super::election::LeaderSearch;
 use super::host::{EPOCH_KEYS, epoch_key};
+use super::shared_look::SharedLook;
 use super::voter::Voter;
 use crate::catalog::mark::Mark;
 use crate::catalog::record::Revision;
 use crate::catalog::{Catalog, OPERATIONS_MAX, Outcome, Read, Stored, Transaction, Voting, record};
 use crate::context::{RETRY_AFTER, Settings};
-use crate::placement::{Map, polling_interval};
+use crate::placement::Map;
+use crate::retry::{Backoff, Budget};
 use crate::transport::credentials::Tls;
 use crate::{Error, Result};
 
 /// Keeps our keys apart from others' in an etcd that is shared.
 pub(super) const ROOT: &str = "whatif/";
 const SEND_AGAIN_AFTER: Duration = Duration::from_millis(400);
-const LOOK_FOR_LEADER_EVERY: Duration = Duration::from_millis(100);
+const SEND_AGAIN_AFTER_MAX: Duration = Duration::from_secs(4);
+/// One more than may be lost. After so many copies, the pauses grow.
+const PROMPT_COPIES: usize = 3;
 /// A leader that has lost its quorum says for up to two election timeouts that it leads, which so many searches outlast.
 const SEARCHES_FOR_LEADER_MAX: usize = 5;
 /// etcd's `--max-txn-ops`.
@@ -52,13 +56,16 @@ pub(crate) enum Endpoints {
 
 pub(crate) struct Etcd {
     endpoints: Endpoints,
+    /// Those of an operator's etcd. The voters' are shared with their supervision.
     clients: Clients,
     /// Picks the member that answered last.
     favourite: AtomicUsize,
-    /// Longer in a large cluster, whose nodes would otherwise keep a slow catalog slow.
-    send_again_after: Duration,
-    /// Likewise.
-    look_for_leader_every: Duration,
+    /// How long the last answer took. A copy is not due before a few times that.
+    took: Mutex<Duration>,
+    budget: Budget,
+    search: LeaderSearch,
+    margin: SharedLook,
+    strength: SharedLook,
     /// The Raft term of the last answer. It is 0 before the first.
     term: AtomicU64,
     /// The last one since an answer.
@@ -68,19 +75,17 @@ pub(crate) struct Etcd {
 impl Etcd {
     pub fn new(endpoints: Endpoints, tls: Option<Tls>, settings: &Settings) -> Etcd {
         // The incarnation is random, and so spreads the nodes over the members.
-        let favourite = AtomicUsize::new(settings.incarnation as u16 as usize);
-        let send_again_after = SEND_AGAIN_AFTER.max(polling_interval(settings.founders) / 8);
-        let look_for_leader_every = LOOK_FOR_LEADER_EVERY.max(polling_interval(settings.founders) / 2);
-        let (term, failure) = Default::default();
-        Etcd {
-            endpoints,
-            clients: Clients::new(tls),
-            favourite,
-            send_again_after,
-            look_for_leader_every,
-            term,
-            failure,
-        }
+        Etcd::starting_at(settings.incarnation as u16 as usize, endpoints, tls)
+    }
+
+    fn starting_at(favourite: usize, endpoints: Endpoints, tls: Option<Tls>) -> Etcd {
+        let (took, budget, search, margin, strength, term, failure) = Default::default();
+        let (clients, favourite) = (Clients::new(tls), AtomicUsize::new(favourite));
+        Etcd { endpoints, clients, favourite, took, budget, search, margin, strength, term, failure }
+    }
+
+    fn clients(&self) -> &Clients {
+        if let Endpoints::Voters(voter) = &self.endpoints { &voter.host.clients } else { &self.clients }
     }
 
     fn urls(&self) -> Vec<String> {
@@ -95,35 +100,45 @@ impl Etcd {
         let urls = self.urls();
         let url = urls.get(turn % urls.len().max(1)).ok_or_else(|| Error::Unreachable("no voter is known".into()))?;
         let failed = |error| Error::Unreachable(format!("{url}: {}", cause_of(&error)));
-        let client = self.clients.get(url).await.map_err(failed)?;
+        let client = self.clients().get(url).await.map_err(failed)?;
+        let asked = Instant::now();
         let response =
             client.kv_client().max_decoding_message_size(RESPONSE_BYTES_MAX).txn(txn).await.map_err(failed)?;
-        let mut found = BTreeMap::new();
+        let (mut found, mut count, mut reads) = (BTreeMap::<_, Stored>::new(), 0, transaction.reads.iter());
         for response in response.op_responses() {
             let TxnOpResponse::Get(mut range) = response else { continue };
-            found.extend(range.take_kvs().into_iter().map(unrooted));
+            if let Some(Read::Changed(..)) = reads.next() {
+                count = range.count() as usize;
+            }
+            for (key, stored) in range.take_kvs().into_iter().map(unrooted) {
+                if found.get(&key).is_none_or(|known| known.value.is_empty()) {
+                    found.insert(key, stored);
+                }
+            }
         }
         if found.keys().any(|key| key.starts_with(EPOCH_KEYS)) {
             return Err(Error::Unreachable(format!("{url} is of a recovery that this node has not accepted")));
         }
         self.favourite.store(turn, Relaxed);
         *self.failure.lock() = None;
+        *self.took.lock() = asked.elapsed();
         let header = response.header().ok_or_else(|| Error::Unreachable(format!("{url} sent no revision")))?;
         self.term.store(header.raft_term(), Relaxed);
-        Ok(Outcome { revision: header.revision() as Revision, found })
+        Ok(Outcome { revision: header.revision() as Revision, found, count })
     }
 
     /// Sends an overdue transaction once more, if there turns out to have been an election.
     async fn send_to_new_leader(&self, transaction: &Transaction) -> Option<Outcome> {
         let old_term = Some(self.term.load(Relaxed)).filter(|&term| term > 0)?;
         for _ in 0..SEARCHES_FOR_LEADER_MAX {
-            sleep(self.send_again_after).await;
+            let waits_since = Instant::now();
+            sleep(self.send_again_after()).await;
             let urls = &self.urls();
             let reign = |member: usize| async move {
-                let status = self.clients.get(&urls[member]).await.ok()?.status().await.ok()?;
+                let status = self.clients().get(&urls[member]).await.ok()?.status().await.ok()?;
                 (status.header()?.member_id() == status.leader()).then(|| status.raft_term())
             };
-            let leader = find_leader(urls.len(), self.look_for_leader_every, reign).await?;
+            let leader = self.search.leader_since(waits_since, urls.len(), reign).await?;
             if leader.term > old_term || leader.has_taken_over {
                 return self.send(leader.member, transaction).await.ok();
             }
@@ -131,12 +146,27 @@ impl Etcd {
         None
     }
 
+    fn send_again_after(&self) -> Duration {
+        (*self.took.lock() * 3).clamp(SEND_AGAIN_AFTER, SEND_AGAIN_AFTER_MAX / 2)
+    }
+
     async fn send_in_turn(&self, transaction: &Transaction) -> Outcome {
-        let mut sent = FuturesUnordered::new();
-        for turn in self.favourite.load(Relaxed).. {
-            sent.push(self.send(turn, transaction));
-            // The more are out, the likelier that etcd is just slow, and more would make it slower.
-            let (began, wait) = (Instant::now(), self.send_again_after * (1 + sent.len() as u32 / 4));
+        let (mut sent, prompt, first) =
+            (FuturesUnordered::new(), self.send_again_after(), self.favourite.load(Relaxed));
+        // The more are out, the likelier that etcd is just slow, and more would make it slower.
+        let mut after_silence = Backoff::random().between(prompt * 2, SEND_AGAIN_AFTER_MAX);
+        let mut after_error = Backoff::random().between(SEND_AGAIN_AFTER / 16, SEND_AGAIN_AFTER * 2);
+        self.budget.earn(1);
+        for turn in first.. {
+            let is_copy = !sent.is_empty();
+            sent.push(async move {
+                if is_copy {
+                    self.budget.spend().await;
+                }
+                self.send(turn, transaction).await
+            });
+            let (began, wait) =
+                (Instant::now(), if sent.len() < PROMPT_COPIES { prompt } else { after_silence.next_pause() });
             match timeout_at(began + wait, sent.next()).await {
                 Ok(Some(Ok(outcome))) => return outcome,
                 Ok(Some(Err(error))) => {
@@ -145,7 +175,7 @@ impl Etcd {
                     }
                     tracing::debug!(%error, "the catalog failed to answer");
                     *self.failure.lock() = Some(error);
-                    tokio::time::sleep_until(began + self.send_again_after / 8).await;
+                    tokio::time::sleep_until(began + after_error.next_pause()).await;
                 }
                 _ => {}
             }
@@ -198,6 +228,10 @@ impl Catalog for Etcd {
         known.guides().into_iter().filter(|voter| known.may_use(voter)).collect()
     }
 
+    fn epoch(&self) -> u64 {
+        if let Endpoints::Voters(voter) = &self.endpoints { voter.epoch() } else { 0 }
+    }
+
     fn doubt(&self) {
         if let Endpoints::Voters(voter) = &self.endpoints {
             voter.doubt();
@@ -215,21 +249,19 @@ impl Catalog for Etcd {
         if let Endpoints::Voters(voter) = &self.endpoints { voter.known.lock().succession() } else { 0 }
     }
 
+    fn hang_up(&self) {
+        self.clients().hang_up_idle();
+    }
+
     async fn at_strength(&self) {
-        while let Endpoints::Voters(voter) = &self.endpoints
-            && !voter.is_at_strength().await
-        {
-            voter.recheck_membership();
-            tokio::time::sleep(RETRY_AFTER).await;
+        if let Endpoints::Voters(voter) = &self.endpoints {
+            self.strength.until_it_succeeds(|| voter.is_at_strength(), || voter.recheck_membership()).await;
         }
     }
 
     async fn with_margin(&self) {
-        while let Endpoints::Voters(voter) = &self.endpoints
-            && !voter.has_margin().await
-        {
-            voter.recheck_membership();
-            tokio::time::sleep(RETRY_AFTER).await;
+        if let Endpoints::Voters(voter) = &self.endpoints {
+            self.margin.until_it_succeeds(|| voter.has_margin(), || voter.recheck_membership()).await;
         }
     }
 
@@ -280,31 +312,48 @@ pub(super) fn unrooted(pair: KeyValue) -> (String, Stored) {
     (key, Stored { value: value.into(), created, stamp, version })
 }
 
-fn translate(transaction: &Transaction, endpoints: &Endpoints) -> Txn {
-    let rooted = |key: &str| format!("{ROOT}{key}");
+fn rooted(key: &str) -> String {
+    format!("{ROOT}{key}")
+}
+
+fn conditions(transaction: &Transaction) -> Vec<Compare> {
     let expect =
         |(key, stamp): &(String, Revision)| Compare::mod_revision(rooted(key), CompareOp::Equal, *stamp as i64);
-    let changes = transaction.changes.iter().map(|(key, value)| match value {
+    let required = transaction.required.iter().map(|key| Compare::mod_revision(rooted(key), CompareOp::Greater, 0));
+    transaction.expected.iter().map(expect).chain(required).collect()
+}
+
+fn changes(transaction: &Transaction) -> Vec<TxnOp> {
+    let own = transaction.changes.iter().map(|(key, value)| match value {
         Some(value) => TxnOp::put(rooted(key), value.to_vec(), None),
         None => TxnOp::delete(rooted(key), None),
     });
+    let parts =
+        transaction.parts.iter().map(|part| TxnOp::txn(Txn::new().when(conditions(part)).and_then(changes(part))));
+    own.chain(parts).collect()
+}
+
+fn translate(transaction: &Transaction, endpoints: &Endpoints) -> Txn {
     let reads = transaction.reads.iter().map(|read| match read {
         Read::Key(key) => TxnOp::get(rooted(key), None),
         Read::Prefix(prefix) => TxnOp::get(rooted(prefix), Some(GetOptions::new().with_prefix())),
         Read::Stamp(key) => TxnOp::get(rooted(key), Some(GetOptions::new().with_keys_only())),
+        Read::Stamps(prefix) => TxnOp::get(rooted(prefix), Some(GetOptions::new().with_prefix().with_keys_only())),
+        Read::Changed(prefix, since) => {
+            TxnOp::get(rooted(prefix), Some(GetOptions::new().with_prefix().with_min_mod_revision(*since as i64 + 1)))
+        }
     });
     // With a write in it, a transaction goes through the log, and so cannot read what is stale.
     let always: Vec<_> = [TxnOp::put(rooted(record::TICK), "", None)].into_iter().chain(reads).collect();
-    let mut changes: Vec<_> = changes.collect();
+    let mut changes = changes(transaction);
     if matches!(endpoints, Endpoints::Given(_)) && changes.len() + always.len() > OPERATIONS_MAX_BY_DEFAULT {
         changes = changes.chunks(OPERATIONS_NESTED_MAX).map(|batch| TxnOp::txn(Txn::new().and_then(batch))).collect();
     }
-    let required = transaction.required.iter().map(|key| Compare::mod_revision(rooted(key), CompareOp::Greater, 0));
-    let mut conditions = Vec::from_iter(transaction.expected.iter().map(expect).chain(required));
+    let mut conditions = conditions(transaction);
     let mut otherwise = always.clone();
     if let Endpoints::Voters(voter) = endpoints {
         // A voter that the node knows may have been recovered from, and whether to follow it is for `dispute` to say.
-        let [first, end] = [voter.epoch() + 1, u64::MAX].map(epoch_key);
+        let [first, end] = [voter.epoch().min(transaction.epoch.unwrap_or(u64::MAX)) + 1, u64::MAX].map(epoch_key);
         conditions.push(Compare::version(first.clone(), CompareOp::Equal, 0).with_range(end.clone()));
         otherwise.push(TxnOp::get(first, Some(GetOptions::new().with_range(end))));
     }
@@ -353,15 +402,7 @@ mod tests {
     }
 
     fn in_old_term(urls: Vec<String>) -> Etcd {
-        Etcd {
-            failure: Mutex::default(),
-            endpoints: Endpoints::Given(urls),
-            clients: Clients::new(None),
-            favourite: AtomicUsize::new(0),
-            send_again_after: SEND_AGAIN_AFTER,
-            look_for_leader_every: LOOK_FOR_LEADER_EVERY,
-            term: AtomicU64::new(OLD_TERM.into()),
-        }
+        Etcd { term: AtomicU64::new(OLD_TERM.into()), ..Etcd::starting_at(0, Endpoints::Given(urls), None) }
     }
 
     /// Runs a transaction on a catalog whose last member would have its turn only after minutes.

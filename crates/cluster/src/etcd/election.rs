@@ -7,13 +7,14 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, timeout};
 
 /// How often each member is asked. An election that takes longer is an outage, which these calls would not shorten.
-const LOOKS_MAX: usize = 40;
+const LOOKS_MAX: u32 = 40;
+const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 /// A member that says it leads.
-#[derive(Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) struct FoundLeader {
     pub member: usize,
     /// That of the last entry which it has applied. So a new leader gives the old term until its first entry is committed.
@@ -22,10 +23,30 @@ pub(super) struct FoundLeader {
     pub has_taken_over: bool,
 }
 
+/// One search at a time, which serves all of a node's transactions. It has when the last one ended, and how.
+#[derive(Default)]
+pub(super) struct LeaderSearch(tokio::sync::Mutex<Option<(Instant, Option<FoundLeader>)>>);
+
+impl LeaderSearch {
+    /// What a search has found that ended after this instant.
+    pub async fn leader_since<F: Future<Output = Option<u64>>>(
+        &self,
+        since: Instant,
+        members: usize,
+        reign: impl Fn(usize) -> F,
+    ) -> Option<FoundLeader> {
+        let mut last = self.0.lock().await;
+        if last.is_none_or(|(ended, _)| ended <= since) {
+            let found = timeout(LOOK_EVERY * LOOKS_MAX, find_leader(members, reign)).await;
+            *last = Some((Instant::now(), found.ok().flatten()));
+        }
+        last.and_then(|(_, found)| found)
+    }
+}
+
 /// The first member to say that it leads. `reign` gives the term in which a member leads, if it does.
-pub(super) async fn find_leader<F: Future<Output = Option<u64>>>(
+async fn find_leader<F: Future<Output = Option<u64>>>(
     members: usize,
-    look_every: Duration,
     reign: impl Fn(usize) -> F,
 ) -> Option<FoundLeader> {
     let reign = &reign;
@@ -34,7 +55,7 @@ pub(super) async fn find_leader<F: Future<Output = Option<u64>>>(
             if let Some(term) = reign(member).await {
                 return Some(FoundLeader { member, term, has_taken_over: look > 0 });
             }
-            sleep(look_every).await;
+            sleep(LOOK_EVERY).await;
         }
         None
     };
@@ -51,11 +72,9 @@ mod tests {
     use std::cell::Cell;
     use std::future::pending;
 
-    use tokio::time::Instant;
+    use futures::FutureExt;
 
     use super::*;
-
-    const LOOK_EVERY: Duration = Duration::from_millis(100);
 
     #[tokio::test(start_paused = true)]
     async fn a_new_leader_is_found_at_once_beside_two_silent_members() {
@@ -63,11 +82,19 @@ mod tests {
         let reign = |member| async move {
             if member < 2 { pending().await } else { (member == 3 && Instant::now() >= elected).then_some(8) }
         };
-        assert_eq!(
-            find_leader(5, LOOK_EVERY, reign).await,
-            Some(FoundLeader { member: 3, term: 8, has_taken_over: true })
-        );
+        assert_eq!(find_leader(5, reign).await, Some(FoundLeader { member: 3, term: 8, has_taken_over: true }));
         assert!(elected.elapsed() <= LOOK_EVERY);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_search_serves_all_who_wait() {
+        let (search, calls, since) = (LeaderSearch::default(), Cell::new(0), Instant::now());
+        let reign = |_| {
+            calls.set(calls.get() + 1);
+            sleep(LOOK_EVERY).map(|()| Some(7))
+        };
+        let found = futures::future::join_all((0..50).map(|_| search.leader_since(since, 1, reign))).await;
+        assert!(found.iter().all(Option::is_some) && calls.get() == 1);
     }
 
     #[tokio::test(start_paused = true)]
@@ -77,10 +104,7 @@ mod tests {
             calls.set(calls.get() + 1);
             std::future::ready((member == 4).then_some(7))
         };
-        assert_eq!(
-            find_leader(5, LOOK_EVERY, reign).await,
-            Some(FoundLeader { member: 4, term: 7, has_taken_over: false })
-        );
+        assert_eq!(find_leader(5, reign).await, Some(FoundLeader { member: 4, term: 7, has_taken_over: false }));
         assert_eq!(calls.get(), 5);
     }
 }

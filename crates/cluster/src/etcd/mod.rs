@@ -11,5 +11,6 @@ mod host;
 mod log;
 mod process;
 pub(crate) mod recover;
+mod shared_look;
 mod upkeep;
 pub(crate) mod voter;

@@ -124,6 +124,6 @@ impl Voter {
             client.kv_client().max_decoding_message_size(RESPONSE_BYTES_MAX).get(ROOT, Some(options)).await
         };
         let pairs = timeout(REPORT_WITHIN, reading).await.ok()?.ok()?.take_kvs();
-        Some(Outcome { revision: revision as u64, found: pairs.into_iter().map(unrooted).collect() })
+        Some(Outcome { revision: revision as u64, count: 0, found: pairs.into_iter().map(unrooted).collect() })
     }
 }

@@ -212,7 +212,7 @@ pub(super) mod tests {
     use super::*;
 
     pub fn founded(nodes: usize) -> Map {
-        let mut map = Map::found(1, nodes as u32 * 4, nodes);
+        let mut map = Map::found(1, nodes as u32 * 4);
         (0..nodes).for_each(|node| map.admit(format!("node{node}"), String::new()));
         map.balance();
         map

@@ -23,11 +23,12 @@ const DEDICATED_VOTERS_FROM_NODES: usize = 100;
 const DISTANT_SUBSTITUTES_MAX: usize = 8;
 const FORMER_HOLDERS_MAX: usize = 4 * COPIES;
 const NODES_FOR_EACH_ASIDE: usize = 20;
-const HEARTBEAT_MIN: Duration = Duration::from_millis(1500);
+/// How often a node renews its lease.
+pub(crate) const HEARTBEAT: Duration = Duration::from_millis(1500);
 /// What the catalog is asked by all nodes together, in a calm second. A voter may have one core.
 const CATALOG_CALLS_A_SECOND: u32 = 100;
-/// What is left of a lease when its renewal is due, at least. It must outlast an election among the catalog's voters.
-const LEASE_RESERVE: Duration = Duration::from_millis(5500);
+/// What is left of it when its renewal is due must outlast a lost delegate and an election among the catalog's voters.
+pub(crate) const LEASE: Duration = Duration::from_secs(7);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Liveness {
@@ -89,23 +90,18 @@ pub(crate) struct Map {
     #[serde(default)]
     is_zoned: bool,
     next_id: NodeId,
+    /// That of the previous format's nodes, if they founded the cluster.
     heartbeat_ms: u64,
 }
 
 impl Map {
     /// A map that lacks only its members.
-    pub fn found(cluster: u64, shard_count: u32, founders: usize) -> Map {
-        let heartbeat_ms = polling_interval(founders).max(HEARTBEAT_MIN).as_millis() as u64;
-        Map { cluster, holders: vec![Vec::new(); shard_count as usize], heartbeat_ms, ..Map::default() }
+    pub fn found(cluster: u64, shard_count: u32) -> Map {
+        Map { cluster, holders: vec![Vec::new(); shard_count as usize], ..Map::default() }
     }
 
-    /// How often a node renews its lease.
-    pub fn heartbeat(&self) -> Duration {
-        Duration::from_millis(self.heartbeat_ms)
-    }
-
-    pub fn lease(&self) -> Duration {
-        self.heartbeat() + self.heartbeat().max(LEASE_RESERVE)
+    pub fn lease_of_previous_format(&self) -> Duration {
+        LEASE.max(Duration::from_millis(2 * self.heartbeat_ms))
     }
 
     pub fn shard_count(&self) -> u32 {

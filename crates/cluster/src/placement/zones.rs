@@ -206,7 +206,7 @@ mod tests {
 
     fn zoned(sizes: &[usize]) -> Map {
         let nodes = sizes.iter().sum();
-        let mut map = Map::found(1, nodes as u32 * 4, nodes);
+        let mut map = Map::found(1, nodes as u32 * 4);
         (0..nodes).for_each(|node| map.admit(format!("node{node}"), String::new()));
         give_zones(&mut map, sizes);
         map

@@ -229,7 +229,8 @@ async fn an_empty_node_takes_no_notice_of_the_cluster_that_had_its_address_befor
     world.start(4);
     let node = world.machines.lock()[4].node.clone().unwrap();
     let notice = Notice { progress: record::Progress { changes: 1000, ..Default::default() }, ..Notice::default() };
-    node.answer(Some(&Envelope { cluster: Some(7), address: address(4), sender: None }), Request::Notice(notice)).await;
+    node.answer(Some(&Envelope { cluster: Some(7), address: address(4), sender: None }), Request::Notice(vec![notice]))
+        .await;
     world.mend();
     sleep(Duration::from_secs(10)).await;
     await_two_appends(&world).await;

@@ -7,12 +7,15 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use store::SegmentId;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::world::{Machine, World, machine_at};
-use crate::catalog::{Catalog, Keys, Outcome, Stored, Transaction};
+use super::traffic::{Traffic, VOTERS};
+use super::world::{Machine, World, address, machine_at};
+use crate::catalog::errand::CatalogCall;
+use crate::catalog::{Catalog, Keys, Outcome, Stored, Transaction, Voting};
 use crate::disk::folder::Folder;
 use crate::disk::{Disk, Receiver};
+use crate::encoding::{decode, encode};
 use crate::transport::message::{Envelope, Network, Reply, Request, Responder};
 use crate::{Error, Result, Segment};
 
@@ -85,7 +88,12 @@ impl World {
 
     async fn reach_catalog(&self, node: usize) {
         self.delay().await;
-        self.wait_while(|machines| machines[node].is_paused || machines[node].is_cut_from_catalog).await;
+        let is_held_up = |it: &Machine| it.is_paused || it.is_cut_from_catalog || it.is_cut_from_voters;
+        self.wait_while(|machines| is_held_up(&machines[node])).await;
+    }
+
+    fn count<T>(&self, count: impl FnOnce(&mut Traffic) -> T) -> Option<T> {
+        self.traffic.lock().as_mut().map(count)
     }
 }
 
@@ -96,10 +104,41 @@ fn reset() -> Error {
 #[async_trait]
 impl Network for Port {
     async fn call(&self, envelope: &Envelope, request: Request) -> Result<Reply> {
+        let has_bad_delegates = |node: usize| self.world().machines.lock()[node].has_bad_delegates;
+        match &request {
+            Request::Errand(errand) => {
+                let is_heartbeat = matches!(errand.call, CatalogCall::WithView(..));
+                Box::pin(self.run_errand(envelope, request, is_heartbeat && has_bad_delegates(self.node))).await
+            }
+            Request::Notice(_) if has_bad_delegates(machine_at(&envelope.address)) => Ok(Reply::Declined),
+            _ => self.deliver(envelope, request).await,
+        }
+    }
+}
+
+impl Port {
+    async fn run_errand(&self, envelope: &Envelope, request: Request, goes_wrong: bool) -> Result<Reply> {
+        let (world, node) = (self.world(), self.node);
+        world.wait_while(|machines| machines[node].is_cut_from_catalog).await;
+        let mut reply = self.deliver(envelope, request).await?;
+        world.count(|traffic| traffic.note_reply(&reply));
+        if !goes_wrong {
+            world.wait_while(|machines| machines[node].is_cut_from_catalog).await;
+        } else if node.is_multiple_of(2) {
+            world.pass_time(2000..6000).await;
+        } else {
+            reply = decode(world.machines.lock()[node].repeated_reply.get_or_insert_with(|| encode(&reply)))?;
+            sleep(POLL).await;
+        }
+        Ok(reply)
+    }
+
+    async fn deliver(&self, envelope: &Envelope, request: Request) -> Result<Reply> {
         let world = self.world();
         let to = machine_at(&envelope.address);
         DEEPEST_CALL.set(DEEPEST_CALL.get().min(stack_position()));
         world.carry(self.node, to).await?;
+        world.machines.lock()[to].notices += usize::from(request.is_hearsay());
         let peer = world.machines.lock()[to].node.clone();
         let reply = match peer {
             Some(peer) => peer.context.stop.run_until_cancelled(peer.answer(Some(envelope), request)).await.flatten(),
@@ -129,9 +168,21 @@ impl Catalog for Port {
             });
         }
         world.reach_catalog(node).await;
-        let outcome = world.catalog.lock().run(transaction);
+        if let Some(turn) = world.count(|traffic| traffic.turn_of(node, transaction)) {
+            sleep_until(turn).await;
+        }
+        let outcome = world.catalog.lock().run(transaction)?;
+        world.count(|traffic| traffic.note_outcome(&outcome));
         world.reach_catalog(node).await;
-        outcome
+        Ok(outcome)
+    }
+
+    fn voting(&self) -> Option<Voting> {
+        self.world().count(|_| Voting { voters: VOTERS, votes_here: self.node < VOTERS })
+    }
+
+    fn guides(&self) -> Vec<String> {
+        self.voting().iter().flat_map(|_| 0..VOTERS).map(|turn| address((self.node + turn) % VOTERS)).collect()
     }
 
     fn succession(&self) -> u64 {

@@ -7,6 +7,7 @@
 //! either, the disks must come to hold exactly what the catalog names. `transactions` is a second load under the same faults, with or without `trees`,
 //! and `keeping` has the faults that last: failed disks, crash loops and retirements. `assortment` draws from all of
 //! these at once, with twins, cloned disks and false catalogs. `voting` runs the voters' supervision on a model of etcd.
+//! `delegates` aims at those, and `crowds` counts what hundreds of nodes cost the voters.
 //!
 //! `SEEDS=100..200 cargo test --release -p cluster simulation` chooses the seeds.
 
@@ -14,6 +15,8 @@ mod assortment;
 mod bad_files;
 mod catalogs;
 mod client;
+mod crowds;
+mod delegates;
 mod forgetting;
 mod forks;
 mod gathering;
@@ -27,6 +30,7 @@ mod reading;
 mod senders;
 mod stepping_aside;
 mod stranded;
+mod traffic;
 mod transactions;
 mod trees;
 mod voting;

@@ -77,7 +77,7 @@ async fn all_that_a_swap_would_change_is_pending_before_it_is_sent() {
         let watching = async {
             let mut last = Pending::default();
             while !is_proposed() {
-                let outcome = Outcome { revision: 0, found: world.catalog.lock().clone() };
+                let outcome = Outcome { revision: 0, count: 0, found: world.catalog.lock().clone() };
                 last = Pending::of(&State::read(&outcome, &Default::default()).unwrap());
                 sleep(Duration::from_millis(1)).await;
             }

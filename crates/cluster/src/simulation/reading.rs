@@ -78,7 +78,7 @@ async fn a_stalled_node_is_silent_though_it_takes_notices() {
     sleep(Duration::from_secs(10)).await;
     let notify = async {
         loop {
-            assert!(caller.peers.call(&stalled, Request::Notice(Notice::default())).await.is_ok());
+            assert!(caller.peers.call(&stalled, Request::Notice(vec![Notice::default()])).await.is_ok());
             sleep(Duration::from_millis(100)).await;
         }
     };

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use rand::SeedableRng;
 use tokio::time::{Instant, sleep};
 
 use super::keeping::{loaded, node};
@@ -24,7 +25,7 @@ async fn ask(node: &Node, sender: &Sender, request: Request) -> Option<Reply> {
 /// A notice of changes that the catalog lacks, by itself and to be passed on to node 3.
 fn false_notices() -> [Request; 2] {
     let progress = Progress { changes: FAR_AHEAD, ..Progress::default() };
-    let notice = Request::Notice(Notice { progress, ..Notice::default() });
+    let notice = Request::Notice(vec![Notice { progress, ..Notice::default() }]);
     [notice.clone(), Request::Relay { requests: vec![(address(3), notice)], ping_timeout: Duration::from_secs(1) }]
 }
 
@@ -71,14 +72,17 @@ async fn a_stranger_gets_no_work_done_and_costs_the_catalog_little() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_thousand_senders_are_checked_in_a_few_calls() {
-    let world = loaded(5).await;
-    let (senders, before) = (newcomers(&world, 1000).await, catalog_calls(&world));
-    for sender in &senders {
-        let reply = ask(&node(&world, 4), sender, Request::Notice(Notice::default())).await;
-        assert!(matches!(reply, Some(Reply::Done)), "{reply:?}");
+async fn a_member_that_calls_for_the_first_time_is_checked_without_the_catalog() {
+    let world = World::found_with(SeedableRng::seed_from_u64(0), 100, false).await;
+    world.kill(77);
+    world.mend();
+    sleep(Duration::from_secs(5)).await;
+    world.cut_from_catalog(&[4]);
+    for index in world.nodes() {
+        let sender = Sender { address: address(index), incarnation: node(&world, index).context.settings.incarnation };
+        let reply = ask(&node(&world, 4), &sender, Request::Notice(vec![Notice::default()])).await;
+        assert!(matches!(reply, Some(Reply::Confirmed(_))), "{reply:?}");
     }
-    assert!(catalog_calls(&world) - before < 40);
 }
 
 #[tokio::test(start_paused = true)]

@@ -58,7 +58,7 @@ impl Site {
 
     /// Runs Raft, and does what heartbeats and the controller would.
     async fn control(self) {
-        let mut map = Map::found(CLUSTER, 0, 0);
+        let mut map = Map::found(CLUSTER, 0);
         self.nodes().for_each(|node| map.admit(address(node), String::new()));
         let (mut heard, mut shared) = (vec![Instant::now(); self.nodes().len()], Arc::new(map.clone()));
         loop {
@@ -84,7 +84,7 @@ impl Site {
                     None => {}
                 }
                 match leader {
-                    Some(_) if heard[index].elapsed() > shared.lease() => member.liveness = Liveness::Down,
+                    Some(_) if heard[index].elapsed() > crate::placement::LEASE => member.liveness = Liveness::Down,
                     Some(_) => member.liveness = Liveness::Up,
                     None => heard[index] += SECOND,
                 }

@@ -16,6 +16,7 @@ use tokio_util::sync::CancellationToken;
 use super::client::Readers;
 use super::history::History;
 use super::machines::Port;
+use super::traffic::Traffic;
 use crate::Segment;
 use crate::catalog::Stored;
 use crate::context::Settings;
@@ -25,6 +26,8 @@ use crate::placement::COPIES;
 
 /// Longer than any answer that was given before a fault can be on its way.
 const CALM_AFTER: Duration = Duration::from_secs(10);
+/// Of the clocks by which nodes count their leases, against the timers by which others wait those out.
+const CLOCK_RATES: [f64; 3] = [0.951, 1.0, 1.04];
 
 pub struct World {
     pub is_wild: bool,
@@ -43,6 +46,8 @@ pub struct World {
     pub thinned: Mutex<BTreeSet<Segment>>,
     /// When a fault last began or ended.
     pub disturbed: Mutex<Instant>,
+    /// If present, the first nodes run the voters. Otherwise the catalog is an operator's etcd, and costs nothing.
+    pub traffic: Mutex<Option<Traffic>>,
     founders: usize,
     began: Instant,
     random: Mutex<(StdRng, DefaultHasher)>,
@@ -86,13 +91,21 @@ pub struct Machine {
     pub is_crashing: bool,
     /// Whether its process calls itself by another spelling of its address.
     pub is_respelt: bool,
+    /// Whether it cannot reach the catalog, even through a delegate.
     pub is_cut_from_catalog: bool,
+    /// Whether only its own calls cannot.
+    pub is_cut_from_voters: bool,
+    /// Whether it gets no notice, and its errands get late answers, or earlier ones.
+    pub has_bad_delegates: bool,
+    pub repeated_reply: Option<Bytes>,
     /// Counts the faults done to it, so that a client can tell whether its own node was spared.
     pub faults: u64,
     /// Counts the times that it has offered the catalog's lead to another voter.
     pub hand_overs: u64,
     /// Counts the times that its disk lost something.
     pub losses: u64,
+    /// Counts the messages with notices that it gets.
+    pub notices: usize,
     old_disk: BTreeMap<Segment, Bytes>,
     old_folder: SmallFiles,
     is_serving: bool,
@@ -125,6 +138,10 @@ impl World {
     }
 
     pub async fn found_with(random: StdRng, founders: usize, is_wild: bool) -> Arc<World> {
+        World::found_on(random, founders, is_wild, None).await
+    }
+
+    pub async fn found_on(random: StdRng, founders: usize, is_wild: bool, traffic: Option<Traffic>) -> Arc<World> {
         let world = Arc::new(World {
             is_wild,
             empties_stores: Mutex::default(),
@@ -136,6 +153,7 @@ impl World {
             history: Mutex::default(),
             thinned: Mutex::default(),
             disturbed: Mutex::new(Instant::now()),
+            traffic: Mutex::new(traffic),
             founders,
             began: Instant::now(),
             random: Mutex::new((random, DefaultHasher::new())),
@@ -241,7 +259,7 @@ impl World {
         let is_respelt = self.machines.lock()[index].is_respelt;
         let folder_lock = (index as u64) << 32 | self.machines.lock()[index].losses;
         let zone = self.machines.lock()[index].zone.clone();
-        let clock = port.clone();
+        let (clock, rate) = (port.clone(), CLOCK_RATES[index % CLOCK_RATES.len()]);
         let settings = Settings {
             address: if is_respelt { format!("0{index}") } else { address(index) },
             label: String::new(),
@@ -256,7 +274,9 @@ impl World {
             shard_count: if self.founders > 8 { 16 } else { 6 },
             unreachable_timeout: Duration::from_secs(10),
             busy_for: Arc::new(move || started.elapsed() * slowness / 2),
-            other_clocks: Arc::new(move || [clock.world().machines.lock()[index].slept; 2]),
+            other_clocks: Arc::new(move || {
+                [started.elapsed().mul_f64(rate) + clock.world().machines.lock()[index].slept; 2]
+            }),
         };
         let node = Node::new(settings, port.clone(), port.clone(), port, CancellationToken::new());
         self.machines.lock()[index].node = Some(node.clone());
@@ -417,8 +437,8 @@ impl World {
                 let machine = &mut self.machines.lock()[node];
                 (machine.is_paused, machine.is_full, machine.is_cut_from_catalog) = (false, false, false);
                 (machine.is_stalled, machine.has_failed_disk, machine.is_crashing) = (false, false, false);
-                machine.is_unreadable = false;
-                machine.writes_take = Duration::ZERO;
+                (machine.is_unreadable, machine.is_cut_from_voters, machine.has_bad_delegates) = (false, false, false);
+                (machine.writes_take, machine.repeated_reply) = (Duration::ZERO, None);
                 machine.old_disk = machine.disk.clone();
                 machine.old_folder = machine.folder.clone();
                 machine.node.is_none()

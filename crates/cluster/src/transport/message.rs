@@ -8,7 +8,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::latency::LatencyClass;
-use crate::catalog::notice::Notice;
+use crate::catalog::errand::{CatalogAnswer, Errand};
+use crate::catalog::notice::{Confirmation, Notice};
 use crate::catalog::record::Revision;
 use crate::replication::tree::relist::{Relisted, Relisting};
 use crate::replication::tree::vouch::Claim;
@@ -51,8 +52,10 @@ pub(crate) struct Sender {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Request {
     Ping,
-    /// A key has changed.
-    Notice(Notice),
+    /// Keys have changed, or are about to. Answer with `Confirmed` or `Declined`.
+    Notice(Vec<Notice>),
+    /// Call the catalog as the sender's delegate, and answer with `Carried` or `Declined`.
+    Errand(Box<Errand>),
     /// Whether the catalog has forgotten nothing since it made this revision.
     Vouch(Revision),
     /// Pass each of these on to its address, and answer with `Relayed`.
@@ -130,6 +133,8 @@ pub(crate) enum Reply {
     Done,
     Failed(Error),
     Declined,
+    Confirmed(Confirmation),
+    Carried(CatalogAnswer),
     Relayed(Vec<Option<Reply>>),
     Ran(TaskResult),
     Chunk(Bytes),

@@ -91,8 +91,8 @@ impl Peers {
             let stalled = || Error::Unreachable(format!("the disk of node {address} does not answer"));
             return local.answer(Some(&self.envelope(address)), request).await.ok_or_else(stalled);
         }
-        // A node whose disk has stalled still takes notices, and does nothing else.
-        let shows_life = !matches!(request, Request::Notice(_));
+        // A node whose disk has stalled still takes notices and errands, and does nothing else.
+        let shows_life = !matches!(request, Request::Notice(_) | Request::Errand(_));
         let reply = self.network.call(&self.envelope(address), request).await;
         if reply.is_err() {
             self.suspect(address);

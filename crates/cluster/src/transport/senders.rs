@@ -4,8 +4,8 @@
 //! address. What they lack is a heartbeat in the original. So a request names its sender's incarnation, and the receiver looks
 //! for that in the heartbeat under the sender's address.
 //!
-//! An incarnation that has been found is remembered. After a few single looks all heartbeats are read at once, so a node that
-//! hears from a thousand others asks the catalog a few times, and not a thousand.
+//! The controller lists the members' incarnations in the state, so they come with the view. Only a process that started
+//! moments ago, or a stranger, is looked for in the catalog.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,14 +18,10 @@ use tokio_util::sync::CancellationToken;
 use super::message::Sender;
 use crate::Result;
 use crate::catalog::lease::CatalogClient;
-use crate::catalog::record::{self, Heartbeat};
-use crate::catalog::{Read, Transaction};
-use crate::context::RETRY_AFTER;
-use crate::encoding::decode;
+use crate::placement::HEARTBEAT;
 
 /// Counted from a sender's first request, so that only that one waits while the catalog is away.
 const CHECK_AWAITED_FOR: Duration = Duration::from_millis(200);
-const SINGLE_LOOKS_MAX: usize = 16;
 
 /// What the catalog says of a sender.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -38,12 +34,10 @@ pub(crate) enum Verdict {
 
 pub(crate) struct Senders {
     catalog: Arc<CatalogClient>,
-    /// By address, that of the heartbeat which was read last.
+    /// By address, the last that was found.
     incarnations: Mutex<BTreeMap<String, u64>>,
     /// Each stays for a heartbeat after it has ended, so a stranger is looked for no more often.
     checks: Mutex<BTreeMap<Sender, Check>>,
-    /// Held during a look. How many single ones there have been since all heartbeats were read.
-    looking: tokio::sync::Mutex<usize>,
 }
 
 #[derive(Clone)]
@@ -54,17 +48,19 @@ struct Check {
 
 impl Senders {
     pub fn new(catalog: &Arc<CatalogClient>) -> Arc<Senders> {
-        let (incarnations, checks, looking) = Default::default();
-        Arc::new(Senders { catalog: catalog.clone(), incarnations, checks, looking })
+        let (incarnations, checks) = Default::default();
+        Arc::new(Senders { catalog: catalog.clone(), incarnations, checks })
     }
 
-    /// Begins a check if one is due, and gives that a moment if the request `can_wait`.
-    pub async fn judge(self: &Arc<Self>, sender: &Sender, can_wait: bool) -> Verdict {
+    /// A request that `matters` begins a check if one is due, and gives that a moment.
+    pub async fn judge(self: &Arc<Self>, sender: &Sender, matters: bool) -> Verdict {
         if self.is_known(sender) {
             return Verdict::Ours;
+        } else if !matters && !self.checks.lock().contains_key(sender) {
+            return Verdict::Unchecked;
         }
         let check = self.checks.lock().entry(sender.clone()).or_insert_with(|| self.begin_check(sender)).clone();
-        if can_wait {
+        if matters {
             let _ = timeout_at(check.began + CHECK_AWAITED_FOR, check.ended.cancelled()).await;
         }
         match (check.ended.is_cancelled(), self.is_known(sender)) {
@@ -75,8 +71,15 @@ impl Senders {
     }
 
     fn is_known(&self, sender: &Sender) -> bool {
-        sender.incarnation == self.catalog.context.settings.incarnation
-            || self.incarnations.lock().get(&sender.address) == Some(&sender.incarnation)
+        let mut incarnations = self.incarnations.lock();
+        if sender.incarnation == self.catalog.context.settings.incarnation
+            || incarnations.get(&sender.address) == Some(&sender.incarnation)
+        {
+            return true;
+        }
+        let is_listed = self.catalog.view().process_at(&sender.address) == Some(sender.incarnation);
+        incarnations.extend(is_listed.then(|| (sender.address.clone(), sender.incarnation)));
+        is_listed
     }
 
     fn begin_check(self: &Arc<Self>, sender: &Sender) -> Check {
@@ -84,34 +87,24 @@ impl Senders {
         let (senders, sender, ended) = (self.clone(), sender.clone(), check.ended.clone());
         self.catalog.context.spawn(async move {
             while senders.look_for(&sender).await.is_err() {
-                sleep(RETRY_AFTER).await;
+                sleep(HEARTBEAT).await;
             }
             ended.cancel();
             if !senders.is_known(&sender) {
                 tracing::warn!(node = sender.address, "a process without a heartbeat in this catalog gets no answer");
             }
-            sleep(senders.catalog.view().map.heartbeat().max(RETRY_AFTER)).await;
+            sleep(HEARTBEAT).await;
             senders.checks.lock().remove(&sender);
         });
         check
     }
 
     async fn look_for(&self, sender: &Sender) -> Result<()> {
-        let mut single_looks = self.looking.lock().await;
-        if self.is_known(sender) {
-            return Ok(());
+        if !self.is_known(sender)
+            && let Some(process) = self.catalog.heartbeat_at(&sender.address).await?.and_then(|it| it.process)
+        {
+            self.incarnations.lock().insert(sender.address.clone(), process.incarnation);
         }
-        let look = match *single_looks < SINGLE_LOOKS_MAX {
-            true => Transaction::default().read(Read::Key, &record::heartbeat_key(&sender.address)),
-            false => Transaction::default().read(Read::Prefix, record::HEARTBEATS),
-        };
-        let outcome = self.catalog.transact(&look).await?;
-        *single_looks = (*single_looks + 1) % (SINGLE_LOOKS_MAX + 1);
-        let found = Vec::from_iter(outcome.found.iter().filter_map(|(key, stored)| {
-            let address = key.strip_prefix(record::HEARTBEATS)?;
-            Some((address.to_owned(), decode::<Heartbeat>(&stored.value).ok()?.process?.incarnation))
-        }));
-        self.incarnations.lock().extend(found);
         Ok(())
     }
 }
