@@ -32,6 +32,6 @@ pub use optimize::{optimize, prune};
 pub use plan::{Fresh, JoinKind, Plan, SortKey, Vary, Window};
 pub use selection::Selection;
 pub use source::{ColumnStatistics, Distribution, Source, Sources, Statistics};
-pub use stage::{Goal, Runs, Stage, Staged, stage};
+pub use stage::{Goal, Runs, Stage, Staged, is_steady, stage};
 pub use subsume::{Subsumption, subsume};
 pub use thresholds::Thresholds;

@@ -66,6 +66,7 @@ impl FilteredScan<'_> {
                 (!ty.is_float()).then(|| vec![value.clone()])
             }
             (Function::In(members), [own]) if is_it(own) => Some(members.iter().cloned().collect()),
+            (Function::And, conditions) => conditions.iter().find_map(|condition| self.values_at(position, condition)),
             (Function::Or, branches) => {
                 let listed = branches.iter().map(|branch| self.values_at(position, branch));
                 Some(listed.collect::<Option<Vec<_>>>()?.concat())

@@ -39,6 +39,8 @@ pub struct Dataflow {
     pub thresholds: Thresholds,
     /// Whether an analyst waits for the statement, however dear its stages are.
     pub is_awaited: bool,
+    /// Whether its plans are known to read few terms, however large their tables are.
+    pub is_light: bool,
 }
 
 /// What all statements on a node share.

@@ -3,7 +3,7 @@
 use algebra::{Distribution, Selection, Source};
 use cluster::Shard;
 use exact::Value;
-use tables::{Format, Relation, shard_of};
+use tables::{Relation, shard_of};
 
 use crate::step::Step;
 
@@ -31,12 +31,9 @@ impl Step {
     }
 }
 
-/// The shards of a table that may have a selected row. None stands for all.
+/// The shards of a table or of terms that may have a selected row. None stands for all.
 fn selected_shards(relation: &Relation, selection: &Selection, shard_count: u32) -> Option<Vec<Shard>> {
     let Distribution::Sharded { key, split } = &relation.statistics.distribution else { return None };
-    if relation.format != Format::Parquet {
-        return None;
-    }
     let values = selection.values_at((*key)?)?;
     let is_split = |value: &Value| split.iter().any(|heavy| heavy.compare(value).is_eq());
     (!values.iter().any(is_split))

@@ -26,7 +26,7 @@ pub struct Flow {
 pub struct RunReport {
     /// The most nodes that any stage ran on.
     pub nodes: usize,
-    /// For each stage: what the term executor did (on one of the shards), unless the table executor had to run.
+    /// For each stage: what the term executor did, unless the table executor had to run.
     pub traces: Vec<Option<Trace>>,
 }
 
@@ -58,9 +58,14 @@ impl Dataflow {
     /// As `run`, for a scenario, which waits for no silent node. If a shuffle is overdue or fails, the plan is also run
     /// without one (see `stand_in`).
     pub async fn run_or_gather(&self, plan: Plan, inputs: Inputs, executor: Executor) -> Result<Flow> {
+        self.run_awaited(plan, inputs, executor, Goal::Answer).await
+    }
+
+    /// The same, staged for this goal.
+    pub async fn run_awaited(&self, plan: Plan, inputs: Inputs, executor: Executor, goal: Goal) -> Result<Flow> {
         let awaited = Dataflow { is_awaited: true, ..self.clone() };
         let unstaged = stand_in::reads_shards(&inputs).then(|| plan.clone());
-        let Staged { stages, .. } = self.stage(plan, &inputs, Goal::Answer)?;
+        let Staged { stages, .. } = self.stage(plan, &inputs, goal)?;
         match unstaged.filter(|_| stages.iter().any(|stage| matches!(stage.runs, Runs::Shuffled { .. }))) {
             Some(plan) => awaited.run_with_stand_in(stages, plan, inputs, executor).boxed().await,
             None => awaited.run_stages(stages, inputs, executor).await,
@@ -75,10 +80,10 @@ impl Dataflow {
     }
 
     /// Lines that tell how an optimised plan would run.
-    pub fn explain(&self, plan: Plan, inputs: &Inputs) -> Result<Vec<String>> {
+    pub fn explain(&self, plan: Plan, inputs: &Inputs, goal: Goal) -> Result<Vec<String>> {
         let cluster = &self.cluster;
         let mut lines = vec![];
-        let staged = self.stage(plan, inputs, Goal::Answer)?;
+        let staged = self.stage(plan, inputs, goal)?;
         let moves_rows = staged.stages.iter().any(|stage| matches!(stage.runs, Runs::Shuffled { .. }));
         for (number, stage) in staged.stages.iter().enumerate() {
             let needed = Step::new(self.clone(), stage.plan.clone(), inputs, Executor::Tables).shards_needed().len();

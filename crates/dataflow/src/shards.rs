@@ -51,7 +51,7 @@ pub struct ShardTask {
 
 pub struct Output {
     pub rows: Held,
-    /// Of one of the shards. Absent if the table executor ran on any.
+    /// Of all its shards. Absent if the table executor ran on any.
     pub trace: Option<Trace>,
 }
 
@@ -196,7 +196,9 @@ impl ShardTask {
         let mut whole = Output { rows: self.step.dataflow.node.transit.hold(), trace: None };
         for output in outputs {
             whole.rows.append(output.rows);
-            whole.trace = output.trace.filter(|_| all_fast);
+            if let Some(trace) = output.trace.filter(|_| all_fast) {
+                whole.trace.get_or_insert_default().add(trace);
+            }
         }
         whole
     }

@@ -312,6 +312,13 @@ impl Step {
         batches.inspect(passing).boxed()
     }
 
+    /// The segments of terms that a run for these shards reads.
+    pub async fn terms(&self, shards: &[Shard]) -> Result<Vec<Terms>> {
+        let parts = |opened| if let Opened::Parts(parts) = opened { parts } else { vec![] };
+        let terms = |part| if let Part::Terms(terms) = part { Some(terms) } else { None };
+        Ok(self.open_all(shards).await?.into_values().flat_map(parts).filter_map(terms).collect())
+    }
+
     async fn open_all(&self, shards: &[Shard]) -> Result<AllOpened> {
         let mut opened = AllOpened::new();
         for (source, input) in self.inputs.iter() {
@@ -432,7 +439,7 @@ fn priority(plan: &Plan, inputs: &Inputs, executor: Executor, dataflow: &Dataflo
     let share = |input: &Input| input.rows() / if is_sharded(input) { nodes.max(1) as u64 } else { 1 };
     let mut rows: u64 = inputs.values().map(share).sum();
     if executor == Executor::Terms {
-        return if rows <= interactive_rows { Priority::Interactive } else { Priority::Scan };
+        return if rows <= interactive_rows || dataflow.is_light { Priority::Interactive } else { Priority::Scan };
     }
     if rows <= interactive_rows {
         // Small tables can have a large product.

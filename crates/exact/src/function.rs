@@ -147,6 +147,8 @@ pub enum Function {
     Spelled,
     /// A text that meets a `character`. One that ends in a space is refused, since it is not known whether that counts.
     Unpadded,
+    /// The places that a numeric shows.
+    Scale,
 }
 
 /// The functions that SQL calls by name. The first name of each is the one that we print.
@@ -163,6 +165,7 @@ const NAMES: &[(&str, Function)] = &[
     ("ceiling", Function::Ceil),
     ("floor", Function::Floor),
     ("sign", Function::Sign),
+    ("scale", Function::Scale),
     ("div", Function::Quotient),
     ("power", Function::Power),
     ("pow", Function::Power),
@@ -221,7 +224,7 @@ const VOLATILE: &[&str] = &["random", "clock_timestamp", "statement_timestamp", 
 /// Common functions of PostgreSQL's that we lack, so that nobody is told that they do not exist.
 const LACKING: &str = "acos asin atan atan2 cbrt cos current_time degrees format gcd isfinite justify_days \
     justify_hours justify_interval lcm localtime make_timestamp num_nonnulls num_nulls overlay pi radians regexp_count \
-    regexp_instr regexp_match regexp_matches scale sin tan to_number trim_scale";
+    regexp_instr regexp_match regexp_matches sin tan to_number trim_scale";
 
 impl Function {
     /// The function with this name, in lower case, or the reason that we have none.

@@ -236,6 +236,7 @@ fn resolve(function: &Function, args: &[Expr]) -> Result<(Vec<Type>, Type)> {
             Expr::Literal(Value::Int(places), _) => unchanged(rounded(*ty, *places)),
             _ => unchanged(Type::Numeric),
         },
+        (Scale, [ty]) if ty.is_number() => (vec![ty.as_numeric()], Int4),
         (Sign, [ty]) if ty.is_numeric() => unchanged(Type::decimal(Some(1), 0)),
         (Quotient, [a, b]) if a.is_number() && b.is_number() => {
             let digits = whole_digits(*a).filter(|_| *b != Type::Numeric).map(|whole| whole + u32::from(b.scale()));

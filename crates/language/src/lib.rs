@@ -42,8 +42,8 @@ pub use relaxable::{Operator, OperatorKind, Relaxable, Wording, string_literal};
 pub use scenario::{BoundChange, Change, Edit, Effect, JoinedChange, Scenario};
 pub use statement::{
     AlterCapture, Command, CopyFrom, CopyOptions, CopyTo, CreateCapture, CreateScenario, CreateTable, CreateView,
-    CursorCommand, DropNames, Exploration, ForcedColumns, Format, Header, Kind, Layout, Reload, Statement, Transaction,
-    TransactionMode, UserAction, UserChange,
+    CursorCommand, DropNames, Explain, Exploration, ForcedColumns, Format, Header, Kind, Layout, Reload, Statement,
+    Transaction, TransactionMode, UserAction, UserChange,
 };
 pub use syntax::{
     Condition, Insert, Name, Select, Step, TEMPORARY_SCHEMA, WhatIf, in_schema, is_temporary, quote, quote_relation,

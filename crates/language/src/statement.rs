@@ -57,9 +57,9 @@ pub enum Command {
         how: Exploration,
         select: Select,
     },
-    /// `[EXPLAIN] [WHAT IF (…)] SELECT …`
+    /// `[EXPLAIN [ANALYZE]] [WHAT IF (…)] SELECT …`
     Select {
-        explain: bool,
+        explain: Option<Explain>,
         what_if: Option<WhatIf>,
         select: Select,
     },
@@ -343,6 +343,15 @@ impl ForcedColumns {
     }
 }
 
+/// What `EXPLAIN` tells of a query.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Explain {
+    /// How it is answered.
+    Plan,
+    /// Also what each step has read, and how long it took.
+    Analyze,
+}
+
 #[derive(Clone, Debug)]
 pub struct CreateCapture {
     pub name: Name,
@@ -371,9 +380,9 @@ impl Statement {
 
     /// For `WHAT IF (…) SELECT`, the query alone. Its text changes too, since that is read again when names are written out.
     pub fn without_scenario(&self) -> Result<Option<Statement>> {
-        let Command::Select { explain: false, what_if: Some(_), select } = &self.command else { return Ok(None) };
+        let Command::Select { explain: None, what_if: Some(_), select } = &self.command else { return Ok(None) };
         let (text, skipped) = crate::parse::after_what_if(&self.text)?;
-        let command = Command::Select { explain: false, what_if: None, select: select.clone() };
+        let command = Command::Select { explain: None, what_if: None, select: select.clone() };
         Ok(Some(Statement {
             text,
             comments: Default::default(),

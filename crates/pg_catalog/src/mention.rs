@@ -63,7 +63,7 @@ fn is_servers(expr: &Expr) -> bool {
 
 pub(crate) fn query_of(statement: &Statement) -> Option<&Select> {
     match &statement.command {
-        Command::Select { explain: false, what_if: None, select }
+        Command::Select { explain: None, what_if: None, select }
         | Command::CopyTo(CopyTo { what_if: None, path: None, select, .. }) => Some(select),
         _ => None,
     }

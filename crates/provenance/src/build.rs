@@ -1,6 +1,6 @@
 //! Small expressions and plans whose types are known to fit.
 
-use algebra::{Fresh, Plan};
+use algebra::{Fresh, JoinKind, Plan};
 use exact::{Column, Expr, Function, Type};
 
 fn test(function: Function, args: Vec<Expr>) -> Expr {
@@ -69,4 +69,25 @@ pub fn name(plan: &mut Plan, value: Expr, fresh: &mut Fresh) -> Column {
 pub fn renamed(plan: Plan, columns: &[Column]) -> Plan {
     let pairs: Vec<_> = columns.iter().zip(plan.columns()).collect();
     pairs.into_iter().fold(plan, |plan, (new, old)| plan.extend(*new, old.into())).keep(columns.to_vec())
+}
+
+/// Whether the plan plainly has no rows, as those for inserted rows mostly do.
+pub fn is_empty(plan: &Plan) -> bool {
+    match plan {
+        Plan::Values { rows, .. } => rows.is_empty(),
+        Plan::Filter { input, .. } | Plan::Extend { input, .. } | Plan::Keep { input, .. } => is_empty(input),
+        Plan::Join { kind, left, .. } => *kind != JoinKind::Full && is_empty(left),
+        Plan::Aggregate { input, keys, .. } => !keys.is_empty() && is_empty(input),
+        _ => false,
+    }
+}
+
+/// A union without the branches that are empty.
+pub fn union(mut inputs: Vec<Plan>, columns: Vec<Column>) -> Plan {
+    inputs.retain(|input| !is_empty(input));
+    match inputs.len() {
+        0 => Plan::Values { columns, rows: vec![] },
+        1 => renamed(inputs.remove(0), &columns),
+        _ => Plan::Union { inputs, columns },
+    }
 }

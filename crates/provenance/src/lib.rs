@@ -13,15 +13,14 @@
 //! admitted (`admit`) and becomes a [`Valuation`], which turns the residual into an ordinary plan over the terms.
 //!
 //! A residual is a query like any other, so it can be cut again with fewer classes left live. That gives the coarser
-//! **levels** (`levels`), each computed from a finer one's terms. Since a level remembers how, a scenario that needs
-//! the finest terms can recompute the next level's from them and go on from there, which is the polynomial in Horner's
-//! form (`route`), or recompute only the part that it changes (`correct`).
+//! **levels** (`levels`), each computed from a finer one's terms. A scenario reads one level, and of that only the part
+//! that it changes (`evaluate`).
 //!
 //! | When | Modules |
 //! |---|---|
 //! | Capturing | `vary` and `lift` mark where scenarios act; `split` cuts; `levels` chooses; `variables` keeps what statements read |
 //! | Storing | `registry` lists the tables of terms, `estimate` and `clustering` describe them, and a [`TermSink`] runs their queries |
-//! | Asking | `admit` and `implied` check a scenario; `footprint` finds its level; `route`, `correct` and `gates` make its plan |
+//! | Asking | `admit` and `implied` check a scenario; `footprint` finds its level; `evaluate` and `gates` make its plan |
 //! | Tracing | `lineage` finds the rows that fed an answer, and `twins` tells identical ones apart |
 
 mod admit;
@@ -29,16 +28,17 @@ mod apart;
 mod build;
 mod classes;
 mod clustering;
-mod correct;
 mod estimate;
+mod evaluate;
 mod footprint;
 mod gates;
 mod implied;
 mod levels;
 mod lift;
 mod lineage;
+mod passing;
 mod registry;
-mod route;
+mod repeatable;
 mod show;
 mod sink;
 mod specialise;
@@ -51,11 +51,12 @@ mod vary;
 pub use admit::{Admission, missing_line};
 pub use classes::{Classes, Line};
 pub use clustering::Clustering;
+pub use evaluate::{Evaluation, Form, Purpose, Rows, Runner};
 pub use footprint::Footprint;
 pub use gates::gated;
 pub use levels::{Draft, Polynomials, Size, Subject};
 pub use lineage::{lineage, test_for_twins};
-pub use route::{Declined, Route, Strategy};
+pub use passing::across;
 pub use sink::{CostContext, TermQuery, TermSink};
 pub use specialise::Specialised;
 pub use valuation::Valuation;

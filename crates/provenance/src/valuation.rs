@@ -2,11 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use algebra::{Fresh, JoinKind, Plan, Source, Vary};
+use algebra::{Fresh, Plan, Source, Vary};
 use exact::{Column, Expr, Function, Result, Value};
 use language::{Declaration, Edit, Table};
 
-use crate::build::{choose, is_true, name, not, renamed};
+use crate::build::{choose, is_true, name, not, union};
 use crate::classes::{Line, parameters_in};
 use crate::footprint::Footprint;
 use crate::lift::PRESENT;
@@ -62,29 +62,36 @@ impl<'a> Valuation<'a> {
     /// Fills in the plan's parameters, `Vary`s and inserted rows. Parameters beyond the declared ones stay open.
     pub(crate) fn apply(&self, plan: Plan) -> Result<Plan> {
         let mut fresh = Fresh::after([&plan]);
-        plan.rewrite(&mut |mut node| {
-            for expr in node.exprs_mut().into_iter().filter(|expr| !parameters_in(expr).is_empty()) {
-                expr.replace(&mut |part| match part {
-                    Expr::Parameter(index, ty) => {
-                        self.parameters.get(*index).map(|value| Expr::Literal(value.clone(), *ty))
-                    }
-                    _ => None,
-                });
-                *expr = expr.clone().simplify()?;
+        plan.rewrite(&mut |node| self.fill(node, &mut fresh))
+    }
+
+    /// The same for the topmost operator alone.
+    pub(crate) fn fill(&self, mut node: Plan, fresh: &mut Fresh) -> Result<Plan> {
+        for expr in node.exprs_mut().into_iter().filter(|expr| !parameters_in(expr).is_empty()) {
+            *expr = self.filled(expr)?;
+        }
+        Ok(match node {
+            Plan::Vary { input, vary } => self.vary(*input, &vary, fresh),
+            Plan::Scan { source: Source::Inserted(table), columns } => {
+                self.inserted(&self.declaration.tables[&table], &columns, fresh)
             }
-            Ok(match node {
-                Plan::Vary { input, vary } => self.vary(*input, &vary, &mut fresh),
-                Plan::Scan { source: Source::Inserted(table), columns } => {
-                    self.inserted(&self.declaration.tables[&table], &columns, &mut fresh)
-                }
-                Plan::Union { inputs, columns } => union(inputs, columns),
-                Plan::Filter { input, mut conditions } => {
-                    conditions.retain(|condition| *condition != true.into());
-                    input.filter(conditions)
-                }
-                other => other,
-            })
+            Plan::Union { inputs, columns } => union(inputs, columns),
+            Plan::Filter { input, mut conditions } => {
+                conditions.retain(|condition| *condition != true.into());
+                input.filter(conditions)
+            }
+            other => other,
         })
+    }
+
+    /// The expression with its parameters' values.
+    pub(crate) fn filled(&self, expr: &Expr) -> Result<Expr> {
+        let mut filled = expr.clone();
+        filled.replace(&mut |part| match part {
+            Expr::Parameter(index, ty) => self.parameters.get(*index).map(|value| Expr::Literal(value.clone(), *ty)),
+            _ => None,
+        });
+        if parameters_in(expr).is_empty() { Ok(filled) } else { filled.simplify() }
     }
 
     fn vary(&self, plan: Plan, vary: &Vary, fresh: &mut Fresh) -> Plan {
@@ -171,24 +178,5 @@ impl Edited {
             }
             Edit::Insert { .. } => {}
         }
-    }
-}
-
-/// A union without the branches that plainly have no rows, as those for inserted rows mostly do.
-fn union(mut inputs: Vec<Plan>, columns: Vec<Column>) -> Plan {
-    fn is_empty(plan: &Plan) -> bool {
-        match plan {
-            Plan::Values { rows, .. } => rows.is_empty(),
-            Plan::Filter { input, .. } | Plan::Extend { input, .. } | Plan::Keep { input, .. } => is_empty(input),
-            Plan::Join { kind, left, .. } => *kind != JoinKind::Full && is_empty(left),
-            Plan::Aggregate { input, keys, .. } => !keys.is_empty() && is_empty(input),
-            _ => false,
-        }
-    }
-    inputs.retain(|input| !is_empty(input));
-    match inputs.len() {
-        0 => Plan::Values { columns, rows: vec![] },
-        1 => renamed(inputs.remove(0), &columns),
-        _ => Plan::Union { inputs, columns },
     }
 }

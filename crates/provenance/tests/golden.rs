@@ -1,4 +1,4 @@
-//! Golden plans: what a capture stores and what a scenario runs, for the scripts in `plans/`.
+//! Golden plans: what a capture stores and what a scenario would scan, for the scripts in `plans/`.
 //!
 //! A script has a `CREATE CAPTURE` and some `WHAT IF`s, then a line `----`, then what comes of them. No rows are needed:
 //! the tables are only statistics, and estimates stand in for what the term queries would give. After a change that is
@@ -11,7 +11,7 @@ use algebra::{ColumnStatistics, Distribution, Source, Sources, Statistics, Thres
 use exact::{Result, Value};
 use futures::FutureExt;
 use language::{Binder, Command, Table, parse};
-use provenance::{Admission, Classes, CostContext, Strategy, Subject, TermQuery, TermSink, VariablesDraft};
+use provenance::{Admission, Classes, CostContext, Evaluation, Subject, TermQuery, TermSink, VariablesDraft};
 
 /// Each table with its rows, and each column's number of values.
 const TABLES: [(&str, u64, &[u64]); 4] = [
@@ -103,16 +103,8 @@ async fn run(script: &str) -> Result<String> {
         let Command::Select { what_if: Some(what_if), .. } = &statement.command else { panic!("scenarios follow") };
         let scenario = Binder::new(&tables, &[]).scenario(what_if, declaration)?;
         let admission = Admission::new(&scenario, declaration, &variables)?;
-        writeln!(text, "Scenario {number}").unwrap();
-        for strategy in Strategy::QUICKEST_FIRST {
-            match polynomials.route(admission.presumed(), strategy, CONTEXT)? {
-                Ok(route) => {
-                    writeln!(text, "{strategy:?}, from level {}\n{}", route.level, route.plan).unwrap();
-                    break;
-                }
-                Err(declined) => writeln!(text, "Not {strategy:?}: {declined}").unwrap(),
-            }
-        }
+        let Evaluation { form, level, plan, .. } = polynomials.scan(admission.presumed(), CONTEXT)?;
+        writeln!(text, "Scenario {number}\n{form:?}, from level {level}\n{plan}").unwrap();
     }
     Ok(text)
 }

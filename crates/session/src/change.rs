@@ -57,7 +57,7 @@ pub(crate) async fn create_table_as(
             casts.iter().map(|cast| cast.evaluate(batch.rows, &|column| batch.columns[column.id as usize].clone()));
         std::future::ready(columns.collect::<Result<_>>().map(|columns| Batch { rows: batch.rows, columns }))
     };
-    let rows = query::rows(call, scope, what_if, &create.select, Recipient::Statement, false)
+    let rows = query::rows(call, scope, what_if, &create.select, Recipient::Statement, None)
         .await?
         .batches
         .and_then(stored)

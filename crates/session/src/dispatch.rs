@@ -66,7 +66,7 @@ async fn describe_resolved(
 /// The grain of the statement's rows, if it is a `SELECT`.
 pub(crate) async fn grain(resolver: Resolver<'_>, statement: &Statement) -> Result<Option<Grain>> {
     let (resolved, Names { mut scope, inner, .. }) = resolver.resolve(statement, 0).await?;
-    let Command::Select { explain: false, select, .. } = &resolved.statement().command else { return Ok(None) };
+    let Command::Select { explain: None, select, .. } = &resolved.statement().command else { return Ok(None) };
     describe_inner(resolver, &mut scope, inner, 0).await?;
     let query = Binder::new(&scope, resolver.arguments).at_time(resolver.transaction.began_at).query(select)?;
     Grain::of(query.plan, &scope).map(Some)
@@ -127,7 +127,7 @@ fn fields(binder: &mut Binder, scope: &Scope, what_if: &WhatIf, statement: &Stat
     Ok(match &statement.command {
         Command::Select { explain, select, .. } => {
             let query = binder.query(select)?;
-            Some(if *explain { Rows::explanation(vec![]).fields } else { query.fields })
+            Some(if explain.is_some() { Rows::explanation(vec![]).fields } else { query.fields })
         }
         Command::CreateCapture(create) => create.explain.then(build::size_fields),
         Command::ShowPolynomial { capture, condition, .. } => {
@@ -281,11 +281,11 @@ async fn carry_out(
             Copying::FromClient(copy) => Outcome::CopyIn(copy),
         }),
         Command::CopyTo(CopyTo { select, options, path: Some(path), overwrites, .. }) => {
-            let rows = query::rows(call, scope, what_if, select, recipient, false).await?;
+            let rows = query::rows(call, scope, what_if, select, recipient, None).await?;
             crate::copy::to_file(call, loader, rows, path, options, *overwrites).boxed().await
         }
         Command::CopyTo(CopyTo { select, options, .. }) => {
-            query::copy_out(query::rows(call, scope, what_if, select, recipient, false).await?, options)
+            query::copy_out(query::rows(call, scope, what_if, select, recipient, None).await?, options)
                 .map(Outcome::CopyOut)
         }
         Command::Select { explain, select, .. } => {

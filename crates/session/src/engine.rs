@@ -80,6 +80,7 @@ impl Engine {
             gather_limit_rows: Settings::default().gather_limit_rows(),
             thresholds: Default::default(),
             is_awaited: false,
+            is_light: false,
         };
         let loads =
             Arc::new(Loads::new(Origins { import_folders, export_folders, s3, generators }, cores, memory_bytes / 8));

@@ -6,7 +6,7 @@ use capture::ask;
 use dataflow::{Batches, Executor, Flow, statistics};
 use exact::{Error, Result};
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
-use language::{CopyOptions, Recipient, Select, WhatIf};
+use language::{CopyOptions, Explain, Recipient, Select, WhatIf};
 use load::Dialect;
 use statement::{Call, Rows, Scope};
 use term_executor::Batch;
@@ -20,10 +20,10 @@ pub(crate) async fn rows(
     what_if: &WhatIf,
     select: &Select,
     recipient: Recipient,
-    explain: bool,
+    explain: Option<Explain>,
 ) -> Result<Rows> {
-    let start = || match what_if.is_empty() && reads_only_tables(scope) {
-        true => plain(call, scope, select, recipient, explain).boxed(),
+    let start = || match what_if.is_empty() && reads_only_tables(scope) && explain != Some(Explain::Analyze) {
+        true => plain(call, scope, select, recipient, explain.is_some()).boxed(),
         false => ask::select(call, scope, what_if, select, recipient, explain).boxed(),
     };
     let rows = Rows::when_there_is_room(&call.dataflow, start).await?;
@@ -39,7 +39,7 @@ async fn plain(call: &Call, scope: &Scope, select: &Select, recipient: Recipient
     if explain {
         let inputs = scope.inputs();
         let plan = algebra::optimize(query.plan, &statistics(&inputs))?;
-        return Ok(Rows::explanation(call.dataflow.explain(plan, &inputs)?));
+        return Ok(Rows::explanation(call.dataflow.explain(plan, &inputs, algebra::Goal::Answer)?));
     }
     Ok(Rows { fields: query.fields, batches: run(call, scope, query.plan).await?, tag: None })
 }

@@ -567,6 +567,7 @@ impl Session {
             gather_limit_rows: settings.gather_limit_rows(),
             thresholds: settings.thresholds(),
             is_awaited: false,
+            is_light: false,
         }
     }
 

@@ -54,6 +54,29 @@ pub struct Trace {
     pub declined: Vec<Decline>,
 }
 
+impl Trace {
+    /// Takes in the trace of a run of the same plan over other terms.
+    pub fn add(&mut self, other: Trace) {
+        self.terms_read += other.terms_read;
+        self.terms_skipped += other.terms_skipped;
+        self.hoisted += other.hoisted;
+        self.crossed += other.crossed;
+        self.dimension_joins += other.dimension_joins;
+        self.sifted_joins += other.sifted_joins;
+        self.constant_partners += other.constant_partners;
+        self.packed_sums += other.packed_sums;
+        self.computed_sums += other.computed_sums;
+        self.terms_added_by_run += other.terms_added_by_run;
+        self.terms_streamed += other.terms_streamed;
+        self.slices_merged += other.slices_merged;
+        self.general_aggregates += other.general_aggregates;
+        self.rows_materialised += other.rows_materialised;
+        if self.declined.is_empty() {
+            self.declined = other.declined;
+        }
+    }
+}
+
 impl fmt::Display for Trace {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{} terms read", self.terms_read)?;

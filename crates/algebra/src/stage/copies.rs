@@ -23,6 +23,11 @@ pub(super) fn copies_agree(plan: &Plan, conditions: &[Expr]) -> bool {
     unsteady_columns(plan).is_some_and(|columns| are_steady(conditions, &columns))
 }
 
+/// Whether the order in which its rows are read shows in none of the plan's values.
+pub fn is_steady(plan: &Plan) -> bool {
+    unsteady_columns(plan).is_some_and(|columns| columns.is_empty())
+}
+
 /// `None` if it is unsteady which rows there are.
 fn unsteady_columns(plan: &Plan) -> Option<Columns> {
     let mut columns = Columns::new();

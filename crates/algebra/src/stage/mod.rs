@@ -17,6 +17,7 @@ use std::collections::BTreeSet;
 use exact::{Column, Expr, Result, Type, Value};
 use serde::{Deserialize, Serialize};
 
+pub use self::copies::is_steady;
 pub(crate) use self::part::same_value_as;
 use self::part::{Key, Part};
 use crate::{Distribution, Fresh, Plan, Source, Sources, Thresholds};

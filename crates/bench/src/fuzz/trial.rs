@@ -16,8 +16,23 @@ use crate::{Agreement, Connection, Failure, Outcome, Service};
 /// Cases are small, so a node that takes this long is stuck.
 const TIMEOUT: Duration = Duration::from_secs(60);
 /// What `EXPLAIN WHAT IF` says of the ways to an answer. They are counted, to show that each is tested.
-pub const WAYS: [&str; 7] =
-    ["Read directly", "Factorised", "Corrected", "rerun", "term executor", "table executor", "A cached level"];
+pub const WAYS: [&str; 15] = [
+    "Read directly",
+    "Factorised",
+    "Patched",
+    "Compared a side",
+    "Summed the changed terms",
+    "Recomputed the changed groups",
+    "Looked for lost extremes",
+    "lost an extreme",
+    "Found the changed partitions",
+    "rows of a ranking",
+    "cannot be kept",
+    "rerun",
+    "term executor",
+    "table executor",
+    "A cached level",
+];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Step {

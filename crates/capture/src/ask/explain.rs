@@ -1,53 +1,97 @@
-//! `EXPLAIN WHAT IF`, which answers the scenario in order to tell how.
+//! `EXPLAIN [ANALYZE] WHAT IF`, which answers the scenario in order to tell how.
 
+use std::time::{Duration, Instant};
+
+use dataflow::RunReport;
 use exact::Result;
 use futures::TryStreamExt;
-use provenance::{Declined, Strategy};
+use provenance::Form;
 use statement::Call;
 
+use super::attempts::{Answered, Method};
 use super::question::Asked;
-use super::strategy::{Answered, Method};
 
-pub(super) async fn lines(call: &Call, asked: &[Asked<'_>], answered: Answered) -> Result<Vec<String>> {
-    let Answered { flow, methods, plan } = answered;
+/// For `ANALYZE`, it is told when the statement `began`.
+pub(super) async fn lines(
+    call: &Call,
+    asked: &[Asked<'_>],
+    answered: Answered,
+    began: Option<Instant>,
+) -> Result<Vec<String>> {
+    let Answered { flow, methods, plan, began: last_began } = answered;
     let rows: usize = flow.batches.try_fold(0, async |rows, batch| Ok(rows + batch.rows)).await?;
-    let mut lines = vec![];
+    let (last_took, whole_took) = (last_began.elapsed(), began.map(|began| began.elapsed()));
+    let timed = |took: Duration| if began.is_some() { format!(", in {}", milliseconds(took)) } else { String::new() };
+
+    let (mut lines, mut plans, mut steps) = (vec![], vec![], 0);
+    let (mut steps_took, mut terms_read, mut nodes) = (Duration::ZERO, terms_in(&flow.report), flow.report.nodes);
     for (asked, method) in asked.iter().zip(methods) {
-        lines.extend(method_lines(asked, method));
+        lines.extend(method_lines(asked, &method));
+        let Method::Terms { done, .. } = method else { continue };
+        for step in done {
+            steps += 1;
+            steps_took += step.took;
+            let mut line = format!("  Step {steps}. {}: {}", step.what, counted(step.rows as usize, "row"));
+            if let Some((plan, inputs, report)) = step.run {
+                let terms = terms_in(&report).map(|terms| format!(", {} read", counted(terms, "term")));
+                line += &format!("{} on {}", terms.unwrap_or_default(), counted(report.nodes, "node"));
+                terms_read = terms_read.zip(terms_in(&report)).map(|(before, own)| before + own);
+                nodes = nodes.max(report.nodes);
+                plans.push(format!("Step {steps}"));
+                let own = trace_lines(&report).chain(call.dataflow.explain(plan, &inputs, algebra::Goal::Merge)?);
+                plans.extend(own.map(|line| format!("  {line}")));
+            }
+            lines.push(line + &timed(step.took));
+        }
     }
-    let nodes = flow.report.nodes;
-    lines.push(format!("{rows} rows, from {nodes} {}", if nodes == 1 { "node" } else { "nodes" }));
-    for (stage, trace) in flow.report.traces.iter().enumerate() {
-        lines.push(match trace {
-            Some(trace) => format!("Stage {stage} on the term executor: {trace}"),
-            None => format!("Stage {stage} on the table executor"),
-        });
+    lines.push(format!("{rows} rows, from {}{}", counted(nodes, "node"), timed(whole_took.unwrap_or_default())));
+    if let Some(whole_took) = whole_took {
+        lines.extend(terms_read.map(|terms| format!("Read in all: {}", counted(terms, "term"))));
+        let planning = whole_took.saturating_sub(steps_took + last_took);
+        let [planning, steps, last] = [planning, steps_took, last_took].map(milliseconds);
+        lines.push(format!("Time: {planning} to bind, check and plan, {steps} in steps, {last} in the last plan"));
     }
+    lines.extend(trace_lines(&flow.report));
     let (plan, inputs) = plan.expect("the plan was asked for");
-    lines.extend(call.dataflow.explain(plan, &inputs)?);
+    lines.extend(call.dataflow.explain(plan, &inputs, algebra::Goal::Answer)?);
+    lines.append(&mut plans);
     Ok(lines)
 }
 
-fn method_lines(asked: &Asked<'_>, method: Method) -> Vec<String> {
+fn method_lines(asked: &Asked<'_>, method: &Method) -> Vec<String> {
     let name = &asked.found.entry.table.name;
     match method {
         Method::Rerun(None) => vec![format!("Capture {name}: traced through its tables")],
         Method::Rerun(Some(reason)) => vec![format!("Capture {name}: rerun, because {}", reason.message)],
-        Method::Terms { route, declined, standing } => {
-            let live = route.live.text(&asked.capture.declaration);
-            let how = match route.strategy {
-                Strategy::Direct => "Read directly",
-                Strategy::Factorised => "Factorised: summed up into a coarser level's terms first",
-                Strategy::Corrected => "Corrected: only the terms that change are applied to a coarser level's answer",
+        Method::Terms { evaluation, standing, .. } => {
+            let live = evaluation.live.text(&asked.capture.declaration);
+            let how = match evaluation.form {
+                Form::Plain => "Read directly",
+                Form::Factorised => "Factorised: summed up into a coarser level's terms first",
+                Form::Patched => "Patched: only what changes is computed",
             };
-            let reason = |(strategy, reason): (Strategy, Declined)| {
-                format!("  Not {}: {reason}", format!("{strategy:?}").to_lowercase())
-            };
-            let head = [
-                format!("Capture {name}: level {}, {} terms, for {live}", route.level, route.terms),
-                format!("  {how}"),
-            ];
-            head.into_iter().chain(declined.into_iter().map(reason)).chain([format!("  {standing}")]).collect()
+            let level = format!("Capture {name}: level {}, {} terms, for {live}", evaluation.level, evaluation.terms);
+            vec![level, format!("  {how}"), format!("  {standing}")]
         }
     }
+}
+
+fn trace_lines(report: &RunReport) -> impl Iterator<Item = String> {
+    report.traces.iter().enumerate().map(|(stage, trace)| match trace {
+        Some(trace) => format!("Stage {stage} on the term executor: {trace}"),
+        None => format!("Stage {stage} on the table executor"),
+    })
+}
+
+/// None if the table executor has run, which does not count them.
+fn terms_in(report: &RunReport) -> Option<usize> {
+    report.traces.iter().map(|trace| Some(trace.as_ref()?.terms_read as usize)).sum()
+}
+
+fn counted(count: usize, noun: &str) -> String {
+    format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
+}
+
+fn milliseconds(time: Duration) -> String {
+    format!("{:.2} ms", time.as_secs_f64() * 1e3)
 }

@@ -12,9 +12,9 @@ use exact::{Code, Error, Result};
 use language::{Answer, WhatIf};
 use statement::{Call, Scope};
 
+use super::attempts;
 use super::naming::outline;
 use super::question::Asker;
-use super::strategy;
 use crate::stored::Capture;
 
 /// The error to report, given the one that reading these `names` under the scenario raised.
@@ -88,5 +88,5 @@ fn is_fault(code: Code) -> bool {
 async fn check(call: &Call, scope: &Scope, names: &BTreeSet<String>, what_if: &WhatIf) -> Result<()> {
     let subqueries = AtomicUsize::new(0);
     let (asked, _) = Asker::new(call, scope, &subqueries).prepare(names, what_if).await?;
-    strategy::check(call, &asked).await
+    attempts::check(call, &asked).await
 }

@@ -4,11 +4,13 @@
 //! |---|---|
 //! | Find the captures that the `SELECT` reads, each with its own scenario | `question` |
 //! | Bind the scenario's statements, and run their subqueries | `database` |
-//! | Choose for each capture a plan over its terms, or else a `rerun` | `strategy` |
+//! | Choose for each capture a plan over its terms, or else a `rerun` | `attempts` |
+//! | Run what the evaluator asks for on the way to that plan | `runner` |
 //! | Put those plans in the place of the captures' names | `compose`, `push_down` |
 //!
 //! The whole is then one plan, which goes to the dataflow.
 
+mod attempts;
 mod compose;
 mod database;
 pub mod describe;
@@ -19,20 +21,22 @@ pub mod polynomial;
 mod push_down;
 mod question;
 mod rerun;
-mod strategy;
+mod runner;
 mod validate;
 
 use std::collections::BTreeSet;
 use std::sync::atomic::AtomicUsize;
+use std::time::Instant;
 
 use algebra::{Plan, Source};
 use dataflow::Batches;
 use exact::{Code, Error, Result};
 use futures::FutureExt;
 use itertools::Itertools;
-use language::{Answer, Binder, Declaration, Name, Recipient, Select, Table, WhatIf};
+use language::{Answer, Binder, Declaration, Explain, Name, Recipient, Select, Table, WhatIf};
 use statement::{Call, ResultShape, Rows, Scope};
 
+pub(crate) use self::attempts::admit;
 pub(crate) use self::compose::splice;
 pub use self::database::values;
 pub(crate) use self::fault::first_fault;
@@ -41,7 +45,7 @@ pub use self::naming::match_names;
 pub(crate) use self::push_down::{filtered_early, push_down};
 pub(crate) use self::question::Asked;
 use self::question::Asker;
-pub(crate) use self::strategy::admit;
+pub(crate) use self::runner::prepare_later;
 use crate::stored::Capture;
 
 /// The rows of a `SELECT` over captures, answers and tables, or with `explain` how they came about. An *answer*
@@ -52,7 +56,7 @@ pub async fn select(
     what_if: &WhatIf,
     select: &Select,
     recipient: Recipient,
-    explain: bool,
+    explain: Option<Explain>,
 ) -> Result<Rows> {
     match answer(call, scope, what_if, select, recipient, explain).await {
         Err(error) => Err(first_fault(call, scope, &select.relations(), what_if, error).boxed().await),
@@ -66,16 +70,20 @@ async fn answer(
     what_if: &WhatIf,
     select: &Select,
     recipient: Recipient,
-    explain: bool,
+    explain: Option<Explain>,
 ) -> Result<Rows> {
+    let began = Instant::now();
     let query = call.binder(scope).for_recipient(recipient).query(select)?;
     let names = select.relations();
     check_parameters(scope, &names, what_if)?;
     let subqueries = AtomicUsize::new(0);
     let (asked, database) = Asker::new(call, scope, &subqueries).prepare(&names, what_if).await?;
-    let answered = strategy::answer_keeping(call, query.plan, &asked, &database, explain).await?;
-    if explain {
-        return explain::lines(call, &asked, answered).boxed().await.map(Rows::explanation);
+    let answered = attempts::answer_keeping(call, query.plan, &asked, &database, explain.is_some()).await?;
+    if let Some(explain) = explain {
+        return explain::lines(call, &asked, answered, (explain == Explain::Analyze).then_some(began))
+            .boxed()
+            .await
+            .map(Rows::explanation);
     }
     Ok(Rows { fields: query.fields, batches: answered.flow.batches, tag: None })
 }
@@ -96,7 +104,7 @@ pub async fn rows(
     if let Some(table) = being_changed {
         database.forget_changes_to(table);
     }
-    Ok(strategy::answer_keeping(call, plan, &asked, &database, false).await?.flow.batches)
+    Ok(attempts::answer_keeping(call, plan, &asked, &database, false).await?.flow.batches)
 }
 
 /// The capture of this name under the scenario, whose `subqueries` are counted.

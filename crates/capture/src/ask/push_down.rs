@@ -5,6 +5,7 @@
 
 use algebra::{JoinKind, Plan};
 use exact::{Column, Expr, Function};
+use provenance::across;
 
 /// The same rows, with each condition tested as early as its columns allow.
 pub(crate) fn push_down(plan: Plan) -> Plan {
@@ -59,10 +60,12 @@ fn filtered(mut plan: Plan, mut conditions: Vec<Expr>) -> Plan {
         }
         Plan::Aggregate { keys, .. } if !keys.is_empty() => vec![taking(keys)],
         Plan::Window { window, .. } => vec![taking(&window.partition)],
-        Plan::Join { kind: JoinKind::Inner, left, right, .. } => {
-            vec![taking(&left.columns()), taking(&right.columns())]
+        Plan::Join { kind, left, right, on } if *kind != JoinKind::Full => {
+            let ours = taking(&left.columns());
+            let theirs = if *kind == JoinKind::Inner { taking(&right.columns()) } else { vec![] };
+            let (to_right, to_left) = (across(&ours, left, on), across(&theirs, right, on));
+            vec![[ours, to_left].concat(), [theirs, to_right].concat()]
         }
-        Plan::Join { kind, left, .. } if *kind != JoinKind::Full => vec![taking(&left.columns())],
         _ => vec![],
     };
     let mut below = below.into_iter();

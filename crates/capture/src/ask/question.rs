@@ -13,9 +13,9 @@ use language::{Answer, Step, Table, WhatIf};
 use statement::{Call, Scope};
 use tables::Found;
 
+use super::attempts;
 use super::database::{Database, Subqueries, needed_statements};
 use super::naming::{check_nothing_is_missed, is_for};
-use super::strategy;
 use crate::stored::Capture;
 
 /// A subquery may read a capture, whose scenario may have subqueries in turn. This bounds that for one statement.
@@ -154,7 +154,7 @@ impl Subqueries for Asker<'_> {
             check_nothing_is_missed(self.scope, &self.call.transaction, &names, &what_if).await?;
             let inner = Asker { depth: self.depth + 1, ..*self };
             let (asked, _) = inner.prepare_captures(&names, &what_if).await?;
-            Ok(strategy::answer(self.call, plan, &asked, database).await?.flow.batches)
+            Ok(attempts::answer(self.call, plan, &asked, database).await?.flow.batches)
         };
         asking.boxed()
     }

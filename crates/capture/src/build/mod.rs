@@ -168,6 +168,7 @@ async fn make(
     let mut entry = Entry::new(made.by, table, relations, Body::Capture(origin, Encoded::new(&capture)));
     entry.id = id.unwrap_or(entry.id);
     call.publish(write, &entry, staged.concat(), &versions, may_replace).await?;
+    crate::ask::prepare_later(call, name);
     call.notice(match call.dataflow.cluster.losses_survived() {
         0 => "committed and synced; with so few nodes it does not survive the loss of one".to_owned(),
         1 => "committed; with so few nodes it survives the loss of one, not of two".to_owned(),

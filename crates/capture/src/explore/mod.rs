@@ -185,7 +185,7 @@ impl Subject {
             Arc::make_mut(&mut scope).views.insert(name, rows);
         }
         Rows::when_there_is_room(&call.dataflow, || {
-            ask::select(&call, &scope, what_if, select, Recipient::Statement, false)
+            ask::select(&call, &scope, what_if, select, Recipient::Statement, None)
         })
         .await
     }

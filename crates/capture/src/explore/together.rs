@@ -97,7 +97,7 @@ impl Together<'_> {
             return Ok(None);
         }
         let levels = levels::for_scenario(call, self.found, capture, admission.presumed(), false).await;
-        let route = levels.polynomials().direct_route(admission.presumed())?;
+        let route = levels.polynomials().plain(admission.presumed())?;
         let over = |rows: &Plan| {
             let mut plan = query.plan.clone();
             ask::splice(&mut plan, &source, rows, &mut Fresh::after([&query.plan])).map(|()| plan)

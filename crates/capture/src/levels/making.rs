@@ -107,11 +107,7 @@ impl Order {
         runtime.spawn(ended.clone().run_until_cancelled_owned(async move {
             let _ends = ends;
             tokio::time::sleep(delay).await;
-            // Outside any statement, this is a new one.
-            let account = Account::current();
-            let id = StatementId(account.id());
-            let work = StatementId::attach(Some(id), tracing::error_span!("level", %id), self.fulfil());
-            if !matches!(tokio::time::timeout(TIMEOUT, account.spawn(Priority::Scan, work)).await, Ok(Ok(()))) {
+            if !in_background(self.fulfil()).await {
                 count("failed");
             }
         }));
@@ -189,6 +185,15 @@ impl Order {
         let tables = tables.into_iter().map(|(id, table)| (Source::Terms(id), Input::Cached(table))).collect();
         Ok(Some((CachedLevel { live: live.clone(), polynomials, tables, is_sharded, listed, uses: 0.into() }, bytes)))
     }
+}
+
+/// Does work that fills the cache, from a task that belongs to no statement. Tells whether it has succeeded.
+pub(crate) async fn in_background(work: impl Future<Output = Result<()>> + Send + 'static) -> bool {
+    // Outside any statement, this is a new one.
+    let account = Account::current();
+    let id = StatementId(account.id());
+    let work = StatementId::attach(Some(id), tracing::error_span!("level", %id), work);
+    matches!(tokio::time::timeout(TIMEOUT, account.spawn(Priority::Scan, work)).await, Ok(Ok(())))
 }
 
 /// Keeps a level's terms as cached tables.

@@ -28,6 +28,7 @@ use provenance::{Footprint, Polynomials, Valuation};
 use statement::{Call, LevelCache};
 use tables::Found;
 
+pub(crate) use self::making::in_background;
 use self::making::{Attempt, Order, Wanted};
 pub use self::survey::{Listed, Usage, serve, survey};
 use crate::cost_context;
@@ -159,7 +160,7 @@ impl Levels<'_> {
         terms_among(sources, |id| self.input(id))
     }
 
-    fn input(&self, id: u32) -> Input {
+    pub fn input(&self, id: u32) -> Input {
         let cached = self.cached.as_ref().and_then(|level| level.tables.get(&Source::Terms(id)));
         cached.cloned().unwrap_or_else(|| self.capture.polynomials.input(self.found, id))
     }

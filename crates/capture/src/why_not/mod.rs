@@ -20,7 +20,7 @@ use exact::{Code, Error, Expr, Result, Value};
 use futures::TryStreamExt;
 use itertools::Itertools;
 use language::{Binder, Condition, Declaration, Name, Relaxable, WhatIf};
-use provenance::{Polynomials, Route, Valuation};
+use provenance::{Evaluation, Polynomials, Valuation};
 use statement::{Call, Rows, Scope};
 use tables::Found;
 use term_executor::Batch;
@@ -160,7 +160,7 @@ impl<'a> Inquiry<'a> {
             let Some(kept) = kept.as_ref().filter(|kept| written::tells_limits_apart(&kept.relaxations)) else {
                 return Ok(None);
             };
-            let Route { plan, terms, .. } = kept.polynomials.content.direct_route(valuation)?;
+            let Evaluation { plan, terms, .. } = kept.polynomials.content.plain(valuation)?;
             let (relaxations, reads) = (Cow::Borrowed(&kept.relaxations), Reads::Terms(found, &kept.polynomials));
             let has_failing_subquery = capture.query().has_failing_subquery();
             Ok(Some(Inquiry { call, relaxations, reads, plan, has_failing_subquery, terms, spent: AtomicU64::new(0) }))

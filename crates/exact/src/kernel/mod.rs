@@ -175,6 +175,7 @@ fn arithmetic(function: &Function, args: &[Vector], ty: Type, nulls: Option<&Nul
         Negate => Some(Number { digits: a.digits.negated()?, ..a }),
         Abs => Some(Number { digits: a.digits.greatest(&a.digits.negated()?)?.within((0, i128::MAX)), ..a }),
         Sign => Some(Number::fixed(a.digits.least(&Digits::Constant(1))?.greatest(&Digits::Constant(-1))?, 0)),
+        Scale => Some(Number::fixed(a.places, 0)),
         Cast if ty == Type::Numeric => Some(a),
         Cast => a.round(ty.scale().into(), Rounding::Nearest),
         Canonical => Some(a.normalized(len)),

@@ -178,9 +178,13 @@ impl<'a> Reader<'a> {
             }
             return self.create(position, or_replace);
         }
+        let analyzes = explain && self.one_of(&["analyze", "analyse"]).is_some();
         let what_if = self.what_if()?;
         if self.at_query() {
+            let explain = explain.then_some(if analyzes { crate::Explain::Analyze } else { crate::Explain::Plan });
             return Ok(Command::Select { explain, what_if, select: self.select()? });
+        } else if analyzes {
+            return Err(self.unexpected("SELECT or WHAT IF"));
         } else if explain {
             return Err(self.unexpected("SELECT, WHAT IF or CREATE CAPTURE"));
         } else if self.words(&["why", "not"]) {

@@ -17,7 +17,6 @@ use exact::{Code, Error, Result};
 use super::{Level, NEGLIGIBLE_TERMS, Polynomials, Subject, is_aggregate};
 use crate::apart::has_distinct_and_plain;
 use crate::classes::{Classes, Line, parameters_in};
-use crate::correct::Ranking;
 use crate::estimate::Estimates;
 use crate::footprint::Footprint;
 use crate::registry::{Registry, terms_in};
@@ -48,7 +47,6 @@ pub(super) struct RollUp<'a, Sink> {
 struct Candidate {
     live: Footprint,
     finer: usize,
-    keeps_aggregates: bool,
     preserves_errors: bool,
     in_chain: bool,
     terms: u64,
@@ -92,7 +90,7 @@ impl<'a, Sink: TermSink> RollUp<'a, Sink> {
         if live.classes.is_empty() {
             return Ok(None);
         }
-        let candidate = self.estimate(live, false)?;
+        let candidate = self.estimate(live)?;
         // Estimates of folding err on the high side, so whatever folds at all is tried if that costs little.
         let is_promising =
             candidate.terms <= candidate.terms_max || (candidate.folds && candidate.work <= self.work_left / 4);
@@ -110,7 +108,7 @@ impl<'a, Sink: TermSink> RollUp<'a, Sink> {
                 continue;
             }
             let terms_max = self.polynomials.terms_serving(&live) / SIDE_GAIN;
-            let single = Candidate { terms_max, in_chain: false, ..self.estimate(live, false)? };
+            let single = Candidate { terms_max, in_chain: false, ..self.estimate(live)? };
             let work = other_work.saturating_add(single.work);
             if single.terms <= terms_max.min(context.merge_limit_terms) && work <= self.work_left {
                 other_work = work;
@@ -122,42 +120,12 @@ impl<'a, Sink: TermSink> RollUp<'a, Sink> {
 
     /// The baseline is stored whatever the budget, unless it is as long as the level before it.
     async fn add_baseline(&mut self) -> Result<()> {
-        let mut candidate = self.estimate(Footprint::default(), false)?;
+        let candidate = self.estimate(Footprint::default())?;
         let finer_terms = self.polynomials.terms(candidate.finer);
         let merge_limit_terms = self.subject.context.merge_limit_terms;
-        if finer_terms > merge_limit_terms {
-            // Aggregates can be corrected, and an answer that has been filtered or ranked cannot.
-            let groups = self.estimate(Footprint::default(), true)?;
-            if groups.terms <= finer_terms / SIDE_GAIN {
-                candidate = groups;
-            }
-        }
         let terms_max = (finer_terms / CHAIN_GAIN).max(merge_limit_terms);
-        let first = self.polynomials.registry.len();
         if candidate.folds || candidate.terms <= terms_max {
             self.store(vec![Candidate { terms_max, ..candidate }]).await?;
-        }
-        if self.subject.always.is_empty() && finer_terms >= self.subject.context.long_scan_terms {
-            for id in first..self.polynomials.registry.len() {
-                self.add_ranking(id).await?;
-            }
-        }
-        Ok(())
-    }
-
-    /// If these terms are the rows of an `ORDER BY … LIMIT` (a *ranking*), stores each run's best sort key (the *bests*),
-    /// so that a scenario can skip runs.
-    async fn add_ranking(&mut self, ranked: u32) -> Result<()> {
-        let Subject { declaration, context, .. } = self.subject;
-        let Polynomials { registry, rankings, .. } = &mut self.polynomials;
-        let Some((key, definition)) = Ranking::bests_for(ranked, registry, context.thresholds)? else { return Ok(()) };
-        let bests = registry.len();
-        registry.add(definition, declaration)?;
-        self.work_left = self.work_left.saturating_sub(work_of(bests, registry, 1));
-        match registry.store(bests, None, u64::MAX, declaration, context, self.sink).await {
-            Ok(()) => rankings.push(Ranking { ranked, bests, key }),
-            Err(error) if is_only_this_levels(&error) => registry.truncate(bests),
-            Err(error) => return Err(error),
         }
         Ok(())
     }
@@ -186,12 +154,12 @@ impl<'a, Sink: TermSink> RollUp<'a, Sink> {
     }
 
     /// A level that sums up the last one in the chain.
-    fn estimate(&mut self, live: Footprint, keeps_aggregates: bool) -> Result<Candidate> {
+    fn estimate(&mut self, live: Footprint) -> Result<Candidate> {
         self.work_left = self.work_left.saturating_sub(WORK_AN_ESTIMATE);
         let finer = self.polynomials.levels.iter().rposition(|level| level.in_chain).expect("the finest is in it");
         let Polynomials { registry, levels, .. } = &mut self.polynomials;
         let first = registry.len();
-        let cut = Cut { keeps_aggregates, ..Cut::new(self.subject.declaration, &live.classes) };
+        let cut = Cut::new(self.subject.declaration, &live.classes);
         let terms = levels[finer].cut(&live, cut, registry).map(|level| {
             let rows = |id| if id < first { registry.statistics(id).rows } else { registry.pessimistic_rows(id) };
             terms_in(&level.residual).map(rows).fold(0, u64::saturating_add)
@@ -200,17 +168,7 @@ impl<'a, Sink: TermSink> RollUp<'a, Sink> {
         let work = work_of(first, registry, self.subject.context.partitions);
         registry.truncate(first);
         let (terms, terms_max) = (terms?, self.polynomials.terms(finer) / CHAIN_GAIN);
-        Ok(Candidate {
-            live,
-            finer,
-            keeps_aggregates,
-            preserves_errors: false,
-            in_chain: true,
-            terms,
-            terms_max,
-            work,
-            folds,
-        })
+        Ok(Candidate { live, finer, preserves_errors: false, in_chain: true, terms, terms_max, work, folds })
     }
 
     /// Adds a round's levels, but for those that turn out too large or fail.
@@ -234,8 +192,8 @@ impl<'a, Sink: TermSink> RollUp<'a, Sink> {
         let Subject { declaration, context, .. } = self.subject;
         let mut registry = self.polynomials.registry.clone();
         let (first, mut levels, mut together) = (registry.len(), vec![], vec![]);
-        for &Candidate { ref live, finer, keeps_aggregates, preserves_errors, terms_max, in_chain, .. } in &*round {
-            let cut = Cut { keeps_aggregates, preserves_errors, ..Cut::new(declaration, &live.classes) };
+        for &Candidate { ref live, finer, preserves_errors, terms_max, in_chain, .. } in &*round {
+            let cut = Cut { preserves_errors, ..Cut::new(declaration, &live.classes) };
             let start = registry.len();
             let level = self.polynomials.levels[finer].cut(live, cut, &mut registry)?;
             for id in start..registry.len() {

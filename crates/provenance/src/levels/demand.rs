@@ -12,9 +12,9 @@ use exact::{Code, Expr, Result};
 use language::Declaration;
 
 use super::{NEGLIGIBLE_TERMS, Polynomials};
-use crate::correct::is_unrepeatable;
 use crate::footprint::Footprint;
 use crate::registry::{Registry, terms_in};
+use crate::repeatable::is_repeatable;
 use crate::sink::{CostContext, TermSink};
 use crate::split::Cut;
 use crate::valuation::Valuation;
@@ -81,7 +81,7 @@ impl Polynomials {
             let definitions = || (first..registry.len()).map(|id| &registry.get(id).definition);
             // Estimates of folding err on the high side, so whatever may shrink at all is tried.
             let is_hopeless = registry.terms_read(&level.residual) > terms_max && !definitions().any(may_shrink);
-            if is_hopeless || definitions().any(may_differ) {
+            if is_hopeless || !definitions().all(is_repeatable) {
                 break;
             }
             match registry.store(first, Some(&level.residual), terms_max, declaration, context, sink).await {
@@ -90,7 +90,7 @@ impl Polynomials {
                     levels.truncate(self.cached.unwrap_or(levels.len()));
                     let cached = Some(levels.len());
                     levels.push(level.optimized(&registry)?);
-                    return Ok(Some(Polynomials { registry, levels, cached, ..self.clone() }));
+                    return Ok(Some(Polynomials { registry, levels, cached }));
                 }
                 // If the query fails at this baseline, scenarios that mend it are still answered from finer levels.
                 Err(error) if error.code.may_depend_on_rows() => {}
@@ -134,13 +134,4 @@ fn work(residual: &Plan, registry: &Registry) -> f64 {
 
 fn may_shrink(definition: &Plan) -> bool {
     definition.contains(&|node| matches!(node, Plan::Aggregate { .. } | Plan::Filter { .. }))
-}
-
-/// Whether two runs of the plan might give rows that do not belong together.
-fn may_differ(definition: &Plan) -> bool {
-    let depends_on_order = |node: &Plan| match node {
-        Plan::Aggregate { aggregates, .. } => aggregates.iter().any(|(_, aggregate)| aggregate.depends_on_order()),
-        _ => false,
-    };
-    is_unrepeatable(definition) || definition.contains(&depends_on_order)
 }

@@ -15,7 +15,6 @@ use serde::{Deserialize, Serialize};
 
 pub use self::finest::{Draft, Size, Subject};
 use crate::apart::distinct_apart;
-use crate::correct::Ranking;
 use crate::footprint::Footprint;
 use crate::registry::{Registry, terms_in};
 use crate::split::Cut;
@@ -43,7 +42,6 @@ pub(crate) struct Level {
 pub struct Polynomials {
     pub(crate) registry: Registry,
     pub(crate) levels: Vec<Level>,
-    pub(crate) rankings: Vec<Ranking>,
     /// The level that was added on demand, if one was. It is the last.
     #[serde(skip)]
     pub(crate) cached: Option<usize>,

@@ -28,7 +28,6 @@ use exact::{Column, Expr, Result};
 use language::Declaration;
 
 use crate::classes::{Classes, acting_in, parameters_in};
-use crate::correct::outermost_correctable;
 use crate::registry::{Registry, terms_in};
 use region::Region;
 
@@ -44,13 +43,11 @@ pub struct Cut<'a> {
     pub preserves_errors: bool,
     /// Whether no join at all is made in advance, since the estimates have proved wrong.
     pub keeps_tables_apart: bool,
-    /// Whether aggregates that could be corrected stay in the residual even where they are fixed, with a term for each group.
-    pub keeps_aggregates: bool,
 }
 
 impl<'a> Cut<'a> {
     pub fn new(declaration: &'a Declaration, live: &'a Classes) -> Cut<'a> {
-        Cut { declaration, live, preserves_errors: false, keeps_tables_apart: false, keeps_aggregates: false }
+        Cut { declaration, live, preserves_errors: false, keeps_tables_apart: false }
     }
 
     /// Adds the plan's term queries to the registry, and returns its residual.
@@ -82,8 +79,6 @@ struct Splitter<'a> {
     multiplies: bool,
     /// Whether such a join has been met.
     could_multiply: bool,
-    /// A column of each aggregate that stays in the residual for the sake of corrections.
-    kept_aggregates: Vec<Column>,
     fresh: Fresh,
     /// The first table of terms that this cut adds. It and the later ones are not cut again.
     first: u32,
@@ -94,17 +89,7 @@ impl<'a> Splitter<'a> {
     fn new(cut: Cut<'a>, plan: &Plan, registry: &'a mut Registry, multiplies: bool) -> Splitter<'a> {
         let is_finest = terms_in(plan).next().is_none();
         let fresh = Fresh::after([plan]);
-        let kept_aggregates = if cut.keeps_aggregates { outermost_correctable(plan, registry) } else { vec![] };
-        Splitter {
-            cut,
-            is_finest,
-            multiplies,
-            could_multiply: false,
-            kept_aggregates,
-            fresh,
-            first: registry.len(),
-            registry,
-        }
+        Splitter { cut, is_finest, multiplies, could_multiply: false, fresh, first: registry.len(), registry }
     }
 
     fn split(&mut self, plan: Plan) -> Result<Plan> {
@@ -118,7 +103,6 @@ impl<'a> Splitter<'a> {
     fn is_fixed(&self, plan: &Plan) -> bool {
         acting_in(plan, self.cut.declaration).is_disjoint(self.cut.live)
             && terms_in(plan).all(|id| id < self.first)
-            && !self.kept_aggregates.iter().any(|kept| plan.contains(&|node| node.defines().contains(kept)))
             && !self.is_product(plan)
     }
 

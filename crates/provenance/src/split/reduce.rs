@@ -10,9 +10,9 @@ use exact::{Column, Expr, Function, Result};
 
 use super::Splitter;
 use crate::build::substituted;
-use crate::correct::sources_of;
 use crate::estimate::Estimates;
 use crate::levels::is_aggregate;
+use crate::passing::sources_of;
 
 /// By how much the keys must be expected to shrink.
 const STORED_GAIN: f64 = 4.0;

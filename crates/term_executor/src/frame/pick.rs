@@ -95,7 +95,7 @@ impl Frame {
     }
 
     /// Keeps only these rows, which ascend. Large dimensions dissolve as the rows are copied out.
-    pub(super) fn pick(&mut self, mut rows: Vec<u32>, context: &mut Context) {
+    pub(crate) fn pick(&mut self, mut rows: Vec<u32>, context: &mut Context) {
         if let Some(ranges) = &self.ranges {
             let range_of = |row: usize| ranges.get(ranges.partition_point(|range| range.end <= row));
             rows.retain(|row| range_of(*row as usize).is_some_and(|range| range.start <= *row as usize));

@@ -101,16 +101,33 @@ impl Terms {
 
     /// The columns at these positions, a few thousand rows at a time.
     pub fn decode(&self, positions: &[usize]) -> impl Iterator<Item = Result<Batch>> + Send + use<> {
-        let name = |(id, &position): (usize, &usize)| {
-            (position, Column { id: id as u32, ty: self.types()[self.stored(position)] })
-        };
-        let columns: Vec<_> = positions.iter().enumerate().map(name).collect();
+        let columns = self.named(positions.iter().copied());
         let names = columns.iter().map(|(_, column)| *column).collect();
         let (batches, failure) = match self.frame(&columns) {
             Ok(frame) => (Some(Scan::batches(frame, names)), None),
             Err(error) => (None, Some(Err(error))),
         };
         failure.into_iter().chain(batches.into_iter().flatten())
+    }
+
+    /// The first `width` columns of about one term in so many. They are scattered, so that no period in the terms is missed.
+    pub fn sample(&self, width: usize, one_in: usize) -> Result<Batch> {
+        let columns = self.named(0..width);
+        let scattered = |start: usize| start + (exact::Value::Int(start as i64).stable_hash() % one_in as u64) as usize;
+        let mut frame = self.frame(&columns)?;
+        let rows = (0..frame.rows).step_by(one_in).map(scattered).filter(|row| *row < frame.rows);
+        let limits = crate::Limits { memory_bytes: usize::MAX, thresholds: algebra::Thresholds::FULL };
+        let context = &mut crate::context::Context::new(&algebra::Plan::unit(), limits);
+        frame.pick(rows.map(|row| row as u32).collect(), context);
+        let table = frame.settle(&columns.iter().map(|(_, column)| *column).collect(), context)?;
+        Ok(Batch { rows: table.rows, columns: columns.iter().map(|(_, column)| table.vector(*column)).collect() })
+    }
+
+    fn named(&self, positions: impl Iterator<Item = usize>) -> Vec<(usize, Column)> {
+        positions
+            .zip(0..)
+            .map(|(position, id)| (position, Column { id, ty: self.types()[self.stored(position)] }))
+            .collect()
     }
 
     /// The columns at these positions, under these names.

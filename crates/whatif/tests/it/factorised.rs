@@ -70,8 +70,8 @@ impl Star {
         Ok(self.client.execute(&format!("EXPLAIN {statement}"))?.golden_rows().concat().join("\n"))
     }
 
-    fn is_corrected(&mut self, query: &str, statements: &str) -> Result<bool> {
-        Ok(self.ask(query, statements)?.contains("Corrected:"))
+    pub fn is_patched(&mut self, query: &str, statements: &str) -> Result<bool> {
+        Ok(self.ask(query, statements)?.contains("Patched:"))
     }
 }
 
@@ -171,7 +171,7 @@ fn variables_are_not_copied_and_still_cover_the_rows_that_the_query_drops() -> R
 }
 
 #[test]
-fn sums_are_corrected_through_any_operator_that_keeps_runs_apart() -> Result<()> {
+fn sums_are_patched_through_any_operator_that_keeps_runs_apart() -> Result<()> {
     let mut star = Star::on(1)?;
     for query in [
         "SELECT k, sum(x) FROM f JOIN a USING (a) GROUP BY 1",
@@ -185,32 +185,32 @@ fn sums_are_corrected_through_any_operator_that_keeps_runs_apart() -> Result<()>
             "INSERT INTO f VALUES (-1, 5, 5, 5, 5000); DELETE FROM f WHERE a = 9 AND id <> 0",
             "UPDATE f SET x = 999 WHERE a = 9; UPDATE a SET k = 0 WHERE a IN (9, 10)",
         ] {
-            assert!(star.is_corrected(query, statements)?, "{query}: {statements}");
+            assert!(star.is_patched(query, statements)?, "{query}: {statements}");
         }
         // For one of the queries a side level serves this, and is as quick.
         star.ask(query, "INSERT INTO f VALUES (-1, 5, 5, 5, 5000); DELETE FROM f WHERE a = 9")?;
-        assert!(!star.is_corrected(query, "UPDATE f SET x = 999 WHERE id > 100")?);
+        assert!(!star.is_patched(query, "UPDATE f SET x = 999 WHERE id > 100")?);
     }
     Ok(())
 }
 
 #[test]
-fn an_extreme_is_corrected_unless_it_is_taken_out() -> Result<()> {
+fn a_group_that_loses_its_extreme_is_recomputed() -> Result<()> {
     let mut star = Star::on(1)?;
     let query = "SELECT h, max(id + x), min(id), count(*) FROM f GROUP BY 1";
     star.capture(query, "UPDATE f SET x; DELETE FROM f")?;
-    assert!(star.is_corrected(query, "UPDATE f SET x = 99999 WHERE id = 4711; DELETE FROM f WHERE id = 5000")?);
-    assert!(!star.is_corrected(query, "DELETE FROM f WHERE id = 0")?);
+    assert!(star.is_patched(query, "UPDATE f SET x = 99999 WHERE id = 4711; DELETE FROM f WHERE id = 5000")?);
+    assert!(star.ask(query, "DELETE FROM f WHERE id = 0")?.contains("lost an extreme"));
     Ok(())
 }
 
 #[test]
-fn a_corrected_sum_shows_the_places_of_the_rows_that_are_left() -> Result<()> {
+fn a_patched_sum_shows_the_places_of_the_rows_that_are_left() -> Result<()> {
     let mut star = Star::on(1)?;
     let query = "SELECT h, sum(CASE WHEN id >= 1000 THEN 1 ELSE x * 0.000001 END)::text FROM f GROUP BY 1";
     star.capture(query, "DELETE FROM f")?;
-    assert!(star.is_corrected(query, "DELETE FROM f WHERE id IN (7, 4711)")?);
-    assert!(!star.is_corrected(query, "DELETE FROM f WHERE id < 1000")?);
+    assert!(star.is_patched(query, "DELETE FROM f WHERE id IN (7, 4711)")?);
+    assert!(star.is_patched(query, "DELETE FROM f WHERE id < 1000")?);
     Ok(())
 }
 
@@ -264,11 +264,11 @@ fn a_join_on_the_hour_alone_is_known_to_multiply() -> Result<()> {
 }
 
 #[test]
-fn a_table_that_is_read_twice_is_corrected_for_on_both_ends() -> Result<()> {
+fn a_table_that_is_read_twice_is_patched_on_both_ends() -> Result<()> {
     let mut star = Star::on(1)?;
     let query = "SELECT near.k, far.k AS far, sum(x) FROM f JOIN a near USING (a) LEFT JOIN a far ON far.a = f.id % 4000 GROUP BY 1, 2";
     star.capture(query, "UPDATE a SET k; DELETE FROM a")?;
-    assert!(star.is_corrected(query, "DELETE FROM a WHERE a IN (1, 2, 3); UPDATE a SET k = 0 WHERE a = 4")?);
+    assert!(star.is_patched(query, "DELETE FROM a WHERE a IN (1, 2, 3); UPDATE a SET k = 0 WHERE a = 4")?);
     Ok(())
 }
 
@@ -277,7 +277,7 @@ fn changed_runs_are_swapped_in_where_nothing_can_be_subtracted() -> Result<()> {
     let mut star = Star::on(1)?;
     let query = "SELECT a, max(x), count(DISTINCT h) FROM f GROUP BY 1 HAVING min(x) < 50";
     star.capture(query, "UPDATE f SET x; DELETE FROM f")?;
-    assert!(star.is_corrected(query, "UPDATE f SET x = 1 WHERE id IN (7, 4711); DELETE FROM f WHERE a = 1")?);
+    assert!(star.is_patched(query, "UPDATE f SET x = 1 WHERE id IN (7, 4711); DELETE FROM f WHERE a = 1")?);
     Ok(())
 }
 
@@ -290,20 +290,22 @@ fn a_ranking_opens_the_changed_runs_and_the_best_of_the_others() -> Result<()> {
         );
         star.capture(&query, "UPDATE f SET x; DELETE FROM f; INSERT INTO f")?;
         let leaders = star.client.execute("SELECT a FROM c")?.golden_rows().concat().join(", ");
-        assert!(star.is_corrected(&query, &format!("DELETE FROM f WHERE a IN ({leaders})"))?);
-        assert!(star.is_corrected(&query, "INSERT INTO f VALUES (-1, NULL, 0, 0, 9999), (-2, 7, 0, 99, -5)")?);
+        assert!(star.is_patched(&query, &format!("DELETE FROM f WHERE a IN ({leaders})"))?);
+        assert!(star.is_patched(&query, "INSERT INTO f VALUES (-1, NULL, 0, 0, 9999), (-2, 7, 0, 99, -5)")?);
     }
     Ok(())
 }
 
 #[test]
-fn a_corrected_sum_of_zero_is_left_to_a_scan_on_a_cluster_too() -> Result<()> {
+fn a_sum_of_zero_is_told_from_a_group_that_has_vanished() -> Result<()> {
     let mut star = Star::on(3)?;
     let query = "SELECT b, sum(x) FROM f GROUP BY 1";
     star.capture(query, "UPDATE f SET x; DELETE FROM f")?;
-    assert!(star.is_corrected(query, "DELETE FROM f WHERE id IN (7, 4711)")?);
-    star.ask(query, "DELETE FROM f WHERE b = 7 AND id >= 0")?;
-    star.ask(query, "UPDATE f SET x = 0 WHERE b = 7").map(drop)
+    assert!(star.is_patched(query, "DELETE FROM f WHERE id IN (7, 4711)")?);
+    for statement in ["DELETE FROM f", "UPDATE f SET x = 0", "UPDATE f SET x = NULL"] {
+        assert!(star.is_patched(query, &format!("{statement} WHERE b = 7 AND id >= 0"))?);
+    }
+    Ok(())
 }
 
 #[test]

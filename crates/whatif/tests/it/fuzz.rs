@@ -18,7 +18,9 @@ fn agrees_with_postgresql(nodes: usize, threads: usize, seeds: Range<u64>, shape
     assert_eq!(report.differences(), 0, "{report}");
     let changes = report.count(|step, verdict| step == Step::Change && *verdict == Verdict::SameRows);
     assert!(!shapes.with_changes || changes >= report.cases, "too few changes were made:\n{report}");
-    assert!(WAYS.iter().all(|way| report.ways.contains_key(way)), "a way was never taken:\n{report}");
+    // One scenario in 400 loses an extreme, so only a long run is sure to have one.
+    let mut expected = WAYS.iter().filter(|way| report.cases >= 600 || !way.contains("extreme"));
+    assert!(expected.all(|way| report.ways.contains_key(way)), "a way was never taken:\n{report}");
 }
 
 #[test]

@@ -8,6 +8,7 @@ mod cursors;
 mod demo;
 mod dialect;
 mod documents;
+mod evaluator;
 mod existence;
 mod explore;
 mod factorised;

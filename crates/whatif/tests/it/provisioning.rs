@@ -223,14 +223,14 @@ fn each_scenario_takes_the_shortest_way_and_gets_the_same_answer() -> Result<()>
     let ways = [
         ("UPDATE plans SET rate = rate * 0.9", "for UPDATE plans SET rate", "Read directly"),
         ("UPDATE calls SET discount = 0.5 WHERE seconds < 100", "level 0", "Factorised"),
-        ("UPDATE calls SET discount = 0.5 WHERE call_id IN (7, 4711)", "level 0", "Corrected"),
+        ("UPDATE calls SET discount = 0.5 WHERE call_id IN (7, 4711)", "level 0", "Patched"),
         ("UPDATE calls SET discount = 0.5 WHERE call_id BETWEEN 300000 AND 300900", "level 0", "skipped"),
         ("UPDATE calls SET discount = 0.5 WHERE seconds > 9 AND call_id IN (7, 4711)", "level 0", "skipped"),
     ];
     for (statement, level, way) in ways {
         let scenario = format!("WHAT IF ({statement}) SELECT * FROM c ORDER BY 1, 2");
         larkspur.client.execute("RESET ALL")?;
-        let explained = larkspur.text(&format!("EXPLAIN {scenario}"))?;
+        let explained = larkspur.client.execute(&format!("EXPLAIN {scenario}"))?.golden_rows().concat().join("\n");
         assert!(explained.contains(level) && explained.contains(way), "{explained}");
         let quick = larkspur.client.execute(&scenario)?;
         larkspur.client.execute("SET long_scan_terms = '1000M'")?;
@@ -269,13 +269,13 @@ fn groups_that_no_value_of_a_parameter_lets_through_are_not_read() -> Result<()>
 }
 
 #[test]
-fn a_few_rows_are_corrected_for_even_if_only_their_table_has_classes() -> Result<()> {
+fn a_few_rows_are_patched_in_even_if_only_their_table_has_classes() -> Result<()> {
     let mut larkspur = Larkspur::with_calls(600_000)?;
     let query = "SELECT kind, sum(seconds * discount) FROM calls GROUP BY 1 ORDER BY 1";
     larkspur.finest(query, "UPDATE calls SET discount BY (call_id)")?;
     let scenario = "WHAT IF (UPDATE calls SET discount = 0.5 WHERE call_id IN (7, 4711)) SELECT * FROM c";
     let explained = larkspur.text(&format!("EXPLAIN {scenario}"))?;
-    assert!(explained.contains("Corrected"), "{explained}");
+    assert!(explained.contains("Patched"), "{explained}");
     let rerun = query.replace("discount", "CASE WHEN call_id IN (7, 4711) THEN 0.5 ELSE discount END");
     let rerun = larkspur.client.execute(&rerun)?;
     assert!(larkspur.client.execute(scenario)?.equals(&rerun, true));

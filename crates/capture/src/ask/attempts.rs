@@ -1,40 +1,39 @@
-//! Choosing how each capture is answered, and choosing again when a choice turns out wrong.
+//! Answering from each capture's terms or by a rerun, and trying again where that turns out to be wrong.
 //!
-//! All of that is in [`answer_keeping`]. A capture is answered from its terms if its scenario is declared, by the
-//! quickest [`Strategy`] that does not decline, and otherwise by a rerun. Two things show only once rows are read:
+//! All of that is in [`answer_keeping`]. Three things show only once rows are read:
 //!
 //! * whether the statements stay within their classes' scopes and domains. They nearly always do, so the validation
 //!   queries run beside the answer, which is thrown away if they find otherwise;
-//! * whether a shortcut holds. If it gives up, or meets an error that may be its own doing, a plainer one is tried.
-//!
-//! An error that the plainest one meets too may still be that of a subquery which no row asks for. So the last attempt
-//! has gates.
+//! * whether a cached level is still there;
+//! * whether an error is the scenario's own (see [`Care`]).
 
 use std::sync::OnceLock;
+use std::time::Instant;
 
 use algebra::Plan;
-use dataflow::{Executor, Flow, Inputs, LOST};
+use dataflow::{Dataflow, Executor, Flow, Inputs, LOST};
 use exact::{Code, Error, Result};
 use futures::future::{try_join, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use provenance::{Admission, Declined, Polynomials, Route, Strategy, Valuation};
+use provenance::{Admission, Evaluation, Form, Valuation};
 use statement::Call;
 
 use super::compose::{CapturePlan, compose};
 use super::database::{Database, changed_rows};
 use super::question::Asked;
 use super::rerun;
+use super::runner::{Done, Runner};
 use super::validate::validate;
 use crate::cost_context;
-use crate::levels::{self, Standing};
+use crate::levels::{self, Levels, Standing};
 
 /// Above this many rows of tables, a plan is work for the table executor, which also gives it a lower priority.
 const TABLE_ROWS_FEW: u64 = 1_000_000;
 
 /// How one capture was answered.
 pub(super) enum Method {
-    /// From its terms, after these quicker strategies had declined.
-    Terms { route: Box<Route>, declined: Vec<(Strategy, Declined)>, standing: Standing },
+    /// From its terms, with what was done ahead of the last plan.
+    Terms { evaluation: Box<Evaluation>, done: Vec<Done>, standing: Standing },
     /// From its tables. With the reason why the scenario is not declared, or None for `sources()` and for gates.
     Rerun(Option<Error>),
 }
@@ -46,6 +45,19 @@ pub(super) struct Answered {
     pub methods: Vec<Method>,
     /// The whole plan and what it reads, if they were asked for.
     pub plan: Option<(Plan, Inputs)>,
+    /// When that began to run.
+    pub began: Instant,
+}
+
+/// What an attempt does to avoid errors that a rerun would not have. Each is tried only if the one before it fails.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Care {
+    /// The evaluator may compute with values that the query would never see.
+    None,
+    /// Each residual is read as it is.
+    Plain,
+    /// Nor does a subquery run unless a row asks for it. See [`Plan::gated`].
+    Gated,
 }
 
 /// Whether a scenario is declared, as far as is known.
@@ -72,12 +84,11 @@ pub(super) async fn answer_keeping(
     let (plan, tables) = database.readable(database.edited(plan)).await?;
     let gated = OnceLock::new();
     let mut select =
-        BoundSelect { call, plan: &plan, tables: &tables, asked, keeps_plan, is_gated: false, may_lose_levels: true };
+        BoundSelect { call, plan: &plan, tables: &tables, asked, keeps_plan, care: Care::None, may_lose_levels: true };
     let mut verdicts = try_join_all(asked.iter().map(|asked| presume(call, asked))).await?;
-    let mut most_aggressive = Strategy::QUICKEST_FIRST[0];
     loop {
-        let attempt = select.attempt(&verdicts, most_aggressive);
-        let (outcome, strategy) = if verdicts.iter().any(|verdict| matches!(verdict, Verdict::Presumed(_))) {
+        let attempt = select.attempt(&verdicts);
+        let (outcome, is_plain) = if verdicts.iter().any(|verdict| matches!(verdict, Verdict::Presumed(_))) {
             let settling =
                 try_join_all(asked.iter().zip(&verdicts).map(|(asked, verdict)| settle(call, asked, verdict)));
             let (settled, attempted) = try_join(settling, attempt.map(Ok)).boxed().await?;
@@ -90,15 +101,13 @@ pub(super) async fn answer_keeping(
         } else {
             attempt.await?
         };
-        match (outcome, plainer(strategy)) {
-            (Err(error), _) if error.code == LOST && select.may_lose_levels => {
+        match outcome {
+            Err(error) if error.code == LOST && select.may_lose_levels => {
                 asked.iter().for_each(|asked| levels::forget_sharded(&call.dataflow.node.cache, asked.found));
                 select.may_lose_levels = false;
             }
-            (Err(error), Some(plainer)) if error.code == Code::DECLINED || error.code.may_depend_on_rows() => {
-                most_aggressive = plainer;
-            }
-            (Err(error), _) if error.code.may_depend_on_rows() && select.may_need_gates() => {
+            Err(error) if !is_plain && may_be_the_evaluators(&error) => select.care = Care::Plain,
+            Err(error) if error.code.may_depend_on_rows() && select.may_need_gates() => {
                 // The query as it was bound shows best which rows ask for a subquery. So it is rerun, if that can be.
                 for (asked, verdict) in asked.iter().zip(&mut verdicts) {
                     let needs_rerun = verdict.valuation().is_some() && asked.capture.query().has_failing_subquery();
@@ -107,9 +116,9 @@ pub(super) async fn answer_keeping(
                     }
                 }
                 let plan = plan.clone().gated()?;
-                select = BoundSelect { plan: gated.get_or_init(|| plan), is_gated: true, ..select };
+                select = BoundSelect { plan: gated.get_or_init(|| plan), care: Care::Gated, ..select };
             }
-            (outcome, _) => return outcome,
+            outcome => return outcome,
         }
     }
 }
@@ -127,8 +136,8 @@ pub(crate) async fn admit<'a>(call: &Call, asked: &'a Asked<'_>) -> Result<Optio
     Ok(settle(call, asked, &presume(call, asked).await?).await?.valuation().cloned())
 }
 
-fn plainer(strategy: Strategy) -> Option<Strategy> {
-    Strategy::QUICKEST_FIRST.into_iter().find(|plainer| *plainer < strategy)
+fn may_be_the_evaluators(error: &Error) -> bool {
+    error.code.may_depend_on_rows() || (error.code == Code::OUT_OF_MEMORY && !error.is_crowded_out())
 }
 
 /// What can be told from the scenario's text and the columns' ranges, before any validation query has run.
@@ -204,8 +213,7 @@ struct BoundSelect<'a> {
     tables: &'a Inputs,
     asked: &'a [Asked<'a>],
     keeps_plan: bool,
-    /// Whether subqueries are kept from running unless a row asks for them. See [`Plan::gated`].
-    is_gated: bool,
+    care: Care,
     /// Whether it may read cached levels that stay beside their shards.
     may_lose_levels: bool,
 }
@@ -214,74 +222,79 @@ impl BoundSelect<'_> {
     /// Whether an error may be that of a subquery which no row asks for.
     fn may_need_gates(&self) -> bool {
         let mut plans = self.asked.iter().map(|asked| asked.capture.query()).chain([self.plan]);
-        !self.is_gated && plans.any(Plan::has_failing_subquery)
+        self.care != Care::Gated && plans.any(Plan::has_failing_subquery)
     }
 
-    /// What came of running the plan, and the most aggressive strategy in it. The outer error is of planning and is final;
-    /// the inner may be retried with a plainer strategy.
-    async fn attempt(
-        &self,
-        verdicts: &[Verdict<'_>],
-        most_aggressive: Strategy,
-    ) -> Result<(Result<Answered>, Strategy)> {
-        let mut methods = vec![];
-        let mut parts = vec![];
-        let mut strategy = Strategy::Direct;
+    /// What came of running the plan, and whether all of it was plain. The outer error is of planning, and is final.
+    async fn attempt(&self, verdicts: &[Verdict<'_>]) -> Result<(Result<Answered>, bool)> {
+        let (mut methods, mut parts, mut is_plain) = (vec![], vec![], true);
+        let mut is_light = self.tables.is_empty();
         // Held until the plan has run, so that making a missing level does not delay it.
         let mut all_levels = vec![];
         for (asked, verdict) in self.asked.iter().zip(verdicts) {
             let (plan, inputs) = if let Verdict::Rerun(reason) = verdict {
+                is_light = false;
                 methods.push(Method::Rerun(reason.clone()));
-                rerun::plan(self.call, asked, self.is_gated).boxed().await?
+                rerun::plan(self.call, asked, self.care == Care::Gated).boxed().await?
             } else {
                 let valuation = verdict.valuation().expect("it is no rerun");
                 let levels =
                     levels::for_scenario(self.call, asked.found, asked.capture, valuation, self.may_lose_levels).await;
-                let (mut route, declined) = self.route(levels.polynomials(), valuation, most_aggressive)?;
-                let needs_gates = self.is_gated && asked.capture.query().has_failing_subquery();
-                let plan = if needs_gates { provenance::gated(route.plan.take())? } else { route.plan.take() };
-                strategy = strategy.max(route.strategy);
-                methods.push(Method::Terms { route: Box::new(route), declined, standing: levels.standing() });
-                let inputs = levels.inputs(plan.sources());
+                let (mut evaluation, inputs, done) = match self.evaluate(asked, &levels, valuation).await {
+                    Err(error) if self.care == Care::None => return Ok((Err(error), false)),
+                    evaluated => evaluated?,
+                };
+                let plan = evaluation.plan.take();
+                is_light &= evaluation.is_light;
+                is_plain &= evaluation.form == Form::Plain;
+                methods.push(Method::Terms { evaluation: Box::new(evaluation), done, standing: levels.standing() });
                 all_levels.push(levels);
-                (plan, inputs)
+                let needs_gates = self.care == Care::Gated && asked.capture.query().has_failing_subquery();
+                (if needs_gates { provenance::gated(plan)? } else { plan }, inputs)
             };
             parts.push(CapturePlan { source: &asked.source, plan, inputs });
         }
         let (plan, inputs) = compose(self.plan, self.tables, parts)?;
-        let kept = self.keeps_plan.then(|| (plan.clone(), inputs.clone()));
-        let flow = self.run(plan, inputs, strategy).await;
-        Ok((flow.map(|flow| Answered { flow, methods, plan: kept }), strategy))
+        let (kept, began) = (self.keeps_plan.then(|| (plan.clone(), inputs.clone())), Instant::now());
+        let flow = self.run(Dataflow { is_light, ..self.call.dataflow.clone() }, plan, inputs, is_plain).await;
+        Ok((flow.map(|flow| Answered { flow, methods, plan: kept, began }), is_plain))
     }
 
-    fn route(
+    async fn evaluate(
         &self,
-        polynomials: &Polynomials,
-        valuation: &Valuation,
-        most_aggressive: Strategy,
-    ) -> Result<(Route, Vec<(Strategy, Declined)>)> {
-        let context = cost_context(self.call);
-        let mut declined = vec![];
-        for strategy in Strategy::QUICKEST_FIRST.into_iter().filter(|strategy| *strategy <= most_aggressive) {
-            match polynomials.route(valuation, strategy, context)? {
-                Ok(route) => return Ok((route, declined)),
-                Err(reason) => declined.push((strategy, reason)),
+        asked: &Asked<'_>,
+        levels: &Levels<'_>,
+        valuation: &Valuation<'_>,
+    ) -> Result<(Evaluation, Inputs, Vec<Done>)> {
+        let tables = |id| levels.input(id);
+        let mut runner = Runner::new(&self.call.dataflow, asked.found, &tables);
+        runner.executor = if self.call.settings.fast_paths() { Executor::Terms } else { Executor::Tables };
+        runner.select = Some((self.plan, &asked.source));
+        runner.done = self.keeps_plan.then(Vec::new);
+        let evaluation = match self.care {
+            Care::None => {
+                levels.polynomials().evaluate(valuation, cost_context(self.call), &mut runner).boxed().await?
             }
-        }
-        unreachable!("the direct strategy never declines")
+            _ => levels.polynomials().plain(valuation)?,
+        };
+        let inputs = runner.inputs(&evaluation.plan);
+        Ok((evaluation, inputs, runner.done.unwrap_or_default()))
     }
 
-    async fn run(&self, plan: Plan, inputs: Inputs, strategy: Strategy) -> Result<Flow> {
+    async fn run(&self, dataflow: Dataflow, plan: Plan, inputs: Inputs, is_plain: bool) -> Result<Flow> {
         let of_tables = inputs.iter().filter(|(source, _)| matches!(source, algebra::Source::Named(_)));
         let is_for_terms =
             !self.asked.is_empty() && of_tables.map(|(_, input)| input.rows()).sum::<u64>() <= TABLE_ROWS_FEW;
         let executor = if is_for_terms && self.call.settings.fast_paths() { Executor::Terms } else { Executor::Tables };
-        let flow = self.call.dataflow.run_or_gather(plan, inputs, executor).await?;
-        if plainer(strategy).is_none() {
+        let mut flow = dataflow.run_or_gather(plan, inputs, executor).await?;
+        if is_plain {
             return if self.may_need_gates() { flow.begun().await } else { Ok(flow) };
         }
-        // No row may reach the client before it is known that this strategy holds.
-        let batches: Vec<_> = flow.batches.try_collect().await?;
-        Ok(Flow { batches: stream::iter(batches).map(Ok).boxed(), ..flow })
+        // No row may reach the client while another attempt may be needed.
+        let mut held = dataflow.node.transit.hold();
+        while let Some(batch) = flow.batches.try_next().await? {
+            held.push(batch)?;
+        }
+        Ok(Flow { batches: stream::iter(held.batches().to_vec()).inspect(move |_| _ = &held).map(Ok).boxed(), ..flow })
     }
 }

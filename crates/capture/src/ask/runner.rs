@@ -1,0 +1,201 @@
+//! Running what the evaluator asks for.
+//!
+//! Rows that are held for one statement count against the node's budget for results in transit. Baselines and samples are in
+//! its cache, under the capture's manifest, so they go when that does. A baseline is a merged table, which one node makes for all.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use algebra::{Fresh, Goal, Plan, Source, Statistics};
+use async_trait::async_trait;
+use cluster::Segment;
+use dataflow::{Dataflow, Executor, Held, Input, Inputs, Key, Output, RunReport};
+use exact::{Code, Error, Result, Type, Vector};
+use futures::TryStreamExt;
+use provenance::{Purpose, Rows, Valuation};
+use statement::Call;
+use tables::{Found, from_cluster};
+use term_executor::{Batch, Layout};
+use tokio_util::sync::CancellationToken;
+
+use super::{push_down, splice};
+use crate::cost_context;
+use crate::stored::{Capture, terms_among};
+
+/// For one evaluation over one capture's terms.
+pub(super) struct Runner<'a> {
+    dataflow: Dataflow,
+    /// Absent until the capture is committed.
+    manifest: Option<Segment>,
+    tables: &'a (dyn Fn(u32) -> Input + Sync),
+    /// The rows that are held or kept.
+    at_hand: Inputs,
+    pub executor: Executor,
+    /// The statement's plan, and what that calls the capture.
+    pub select: Option<(&'a Plan, &'a Source)>,
+    /// Absent unless it is to be explained.
+    pub done: Option<Vec<Done>>,
+}
+
+/// Something that was done ahead of a scenario's last plan.
+pub(super) struct Done {
+    pub what: String,
+    pub rows: u64,
+    pub took: Duration,
+    /// If it was a plan of this statement's own.
+    pub run: Option<(Plan, Inputs, RunReport)>,
+}
+
+/// A baseline, as the cache has it. None if it cannot be had.
+struct Kept(Option<Input>);
+
+impl<'a> Runner<'a> {
+    pub fn new(dataflow: &Dataflow, found: &Found, tables: &'a (dyn Fn(u32) -> Input + Sync)) -> Runner<'a> {
+        Runner {
+            dataflow: Dataflow { is_awaited: true, ..dataflow.clone() },
+            manifest: found.snapshot.as_ref().map(|snapshot| snapshot.id()),
+            tables,
+            at_hand: Inputs::new(),
+            executor: Executor::Terms,
+            select: None,
+            done: None,
+        }
+    }
+
+    pub fn inputs(&self, plan: &Plan) -> Inputs {
+        terms_among(plan.sources(), |id| self.input(id))
+    }
+
+    fn input(&self, id: u32) -> Input {
+        self.at_hand.get(&Source::Terms(id)).cloned().unwrap_or_else(|| (self.tables)(id))
+    }
+
+    /// The plan with its tables numbered as it comes to them, which is the same in every statement and on every node.
+    fn canonical(&self, mut plan: Plan) -> (Plan, Inputs) {
+        let mut ids = vec![];
+        plan.walk_mut(&mut |node| {
+            if let Plan::Scan { source: Source::Terms(id), .. } = node {
+                ids.extend((!ids.contains(id)).then_some(*id));
+                *id = ids.iter().position(|own| own == id).expect("it is among them") as u32;
+            }
+        });
+        let inputs = terms_among(plan.sources(), |place| self.input(ids[place as usize]));
+        (plan, inputs)
+    }
+
+    async fn make_baseline(
+        &self,
+        manifest: Segment,
+        plan: Plan,
+        inputs: &Inputs,
+        rows_max: u64,
+    ) -> Result<(Kept, usize)> {
+        let output = Output { plan, layout: Layout::default(), replicated: true, rows_max, may_subsume: false };
+        let is_lasting = |error: &Error| {
+            error.code.may_depend_on_rows() || [Code::DECLINED, Code::OUT_OF_MEMORY].contains(&error.code)
+        };
+        match self.dataflow.cached(manifest, &output, inputs).await.map(Arc::new) {
+            Ok(table) => Ok((Kept(Some(Input::Cached(table.clone()))), table.held_bytes())),
+            Err(error) if is_lasting(&error) && !error.is_crowded_out() => Ok((Kept(None), 0)),
+            Err(error) => Err(error),
+        }
+    }
+}
+
+#[async_trait]
+impl provenance::Runner for Runner<'_> {
+    async fn run(&mut self, plan: Plan, rows_max: u64, purpose: Purpose, is_light: bool) -> Result<Option<Rows>> {
+        let (began, inputs, columns) = (Instant::now(), self.inputs(&plan), plan.columns());
+        let shown = self.done.is_some().then(|| (plan.clone(), inputs.clone()));
+        let dataflow = Dataflow { is_light, ..self.dataflow.clone() };
+        let mut flow = dataflow.run_awaited(plan, inputs, self.executor, Goal::Merge).await?;
+        let mut held = self.dataflow.node.transit.hold();
+        while held.rows() <= rows_max
+            && let Some(batch) = flow.batches.try_next().await?
+        {
+            held.push(batch)?;
+        }
+        let fits = held.rows() <= rows_max;
+        if let Some((done, (plan, inputs))) = self.done.as_mut().zip(shown) {
+            let what = format!("{purpose}{}", if fits { "" } else { ", in vain" });
+            done.push(Done { what, rows: held.rows(), took: began.elapsed(), run: Some((plan, inputs, flow.report)) });
+        }
+        Ok(fits.then(|| rows_of(&held, columns.iter().map(|column| column.ty))))
+    }
+
+    fn hold(&mut self, id: u32, rows: Rows) -> Result<()> {
+        let mut held = self.dataflow.node.transit.hold();
+        held.push(Batch { rows: rows.count, columns: rows.columns })?;
+        self.at_hand.insert(Source::Terms(id), Input::Rows(Arc::new(held)));
+        Ok(())
+    }
+
+    async fn keep(&mut self, id: u32, plan: Plan, rows_max: u64) -> Result<Option<Statistics>> {
+        let Some(manifest) = self.manifest else { return Ok(None) };
+        let (began, (plan, inputs)) = (Instant::now(), self.canonical(plan));
+        let names = Vec::from_iter(inputs.values().map(Input::identity));
+        let key = Key::new(manifest, &("baseline", &plan, names, rows_max, self.dataflow.thresholds));
+        let making = async { Box::pin(self.make_baseline(manifest, plan, &inputs, rows_max)).await };
+        let kept = self.dataflow.node.cache.get_or_make(key, making).await?.0.clone();
+        if let Some(done) = &mut self.done {
+            let what = if kept.is_some() { "Took a kept baseline" } else { "Found that a baseline cannot be kept" };
+            let rows = kept.as_ref().map_or(0, Input::rows);
+            done.push(Done { what: what.into(), rows, took: began.elapsed(), run: None });
+        }
+        self.at_hand.extend(kept.clone().map(|kept| (Source::Terms(id), kept)));
+        Ok(kept.and_then(|kept| Some(kept.relation()?.statistics.clone())))
+    }
+
+    async fn sample(&mut self, id: u32, rows: u64) -> Result<Arc<Rows>> {
+        let table = self.input(id);
+        let taking = async {
+            let held = Box::pin(self.dataflow.sample(&table, rows)).await?;
+            let types = held.batches().iter().take(1).flat_map(|batch| &batch.columns).map(|column| column.ty);
+            let rows = rows_of(&held, types);
+            let bytes = rows.columns.iter().map(Vector::size_bytes).sum();
+            Ok((rows, bytes))
+        };
+        match self.manifest.map(|manifest| Key::new(manifest, &("sample", table.identity(), rows))) {
+            Some(key) => self.dataflow.node.cache.get_or_make(key, taking).await,
+            None => taking.await.map(|(rows, _)| Arc::new(rows)),
+        }
+    }
+
+    fn as_asked(&self, plan: &Plan) -> Result<Option<Plan>> {
+        let is_filtered = |(select, _): &(&Plan, _)| select.contains(&|node| matches!(node, Plan::Filter { .. }));
+        let Some((select, source)) = self.select.filter(is_filtered) else { return Ok(None) };
+        let mut asked = select.clone();
+        splice(&mut asked, source, plan, &mut Fresh::after([select, plan]))?;
+        Ok(Some(algebra::prune(push_down(asked))))
+    }
+}
+
+fn rows_of(held: &Held, types: impl Iterator<Item = Type>) -> Rows {
+    let column = |(at, ty): (usize, Type)| {
+        Vector::concat(&Vec::from_iter(held.batches().iter().map(|batch| batch.columns[at].clone())), ty)
+    };
+    Rows { count: held.rows() as usize, columns: types.enumerate().map(column).collect() }
+}
+
+/// Begins on the baselines of a capture that has just been committed, so that its first scenarios need not wait for them.
+pub(crate) fn prepare_later(call: &Call, name: &str) {
+    let (dataflow, context, name) = (call.dataflow.clone(), cost_context(call), name.to_owned());
+    tokio::spawn(crate::levels::in_background(async move {
+        let Some(snapshot) = dataflow.cluster.lookup(&name).await.map_err(from_cluster)? else { return Ok(()) };
+        // The work ends when this leaves the cache, so it keeps no version of a capture alive.
+        let is_outdated = CancellationToken::new();
+        dataflow.node.cache.insert(
+            Key::new(snapshot.id(), &"preparing"),
+            Arc::new(is_outdated.clone().drop_guard()),
+            0,
+        );
+        let found = Found::new(snapshot)?;
+        let Some(capture) = Capture::of(&found.entry)? else { return Ok(()) };
+        let tables = |id| capture.polynomials.input(&found, id);
+        let mut runner = Runner::new(&dataflow, &found, &tables);
+        runner.dataflow.is_awaited = false;
+        let baseline = Valuation::baseline(&capture.declaration);
+        let preparing = capture.polynomials.content.prepare(&baseline, context, &mut runner);
+        is_outdated.run_until_cancelled(preparing).await.unwrap_or(Ok(()))
+    }));
+}

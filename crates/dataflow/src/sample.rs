@@ -1,0 +1,91 @@
+//! A few terms from all over a table, in which a planner can count what a filter leaves.
+
+use std::sync::Arc;
+
+use algebra::{Plan, Source};
+use async_trait::async_trait;
+use cluster::{AnyTask, LatencyClass, Shard};
+use exact::{Error, Result};
+use serde::{Deserialize, Serialize};
+
+use crate::budget::Held;
+use crate::input::{Input, Inputs};
+use crate::node::Dataflow;
+use crate::step::{Executor, Step, StepRequest};
+use crate::tasks::{Job, JobTask, Request};
+use crate::wire::Packed;
+
+/// However large the cluster, a sample is taken from no more shards than this.
+const SHARDS_MAX: usize = 8;
+
+impl Dataflow {
+    /// About so many of a table's terms, or all that it has.
+    pub async fn sample(&self, table: &Input, rows: u64) -> Result<Held> {
+        let relation = table.relation().ok_or_else(|| Error::internal("only stored terms are sampled"))?;
+        let scan = Plan::Scan { source: Source::Terms(0), columns: vec![] };
+        let step = Step::new(self.clone(), scan, &Inputs::from([(Source::Terms(0), table.clone())]), Executor::Terms);
+        let sample = |of_rows: u64| {
+            let (width, one_in) = (relation.statistics.columns.len(), of_rows.div_ceil(rows).max(1) as usize);
+            Sample { step, width, one_in }
+        };
+        if relation.is_replicated() {
+            return sample(table.rows()).take(&[]).await;
+        }
+        let all = self.shards();
+        let shards = Vec::from_iter(all.iter().copied().step_by(all.len().div_ceil(SHARDS_MAX)));
+        let job = JobTask::new(self.clone(), sample(table.rows() * shards.len() as u64 / all.len() as u64));
+        job.spread(&self.cluster, &shards)
+            .await?
+            .iter()
+            .try_fold(self.node.transit.hold(), |held, some| some.unpack(held))
+    }
+}
+
+/// On its way to another node, it has a [`StepRequest`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Sample<S = Step> {
+    step: S,
+    width: usize,
+    one_in: usize,
+}
+
+pub(crate) type SampleRequest = Sample<StepRequest>;
+
+impl Sample {
+    async fn take(&self, shards: &[Shard]) -> Result<Held> {
+        let Sample { ref step, width, one_in } = *self;
+        let permit = step.pool().permit(false).await?;
+        let (terms, mut held) = (step.terms(shards).await?, step.dataflow.node.transit.hold());
+        let taking = move || terms.iter().try_for_each(|terms| held.push(terms.sample(width, one_in)?)).map(|()| held);
+        step.pool().compute(permit, taking).await
+    }
+}
+
+#[async_trait]
+impl Job for Sample {
+    type Request = SampleRequest;
+    type Report = Packed;
+
+    fn request(&self) -> Result<SampleRequest> {
+        Ok(Sample { step: self.step.request()?, width: self.width, one_in: self.one_in })
+    }
+
+    fn latency(&self) -> LatencyClass {
+        self.step.latency()
+    }
+
+    async fn run(&self, _: &Dataflow, shard: Shard) -> Result<Packed> {
+        Packed::new(&self.take(&[shard]).await?)
+    }
+}
+
+#[async_trait]
+impl Request for SampleRequest {
+    const KIND: &'static str = "sample";
+    type Worker = Dataflow;
+
+    async fn resolve(self, dataflow: Dataflow) -> Result<Arc<dyn AnyTask>> {
+        let sample = Sample { step: self.step.resolve(&dataflow).await?, width: self.width, one_in: self.one_in };
+        Ok(JobTask::new(dataflow, sample))
+    }
+}

@@ -1,0 +1,259 @@
+//! Patching an aggregate's kept totals.
+//!
+//! Only the measures that can differ are computed, in one of two ways, whichever reads less:
+//!
+//! - The changed rows are summed up as they were and as they are, and the former are *subtracted*. An extreme cannot be:
+//!   a group that loses its own, and gains none as good, is recomputed.
+//! - If the change has bounds on the keys, the groups within them are *replaced*. With no bounds that is a scan, which
+//!   still spares the other measures.
+
+use algebra::{JoinKind, Plan};
+use exact::{Aggregate, Column, Expr, Fold, Function, Result, Type};
+use itertools::Itertools;
+
+use super::change::{Change, Delta};
+use super::graph::Node;
+use super::restrict::{outside, restricted};
+use super::runner::AtHand;
+use super::totals::{Totals, is_positive};
+use super::{Evaluator, Purpose};
+use crate::build::{choose, is_true, name, not, only_if, same};
+
+/// What a scenario does to some totals.
+struct Patch {
+    /// By measure, whether it is computed. The count of rows always is.
+    computes: Vec<bool>,
+    /// The input's rows that they are computed from, each with whether they are added.
+    parts: Vec<(Plan, bool)>,
+    /// The bounds within which they take the place of the kept ones. None if they are added and subtracted.
+    replaces: Option<Vec<Expr>>,
+}
+
+impl Evaluator<'_> {
+    /// Gives the aggregate's `node` its rows from kept totals, if that takes less than this `work`. Tells whether it did.
+    pub(super) async fn patch(&mut self, operator: &Plan, input: &Node, node: &mut Node, work: f64) -> Result<bool> {
+        let Plan::Aggregate { keys, aggregates, .. } = operator else { return Ok(false) };
+        let Some(totals) = Totals::of(keys, aggregates, &mut self.fresh)? else { return Ok(false) };
+        let Some(reading) = self.meter.work_of_keeping(&totals, &input.before) else { return Ok(false) };
+        let patch = self.cheapest(&totals, input);
+        let is_whole = |patch: &Patch| patch.replaces == Some(vec![]) && !patch.computes.contains(&false);
+        if patch.as_ref().is_some_and(|(patch, _)| is_whole(patch))
+            || !self.meter.is_cheaper(reading + patch.as_ref().map_or(0.0, |(_, work)| *work), work)
+        {
+            return Ok(false);
+        }
+        let baseline = self.summed(&totals, input.before.clone(), false)?;
+        let Some(kept) = self.keep(baseline).await? else { return Ok(false) };
+        node.before = totals.finished(kept.scan(&totals.columns()), &mut self.fresh)?;
+        match patch {
+            None => {
+                node.now = node.before.clone();
+                node.set_unchanged();
+            }
+            Some((patch, _)) => {
+                let altered = node.altered.as_ref().map_or(aggregates.len(), |altered| altered.len());
+                let purpose = if patch.replaces.is_some() { Purpose::Replace } else { Purpose::Subtract };
+                let plan = self.changes(&totals, &patch)?;
+                let rows_max = self.context.merge_limit_terms.saturating_mul(2);
+                let Some(changes) = self.run(plan, rows_max, purpose(altered, aggregates.len())).await? else {
+                    return Ok(false);
+                };
+                let changes = self.hold(changes)?;
+                let Some(patched) = self.apply(&totals, kept, (&patch, changes), input).await? else {
+                    return Ok(false);
+                };
+                (node.now, node.change) = patched;
+            }
+        }
+        self.has_spared = true;
+        Ok(true)
+    }
+
+    /// The patch that takes the least work, and that work. None if nothing has changed.
+    fn cheapest(&self, totals: &Totals, input: &Node) -> Option<(Patch, f64)> {
+        let stay_in_their_groups = |altered: &&_| {
+            let mut keys =
+                totals.keys.iter().map(|key| Expr::from(*key)).chain(totals.hidden.iter().map(|(_, key)| key.clone()));
+            !keys.any(|key| self.alters(&key, altered))
+        };
+        let altered = input.altered.as_ref().filter(stay_in_their_groups);
+        let differs = |measure: &Aggregate| altered.is_none_or(|altered| self.alters(&measure.argument, altered));
+        let mut computes = Vec::from_iter(totals.measures.iter().map(|(_, measure)| differs(measure)));
+        computes[0] = true;
+
+        let replacing = |bounds: Vec<Expr>| (vec![(restricted(input.now.clone(), bounds.clone()), true)], Some(bounds));
+        let ways = match &input.change {
+            Change::None => vec![],
+            Change::All => vec![replacing(vec![])],
+            Change::Some(delta) => {
+                let parts = delta.parts().map(|(part, is_added)| (part.clone(), is_added)).collect();
+                let bounds = delta.bounds.on(&totals.keys);
+                let spares = !bounds.is_empty() || computes.contains(&false);
+                [(parts, None)].into_iter().chain(spares.then(|| replacing(bounds))).collect()
+            }
+        };
+        let measures = totals.measures.iter().zip(&computes).filter(|(_, computes)| **computes);
+        let measures = Vec::from_iter(measures.map(|(measure, _)| measure.clone()));
+        let priced = |(parts, replaces): (Vec<(Plan, bool)>, _)| {
+            let work = self.meter.work_of_summing(parts.iter().map(|(part, _)| part), &totals.hidden, &measures);
+            (Patch { computes: computes.clone(), parts, replaces }, work)
+        };
+        ways.into_iter().map(priced).min_by(|(_, a), (_, b)| a.total_cmp(b))
+    }
+
+    /// The totals of these rows, with the scenario's parameters or else the baseline's.
+    fn summed(&self, totals: &Totals, mut rows: Plan, is_now: bool) -> Result<Plan> {
+        let valuation = if is_now { self.now } else { &self.before };
+        for (column, value) in &totals.hidden {
+            rows = rows.extend(*column, valuation.filled(value)?);
+        }
+        let mut measures = totals.measures.clone();
+        for (_, measure) in &mut measures {
+            measure.argument = valuation.filled(&measure.argument)?;
+        }
+        Ok(rows.aggregate(totals.all_keys(), measures))
+    }
+
+    /// The totals of the patch's parts, with NULL for what it does not compute, and lastly whether they are added.
+    fn changes(&mut self, totals: &Totals, patch: &Patch) -> Result<Plan> {
+        let (computed, spared): (Vec<_>, Vec<_>) =
+            totals.measures.iter().cloned().zip(&patch.computes).partition(|(_, computes)| **computes);
+        let mut measures = Vec::from_iter(computed.into_iter().map(|(measure, _)| measure));
+        // Other arguments stay in the aggregate, where the executor can see their factors.
+        let mut by_part = totals.hidden.clone();
+        for (_, Aggregate { argument, .. }) in &mut measures {
+            if self.sets_parameter_of(argument) {
+                let column = self.fresh.column(argument.ty());
+                by_part.push((column, std::mem::replace(argument, column.into())));
+            }
+            *argument = self.now.filled(argument)?;
+        }
+        let is_added = self.fresh.column(Type::Bool);
+        let mut parts = vec![];
+        for (part, adds) in &patch.parts {
+            let valuation = if *adds { self.now } else { &self.before };
+            let mut part = part.clone().extend(is_added, (*adds).into());
+            for (column, value) in &by_part {
+                part = part.extend(*column, valuation.filled(value)?);
+            }
+            parts.push(part);
+        }
+        let keys = [totals.all_keys(), vec![is_added]].concat();
+        let read = measures.iter().flat_map(|(_, measure)| measure.argument.columns());
+        let read = Vec::from_iter(keys.iter().copied().chain(read).unique());
+        let sums = self.together(parts, &read).aggregate(keys, measures);
+        let all = spared.into_iter().fold(sums, |plan, ((column, _), _)| plan.extend(column, Expr::null(column.ty)));
+        Ok(all.keep([totals.columns(), vec![is_added]].concat()))
+    }
+
+    /// The aggregate's rows now, and their change. None if too much has to be recomputed after all.
+    async fn apply(
+        &mut self,
+        totals: &Totals,
+        kept: AtHand,
+        (patch, changes): (&Patch, AtHand),
+        input: &Node,
+    ) -> Result<Option<(Plan, Change)>> {
+        let all = kept.scan(&totals.columns());
+        let [touched, untouched] = match &patch.replaces {
+            Some(bounds) => [restricted(all.clone(), bounds.clone()), outside(all.clone(), bounds)],
+            None => [JoinKind::Semi, JoinKind::Anti].map(|kind| self.matched(all.clone(), kind, changes, &totals.keys)),
+        };
+        let (mut merged, is_doubted) = self.merged(totals, touched.clone(), (patch, changes))?;
+        let mut is_one_merge = patch.replaces.is_none() && self.meter.is_merged_whole(kept.rows, changes.rows);
+        if is_doubted != false.into() && changes.rows > 0 {
+            let doubted = merged.clone().filter(vec![is_doubted]).keep(totals.keys.clone());
+            let rows_max = self.context.merge_limit_terms;
+            let Some(doubted) = self.run(doubted, rows_max, Purpose::FindLostExtremes).await? else { return Ok(None) };
+            if doubted.count > 0 {
+                let Some(mended) = self.with_recomputed(totals, merged, doubted, input).await? else { return Ok(None) };
+                (merged, is_one_merge) = (mended, false);
+            }
+        }
+        let now = match is_one_merge {
+            true => self.merged(totals, all, (patch, changes))?.0,
+            false if patch.replaces == Some(vec![]) => merged.clone(),
+            false => self.together(vec![untouched.clone(), merged.clone()], &totals.columns()),
+        };
+        let [now, kept, removed, added] =
+            [now, untouched, touched, merged].map(|own| totals.finished(own, &mut self.fresh));
+        let mut delta = Delta::none(kept?);
+        let bounds =
+            if let Change::Some(below) = &input.change { below.bounds.within(&totals.keys) } else { vec![].into() };
+        delta.extend(vec![removed?], vec![added?], bounds);
+        let is_all = totals.keys.is_empty() || patch.replaces == Some(vec![]);
+        Ok(Some((now?, if is_all { Change::All } else { Change::Some(delta) })))
+    }
+
+    /// The merged totals, with the groups that have these keys computed anew.
+    async fn with_recomputed(
+        &mut self,
+        totals: &Totals,
+        merged: Plan,
+        keys: super::Rows,
+        input: &Node,
+    ) -> Result<Option<Plan>> {
+        let rows = restricted(input.now.clone(), self.lists(totals.keys.iter().copied().zip(&keys.columns)));
+        let keys = self.hold(keys)?;
+        let anew = self.matched(self.summed(totals, rows, true)?, JoinKind::Semi, keys, &totals.keys);
+        let Some(anew) = self.run(anew, self.context.merge_limit_terms, Purpose::RecomputeExtremes).await? else {
+            return Ok(None);
+        };
+        let parts =
+            vec![self.matched(merged, JoinKind::Anti, keys, &totals.keys), self.hold(anew)?.scan(&totals.columns())];
+        Ok(Some(self.together(parts, &totals.columns())))
+    }
+
+    /// The rows whose keys are, or are not, those with which some `others` begin.
+    fn matched(&mut self, rows: Plan, kind: JoinKind, others: AtHand, keys: &[Column]) -> Plan {
+        let theirs = Vec::from_iter(keys.iter().map(|key| self.fresh.column(key.ty)));
+        let on = keys.iter().zip(&theirs).map(|(ours, theirs)| same((*ours).into(), (*theirs).into())).collect();
+        rows.join(kind, others.scan(&theirs), on)
+    }
+
+    /// Some kept totals with the changes made, and the condition under which an extreme in them is not to be trusted.
+    fn merged(&mut self, totals: &Totals, mut kept: Plan, (patch, changes): (&Patch, AtHand)) -> Result<(Plan, Expr)> {
+        // It is NULL in the kept totals.
+        let is_added = self.fresh.column(Type::Bool);
+        let (is_new, is_removed) = (is_true(is_added.into()), is_true(not(is_added.into())));
+        let subtracts = patch.parts.iter().any(|(_, is_added)| !is_added);
+        let (mut of_kept, mut partials) = (totals.all_keys(), totals.all_keys());
+        let (mut merges, mut extremes, mut doubts) = (vec![], vec![], vec![]);
+        let rows_left = self.fresh.column(Type::Int8);
+        for ((column, measure), &computes) in totals.measures.iter().zip(&patch.computes) {
+            let value = if computes && patch.replaces.is_some() { Expr::null(column.ty) } else { (*column).into() };
+            of_kept.push(name(&mut kept, value, &mut self.fresh));
+            let partial = self.fresh.column(column.ty);
+            partials.push(partial);
+            match measure.fold {
+                _ if !(computes && subtracts) => merges.push((*column, measure.merge(partial.into()))),
+                Fold::Count | Fold::Sum => {
+                    let negated = Expr::call(Function::Negate, vec![partial.into()])?.cast(column.ty)?;
+                    let signed = choose(is_removed.clone(), negated, partial.into());
+                    if merges.is_empty() {
+                        merges.push((rows_left, measure.merge(only_if(not(is_new.clone()), signed.clone()))));
+                    }
+                    merges.push((*column, measure.merge(signed)));
+                }
+                Fold::Min | Fold::Max => {
+                    let [best, gone, gained] =
+                        [not(is_removed.clone()), is_removed.clone(), is_new.clone()].map(|rows| {
+                            merges.push((self.fresh.column(column.ty), measure.merge(only_if(rows, partial.into()))));
+                            Expr::from(merges[merges.len() - 1].0)
+                        });
+                    let is_lost = is_true(Expr::call(Function::Equal, vec![gone, best.clone()])?);
+                    doubts.push(Expr::all([is_lost.clone(), not(same(gained.clone(), best.clone()))]));
+                    extremes.push((*column, choose(is_lost, gained, best)));
+                }
+            }
+        }
+        of_kept.push(name(&mut kept, Expr::null(Type::Bool), &mut self.fresh));
+        partials.push(is_added);
+        let inputs = [kept.keep(of_kept), changes.scan(&partials)].map(|input| input.renumbered(&mut self.fresh));
+        let merged = crate::build::union(inputs.into(), partials).aggregate(totals.all_keys(), merges);
+        let merged = extremes.into_iter().fold(merged, |plan, (column, value)| plan.extend(column, value));
+        let is_doubted =
+            if doubts.is_empty() { false.into() } else { Expr::all([is_positive(rows_left)?, Expr::any(doubts)]) };
+        Ok((merged, is_doubted))
+    }
+}
