@@ -35,14 +35,6 @@ impl Expr {
         .evaluate(self)
     }
 
-    /// As [`Expr::evaluate`], without floats.
-    pub(crate) fn evaluate_unfused(&self, rows: usize, input: &dyn Fn(Column) -> Vector) -> Result<Vector> {
-        if rows == 0 {
-            return Ok(Vector::from_values(&[], self.ty()));
-        }
-        Batch { rows, input, fusing: None, careful: false }.evaluate(self)
-    }
-
     /// As [`Expr::evaluate`], for at least one row. `operands` supplies the same columns in whatever form they are held,
     /// which spares most arithmetic from making vectors of them.
     pub fn evaluate_factored<'a>(
@@ -79,8 +71,12 @@ impl Batch<'_, '_> {
     fn evaluate(mut self, expr: &Expr) -> Result<Vector> {
         governor::checkpoint();
         if let Some(fusing) = self.fusing.filter(|fusing| fused::suits(expr, self.rows, fusing.calls_min)) {
-            let plainly = |rows, input: &dyn Fn(Column) -> Vector| {
-                Batch { rows, input, fusing: None, careful: self.careful }.evaluate(expr)
+            let plainly = |rows: &[u32]| {
+                let input = &|column| match (fusing.operands)(column) {
+                    Operand::Each(vector) => vector.take(rows),
+                    _ => (self.input)(column).take(rows),
+                };
+                Batch { rows: rows.len(), input, fusing: None, careful: self.careful }.evaluate(expr)
             };
             if let Some(outcome) = fused::evaluate(expr, self.rows, fusing.operands, plainly) {
                 return outcome;

@@ -41,7 +41,10 @@ pub use bounds::Bounds;
 pub use error::{Code, Error, Result};
 pub use expr::{Column, Expr};
 pub use function::Function;
-pub use fused::{Feed, Floats, Operand, Stream};
+pub use fused::{
+    Definition, Digit, Feed, Floats, Grain, Kernel, Mask, Operand, Outline, Part, SLACK_ROWS, Sieve, TILE_ROWS, Totals,
+    is_empty, keep, wide_float,
+};
 pub use interval::Interval;
 pub use kernel::{MAX_KERNEL_SCALE, lanes};
 pub use mapping::Mapping;

@@ -57,7 +57,17 @@ impl Index {
 
     /// For each of so many keys, its first row or [`ABSENT`].
     pub fn firsts(&self, rows: usize, keys: &[Vector]) -> ScalarBuffer<u32> {
-        let mut each = self.columns.iter().zip(keys).map(|(column, vector)| (column.numbers(vector), column.count));
+        self.firsts_of(rows, keys.iter().enumerate().map(|(place, values)| self.numbers(place, values)))
+    }
+
+    /// Small numbers for values of the column at this place. One that no row has may be [`ABSENT`].
+    pub fn numbers(&self, place: usize, values: &Vector) -> ScalarBuffer<u32> {
+        self.columns[place].numbers(values)
+    }
+
+    /// As [`Index::firsts`], from each column's [numbers](Index::numbers).
+    pub fn firsts_of(&self, rows: usize, columns: impl Iterator<Item = ScalarBuffer<u32>>) -> ScalarBuffer<u32> {
+        let mut each = columns.zip(self.columns.iter().map(|column| column.count));
         let first = each.next().map_or_else(|| vec![0; rows].into(), |(numbers, _)| numbers);
         let numbers =
             each.zip(&self.pairs).fold(first, |before, ((own, count), ranks)| ranks.of(&pair(&before, &own, count)));

@@ -91,7 +91,9 @@ impl Clustering {
                 _ => {}
             }
         }
-        let outer: Vec<_> = outer.into_values().collect();
+        let mut outer: Vec<_> = outer.into_values().collect();
+        // The largest dimension leads, since it is the dearest to look up in.
+        outer.sort_by_key(|own| std::cmp::Reverse(own.iter().map(|at| columns[*at].distinct as u64).max()));
         if runs.is_empty() {
             runs = outer.concat();
         }

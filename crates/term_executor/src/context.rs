@@ -31,17 +31,20 @@ pub struct Trace {
     pub crossed: u64,
     /// Joins made on a dimension's rows.
     pub dimension_joins: u64,
+    /// Joins whose conditions on measures were filters of each candidate.
+    pub layered_joins: u64,
     /// Joins whose rows were first tested against a sparse set of keys.
     pub sifted_joins: u64,
     /// Rows of a product's small side that were taken as constants.
     pub constant_partners: u64,
-    /// Sums and counts that were proved to fit machine words, and added without checks.
-    pub packed_sums: u64,
-    /// Sums that are not linear, and were computed straight from the blocks of terms.
-    #[serde(default)]
-    pub computed_sums: u64,
-    /// Terms that were added up a run at a time.
-    pub terms_added_by_run: u64,
+    /// Filters that a kernel applied before all else.
+    pub sieves: u64,
+    /// Aggregates that a kernel computed.
+    pub compiled_aggregates: u64,
+    /// Terms that went to their groups a cell at a time.
+    pub terms_added_by_cell: u64,
+    /// Terms that a kernel left to exact arithmetic.
+    pub doubtful_terms: u64,
     /// Rows whose groups or windows were computed a chunk at a time, with no table of all of them.
     pub terms_streamed: u64,
     /// Ranges of keys whose rows were brought together from several segments.
@@ -64,9 +67,11 @@ impl Trace {
         self.dimension_joins += other.dimension_joins;
         self.sifted_joins += other.sifted_joins;
         self.constant_partners += other.constant_partners;
-        self.packed_sums += other.packed_sums;
-        self.computed_sums += other.computed_sums;
-        self.terms_added_by_run += other.terms_added_by_run;
+        self.layered_joins += other.layered_joins;
+        self.sieves += other.sieves;
+        self.compiled_aggregates += other.compiled_aggregates;
+        self.terms_added_by_cell += other.terms_added_by_cell;
+        self.doubtful_terms += other.doubtful_terms;
         self.terms_streamed += other.terms_streamed;
         self.slices_merged += other.slices_merged;
         self.general_aggregates += other.general_aggregates;
@@ -85,11 +90,13 @@ impl fmt::Display for Trace {
             (self.hoisted, "expressions hoisted"),
             (self.crossed, "dimensions crossed"),
             (self.dimension_joins, "joins on dimensions"),
+            (self.layered_joins, "joins in layers"),
             (self.sifted_joins, "joins sifted"),
             (self.constant_partners, "partners as constants"),
-            (self.packed_sums, "packed sums"),
-            (self.computed_sums, "computed sums"),
-            (self.terms_added_by_run, "terms added by run"),
+            (self.sieves, "sieves"),
+            (self.compiled_aggregates, "compiled aggregates"),
+            (self.terms_added_by_cell, "terms added by cell"),
+            (self.doubtful_terms, "doubtful terms"),
             (self.terms_streamed, "terms streamed"),
             (self.slices_merged, "slices merged"),
             (self.general_aggregates, "general aggregates"),

@@ -200,7 +200,7 @@ impl Run<'_> {
         let mut picked = vec![];
         self.frames(input, read, &mut |mut frame, context| {
             let rows = frame.live_rows();
-            frame.filter_all(conditions, needed, context);
+            conditions.iter().for_each(|condition| frame.filter(condition, context));
             if frame.live_rows() == rows || frame.live_rows() > FEW_ROWS {
                 return sink(frame, context);
             }

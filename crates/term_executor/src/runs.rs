@@ -16,6 +16,8 @@ use arrow::array::BooleanBufferBuilder;
 use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use exact::{Data, Vector, lanes};
 
+use crate::strips::Strip;
+
 /// Shorter runs than this, on average, are no quicker to work with than a code for each row.
 pub const LONG_RUN_ROWS: usize = 4;
 
@@ -81,21 +83,22 @@ impl Runs {
 
     /// The same codes as runs.
     pub fn of_codes(codes: &[u32]) -> Runs {
-        let Some(later) = codes.get(1..) else { return Builder::default().finish() };
-        let changes = lanes::test(&lanes::map_pairs(codes, later, |a, b| a ^ b), |change| change != 0);
+        Runs::of_codes_if_long(codes, 0).unwrap_or_else(|| Builder::default().finish())
+    }
+
+    /// Likewise, if there are some and they have so many rows on average.
+    pub fn of_codes_if_long(codes: &[u32], rows_min: usize) -> Option<Runs> {
+        let later = codes.get(1..)?;
+        let changes = lanes::test_pairs(&codes[..later.len()], later, |own, next| own != next);
+        ((changes.count_set_bits() + 1) * rows_min <= codes.len()).then_some(())?;
         let mut lasts = lanes::set_places(&changes);
         lasts.push(later.len() as u32);
-        Runs::new(lanes::take(codes, &lasts, 0), lanes::map(&lasts, |last| last + 1))
+        Some(Runs::new(lanes::take(codes, &lasts, 0), lanes::map(&lasts, |last| last + 1)))
     }
 
     /// How many runs there are.
     pub fn count(&self) -> usize {
         self.ends.len()
-    }
-
-    /// Whether it is known that each run has its own number for a code.
-    pub fn is_numbered(&self) -> bool {
-        self.is_numbered
     }
 
     /// Whether they are long enough to be worth treating as runs.
@@ -165,11 +168,6 @@ impl Runs {
         self.joined(&Runs::of_codes(&lanes::take(new, &self.codes, 0)))
     }
 
-    /// The same, for new codes that are runs themselves, if that takes no look at each of these.
-    pub fn coarsened(&self, new: &Runs) -> Option<Runs> {
-        (self.is_numbered && new.rows() == self.count()).then(|| self.joined(new))
-    }
-
     /// With those runs joined that are rows of one of the `longer`.
     fn joined(&self, longer: &Runs) -> Runs {
         Runs { ends: lanes::take(&self.ends, &lanes::map(&longer.ends, |end| end - 1), 0), ..longer.clone() }
@@ -209,22 +207,18 @@ impl Runs {
         chosen.set_slices().map(|(first, end)| self.rows_of(first).start..self.ends[end - 1] as usize).collect()
     }
 
-    /// Only some of the runs, numbered anew. Each takes over the rows of the others before it, so that all rows still
-    /// have a code.
-    pub fn only(&self, chosen: &[u32]) -> Runs {
-        let mut ends = lanes::take(&self.ends, chosen, 0).to_vec();
-        ends.last_mut().into_iter().for_each(|end| *end = self.rows() as u32);
-        Runs::numbered(ends.into())
-    }
-
-    /// The codes of some rows, which ascend.
-    pub fn take(&self, rows: &[u32]) -> ScalarBuffer<u32> {
-        let mut run = 0;
-        let code = |row: &u32| {
-            run = self.run_at(*row as usize, run);
-            self.codes[run]
-        };
-        rows.iter().map(code).collect()
+    /// Only the runs that lie between the first and the last row of some strip. Each takes over the rows of the others
+    /// before it.
+    pub fn touched_by(&self, strips: &[Strip]) -> Runs {
+        let (mut chosen, mut next) = (vec![], 0);
+        for rows in strips.iter().map(|strip| strip.span()) {
+            if next == 0 || (self.ends[next - 1] as usize) < rows.end {
+                let first = self.run_at(rows.start, next);
+                next = self.run_at(rows.end - 1, first) + 1;
+                chosen.extend(first as u32..next as u32);
+            }
+        }
+        Runs::new(lanes::take(&self.codes, &chosen, 0), lanes::take(&self.ends, &chosen, 0))
     }
 
     /// For each row but the last, whether the next is in the same run. There must be some.
@@ -236,20 +230,4 @@ impl Runs {
     pub fn expand(&self) -> ScalarBuffer<u32> {
         lanes::repeated(&self.codes, &self.ends)
     }
-}
-
-/// The rows that are in both.
-pub fn intersection(a: &[Range<usize>], b: &[Range<usize>]) -> RowRanges {
-    let mut both = vec![];
-    let mut others = b.iter().peekable();
-    for range in a {
-        while let Some(other) = others.peek().filter(|other| other.start < range.end) {
-            both.extend(Some(range.start.max(other.start)..range.end.min(other.end)).filter(|part| !part.is_empty()));
-            if other.end > range.end {
-                break;
-            }
-            others.next();
-        }
-    }
-    both
 }

@@ -184,8 +184,11 @@ impl Contenders {
     fn scores(&self, values: &Vector) -> Option<ScalarBuffer<f64>> {
         let sign = if self.key.descending { -1.0 } else { 1.0 };
         let null = if self.key.nulls_first { f64::NEG_INFINITY } else { f64::INFINITY };
-        let floats = exact::Floats::of(values).filter(|floats| floats.scale() <= SCORED_SCALE_MAX)?;
-        let unit = sign * 0.1_f64.powi(floats.scale().into());
-        Some(lanes::map(floats.digits(), move |digits| if digits.is_nan() { null } else { digits * unit }))
+        let floats = exact::Floats::of(values).filter(|floats| floats.outline.scale <= SCORED_SCALE_MAX)?;
+        let unit = sign * 0.1_f64.powi(floats.outline.scale.into());
+        Some(lanes::map(
+            floats.part(exact::Part::Digits),
+            move |digits| if digits.is_nan() { null } else { digits * unit },
+        ))
     }
 }

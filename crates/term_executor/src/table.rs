@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use algebra::Fresh;
 use arrow::buffer::{BooleanBuffer, ScalarBuffer};
-use exact::{Column, Data, Expr, Result, Type, Value, Vector, lanes};
+use exact::{Column, Data, Expr, Floats, Result, Type, Value, Vector, lanes};
 
 use crate::numbering::{Keys, Numbered};
 use crate::runs::Runs;
@@ -28,8 +28,6 @@ pub struct Table {
     pub dimensions: Vec<Dimension>,
     /// Whether it is known that no two rows agree in all columns.
     pub distinct: bool,
-    /// For some of its own columns, the sum of their magnitudes.
-    pub totals: Vec<(Column, u128)>,
 }
 
 #[derive(Clone, Debug)]
@@ -99,7 +97,7 @@ impl Table {
     }
 
     pub fn flat(rows: usize, columns: impl IntoIterator<Item = (Column, Vector)>) -> Table {
-        Table { rows, columns: columns.into_iter().collect(), dimensions: vec![], distinct: false, totals: vec![] }
+        Table { rows, columns: columns.into_iter().collect(), dimensions: vec![], distinct: false }
     }
 
     /// What copying a row has to move.
@@ -150,6 +148,22 @@ impl Table {
             runs.as_ref()
                 .filter(|_| column.ty == Type::Bool)
                 .map_or_else(|| by_code.take(codes), |runs| runs.spread(&by_code))
+        })
+    }
+
+    /// The same, for only some rows.
+    pub fn vector_at(&self, column: Column, rows: &[u32]) -> Vector {
+        self.own(column).map(|vector| vector.take(rows)).unwrap_or_else(|| {
+            let Dimension { codes, table, .. } = self.dimension_of(column);
+            table.vector_at(column, &compose(codes, rows))
+        })
+    }
+
+    /// A column's value in each row, if it can be a float.
+    pub fn floats(&self, column: Column) -> Option<Floats> {
+        self.own(column).map(Floats::of).unwrap_or_else(|| {
+            let Dimension { codes, table, .. } = self.dimension_of(column);
+            Some(table.floats(column)?.take(codes))
         })
     }
 
@@ -239,7 +253,6 @@ impl Table {
             columns: self.columns.iter().map(column).collect(),
             dimensions: self.dimensions.iter().map(dimension).collect(),
             distinct: false,
-            totals: vec![],
         }
     }
 

@@ -1,36 +1,37 @@
 //! From an expression to a program, by PostgreSQL's rules for scales and NULLs. None, wherever a rule gives up.
 
+use std::collections::BTreeMap;
+
 use super::bounded::Bounded;
 use super::emit::{Emitter, FloatColumn};
-use super::operand::{Loader, NumberColumn, Operand};
-use super::program::{Operation, Program};
+use super::input::Definition;
+use super::operation::Operation;
+use super::set::Set;
 use crate::calendar::DAY;
-use crate::{Column, Expr, Function, Rounding, Type, Value};
+use crate::{Column, Expr, Function, Members, Rounding, Type, Value};
 
 /// Far below the scale at which PostgreSQL begins to round products, or stops adding places to quotients.
 const SCALE_MAX: u32 = 60;
 
-/// An expression, ready to run on the operands that it was compiled for.
-pub(super) struct Compiled<'a> {
-    /// Its outputs are the digits, and the places unless those are all the scale.
-    pub program: Program,
-    pub operands: Vec<(Column, Loader<'a>)>,
-    pub scale: u16,
-}
+/// Longer programs are not compiled, which bounds the time and the tiles that one takes.
+const STEPS_MAX: usize = 2048;
+/// Columns that are defined by each other nest no deeper than this, with the calls between them.
+const DEPTH_MAX: usize = 200;
 
-pub(super) struct Compiler<'a, 'b> {
-    input: &'b dyn Fn(Column) -> Operand<'a>,
-    operands: Vec<(Column, Loader<'a>)>,
-    emitter: Emitter,
+pub(super) struct Compiler<'a> {
+    pub define: &'a mut dyn FnMut(Column) -> Option<Definition>,
+    pub columns: BTreeMap<Column, Number>,
+    pub emitter: Emitter,
+    depth: usize,
 }
 
 /// A value in each row: `digits` × 10^-`scale`. Truths and moments have a scale of zero.
 #[derive(Clone, Copy)]
-struct Number {
-    digits: FloatColumn,
-    scale: i32,
+pub(super) struct Number {
+    pub digits: FloatColumn,
+    pub scale: i32,
     /// How many places it shows. Those of a quotient are not worked out, so it must be rounded or compared.
-    places: Option<FloatColumn>,
+    pub places: Option<FloatColumn>,
 }
 
 /// Whether the outermost part is one that can be compiled, if its ranges allow.
@@ -39,8 +40,8 @@ pub(super) fn knows(expr: &Expr) -> bool {
     let has_digits = |ty: Type| ty.is_number() || ty.is_moment() || ty == Type::Bool;
     match expr {
         Expr::Call { function, args, ty } if has_digits(*ty) => match function {
-            And | Or | Not | IsNull | Case | Coalesce | NullIf | Greatest | Least => true,
-            Add | Subtract | Multiply | Divide | Modulo | Quotient | Negate | Abs | Floor | Ceil => true,
+            And | Or | Not | IsNull | Case | Coalesce | NullIf | Greatest | Least | Same | In(_) => true,
+            Add | Subtract | Multiply | Divide | Modulo | Quotient | Negate | Abs | Floor | Ceil | Scale => true,
             Round | Truncate => args[1..].iter().all(|places| matches!(places.literal(), Some(Value::Int(0..)))),
             Cast => ty.is_number() && args[0].ty().is_number(),
             _ => function.is_comparison(),
@@ -51,23 +52,27 @@ pub(super) fn knows(expr: &Expr) -> bool {
 }
 
 impl Number {
-    fn fixed(digits: FloatColumn, scale: i32) -> Number {
+    pub fn fixed(digits: FloatColumn, scale: i32) -> Number {
         Number { digits, scale, places: Some(FloatColumn::integer(scale.into())) }
     }
 }
 
-impl<'a> Compiler<'a, '_> {
-    /// For an expression all of whose parts it [`knows`].
-    pub fn compile(expr: &Expr, input: &dyn Fn(Column) -> Operand<'a>) -> Option<Compiled<'a>> {
-        let mut compiler = Compiler { input, operands: vec![], emitter: Emitter::default() };
-        let Number { digits, scale, places } = compiler.number(expr)?;
-        let places = Some(places?).filter(|places| places.bounded.constant() != Some(scale.into()));
-        digits.bounded.is_exact().then_some(())?;
-        let program = compiler.emitter.finish([digits].into_iter().chain(places));
-        Some(Compiled { program, operands: compiler.operands, scale: scale.try_into().ok()? })
+impl<'a> Compiler<'a> {
+    pub fn new(define: &'a mut dyn FnMut(Column) -> Option<Definition>) -> Compiler<'a> {
+        Compiler { define, columns: BTreeMap::new(), emitter: Emitter::new(), depth: 0 }
     }
 
-    fn number(&mut self, expr: &Expr) -> Option<Number> {
+    pub fn number(&mut self, expr: &Expr) -> Option<Number> {
+        (knows(expr) && self.depth < DEPTH_MAX && self.emitter.steps.len() < STEPS_MAX).then_some(())?;
+        let reached = self.emitter.reached;
+        self.depth += 1;
+        let number = self.known_number(expr);
+        self.depth -= 1;
+        self.emitter.reached = reached;
+        number
+    }
+
+    fn known_number(&mut self, expr: &Expr) -> Option<Number> {
         let number = match expr {
             Expr::Column(column) => self.column(*column)?,
             Expr::Literal(Value::Null, ty) => Number::fixed(FloatColumn::NULL, ty.scale().into()),
@@ -79,30 +84,15 @@ impl<'a> Compiler<'a, '_> {
             Expr::Call { function, args, ty } => {
                 let number = self.call(function, args, *ty)?;
                 // An operation on decimals cannot leave its type, whose precision was worked out for it.
-                let legal = ty.digit_range().filter(|_| *function == Function::Cast || !ty.is_numeric());
-                let Bounded { min, max, .. } = number.digits.bounded;
-                let fits = |legal: std::ops::RangeInclusive<i128>| {
-                    number.digits.bounded.is_exact() && legal.contains(&(min as i128)) && legal.contains(&(max as i128))
-                };
-                legal.is_none_or(fits).then_some(number)?
+                match ty.digit_range().filter(|_| *function == Function::Cast || !ty.is_numeric()) {
+                    Some(legal) => Number { digits: self.emitter.within(number.digits, legal)?, ..number },
+                    None => number,
+                }
             }
             Expr::Parameter(..) => return None,
         };
         let has_its_scale = expr.ty() == Type::Numeric || number.scale == i32::from(expr.ty().scale());
         (has_its_scale && number.scale.unsigned_abs() <= SCALE_MAX && number.digits.is_sound()).then_some(number)
-    }
-
-    fn column(&mut self, column: Column) -> Option<Number> {
-        let index = self.operands.iter().position(|(own, _)| *own == column).unwrap_or(self.operands.len());
-        if index == self.operands.len() {
-            self.operands.push((column, Loader::new((self.input)(column))?));
-        }
-        let ([digits, places], scale) = self.operands[index].1.bounds();
-        Some(Number {
-            digits: self.emitter.emit(Operation::Load(index, NumberColumn::Digits), &[], digits),
-            scale: scale.into(),
-            places: Some(self.emitter.emit(Operation::Load(index, NumberColumn::Places), &[], places)),
-        })
     }
 
     fn call(&mut self, function: &Function, args: &[Expr], ty: Type) -> Option<Number> {
@@ -114,13 +104,16 @@ impl<'a> Compiler<'a, '_> {
             let places = args.get(1).map_or(Some(0), |places| places.literal()?.digits()?.try_into().ok())?;
             return self.round(&args[0], places, rounding);
         }
+        if *function == Case {
+            return self.case(args);
+        }
         let mut numbers = args.iter().map(|arg| self.number(arg)).collect::<Option<Vec<_>>>()?;
         if let [a, b] = args
             && a.ty().is_moment()
             && b.ty().is_moment()
             && (a.ty() == Type::Date) != (b.ty() == Type::Date)
         {
-            function.is_comparison().then_some(())?;
+            (function.is_comparison() || *function == Same).then_some(())?;
             let days = &mut numbers[usize::from(b.ty() == Type::Date)].digits;
             *days = self.emitter.times(*days, FloatColumn::integer(DAY.into()));
         }
@@ -128,13 +121,20 @@ impl<'a> Compiler<'a, '_> {
         let emitter = &mut self.emitter;
         Some(match (function, &numbers[..]) {
             (Cast, &[a]) => a,
-            (Negate, &[a]) => Number { digits: a.digits.negated(), ..a },
+            (Negate, &[a]) => Number { digits: emitter.negated(a.digits), ..a },
             (Abs, &[a]) => Number { digits: emitter.abs(a.digits), ..a },
+            (Scale, &[a]) => {
+                let is_null = emitter.is_null(a.digits);
+                Number::fixed(emitter.choose(is_null, FloatColumn::NULL, a.places?), 0)
+            }
             (Not, &[a]) => truth(emitter.not(a.digits)),
             (IsNull, &[a]) => truth(emitter.is_null(a.digits)),
             (And | Or, _) => truth(emitter.connect(*function == Or, numbers.iter().map(|number| number.digits))?),
             (Add, &[a, b]) => self.aligned(a, b, |emitter, a, b| Some(emitter.plus(a, b)))?,
-            (Subtract, &[a, b]) => self.aligned(a, b, |emitter, a, b| Some(emitter.plus(a, b.negated())))?,
+            (Subtract, &[a, b]) => self.aligned(a, b, |emitter, a, b| {
+                let b = emitter.negated(b);
+                Some(emitter.plus(a, b))
+            })?,
             (Modulo, &[a, b]) => self.aligned(a, b, Emitter::remainder)?,
             (Multiply, &[a, b]) => Number {
                 digits: emitter.times(a.digits, b.digits),
@@ -148,16 +148,40 @@ impl<'a> Compiler<'a, '_> {
                 let equal = self.compare(&Equal, a, b)?;
                 Number { digits: self.emitter.choose(equal, FloatColumn::NULL, a.digits), ..a }
             }
-            (Case, [branches @ .., otherwise]) => {
-                let mut branches = branches.as_chunks().0.iter();
-                branches.try_rfold(*otherwise, |no, [when, yes]| self.choose(when.digits, *yes, no))?
+            (Same, &[a, b]) => {
+                let nulls = [emitter.is_null(a.digits), emitter.is_null(b.digits)];
+                let (both_null, equal) = (emitter.times(nulls[0], nulls[1]), self.compare(&Equal, a, b)?);
+                truth(self.emitter.coalesce(equal, both_null))
             }
+            (In(members), &[a]) => truth(self.member(a, args[0].ty(), members)?),
             (Coalesce, [first, rest @ ..]) => rest.iter().try_fold(*first, |a, b| self.coalesce(a, *b))?,
             (Greatest | Least, [first, rest @ ..]) => {
                 rest.iter().try_fold(*first, |a, b| self.extreme(*function == Greatest, a, *b))?
             }
             _ => return None,
         })
+    }
+
+    fn case(&mut self, args: &[Expr]) -> Option<Number> {
+        let (branches, [otherwise]) = args.as_chunks::<2>() else { return None };
+        let (mut chosen, no) = (vec![], FloatColumn::integer(0));
+        for [when, then] in branches {
+            let (open, when) = (self.emitter.reached, self.number(when)?.digits);
+            self.emitter.reached = self.emitter.choose(when, open, no);
+            chosen.push((when, self.number(then)?));
+            self.emitter.reached = self.emitter.choose(when, no, open);
+        }
+        let otherwise = self.number(otherwise)?;
+        chosen.into_iter().try_rfold(otherwise, |no, (when, yes)| self.choose(when, yes, no))
+    }
+
+    fn member(&mut self, value: Number, ty: Type, members: &Members) -> Option<FloatColumn> {
+        value.digits.bounded.is_exact().then_some(())?;
+        let sets = &mut self.emitter.steps.sets;
+        sets.push(Set::of(members, ty, value.scale.try_into().ok()?)?);
+        let (operation, bounded) = (Operation::Member(sets.len() - 1), Bounded::truth(value.digits.bounded.nullable));
+        let found = self.emitter.emit(operation, &[value.digits], bounded);
+        Some(if members.has_null() { self.emitter.choose(found, found, FloatColumn::NULL) } else { found })
     }
 
     /// The digits at another scale.
@@ -209,12 +233,26 @@ impl<'a> Compiler<'a, '_> {
     fn extreme(&mut self, greatest: bool, first: Number, second: Number) -> Option<Number> {
         let (a, b, _) = self.align(first, second)?;
         let digits = self.emitter.extreme(greatest, a, b);
-        let is_first = self.emitter.compare(&Function::Equal, digits, a);
-        Some(Number { digits, ..self.choose(is_first, first, second)? })
+        let is_better = self.emitter.compare(if greatest { &Function::Greater } else { &Function::Less }, b, a);
+        let is_null = self.emitter.is_null(a);
+        let is_second = self.emitter.coalesce(is_better, is_null);
+        let chosen = self.choose(is_second, second, first)?;
+        let mut number = Number { digits, ..chosen };
+        number.digits.low = chosen.digits.low;
+        Some(number)
     }
 
     /// PostgreSQL's `/` of numerics.
     fn over(&mut self, a: Number, b: Number) -> Option<Number> {
+        // It keeps more than 16 digits, so it does not round a quotient that ends and is exact as a float.
+        if let Some(divisor @ 1.0..) = b.digits.bounded.constant()
+            && let Some(places) = (0..10).find(|places| 10_i64.pow(*places) % divisor as i64 == 0)
+            && let factor = FloatColumn::integer((10_i64.pow(places) / divisor as i64).into())
+            && a.digits.bounded.times(factor.bounded).is_exact()
+        {
+            let scale = a.scale - b.scale + places as i32;
+            return Some(Number { digits: self.emitter.times(a.digits, factor), scale, places: None });
+        }
         Some(Number { digits: self.emitter.over(a.digits, b.digits)?, scale: a.scale - b.scale, places: None })
     }
 
@@ -237,6 +275,9 @@ impl<'a> Compiler<'a, '_> {
             }
             _ => {
                 let number = self.number(argument)?;
+                if number.places.is_some() && places >= number.scale {
+                    return Some(Number::fixed(self.rescaled(number, places)?, places));
+                }
                 (self.quotient(number, Number::fixed(FloatColumn::integer(1), 0), places, rounding), number)
             }
         };

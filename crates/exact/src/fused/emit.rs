@@ -1,7 +1,10 @@
 //! Operations on floats: each emits its steps, and works out what is known of their result.
 
+use std::ops::RangeInclusive;
+
 use super::bounded::{Bounded, MAGNITUDES};
-use super::program::{Instruction, Operation, Program};
+use super::operation::Operation;
+use super::program::Steps;
 use crate::kernel::FLOAT_EXACT;
 use crate::{Function, Rounding};
 
@@ -15,17 +18,35 @@ pub(super) struct FloatColumn {
     step: Option<usize>,
     factor: f64,
     pub bounded: Bounded,
+    /// The low 64 bits of a whole number that is too large to be exact. With the float, they give all of its digits.
+    pub low: Option<Low>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Low {
+    Constant(u64),
+    Step(usize),
 }
 
 impl FloatColumn {
-    pub const NULL: FloatColumn = FloatColumn {
-        step: None,
-        factor: f64::NAN,
-        bounded: Bounded { min: 0.0, max: 0.0, error: 0.0, nullable: true },
-    };
+    pub const NULL: FloatColumn =
+        FloatColumn::new(None, f64::NAN, Bounded { min: 0.0, max: 0.0, error: 0.0, nullable: true });
+
+    const fn new(step: Option<usize>, factor: f64, bounded: Bounded) -> FloatColumn {
+        FloatColumn { step, factor, bounded, low: None }
+    }
+
+    /// What is known to be constant needs no step.
+    pub fn of_step(bounded: Bounded, step: impl FnOnce() -> usize) -> FloatColumn {
+        match bounded.constant() {
+            Some(factor) => FloatColumn::new(None, factor, bounded),
+            None => FloatColumn::new(Some(step()), 1.0, bounded),
+        }
+    }
 
     pub fn integer(value: i128) -> FloatColumn {
-        FloatColumn { step: None, factor: value as f64, bounded: Bounded::of_integers((value, value)) }
+        let low = Some(Low::Constant(value as u64));
+        FloatColumn { low, ..FloatColumn::new(None, value as f64, Bounded::of_integers((value, value))) }
     }
 
     pub fn power_of_ten(exponent: u32) -> FloatColumn {
@@ -33,14 +54,14 @@ impl FloatColumn {
         FloatColumn::power_of_ten(rest + 1).scaled(FloatColumn::integer(10_i128.pow(37)))
     }
 
-    pub fn negated(self) -> FloatColumn {
-        FloatColumn { factor: -self.factor, bounded: self.bounded.negated(), ..self }
+    fn negated(self) -> FloatColumn {
+        FloatColumn::new(self.step, -self.factor, self.bounded.negated())
     }
 
     fn scaled(self, constant: FloatColumn) -> FloatColumn {
         let bounded = self.bounded.times(constant.bounded);
         let factor = self.factor * constant.factor;
-        FloatColumn { step: self.step.filter(|_| bounded.nullable || factor != 0.0), factor, bounded }
+        FloatColumn::new(self.step.filter(|_| bounded.nullable || factor != 0.0), factor, bounded)
     }
 
     /// Whether it and its step's result are safe from overflow and underflow.
@@ -56,82 +77,105 @@ impl FloatColumn {
 }
 
 /// The steps so far.
-#[derive(Default)]
 pub(super) struct Emitter {
-    steps: Vec<Instruction>,
-    /// The steps that look for zero divisors. They run even if no output depends on the quotient.
-    checks: Vec<usize>,
+    pub steps: Steps,
+    /// True in the rows that reach the branch of a `CASE` that is being emitted. The others can raise no error there.
+    pub reached: FloatColumn,
 }
 
 impl Emitter {
-    /// A program with these outputs.
-    pub fn finish(mut self, outputs: impl Iterator<Item = FloatColumn>) -> Program {
-        let outputs = outputs.map(|lane| (self.step_of(lane), lane.bounded)).collect();
-        Program::new(self.steps, &self.checks, outputs)
+    pub fn new() -> Emitter {
+        Emitter { steps: Steps::default(), reached: FloatColumn::integer(1) }
     }
 
-    /// A step on whole lanes. What is known to be constant needs none.
+    /// A step on whole lanes.
     pub fn emit(&mut self, operation: Operation, args: &[FloatColumn], bounded: Bounded) -> FloatColumn {
-        let args = args.iter().map(|arg| self.step_of(*arg)).collect();
-        self.lane(operation, args, bounded)
+        let args = Vec::from_iter(args.iter().map(|arg| self.step_of(*arg)));
+        self.lane(operation, &args, bounded)
     }
 
-    fn lane(&mut self, operation: Operation, args: Vec<usize>, bounded: Bounded) -> FloatColumn {
-        match bounded.constant() {
-            Some(factor) => FloatColumn { step: None, factor, bounded },
-            None => FloatColumn { step: Some(self.add(operation, args)), factor: 1.0, bounded },
-        }
-    }
-
-    fn add(&mut self, operation: Operation, args: Vec<usize>) -> usize {
-        let step = Instruction { operation, args };
-        self.steps.iter().position(|earlier| *earlier == step).unwrap_or_else(|| {
-            self.steps.push(step);
-            self.steps.len() - 1
-        })
+    fn lane(&mut self, operation: Operation, args: &[usize], bounded: Bounded) -> FloatColumn {
+        FloatColumn::of_step(bounded, || self.steps.add(operation, args))
     }
 
     /// A step whose result is the lane, factor and all.
-    fn step_of(&mut self, lane: FloatColumn) -> usize {
+    pub fn step_of(&mut self, lane: FloatColumn) -> usize {
         match lane {
-            FloatColumn { step: None, factor, .. } => self.add(Operation::Constant(factor), vec![]),
+            FloatColumn { step: None, factor, .. } => self.steps.add(Operation::Constant(factor.to_bits()), &[]),
             FloatColumn { step: Some(step), factor: 1.0, .. } => step,
             FloatColumn { step: Some(step), factor, .. } => {
-                self.add(Operation::Affine { factor, addend: 0.0 }, vec![step])
+                self.steps.add(Operation::Affine { factor, addend: 0.0 }, &[step])
             }
         }
+    }
+
+    /// A step with its low 64 bits, if those are known.
+    pub fn word_of(&mut self, lane: FloatColumn) -> Option<usize> {
+        if lane.bounded.is_exact() {
+            let step = self.step_of(lane);
+            return Some(match lane.step {
+                Some(_) => self.steps.add(Operation::Word, &[step]),
+                None => self.steps.add(Operation::Constant(lane.factor as i64 as u64), &[]),
+            });
+        }
+        Some(match lane.low? {
+            Low::Constant(bits) => self.steps.add(Operation::Constant(bits), &[]),
+            Low::Step(step) => step,
+        })
+    }
+
+    /// Gives a result that is not exact its low bits, by an operation on those of two operands.
+    fn with_low(
+        &mut self,
+        result: FloatColumn,
+        operation: Operation,
+        condition: Option<FloatColumn>,
+        [a, b]: [FloatColumn; 2],
+    ) -> FloatColumn {
+        if result.bounded.is_exact() || [a, b].iter().any(|own| !own.bounded.is_exact() && own.low.is_none()) {
+            return result;
+        }
+        let args = [condition.map(|condition| self.step_of(condition)), self.word_of(a), self.word_of(b)];
+        let step = self.steps.add(operation, &Vec::from_iter(args.into_iter().flatten()));
+        FloatColumn { low: Some(Low::Step(step)), ..result }
+    }
+
+    pub fn negated(&mut self, a: FloatColumn) -> FloatColumn {
+        self.with_low(a.negated(), Operation::WordProduct, None, [a, FloatColumn::integer(-1)])
     }
 
     pub fn plus(&mut self, a: FloatColumn, b: FloatColumn) -> FloatColumn {
         let bounded = a.bounded.plus(b.bounded);
-        match (a.step, b.step) {
-            (None, None) => FloatColumn { step: None, factor: a.factor + b.factor, bounded },
-            (None, Some(_)) => self.plus(b, a),
-            (Some(step), None) => {
-                self.lane(Operation::Affine { factor: a.factor, addend: b.factor }, vec![step], bounded)
-            }
+        let sum = match (a.step, b.step) {
+            _ if b.bounded.constant() == Some(0.0) => return a,
+            (None, None) => FloatColumn::new(None, a.factor + b.factor, bounded),
+            (None, Some(_)) => return self.plus(b, a),
+            (Some(step), None) => self.lane(Operation::Affine { factor: a.factor, addend: b.factor }, &[step], bounded),
             (Some(left), Some(right)) => {
-                self.lane(Operation::Sum { factors: [a.factor, b.factor] }, vec![left, right], bounded)
+                self.lane(Operation::Sum { factors: [a.factor, b.factor] }, &[left, right], bounded)
             }
-        }
+        };
+        self.with_low(sum, Operation::WordSum { shift: 0 }, None, [a, b])
     }
 
     pub fn times(&mut self, a: FloatColumn, b: FloatColumn) -> FloatColumn {
-        match (a.step, b.step) {
+        let product = match (a.step, b.step) {
+            _ if b.bounded.constant() == Some(1.0) => return a,
             (_, None) => a.scaled(b),
             (None, _) => b.scaled(a),
             (Some(left), Some(right)) => {
-                let step = Some(self.add(Operation::Multiply, vec![left, right]));
-                FloatColumn { step, factor: a.factor * b.factor, bounded: a.bounded.times(b.bounded) }
+                let step = Some(self.steps.add(Operation::Multiply, &[left, right]));
+                FloatColumn::new(step, a.factor * b.factor, a.bounded.times(b.bounded))
             }
-        }
+        };
+        self.with_low(product, Operation::WordProduct, None, [a, b])
     }
 
     /// A quotient to within PostgreSQL's rounding.
     pub fn over(&mut self, a: FloatColumn, b: FloatColumn) -> Option<FloatColumn> {
         let bounded = a.bounded.over(b.bounded)?;
         if b.step.is_none() {
-            return (b.factor != 0.0).then_some(FloatColumn { step: a.step, factor: a.factor / b.factor, bounded });
+            return (b.factor != 0.0).then_some(FloatColumn::new(a.step, a.factor / b.factor, bounded));
         }
         self.check_divisor(b);
         Some(self.emit(Operation::Divide, &[a, b], bounded))
@@ -140,10 +184,30 @@ impl Emitter {
     /// Makes the rows doubtful in which it is zero.
     fn check_divisor(&mut self, lane: FloatColumn) {
         if lane.bounded.min <= 0.0 && lane.bounded.max >= 0.0 {
-            let step = self.step_of(lane);
-            let check = self.add(Operation::AwayFromZero { tolerance: 0.0 }, vec![step]);
-            self.checks.push(check);
+            self.check(Operation::AwayFromZero { tolerance: 0.0 }, lane);
         }
+    }
+
+    /// The same values, with the rows made doubtful in which they leave a range. None if floats cannot tell.
+    pub fn within(&mut self, lane: FloatColumn, legal: RangeInclusive<i128>) -> Option<FloatColumn> {
+        let Bounded { min, max, .. } = lane.bounded;
+        if legal.contains(&(min.floor() as i128)) && legal.contains(&(max.ceil() as i128)) {
+            return Some(lane);
+        }
+        let bounded =
+            Bounded { min: min.max(*legal.start() as f64), max: max.min(*legal.end() as f64), ..lane.bounded };
+        (bounded.is_exact() && bounded.min <= bounded.max).then(|| {
+            self.check(Operation::Within(bounded.min, bounded.max), lane);
+            FloatColumn { bounded, ..lane }
+        })
+    }
+
+    /// A step that looks for errors. It runs even if no output depends on the value.
+    fn check(&mut self, operation: Operation, lane: FloatColumn) {
+        let lane = self.choose(self.reached, lane, FloatColumn::NULL);
+        let step = self.step_of(lane);
+        let check = self.steps.add(operation, &[step]);
+        self.steps.required.push(check);
     }
 
     /// The exact quotient of small integers, rounded once. `divide` has the proof.
@@ -165,7 +229,7 @@ impl Emitter {
         };
         let symmetric = matches!(rounding, Rounding::Nearest | Rounding::Truncate) && a.bounded.min < 0.0;
         let operation = Operation::Floor { factor: a.factor, nudge, inverse: divisor.recip(), symmetric };
-        Some(self.lane(operation, vec![step], bounded))
+        Some(self.lane(operation, &[step], bounded))
     }
 
     /// With the dividend's sign.
@@ -185,7 +249,7 @@ impl Emitter {
         let tolerance = a.bounded.tolerance();
         (tolerance < ERROR_MAX).then_some(())?;
         let (step, factor) = a.step.map_or_else(|| (self.step_of(a), 1.0), |step| (step, a.factor));
-        Some(self.lane(Operation::Round { factor, rounding, tolerance }, vec![step], a.bounded.whole()))
+        Some(self.lane(Operation::Round { factor, rounding, tolerance }, &[step], a.bounded.whole()))
     }
 
     pub fn abs(&mut self, a: FloatColumn) -> FloatColumn {
@@ -253,7 +317,9 @@ impl Emitter {
         if !a.bounded.nullable {
             return a;
         }
-        self.emit(Operation::Coalesce, &[a, b], Bounded { nullable: b.bounded.nullable, ..a.bounded.or(b.bounded) })
+        let bounded = Bounded { nullable: b.bounded.nullable, ..a.bounded.or(b.bounded) };
+        let (first, is_null) = (self.emit(Operation::Coalesce, &[a, b], bounded), self.is_null(a));
+        self.with_low(first, Operation::Choose, Some(is_null), [b, a])
     }
 
     /// `yes` where the condition is true, and `no` elsewhere.
@@ -261,7 +327,10 @@ impl Emitter {
         match condition.bounded.constant() {
             Some(1.0) => yes,
             Some(_) => no,
-            None => self.emit(Operation::Choose, &[condition, yes, no], yes.bounded.or(no.bounded)),
+            None => {
+                let chosen = self.emit(Operation::Choose, &[condition, yes, no], yes.bounded.or(no.bounded));
+                self.with_low(chosen, Operation::Choose, Some(condition), [yes, no])
+            }
         }
     }
 }

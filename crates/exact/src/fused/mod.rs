@@ -15,24 +15,30 @@
 //! Such a value can only be rounded or compared. Where it lies so near a boundary that the bound leaves the outcome
 //! open, the row is *doubtful*, and is computed again by the ordinary kernels. So no digit of a result depends on floats.
 //!
-//! Nothing here raises an error. An expression is compiled only if its ranges rule out overflow, and a row with a zero
-//! divisor is doubtful.
+//! Nothing here raises an error. A row that would, by a zero divisor or a value out of its type's range, is doubtful.
+//!
+//! A program gives one expression's values (`operand`), or it is a [`Kernel`]: all of a plan's filters, look-ups and
+//! aggregates in one pass.
 
 mod bounded;
 mod compile;
 mod emit;
+mod grain;
+mod input;
 mod operand;
+mod operation;
+mod pass;
 mod program;
-mod stream;
+mod set;
+mod totals;
 
-use arrow::buffer::NullBuffer;
-
-use self::compile::Compiler;
-pub use self::operand::{Floats, Operand};
-use self::program::Output;
-pub use self::stream::{Feed, Stream};
-use crate::kernel::{Digits, Number, lanes};
-use crate::{Column, Expr, Function, Result, Type, Vector};
+pub use self::grain::{Grain, Mask, SLACK_ROWS, TILE_ROWS, is_empty, keep};
+pub use self::input::{Definition, Digit, Feed, Floats, Outline, Part, wide_float};
+pub use self::operand::Operand;
+pub(crate) use self::operand::evaluate;
+pub use self::pass::{Kernel, Sieve};
+pub use self::totals::Totals;
+use crate::{Expr, Function, Type};
 
 /// With fewer rows, compiling costs more than it saves.
 const ROWS_MIN: usize = 64;
@@ -52,6 +58,11 @@ pub(crate) fn suits(expr: &Expr, rows: usize, calls_min: usize) -> bool {
 }
 
 impl Expr {
+    /// Whether a kernel can compute its outermost call, given the arguments and ranges that allow it.
+    pub fn call_suits_kernels(&self) -> bool {
+        compile::knows(self) && self.args().iter().all(|arg| compile::knows(&Expr::null(arg.ty())))
+    }
+
     /// Whether its digits come from a division of numerics, with no rounding since. Such a value is slow to compute by
     /// itself, and quick as a part of an expression that rounds or compares it.
     pub fn is_quotient(&self) -> bool {
@@ -61,59 +72,4 @@ impl Expr {
             _ => false,
         }
     }
-}
-
-/// The values of an expression that [`suits`], unless its ranges do not allow it. `plainly` evaluates it for the
-/// doubtful rows.
-pub(crate) fn evaluate<'a>(
-    expr: &Expr,
-    rows: usize,
-    input: &dyn Fn(Column) -> Operand<'a>,
-    plainly: impl FnOnce(usize, &dyn Fn(Column) -> Vector) -> Result<Vector>,
-) -> Option<Result<Vector>> {
-    let compiled = Compiler::compile(expr, input)?;
-    let (outputs, doubtful) = compiled.program.run(&compiled.operands, rows);
-    let operand = |column| compiled.operands.iter().find(|(own, _)| *own == column).map(|(_, operand)| operand);
-    let exact = match &doubtful[..] {
-        [] => None,
-        rows => match plainly(rows.len(), &|column| operand(column).expect("all were read").take(rows)) {
-            Ok(exact) => Some(exact),
-            Err(error) => return Some(Err(error)),
-        },
-    };
-    assemble(outputs, expr.ty(), compiled.scale, exact.as_ref().map(|exact| (exact, &doubtful[..]))).map(Ok)
-}
-
-/// A vector of the digits and perhaps the places, with the exact values of some rows put in.
-fn assemble(mut outputs: Vec<Output>, ty: Type, scale: u16, exact: Option<(&Vector, &[u32])>) -> Option<Vector> {
-    if let Some((exact, rows)) = exact {
-        let number = match ty {
-            Type::Bool => {
-                let digits = Digits::select(&exact.truths(), &Digits::Constant(1), &Digits::Constant(0));
-                Some(Number::fixed(digits, 0))
-            }
-            _ if exact.present().count_set_bits() == 0 => None,
-            _ => Some(Number::of(exact).filter(|number| number.scale <= scale)?),
-        };
-        let number = number.unwrap_or(Number::fixed(Digits::Constant(0), scale));
-        let parts = [number.digits_at(scale)?, number.places];
-        for (place, &row) in rows.iter().enumerate() {
-            let is_null = exact.is_null(place);
-            for (output, part) in outputs.iter_mut().zip(&parts) {
-                output.put(row as usize, if is_null { None } else { Some(part.at(place).try_into().ok()?) });
-            }
-        }
-    }
-    let mut outputs = outputs.into_iter();
-    let Output { values, range: (min, max), present } = outputs.next()?;
-    let len = values.len();
-    let nulls = present.map(|mut present| NullBuffer::new(present.finish())).filter(|nulls| nulls.null_count() > 0);
-    if ty == Type::Bool {
-        return Some(Vector::booleans(lanes::test(&values, |truth| truth != 0), nulls));
-    }
-    let mut number = Number::fixed(Digits::Narrow { values: values.into(), min, max }, scale);
-    if let Some(Output { values, range: (min, max), .. }) = outputs.next() {
-        number.places = Digits::Narrow { values: values.into(), min, max };
-    }
-    Some(number.into_vector(ty, len, nulls))
 }

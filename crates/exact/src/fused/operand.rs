@@ -1,13 +1,18 @@
-//! The columns that an expression reads, and how they get into tiles.
+//! One expression over one batch of rows, with a vector for a result.
 
+use std::mem::MaybeUninit;
 use std::sync::Arc;
 
-use arrow::buffer::ScalarBuffer;
+use arrow::array::BooleanBufferBuilder;
+use arrow::buffer::{NullBuffer, ScalarBuffer};
 
 use super::bounded::Bounded;
-use super::program::TILE_ROWS;
-use crate::kernel::{Digits, Number, float, lanes};
-use crate::{Data, Type, Vector};
+use super::compile::Compiler;
+use super::grain::{Grain, TILE_ROWS};
+use super::input::{Definition, Floats, Outline, Part};
+use crate::kernel::lanes::WORD;
+use crate::kernel::{Digits, Number, float, lanes, whole};
+use crate::{Column, Data, Expr, Result, Type, Vector};
 
 /// A column of some rows. It need not have a value of its own for each.
 #[derive(Clone)]
@@ -22,210 +27,188 @@ pub enum Operand<'a> {
     Cycle(Arc<Floats>, usize),
 }
 
-/// A vector's values as floats, to be looked up by the rows of many batches.
-pub struct Floats {
-    pub(super) vector: Vector,
-    scale: u16,
-    /// The digits, which are NaN for NULL, and the places.
-    pub(super) parts: [(ScalarBuffer<f64>, Bounded); 2],
-}
-
-/// Which of a number's two columns is meant.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) enum NumberColumn {
-    Digits,
-    Places,
-}
-
-impl Floats {
-    /// None unless its values are truths, moments or numbers of up to 38 digits.
-    pub fn of(vector: &Vector) -> Option<Floats> {
-        let number = match vector.ty {
-            Type::Bool => {
-                Number::fixed(Digits::select(&vector.truths(), &Digits::Constant(1), &Digits::Constant(0)), 0)
-            }
-            _ if vector.is_all_null() => Number::fixed(Digits::Constant(0), vector.ty.scale()),
-            _ => Number::of(vector)?,
-        };
-        let convert = |digits: &Digits| {
-            let digits = digits.tightened();
-            let floats: ScalarBuffer<f64> = match &digits {
-                Digits::Constant(value) => vec![*value as f64; vector.len].into(),
-                Digits::Narrow { values, .. } => lanes::map(values, |value| value as f64),
-                Digits::Wide(values) => lanes::map(values, |value| value as f64),
-            };
-            (floats, Bounded::of_integers(digits.range()))
-        };
-        let (mut digits, mut bounded) = convert(&number.digits);
-        if let Some(nulls) = vector.validity() {
-            digits = lanes::blend(nulls.inner(), lanes::Lane::Each(&digits), lanes::Lane::Constant(f64::NAN));
-            bounded.nullable = true;
-        }
-        let places = match number.places {
-            Digits::Constant(places) => (Vec::new().into(), Bounded::of_integers((places, places))),
-            places => convert(&places),
-        };
-        Some(Floats { vector: vector.clone(), scale: number.scale, parts: [(digits, bounded), places] })
-    }
-
-    /// The nearest float to each value's digits, and NaN for NULL.
-    pub fn digits(&self) -> &[f64] {
-        &self.parts[0].0
-    }
-
-    /// How many of the digits lie after the point.
-    pub fn scale(&self) -> u16 {
-        self.scale
-    }
-}
-
 /// An operand, ready to be read a tile at a time.
-pub(super) enum Loader<'a> {
+enum Loader<'a> {
     /// Digits that are all exact as floats, and never NULL.
-    Narrow(Vector, ScalarBuffer<i64>, Bounded),
+    Narrow(ScalarBuffer<i64>),
     Each(Floats),
     Coded(Arc<Floats>, &'a [u32]),
-    Runs(Arc<Floats>, &'a [u32], &'a [u32]),
-    Cycle(Arc<Floats>, usize),
+    /// By run.
+    Runs(Floats, &'a [u32]),
+    /// So many values, repeated so that a tile's lie side by side wherever it begins, and the rows gone by.
+    Cycle(Floats, usize, usize),
+}
+
+/// A result's digits or places.
+struct Output {
+    values: Vec<i64>,
+    range: (i64, i64),
+    /// None while no row can be NULL.
+    present: Option<BooleanBufferBuilder>,
+}
+
+/// The values of an expression, unless its ranges do not allow it. `plainly` evaluates it for the doubtful rows.
+pub(crate) fn evaluate<'a>(
+    expr: &Expr,
+    rows: usize,
+    input: &dyn Fn(Column) -> Operand<'a>,
+    plainly: impl FnOnce(&[u32]) -> Result<Vector>,
+) -> Option<Result<Vector>> {
+    let mut loaders = vec![];
+    let mut define = |column| {
+        let (loader, outline) = Loader::new(input(column))?;
+        loaders.push((column, loader));
+        Some(Definition::Read(outline, Grain::Row))
+    };
+    let mut compiler = Compiler::new(&mut define);
+    let number = compiler.number(expr).filter(|number| number.digits.bounded.is_exact())?;
+    let places = Some(number.places?).filter(|places| places.bounded.constant() != Some(number.scale.into()));
+    let parts = || [number.digits].into_iter().chain(places);
+    let steps = Vec::from_iter(parts().map(|part| compiler.emitter.step_of(part)));
+    let mut program = compiler.emitter.steps.finish(&steps);
+
+    let mut outputs = Vec::from_iter(parts().map(|part| Output::new(part.bounded, rows)));
+    let mut doubtful = vec![];
+    for start in (0..rows).step_by(TILE_ROWS) {
+        let len = TILE_ROWS.min(rows - start);
+        program.run(len, &mut |column, part, tile| {
+            let (_, loader) = loaders.iter().find(|(own, _)| *own == column).expect("all were defined");
+            loader.read(part, start, &mut tile[..len]);
+        });
+        for (index, output) in outputs.iter_mut().enumerate() {
+            match program.output(index) {
+                &[constant] => output.append(&vec![constant; len]),
+                tile => output.append(tile),
+            }
+        }
+        for (mut word, start) in program.doubtful.into_iter().zip((start as u32..).step_by(WORD)) {
+            while word != 0 {
+                doubtful.push(start + word.trailing_zeros());
+                word &= word - 1;
+            }
+        }
+    }
+    let exact = match (!doubtful.is_empty()).then(|| plainly(&doubtful)).transpose() {
+        Ok(exact) => exact,
+        Err(error) => return Some(Err(error)),
+    };
+    assemble(outputs, expr.ty(), number.scale.try_into().ok()?, exact.as_ref().map(|own| (own, &doubtful[..]))).map(Ok)
 }
 
 impl<'a> Loader<'a> {
-    pub fn new(operand: Operand<'a>) -> Option<Loader<'a>> {
+    fn new(operand: Operand<'a>) -> Option<(Loader<'a>, Outline)> {
         Some(match operand {
-            Operand::Each(vector) => match &vector.data {
-                Data::Narrow { values, min, max }
-                    if let bounded = Bounded::of_integers(((*min).into(), (*max).into()))
-                        && bounded.is_exact()
-                        && vector.nulls.is_none() =>
-                {
-                    Loader::Narrow(vector.clone(), values.clone(), bounded)
-                }
-                _ => Loader::Each(Floats::of(&vector)?),
-            },
-            Operand::Coded(floats, codes) => Loader::Coded(floats, codes),
-            Operand::Runs(floats, codes, ends) => Loader::Runs(floats, codes, ends),
-            Operand::Cycle(floats, skipped) => Loader::Cycle(floats, skipped),
+            Operand::Each(Vector { data: Data::Narrow { values, min, max }, nulls: None, ty, .. })
+                if Bounded::of_integers((min.into(), max.into())).is_exact() =>
+            {
+                (Loader::Narrow(values), Outline::fixed((min, max), ty.scale()))
+            }
+            Operand::Each(vector) => {
+                let floats @ Floats { outline, .. } = Floats::of(&vector)?;
+                (Loader::Each(floats), outline)
+            }
+            Operand::Coded(floats, codes) => (Loader::Coded(floats.clone(), codes), floats.outline),
+            Operand::Runs(floats, codes, ends) => (Loader::Runs(floats.take(codes), ends), floats.outline),
+            Operand::Cycle(floats, skipped) => {
+                let width = floats.part(Part::Digits).len();
+                let places = Vec::from_iter((0..width as u32).cycle().take(width + TILE_ROWS));
+                (Loader::Cycle(floats.take(&places), width, skipped), floats.outline)
+            }
         })
     }
 
-    /// What is known of its digits and its places, and its scale.
-    pub fn bounds(&self) -> ([Bounded; 2], u16) {
-        let floats = match self {
-            Loader::Narrow(vector, _, bounded) => {
-                let scale = vector.ty.scale();
-                return ([*bounded, Bounded::of_integers((scale.into(), scale.into()))], scale);
-            }
-            Loader::Each(floats) => floats,
-            Loader::Coded(floats, _) | Loader::Runs(floats, ..) | Loader::Cycle(floats, _) => floats,
-        };
-        (floats.parts.each_ref().map(|(_, bounded)| *bounded), floats.scale)
-    }
-
-    /// The exact values of some rows.
-    pub fn take(&self, rows: &[u32]) -> Vector {
+    /// Fills a tile with the rows from `start`.
+    fn read(&self, part: Part, start: usize, tile: &mut [f64]) {
         match self {
-            Loader::Narrow(vector, ..) | Loader::Each(Floats { vector, .. }) => vector.take(rows),
-            Loader::Coded(floats, codes) => floats.vector.take(&lanes::take(codes, rows, 0)),
-            Loader::Cycle(floats, skipped) => {
-                let vector = &floats.vector;
-                vector.take(&rows.iter().map(|row| ((skipped + *row as usize) % vector.len) as u32).collect::<Vec<_>>())
+            Loader::Narrow(digits) => convert(tile, &digits[start..]),
+            Loader::Each(floats) => tile.copy_from_slice(&floats.part(part)[start..][..tile.len()]),
+            Loader::Coded(floats, codes) => look_up(tile, &codes[start..], floats.part(part)),
+            Loader::Runs(floats, ends) => {
+                let first = ends.partition_point(|end| *end as usize <= start);
+                lanes::repeat(&floats.part(part)[first..], &ends[first..], start, tile);
             }
-            Loader::Runs(floats, codes, ends) => {
-                let code = |row: &u32| codes[ends.partition_point(|end| end <= row)];
-                floats.vector.take(&rows.iter().map(code).collect::<Vec<_>>())
-            }
-        }
-    }
-
-    /// A reader of one part, from the first row on.
-    pub fn reader(&self, part: NumberColumn) -> Reader<'_> {
-        match self {
-            Loader::Narrow(_, digits, _) => Reader::Narrow(digits),
-            Loader::Each(floats) => Reader::Each(&floats.parts[part as usize].0),
-            Loader::Coded(floats, codes) => Reader::Coded(&floats.parts[part as usize].0, codes),
-            Loader::Runs(floats, codes, ends) => Reader::of_runs(&floats.parts[part as usize].0, codes, ends),
-            Loader::Cycle(floats, skipped) => {
-                let values = &floats.parts[part as usize].0;
-                Reader::Cycle {
-                    repeated: values.repeat(TILE_ROWS.div_ceil(values.len()) + 1),
-                    width: values.len(),
-                    skipped: *skipped,
-                }
+            Loader::Cycle(floats, width, skipped) => {
+                tile.copy_from_slice(&floats.part(part)[(skipped + start) % width..][..tile.len()]);
             }
         }
     }
 }
 
-/// One part of an operand, which is read from its first row to its last.
-pub(super) enum Reader<'a> {
-    Narrow(&'a [i64]),
-    Each(&'a [f64]),
-    Coded(&'a [f64], &'a [u32]),
-    Runs {
-        values: Vec<f64>,
-        ends: Vec<u32>,
-        next: usize,
-    },
-    /// The values are repeated, so that a tile's lie side by side wherever it begins.
-    Cycle {
-        repeated: Vec<f64>,
-        width: usize,
-        skipped: usize,
-    },
+fn look_up(tile: &mut [f64], codes: &[u32], table: &[f64]) {
+    tile.iter_mut().zip(codes).for_each(|(value, code)| *value = table[*code as usize]);
 }
 
-impl Reader<'_> {
-    /// Neighbouring runs often agree in the one column that is read, and are then joined.
-    pub fn of_runs(table: &[f64], codes: &[u32], all_ends: &[u32]) -> Reader<'static> {
-        let mut values = vec![table[codes[0] as usize]; codes.len()];
-        let mut ends = vec![0; codes.len()];
-        let mut last = 0;
-        let mut before = values[0].to_bits();
-        for (code, end) in codes.iter().zip(all_ends) {
-            let value = table[*code as usize];
-            last += usize::from(std::mem::replace(&mut before, value.to_bits()) != value.to_bits());
-            values[last] = value;
-            ends[last] = *end;
-        }
-        ends.truncate(last + 1);
-        Reader::Runs { values, ends, next: 0 }
-    }
-
-    /// The rows from `start` on, if they are at hand as floats and need no tile.
-    #[inline(always)]
-    pub fn in_place(&self, start: usize) -> Option<&[f64]> {
-        match self {
-            Reader::Each(values) => Some(&values[start..]),
-            Reader::Cycle { repeated, width, skipped } => Some(&repeated[(skipped + start) % width..]),
-            _ => None,
-        }
-    }
-
-    /// Fills a tile with the rows from `start`, unless they are [in place](Reader::in_place).
-    pub fn read(&mut self, start: usize, tile: &mut [f64]) {
-        match self {
-            Reader::Narrow(digits) => convert(tile, &digits[start..]),
-            Reader::Each(_) | Reader::Cycle { .. } => {}
-            Reader::Coded(table, codes) => look_up(tile, &codes[start..], table),
-            Reader::Runs { values, ends, next } => {
-                *next += lanes::repeat(&values[*next..], &ends[*next..], start, tile)
-            }
-        }
-    }
-}
-
-// Only as arguments are the slices known to lie apart, without which no vector instruction may gather from one.
 lanes::vectorised! {
-    pub(super) fn convert(tile: &mut [f64], digits: &[i64]) {
+    fn convert(tile: &mut [f64], digits: &[i64]) {
         for (value, digits) in tile.iter_mut().zip(digits) {
             *value = float(*digits);
         }
     }
 
-    pub(super) fn look_up(tile: &mut [f64], codes: &[u32], table: &[f64]) {
-        let Some(value_of) = lanes::clamped(table) else { return };
-        for (value, code) in tile.iter_mut().zip(codes) {
-            *value = value_of(*code);
+    /// Of floats that are whole numbers or NULL. Others give any integer.
+    fn write_whole(slots: &mut [MaybeUninit<i64>], tile: &[f64], filler: f64) {
+        for (slot, &value) in slots.iter_mut().zip(tile) {
+            slot.write(whole(if value.is_nan() { filler } else { value }));
         }
     }
+}
+
+impl Output {
+    fn new(bounded: Bounded, rows: usize) -> Output {
+        let present = bounded.nullable.then(|| BooleanBufferBuilder::new(rows));
+        Output { values: Vec::with_capacity(rows), range: (bounded.min as i64, bounded.max as i64), present }
+    }
+
+    fn append(&mut self, tile: &[f64]) {
+        if let Some(present) = &mut self.present {
+            present.append_buffer(&lanes::test(tile, |value| !value.is_nan()));
+        }
+        write_whole(&mut self.values.spare_capacity_mut()[..tile.len()], tile, self.range.0 as f64);
+        // SAFETY: that many slots were just written, from the first.
+        unsafe { self.values.set_len(self.values.len() + tile.len()) };
+    }
+
+    /// Replaces a row's value, which is NULL if there is none.
+    fn put(&mut self, row: usize, value: Option<i64>) {
+        if let Some(present) = &mut self.present {
+            present.set_bit(row, value.is_some());
+        }
+        let value = value.unwrap_or(self.range.0);
+        self.range = (self.range.0.min(value), self.range.1.max(value));
+        self.values[row] = value;
+    }
+}
+
+/// A vector of the digits and perhaps the places, with the exact values of some rows put in.
+fn assemble(mut outputs: Vec<Output>, ty: Type, scale: u16, exact: Option<(&Vector, &[u32])>) -> Option<Vector> {
+    if let Some((exact, rows)) = exact {
+        let number = match ty {
+            Type::Bool => {
+                let digits = Digits::select(&exact.truths(), &Digits::Constant(1), &Digits::Constant(0));
+                Some(Number::fixed(digits, 0))
+            }
+            _ if exact.present().count_set_bits() == 0 => None,
+            _ => Some(Number::of(exact).filter(|number| number.scale <= scale)?),
+        };
+        let number = number.unwrap_or(Number::fixed(Digits::Constant(0), scale));
+        let parts = [number.digits_at(scale)?, number.places];
+        for (place, &row) in rows.iter().enumerate() {
+            let is_null = exact.is_null(place);
+            for (output, part) in outputs.iter_mut().zip(&parts) {
+                output.put(row as usize, if is_null { None } else { Some(part.at(place).try_into().ok()?) });
+            }
+        }
+    }
+    let mut outputs = outputs.into_iter();
+    let Output { values, range: (min, max), present } = outputs.next()?;
+    let len = values.len();
+    let nulls = present.map(|mut present| NullBuffer::new(present.finish())).filter(|nulls| nulls.null_count() > 0);
+    if ty == Type::Bool {
+        return Some(Vector::booleans(lanes::test(&values, |truth| truth != 0), nulls));
+    }
+    let mut number = Number::fixed(Digits::Narrow { values: values.into(), min, max }, scale);
+    if let Some(Output { values, range: (min, max), .. }) = outputs.next() {
+        number.places = Digits::Narrow { values: values.into(), min, max };
+    }
+    Some(number.into_vector(ty, len, nulls))
 }

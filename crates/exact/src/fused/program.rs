@@ -1,362 +1,294 @@
-//! Steps over tiles of floats, and their interpreter. A truth is 0 or 1, and NULL is NaN.
+//! Steps over tiles of floats, and their interpreter.
+//!
+//! Each step runs at the finest grain of its arguments, so what a cell's codes decide is computed once for the cell.
 
-use std::mem::MaybeUninit;
-use std::ops::Range;
+use arrow::buffer::ScalarBuffer;
 
-use arrow::array::BooleanBufferBuilder;
-
-use super::bounded::Bounded;
-use super::operand::{Loader, NumberColumn, Reader};
+use super::grain::{self, Grain, Mask, SLACK_ROWS, TILE_ROWS};
+use super::input::Feed;
+use super::operation::Operation;
+use super::set::Set;
 use crate::kernel::lanes::{self, WORD};
-use crate::kernel::whole;
-use crate::{Column, Rounding};
 
-/// Enough rows to dwarf the choosing of a step, and few enough for a program's tiles to fit the first-level cache.
-pub(super) const TILE_ROWS: usize = 512;
-
-/// What a step computes from its arguments a, b and c.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) enum Operation {
-    /// By the operand's place.
-    Load(usize, NumberColumn),
-    Constant(f64),
-    /// `a × factor + addend`.
-    Affine {
-        factor: f64,
-        addend: f64,
-    },
-    /// `a × factors[0] + b × factors[1]`.
-    Sum {
-        factors: [f64; 2],
-    },
-    Multiply,
-    Divide,
-    Abs,
-    /// The greater of a and b, or the lesser. NULL loses.
-    Extreme {
-        greatest: bool,
-        nullable: bool,
-    },
-    /// `(a × factor + nudge) × inverse`, rounded down. With `symmetric`, that of |a|, with a's sign.
-    Floor {
-        factor: f64,
-        nudge: f64,
-        inverse: f64,
-        symmetric: bool,
-    },
-    /// `a × factor`, rounded. It is doubtful within `tolerance` of where the result changes, unless that is zero.
-    Round {
-        factor: f64,
-        rounding: Rounding,
-        tolerance: f64,
-    },
-    /// a itself, which is doubtful within `tolerance` of zero.
-    AwayFromZero {
-        tolerance: f64,
-    },
-    Less,
-    Equal,
-    And,
-    IsNull,
-    Coalesce,
-    /// b where a is true, and otherwise c.
-    Choose,
-}
+/// So few stretches in a tile are quicker one by one than its rows are eight at a time.
+const FEW_STRETCHES: usize = 8;
 
 /// An operation, and the earlier steps whose results are its arguments.
-#[derive(Clone, Debug, PartialEq)]
-pub(super) struct Instruction {
-    pub operation: Operation,
-    pub args: Vec<usize>,
+#[derive(Clone, Copy, Debug, PartialEq)]
+struct Step {
+    args: [Option<u32>; 3],
+    grain: Grain,
+    operation: Operation,
 }
 
-/// Steps in an order in which they can be run.
+/// A program in the making.
+#[derive(Default)]
+pub(super) struct Steps {
+    all: Vec<Step>,
+    /// Those that run whether or not an output depends on them: checks and filters.
+    pub required: Vec<usize>,
+    pub tables: Vec<ScalarBuffer<f64>>,
+    pub sets: Vec<Set>,
+}
+
+/// Steps in an order in which they can be run, and the tiles that they work in.
 pub(super) struct Program {
-    /// Each with the tile that it writes. Its arguments are tiles too.
-    steps: Vec<(Instruction, usize)>,
-    /// What each tile holds at first. Those of constants are never written, and those of loads by no other step.
-    tiles: Vec<f64>,
-    outputs: Vec<(usize, Bounded)>,
-}
-
-/// A result's digits or places.
-pub(super) struct Output {
-    pub values: Vec<i64>,
-    pub range: (i64, i64),
-    /// None while no row can be NULL.
-    pub present: Option<BooleanBufferBuilder>,
+    /// Each with the tile that it writes. Its arguments are tiles too. The loads that tell the grains come first.
+    steps: Vec<(Step, usize)>,
+    tables: Vec<ScalarBuffer<f64>>,
+    sets: Vec<Set>,
+    tiles: Vec<Tile>,
+    outputs: Vec<(usize, Grain)>,
+    /// Of the last rows that it ran on: how many stretches of each grain they made, and which were not kept.
+    lens: [usize; 3],
+    pub rejected: Mask,
+    pub doubtful: Mask,
 }
 
 #[repr(align(64))]
-pub(super) struct Tile(pub [f64; TILE_ROWS]);
+struct Tile([f64; TILE_ROWS + SLACK_ROWS]);
 
-impl Program {
-    /// Of those steps that the checks and outputs need. A tile is used again once its last reader has run.
-    pub fn new(all: Vec<Instruction>, checks: &[usize], outputs: Vec<(usize, Bounded)>) -> Program {
-        let mut last_readers = vec![None; all.len()];
-        let kept = outputs.iter().map(|(step, _)| step).chain(checks);
-        kept.for_each(|step| last_readers[*step] = Some(usize::MAX));
-        for (index, step) in all.iter().enumerate().rev() {
-            if last_readers[index].is_some() {
-                step.args.iter().for_each(|arg| _ = last_readers[*arg].get_or_insert(index));
-            }
-        }
-        let mut program = Program { steps: vec![], tiles: vec![], outputs: vec![] };
-        let mut tile_of = vec![0; all.len()];
-        let mut free = vec![];
-        for (index, Instruction { operation, args }) in all.into_iter().enumerate() {
-            if last_readers[index].is_none() {
-                continue;
-            }
-            if let Operation::Constant(value) = operation {
-                tile_of[index] = program.new_tile(value);
-                last_readers[index] = Some(usize::MAX);
-                continue;
-            }
-            let is_load = matches!(operation, Operation::Load(..));
-            last_readers[index] = last_readers[index].map(|last| if is_load { usize::MAX } else { last });
-            tile_of[index] = free.pop_if(|_| !is_load).unwrap_or_else(|| program.new_tile(0.0));
-            program.steps.push((
-                Instruction { operation, args: args.iter().map(|arg| tile_of[*arg]).collect() },
-                tile_of[index],
-            ));
-            for arg in args {
-                free.extend(last_readers[arg].take_if(|last| *last == index).map(|_| tile_of[arg]));
-            }
-        }
-        program.outputs = outputs.into_iter().map(|(step, bounded)| (tile_of[step], bounded)).collect();
-        program
+impl Step {
+    fn args(&self) -> impl Iterator<Item = usize> + use<> {
+        self.args.into_iter().flatten().map(|arg| arg as usize)
+    }
+}
+
+impl Steps {
+    pub fn len(&self) -> usize {
+        self.all.len()
     }
 
-    fn new_tile(&mut self, value: f64) -> usize {
-        self.tiles.push(value);
-        self.tiles.len() - 1
+    pub fn grain(&self, step: usize) -> Grain {
+        self.all[step].grain
     }
 
-    /// Its tiles, ready for the first rows.
-    pub fn tiles(&self) -> Vec<Tile> {
-        self.tiles.iter().map(|value| Tile([*value; TILE_ROWS])).collect()
+    /// A step that goes row by row, or an earlier one that is the same.
+    pub fn add(&mut self, operation: Operation, args: &[usize]) -> usize {
+        let grain = args.iter().map(|arg| self.grain(*arg)).max().unwrap_or(Grain::Run);
+        let mut spread = [0; 3];
+        spread.iter_mut().zip(args).for_each(|(spread, arg)| *spread = self.spread(*arg, grain));
+        self.add_at(grain, operation, &spread[..args.len()])
     }
 
-    /// The tiles that are to be filled before each [`compute`], each with the operand's place and its part.
-    pub fn loads(&self) -> impl Iterator<Item = (usize, usize, NumberColumn)> {
-        self.steps.iter().filter_map(|(step, tile)| match step.operation {
-            Operation::Load(operand, part) => Some((*tile, operand, part)),
-            _ => None,
+    /// Likewise, but it runs for each row even if its argument changes more seldom.
+    pub fn add_by_row(&mut self, operation: Operation, arg: usize) -> usize {
+        let arg = self.spread(arg, Grain::Row);
+        self.add_at(Grain::Row, operation, &[arg])
+    }
+
+    /// A step that takes its arguments as they are.
+    pub fn add_at(&mut self, grain: Grain, operation: Operation, args: &[usize]) -> usize {
+        let step = Step { operation, args: std::array::from_fn(|at| args.get(at).map(|arg| *arg as u32)), grain };
+        self.all.iter().position(|earlier| *earlier == step).unwrap_or_else(|| {
+            self.all.push(step);
+            self.all.len() - 1
         })
     }
 
-    /// The tile of each output, and what is known of it.
-    pub fn outputs(&self) -> &[(usize, Bounded)] {
-        &self.outputs
+    fn spread(&mut self, step: usize, to: Grain) -> usize {
+        match self.all[step] {
+            Step { operation: Operation::Constant(_), .. } => step,
+            Step { grain, .. } if grain == to => step,
+            Step { grain, .. } => self.add_at(to, Operation::Spread(grain), &[step]),
+        }
     }
 
-    /// The outputs, and the rows in which they are doubtful, which ascend.
-    pub fn run(&self, operands: &[(Column, Loader)], rows: usize) -> (Vec<Output>, Vec<u32>) {
-        let mut readers = Vec::from_iter(self.tiles.iter().map(|_| None));
-        self.loads().for_each(|(tile, operand, part)| readers[tile] = Some(operands[operand].1.reader(part)));
-        let output = |(_, bounded): &(usize, Bounded)| Output {
-            values: Vec::with_capacity(rows),
-            range: (bounded.min as i64, bounded.max as i64),
-            present: bounded.nullable.then(|| BooleanBufferBuilder::new(rows)),
-        };
-        let mut outputs: Vec<_> = self.outputs.iter().map(output).collect();
-        let (mut tiles, mut doubtful) = (self.tiles(), vec![]);
-        for start in (0..rows).step_by(TILE_ROWS) {
-            governor::checkpoint();
-            let len = TILE_ROWS.min(rows - start);
-            for (reader, tile) in readers.iter_mut().zip(&mut tiles) {
-                reader.iter_mut().for_each(|reader| reader.read(start, &mut tile.0[..len]));
-            }
-            compute(self, &mut tiles, &readers, start..start + len, &mut doubtful);
-            for (output, (tile, _)) in outputs.iter_mut().zip(&self.outputs) {
-                output.append(&in_place(&readers, *tile, start).unwrap_or(&tiles[*tile].0)[..len]);
+    /// Of the steps that are required or that the outputs need. A tile is used again once its last reader has run.
+    pub fn finish(self, outputs: &[usize]) -> Program {
+        let Steps { all, required, tables, sets } = self;
+        let mut last_readers = vec![None; all.len()];
+        outputs.iter().for_each(|step| last_readers[*step] = Some(usize::MAX));
+        for (index, step) in all.iter().enumerate().rev() {
+            if last_readers[index].is_some() || required.contains(&index) {
+                step.args().chain([index]).for_each(|arg| _ = last_readers[arg].get_or_insert(index));
             }
         }
-        (outputs, doubtful)
+        let mut order = Vec::from_iter((0..all.len()).filter(|index| last_readers[*index].is_some()));
+        order.sort_by_key(
+            |index| if let Operation::Load(.., grain) = all[*index].operation { grain } else { Grain::Row },
+        );
+
+        let (mut steps, mut fillings, mut free, mut tile_of) = (vec![], vec![], vec![], vec![0; all.len()]);
+        for index in order {
+            let step = all[index];
+            // Mostly it has nothing to do, so it works in place if it can.
+            if let (Operation::Kept, Some(arg)) = (step.operation, step.args().next())
+                && last_readers[arg].take_if(|last| *last == index).is_some()
+            {
+                tile_of[index] = tile_of[arg];
+                steps.push((Step { args: [None; 3], ..step }, tile_of[arg]));
+                continue;
+            }
+            let constant = if let Operation::Constant(bits) = step.operation { Some(bits) } else { None };
+            tile_of[index] = free.pop_if(|_| constant.is_none()).unwrap_or_else(|| {
+                fillings.push(constant.map_or(0.0, f64::from_bits));
+                fillings.len() - 1
+            });
+            if constant.is_some() {
+                last_readers[index] = Some(usize::MAX);
+                continue;
+            }
+            let args = step.args.map(|arg| Some(tile_of[arg? as usize] as u32));
+            steps.push((Step { args, ..step }, tile_of[index]));
+            for arg in step.args().chain([index]) {
+                free.extend(last_readers[arg].take_if(|last| *last == index).map(|_| tile_of[arg]));
+            }
+        }
+        Program {
+            steps,
+            tables,
+            sets,
+            tiles: fillings.into_iter().map(|value| Tile([value; _])).collect(),
+            outputs: outputs.iter().map(|step| (tile_of[*step], all[*step].grain)).collect(),
+            lens: [0; 3],
+            rejected: Mask::default(),
+            doubtful: Mask::default(),
+        }
+    }
+}
+
+impl Program {
+    /// Runs on so many rows, of which there is at least one and at most a tile.
+    pub fn run(&mut self, rows: usize, feed: Feed) {
+        governor::checkpoint();
+        run_steps(self, rows, feed);
+    }
+
+    /// An output's value for each stretch of its grain.
+    pub fn output(&self, index: usize) -> &[f64] {
+        let (tile, grain) = self.outputs[index];
+        &self.tiles[tile].0[..self.lens[grain as usize]]
     }
 }
 
 lanes::vectorised! {
-    /// Runs all steps but the loads, and appends those of the rows that are doubtful, in order. The readers are by tile,
-    /// and are asked only for rows that they have in place.
-    pub(super) fn compute(
-        program: &Program,
-        tiles: &mut [Tile],
-        readers: &[Option<Reader>],
-        rows: Range<usize>,
-        doubtful: &mut Vec<u32>,
-    ) {
-        let mut doubts = [0_u64; TILE_ROWS / WORD];
-        for (step, tile) in program.steps.iter().filter(|(step, _)| !matches!(step.operation, Operation::Load(..))) {
-            let (out, mut args) = borrow(tiles, *tile, &step.args, rows.len());
-            for (values, arg) in args.iter_mut().zip(&step.args) {
-                *values = in_place(readers, *arg, rows.start).map_or(values, |own| &own[..rows.len()]);
+    fn run_steps(program: &mut Program, rows: usize, feed: Feed) {
+        use Operation::*;
+        let Program { steps, tables, sets, tiles, lens, rejected, doubtful, .. } = program;
+        let (all, first) = (grain::all_of(rows), grain::all_of(1));
+        let (mut starts, mut runs_among_cells) = ([first, first, all], None);
+        (*lens, *rejected, *doubtful) = ([1, 1, rows], Mask::default(), Mask::default());
+        for (step, tile) in steps.iter() {
+            let (out, [a, b, c]) = borrow(tiles, *tile, step.args);
+            let (own, len) = (step.grain as usize, lens[step.grain as usize]);
+            // Whole vectors are computed, so that no loop has a tail.
+            let padded = len.div_ceil(SLACK_ROWS) * SLACK_ROWS;
+            match step.operation {
+                Load(column, part, grain) => {
+                    feed(column, part, out);
+                    // Stale words would be denormal floats, which are slow.
+                    out[len..][..SLACK_ROWS].fill(0.0);
+                    if grain != Grain::Row {
+                        let (own, others) = (grain::changes(out), starts[grain as usize]);
+                        let changes = std::array::from_fn(|word| own[word] & all[word] | others[word]);
+                        starts[grain as usize..2].fill(changes);
+                        lens[grain as usize..2].fill(grain::count(&changes));
+                    }
+                }
+                Firsts => {
+                    match len <= FEW_STRETCHES {
+                        true => grain::for_each_stretch(&starts[own], rows, |stretch, rows| out[stretch] = a[rows.start]),
+                        false => _ = grain::keep(out, &a[..rows.next_multiple_of(8)], &starts[own]),
+                    }
+                    out[len..][..SLACK_ROWS].fill(0.0);
+                }
+                Spread(from) if lens[from as usize] == 1 => out[..padded].fill(a[0]),
+                Spread(from) if step.grain == Grain::Row && lens[from as usize] <= FEW_STRETCHES => {
+                    repeat(out, a, &starts[from as usize], padded);
+                }
+                Spread(from) if step.grain == Grain::Row => grain::spread(&mut out[..padded], a, &starts[from as usize]),
+                Spread(_) => {
+                    let starts = runs_among_cells.get_or_insert_with(|| grain::starts_among(&starts[0], &starts[1]));
+                    grain::spread(&mut out[..padded], a, starts);
+                }
+                Reduce { is_sum: true } if len <= FEW_STRETCHES => add_up(out, a, &starts[own], rows),
+                Reduce { is_sum: true } => grain::reduce::<true>(out, a, &starts[own], rows),
+                Reduce { is_sum: false } => grain::reduce::<false>(out, a, &starts[own], rows),
+                LookUp(table) => grain::look_up(&mut out[..padded], a, &tables[table]),
+                Member(set) => sets[set].test(&mut out[..padded], a),
+                Filter => {
+                    static TRUE: Tile = Tile([1.0; _]);
+                    let others = grain::differences(a, &TRUE.0);
+                    (0..others.len()).for_each(|word| rejected[word] |= others[word] & all[word]);
+                }
+                Kept => {
+                    if step.args[0].is_some() {
+                        out[..padded].copy_from_slice(&a[..padded]);
+                    }
+                    for (index, words) in out.as_chunks_mut::<WORD>().0.iter_mut().enumerate() {
+                        clear(words, rejected[index] | doubtful[index]);
+                    }
+                }
+                operation => {
+                    let mut doubts = Mask::default();
+                    operation.apply(&mut out[..padded], [&a[..padded], &b[..padded], &c[..padded]], &mut doubts);
+                    if !grain::is_empty(&doubts) {
+                        if step.grain != Grain::Row {
+                            doubts = grain::rows_of(&doubts, len, &starts[own], rows);
+                        }
+                        // A row that a filter has rejected never gets this far.
+                        (0..doubts.len()).for_each(|word| doubtful[word] |= doubts[word] & all[word] & !rejected[word]);
+                    }
+                }
             }
-            step.operation.apply(out, args, &mut doubts);
-        }
-        for (mut word, start) in doubts.into_iter().zip((rows.start as u32..).step_by(WORD)) {
-            while word != 0 {
-                doubtful.push(start + word.trailing_zeros());
-                word &= word - 1;
-            }
-        }
-    }
-
-    /// Of floats that are whole numbers. Others give any integer.
-    pub(super) fn write_whole(slots: &mut [MaybeUninit<i64>], tile: &[f64]) {
-        for (slot, value) in slots.iter_mut().zip(tile) {
-            slot.write(whole(*value));
         }
     }
 }
 
+/// Each stretch writes whole vectors, and the next overwrites what was too much.
 #[inline(always)]
-fn in_place<'a>(readers: &'a [Option<Reader>], tile: usize, start: usize) -> Option<&'a [f64]> {
-    readers.get(tile)?.as_ref()?.in_place(start)
+fn repeat(out: &mut [f64], values: &[f64], starts: &Mask, len: usize) {
+    grain::for_each_stretch(
+        starts,
+        len,
+        #[inline(always)]
+        |stretch, rows| {
+            let copies = [values[stretch]; SLACK_ROWS];
+            out[rows.start..][..SLACK_ROWS].copy_from_slice(&copies);
+            for strip in rows.start / SLACK_ROWS + 1..rows.end.div_ceil(SLACK_ROWS) {
+                out.as_chunks_mut().0[strip] = copies;
+            }
+        },
+    );
 }
 
-/// The rows of one tile to write, and those of some others to read.
 #[inline(always)]
-fn borrow<'a>(tiles: &'a mut [Tile], out: usize, args: &[usize], len: usize) -> (&'a mut [f64], [&'a [f64]; 3]) {
+fn add_up(out: &mut [f64], words: &[f64], starts: &Mask, len: usize) {
+    grain::for_each_stretch(
+        starts,
+        len,
+        #[inline(always)]
+        |stretch, rows| {
+            let mut sum = 0_u64;
+            for word in &words[rows] {
+                sum = sum.wrapping_add(word.to_bits());
+            }
+            out[stretch] = f64::from_bits(sum);
+        },
+    );
+}
+
+#[inline(always)]
+fn clear(words: &mut [f64; WORD], dropped: u64) {
+    if dropped != 0 {
+        for (row, word) in words.iter_mut().enumerate() {
+            *word = f64::from_bits(word.to_bits() & (dropped >> row & 1).wrapping_sub(1));
+        }
+    }
+}
+
+/// One tile to write, and some others to read. An argument that is missing reads as zeros.
+#[inline(always)]
+fn borrow(tiles: &mut [Tile], out: usize, args: [Option<u32>; 3]) -> (&mut [f64], [&[f64]; 3]) {
+    static ZEROS: Tile = Tile([0.0; _]);
     let (before, rest) = tiles.split_at_mut(out);
     let (own, after) = rest.split_first_mut().expect("the program has the tile");
-    let mut read: [&[f64]; 3] = [&[]; 3];
-    for (read, &arg) in read.iter_mut().zip(args) {
-        *read = &if arg < out { &before[arg] } else { &after[arg - out - 1] }.0[..len];
-    }
-    (&mut own.0[..len], read)
-}
-
-#[inline(always)]
-fn map(out: &mut [f64], a: &[f64], f: impl Fn(f64) -> f64) {
-    for (out, a) in out.iter_mut().zip(a) {
-        *out = f(*a);
-    }
-}
-
-#[inline(always)]
-fn zip(out: &mut [f64], a: &[f64], b: &[f64], f: impl Fn(f64, f64) -> f64) {
-    for ((out, a), b) in out.iter_mut().zip(a).zip(b) {
-        *out = f(*a, *b);
-    }
-}
-
-/// As [`map`], and sets the bits of the rows that are doubtful.
-#[inline(always)]
-fn map_doubting(
-    out: &mut [f64],
-    a: &[f64],
-    doubts: &mut [u64],
-    f: impl Fn(f64) -> f64,
-    is_doubtful: impl Fn(f64) -> bool,
-) {
-    let ((outs, last_out), (words, last)) = (out.as_chunks_mut::<WORD>(), a.as_chunks::<WORD>());
-    for ((out, a), doubts) in outs.iter_mut().zip(words).zip(&mut *doubts) {
-        let mut any = false;
-        for (out, a) in out.iter_mut().zip(a) {
-            *out = f(*a);
-            any |= is_doubtful(*a);
-        }
-        if any {
-            *doubts |= lanes::pack(WORD, |bit| is_doubtful(a[bit]));
+    let mut read = [&ZEROS; 3];
+    for (read, arg) in read.iter_mut().zip(args) {
+        if let Some(arg) = arg.map(|arg| arg as usize) {
+            *read = if arg < out { &before[arg] } else { &after[arg - out - 1] };
         }
     }
-    if !last.is_empty() {
-        map(last_out, last, f);
-        doubts[words.len()] |= lanes::pack(last.len(), |bit| is_doubtful(last[bit]));
-    }
-}
-
-#[inline(always)]
-fn truth(holds: bool) -> f64 {
-    if holds { 1.0 } else { 0.0 }
-}
-
-#[inline(always)]
-fn is_near_half(value: f64, tolerance: f64) -> bool {
-    (value - value.round_ties_even()).abs() >= 0.5 - tolerance
-}
-
-#[inline(always)]
-fn is_near_whole(value: f64, tolerance: f64) -> bool {
-    (value - value.round_ties_even()).abs() <= tolerance
-}
-
-impl Operation {
-    /// It also sets the bits of the rows that it finds doubtful.
-    #[inline(always)]
-    fn apply(self, out: &mut [f64], [a, b, c]: [&[f64]; 3], doubts: &mut [u64]) {
-        use Operation::*;
-        match self {
-            Load(..) | Constant(_) => unreachable!("they compute nothing"),
-            Affine { factor, addend } => map(out, a, |a| a * factor + addend),
-            Sum { factors } => zip(out, a, b, |a, b| a * factors[0] + b * factors[1]),
-            Multiply => zip(out, a, b, |a, b| a * b),
-            Divide => zip(out, a, b, |a, b| a / b),
-            Abs => map(out, a, f64::abs),
-            Extreme { greatest: true, nullable: false } => zip(out, a, b, |a, b| if a > b { a } else { b }),
-            Extreme { greatest: false, nullable: false } => zip(out, a, b, |a, b| if a < b { a } else { b }),
-            Extreme { greatest: true, .. } => zip(out, a, b, f64::max),
-            Extreme { .. } => zip(out, a, b, f64::min),
-            Floor { factor, nudge, inverse, symmetric: false } => {
-                map(out, a, |a| ((a * factor + nudge) * inverse).floor())
-            }
-            Floor { factor, nudge, inverse, .. } => {
-                map(out, a, |a| ((a * factor + nudge.copysign(a * factor)) * inverse).trunc())
-            }
-            Round { factor, rounding, tolerance: 0.0 } => match rounding {
-                Rounding::Nearest => map(out, a, |a| (a * factor).round()),
-                Rounding::Truncate => map(out, a, |a| (a * factor).trunc()),
-                Rounding::Floor => map(out, a, |a| (a * factor).floor()),
-                Rounding::Ceil => map(out, a, |a| (a * factor).ceil()),
-            },
-            Round { factor, rounding, tolerance } => {
-                let near_half = |a: f64| is_near_half(a * factor, tolerance);
-                let near_whole = |a: f64| is_near_whole(a * factor, tolerance);
-                match rounding {
-                    Rounding::Nearest => map_doubting(out, a, doubts, |a| (a * factor).round_ties_even(), near_half),
-                    Rounding::Truncate => map_doubting(out, a, doubts, |a| (a * factor).trunc(), near_whole),
-                    Rounding::Floor => map_doubting(out, a, doubts, |a| (a * factor).floor(), near_whole),
-                    Rounding::Ceil => map_doubting(out, a, doubts, |a| (a * factor).ceil(), near_whole),
-                }
-            }
-            AwayFromZero { tolerance } => map_doubting(out, a, doubts, |a| a, |a| a.abs() <= tolerance),
-            Less => zip(out, a, b, |a, b| if a.is_nan() | b.is_nan() { f64::NAN } else { truth(a < b) }),
-            Equal => zip(out, a, b, |a, b| if a.is_nan() | b.is_nan() { f64::NAN } else { truth(a == b) }),
-            And => zip(out, a, b, |a, b| if (a == 0.0) | (b == 0.0) { 0.0 } else { a * b }),
-            IsNull => map(out, a, |a| truth(a.is_nan())),
-            Coalesce => zip(out, a, b, |a, b| if a.is_nan() { b } else { a }),
-            Choose => {
-                for (((out, a), &b), &c) in out.iter_mut().zip(a).zip(b).zip(c) {
-                    *out = if *a == 1.0 { b } else { c };
-                }
-            }
-        }
-    }
-}
-
-impl Output {
-    fn append(&mut self, tile: &[f64]) {
-        let slots = &mut self.values.spare_capacity_mut()[..tile.len()];
-        if let Some(present) = &mut self.present {
-            let filler = self.range.0 as f64;
-            present.append_buffer(&lanes::test(tile, |value| !value.is_nan()));
-            write_whole(slots, &lanes::map(tile, move |value| if value.is_nan() { filler } else { value }));
-        } else {
-            write_whole(slots, tile);
-        }
-        // SAFETY: that many slots were just written, from the first.
-        unsafe { self.values.set_len(self.values.len() + tile.len()) };
-    }
-
-    /// Replaces a row's value, which is NULL if there is none.
-    pub fn put(&mut self, row: usize, value: Option<i64>) {
-        if let Some(present) = &mut self.present {
-            present.set_bit(row, value.is_some());
-        }
-        let value = value.unwrap_or(self.range.0);
-        self.range = (self.range.0.min(value), self.range.1.max(value));
-        self.values[row] = value;
-    }
+    (&mut own.0, [&read[0].0, &read[1].0, &read[2].0])
 }

@@ -1,10 +1,11 @@
 //! Arithmetic in floats, aimed at the values where floats are least sure: halves, whole numbers and equal sides.
 
-use std::cell::OnceCell;
-use std::ops::Range;
 use std::sync::Arc;
 
-use exact::{Column, Data, Expr, Feed, Floats, Function, Numeric, Operand, Stream, Type, Value, Vector};
+use exact::{
+    Aggregate, Column, Definition, Digit, Expr, Floats, Fold, Function, Grain, Kernel, Numeric, Operand, Outline, Type,
+    Value, Vector,
+};
 use proptest::prelude::{ProptestConfig, any, proptest};
 use rand::prelude::*;
 
@@ -135,33 +136,38 @@ fn check(expr: &Expr, table: &[Vec<Value>], rng: &mut StdRng) {
         let is_inside = |(min, max): &(Value, Value)| min.compare(&value).is_le() && max.compare(&value).is_ge();
         assert!(value.is_null() || range.as_ref().is_none_or(is_inside), "{expr}");
     }
-    if let Some(stream) = Stream::new(expr, usize::MAX, &operand) {
-        let each = TYPES.map(|_| OnceCell::new());
-        let feed = |column: Column, rows: Range<usize>| match forms[column.id as usize] {
-            0 => Feed::Codes(&codes[rows], 0),
-            _ => match &each[column.id as usize].get_or_init(|| input(column)).data {
-                Data::Narrow { values, .. } => Feed::Digits(&values[rows]),
-                _ => unreachable!("no other operand can be fed"),
-            },
-        };
-        assert!(
-            streamed(stream, codes.len(), &feed).into_iter().map(Some).eq(got.values().map(|value| value.digits())),
-            "{expr}"
-        );
+    for fold in [Fold::Count, Fold::Sum, Fold::Min, Fold::Max] {
+        Aggregate::new(fold, expr.clone(), false).iter().for_each(|own| check_kernel(own, &vectors, &codes));
     }
 }
 
-/// The digits of so many rows, which are fed in blocks that do not line up with tiles.
-fn streamed<'a>(mut stream: Stream, rows: usize, feed: &dyn Fn(Column, Range<usize>) -> Feed<'a>) -> Vec<i128> {
-    let (mut digits, mut doubtful) = (vec![], vec![]);
-    for block in (0..rows).step_by(700).map(|start| start..rows.min(start + 700)) {
-        let (values, doubts) = stream.next(block.len(), &|column| feed(column, block.clone()));
-        digits.extend(values.iter().copied().map(i128::from));
-        doubtful.extend_from_slice(doubts);
+/// Has a kernel aggregate these rows of the table, each as a group of its own, with the values looked up once a cell.
+fn check_kernel(aggregate: &Aggregate, table: &[Vector], codes: &[u32]) {
+    let [code, row] = [100, 101].map(|id| Column { id, ty: Type::Int8 });
+    let mut define = |column: Column| match table.get(column.id as usize) {
+        Some(vector) => Some(Definition::LookedUp(Arc::new(Floats::of(vector)?), code)),
+        None if column == code => Some(Definition::Read(Outline::fixed((0, table[0].len as i64), 0), Grain::Cell)),
+        None => Some(Definition::Read(Outline::fixed((0, codes.len() as i64), 0), Grain::Row)),
+    };
+    let slot = Digit { value: row.into(), least: 0, count: codes.len() as u64 };
+    let mut totals = Kernel::new(&mut define).into_totals(&[slot], &[aggregate], codes.len()).unwrap();
+    for (codes, start) in codes.chunks(333).zip((0..).step_by(333)) {
+        let mut feed = |column, _, out: &mut [f64]| {
+            (0..codes.len()).for_each(|at| out[at] = if column == code { codes[at] } else { start + at as u32 }.into());
+        };
+        totals.add(codes.len(), &mut feed, &mut |slots, groups| {
+            *groups = slots.iter().map(|slot| *slot as u32).collect();
+            start as usize + codes.len()
+        });
     }
-    let exact = stream.resolve(&Vec::from_iter(0..doubtful.len() as u32)).unwrap();
-    doubtful.iter().zip(exact.values()).for_each(|(row, value)| digits[*row as usize] += value.digits().unwrap());
-    digits
+    let sure = Vec::from_iter(totals.rows(codes.len()).iter().zip(0..).filter(|own| *own.0 > 0).map(|own| own.1));
+    if totals.has(0) && !sure.is_empty() {
+        totals.retain(&sure);
+        let input = |column: Column| table[column.id as usize].take(codes).take(&sure);
+        let expected = aggregate.of_one_row().unwrap().evaluate(sure.len(), &input).unwrap();
+        let difference = totals.result(0).unwrap().values().zip(expected.values()).find(|(got, own)| got != own);
+        assert_eq!(difference, None, "{:?} of {}", aggregate.fold, aggregate.argument);
+    }
 }
 
 proptest! {

@@ -1,34 +1,21 @@
 //! Aggregation, where nearly all of a scenario's time goes.
 //!
-//! Each frame is folded by itself, in one scan. `groups` turns a row's codes into a slot of an array. Sums that are
-//! linear in the plain columns (`linear`) are added there several to a machine word, without checks (`words`), and so
-//! are the counts that tell their NULLs and places (`display_scale`). Other sums are compiled to floats, and fed the
-//! same blocks of rows (`computed`). Any aggregate that is left is computed by `exact`, a chunk at a time.
-//! Where the keys lie in a dimension of runs, either kind is first added up for each run (`by_run`). The result is
-//! factored like the input: its keys are codes into the same dimensions.
+//! Each frame is folded by itself, in one pass (`pass`), and `groups` turns a row's keys into a small number. The result
+//! is factored like the input: its keys are codes into the same dimensions.
 
-mod by_run;
-mod computed;
-mod display_scale;
 mod groups;
-mod lanes;
-mod linear;
 mod pass;
-mod scatter;
-mod words;
 
 use algebra::Fresh;
-use arrow::buffer::{BooleanBuffer, ScalarBuffer};
-use exact::{Accumulator, Aggregate, Column, Expr, Fold, Function, Result, Type, Value, Vector};
+use arrow::buffer::BooleanBuffer;
+use exact::{Aggregate, Column, Expr, Fold, Function, Result, Type, Value, Vector};
 
 use crate::context::Context;
 use crate::frame::{Frame, KeyRanges, Scan};
-use crate::integers::{self, Bounds, Integers};
 use crate::separate::Partitioned;
 use crate::table::{Columns, Table};
 use groups::Groups;
-use linear::LinearSums;
-use pass::{General, add_up};
+use pass::add_up;
 
 /// Groups are streamed if an array of slots would have fewer rows than this for each, and the key ranges on average no
 /// more rows than this.
@@ -41,8 +28,6 @@ const CHUNKED_ROWS_MIN: usize = 1 << 16;
 const STREAMED_GAIN_MIN: f64 = 1.3;
 
 type Aggregates = [(Column, Aggregate)];
-/// The slots that some row reached, and their packed sums.
-type Added = (ScalarBuffer<u32>, Vec<(Column, ScalarBuffer<i64>)>);
 
 /// An aggregate in two halves: one for each frame, and one for all of their parts.
 ///
@@ -81,7 +66,7 @@ impl<'a> Aggregation<'a> {
         let is_one_dimension = frame.dimensions.iter().any(|(_, table)| table.has_all(&self.keys));
         let are_few =
             |slots: usize| slots.saturating_mul(ROWS_A_SLOT_MIN) <= rows && frame.cycle_rows(&self.keys).is_none();
-        if !self.parts_are_rows() || is_one_dimension || Groups::slots_max(frame, &self.keys).is_some_and(are_few) {
+        if !self.parts_are_rows() || is_one_dimension || frame.combinations_max(&self.keys).is_some_and(are_few) {
             return None;
         }
         frame.key_ranges(&self.keys).filter(|key_ranges| key_ranges.count() * STREAMED_KEY_RANGE_ROWS_MAX >= rows)
@@ -126,7 +111,7 @@ impl Partitioned for Aggregation<'_> {
     fn part(&self, mut frame: Frame, context: &mut Context) -> Result<Table> {
         self.distinct.iter().for_each(|((_, aggregate), value)| frame.extend(*value, &aggregate.argument, context));
         if frame.live_rows() < context.thresholds().shrink(CHUNKED_ROWS_MIN)
-            || Groups::slots_max(&frame, &self.part_keys).is_some()
+            || frame.combinations_max(&self.part_keys).is_some_and(|slots| slots as u64 <= groups::SLOTS_MAX)
         {
             return fold(frame, &self.part_keys, &self.ordinary, context);
         }
@@ -181,55 +166,33 @@ fn of_no_rows(aggregates: &Aggregates) -> Table {
 /// Aggregates one frame.
 fn fold(mut frame: Frame, keys: &Columns, aggregates: &Aggregates, context: &mut Context) -> Result<Table> {
     let hoist = |(column, aggregate): &(Column, Aggregate)| {
-        (*column, Aggregate { argument: frame.hoist(&aggregate.argument, context), ..aggregate.clone() })
+        (*column, Aggregate { argument: frame.hoist(&argument_of(aggregate), context), ..aggregate.clone() })
     };
     let hoisted: Vec<_> = aggregates.iter().map(hoist).collect();
     let read = hoisted.iter().flat_map(|(_, aggregate)| aggregate.argument.columns()).collect();
-    frame.cross_filters(&read, keys, context);
     let (frame, mut groups) = Groups::new(frame, keys, &read, context)?;
 
-    let (mut packed, mut in_parts, mut general, mut constants) = (vec![], vec![], vec![], vec![]);
-    for (column, aggregate) in hoisted {
-        match LinearSums::of(column, &aggregate, &frame, &mut context.fresh) {
-            Some(LinearSums { sums, parts }) => {
-                context.trace.packed_sums += 1;
-                packed.extend(sums);
-                in_parts.extend(parts.map(|parts| (column, parts)));
-            }
-            None if let (Fold::Min | Fold::Max, Some(value)) = (aggregate.fold, aggregate.argument.literal()) => {
-                constants.push((column, value.clone()));
-            }
-            None => {
-                let accumulator = Accumulator::new(&aggregate);
-                general.push(General { column, fold: aggregate.fold, argument: aggregate.argument, accumulator });
-            }
-        }
-    }
-    context.trace.general_aggregates += general.len() as u64;
-    let (used, sums) = add_up(frame, &mut groups, &packed, &mut general, context)?;
+    let is_constant = |own: &Aggregate| matches!(own.fold, Fold::Min | Fold::Max) && own.argument.literal().is_some();
+    let (constants, varying): (Vec<_>, Vec<_>) = hoisted.iter().partition(|(_, aggregate)| is_constant(aggregate));
+    let (used, results) = add_up(frame, &mut groups, &Vec::from_iter(varying.iter().map(|(_, own)| own)), context)?;
     if used.is_empty() && keys.is_empty() {
         return Ok(of_no_rows(aggregates));
     }
     let mut table = groups.keys_of(&used);
-    for (column, values) in sums {
-        let Bounds { range, total } = integers::bounds(&values);
-        table.columns.push((column, Integers { values, nulls: None }.into_vector(column.ty, range)));
-        table.totals.push((column, total));
-    }
-    for (column, parts) in in_parts {
-        let sum = parts.assemble(column.ty, &mut table);
-        table.columns.push((column, sum));
-    }
-    table
-        .columns
-        .extend(constants.into_iter().map(|(column, value)| (column, Vector::constant(value, column.ty, used.len()))));
-    for General { column, mut accumulator, .. } in general {
-        let vector = if used.is_empty() {
-            Vector::from_values(&[], column.ty)
-        } else {
-            accumulator.take(groups.count())?.take(&used)
-        };
-        table.columns.push((column, vector));
+    table.columns.extend(varying.iter().map(|(column, _)| *column).zip(results));
+    for (column, aggregate) in constants {
+        let values = aggregate.argument.literal().map(|value| Vector::constant(value.clone(), column.ty, used.len()));
+        table.columns.extend(values.map(|values| (*column, values)));
     }
     Ok(table)
+}
+
+/// The argument, or for a count of something that is no number, a truth that is NULL in the same rows.
+fn argument_of(aggregate: &Aggregate) -> Expr {
+    let (argument, ty) = (aggregate.argument.clone(), Type::Bool);
+    if aggregate.fold != Fold::Count || Expr::null(argument.ty()).call_suits_kernels() {
+        return argument;
+    }
+    let is_null = Expr::Call { function: Function::IsNull, args: vec![argument], ty };
+    Expr::Call { function: Function::NullIf, args: vec![is_null, true.into()], ty }
 }

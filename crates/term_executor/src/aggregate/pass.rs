@@ -1,184 +1,127 @@
-//! The one pass over a frame's rows, which adds each to its slot.
+//! The one pass over a frame's rows, which adds each to its group.
 //!
-//! If nothing is left to be done for each row but what the sums can do themselves, the pass reads blocks straight from
-//! the frame. Otherwise it goes a chunk at a time, through the frame's steps.
+//! A kernel does all that floats can. The rows that it finds doubtful, and all rows of an aggregate that it cannot
+//! compute, go through the frame's steps a chunk at a time, in exact arithmetic. Only those can raise an error.
 
-use arrow::buffer::BooleanBuffer;
-use exact::{Accumulator, Column, Expr, Fold, Result};
+use exact::{Accumulator, Aggregate, Result, Totals, Vector, lanes};
 
-use super::Added;
-use super::by_run::RunSums;
-use super::computed::{Computed, Operands};
 use super::groups::Groups;
-use super::lanes::Lanes;
-use super::linear::Linear;
 use crate::context::Context;
-use crate::frame::{Block, Frame, Reads, Scan};
-use crate::segment::{BLOCK_ROWS, Prefetcher};
+use crate::frame::{Frame, Scan};
+use crate::runs::Runs;
+use crate::strips::{self, RowSet};
 
-/// An aggregate that is not linear.
-pub struct General {
-    /// Its result's.
-    pub column: Column,
-    pub fold: Fold,
-    pub argument: Expr,
-    pub accumulator: Accumulator,
-}
+/// With fewer rows, compiling costs more than it saves.
+const COMPILED_ROWS_MIN: usize = 256;
+/// Accumulators take runs of one group that are at least this long on average.
+const RUN_ROWS_MIN: usize = 16;
 
-/// Gives the linear sums, and leaves the other aggregates in their accumulators.
+/// The groups that some row has reached, and each aggregate of those.
 pub fn add_up(
-    mut frame: Frame,
+    frame: Frame,
     groups: &mut Groups,
-    packed: &[(Column, Linear)],
-    general: &mut [General],
+    aggregates: &[&Aggregate],
     context: &mut Context,
-) -> Result<Added> {
-    context.claim(groups.slots(), 1 + general.len())?;
-    let runs = groups.run_dimension(&frame);
-    if runs.is_some() {
-        context.trace.terms_added_by_run += frame.live_rows() as u64;
-    }
-    let all_are_linear = general.is_empty();
-    let may_take = |filtered: usize| all_are_linear || runs.is_none_or(|own| own == filtered);
-    // A sum that is computed by blocks raises no error in a rejected row, so the filters need not guard it.
-    let mut plain = frame.clone();
-    let filters = plain.take_filters(!all_are_linear, false, may_take);
-    if plain.is_settled() && (all_are_linear || plain.rows >= context.thresholds().shrink(BLOCK_ROWS)) {
-        if !all_are_linear {
-            plain.add_coarser_runs();
+) -> Result<(Vec<u32>, Vec<Vector>)> {
+    context.claim(groups.slots.count(), 1 + aggregates.len() / 2)?;
+    let mut exact = Exact { aggregates, accumulators: aggregates.iter().map(|_| None).collect(), reached: vec![] };
+    let mut totals = None;
+    if let Some((own, doubtful)) = add_by_kernel(&frame, groups, aggregates, context)? {
+        context.trace.doubtful_terms += doubtful.count as u64;
+        if doubtful.count > 0 {
+            exact.add(frame.only(doubtful), groups, |aggregate| own.has(aggregate), context)?;
         }
-        let read = plain.clone();
-        let slots = (groups.count(), groups.slots_with_drain());
-        if let Some(operands) = Operands::of(general, &read)
-            && let Some(computed) = Computed::all(general, &operands, plain.rows, slots)
-        {
-            context.trace.computed_sums += computed.len() as u64;
-            return Pass::new(&mut plain, runs, groups, packed, filters, all_are_linear).over_blocks(&plain, computed);
-        }
+        totals = Some(own);
     }
-    let filters = frame.take_filters(!all_are_linear, general.iter().any(|own| own.argument.can_fail()), may_take);
-    Pass::new(&mut frame, runs, groups, packed, filters, all_are_linear).over_chunks(frame, general, context)
+    let is_left = |aggregate: usize| totals.as_ref().is_none_or(|totals| !totals.has(aggregate));
+    let left = (0..aggregates.len()).filter(|aggregate| is_left(*aggregate)).count();
+    context.trace.compiled_aggregates += (aggregates.len() - left) as u64;
+    context.trace.general_aggregates += left as u64;
+    if totals.is_none() || left > 0 {
+        exact.add(frame, groups, is_left, context)?;
+    }
+
+    let count = groups.slots.count();
+    exact.reached.resize(count, false);
+    let mut reached = lanes::test(&exact.reached, |reached| reached);
+    totals.iter_mut().for_each(|totals| reached = &reached | &lanes::test(&totals.rows(count), |rows| rows != 0));
+    let used = lanes::set_places(&reached);
+    totals.iter_mut().for_each(|totals| totals.retain(&used));
+
+    let result = |(place, accumulator): (usize, Option<Accumulator>)| {
+        let aggregate = aggregates[place];
+        let compiled = totals.as_ref().filter(|totals| totals.has(place) && !used.is_empty());
+        let compiled = compiled.map(|totals| totals.result(place)).transpose()?;
+        let exact = accumulator.map(|mut all| all.select(&used, count).take(used.len())).transpose()?;
+        let (Some(compiled), Some(exact)) = (&compiled, &exact) else {
+            return Ok(compiled.or(exact).unwrap_or_else(|| Vector::from_values(&[], aggregate.ty)));
+        };
+        let mut both = Accumulator::new(&aggregate.merge(exact::Expr::null(aggregate.ty)));
+        let all = Vec::from_iter(0..used.len() as u32);
+        [compiled, exact].into_iter().try_for_each(|part| both.update(part, &all, all.len()))?;
+        both.take(all.len())
+    };
+    let results = exact.accumulators.into_iter().enumerate().map(result).collect::<Result<_>>()?;
+    Ok((used, results))
 }
 
-/// The linear sums, and the slots.
-enum Pass<'a> {
-    /// The slots come in the runs of this dimension.
-    ByRun(usize, RunSums, &'a Groups),
-    ByRow(Lanes, &'a Groups),
+/// Also gives the doubtful rows. None if floats cannot do the frame's steps.
+fn add_by_kernel(
+    frame: &Frame,
+    groups: &mut Groups,
+    aggregates: &[&Aggregate],
+    context: &mut Context,
+) -> Result<Option<(Totals, RowSet)>> {
+    let (digits, rows) = (groups.digits(), frame.live_rows());
+    let compile = || frame.compile(&digits, |kernel| kernel.into_totals(&digits, aggregates, rows));
+    let is_worth_it = rows >= context.thresholds().shrink(COMPILED_ROWS_MIN);
+    let Some((mut totals, mut sources)) = is_worth_it.then(compile).flatten() else { return Ok(None) };
+    let mut doubtful = vec![];
+    for (tile, rows) in strips::tiles(&frame.live().strips) {
+        let before = groups.slots.count();
+        let doubts = totals.add(rows, &mut sources.feed(tile), &mut |slots, ids| groups.slots.number(slots, ids));
+        strips::select(tile, &doubts, &mut doubtful);
+        context.claim(groups.slots.count() - before, 1 + totals.width())?;
+    }
+    context.trace.terms_added_by_cell += if totals.is_by_cell() { rows as u64 } else { 0 };
+    Ok(Some((totals, doubtful.into())))
 }
 
-impl<'a> Pass<'a> {
-    /// The sums can apply filters themselves only if `all_are_linear`. Otherwise the rows go to the drain.
-    fn new(
-        frame: &mut Frame,
-        runs: Option<usize>,
-        groups: &'a mut Groups,
-        packed: &[(Column, Linear)],
-        mut filters: Vec<(usize, BooleanBuffer)>,
-        all_are_linear: bool,
-    ) -> Pass<'a> {
-        if let Some(dimension) = runs {
-            let own = filters.extract_if(.., |(own, _)| *own == dimension);
-            own.for_each(|(_, passing)| groups.filter(dimension, &passing));
-            return Pass::ByRun(dimension, RunSums::new(packed, &filters, frame.rows, groups.slots()), groups);
-        }
-        let mut lanes = Lanes::new(packed, frame.rows);
-        for (dimension, passing) in filters {
-            if all_are_linear && lanes.is_tabulated_over(dimension) {
-                lanes.filter(&passing);
-            } else {
-                groups.filter(dimension, &passing);
-            }
-        }
-        groups.look_up_by_run(frame);
-        lanes.clear(groups.slots());
-        Pass::ByRow(lanes, groups)
-    }
+/// Aggregates in exact arithmetic.
+struct Exact<'a> {
+    aggregates: &'a [&'a Aggregate],
+    /// None for those that have had no row.
+    accumulators: Vec<Option<Accumulator>>,
+    /// By group.
+    reached: Vec<bool>,
+}
 
-    fn reads(&self) -> Reads {
-        match self {
-            Pass::ByRun(_, sums, _) => sums.reads(),
-            Pass::ByRow(lanes, groups) => {
-                let mut reads: Reads = lanes.products().collect();
-                reads.dimensions.extend(groups.dimensions());
-                reads
-            }
-        }
-    }
-
-    fn over_blocks(mut self, frame: &Frame, mut computed: Vec<Computed>) -> Result<Added> {
-        let mut reads = self.reads();
-        computed.iter().for_each(|sum| sum.add_reads(&mut reads));
-        let mut block = Block::of_frame(frame, &reads);
-        let mut prefetcher = Prefetcher::default();
-        match &mut self {
-            Pass::ByRun(dimension, sums, groups) => {
-                let slots = groups.slots_of_runs(frame.runs(*dimension).expect("the dimension has runs"));
-                sums.count(&slots);
-                let mut first = 0;
-                while (sums.reads_rows() || !computed.is_empty()) && block.advance() {
-                    governor::checkpoint();
-                    block.look_ahead(&mut prefetcher);
-                    first = slots.run_at(block.range().start, first);
-                    sums.add(&block, &slots, first, &mut prefetcher);
-                    prefetcher.fetch_all();
-                    computed.iter_mut().try_for_each(|sum| sum.add_runs(&block, &slots, first))?;
+impl Exact<'_> {
+    /// Adds a frame's rows to some of the aggregates.
+    fn add(
+        &mut self,
+        frame: Frame,
+        groups: &mut Groups,
+        is_wanted: impl Fn(usize) -> bool,
+        context: &mut Context,
+    ) -> Result<()> {
+        let (digits, mut ids) = (groups.digits(), vec![]);
+        Scan::new(frame, context.thresholds()).for_each(context, |chunk, context| {
+            let before = groups.slots.count();
+            let count = groups.slots.number(&chunk.mixed(&digits), &mut ids);
+            context.claim(count - before, 1 + self.aggregates.len())?;
+            let runs = Runs::of_codes_if_long(&ids, RUN_ROWS_MIN);
+            self.reached.resize(count, false);
+            runs.as_ref().map_or(&ids[..], |runs| &runs.codes).iter().for_each(|id| self.reached[*id as usize] = true);
+            for (place, aggregate) in self.aggregates.iter().enumerate().filter(|(place, _)| is_wanted(*place)) {
+                let values = chunk.evaluate(&aggregate.argument)?;
+                let accumulator = self.accumulators[place].get_or_insert_with(|| Accumulator::new(aggregate));
+                match &runs {
+                    Some(runs) => accumulator.update_runs(&values, &runs.ends, &runs.codes, count)?,
+                    None => accumulator.update(&values, &ids, count)?,
                 }
             }
-            Pass::ByRow(lanes, groups) => {
-                let mut buffer = vec![];
-                while block.advance() {
-                    governor::checkpoint();
-                    block.look_ahead(&mut prefetcher);
-                    let slots = groups.slots_of(&block, &mut buffer);
-                    lanes.add(&block, (!groups.is_one()).then_some(slots), &mut prefetcher);
-                    computed.iter_mut().try_for_each(|sum| sum.add_rows(&block, slots))?;
-                }
-            }
-        }
-        computed.into_iter().try_for_each(Computed::finish)?;
-        Ok(self.finish())
-    }
-
-    fn over_chunks(mut self, frame: Frame, general: &mut [General], context: &mut Context) -> Result<Added> {
-        let reads = self.reads();
-        let (mut buffer, mut all_slots) = (vec![], vec![]);
-        Scan::new(frame, context.thresholds()).for_each(context, |chunk| {
-            let values = general.iter().map(|own| chunk.evaluate(&own.argument)).collect::<Result<Vec<_>>>()?;
-            let mut accumulators = general.iter_mut().map(|own| &mut own.accumulator).zip(&values);
-            let mut block = Block::of_chunk(chunk, &reads);
-            let mut prefetcher = chunk.ahead();
-            match &mut self {
-                Pass::ByRun(dimension, sums, groups) => {
-                    let slots = groups.slots_of_runs(chunk.runs(*dimension).expect("the dimension has runs"));
-                    sums.count(&slots);
-                    let mut first = 0;
-                    while sums.reads_rows() && block.advance() {
-                        first = slots.run_at(block.range().start, first);
-                        sums.add(&block, &slots, first, &mut prefetcher);
-                    }
-                    accumulators.try_for_each(|(own, values)| {
-                        own.update_runs(values, &slots.ends, &slots.codes, groups.slots())
-                    })
-                }
-                Pass::ByRow(lanes, groups) => {
-                    all_slots.clear();
-                    while block.advance() {
-                        let slots = groups.slots_of(&block, &mut buffer);
-                        lanes.add(&block, (!groups.is_one()).then_some(slots), &mut prefetcher);
-                        all_slots.extend_from_slice(if values.is_empty() { &[] } else { slots });
-                    }
-                    accumulators.try_for_each(|(own, values)| own.update(values, &all_slots, groups.slots()))
-                }
-            }
-        })?;
-        Ok(self.finish())
-    }
-
-    fn finish(self) -> Added {
-        match self {
-            Pass::ByRun(_, sums, groups) => sums.finish(groups.count()),
-            Pass::ByRow(lanes, groups) => lanes.finish(groups.count()),
-        }
+            Ok(())
+        })
     }
 }

@@ -5,14 +5,14 @@ use std::ops::Range;
 
 use algebra::SortKey;
 use arrow::buffer::{BooleanBuffer, ScalarBuffer};
-use exact::{Column, Expr, Operand, Result, Vector, lanes};
+use exact::{Column, Digit, Expr, Operand, Result, Vector, lanes};
 
-use super::scan::CHUNK_ROWS;
-use super::{ByRow, Digit, Scan};
-use crate::numbering::Keys;
+use super::{Codes, Scan};
+use crate::integers::Integers;
+use crate::numbering::{Keys, add_digits};
 use crate::runs::Runs;
-use crate::segment::{Prefetcher, in_ranges};
 use crate::sort::{self, Ordinals};
+use crate::strips::{self, Strip};
 use crate::table::{compose, set_rows};
 
 /// The values of shorter runs than this are looked up for each row.
@@ -65,7 +65,9 @@ impl Memo {
 /// Those rows of a chunk that pass the filters.
 pub struct Chunk<'a> {
     scan: &'a Scan,
-    ranges: &'a [Range<usize>],
+    strips: &'a [Strip],
+    /// The same rows, if they are one range.
+    range: Option<Range<usize>>,
     /// Before filtering.
     len: usize,
     selections: Vec<Selection>,
@@ -78,13 +80,14 @@ pub struct Chunk<'a> {
 }
 
 impl<'a> Chunk<'a> {
-    /// All rows of these ranges.
-    pub(super) fn new(scan: &'a Scan, ranges: &'a [Range<usize>]) -> Chunk<'a> {
+    /// All rows of these strips.
+    pub(super) fn new(scan: &'a Scan, strips: &'a [Strip]) -> Chunk<'a> {
         let dimensions = scan.frame.dimensions.len();
         Chunk {
             scan,
-            ranges,
-            len: ranges.iter().map(Range::len).sum(),
+            strips,
+            range: strips::one_range(strips),
+            len: strips::count(strips),
             selections: vec![],
             vectors: Memo::default(),
             all_codes: vec![OnceCell::new(); dimensions],
@@ -103,24 +106,28 @@ impl<'a> Chunk<'a> {
     }
 
     fn operand(&self, column: Column) -> Operand<'_> {
-        let coded = self.scan.frame.last_dimension_of(column).and_then(|dimension| {
-            let floats = self.scan.floats(dimension, column)?;
-            Some(match self.runs(dimension) {
-                Some(runs) if runs.are_long() => Operand::Runs(floats, &runs.codes, &runs.ends),
-                _ if let Some(Digit::Cycle(_)) = self.scan.frame.dimensions[dimension].0.digit()
-                    && let Some(rows) = self.whole_range() =>
-                {
-                    Operand::Cycle(floats, rows.start)
-                }
-                _ => Operand::Coded(floats, self.codes(dimension)),
-            })
-        });
+        let coded =
+            self.scan.frame.dimension_of(column).filter(|own| !self.is_mostly_unused(*own)).and_then(|dimension| {
+                let floats = self.scan.floats(dimension, column)?;
+                Some(match self.runs(dimension) {
+                    Some(runs) if runs.are_long() => Operand::Runs(floats, &runs.codes, &runs.ends),
+                    _ if let Codes::Cycle(_) = self.scan.frame.dimensions[dimension].0
+                        && let Some(rows) = self.whole_range() =>
+                    {
+                        Operand::Cycle(floats, rows.start)
+                    }
+                    _ => Operand::Coded(floats, self.codes(dimension)),
+                })
+            });
         coded.unwrap_or_else(|| Operand::Each(self.vector(column)))
     }
 
     pub fn vector(&self, column: Column) -> Vector {
         let frame = &self.scan.frame;
-        self.vectors.get_or(column, &self.selections, || match frame.last_dimension_of(column) {
+        self.vectors.get_or(column, &self.selections, || match frame.dimension_of(column) {
+            Some(index) if self.is_mostly_unused(index) => {
+                frame.dimensions[index].1.vector_at(column, self.codes(index))
+            }
             Some(index) => match self.runs(index) {
                 Some(runs) if runs.count() * SPREAD_ROWS_MIN <= self.rows() => {
                     runs.spread(&self.scan.flattened(index, column))
@@ -128,14 +135,35 @@ impl<'a> Chunk<'a> {
                 _ => self.scan.flattened(index, column).take(self.codes(index)),
             },
             None => {
-                self.selections.iter().fold(frame.read(column, self.ranges), |vector, selection| selection.of(&vector))
+                self.selections.iter().fold(frame.read(column, self.strips), |vector, selection| selection.of(&vector))
             }
         })
     }
 
+    /// Whether a dimension has more rows than the frame has left, so that no column of it is worth making ready.
+    fn is_mostly_unused(&self, dimension: usize) -> bool {
+        self.scan.frame.dimensions[dimension].1.rows > self.scan.frame.live_rows()
+    }
+
+    /// For each row, the number that has these digits.
+    pub fn mixed(&self, digits: &[Digit]) -> Vec<u64> {
+        let (mut numbers, mut radix) = (vec![0; self.rows()], 1);
+        for &Digit { ref value, least, count } in digits {
+            let vector = self.evaluate(value).expect("a digit raises no error");
+            let Integers { mut values, nulls } = Integers::of(&vector).expect("a digit is an integer");
+            if let Some(nulls) = nulls {
+                let last = least.wrapping_add_unsigned(count - 1);
+                values = values.iter().zip(&nulls).map(|(&value, valid)| if valid { value } else { last }).collect();
+            }
+            add_digits(&mut numbers, &values, least, radix);
+            radix *= count;
+        }
+        numbers
+    }
+
     /// Those of a sort key.
     pub fn ordinals(&self, key: &SortKey) -> Result<Ordinals> {
-        let Some(dimension) = self.scan.frame.last_dimension_of(key.column) else {
+        let Some(dimension) = self.scan.frame.dimension_of(key.column) else {
             return sort::ordinals(&self.vector(key.column), key);
         };
         Ok(lanes::take(&self.scan.ordinals(dimension, key)?, self.codes(dimension), 0))
@@ -153,7 +181,7 @@ impl<'a> Chunk<'a> {
 
     /// Its rows in the frame, if they are all of one range, and in its order.
     pub fn whole_range(&self) -> Option<&Range<usize>> {
-        if let ([only], []) = (self.ranges, &self.selections[..]) { Some(only) } else { None }
+        self.range.as_ref().filter(|_| self.selections.is_empty())
     }
 
     /// Gives a column its values in the rows that are left.
@@ -164,6 +192,9 @@ impl<'a> Chunk<'a> {
     /// Each is below the number of rows in that dimension.
     pub fn codes(&self, dimension: usize) -> &ScalarBuffer<u32> {
         self.codes[dimension].get_or_init(|| {
+            if let Codes::Mixed(digits) = &self.scan.frame.dimensions[dimension].0 {
+                return lanes::map(&self.mixed(digits), |code| code as u32);
+            }
             if let Some(runs) = self.is_in_order().then(|| self.runs(dimension)).flatten() {
                 return runs.expand();
             }
@@ -181,7 +212,7 @@ impl<'a> Chunk<'a> {
                     .selections
                     .iter()
                     .flat_map(|own| &own.mask)
-                    .fold(all.within(self.ranges), |runs, mask| runs.filter(mask)),
+                    .fold(self.unfiltered_runs(all), |runs, mask| runs.filter(mask)),
                 false => Runs::of_codes(self.codes(dimension)),
             }
         }))
@@ -194,31 +225,18 @@ impl<'a> Chunk<'a> {
 
     /// Those of the dimension that a column lies in.
     pub fn runs_of(&self, column: Column) -> Option<&Runs> {
-        self.runs(self.scan.frame.last_dimension_of(column)?)
+        self.runs(self.scan.frame.dimension_of(column)?)
     }
 
-    /// The next chunk's bits, of all that has been read of this one.
-    pub fn ahead(&self) -> Prefetcher<'_> {
-        let [Range { end, .. }] = self.ranges else { return Prefetcher::default() };
-        let frame = &self.scan.frame;
-        let mut packed = vec![];
-        for (column, ..) in self.vectors.0.borrow().iter() {
-            if let Some(ByRow::Stored(stored)) = frame.by_row(*column) {
-                packed.push(&stored.values);
-            }
-        }
-        let read = frame.dimensions.iter().zip(&self.all_codes).filter(|(_, codes)| codes.get().is_some());
-        packed.extend(read.flat_map(|((codes, _), _)| codes.packed()));
-        Prefetcher(packed.into_iter().map(|packed| packed.bits_of(*end, CHUNK_ROWS)).collect())
+    fn unfiltered_runs(&self, all: &Runs) -> Runs {
+        all.within(&self.range.clone().map_or_else(|| strips::ranges(self.strips), |rows| vec![rows]))
     }
 
     fn unfiltered_codes(&self, dimension: usize) -> ScalarBuffer<u32> {
         let frame = &self.scan.frame;
-        let (codes, _) = &frame.dimensions[dimension];
-        match (codes.digit(), self.ranges) {
-            (Some(Digit::Memory(codes)), [only]) => codes.slice(only.start, only.len()),
-            _ => in_ranges(self.ranges, frame.rows, |rows, buffer| codes.read(frame, rows, buffer)),
-        }
+        frame
+            .runs(dimension)
+            .map_or_else(|| frame.read_codes(dimension, self.strips), |all| self.unfiltered_runs(all).expand())
     }
 
     /// The rows in which a condition is true.

@@ -1,180 +1,128 @@
 //! How a frame's rows find their rows in a dimension.
 
-use std::ops::Range;
-
 use arrow::buffer::ScalarBuffer;
-use exact::{Expr, lanes};
+use exact::{Digit, Grain};
 
-use super::Frame;
-use super::ranges::RangeTest;
 use crate::runs::Runs;
-use crate::segment::Packed;
-use crate::table::compose;
+use crate::segment::{Packed, Unpacked};
+use crate::strips::{self, STRIP_ROWS, Strip};
 
-/// A row's code is the sum of some digits, each times its radix. The first radix is 1.
-#[derive(Clone, Debug)]
-pub struct Codes(pub(super) Vec<(Digit, u32)>);
+/// So many codes in memory tell how often all of them change.
+const SAMPLED_ROWS: usize = 256;
+/// Shorter cells than this cost more to find than they save, and shorter runs than that are taken for cells.
+const CELL_ROWS_MIN: f32 = 6.0;
+const RUN_ROWS_MIN: usize = 32;
 
+/// Cheap to clone.
 #[derive(Clone, Debug)]
-pub(super) enum Digit {
+pub enum Codes {
     Stored(Packed),
     Memory(ScalarBuffer<u32>),
     Runs(Runs),
     /// Each code below this in turn, over and over: the small side of a product.
     Cycle(u32),
-    /// What the table has at another dimension's code.
-    Recoded(Codes, ScalarBuffer<u32>),
-    /// 1 where the test holds, and otherwise 0.
-    Test(RangeTest),
-    /// A condition on plain columns: 0 for false, 1 for true and 2 for NULL.
-    Truth(Expr),
+    /// The number that has these digits, which are computed from the frame's other columns.
+    Mixed(Vec<Digit>),
 }
 
-impl From<Digit> for Codes {
-    fn from(digit: Digit) -> Codes {
-        Codes(vec![(digit, 1)])
-    }
-}
-
-impl From<Packed> for Codes {
-    fn from(codes: Packed) -> Codes {
-        Digit::Stored(codes).into()
-    }
+/// Where a reader of ascending strips has got to.
+#[derive(Default)]
+pub struct Cursor {
+    pub unpacked: Unpacked,
+    run: usize,
 }
 
 impl From<ScalarBuffer<u32>> for Codes {
     fn from(codes: ScalarBuffer<u32>) -> Codes {
-        Digit::Memory(codes).into()
+        Codes::Memory(codes)
     }
 }
 
 impl From<Runs> for Codes {
     fn from(runs: Runs) -> Codes {
-        Digit::Runs(runs).into()
+        Codes::Runs(runs)
     }
+}
+
+/// For values that change at this share of the rows.
+pub(super) fn grain(changes: f32) -> Grain {
+    if changes * CELL_ROWS_MIN <= 1.0 { Grain::Cell } else { Grain::Row }
 }
 
 impl Codes {
-    /// Its digit, if it has only one.
-    pub(super) fn digit(&self) -> Option<&Digit> {
-        if let [(digit, _)] = &self.0[..] { Some(digit) } else { None }
-    }
-
     /// The codes, if they are held as runs.
     pub fn runs(&self) -> Option<&Runs> {
-        if let Digit::Runs(runs) = self.digit()? { Some(runs) } else { None }
+        if let Codes::Runs(runs) = self { Some(runs) } else { None }
     }
 
-    /// With `new[code]` in the place of each code.
-    pub(super) fn recoded(&self, new: ScalarBuffer<u32>) -> Codes {
-        match self.digit() {
-            Some(Digit::Runs(runs)) => runs.recoded(&new).into(),
-            Some(Digit::Recoded(codes, earlier)) => Digit::Recoded(codes.clone(), compose(&new, earlier)).into(),
-            _ => Digit::Recoded(self.clone(), new).into(),
-        }
-    }
-
-    /// The stored bits that are read for it, as far as they are known.
-    pub(super) fn packed(&self) -> Vec<&Packed> {
-        let packed = self.0.iter().flat_map(|(digit, _)| match digit {
-            Digit::Stored(codes) => vec![codes],
-            Digit::Test(test) => vec![test.values()],
-            Digit::Recoded(codes, _) => codes.packed(),
-            Digit::Memory(_) | Digit::Runs(_) | Digit::Cycle(_) | Digit::Truth(_) => vec![],
-        });
-        packed.collect()
-    }
-
-    /// Whether it reads no plain column, and so can be [taken](Codes::take).
-    pub(super) fn stands_alone(&self) -> bool {
-        self.0.iter().all(|(digit, _)| match digit {
-            Digit::Stored(_) | Digit::Memory(_) | Digit::Runs(_) | Digit::Cycle(_) => true,
-            Digit::Recoded(codes, _) => codes.stands_alone(),
-            Digit::Test(_) | Digit::Truth(_) => false,
-        })
-    }
-
-    /// The codes of some rows, which ascend.
-    pub(super) fn take(&self, rows: &[u32]) -> ScalarBuffer<u32> {
-        let mut codes = vec![0; rows.len()];
-        for (digit, radix) in &self.0 {
-            let digits = match digit {
-                Digit::Stored(digits) => lanes::map(&digits.take(rows), |digit| digit as u32),
-                Digit::Memory(digits) => compose(digits, rows),
-                Digit::Runs(runs) => runs.take(rows),
-                Digit::Cycle(count) => rows.iter().map(|row| row % count).collect(),
-                Digit::Recoded(codes, new) => compose(new, &codes.take(rows)),
-                Digit::Test(_) | Digit::Truth(_) => unreachable!("computed codes cannot be taken"),
-            };
-            add_digits(&mut codes, &digits, *radix);
-        }
-        codes.into()
-    }
-
-    /// The codes of some of a frame's rows, in place of what the buffer held. The rows are whole blocks.
-    pub(super) fn read(&self, frame: &Frame, rows: Range<usize>, codes: &mut Vec<u32>) {
-        self.0[0].0.read(frame, rows.clone(), codes);
-        let mut digits = vec![];
-        for (digit, radix) in &self.0[1..] {
-            if let Digit::Test(test) = digit {
-                test.add_to(codes, rows.start, *radix);
-            } else {
-                digit.read(frame, rows.clone(), &mut digits);
-                add_digits(codes, &digits, *radix);
-            }
-        }
-    }
-}
-
-impl Digit {
-    fn read(&self, frame: &Frame, rows: Range<usize>, digits: &mut Vec<u32>) {
+    /// About the share of the rows whose code is not that of the row before.
+    pub fn changes(&self) -> f32 {
         match self {
-            Digit::Stored(stored) => stored.read_codes_into(rows.start, rows.len(), digits),
-            Digit::Memory(all) => all[rows].clone_into(digits),
-            Digit::Runs(runs) => {
-                let first = runs.run_at(rows.start, 0);
-                digits.resize(rows.len(), 0);
-                lanes::repeat(&runs.codes[first..], &runs.ends[first..], rows.start, digits);
+            Codes::Stored(codes) => codes.changes(),
+            Codes::Runs(runs) => runs.count() as f32 / runs.rows().max(1) as f32,
+            Codes::Memory(codes) => {
+                let pairs = codes[codes.len() / 2..].windows(2).take(SAMPLED_ROWS);
+                (1 + pairs.clone().filter(|pair| pair[0] != pair[1]).count()) as f32 / (1 + pairs.len()) as f32
             }
-            Digit::Cycle(count) => {
-                let first = rows.start as u32 % count;
-                digits.clear();
-                digits.extend((first..*count).chain(0..first).take(rows.len()));
-                while digits.len() < rows.len() {
-                    digits.extend_from_within(..digits.len().min(rows.len() - digits.len()));
+            Codes::Cycle(_) | Codes::Mixed(_) => 1.0,
+        }
+    }
+
+    pub(super) fn grain(&self) -> Grain {
+        match self {
+            Codes::Runs(runs) if runs.count() * RUN_ROWS_MIN <= runs.rows() => Grain::Run,
+            _ => grain(self.changes()),
+        }
+    }
+
+    /// Writes the codes of some rows, as [`strips::read`] does. Not for those that are computed.
+    pub(super) fn read(&self, strips: &[Strip], out: &mut [f64], cursor: &mut Cursor) {
+        if let Codes::Stored(codes) = self {
+            return codes.read_floats(strips, out, &mut cursor.unpacked);
+        }
+        strips::read(strips, out, |strips, out| match self {
+            Codes::Memory(codes) => convert(codes, strips, out),
+            Codes::Runs(runs) => repeat(runs, strips, out, &mut cursor.run),
+            Codes::Cycle(count) => {
+                for (strip, out) in strips.iter().zip(out.chunks_mut(STRIP_ROWS)) {
+                    let codes = (strip.start % count..*count).chain((0..*count).cycle());
+                    out.iter_mut().zip(codes).for_each(|(out, code)| *out = code.into());
                 }
             }
-            Digit::Recoded(codes, new) => {
-                codes.read(frame, rows, digits);
-                recode(digits, new);
+            Codes::Stored(_) | Codes::Mixed(_) => unreachable!("those are unpacked or computed"),
+        });
+    }
+}
+
+vectorised! {
+    fn convert(codes: &[u32], strips: &[Strip], out: &mut [f64]) {
+        strips::copy(codes, strips, out, |code| f64::from(code as i32));
+    }
+}
+
+vectorised! {
+    /// A whole strip of copies is written for each run, and the next run overwrites those that were too many.
+    fn repeat(runs: &Runs, strips: &[Strip], out: &mut [f64], last_run: &mut usize) {
+        let (codes, ends, mut run) = (&runs.codes[..], &runs.ends[..], *last_run);
+        for (at, strip) in strips.iter().enumerate() {
+            let first = at * STRIP_ROWS;
+            if ends[run] > strip.start + STRIP_ROWS as u32 {
+                out.as_chunks_mut().0[at] = [codes[run].into(); STRIP_ROWS];
+                continue;
             }
-            Digit::Test(test) => {
-                digits.clear();
-                digits.resize(rows.len(), 0);
-                test.add_to(digits, rows.start, 1);
+            if ends[run] <= strip.start {
+                run = runs.run_at(strip.start as usize, run);
             }
-            Digit::Truth(condition) => {
-                let ranges = std::slice::from_ref(&rows);
-                let truth = condition.evaluate(rows.len(), &|column| frame.read(column, ranges));
-                let truth = truth.expect("it cannot fail");
-                digits.clear();
-                digits.resize(rows.len(), 0);
-                truth.truths().set_indices().for_each(|row| digits[row] = 1);
-                (!&truth.present()).set_indices().for_each(|row| digits[row] = 2);
+            let mut row = 0;
+            loop {
+                out[first + row..][..STRIP_ROWS].fill(codes[run].into());
+                row = (ends[run] - strip.start) as usize;
+                if row > STRIP_ROWS || run + 1 == ends.len() {
+                    break;
+                }
+                run += 1;
             }
         }
-    }
-}
-
-vectorised! {
-    fn add_digits(codes: &mut [u32], digits: &[u32], radix: u32) {
-        codes.iter_mut().zip(digits).for_each(|(code, digit)| *code += digit * radix);
-    }
-}
-
-vectorised! {
-    fn recode(codes: &mut [u32], new: &[u32]) {
-        let Some(new) = lanes::clamped(new) else { return };
-        codes.iter_mut().for_each(|code| *code = new(*code));
+        *last_run = run;
     }
 }

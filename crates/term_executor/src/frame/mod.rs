@@ -1,50 +1,51 @@
 //! Factored rows, with the work that is still to be done on each.
 //!
 //! A frame is a [`Table`] whose own columns and codes may still be packed in a segment, and a list of *steps*: the
-//! `Extend`s and `Filter`s that could not be hoisted into a dimension. Steps run only when an operator scans the frame,
-//! a chunk at a time, so their results never leave the cache.
+//! `Extend`s and `Filter`s that could not be hoisted into a dimension. Steps run only when an operator reads the frame,
+//! in a kernel or else a chunk at a time, so their results never leave the cache.
 
-mod block;
 mod chunk;
 mod codes;
+mod digits;
+mod filter;
 mod hoist;
+mod kernel;
 mod partitions;
-mod pick;
 mod ranges;
 mod scan;
 
 use std::sync::Arc;
 
-use arrow::buffer::{BooleanBuffer, ScalarBuffer};
+use arrow::buffer::ScalarBuffer;
 use exact::{Column, Data, Expr, Result, Type, Value, Vector, lanes};
 
 use crate::context::Context;
 use crate::index::Index;
-use crate::integers::{self, Bounds, Integers};
-use crate::runs::{RowRanges, Runs};
-use crate::segment::{LoadOrdered, Packed, StoredColumn};
+use crate::integers::Integers;
+use crate::runs::Runs;
+use crate::segment::{LoadOrdered, StoredColumn};
+use crate::strips::RowSet;
 use crate::table::{Columns, Table};
-pub use block::{Block, Reads};
 pub use chunk::Chunk;
 pub use codes::Codes;
-use codes::Digit;
+pub use digits::Factor;
 pub use partitions::KeyRanges;
 use partitions::{Grouping, Windowing};
-use pick::SPARED_ONE_IN;
 pub use scan::Scan;
 
 /// The longest expression that is deferred.
 const DEFERRED_PARTS_MAX: usize = 24;
-/// The most copies of one frame that go through a plan.
-const COPIES_MAX: usize = 8;
+/// How many copies of one frame may go through a plan. More than the least need so many rows for each.
+const COPIES: std::ops::RangeInclusive<usize> = 8..=64;
+const ROWS_A_COPY: usize = 4096;
 
 /// Some rows on their way through a plan. Cheap to clone.
 #[derive(Clone)]
 pub struct Frame {
     /// Before any filter has dropped some.
     pub rows: usize,
-    /// The rows that are left, if a filter has skipped some runs. The others' codes mean nothing.
-    ranges: Option<RowRanges>,
+    /// The rows that are left, if a filter has been applied. The others' codes mean nothing.
+    kept: Option<RowSet>,
     /// The only rows before which a chunk may end, if some step needs whole key ranges.
     cuts: Option<ScalarBuffer<u32>>,
     /// How many frames, this one included, go through the plan with the same rows and steps.
@@ -59,8 +60,6 @@ pub struct Frame {
     deferred: Vec<(Column, Expr)>,
     /// Expressions that already have a column in some dimension.
     hoisted: Vec<(Expr, Column)>,
-    /// As [`Table::totals`].
-    totals: Vec<(Column, u128)>,
 }
 
 #[derive(Clone)]
@@ -97,23 +96,12 @@ impl From<Table> for Frame {
                 .into_iter()
                 .map(|dimension| (dimension.codes.into(), dimension.table))
                 .collect(),
-            totals: table.totals,
             ..Frame::new(table.rows)
         }
     }
 }
 
 impl FrameOperator {
-    fn can_fail(&self) -> bool {
-        match self {
-            FrameOperator::Extend(_, expr) | FrameOperator::Filter(expr) => expr.can_fail(),
-            FrameOperator::Group(grouping) => {
-                grouping.aggregates.iter().any(|(_, aggregate)| aggregate.argument.can_fail())
-            }
-            FrameOperator::Sift(..) | FrameOperator::LookUp(..) | FrameOperator::Window(_) => false,
-        }
-    }
-
     /// Whether what it makes of a row depends on the others, so that no filter may move past it.
     fn reads_neighbours(&self) -> bool {
         matches!(self, FrameOperator::Group(_) | FrameOperator::Window(_))
@@ -127,15 +115,20 @@ fn may_defer(value: &Expr) -> bool {
     value.is_quotient() && !value.can_fail() && parts <= DEFERRED_PARTS_MAX
 }
 
-fn first_rows(index: &Index, rows: usize, keys: &[Vector]) -> Vector {
-    Vector::narrow(lanes::map(&index.firsts(rows, keys), i64::from), Type::Int8, None)
+fn row_vector(rows: &[u32]) -> Vector {
+    Vector::narrow(lanes::map(rows, i64::from), Type::Int8, None)
+}
+
+/// A column that holds the numbers of rows.
+pub fn row_numbers(table: &Table, column: Column) -> ScalarBuffer<u32> {
+    lanes::map(&Integers::of(&table.vector(column)).expect("rows are integers").values, |row| row as u32)
 }
 
 impl Frame {
     pub fn new(rows: usize) -> Frame {
         Frame {
             rows,
-            ranges: None,
+            kept: None,
             cuts: None,
             copies: 1,
             is_stored: false,
@@ -144,7 +137,6 @@ impl Frame {
             steps: vec![],
             deferred: vec![],
             hoisted: vec![],
-            totals: vec![],
         }
     }
 
@@ -153,13 +145,18 @@ impl Frame {
         let mut frame = Frame::new(many.rows * few.rows);
         let ends = (1..=many.rows).map(|row| (row * few.rows) as u32).collect();
         frame.add_dimension(Runs::numbered(ends).into(), many);
-        frame.add_dimension(Digit::Cycle(few.rows as u32).into(), few);
+        frame.add_dimension(Codes::Cycle(few.rows as u32), few);
         frame
     }
 
     /// Into how many copies it may yet be made. Each runs the steps so far once more, and mostly for all rows.
     pub fn copies_max(&self) -> usize {
-        if self.steps.iter().any(FrameOperator::reads_neighbours) { 1 } else { (COPIES_MAX / self.copies).max(1) }
+        let most = (self.live_rows() / ROWS_A_COPY).clamp(*COPIES.start(), *COPIES.end());
+        if self.reads_neighbours() { 1 } else { (most / self.copies).max(1) }
+    }
+
+    fn reads_neighbours(&self) -> bool {
+        self.steps.iter().any(FrameOperator::reads_neighbours)
     }
 
     /// One of so many copies.
@@ -170,13 +167,18 @@ impl Frame {
     /// About how many values it keeps in memory.
     pub fn values_held(&self) -> usize {
         let columns = self.plain.iter().filter(|(_, plain)| matches!(plain, Plain::Memory(_))).count();
-        let codes = self.dimensions.iter().filter(|(codes, _)| matches!(codes.digit(), Some(Digit::Memory(_)))).count();
+        let codes = self.dimensions.iter().filter(|(codes, _)| matches!(codes, Codes::Memory(_))).count();
         self.rows * (columns + codes) + self.dimensions.iter().map(|(_, table)| table.rows).sum::<usize>()
     }
 
     /// How many rows a scan will read.
     pub fn live_rows(&self) -> usize {
-        self.ranges.as_ref().map_or(self.rows, |ranges| ranges.iter().map(ExactSizeIterator::len).sum())
+        self.kept.as_ref().map_or(self.rows, |kept| kept.count)
+    }
+
+    /// Which they are.
+    pub fn live(&self) -> RowSet {
+        self.kept.clone().unwrap_or_else(|| RowSet::of_ranges(std::iter::once(0..self.rows)))
     }
 
     pub fn add_stored(&mut self, column: Column, stored: &StoredColumn) {
@@ -185,7 +187,7 @@ impl Frame {
         } else if column.ty == Type::Bool && stored.valid.is_none() && stored.values.holds_codes(2) {
             // A truth is its own code, and as a dimension it can be hoisted over and grouped by.
             let truths = Vector::booleans([false, true].into_iter().collect(), None);
-            self.add_dimension(stored.values.clone().into(), Table::flat(2, [(column, truths)]));
+            self.add_dimension(Codes::Stored(stored.values.clone()), Table::flat(2, [(column, truths)]));
         } else {
             self.plain.push((column, Plain::Stored(stored.clone())));
         }
@@ -212,11 +214,11 @@ impl Frame {
         })
     }
 
-    /// Of a plain column in memory, whose digits these are.
-    pub fn bounds(&self, column: Column, digits: &Vector) -> Option<Bounds> {
-        Some(match (self.totals.iter().find(|(name, _)| *name == column), &digits.data) {
-            (Some(&(_, total)), &Data::Narrow { min, max, .. }) => Bounds { range: (min, max), total },
-            _ => integers::bounds(&Integers::of(digits)?.values),
+    /// What a step computes a column from.
+    fn computed(&self, column: Column) -> Option<&Expr> {
+        self.steps.iter().find_map(|step| match step {
+            FrameOperator::Extend(own, value) if *own == column => Some(value),
+            _ => None,
         })
     }
 
@@ -239,11 +241,6 @@ impl Frame {
         }
     }
 
-    /// A dimension's codes, if they are just as a segment has them.
-    pub fn stored_codes(&self, dimension: usize) -> Option<&Packed> {
-        if let Digit::Stored(codes) = self.dimensions[dimension].0.digit()? { Some(codes) } else { None }
-    }
-
     /// A dimension's codes, if they are held as runs.
     pub fn runs(&self, dimension: usize) -> Option<&Runs> {
         self.dimensions[dimension].0.runs()
@@ -254,22 +251,13 @@ impl Frame {
         !self.steps.is_empty()
     }
 
-    /// Whether its columns and codes are all there is to it: no row is dropped, and nothing is still to be computed.
-    pub fn is_settled(&self) -> bool {
-        self.steps.is_empty() && self.ranges.is_none()
-    }
-
     pub fn dimension_of(&self, column: Column) -> Option<usize> {
         self.dimensions.iter().position(|(_, table)| table.has(column))
     }
 
-    /// Of the dimensions that have a column, the one with the longest runs.
-    pub fn last_dimension_of(&self, column: Column) -> Option<usize> {
-        self.dimensions.iter().rposition(|(_, table)| table.has(column))
-    }
-
     pub fn extend(&mut self, column: Column, value: &Expr, context: &mut Context) {
-        match self.hoist(value, context) {
+        let hoisted = self.hoist(value, context);
+        match self.with_branch_step(hoisted, context) {
             Expr::Literal(value, ty) => {
                 self.plain.push((column, Plain::Memory(Vector::constant(value, ty, self.rows))))
             }
@@ -310,24 +298,32 @@ impl Frame {
     pub fn look_up(&mut self, index: &Arc<Index>, keys: Vec<Column>, context: &mut Context) -> Column {
         let partner = context.fresh.column(Type::Int8);
         let varying = Vec::from_iter(keys.iter().copied().filter(|key| self.constant(*key).is_none()));
-        let constants = Vec::from_iter(keys.iter().map(|key| Some((self.constant(*key)?.clone(), key.ty))));
+        let constants =
+            Vec::from_iter(keys.iter().map(|key| Some(Vector::constant(self.constant(*key)?.clone(), key.ty, 1))));
+        // Each key is found in the index where it lives, so that only small numbers are ever crossed.
+        let mut number = |(place, key): (usize, &Column)| {
+            let key = self.in_dimension(&(*key).into(), context)?;
+            let dimension = self.dimension_of(key)?;
+            let (home, column) = (self.dimensions[dimension].1.home(&[key].into()), context.fresh.column(Type::Int8));
+            let numbers = lanes::map(&index.numbers(place, &home.vector(key)), |number| i64::from(number as i32));
+            home.columns.push((column, Vector::narrow(numbers, column.ty, None)));
+            Some(column)
+        };
+        let numbers: Option<Vec<Column>> =
+            keys.iter().enumerate().filter(|(_, key)| varying.contains(key)).map(&mut number).collect();
         let look_up_in = |home: &Table, names: &[Column]| {
             let mut names = names.iter();
-            let key = |constant: &Option<(Value, Type)>| match constant {
-                Some((value, ty)) => Vector::constant(value.clone(), *ty, home.rows),
-                None => home.vector(*names.next().expect("each key that varies has a name")),
+            let numbers = |(place, constant): (usize, &Option<Vector>)| match constant {
+                Some(value) => vec![index.numbers(place, value)[0]; home.rows].into(),
+                None => row_numbers(home, *names.next().expect("each key that varies has a name")),
             };
-            first_rows(index, home.rows, &Vec::from_iter(constants.iter().map(key)))
+            row_vector(&index.firsts_of(home.rows, constants.iter().enumerate().map(numbers)))
         };
-        if varying.is_empty() && !keys.is_empty() {
+        if varying.is_empty() {
             self.extend(partner, &Expr::Literal(look_up_in(&Table::new(1), &[]).value(0), partner.ty), context);
-        } else if let Some((dimension, names)) = self.unite(&varying, context) {
+        } else if let Some((dimension, names)) = numbers.and_then(|numbers| self.unite(&numbers, context)) {
             let home = self.dimensions[dimension].1.home(&names.iter().copied().collect());
             home.columns.push((partner, look_up_in(home, &names)));
-            context.trace.dimension_joins += 1;
-        } else if let ([], Some((_, dimension))) = (&keys[..], self.dimensions.first_mut()) {
-            let home = dimension.home(&Columns::new());
-            home.columns.push((partner, look_up_in(home, &[])));
             context.trace.dimension_joins += 1;
         } else {
             self.steps.push(FrameOperator::LookUp(partner, index.clone(), keys));
@@ -335,68 +331,10 @@ impl Frame {
         partner
     }
 
-    /// Of the columns that the conditions read, only those that are `needed` may be asked for afterwards.
-    pub fn filter_all(&mut self, conditions: &[Expr], needed: &Columns, context: &mut Context) {
-        for (index, condition) in conditions.iter().enumerate() {
-            let Some(rows) = self.few_in_ranges(condition) else {
-                self.filter_each(condition, context);
-                continue;
-            };
-            if self.steps.is_empty() && self.deferred.is_empty() && index + 1 == conditions.len() {
-                self.plain.retain(|(column, _)| needed.contains(column));
-            }
-            self.pick(rows, context);
-        }
-    }
-
-    pub fn filter(&mut self, condition: &Expr, context: &mut Context) {
-        match self.few_in_ranges(condition) {
-            Some(rows) => self.pick(rows, context),
-            None => self.filter_each(condition, context),
-        }
-    }
-
-    fn filter_each(&mut self, condition: &Expr, context: &mut Context) {
-        match self.hoist(condition, context) {
-            Expr::Literal(Value::Bool(true), _) => {}
-            Expr::Literal(..) if self.can_pick() => self.pick(vec![], context),
-            Expr::Column(column)
-                if self.can_filter_first() && self.skip_runs(column, self.rows / SPARED_ONE_IN, context) => {}
-            Expr::Column(column) if let Some(rows) = self.few_with(column) => self.pick(rows, context),
-            condition => self.steps.push(FrameOperator::Filter(condition)),
-        }
-    }
-
-    /// Takes out the filters that read only a dimension, as which of its rows pass, for the caller to apply last.
-    /// None is taken if the rejected rows could make the caller fail, and none that rejects most if they cost it anything.
-    pub fn take_filters(
-        &mut self,
-        mut rejected_rows_cost: bool,
-        mut is_guard: bool,
-        may_take: impl Fn(usize) -> bool,
-    ) -> Vec<(usize, BooleanBuffer)> {
-        let mut filters = vec![];
-        for index in (0..self.steps.len()).rev() {
-            if !is_guard
-                && let FrameOperator::Filter(Expr::Column(column)) = self.steps[index]
-                && let Some(dimension) = self.dimension_of(column).filter(|own| may_take(*own))
-                && let passing = self.dimensions[dimension].1.vector(column).truths()
-                && (!rejected_rows_cost || passing.count_set_bits() * 2 >= passing.len())
-            {
-                filters.push((dimension, passing));
-                self.steps.remove(index);
-            } else {
-                (is_guard, rejected_rows_cost) =
-                    (is_guard || self.steps[index].can_fail() || self.steps[index].reads_neighbours(), true);
-            }
-        }
-        filters
-    }
-
     /// Runs the steps, and writes what is needed of the rows that pass to memory.
     pub fn settle(mut self, needed: &Columns, context: &mut Context) -> Result<Table> {
         self.compute_deferred(needed);
-        match self.as_table() {
+        match self.as_table(needed) {
             Some(table) => Ok(table.project(needed)),
             None => self.settle_some(needed, usize::MAX, context, |_| {}),
         }
@@ -441,14 +379,15 @@ impl Frame {
     }
 
     /// The frame as it is, if there is nothing to run or unpack.
-    fn as_table(&self) -> Option<Table> {
-        let mut table = self.is_settled().then(|| Table::new(self.rows))?;
+    fn as_table(&self, needed: &Columns) -> Option<Table> {
+        let mut table = (self.steps.is_empty() && self.kept.is_none()).then(|| Table::new(self.rows))?;
         for (column, plain) in &self.plain {
             let Plain::Memory(vector) = plain else { return None };
             table.columns.push((*column, vector.clone()));
         }
-        for (codes, dimension) in &self.dimensions {
-            let Digit::Memory(codes) = codes.digit()? else { return None };
+        for (codes, dimension) in self.dimensions.iter().filter(|(_, own)| needed.iter().any(|column| own.has(*column)))
+        {
+            let Codes::Memory(codes) = codes else { return None };
             table.attach(codes.clone(), dimension.clone());
         }
         Some(table)

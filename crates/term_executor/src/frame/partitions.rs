@@ -22,7 +22,7 @@ use arrow::array::BooleanBufferBuilder;
 use arrow::buffer::BooleanBuffer;
 use exact::{Aggregate, Column, Result, SortedRows, Type, Vector, lanes};
 
-use super::{ByRow, Chunk, Digit, Frame, FrameOperator};
+use super::{ByRow, Chunk, Codes, Frame, FrameOperator};
 use crate::context::Context;
 use crate::numbering::{Keys, Numbered};
 use crate::runs::Runs;
@@ -71,7 +71,7 @@ impl Frame {
     /// The key ranges by those of the keys that lie in a dimension of runs.
     pub fn key_ranges(&mut self, keys: &Columns) -> Option<KeyRanges> {
         for (codes, table) in &mut self.dimensions {
-            if let Some(Digit::Memory(own)) = codes.digit()
+            if let Codes::Memory(own) = codes
                 && keys.iter().any(|key| table.has(*key))
                 && own.is_sorted()
             {
@@ -140,7 +140,7 @@ impl Frame {
 
     /// How many rows the small side of a product has, if they all differ in some of these keys, and those keys.
     pub fn cycle_rows(&self, keys: &Columns) -> Option<(usize, Columns)> {
-        let (_, table) = self.dimensions.iter().find(|(codes, _)| matches!(codes.digit(), Some(Digit::Cycle(_))))?;
+        let (_, table) = self.dimensions.iter().find(|(codes, _)| matches!(codes, Codes::Cycle(_)))?;
         let own: Columns = keys.iter().copied().filter(|key| table.has(*key)).collect();
         table.classes(&own).ids.is_none().then_some((table.rows, own))
     }
@@ -158,7 +158,7 @@ impl Frame {
 
     /// Whether the stored columns show that each row comes strictly before the next of its run.
     fn ascends_within(&self, runs: &Runs, keys: &[SortKey]) -> bool {
-        if self.rows == 0 || self.steps.iter().any(FrameOperator::reads_neighbours) {
+        if self.rows == 0 || self.reads_neighbours() {
             return false;
         }
         let mut ties = runs.with_next();

@@ -9,12 +9,10 @@ use exact::{Column, Expr, Function, Type, Value};
 
 use super::{Frame, Plain};
 use crate::integers;
-use crate::segment::{BLOCK_ROWS, Between, LoadOrdered, Packed, prefetch};
+use crate::segment::{BLOCK_ROWS, LoadOrdered, Packed, prefetch};
 
 /// With more ranges than this in a block's zone, a sieve beats trying each.
 const RANGES_TRIED_MAX: usize = 3;
-/// With more ranges than that, at most one in so many rows should have to be looked up among them.
-const SEARCHED_ONE_IN: usize = 64;
 /// A search asks for the bits of a block this many before it reads them.
 const BLOCKS_AHEAD: usize = 4;
 const SIEVE_SLOTS: usize = 1 << 17;
@@ -50,38 +48,17 @@ impl RangeTest {
         Some(RangeTest { values: stored.values.clone(), load_ordered, ranges, outside, sieve: OnceLock::new() })
     }
 
-    pub fn values(&self) -> &Packed {
-        &self.values
-    }
-
     /// The rows that pass, unless they are more than `limit`.
     pub fn rows(&self, limit: usize) -> Option<Vec<u32>> {
-        let runs = self.runs(limit, limit)?;
+        let runs = self.runs(limit)?;
         Some(match &self.load_ordered {
             Some(load_ordered) => load_ordered.rows_ranked(&load_ordered.ranks_of(&runs)),
             None => runs.into_iter().flatten().collect(),
         })
     }
 
-    /// The same test, on values that are in the order of the rows.
-    pub fn by_row(self) -> RangeTest {
-        let Some(load_ordered) = self.load_ordered.clone() else { return self };
-        let (outside, inside) = (self.outside, RangeTest { outside: false, load_ordered: None, ..self });
-        // Each run of places is a range in every block of ranks. Beyond a few, each row that passes is searched for.
-        let is_cheap = |places: &Vec<Range<u32>>| {
-            places.len() <= RANGES_TRIED_MAX
-                || places.iter().map(Range::len).sum::<usize>() * SEARCHED_ONE_IN <= inside.values.len()
-        };
-        let Some(places) = inside.runs(usize::MAX, inside.values.blocks().len()).filter(is_cheap) else {
-            return RangeTest { values: load_ordered.by_row().values.clone(), outside, ..inside };
-        };
-        let ranges = load_ordered.ranks_of(&places).into_iter().map(|run| (run.start.into(), i64::from(run.end) - 1));
-        let (values, ranges) = (load_ordered.order.ranks.clone(), union(ranges.collect()));
-        RangeTest { values, ranges, outside, load_ordered: None, sieve: OnceLock::new() }
-    }
-
-    /// The runs of `values` that pass, unless they are too many or too long.
-    fn runs(&self, rows_max: usize, runs_max: usize) -> Option<Vec<Range<u32>>> {
+    /// The runs of `values` that pass, unless they are too long.
+    fn runs(&self, rows_max: usize) -> Option<Vec<Range<u32>>> {
         let mut guess = 0;
         let zone = |index| {
             let near = self.near(index, guess);
@@ -106,51 +83,14 @@ impl RangeTest {
                     _ => runs.push(run),
                 }
             });
-            (count <= rows_max && runs.len() <= runs_max).then_some(())?;
+            (count <= rows_max).then_some(())?;
         }
         Some(runs)
-    }
-
-    /// Adds `radix` to the codes of the rows that pass. The codes are of rows from `start`, where a block begins.
-    pub fn add_to(&self, codes: &mut [u32], start: usize, radix: u32) {
-        let (base, step) = self.steps(radix);
-        let mut values = vec![];
-        for (codes, index) in codes.chunks_mut(BLOCK_ROWS).zip(start / BLOCK_ROWS..) {
-            let near = self.near(index, 0);
-            if let Ok(codes) = <&mut [u32; BLOCK_ROWS]>::try_from(&mut *codes)
-                && self.values.bits(index).is_some()
-                && self.is_scattered(index, near.clone())
-            {
-                if self.outside {
-                    add(codes, base);
-                }
-                for range in &self.ranges[near] {
-                    add_between(codes, self.values.between(index, *range).expect("it has bits"), step);
-                }
-            } else if self.is_scattered(index, near.clone()) && !self.values.blocks()[index].ascends() {
-                add(codes, base);
-                self.values.read_block(index, &mut values);
-                self.ranges[near].iter().for_each(|range| add_inside(codes, &values, *range, step));
-            } else {
-                self.passing(index, near, &mut |run| add(&mut codes[run], radix));
-            }
-        }
-    }
-
-    /// What it adds to a code outside the ranges, and what more inside.
-    fn steps(&self, radix: u32) -> (u32, u32) {
-        if self.outside { (radix, radix.wrapping_neg()) } else { (0, radix) }
     }
 
     fn covers(&self, (low, high): (i64, i64), index: usize) -> bool {
         let block = &self.values.blocks()[index];
         low <= block.min && block.max <= high
-    }
-
-    /// Whether a block's rows are in and out of a few ranges in no order, so that there are no runs to speak of.
-    fn is_scattered(&self, index: usize, near: Range<usize>) -> bool {
-        (1..=RANGES_TRIED_MAX).contains(&near.len())
-            && !self.ranges[near].iter().any(|range| self.covers(*range, index))
     }
 
     /// The ranges that reach into a block's zone. In a column that ascends, the last block's first is a good `guess`.
@@ -213,29 +153,6 @@ fn partition_near<T>(items: &[T], guess: usize, before: impl Fn(&T) -> bool) -> 
         place <= items.len() && items[..place].last().is_none_or(&before) && !items.get(place).is_some_and(&before)
     };
     (guess..guess + 2).find(is_point).unwrap_or_else(|| items.partition_point(&before))
-}
-
-vectorised! {
-    fn add(codes: &mut [u32], radix: u32) {
-        codes.iter_mut().for_each(|code| *code += radix);
-    }
-}
-
-vectorised! {
-    fn add_between(codes: &mut [u32; BLOCK_ROWS], between: Between, step: u32) {
-        let Between { bits, low, span } = between;
-        bits.for_each(|row, distance| {
-            codes[row] = codes[row].wrapping_add(if distance.wrapping_sub(low) <= span { step } else { 0 });
-        });
-    }
-}
-
-vectorised! {
-    fn add_inside(codes: &mut [u32], values: &[i64], range: (i64, i64), step: u32) {
-        for (code, value) in codes.iter_mut().zip(values) {
-            *code = code.wrapping_add(if (range.0 <= *value) & (*value <= range.1) { step } else { 0 });
-        }
-    }
 }
 
 /// The values of `column`, which is never NULL, for which the condition is true. For all others it is false.

@@ -6,15 +6,16 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use algebra::{SortKey, Thresholds};
-use exact::{Column, Floats, Result, Vector};
+use arrow::buffer::ScalarBuffer;
+use exact::{Column, Floats, Result, Vector, lanes};
 
-use super::{ByRow, Chunk, Digit, Frame, FrameOperator, first_rows};
+use super::{ByRow, Chunk, Codes, Frame, FrameOperator, row_vector};
 use crate::Batch;
 use crate::context::Context;
-use crate::runs::RowRanges;
 use crate::segment::BLOCK_ROWS;
 use crate::sort::Ordinals;
-use crate::table::Dimension;
+use crate::strips::{self, STRIP_ROWS, Strip};
+use crate::table::compose;
 
 /// Enough rows to dwarf what each chunk costs, and few enough for several columns to stay in the cache.
 pub(super) const CHUNK_ROWS: usize = 16 * BLOCK_ROWS;
@@ -29,7 +30,7 @@ const TESTED_PER_LIVE_ROW_MAX: usize = 4;
 pub struct Scan {
     pub(super) frame: Frame,
     /// Each chunk's rows.
-    chunks: Vec<RowRanges>,
+    chunks: Vec<Vec<Strip>>,
     /// Columns of nested dimensions, brought up to the outermost so that a row needs one look-up.
     flattened: RefCell<BTreeMap<Column, Vector>>,
     /// The same as floats, if they can be.
@@ -40,14 +41,8 @@ pub struct Scan {
 
 impl Scan {
     /// Of the rows that the frame has left.
-    pub fn new(mut frame: Frame, thresholds: Thresholds) -> Scan {
-        frame.add_coarser_runs();
-        let all = 0..frame.rows;
-        let chunks = cut(
-            frame.ranges.as_deref().unwrap_or(std::slice::from_ref(&all)),
-            frame.cuts.as_deref(),
-            thresholds.shrink(frame.chunk_rows()),
-        );
+    pub fn new(frame: Frame, thresholds: Thresholds) -> Scan {
+        let chunks = cut(&frame.live().strips, frame.cuts.as_deref(), thresholds.shrink(frame.chunk_rows()));
         Scan { frame, chunks, flattened: RefCell::default(), floats: RefCell::default(), ordinals: RefCell::default() }
     }
 
@@ -75,7 +70,7 @@ impl Scan {
 
     /// The same as floats, if it can be.
     pub(super) fn floats(&self, dimension: usize, column: Column) -> Option<Arc<Floats>> {
-        let make = || Floats::of(&self.flattened(dimension, column)).map(Arc::new);
+        let make = || self.frame.dimensions[dimension].1.floats(column).map(Arc::new);
         self.floats.borrow_mut().entry(column).or_insert_with(make).clone()
     }
 
@@ -95,24 +90,28 @@ impl Scan {
     }
 
     /// Visits each chunk that has rows.
-    pub fn for_each(&self, context: &mut Context, mut visit: impl FnMut(&Chunk) -> Result<()>) -> Result<()> {
+    pub fn for_each(
+        &self,
+        context: &mut Context,
+        mut visit: impl FnMut(&Chunk, &mut Context) -> Result<()>,
+    ) -> Result<()> {
         self.indices().try_for_each(|index| {
             let chunk = self.chunk_within(index, context)?;
-            if chunk.rows() > 0 { visit(&chunk) } else { Ok(()) }
+            if chunk.rows() > 0 { visit(&chunk, context) } else { Ok(()) }
         })
     }
 
     /// The share of the middle chunk's rows that the steps leave.
     pub fn sampled_share(&self, context: &mut Context) -> Result<f64> {
         let middle = self.chunks.len() / 2;
-        let Some(ranges) = self.chunks.get(middle) else { return Ok(0.0) };
-        let rows = ranges.iter().map(Range::len).sum::<usize>().max(1);
+        let Some(strips) = self.chunks.get(middle) else { return Ok(0.0) };
+        let rows = strips::count(strips);
         Ok(self.chunk_within(middle, context)?.rows() as f64 / rows as f64)
     }
 
     /// A chunk, if there is memory for it. A key range may make it far larger than chunks should be.
     pub(super) fn chunk_within(&self, index: usize, context: &mut Context) -> Result<Chunk<'_>> {
-        let rows = self.chunks[index].iter().map(Range::len).sum::<usize>();
+        let rows = strips::count(&self.chunks[index]);
         let excess = rows.saturating_sub(2 * self.frame.chunk_rows());
         context.for_segment(|context| context.claim(excess, self.frame.steps.len()))?;
         self.chunk(index)
@@ -129,7 +128,7 @@ impl Scan {
                     let mut truths = chunk.truths(condition)?;
                     while truths.count_set_bits() * TESTED_PER_LIVE_ROW_MAX >= truths.len()
                         && let Some(FrameOperator::Filter(next)) =
-                            steps.next_if(|next| matches!(next, FrameOperator::Filter(_)) && !next.can_fail())
+                            steps.next_if(|next| matches!(next, FrameOperator::Filter(next) if !next.can_fail()))
                     {
                         truths = &truths & &chunk.truths(next)?;
                     }
@@ -141,7 +140,7 @@ impl Scan {
                 FrameOperator::Sift(index, key) => chunk.keep(&index.sift(&chunk.vector(*key))),
                 FrameOperator::LookUp(column, index, keys) => {
                     let keys = Vec::from_iter(keys.iter().map(|key| chunk.vector(*key)));
-                    chunk.define(*column, first_rows(index, chunk.rows(), &keys));
+                    chunk.define(*column, row_vector(&index.firsts(chunk.rows(), &keys)));
                 }
             }
             if chunk.rows() == 0 {
@@ -153,48 +152,42 @@ impl Scan {
 }
 
 /// The same rows, about so many at a time. With `cuts`, a chunk goes on until the next of those.
-fn cut(ranges: &[Range<usize>], cuts: Option<&[u32]>, chunk_rows: usize) -> Vec<RowRanges> {
+fn cut(strips: &[Strip], cuts: Option<&[u32]>, chunk_rows: usize) -> Vec<Vec<Strip>> {
     let next_cut =
         |row: usize| cuts.map_or(row, |cuts| cuts[cuts.partition_point(|cut| (*cut as usize) < row)] as usize);
-    let mut chunks: Vec<RowRanges> = vec![];
+    let mut chunks: Vec<Vec<Strip>> = vec![];
     let mut room = 0;
     // Where the last chunk ends, once that is known.
     let mut chunk_end = Some(0);
-    for mut range in ranges.iter().cloned() {
-        while !range.is_empty() {
-            if chunk_end.take_if(|end| *end <= range.start).is_some() {
+    let mut rest = strips;
+    while let Some(mut strip) = rest.split_off_first().copied() {
+        while strip.mask != 0 {
+            if chunk_end.take_if(|end| *end <= strip.span().start).is_some() {
                 chunks.push(vec![]);
                 room = chunk_rows;
             }
-            if chunk_end.is_none() && range.len() >= room {
-                chunk_end = Some(next_cut(range.start + room));
+            if chunk_end.is_none() && strip.count() >= room {
+                chunk_end = Some(next_cut(strip.span().start + room));
             }
-            let end = chunk_end.map_or(range.end, |end| end.min(range.end));
-            chunks.last_mut().expect("one was begun").push(range.start..end);
-            room = room.saturating_sub(end - range.start);
-            range.start = end;
+            let rows = chunk_end.map_or(STRIP_ROWS, |end| STRIP_ROWS.min(end - strip.start as usize));
+            let part = Strip { mask: strip.mask & u32::MAX >> (STRIP_ROWS - rows), ..strip };
+            chunks.last_mut().expect("one was begun").push(part);
+            room = room.saturating_sub(part.count());
+            strip.mask ^= part.mask;
+        }
+        // These cannot fill the chunk.
+        let (sure, later) = rest.split_at(rest.len().min(room.saturating_sub(1) / STRIP_ROWS));
+        if chunk_end.is_none() && !sure.is_empty() {
+            chunks.last_mut().expect("one was begun").extend_from_slice(sure);
+            (room, rest) = (room - strips::count(sure), later);
         }
     }
     chunks
 }
 
 impl Frame {
-    /// Adds once more each nested dimension whose codes come in runs, such as the customers within their months. What it
-    /// decides then changes far less often, and is looked up in a smaller table.
-    pub fn add_coarser_runs(&mut self) {
-        let mut next = 0;
-        while let Some((codes, table)) = self.dimensions.get(next) {
-            let coarser = |nested: &Dimension| {
-                Some((codes.runs()?.coarsened(nested.runs.as_ref()?)?.into(), nested.table.clone()))
-            };
-            let coarser = Vec::from_iter(table.dimensions.iter().filter_map(coarser));
-            self.dimensions.extend(coarser);
-            next += 1;
-        }
-    }
-
     fn chunk_rows(&self) -> usize {
-        let is_product = self.dimensions.iter().any(|(codes, _)| matches!(codes.digit(), Some(Digit::Cycle(_))));
+        let is_product = self.dimensions.iter().any(|(codes, _)| matches!(codes, Codes::Cycle(_)));
         match is_product {
             true => PRODUCT_CHUNK_ROWS,
             false if self.steps.iter().any(FrameOperator::reads_neighbours) => PARTITIONED_CHUNK_ROWS,
@@ -202,14 +195,32 @@ impl Frame {
         }
     }
 
-    /// A plain column's values in some ranges of rows, one after another.
-    pub(super) fn read(&self, column: Column, ranges: &[Range<usize>]) -> Vector {
-        match (self.by_row(column).expect("the plan defines the column"), ranges) {
-            (ByRow::Stored(stored), _) => stored.read_ranges(ranges),
-            (ByRow::Memory(vector), [only]) => vector.slice(only.start, only.len()),
-            (ByRow::Memory(vector), _) => {
-                vector.take(&ranges.iter().flat_map(|range| range.start as u32..range.end as u32).collect::<Vec<_>>())
+    /// A plain column's values in some rows.
+    pub(super) fn read(&self, column: Column, strips: &[Strip]) -> Vector {
+        if let Some(super::Plain::LoadOrdered(load_ordered)) = self.plain(column)
+            && load_ordered.are_few(self.live_rows())
+        {
+            return load_ordered.take(&strips::rows(strips));
+        }
+        match (self.by_row(column).expect("the plan defines the column"), strips::one_range(strips)) {
+            (ByRow::Stored(stored), _) => stored.read_strips(strips),
+            (ByRow::Memory(vector), Some(rows)) => vector.slice(rows.start, rows.len()),
+            (ByRow::Memory(vector), None) => vector.take(&strips::rows(strips)),
+        }
+    }
+
+    /// Likewise a dimension's codes, unless they are runs or are computed.
+    pub(super) fn read_codes(&self, dimension: usize, strips: &[Strip]) -> ScalarBuffer<u32> {
+        match (&self.dimensions[dimension].0, strips::one_range(strips)) {
+            (Codes::Stored(codes), _) => lanes::map(&codes.read_strips(strips), |code| code as u32),
+            (Codes::Memory(codes), Some(rows)) => codes.slice(rows.start, rows.len()),
+            (Codes::Memory(codes), None) => compose(codes, &strips::rows(strips)),
+            (&Codes::Cycle(count), Some(rows)) => {
+                let codes = Vec::from_iter(0..count).repeat(rows.len() / count as usize + 2);
+                ScalarBuffer::from(codes).slice(rows.start % count as usize, rows.len())
             }
+            (Codes::Cycle(count), None) => strips::rows(strips).iter().map(|row| row % count).collect(),
+            (Codes::Runs(_) | Codes::Mixed(_), _) => unreachable!("a chunk works those out"),
         }
     }
 }

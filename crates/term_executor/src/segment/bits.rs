@@ -12,15 +12,6 @@ pub struct Bits<'a> {
     width: usize,
 }
 
-/// Whether such a block's values lie in a range.
-#[derive(Clone, Copy)]
-pub struct Between<'a> {
-    pub bits: Bits<'a>,
-    /// The least distance that passes, and by how much the greatest exceeds it.
-    pub low: u32,
-    pub span: u32,
-}
-
 impl<'a> Bits<'a> {
     #[inline(always)]
     pub(super) fn new(min: i64, plane: &'a Plane) -> Bits<'a> {

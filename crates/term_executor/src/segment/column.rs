@@ -8,12 +8,10 @@
 //! a product of many rates   digits  the low 64 bits, and `high` for what lies above them
 //! ```
 
-use std::ops::Range;
-
 use arrow::buffer::{NullBuffer, ScalarBuffer};
 use exact::{Data, Type, Vector, lanes};
 
-use super::packed::{BLOCK_ROWS, Packed, Packer, in_ranges};
+use super::packed::{BLOCK_ROWS, Packed, Packer};
 use crate::integers::Integers;
 
 /// With so many rows for each value in a column's range, it pays to flag those that occur.
@@ -43,26 +41,9 @@ impl StoredColumn {
         self.parts().count() == 1
     }
 
-    /// The scale of `values` and the places that all rows show, if those two say all about every row.
-    pub fn uniform_scale(&self) -> Option<(u16, u16)> {
-        (self.valid.is_none() && self.high.is_none()).then_some(())?;
-        let Some((scale, places)) = &self.places else { return Some((self.ty.scale(), self.ty.scale())) };
-        let (fewest, most) = places.range();
-        (fewest == most).then_some((*scale, most as u16))
-    }
-
     /// `len` rows from `start`, where a block begins.
     pub fn read(&self, start: usize, len: usize) -> Vector {
         self.vector(self.values.range_of(start, len), |packed| packed.read(start, len).into())
-    }
-
-    /// The rows of some ranges, one after another.
-    pub fn read_ranges(&self, ranges: &[Range<usize>]) -> Vector {
-        let start = ranges[0].start;
-        let range = self.values.range_of(start, ranges[ranges.len() - 1].end - start);
-        self.vector(range, |packed| {
-            in_ranges(ranges, packed.len(), |rows, values| packed.read_into(rows.start, rows.len(), values))
-        })
     }
 
     pub fn take(&self, rows: &[u32]) -> Vector {
@@ -123,7 +104,7 @@ impl StoredColumn {
         vec![self.vector(self.values.range(), ends)]
     }
 
-    fn vector(&self, range: (i64, i64), read: impl Fn(&Packed) -> ScalarBuffer<i64>) -> Vector {
+    pub(super) fn vector(&self, range: (i64, i64), read: impl Fn(&Packed) -> ScalarBuffer<i64>) -> Vector {
         let valid = self.valid.as_ref().map(&read);
         let nulls = valid.map(|valid| NullBuffer::new(lanes::test(&valid, |valid| valid != 0)));
         let nulls = nulls.filter(|nulls| nulls.null_count() > 0);

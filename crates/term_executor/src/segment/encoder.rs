@@ -3,14 +3,16 @@
 //! Rows are only packed as they come. When a segment is full, it is factored with all its rows at hand. Some columns
 //! become a dimension if their distinct rows are few, and a column that is nearly unique stays plain.
 //!
-//! The keys of the runs come first: as many of them, from the first on, as leave a few terms to a run. Then each of the
-//! layout's other dimensions is tried, whole and else column by column. For terms that are single calls,
+//! The keys of the runs come first: the leading one, and as many more as leave the runs long. Then the columns of each of
+//! the layout's other dimensions are kept together only where that hardly adds to their rows, as with a customer and its
+//! region. Small tables are the quickest to look up in, and a number that decides nothing else needs none. For terms
+//! that are single calls,
 //!
 //! ```text
 //! runs: customer_id, month        dimensions: [customer_id, region, plan_id], [month], [call_id, seconds, kind]
 //! ```
 //!
-//! becomes a run for each (customer, month), a code for (seconds, kind), and a plain `call_id`.
+//! becomes a run for each customer, a code each for the month and the kind, and a plain `seconds` and `call_id`.
 
 use bytes::Bytes;
 use exact::{Type, Vector, lanes};
@@ -28,6 +30,12 @@ use crate::{Batch, Summary};
 
 /// A dimension pays for its codes only if its rows are used this often on average.
 const USES_PER_ROW_MIN: usize = 3;
+/// A further key of the runs must leave them this long, unless a window reads them. Otherwise it only makes cells.
+const SPLIT_RUN_ROWS_MIN: usize = 256;
+/// Columns that have nothing to do with each other share a dimension of up to so many rows, which lies in registers.
+const SMALL_ROWS: usize = 16;
+/// A plan can make a dimension of a plain column at any time, if it has this many rows for each value in its range.
+const ROWS_A_PLAIN_VALUE_MIN: u64 = 32;
 /// The dimension of the runs nests one deeper for each group of keys, and the format bounds that.
 const RUN_LEVELS_MAX: usize = 8;
 /// Wide rows fill a segment before [`SEGMENT_ROWS_MAX`] does. Sorting one within its runs takes 12 bytes a term more.
@@ -137,7 +145,7 @@ impl Encoder {
         }
         self.summary.rows += rows as u64;
         let terms = table(members, rows, None, &mut self.summary);
-        format::write(&self.types, &if has_runs { into_runs(terms, 0, &self.layout.runs, &self.types) } else { terms })
+        format::write(&self.types, &if has_runs { into_runs(terms, 0, &self.layout, &self.types) } else { terms })
     }
 }
 
@@ -196,6 +204,9 @@ impl Member {
     }
 }
 
+/// Each row's code, and the first row with each code.
+type Numbers = (Packed, Vec<u32>);
+
 struct Factoring {
     rows: usize,
     /// By position.
@@ -208,13 +219,16 @@ impl Factoring {
     /// The dimension of the runs, with all columns that its keys decide.
     fn runs(&mut self, layout: &Layout) -> Option<Member> {
         let dimension_of = |key: &usize| layout.dimensions.iter().position(|positions| positions.contains(key));
+        // Only a window orders terms by what is no dimension.
+        let is_windowed = layout.runs.iter().any(|key| dimension_of(key).is_none());
+        let limit = self.rows / if is_windowed { USES_PER_ROW_MIN } else { SPLIT_RUN_ROWS_MIN };
         let mut runs: Option<Member> = None;
         for keys in layout.runs.chunk_by(|a, b| dimension_of(a) == dimension_of(b)).take(RUN_LEVELS_MAX) {
             let mut homes: Vec<usize> = keys.iter().map(|key| self.homes[*key]).unique().collect();
             homes.retain(|home| self.unplaced[*home].is_some());
             let wanted = homes.len();
             homes.truncate(homes.iter().take_while(|home| self.repeats(**home)).count());
-            while !homes.is_empty() && !self.split_runs(&mut runs, &homes) {
+            while !homes.is_empty() && !self.split_runs(&mut runs, &homes, limit) {
                 homes.pop();
             }
             for member in &mut self.unplaced {
@@ -227,12 +241,12 @@ impl Factoring {
         runs
     }
 
-    /// Makes some members further keys of the runs, unless that would leave the runs too short.
-    fn split_runs(&mut self, runs: &mut Option<Member>, homes: &[usize]) -> bool {
+    /// Makes some members further keys of the runs, unless that would make more than `limit` runs.
+    fn split_runs(&mut self, runs: &mut Option<Member>, homes: &[usize], limit: usize) -> bool {
         let Some((codes, firsts)) = self.number(homes.iter().flat_map(|home| &self.unplaced[*home])) else {
             return false;
         };
-        let both = runs.as_ref().map(|runs| number(&[runs.parts()[0], &codes], self.rows / USES_PER_ROW_MIN));
+        let both = runs.as_ref().map(|runs| number(&[runs.parts()[0], &codes], limit));
         if matches!(both, Some(None)) {
             return false;
         }
@@ -245,21 +259,45 @@ impl Factoring {
         true
     }
 
-    /// The dimensions that some columns come to.
+    /// The dimensions and plain columns that some columns come to.
     fn place(&mut self, positions: &[usize]) -> Vec<Member> {
-        let mut members = vec![];
+        let mut numbered = vec![];
         for &position in positions {
-            if self.repeats(position) {
-                members.extend(self.unplaced[position].take());
+            if self.repeats(position)
+                && let Some(numbers) = self.number(self.unplaced[position].iter())
+            {
+                numbered.extend(self.unplaced[position].take().map(|member| (numbers, vec![member])));
             }
         }
-        match self.dimension(members) {
-            Ok(dimension) => vec![dimension],
-            Err(members) => {
-                let alone = |member| self.dimension(vec![member]).map_or_else(|same| same, |dimension| vec![dimension]);
-                members.into_iter().flat_map(alone).collect()
+        numbered.sort_by_key(|((_, firsts), _)| std::cmp::Reverse(firsts.len()));
+        let mut groups: Vec<(Numbers, Vec<Member>)> = vec![];
+        for (own, mut members) in numbered {
+            for ((codes, firsts), others) in &mut groups {
+                if firsts.len() * own.1.len() <= SMALL_ROWS {
+                    (*codes, *firsts) = number(&[codes, &own.0], usize::MAX).expect("there is no limit");
+                } else if !decides(codes, firsts, &own.0, self.rows) {
+                    continue;
+                }
+                others.append(&mut members);
+                break;
             }
+            groups.extend((!members.is_empty()).then_some((own, members)));
         }
+        let member = |((codes, firsts), mut members): (Numbers, Vec<Member>)| match &members[..] {
+            [Member::Integers(_, column)] if !self.is_better_plain(column, firsts.len()) => {
+                Member::Dimension { codes, firsts, members }
+            }
+            [_] => members.remove(0),
+            _ => Member::Dimension { codes, firsts, members },
+        };
+        groups.into_iter().map(member).collect()
+    }
+
+    /// For a column with so many different values.
+    fn is_better_plain(&self, column: &StoredColumn, values: usize) -> bool {
+        let (min, max) = column.values.range();
+        let is_narrow = max.abs_diff(min) < self.rows as u64 / ROWS_A_PLAIN_VALUE_MIN;
+        values > SMALL_ROWS && column.high.is_none() && (is_narrow || column.ty.is_numeric())
     }
 
     /// Whether a member is yet to be placed, and has few enough values for a dimension.
@@ -267,19 +305,8 @@ impl Factoring {
         self.unplaced[home].as_ref().is_some_and(|member| !member.has_more_values_than(self.rows / USES_PER_ROW_MIN))
     }
 
-    fn number<'a>(&self, members: impl Iterator<Item = &'a Member>) -> Option<(Packed, Vec<u32>)> {
+    fn number<'a>(&self, members: impl Iterator<Item = &'a Member>) -> Option<Numbers> {
         number(&members.flat_map(Member::parts).collect::<Vec<_>>(), self.rows / USES_PER_ROW_MIN)
-    }
-
-    /// Gives the members back if there is nothing to gain.
-    fn dimension(&self, members: Vec<Member>) -> Result<Member, Vec<Member>> {
-        if matches!(members[..], [] | [Member::Coded(..) | Member::LookedUp(..)]) {
-            return Err(members);
-        }
-        match self.number(members.iter()) {
-            Some((codes, firsts)) => Ok(Member::Dimension { codes, firsts, members }),
-            None => Err(members),
-        }
     }
 }
 

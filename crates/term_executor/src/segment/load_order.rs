@@ -151,10 +151,12 @@ impl LoadOrdered {
         rows
     }
 
+    /// Whether so many rows are better [taken](LoadOrdered::take) than read [by row](LoadOrdered::by_row).
+    pub fn are_few(&self, rows: usize) -> bool {
+        rows <= self.order.buckets.blocks().len()
+    }
+
     pub fn take(&self, rows: &[u32]) -> Vector {
-        if rows.len() > self.order.buckets.blocks().len() {
-            return self.by_row().take(rows);
-        }
         let (firsts, mut buffer): (Vec<u32>, _) = (self.marks().map(|marks| marks[0]).collect(), vec![]);
         let place = |rank: i64| {
             let rank = rank as u32;

@@ -11,6 +11,7 @@ mod order;
 mod packed;
 mod permutation;
 mod prefetch;
+mod reading;
 mod staging;
 
 use std::sync::{Arc, OnceLock};
@@ -18,18 +19,19 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use exact::{Column, Error, Result, Type};
 
-pub use bits::Between;
 pub use column::StoredColumn;
 pub use dictionary::Dictionary;
 pub use encoder::{Encoder, Layout};
 use format::StoredTable;
 pub use load_order::LoadOrdered;
-pub use packed::{BLOCK_ROWS, Packed, Slopes, in_ranges};
-pub use prefetch::{Prefetcher, prefetch};
+pub use packed::{BLOCK_ROWS, Packed, Slopes};
+pub use prefetch::prefetch;
+pub use reading::Unpacked;
 
 use crate::Batch;
 use crate::frame::{Codes, Frame, Scan};
 use crate::runs::Runs;
+use crate::strips::RowSet;
 use crate::table::{Dimension, Table};
 
 /// One segment, open for reading. Cheap to clone.
@@ -114,11 +116,11 @@ impl Terms {
     pub fn sample(&self, width: usize, one_in: usize) -> Result<Batch> {
         let columns = self.named(0..width);
         let scattered = |start: usize| start + (exact::Value::Int(start as i64).stable_hash() % one_in as u64) as usize;
-        let mut frame = self.frame(&columns)?;
+        let frame = self.frame(&columns)?;
         let rows = (0..frame.rows).step_by(one_in).map(scattered).filter(|row| *row < frame.rows);
         let limits = crate::Limits { memory_bytes: usize::MAX, thresholds: algebra::Thresholds::FULL };
         let context = &mut crate::context::Context::new(&algebra::Plan::unit(), limits);
-        frame.pick(rows.map(|row| row as u32).collect(), context);
+        let frame = frame.only(RowSet::of_ranges(rows.map(|row| row..row + 1)));
         let table = frame.settle(&columns.iter().map(|(_, column)| *column).collect(), context)?;
         Ok(Batch { rows: table.rows, columns: columns.iter().map(|(_, column)| table.vector(*column)).collect() })
     }
@@ -166,7 +168,7 @@ fn decode_dimensions(terms: &StoredTable, types: &[Type]) -> Result<Vec<(Codes, 
         dimensions.push((runs.into(), decode(dimension, types)?));
     }
     for (codes, dimension) in &terms.dimensions {
-        dimensions.push((codes.clone().into(), decode(dimension, types)?));
+        dimensions.push((Codes::Stored(codes.clone()), decode(dimension, types)?));
     }
     Ok(dimensions)
 }

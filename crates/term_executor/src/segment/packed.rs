@@ -12,13 +12,12 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use arrow::array::BooleanBufferBuilder;
-use arrow::buffer::{BooleanBuffer, ScalarBuffer};
-use arrow::datatypes::ArrowNativeType;
+use arrow::buffer::BooleanBuffer;
 use bytes::Bytes;
 use exact::lanes;
 use serde::{Deserialize, Serialize};
 
-use super::bits::{Between, Bits};
+use super::bits::Bits;
 use super::prefetch;
 use crate::integers::{self, Bounds};
 
@@ -32,6 +31,8 @@ const DELTA_SAVING_BITS: u32 = 4;
 const DELTA_BITS_MAX: u8 = 27;
 /// Scattered rows are asked for this many before they are read, since each is a cache miss.
 const ROWS_AHEAD: usize = 16;
+/// So many blocks tell how often all the values change.
+const SAMPLED_BLOCKS: usize = 16;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Block {
@@ -65,6 +66,7 @@ pub struct Packed {
     directory: Arc<Directory>,
     bits: Bytes,
     slopes: Arc<OnceLock<Slopes>>,
+    changes: Arc<OnceLock<f32>>,
 }
 
 /// For each value but the last, whether the next is greater, and whether it is less.
@@ -94,6 +96,7 @@ impl Packed {
             directory: directory.into(),
             bits,
             slopes: Arc::default(),
+            changes: Arc::default(),
         })
     }
 
@@ -107,10 +110,6 @@ impl Packed {
 
     pub fn range(&self) -> (i64, i64) {
         self.range
-    }
-
-    pub fn bounds(&self) -> Bounds {
-        Bounds { range: self.range, total: self.directory.total }
     }
 
     pub fn blocks(&self) -> &[Block] {
@@ -136,6 +135,20 @@ impl Packed {
                 falls.append_buffer(&lanes::test_pairs(own, next, |own, next| own > next));
             });
             Slopes { rises: rises.finish(), falls: falls.finish() }
+        })
+    }
+
+    /// About the share of the values that differ from the one before.
+    pub fn changes(&self) -> f32 {
+        *self.changes.get_or_init(|| {
+            let (mut changes, mut rows, mut buffer) = (1, 1, vec![]);
+            let stride = self.blocks().len().div_ceil(SAMPLED_BLOCKS).max(1);
+            for block in (stride / 2..self.blocks().len()).step_by(stride) {
+                let values = self.read_block(block, &mut buffer);
+                changes += values.windows(2).filter(|pair| pair[0] != pair[1]).count();
+                rows += values.len();
+            }
+            changes as f32 / rows as f32
         })
     }
 
@@ -226,14 +239,6 @@ impl Packed {
         block.is_narrow().then(|| Bits::new(block.min, self.stripes(block)))
     }
 
-    /// For an inclusive range that reaches into the block's own.
-    #[inline(always)]
-    pub fn between(&self, index: usize, (low, high): (i64, i64)) -> Option<Between<'_>> {
-        let block = &self.blocks()[index];
-        let [low, high] = [low, high].map(|end| end.clamp(block.min, block.max).abs_diff(block.min) as u32);
-        Some(Between { bits: self.bits(index)?, low, span: high.wrapping_sub(low) })
-    }
-
     /// About those bits of a block that must be read to get as far as `value`.
     pub fn bits_up_to(&self, index: usize, value: i64) -> &[u8] {
         let block = &self.blocks()[index];
@@ -274,36 +279,6 @@ impl Packed {
         let byte = stripe * STRIPE_BYTES + place % LANES * size_of::<u32>();
         self.bits.get(byte..=byte).unwrap_or_default()
     }
-}
-
-/// The values in some ranges of a column with so many rows, one after another. `read` fills a buffer with those of some
-/// whole blocks.
-pub fn in_ranges<T: ArrowNativeType>(
-    ranges: &[Range<usize>],
-    rows: usize,
-    mut read: impl FnMut(Range<usize>, &mut Vec<T>),
-) -> ScalarBuffer<T> {
-    let mut buffer = vec![];
-    if let [only] = ranges {
-        let before = only.start % BLOCK_ROWS;
-        read(only.start - before..rows.min(only.end.next_multiple_of(BLOCK_ROWS)), &mut buffer);
-        return ScalarBuffer::from(buffer).slice(before, only.len());
-    }
-    let mut values = Vec::with_capacity(ranges.iter().map(Range::len).sum());
-    let mut held = 0..0;
-    for mut range in ranges.iter().cloned() {
-        while !range.is_empty() {
-            if !held.contains(&range.start) {
-                let start = range.start / BLOCK_ROWS * BLOCK_ROWS;
-                held = start..rows.min(start + BLOCK_ROWS);
-                read(held.clone(), &mut buffer);
-            }
-            let end = range.end.min(held.end);
-            values.extend_from_slice(&buffer[range.start - held.start..end - held.start]);
-            range.start = end;
-        }
-    }
-    values.into()
 }
 
 impl Block {

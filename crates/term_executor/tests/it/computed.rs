@@ -81,7 +81,7 @@ fn rounded_charges_are_the_twins() {
         let filters = filters.into_iter().filter(|_| rng.random_bool(0.2)).map(below).collect();
         let keys = [plan, month, share].into_iter().filter(|_| rng.random_bool(0.4)).collect();
         let argument = charge(*[seconds, size].choose(rng).unwrap(), rate, share);
-        computed += calls.check(priced.filter(filters), keys, argument).unwrap().computed_sums;
+        computed += u32::from(calls.check(priced.filter(filters), keys, argument).unwrap().compiled_aggregates == 2);
     }
     assert!(computed >= 8, "{computed}");
 }

@@ -1,6 +1,7 @@
 //! The executor against its naive twin, the fast paths one by one, and the stored format.
 
 mod computed;
+mod kernels;
 mod partitions;
 mod paths;
 mod random;

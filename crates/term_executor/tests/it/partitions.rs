@@ -221,6 +221,8 @@ fn few_computed_keys_are_grouped_a_chunk_at_a_time() {
     let (fees, [band, ..]) = hotel.fees();
     let columns = vec![(0, hotel.id), (4, hotel.minutes)];
     let key = call(Function::Modulo, [call(Function::Add, [hotel.id.into(), band.into()]), Expr::integer(5)]);
+    // A kernel would take a key that is made of integers.
+    let key = key.cast(Type::Numeric).unwrap();
     let column = hotel.fresh.column(key.ty());
     let pairs = Plan::Scan { source: Source::Terms(0), columns }.join(JoinKind::Inner, fees, vec![]);
     let plan = hotel.aggregate(pairs.extend(column, key), vec![column], hotel.minutes.into());

@@ -78,7 +78,7 @@ fn a_join_and_a_sum_of_products_never_write_a_term() {
         shop.orders().join(JoinKind::Inner, prices, vec![call(Function::Equal, [shop.product.into(), product.into()])]);
     let plan = shop.sum_by_shop(joined, call(Function::Multiply, [shop.amount.into(), price.into()]));
     let trace = shop.check(&plan).unwrap();
-    assert_eq!((trace.dimension_joins, trace.general_aggregates, trace.rows_materialised), (2, 0, 10), "{trace}");
+    assert_eq!((trace.dimension_joins, trace.compiled_aggregates, trace.rows_materialised), (2, 4, 10), "{trace}");
 }
 
 #[test]
@@ -96,8 +96,7 @@ fn a_join_on_a_range_is_made_once_for_each_value() {
             call(above, [shop.size.into(), Expr::integer(2)]),
         ];
         let plan = shop.sum_by_shop(shop.orders().join(kind, prices.clone(), on), price.into());
-        let without_keys = 2;
-        assert_eq!(shop.check(&plan).unwrap().dimension_joins, without_keys + 2);
+        assert_eq!(shop.check(&plan).unwrap().dimension_joins, 2);
     }
 }
 
@@ -131,14 +130,14 @@ fn a_product_with_a_few_rows_lists_no_pairs() {
 }
 
 #[test]
-fn a_case_over_a_dimension_and_an_id_is_tabulated() {
+fn a_case_over_a_dimension_and_an_id_is_compiled() {
     let mut shop = Shop::new();
     let small = call(Function::Less, [shop.size.into(), Expr::integer(2)]);
     let early = call(Function::Less, [shop.id.into(), Expr::integer(12_345)]);
     let size = call(Function::Case, [Expr::any([small, early]), Expr::integer(9), shop.size.into()]);
     let plan = shop.sum_by_shop(shop.orders(), call(Function::Multiply, [shop.amount.into(), size]));
     let trace = shop.check(&plan).unwrap();
-    assert_eq!((trace.crossed, trace.hoisted, trace.general_aggregates), (2, 2, 0), "{trace}");
+    assert_eq!((trace.compiled_aggregates, trace.hoisted, trace.general_aggregates), (4, 2, 2), "{trace}");
 }
 
 #[test]
@@ -158,11 +157,11 @@ fn a_filter_that_few_rows_of_a_dimension_pass_picks_their_terms() {
 }
 
 #[test]
-fn a_sum_that_may_pass_63_bits_is_not_packed() {
+fn a_sum_that_passes_63_bits_is_compiled_too() {
     let mut shop = Shop::new();
     let large = call(Function::Multiply, [shop.amount.into(), Expr::integer(1 << 46)]);
     let plan = shop.sum_by_shop(shop.orders(), large);
-    assert!(shop.check(&plan).unwrap().general_aggregates >= 2);
+    assert_eq!(shop.check(&plan).unwrap().compiled_aggregates, 4);
 }
 
 /// Sums, products and choices among the amount, NULL and constants of several scales.
@@ -186,17 +185,17 @@ fn mixed_number(shop: &Shop, rng: &mut StdRng, depth: u32) -> Expr {
 }
 
 #[test]
-fn packed_sums_keep_their_nulls_and_places() {
+fn compiled_sums_keep_their_nulls_and_places() {
     const SUMS: usize = 150;
-    let (mut shop, rng, mut packed) = (Shop::new(), &mut StdRng::seed_from_u64(11), 0);
+    let (mut shop, rng, mut compiled) = (Shop::new(), &mut StdRng::seed_from_u64(11), 0);
     for _ in 0..SUMS {
         let argument = mixed_number(&shop, rng, 3);
         let folds = [Fold::Sum, Fold::Count].map(|fold| Aggregate::new(fold, argument.clone(), false).unwrap());
         let key = *[shop.size, shop.shop].choose(rng).unwrap();
         let plan = shop.orders().aggregate(vec![key], folds.map(|fold| (shop.fresh.column(fold.ty), fold)).into());
-        packed += usize::from(shop.check(&plan).unwrap().general_aggregates == 0);
+        compiled += usize::from(shop.check(&plan).unwrap().compiled_aggregates == 4);
     }
-    assert!(packed > SUMS / 3, "{packed}");
+    assert!(compiled > SUMS * 2 / 3, "{compiled}");
 }
 
 #[test]

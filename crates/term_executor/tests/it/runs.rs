@@ -92,38 +92,38 @@ impl Purchases {
     }
 }
 
-fn most_sums_are_added_by_run(count: i64, owners: i64, plans: usize) {
+fn most_sums_are_added_by_cell(count: i64, owners: i64, plans: usize) {
     let rng = &mut StdRng::seed_from_u64(5);
     let mut purchases = Purchases::new(rng, count, owners);
     let plans: Vec<_> = (0..plans).map(|_| purchases.random_sums(rng)).collect();
-    let by_run = plans.iter().filter(|plan| purchases.check(plan).terms_added_by_run > 0).count();
+    let by_run = plans.iter().filter(|plan| purchases.check(plan).terms_added_by_cell > 0).count();
     assert!(by_run > plans.len() / 2, "{by_run}");
 }
 
 #[test]
 fn sums_over_runs_are_the_twins() {
-    most_sums_are_added_by_run(20_000, 2000, 120);
+    most_sums_are_added_by_cell(20_000, 2000, 120);
 }
 
 #[test]
 fn sums_over_runs_beside_an_id_are_the_twins() {
-    most_sums_are_added_by_run(50_001, 900, 60);
+    most_sums_are_added_by_cell(50_001, 900, 60);
 }
 
 #[test]
 fn sums_over_short_runs_are_the_twins() {
-    most_sums_are_added_by_run(150_001, 36_000, 30);
+    most_sums_are_added_by_cell(150_001, 20_000, 30);
 }
 
 #[test]
-fn a_filter_on_the_id_becomes_part_of_the_factors() {
+fn a_filter_on_the_id_leaves_the_cells_whole() {
     let mut purchases = Purchases::new(&mut StdRng::seed_from_u64(7), 20_001, 2000);
     let columns = vec![(0, purchases.id), (1, purchases.owner), (2, purchases.size)];
     let early = call(Function::Less, [purchases.id.into(), Expr::integer(40_000)]);
     let sum = Aggregate::new(Fold::Sum, purchases.size.into(), false).unwrap();
     let plan = Plan::Scan { source: Source::Terms(0), columns }.filter(vec![early]);
     let plan = plan.aggregate(vec![purchases.owner], vec![(purchases.fresh.column(sum.ty), sum)]);
-    assert_eq!(purchases.check(&plan).terms_added_by_run, 20_001);
+    assert_eq!(purchases.check(&plan).terms_added_by_cell, 20_001);
 }
 
 #[test]

@@ -184,7 +184,8 @@ fn sorted_terms_keep_their_ids() {
         (compared(Function::Less, 0), true),
         (compared(Function::Less, 222_222), false),
         (call(Function::Not, &[listed(100)]), false),
-        (call(Function::Equal, &[compared(Function::Modulo, 3), Expr::integer(1)]), false),
+        (call(Function::Equal, &[compared(Function::Modulo, 3), Expr::integer(1)]), true),
+        (call(Function::NotEqual, &[compared(Function::Modulo, 3), Expr::integer(1)]), false),
     ];
     for (condition, skips) in conditions {
         let mut sum = |input: Plan, argument| {

@@ -4,9 +4,10 @@
 //! table that has the left keys, and only if there is none row by row. A join that only asks for a match is then a
 //! filter. Where each row has one partner at most, the right side becomes a dimension beside that column.
 //!
-//! Other conditions, such as the bounds of a price band, are tested once for each combination of the values that they
-//! read, if those lie in dimensions. Where that leaves some rows with a second partner, the frame goes on once more,
-//! with those rows only. Any other join lists its pairs, and has both sides as dimensions.
+//! A join with other conditions, or with a few partners to a row, is made in `layers`. Any other lists its pairs, and has
+//! both sides as dimensions.
+
+mod layers;
 
 use std::sync::Arc;
 
@@ -15,19 +16,17 @@ use arrow::buffer::ScalarBuffer;
 use exact::{Column, Expr, Function, Result, Type, Value, Vector, lanes};
 
 use crate::context::Context;
-use crate::frame::Frame;
+use crate::frame::{Frame, row_numbers};
 use crate::index::Index;
-use crate::integers::Integers;
 use crate::ranks::ABSENT;
 use crate::run::Sink;
 use crate::table::{Columns, Table, set_rows};
 
 /// Pairs are tested against the conditions that are no keys this many at a time.
 const PAIRS_TESTED_MAX: usize = 1 << 13;
-/// So many rows are given their layers at a time.
-const LAYERED_ROWS: usize = 1024;
 
 /// A join whose right side is at hand.
+#[derive(Clone)]
 pub struct Join<'a> {
     kind: JoinKind,
     keys: &'a [JoinKey],
@@ -98,7 +97,7 @@ impl<'a> Join<'a> {
             _ if self.rest.is_empty() => {}
             _ => {
                 let (mut table, found) = (left.settle(&needed, context)?, context.fresh.column(Type::Bool));
-                let founds = self.any_pair(&table, partners(&table, partner), context)?;
+                let founds = self.any_pair(&table, row_numbers(&table, partner), context)?;
                 table.columns.push((found, Vector::booleans(founds.into(), None)));
                 (left, matched) = (table.into(), found.into());
             }
@@ -119,7 +118,7 @@ impl<'a> Join<'a> {
     /// Gives the rows their one partner's columns.
     fn attach(&self, left: &mut Table, partner: Column) {
         let home = left.home(&Columns::from([partner]));
-        let partners = partners(home, partner);
+        let partners = row_numbers(home, partner);
         // An inner join drops the rows without a partner, so any will do for them, and no NULLs slow it down.
         let pads = self.right.rows == 0 || (self.kind == JoinKind::Left && partners.contains(&ABSENT));
         let right = if pads { self.right.padded() } else { self.right.clone() };
@@ -134,87 +133,6 @@ impl<'a> Join<'a> {
             let value = partner.as_ref().map_or(Value::Null, |partner| partner.vector(column).value(0));
             left.extend(column, &Expr::Literal(value, column.ty), context);
         }
-    }
-
-    /// Columns of one dimension with each row's first partner that meets all conditions, its second, and so on. None
-    /// unless the conditions read only dimensions, and leave few partners to a row.
-    fn layers(&self, left: &mut Frame, first: Column, context: &mut Context) -> Result<Option<Vec<Column>>> {
-        if self.kind == JoinKind::Full {
-            return Ok(None);
-        }
-        let mut read: Columns = self.rest.iter().flat_map(Expr::columns).filter(|own| !self.right.has(*own)).collect();
-        read.extend((!self.keys.is_empty()).then_some(first));
-        let read = Vec::from_iter(read);
-        let Some((dimension, names)) = left.unite(&read, context) else { return Ok(None) };
-        let classes = left.dimensions[dimension].1.classes(&names.iter().copied().collect());
-        if classes.keys.rows * 2 > left.live_rows() {
-            return Ok(None);
-        }
-        let own_name = |name| names.iter().zip(&read).filter(|(own, _)| **own == name).map(|(_, own)| *own).collect();
-        let values = classes.keys.renamed(&own_name);
-        let firsts = if self.keys.is_empty() { self.index.firsts(values.rows, &[]) } else { partners(&values, first) };
-
-        let layers = match self.kind {
-            JoinKind::Inner | JoinKind::Left => self.partners_by_layer(&values, &firsts, left.copies_max(), context),
-            // Only whether there is a partner matters, and not which.
-            _ => self.any_pair(&values, firsts, context).map(|founds| {
-                Some(vec![founds.into_iter().map(|found| if found { 0 } else { ABSENT.into() }).collect()])
-            }),
-        };
-        // A condition may fail on values that no row has. The rows then decide.
-        let Ok(Some(layers)) = layers else { return Ok(None) };
-        let name = |rows: Vec<i64>| (context.fresh.column(Type::Int8), Vector::narrow(rows.into(), Type::Int8, None));
-        let layers = Table::flat(values.rows, layers.into_iter().map(name));
-        let columns = layers.columns.iter().map(|(column, _)| *column).collect();
-        left.dimensions[dimension].1.attach(classes.all_ids(), layers);
-        context.trace.dimension_joins += 1;
-        Ok(Some(columns))
-    }
-
-    /// For each layer, each row's partner or [`ABSENT`]. None if there would be more than `most` layers.
-    fn partners_by_layer(
-        &self,
-        left: &Table,
-        firsts: &[u32],
-        most: usize,
-        context: &mut Context,
-    ) -> Result<Option<Vec<Vec<i64>>>> {
-        let mut layers = vec![vec![i64::from(ABSENT); left.rows]];
-        let tries = if self.rest.is_empty() { most + 1 } else { usize::MAX };
-        // A few rows at a time, so that too many partners are noticed soon.
-        for (firsts, start) in firsts.chunks(LAYERED_ROWS).zip((0..).step_by(LAYERED_ROWS)) {
-            let some = left.take(&Vec::from_iter(start as u32..(start + firsts.len()) as u32));
-            let mut counts = vec![0; firsts.len()];
-            self.each_pair(&some, (firsts, tries), context, |rows, partners, _| {
-                for (&row, &partner) in rows.iter().zip(partners) {
-                    let layer = counts[row as usize];
-                    counts[row as usize] = most.min(layer + 1);
-                    layers.resize_with(layers.len().max(layer + 1), || vec![i64::from(ABSENT); left.rows]);
-                    layers[layer][start + row as usize] = partner.into();
-                }
-                Ok(())
-            })?;
-            if layers.len() > most {
-                return Ok(None);
-            }
-        }
-        Ok(Some(layers))
-    }
-
-    fn join_layers(&self, left: Frame, layers: &[Column], context: &mut Context, sink: Sink) -> Result<()> {
-        if !matches!(self.kind, JoinKind::Inner | JoinKind::Left) {
-            return sink(self.with_matches(left, is_found(layers[0])?, context)?, context);
-        }
-        for &partner in layers {
-            let mut layer = left.one_of_copies(layers.len());
-            let dimension = layer.dimension_of(partner).expect("layers lie in a dimension");
-            self.attach(&mut layer.dimensions[dimension].1, partner);
-            if self.kind == JoinKind::Inner || partner != layers[0] {
-                layer.filter(&is_found(partner)?, context);
-            }
-            sink(layer, context)?;
-        }
-        Ok(())
     }
 
     /// Whether each left row is in some pair. Each round tries twice as many partners as the last, so a row tries at
@@ -279,7 +197,7 @@ impl<'a> Join<'a> {
 
     fn pairs(&self, left: Table, partner: Column, context: &mut Context) -> Result<Table> {
         let (mut left_rows, mut right_rows) = (vec![], vec![]);
-        self.each_pair(&left, (&partners(&left, partner), usize::MAX), context, |lefts, rights, context| {
+        self.each_pair(&left, (&row_numbers(&left, partner), usize::MAX), context, |lefts, rights, context| {
             left_rows.extend_from_slice(lefts);
             right_rows.extend_from_slice(rights);
             context.claim(lefts.len(), 1)
@@ -307,11 +225,6 @@ impl<'a> Join<'a> {
 
 fn is_found(partner: Column) -> Result<Expr> {
     Expr::call(Function::NotEqual, vec![partner.into(), Expr::Literal(Value::Int(ABSENT.into()), partner.ty)])
-}
-
-fn partners(table: &Table, partner: Column) -> ScalarBuffer<u32> {
-    let rows = Integers::of(&table.vector(partner)).expect("rows are integers").values;
-    lanes::map(&rows, |row| row as u32)
 }
 
 fn unpaired(paired: &[u32], rows: usize) -> Vec<u32> {

@@ -1,0 +1,181 @@
+//! The columns that a program reads: what is known of them, and how they are found.
+
+use std::sync::Arc;
+
+use arrow::buffer::ScalarBuffer;
+
+use super::bounded::Bounded;
+use super::compile::{Compiler, Number};
+use super::emit::{FloatColumn, Low};
+use super::grain::Grain;
+use super::operation::Operation;
+use crate::kernel::{self, Digits, lanes};
+use crate::{Column, Expr, Type, Vector};
+
+/// What a column is, to a program.
+pub enum Definition {
+    /// It is fed.
+    Read(Outline, Grain),
+    /// Some values, at the places that another column gives.
+    LookedUp(Arc<Floats>, Column),
+    Computed(Expr),
+    /// The number that has these digits, the least significant first.
+    Mixed(Vec<Digit>),
+}
+
+/// A value that has few possibilities, as a number below `count`.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Digit {
+    /// A truth, a moment or a number of fixed scale. It raises no error.
+    pub value: Expr,
+    /// The digits that count as zero. NULL, if there is any, counts as the last.
+    pub least: i64,
+    pub count: u64,
+}
+
+/// What is known of all of a column's values.
+#[derive(Clone, Copy, Debug)]
+pub struct Outline {
+    /// The range of the digits, at this scale.
+    pub digits: (i128, i128),
+    pub scale: u16,
+    /// That of the places which they show.
+    pub places: (i128, i128),
+    pub nullable: bool,
+}
+
+/// What is wanted of a column.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Part {
+    /// The nearest float, or NaN for NULL.
+    Digits,
+    Places,
+    /// The low 64 bits of the digits, as a float's bits.
+    Low,
+}
+
+/// Writes a part of a column for the rows at hand. There is room for [`SLACK_ROWS`](super::SLACK_ROWS) more.
+pub type Feed<'a> = &'a mut dyn FnMut(Column, Part, &mut [f64]);
+
+/// A vector's values as floats.
+pub struct Floats {
+    pub outline: Outline,
+    /// By [`Part`]. Those that no program asks for are empty.
+    parts: [ScalarBuffer<f64>; 3],
+}
+
+impl Outline {
+    /// Of a type that fixes the places.
+    pub fn fixed((min, max): (i64, i64), scale: u16) -> Outline {
+        Outline { digits: (min.into(), max.into()), scale, places: (scale.into(), scale.into()), nullable: false }
+    }
+}
+
+impl Floats {
+    /// None unless its values are truths, moments or numbers of up to 38 digits.
+    pub fn of(vector: &Vector) -> Option<Floats> {
+        let number = match vector.ty {
+            Type::Bool => {
+                kernel::Number::fixed(Digits::select(&vector.truths(), &Digits::Constant(1), &Digits::Constant(0)), 0)
+            }
+            _ if vector.is_all_null() => kernel::Number::fixed(Digits::Constant(0), vector.ty.scale()),
+            _ => kernel::Number::of(vector)?,
+        };
+        let floats = |digits: &Digits| match digits {
+            Digits::Constant(value) => vec![*value as f64; vector.len].into(),
+            Digits::Narrow { values, .. } => lanes::map(values, |value| value as f64),
+            Digits::Wide(values) => lanes::map(values, |value| {
+                let low = value as i64;
+                wide_float(low as f64, (value.saturating_sub(low.into()) >> 64) as i64 as f64)
+            }),
+        };
+        let (digits, places, nulls) = (number.digits.tightened(), number.places.tightened(), vector.validity());
+        let outline =
+            Outline { digits: digits.range(), scale: number.scale, places: places.range(), nullable: nulls.is_some() };
+        let mut parts = [floats(&digits), Vec::new().into(), Vec::new().into()];
+        if let Some(nulls) = nulls {
+            parts[0] = lanes::blend(nulls.inner(), lanes::Lane::Each(&parts[0]), lanes::Lane::Constant(f64::NAN));
+        }
+        if outline.places.0 < outline.places.1 {
+            parts[1] = floats(&places);
+        }
+        if !Bounded::of_integers(outline.digits).is_exact() {
+            parts[2] = (0..vector.len).map(|row| f64::from_bits(digits.at(row) as u64)).collect();
+        }
+        Some(Floats { outline, parts })
+    }
+
+    /// The values at these places.
+    pub fn take(&self, places: &[u32]) -> Floats {
+        let take =
+            |part: &ScalarBuffer<f64>| if part.is_empty() { part.clone() } else { lanes::take(part, places, 0.0) };
+        Floats { outline: self.outline, parts: self.parts.each_ref().map(take) }
+    }
+
+    pub fn part(&self, part: Part) -> &ScalarBuffer<f64> {
+        &self.parts[part as usize]
+    }
+}
+
+/// `low + high × 2^64`, to within what a program allows for.
+#[inline(always)]
+pub fn wide_float(low: f64, high: f64) -> f64 {
+    low + high * (1_u128 << 64) as f64
+}
+
+impl Compiler<'_> {
+    pub fn column(&mut self, column: Column) -> Option<Number> {
+        if let Some(number) = self.columns.get(&column) {
+            return Some(*number);
+        }
+        // It is computed once, for whichever branch asks.
+        self.emitter.reached = FloatColumn::integer(1);
+        let number = match (self.define)(column)? {
+            Definition::Computed(value) => self.number(&value)?,
+            Definition::Mixed(digits) => Number::fixed(self.mixed(&digits)?, 0),
+            Definition::Read(outline, grain) => outlined(outline, |part| {
+                let steps = &mut self.emitter.steps;
+                let rows = steps.add_at(Grain::Row, Operation::Load(column, part, grain), &[]);
+                if grain == Grain::Row { rows } else { steps.add_at(grain, Operation::Firsts, &[rows]) }
+            }),
+            Definition::LookedUp(floats, places) => {
+                let (places, last) = (self.number(&places.into())?.digits, floats.parts[0].len().checked_sub(1)?);
+                let places = self.emitter.step_of(places);
+                outlined(floats.outline, |part| {
+                    let (steps, table) = (&mut self.emitter.steps, floats.part(part));
+                    if part != Part::Low && table.iter().zip(0..).all(|(value, place)| *value == f64::from(place)) {
+                        return places;
+                    }
+                    steps.tables.push(table.clone());
+                    let places = steps.add(Operation::Place(last as f64), &[places]);
+                    steps.add(Operation::LookUp(steps.tables.len() - 1), &[places])
+                })
+            }
+        };
+        self.columns.insert(column, number);
+        Some(number)
+    }
+
+    pub fn mixed(&mut self, digits: &[Digit]) -> Option<FloatColumn> {
+        let (mut terms, mut radix) = (vec![], 1);
+        for &Digit { ref value, least, count } in digits {
+            let (value, emitter) = (self.number(value)?.digits, &mut self.emitter);
+            let distance = emitter.plus(value, FloatColumn::integer(-i128::from(least)));
+            let digit = emitter.coalesce(distance, FloatColumn::integer(i128::from(count) - 1));
+            let step = emitter.step_of(digit);
+            terms.push((emitter.steps.grain(step), emitter.times(digit, FloatColumn::integer(radix))));
+            radix *= i128::from(count);
+        }
+        terms.sort_by_key(|(grain, _)| *grain);
+        let sum = terms.into_iter().fold(FloatColumn::integer(0), |sum, (_, term)| self.emitter.plus(term, sum));
+        sum.bounded.is_exact().then_some(sum)
+    }
+}
+
+fn outlined(outline: Outline, mut step: impl FnMut(Part) -> usize) -> Number {
+    let bounded = Bounded { nullable: outline.nullable, ..Bounded::of_integers(outline.digits) };
+    let mut digits = FloatColumn::of_step(bounded, || step(Part::Digits));
+    digits.low = (!bounded.is_exact()).then(|| Low::Step(step(Part::Low)));
+    let places = FloatColumn::of_step(Bounded::of_integers(outline.places), || step(Part::Places));
+    Number { digits, scale: outline.scale.into(), places: Some(places) }
+}

@@ -1,0 +1,50 @@
+//! One pass over many rows, compiled once.
+
+use super::compile::Compiler;
+use super::grain::{self, Mask};
+use super::input::{Definition, Feed};
+use super::operation::Operation;
+use super::program::Program;
+use crate::{Column, Expr};
+
+/// A pass in the making. It is told the work on each row in order, and ends as a [`Sieve`] or as
+/// [`Totals`](super::Totals). Where a method gives None, floats cannot do that work, and the kernel is of no more use.
+pub struct Kernel<'a>(pub(super) Compiler<'a>);
+
+/// Finds the rows that pass some filters.
+pub struct Sieve(Program);
+
+impl<'a> Kernel<'a> {
+    /// `define` is asked about each column that is read.
+    pub fn new(define: &'a mut dyn FnMut(Column) -> Option<Definition>) -> Kernel<'a> {
+        Kernel(Compiler::new(define))
+    }
+
+    /// Makes the rows doubtful in which a column fails, whether or not anything reads it.
+    pub fn check(&mut self, column: Column) -> Option<()> {
+        self.0.number(&column.into()).map(drop)
+    }
+
+    pub fn filter(&mut self, condition: &Expr) -> Option<()> {
+        let (truths, emitter) = (self.0.number(condition)?.digits, &mut self.0.emitter);
+        if truths.bounded.constant() != Some(1.0) {
+            let truths = emitter.step_of(truths);
+            let filter = emitter.steps.add_by_row(Operation::Filter, truths);
+            emitter.steps.required.push(filter);
+        }
+        Some(())
+    }
+
+    pub fn into_sieve(self) -> Sieve {
+        Sieve(self.0.emitter.steps.finish(&[]))
+    }
+}
+
+impl Sieve {
+    /// Those of a tile's rows that may pass, and those among them that are doubtful.
+    pub fn sift(&mut self, rows: usize, feed: Feed) -> (Mask, Mask) {
+        self.0.run(rows, feed);
+        let (all, Program { rejected, doubtful, .. }) = (grain::all_of(rows), &self.0);
+        (std::array::from_fn(|word| all[word] & !rejected[word] | doubtful[word]), *doubtful)
+    }
+}

@@ -1,0 +1,323 @@
+//! Aggregates, as the last steps of a kernel.
+//!
+//! Every aggregate comes down to *lanes*: integers that start at zero, and to which each row adds, or which it raises.
+//!
+//! | To know | The lane |
+//! |---|---|
+//! | a count, or whether a sum is NULL | the sum of ones |
+//! | the places that a sum shows | the greatest of the rows' places |
+//! | a maximum or a minimum | the greatest distance from just beyond the other end of the range |
+//! | a sum of more than 64 bits | its low bits, which wrap, and the sum of the floats in coarse units, which tells how often |
+//!
+//! A sum gets as many bits as its bound needs, and several share a word. A negative one borrows from the next, and gives
+//! it back when they are unpacked. Words are added up for each cell in vectors, and only then go to their group.
+
+use arrow::buffer::{NullBuffer, ScalarBuffer};
+
+use super::bounded::Bounded;
+use super::compile::Compiler;
+use super::emit::{Emitter, FloatColumn};
+use super::grain::{Grain, Mask};
+use super::input::{Digit, Feed};
+use super::operation::Operation;
+use super::pass::Kernel;
+use super::program::Program;
+use crate::kernel::{Digits, Number, lanes};
+use crate::{Aggregate, Fold, Result, Rounding, Type, Vector};
+
+/// No lane's sum is larger.
+const SUM_MAX: f64 = (1_u64 << 62) as f64;
+/// The errors of a wide sum's floats come to no more than this, and neither do their roundings to coarse units.
+const DRIFT_BITS: u32 = 60;
+/// An extreme's places lie below its digits, as a digit of this radix.
+const PLACES_RADIX: i64 = 64;
+
+/// The state of some aggregates, for any number of groups.
+pub struct Totals {
+    /// Its outputs are the slot, and then the words.
+    program: Program,
+    /// Whether each is a sum, and its value by group.
+    words: Vec<(bool, Vec<i64>)>,
+    rows: Lane,
+    aggregates: Vec<Option<(Form, Type)>>,
+    is_by_cell: bool,
+    groups: Vec<u32>,
+}
+
+#[derive(Clone, Copy)]
+struct Lane {
+    word: usize,
+    shift: u32,
+    bits: u32,
+}
+
+/// How an aggregate is put together.
+enum Form {
+    Count(Lane),
+    /// The coarse lane comes with the bits of its unit.
+    Sum {
+        low: Lane,
+        coarse: Option<(Lane, u32)>,
+        count: Lane,
+        scale: u16,
+        places: Places,
+    },
+    /// It is `origin + sign × lane`. Without `places`, they are the last digit of that.
+    Extreme {
+        lane: Lane,
+        origin: i64,
+        sign: i64,
+        scale: u16,
+        places: Option<i64>,
+    },
+}
+
+enum Places {
+    Always(i64),
+    Greatest(Lane),
+}
+
+/// The lanes so far.
+struct Lanes {
+    rows: usize,
+    /// With the step that each takes its words from, and whether it is a sum.
+    all: Vec<(usize, bool, Lane)>,
+    /// Likewise, and the bits that are taken.
+    words: Vec<(usize, bool, u32)>,
+}
+
+impl Kernel<'_> {
+    /// For at most so many rows, whose groups are told by a slot with these digits. It computes those of the aggregates
+    /// that it [can](Totals::has). None is `DISTINCT`.
+    pub fn into_totals(self, slot: &[Digit], aggregates: &[&Aggregate], rows: usize) -> Option<Totals> {
+        let Kernel(mut compiler) = self;
+        let slots: u64 = slot.iter().map(|digit| digit.count).product();
+        let slot = compiler.mixed(slot)?;
+        let slot = compiler.emitter.step_of(slot);
+        let slot = compiler.emitter.steps.add(Operation::Place(slots.checked_sub(1)? as f64), &[slot]);
+
+        let mut lanes = Lanes { rows: rows.max(1), all: vec![], words: vec![] };
+        let rows = lanes.sum(FloatColumn::integer(1), &mut compiler.emitter)?;
+        let aggregates = Vec::from_iter(aggregates.iter().map(|own| Some((lanes.form(own, &mut compiler)?, own.ty))));
+
+        let mut steps = compiler.emitter.steps;
+        let (grain, mut outputs) = (steps.grain(slot), vec![slot]);
+        for &(step, is_sum, _) in &lanes.words {
+            let kept = steps.add_by_row(Operation::Kept, step);
+            outputs.push(match grain {
+                Grain::Row => kept,
+                _ => steps.add_at(grain, Operation::Reduce { is_sum }, &[kept]),
+            });
+        }
+        let words = lanes.words.iter().map(|(_, is_sum, _)| (*is_sum, vec![])).collect();
+        let (program, is_by_cell) = (steps.finish(&outputs), grain != Grain::Row);
+        Some(Totals { program, words, rows, aggregates, is_by_cell, groups: vec![] })
+    }
+}
+
+impl Lanes {
+    fn form(&mut self, aggregate: &Aggregate, compiler: &mut Compiler) -> Option<Form> {
+        let (number, emitter) = (compiler.number(&aggregate.argument)?, &mut compiler.emitter);
+        let (zero, is_null) = (FloatColumn::integer(0), emitter.is_null(number.digits));
+        let present = emitter.not(is_null);
+        if aggregate.fold == Fold::Count {
+            return self.sum(present, emitter).map(Form::Count);
+        }
+        let (scale, places) = (number.scale.try_into().ok()?, number.places?);
+        let always = places.bounded.constant().map(|places| places as i64);
+        if aggregate.fold == Fold::Sum {
+            let digits = emitter.coalesce(number.digits, zero);
+            let (low, coarse) = match self.sum(digits, emitter) {
+                Some(lane) => (lane, None),
+                None => self.wide_sum(digits, emitter)?,
+            };
+            let shown = emitter.choose(is_null, zero, places);
+            let places = always.map(Places::Always).or_else(|| self.greatest(shown, emitter).map(Places::Greatest))?;
+            return Some(Form::Sum { low, coarse, count: self.sum(present, emitter)?, scale, places });
+        }
+        let mut value = number.digits;
+        if always.is_none() {
+            value = emitter.times(value, FloatColumn::integer(PLACES_RADIX.into()));
+            value = emitter.plus(value, places);
+        }
+        let Bounded { min, max, .. } = Some(value.bounded).filter(Bounded::is_exact)?;
+        let (origin, sign) = if aggregate.fold == Fold::Max { (min as i64 - 1, 1) } else { (max as i64 + 1, -1) };
+        let difference = emitter.plus(value, FloatColumn::integer((-origin).into()));
+        let distance = emitter.times(difference, FloatColumn::integer(i128::from(sign)));
+        let lane = self.greatest(emitter.coalesce(distance, zero), emitter)?;
+        Some(Form::Extreme { lane, origin, sign, scale, places: always })
+    }
+
+    /// None if it may not fit a word.
+    fn sum(&mut self, values: FloatColumn, emitter: &mut Emitter) -> Option<Lane> {
+        let bound = Some(values.bounded.magnitude().ceil() * self.rows as f64).filter(|bound| *bound < SUM_MAX)?;
+        Some(self.lane(emitter.word_of(values)?, true, 1 + u64::BITS - (bound as u64).leading_zeros(), emitter))
+    }
+
+    fn wide_sum(&mut self, values: FloatColumn, emitter: &mut Emitter) -> Option<(Lane, Option<(Lane, u32)>)> {
+        let (low, unit_bits) = (emitter.word_of(values)?, DRIFT_BITS - self.rows.next_power_of_two().ilog2());
+        let unit = (1_u64 << unit_bits) as f64;
+        let most = (values.bounded.magnitude() / unit + 2.0) as i128;
+        let bounded = Bounded::of_integers((-most, most));
+        (bounded.is_exact() && values.bounded.tolerance() <= unit).then_some(())?;
+        let operation = Operation::Round { factor: unit.recip(), rounding: Rounding::Floor, tolerance: 0.0 };
+        let coarse = self.sum(emitter.emit(operation, &[values], bounded), emitter)?;
+        Some((self.lane(low, true, u64::BITS, emitter), Some((coarse, unit_bits))))
+    }
+
+    /// Of values that are never negative.
+    fn greatest(&mut self, values: FloatColumn, emitter: &mut Emitter) -> Option<Lane> {
+        values.bounded.is_exact().then_some(())?;
+        Some(self.lane(emitter.word_of(values)?, false, u64::BITS, emitter))
+    }
+
+    /// In the first word that has room.
+    fn lane(&mut self, step: usize, is_sum: bool, bits: u32, emitter: &mut Emitter) -> Lane {
+        if let Some((.., lane)) = self.all.iter().find(|own| (own.0, own.1) == (step, is_sum) && own.2.bits >= bits) {
+            return *lane;
+        }
+        let word = self.words.iter().position(|(.., taken)| taken + bits <= u64::BITS).unwrap_or(self.words.len());
+        let mut lane = Lane { word, shift: 0, bits };
+        if let Some((packed, _, taken)) = self.words.get_mut(word) {
+            lane.shift = *taken;
+            *packed = emitter.steps.add(Operation::WordSum { shift: lane.shift }, &[*packed, step]);
+            *taken += bits;
+        } else {
+            self.words.push((step, is_sum, bits));
+        }
+        self.all.push((step, is_sum, lane));
+        lane
+    }
+}
+
+impl Totals {
+    /// Whether it computes the aggregate at this place.
+    pub fn has(&self, aggregate: usize) -> bool {
+        self.aggregates[aggregate].is_some()
+    }
+
+    /// Whether a cell's rows go to their group together.
+    pub fn is_by_cell(&self) -> bool {
+        self.is_by_cell
+    }
+
+    /// How many values it holds for each group.
+    pub fn width(&self) -> usize {
+        self.words.len()
+    }
+
+    /// Adds a tile's rows, except for those that are doubtful, which it returns. `number` finds the groups of some slots,
+    /// and tells how many there now are.
+    pub fn add(&mut self, rows: usize, feed: Feed, number: &mut dyn FnMut(&[u64], &mut Vec<u32>) -> usize) -> Mask {
+        self.program.run(rows, feed);
+        // SAFETY: the two types have the same size and alignment, and any bits are a value of both.
+        let (_, slots, _) = unsafe { self.program.output(0).align_to() };
+        let count = number(slots, &mut self.groups);
+        let mut sums = None;
+        for (index, (is_sum, by_group)) in self.words.iter_mut().enumerate() {
+            by_group.resize(count.max(by_group.len()), 0);
+            let own = (&mut by_group[..count], self.program.output(1 + index));
+            match sums.take_if(|_| *is_sum) {
+                Some(other) => scatter([other, own], &self.groups, add),
+                None if *is_sum => sums = Some(own),
+                None => scatter([own], &self.groups, raise),
+            }
+        }
+        sums.into_iter().for_each(|own| scatter([own], &self.groups, add));
+        self.program.doubtful
+    }
+
+    /// How many rows each of so many groups has had.
+    pub fn rows(&mut self, groups: usize) -> ScalarBuffer<i64> {
+        self.words.iter_mut().for_each(|(_, by_group)| by_group.resize(groups, 0));
+        self.values(self.rows)
+    }
+
+    /// Forgets all groups but these, which ascend.
+    pub fn retain(&mut self, groups: &[u32]) {
+        for (_, by_group) in self.words.iter_mut().filter(|(_, by_group)| by_group.len() > groups.len()) {
+            groups.iter().enumerate().for_each(|(place, group)| by_group[place] = by_group[*group as usize]);
+            by_group.truncate(groups.len());
+        }
+    }
+
+    fn values(&self, Lane { word, shift, bits }: Lane) -> ScalarBuffer<i64> {
+        // All lanes below come to less than half a unit of this one, so rounding returns what they borrowed.
+        let (half, above) = (((1_u64 << shift) >> 1) as i64, i64::BITS - shift - bits);
+        lanes::map(&self.words[word].1, move |word| word.wrapping_add(half) << above >> (i64::BITS - bits))
+    }
+
+    /// By group, an aggregate that it [has](Totals::has).
+    pub fn result(&self, aggregate: usize) -> Result<Vector> {
+        let (form, ty) = self.aggregates[aggregate].as_ref().expect("it has the aggregate");
+        let (number, present) = match *form {
+            Form::Count(lane) => return Vector::narrow(self.values(lane), Type::Int8, None).cast(*ty),
+            Form::Sum { low, coarse, count, scale, ref places } => {
+                let digits = match coarse {
+                    None => Digits::from_narrow(self.values(low)),
+                    Some((coarse, bits)) => Digits::from_wide(lanes::map_pairs(
+                        &self.values(low),
+                        &self.values(coarse),
+                        move |low, units| {
+                            let near = i128::from(units) << bits;
+                            near + i128::from(low.wrapping_sub(near as i64))
+                        },
+                    )),
+                };
+                let places = match *places {
+                    Places::Always(places) => Digits::Constant(places.into()),
+                    Places::Greatest(lane) => Digits::from_narrow(self.values(lane)),
+                };
+                (Number { digits, scale, places }, self.values(count))
+            }
+            Form::Extreme { lane, origin, sign, scale, places } => {
+                let distances = self.values(lane);
+                let values = lanes::map(&distances, move |distance| origin + sign * distance.max(1));
+                let part =
+                    |of: fn(i64, i64) -> i64| Digits::from_narrow(lanes::map(&values, |own| of(own, PLACES_RADIX)));
+                let (digits, places) = match places {
+                    Some(places) => (Digits::from_narrow(values), Digits::Constant(places.into())),
+                    None => (part(i64::div_euclid), part(i64::rem_euclid)),
+                };
+                (Number { digits, scale, places }, distances)
+            }
+        };
+        let nulls = Some(NullBuffer::new(lanes::test(&present, |own| own != 0))).filter(|own| own.null_count() > 0);
+        // The cast to the result's type is what checks its range.
+        let unchecked = match *ty {
+            Type::Bool => return Ok(Vector::booleans(number.digits.equal(&Digits::Constant(1), present.len()), nulls)),
+            ty if ty.is_number() && ty != Type::Numeric => Type::decimal(None, number.scale),
+            ty => ty,
+        };
+        number.into_vector(unchecked, present.len(), nulls).cast(*ty)
+    }
+}
+
+fn add(sum: &mut i64, word: i64) {
+    *sum = sum.wrapping_add(word);
+}
+
+fn raise(greatest: &mut i64, word: i64) {
+    if word > *greatest {
+        std::hint::cold_path();
+        *greatest = word;
+    }
+}
+
+/// Each addition to a group must wait for the last, and neighbours are often of one group. So it takes its rows from
+/// several parts of the tile in turn.
+#[inline(never)]
+fn scatter<const N: usize>(words: [(&mut [i64], &[f64]); N], groups: &[u32], combine: impl Fn(&mut i64, i64)) {
+    const PARTS: usize = 4;
+    let (count, part) = (words[0].0.len(), groups.len() / PARTS);
+    let mut words = words.map(|(by_group, by_row)| (&mut by_group[..count], &by_row[..groups.len()]));
+    let mut one = |row: usize| {
+        for (by_group, by_row) in &mut words {
+            // SAFETY: every row below is less than the length of both.
+            let (group, word) = unsafe { (*groups.get_unchecked(row), by_row.get_unchecked(row).to_bits()) };
+            combine(&mut by_group[group as usize], word as i64);
+        }
+    };
+    (0..part).for_each(|row| (0..PARTS).for_each(|at| one(at * part + row)));
+    (part * PARTS..groups.len()).for_each(one);
+}

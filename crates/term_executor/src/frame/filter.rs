@@ -1,0 +1,167 @@
+//! Filters. One that drops many rows is applied at once, so that all that follows costs in proportion to the rest.
+//!
+//! The rows stay where they are, and the frame notes which are left. They are found in the cheapest way that serves:
+//! from the runs, from zone maps, or by a kernel that reads only the condition's columns. Large dimensions are then cut
+//! down to the rows that are still used.
+
+use std::ops::Range;
+
+use exact::{Column, Expr, Function, Value};
+
+use super::ranges::RangeTest;
+use super::{Codes, Frame, FrameOperator};
+use crate::context::Context;
+use crate::runs::Runs;
+use crate::strips::{self, RowSet, Strip};
+
+/// Zone maps are searched for at most one row in this many.
+const SELECTIVE: usize = 32;
+/// Runs are skipped if that spares one row in this many. Fewer cost less to compute than to leave out.
+const SPARED_ONE_IN: usize = 4;
+/// A frame of at least so many rows is sieved if, of so many strips, no more than this share passes.
+const SIEVED_ROWS_MIN: usize = 4096;
+const SAMPLED_STRIPS: usize = 32;
+const SIEVED_SHARE_MAX: f64 = 0.4;
+/// A smaller dimension is not worth cutting down.
+const CUT_ROWS_MIN: usize = 512;
+
+impl Frame {
+    pub fn filter(&mut self, condition: &Expr, context: &mut Context) {
+        if self.can_filter_first()
+            && !self.reads_neighbours()
+            && let Some(rows) = RangeTest::new(condition, self).and_then(|test| test.rows(self.live_rows() / SELECTIVE))
+        {
+            return self.keep(RowSet::of_ranges(rows.into_iter().map(|row| row as usize..row as usize + 1)), context);
+        }
+        let condition = self.hoist(condition, context);
+        self.filter_hoisted(condition, context);
+    }
+
+    fn filter_hoisted(&mut self, condition: Expr, context: &mut Context) {
+        match condition {
+            Expr::Literal(Value::Bool(true), _) => {}
+            Expr::Literal(..) if self.can_filter_first() => self.keep(RowSet::default(), context),
+            Expr::Column(column)
+                if self.can_filter_first() && self.skip_runs(column, self.rows / SPARED_ONE_IN, context) => {}
+            Expr::Call { function: Function::And, args, .. } if !condition.can_fail() => {
+                args.into_iter().for_each(|condition| self.filter_hoisted(condition, context));
+            }
+            condition => {
+                self.steps.push(FrameOperator::Filter(condition));
+                self.sieve(context);
+            }
+        }
+    }
+
+    /// Whether a filter may be applied before the steps. They will then see only the rows that pass, so they must have
+    /// no error to raise on the others.
+    fn can_filter_first(&self) -> bool {
+        self.steps.iter().all(|step| match step {
+            FrameOperator::Extend(_, value) | FrameOperator::Filter(value) => {
+                !value.can_fail() || !self.bounds(value).can_fail
+            }
+            FrameOperator::Group(grouping) => grouping.aggregates.iter().all(|(_, own)| !own.argument.can_fail()),
+            FrameOperator::Sift(..) | FrameOperator::LookUp(..) | FrameOperator::Window(_) => true,
+        })
+    }
+
+    /// Applies the filters among the steps, if they drop enough. They stay steps if some row is in doubt, and so does that row.
+    fn sieve(&mut self, context: &mut Context) -> Option<()> {
+        (self.live_rows() >= context.thresholds().shrink(SIEVED_ROWS_MIN)).then_some(())?;
+        let (mut sieve, mut sources) = self.compile(&[], |kernel| Some(kernel.into_sieve()))?;
+        let mut is_sure = true;
+        let mut sift = |strips: &[Strip]| {
+            let mut passing = vec![];
+            sources.rewind();
+            for (tile, rows) in strips::tiles(strips) {
+                let (passes, doubtful) = sieve.sift(rows, &mut sources.feed(tile));
+                strips::select(tile, &passes, &mut passing);
+                is_sure &= exact::is_empty(&doubtful);
+            }
+            RowSet::from(passing)
+        };
+        let all = self.live().strips;
+        let sample = Vec::from_iter(all.iter().copied().step_by(all.len().div_ceil(SAMPLED_STRIPS)));
+        (sift(&sample).count as f64 <= strips::count(&sample) as f64 * SIEVED_SHARE_MAX).then_some(())?;
+        let passing = sift(&all);
+        self.steps.retain(|step| !(is_sure && matches!(step, FrameOperator::Filter(_))));
+        context.trace.sieves += 1;
+        self.keep(passing, context);
+        Some(())
+    }
+
+    /// One of some parts that together have all rows: those for which a condition on runs is true. Since each row is in
+    /// some part, no error is lost by dropping the others first.
+    pub fn part_where(&self, condition: &Expr, context: &mut Context) -> Frame {
+        let mut part = self.clone();
+        match part.hoist(condition, context) {
+            Expr::Column(column) if part.skip_runs(column, 0, context) => {}
+            condition => part.filter_hoisted(condition, context),
+        }
+        part
+    }
+
+    /// Skips the runs in which a column of their dimension is not true, if they have so many rows. False if it has not,
+    /// and the filter is still to be applied.
+    fn skip_runs(&mut self, column: Column, rows_min: usize, context: &mut Context) -> bool {
+        let Some(dimension) = self.dimension_of(column) else { return false };
+        let Some(runs) = self.runs(dimension) else { return false };
+        let ranges = runs.ranges(&runs.truths(&self.dimensions[dimension].1.vector(column).truths()));
+        let skipped = self.rows - ranges.iter().map(Range::len).sum::<usize>();
+        if skipped == 0 || (skipped < rows_min && self.kept.is_none()) || !self.are_whole_key_ranges(&ranges) {
+            return skipped == 0;
+        }
+        self.keep(RowSet::of_ranges(ranges), context);
+        true
+    }
+
+    /// Whether dropping all other rows first would change nothing that the steps make of these.
+    pub(super) fn are_whole_key_ranges(&self, ranges: &[Range<usize>]) -> bool {
+        let is_cut =
+            |row: usize| row == 0 || self.cuts.as_ref().is_some_and(|cuts| cuts.binary_search(&(row as u32)).is_ok());
+        !self.reads_neighbours() || ranges.iter().all(|range| is_cut(range.start) && is_cut(range.end))
+    }
+
+    /// The same frame with only some of the rows that it has left.
+    pub fn only(&self, rows: RowSet) -> Frame {
+        Frame { kept: Some(rows), ..self.clone() }
+    }
+
+    /// Drops the rows that are not among these.
+    fn keep(&mut self, rows: RowSet, context: &mut Context) {
+        let rows = self.kept.as_ref().map_or_else(|| rows.clone(), |kept| rows.and(kept));
+        if self.is_stored {
+            let skipped = (self.live_rows() - rows.count) as u64;
+            context.trace.terms_skipped += skipped;
+            // The copies of a frame share the terms that it has read.
+            context.trace.terms_read = context.trace.terms_read.saturating_sub(skipped);
+        }
+        for dimension in 0..self.dimensions.len() {
+            let size = self.dimensions[dimension].1.rows;
+            if size >= context.thresholds().shrink(CUT_ROWS_MIN)
+                && let Some(used) = self.used_runs(dimension, &rows).filter(|used| used.count() * 2 <= size)
+            {
+                let mut ends = used.ends.to_vec();
+                ends[used.count() - 1] = self.rows as u32;
+                let (codes, table) = &mut self.dimensions[dimension];
+                (*codes, *table) = (Runs::numbered(ends.into()).into(), table.take(&used.codes));
+            }
+        }
+        self.kept = Some(rows);
+    }
+
+    /// At least one run, and as few as can be, that give these rows their codes in a dimension. None if they may be many.
+    fn used_runs(&self, dimension: usize, rows: &RowSet) -> Option<Runs> {
+        match &self.dimensions[dimension] {
+            (Codes::Cycle(_) | Codes::Mixed(_), _) => None,
+            _ if rows.count == 0 => (self.rows > 0).then(|| Runs::numbered(vec![1].into())),
+            (Codes::Runs(runs), _) => (rows.count * 2 <= self.rows).then(|| runs.touched_by(&rows.strips)),
+            (_, table) if rows.count * 2 <= table.rows => {
+                let runs = Runs::of_codes(&self.read_codes(dimension, &rows.strips));
+                let rows = strips::rows(&rows.strips);
+                Some(Runs::new(runs.codes, runs.ends.iter().map(|end| rows[*end as usize - 1] + 1).collect()))
+            }
+            _ => None,
+        }
+    }
+}

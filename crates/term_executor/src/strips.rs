@@ -1,0 +1,192 @@
+//! Some of a frame's rows, in the form in which they are quickest to read.
+//!
+//! A *strip* is 32 neighbouring rows, which a few vector instructions unpack together. A set of rows lists the strips
+//! that it touches, each with a bit for each row. So reading costs nothing for the strips that a filter has emptied.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use exact::{Mask, TILE_ROWS};
+
+pub const STRIP_ROWS: usize = u32::BITS as usize;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Strip {
+    /// A multiple of [`STRIP_ROWS`].
+    pub start: u32,
+    /// Never zero.
+    pub mask: u32,
+}
+
+/// Ascending strips. Cheap to clone.
+#[derive(Clone, Debug, Default)]
+pub struct RowSet {
+    pub strips: Arc<Vec<Strip>>,
+    pub count: usize,
+}
+
+impl Strip {
+    pub fn count(self) -> usize {
+        self.mask.count_ones() as usize
+    }
+
+    /// From its first row to its last.
+    pub fn span(self) -> Range<usize> {
+        (self.start + self.mask.trailing_zeros()) as usize..(self.start + self.mask.ilog2() + 1) as usize
+    }
+}
+
+impl From<Vec<Strip>> for RowSet {
+    fn from(strips: Vec<Strip>) -> RowSet {
+        RowSet { count: count(&strips), strips: strips.into() }
+    }
+}
+
+impl RowSet {
+    /// Of ranges that ascend and lie apart.
+    pub fn of_ranges(ranges: impl IntoIterator<Item = Range<usize>>) -> RowSet {
+        let mut strips: Vec<Strip> = vec![];
+        for rows in ranges.into_iter().filter(|rows| !rows.is_empty()) {
+            let (first, last) = (rows.start / STRIP_ROWS, (rows.end - 1) / STRIP_ROWS);
+            let earlier = strips.pop_if(|strip| strip.start as usize == first * STRIP_ROWS).map_or(0, |own| own.mask);
+            let at = strips.len();
+            strips.extend((first..last + 1).map(|index| Strip { start: (index * STRIP_ROWS) as u32, mask: u32::MAX }));
+            strips[at + last - first].mask >>= (last + 1) * STRIP_ROWS - rows.end;
+            strips[at].mask = strips[at].mask & u32::MAX << (rows.start % STRIP_ROWS) | earlier;
+        }
+        strips.into()
+    }
+
+    /// The rows that are in both.
+    pub fn and(&self, other: &RowSet) -> RowSet {
+        let mut others = other.strips.iter().peekable();
+        let both = |strip: &Strip| {
+            while others.next_if(|other| other.start < strip.start).is_some() {}
+            let mask = strip.mask & others.next_if(|other| other.start == strip.start)?.mask;
+            (mask != 0).then_some(Strip { mask, ..*strip })
+        };
+        Vec::from_iter(self.strips.iter().filter_map(both)).into()
+    }
+}
+
+vectorised! {
+    pub fn count(strips: &[Strip]) -> usize {
+        strips.iter().fold(0, |count, strip| count + strip.mask.count_ones() as usize)
+    }
+}
+
+/// Their rows, in ranges that are as long as they can be.
+pub fn ranges(strips: &[Strip]) -> Vec<Range<usize>> {
+    let mut ranges: Vec<Range<usize>> = vec![];
+    for strip in strips {
+        let mut mask = u64::from(strip.mask);
+        while mask != 0 {
+            let beyond = mask + (1 << mask.trailing_zeros());
+            let [start, end] = [mask, beyond].map(|bits| (strip.start + bits.trailing_zeros()) as usize);
+            match ranges.last_mut() {
+                Some(last) if last.end == start => last.end = end,
+                _ => ranges.push(start..end),
+            }
+            mask &= beyond;
+        }
+    }
+    ranges
+}
+
+/// Their rows, if those are one range.
+pub fn one_range(strips: &[Strip]) -> Option<Range<usize>> {
+    Some(strips.first()?.span().start..strips.last()?.span().end).filter(|rows| rows.len() == count(strips))
+}
+
+pub fn rows(strips: &[Strip]) -> Vec<u32> {
+    let mut rows = Vec::with_capacity(count(strips));
+    for &Strip { start, mut mask } in strips {
+        while mask != 0 {
+            rows.push(start + mask.trailing_zeros());
+            mask &= mask - 1;
+        }
+    }
+    rows
+}
+
+/// As many at a time as fill a tile, and how many rows those have.
+pub fn tiles(mut strips: &[Strip]) -> impl Iterator<Item = (&[Strip], usize)> {
+    vectorised! {
+        fn fitting(strips: &[Strip]) -> (usize, usize) {
+            let full = strips.first_chunk::<{ TILE_ROWS / STRIP_ROWS }>();
+            if let Some(full) = full.filter(|full| full.iter().fold(u32::MAX, |all, own| all & own.mask) == u32::MAX) {
+                return (full.len(), TILE_ROWS);
+            }
+            let (mut taken, mut rows) = (0, 0);
+            while taken < strips.len() && rows + strips[taken].mask.count_ones() as usize <= TILE_ROWS {
+                (taken, rows) = (taken + 1, rows + strips[taken].mask.count_ones() as usize);
+            }
+            (taken, rows)
+        }
+    }
+    std::iter::from_fn(move || {
+        let (taken, rows) = Some(fitting(strips)).filter(|(_, rows)| *rows > 0)?;
+        Some((strips.split_off(..taken)?, rows))
+    })
+}
+
+/// Appends those of a tile's rows that are `chosen`.
+pub fn select(tile: &[Strip], chosen: &Mask, selected: &mut Vec<Strip>) {
+    if exact::is_empty(chosen) {
+        return;
+    }
+    let mut at = 0;
+    for strip in tile {
+        let words = [at / 64, at / 64 + 1].map(|word| u128::from(chosen.get(word).copied().unwrap_or(0)));
+        let mask = deposit(((words[0] | words[1] << 64) >> (at % 64)) as u32, strip.mask);
+        selected.extend((mask != 0).then_some(Strip { mask, ..*strip }));
+        at += strip.count();
+    }
+}
+
+/// Moves the low bits to the places of the mask's.
+fn deposit(mut bits: u32, mut mask: u32) -> u32 {
+    if mask == u32::MAX {
+        return bits;
+    }
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("bmi2") {
+        // SAFETY: the machine has the instruction.
+        return unsafe { std::arch::x86_64::_pdep_u32(bits, mask) };
+    }
+    let mut deposited = 0;
+    while mask != 0 {
+        deposited |= (bits & 1) << mask.trailing_zeros();
+        (bits, mask) = (bits >> 1, mask & (mask - 1));
+    }
+    deposited
+}
+
+/// Writes the values of their rows one after another, where there is room for a strip more. `whole` writes those of all
+/// rows of some strips, and anything for rows that the frame lacks.
+pub fn read<T: Copy + Default>(strips: &[Strip], mut out: &mut [T], mut whole: impl FnMut(&[Strip], &mut [T])) {
+    for strips in strips.chunks(TILE_ROWS / STRIP_ROWS) {
+        let mut written = strips.len() * STRIP_ROWS;
+        if strips.iter().fold(u32::MAX, |all, strip| all & strip.mask) == u32::MAX {
+            whole(strips, out);
+        } else {
+            let (mut all, mut mask) = ([T::default(); TILE_ROWS + STRIP_ROWS], Mask::default());
+            strips.iter().enumerate().for_each(|(at, strip)| mask[at / 2] |= u64::from(strip.mask) << (at % 2 * 32));
+            whole(strips, &mut all);
+            written = exact::keep(out, &all[..written], &mask);
+        }
+        out = &mut out[written..];
+    }
+}
+
+/// A way to [`read`] values that are in memory.
+#[inline(always)]
+pub fn copy<T: Copy, U>(values: &[T], strips: &[Strip], out: &mut [U], convert: impl Fn(T) -> U) {
+    for (strip, out) in strips.iter().zip(out.as_chunks_mut::<STRIP_ROWS>().0) {
+        let values = &values[strip.start as usize..];
+        match values.first_chunk::<STRIP_ROWS>() {
+            Some(&values) => (0..STRIP_ROWS).for_each(|row| out[row] = convert(values[row])),
+            None => out.iter_mut().zip(values).for_each(|(out, value)| *out = convert(*value)),
+        }
+    }
+}

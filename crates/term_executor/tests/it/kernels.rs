@@ -1,0 +1,243 @@
+//! Random bills over terms in cells, held equal to the twin: look-ups, bands, rounded charges, quotients, wide sums,
+//! NULLs and failing rows, all in one pass.
+
+use algebra::{Fresh, JoinKind, Plan, Source, Thresholds};
+use exact::{Aggregate, Column, Expr, Fold, Function, Numeric, Type, Value};
+use proptest::prelude::{ProptestConfig, proptest};
+use rand::prelude::*;
+use term_executor::{Inputs, Layout, Trace};
+
+use crate::twin::{self, Tables};
+use crate::{Rows, answered, call, rows, run_within, sorted, stored};
+
+const fn decimal(precision: u8, scale: u16) -> Type {
+    Type::Decimal { precision: Some(precision), scale }
+}
+
+/// An owner with its card and its share, a kind, a day, a flag, three measures and an id.
+const TERMS: [Type; 10] = [
+    Type::Int4,
+    Type::Int4,
+    Type::Numeric,
+    Type::Text,
+    Type::Date,
+    Type::Bool,
+    Type::Int4,
+    decimal(9, 2),
+    decimal(30, 6),
+    Type::Int8,
+];
+/// A card, a kind, the ends of a band, and a rate.
+const RATES: [Type; 5] = [Type::Int4, Type::Text, Type::Int4, Type::Int4, decimal(8, 4)];
+
+fn value(ty: Type, digits: i128) -> Value {
+    match ty {
+        Type::Text => Value::Text(format!("kind {digits}").into()),
+        Type::Bool => Value::Bool(digits % 2 == 1),
+        Type::Date => Value::Date(digits as i32),
+        // Some are as a division by 100 leaves them.
+        Type::Numeric if digits > 50 => Value::Numeric(Numeric::new(digits * 10_i128.pow(18), 20)),
+        Type::Numeric => Value::Numeric(Numeric::new(digits * 5, digits.rem_euclid(3) as u16)),
+        Type::Decimal { scale, .. } => Value::Numeric(Numeric::new(digits, scale)),
+        _ => Value::Int(digits as i64),
+    }
+}
+
+fn table<const N: usize>(
+    rng: &mut StdRng,
+    types: [Type; N],
+    count: usize,
+    row: impl Fn(&mut StdRng, i128) -> [i128; N],
+) -> Rows {
+    let nullable = types.map(|_| rng.random_bool(0.15));
+    let cell = |(position, digits): (usize, i128)| match nullable[position] && digits % 5 == 1 {
+        true => Value::Null,
+        false => value(types[position], digits),
+    };
+    (0..count as i128).map(|id| row(rng, id).into_iter().enumerate().map(cell).collect()).collect()
+}
+
+fn terms(rng: &mut StdRng) -> Rows {
+    let mut one_of = |choices: &[i128]| *choices.choose(rng).unwrap();
+    let (count, owners, days) = (one_of(&[40, 700, 2100, 5000]), one_of(&[1, 6, 60, 600]), one_of(&[1, 4, 300]));
+    let (least, most, widest) = (one_of(&[-40, 0, 1]), one_of(&[9, 200, 900_000]), one_of(&[1000, 1 << 55, 1 << 70]));
+    table(rng, TERMS, count as usize, |rng, id| {
+        let owner = rng.random_range(0..owners).min(rng.random_range(0..owners));
+        let [kind, day, flag] = [3, days, 2].map(|end| rng.random_range(0..end));
+        let [units, amount, wide] = [100, most, widest].map(|end| rng.random_range(least..end));
+        [owner, owner % 5, owner % 70, kind, day, flag, units, amount, wide, id * 3]
+    })
+}
+
+fn rates(rng: &mut StdRng) -> Rows {
+    let (count, width) = (*[1, 5, 15, 45].choose(rng).unwrap(), *[20, 30, 70].choose(rng).unwrap());
+    table(rng, RATES, count, |rng, id| {
+        let from = (id / 15 + id) % 3 * 30;
+        [id % 5, id / 5 % 3, from, from + width, rng.random_range(0..40) * 125]
+    })
+}
+
+struct Maker {
+    rng: StdRng,
+    fresh: Fresh,
+    columns: Vec<Column>,
+}
+
+impl Maker {
+    fn column(&mut self, fits: impl Fn(Type) -> bool) -> Column {
+        self.columns.iter().copied().filter(|column| fits(column.ty)).choose(&mut self.rng).unwrap()
+    }
+
+    fn literal(&mut self) -> Expr {
+        Expr::number(["1", "3", "20", "60.0", "100", "0.5", "1.19", "365"].choose(&mut self.rng).unwrap()).unwrap()
+    }
+
+    fn number(&mut self, depth: u32) -> Expr {
+        use Function::*;
+        if depth == 0 || self.rng.random_bool(0.15) {
+            return if self.rng.random_bool(0.8) { self.column(Type::is_number).into() } else { self.literal() };
+        }
+        let (a, b) = (self.number(depth - 1), self.number(depth - 1));
+        match self.rng.random_range(0..16) {
+            0..3 => call(Multiply, [a, b]),
+            3..5 => call(Divide, [a, self.literal()]),
+            5 if self.rng.random_bool(0.2) => call(Divide, [a, b]),
+            5 => call(Divide, [a, call(NullIf, [b, Expr::integer(0)])]),
+            6 => call(Case, [call(Greater, [b.clone(), Expr::integer(0)]), call(Divide, [a, b]), self.literal()]),
+            7 | 8 => call(
+                Round,
+                [call(Multiply, [a, Expr::number("1.0").unwrap()]), Expr::integer(self.rng.random_range(0..3))],
+            ),
+            9 => call(Ceil, [a.cast(Type::Numeric).unwrap()]),
+            10 => a.cast(decimal(9, 2)).unwrap(),
+            11 => call(Case, [self.condition(depth - 1), a, b]),
+            _ => call([Add, Subtract, Greatest, Least, Coalesce].choose(&mut self.rng).unwrap().clone(), [a, b]),
+        }
+    }
+
+    fn condition(&mut self, depth: u32) -> Expr {
+        use Function::*;
+        let column = self.column(|_| true);
+        let compare = [Less, GreaterOrEqual, GreaterOrEqual, NotEqual, Same].choose(&mut self.rng).unwrap().clone();
+        match self.rng.random_range(if depth == 0 { 3 } else { 0 }..8) {
+            0 => call([And, Or].choose(&mut self.rng).unwrap().clone(), [0; 2].map(|_| self.condition(depth - 1))),
+            1 => call(Not, [call(Coalesce, [self.condition(depth - 1), false.into()])]),
+            2 | 3 => call(compare, [self.number(depth), self.number(depth)]),
+            4 | 5 => {
+                let span = *[6, 300, 9000].choose(&mut self.rng).unwrap();
+                call(In((0..4).map(|_| value(column.ty, self.rng.random_range(0..span))).collect()), [column.into()])
+            }
+            _ => {
+                call(compare, [column.into(), Expr::Literal(value(column.ty, self.rng.random_range(0..9)), column.ty)])
+            }
+        }
+    }
+
+    fn text(&mut self) -> Expr {
+        let mut args = vec![];
+        for kind in 0..self.rng.random_range(1..3) {
+            args.extend([self.condition(1), Expr::Literal(value(Type::Text, kind), Type::Text)]);
+        }
+        args.push(self.column(|ty| ty == Type::Text).into());
+        Expr::call(Function::Case, args).unwrap()
+    }
+
+    fn join(&mut self, left: Plan) -> Plan {
+        use Function::*;
+        let columns @ [card, kind, from, until, _] = RATES.map(|ty| self.fresh.column(ty));
+        let measure = self.column(Type::is_number);
+        let conditions = [
+            call(Equal, [self.column(|ty| ty == Type::Int4).into(), card.into()]),
+            call(
+                [Equal, Equal, NotEqual].choose(&mut self.rng).unwrap().clone(),
+                [self.column(|ty| ty == Type::Text).into(), kind.into()],
+            ),
+            call(GreaterOrEqual, [measure.into(), from.into()]),
+            call(Less, [measure.into(), until.into()]),
+        ];
+        let on = conditions.into_iter().filter(|_| self.rng.random_bool(0.75)).collect();
+        use JoinKind::{Anti, Inner, Left, Mark, Semi};
+        let kinds = [Inner, Inner, Inner, Left, Left, Semi, Anti, Mark(self.fresh.column(Type::Bool))];
+        let rates = Plan::Scan { source: Source::Terms(1), columns: columns.into_iter().enumerate().collect() };
+        left.join(*kinds.choose(&mut self.rng).unwrap(), rates, on)
+    }
+
+    fn plan(&mut self) -> Plan {
+        let columns = TERMS.iter().map(|ty| self.fresh.column(*ty)).enumerate().collect();
+        let (mut plan, joined_at) = (Plan::Scan { source: Source::Terms(0), columns }, self.rng.random_range(0..4));
+        for step in 0..self.rng.random_range(0..6) {
+            self.columns = plan.columns();
+            let value = if self.rng.random_bool(0.3) { self.text() } else { self.number(2) };
+            plan = match self.rng.random() {
+                _ if step == joined_at => self.join(plan),
+                true => plan.filter(vec![self.condition(1)]),
+                false => plan.extend(self.fresh.column(value.ty()), value),
+            };
+        }
+        self.columns = plan.columns();
+        let count = self.rng.random_range(0..4);
+        let keys = self.columns.iter().copied().choose_multiple(&mut self.rng, count);
+        let aggregate = |_| {
+            let argument = self.number(3);
+            // Which of some equal numerics is the extreme depends on the order of the rows.
+            let folds = [Fold::Sum, Fold::Sum, Fold::Sum, Fold::Count, Fold::Min, Fold::Max];
+            let fold = folds[..if argument.ty() == Type::Numeric { 4 } else { 6 }].choose(&mut self.rng).unwrap();
+            let aggregate = Aggregate::new(*fold, argument, false).unwrap();
+            (self.fresh.column(aggregate.ty), aggregate)
+        };
+        plan.aggregate(keys, (0..3).map(aggregate).collect())
+    }
+}
+
+/// None if the plan fails, as the twin's does.
+fn check(seed: u64) -> Option<Trace> {
+    let mut rng = StdRng::seed_from_u64(seed);
+    let (terms, rates) = (terms(&mut rng), rates(&mut rng));
+    let mut dimensions = vec![vec![0, 1, 2], vec![3, 5], vec![4], vec![6]];
+    dimensions.retain(|_| rng.random_bool(0.8));
+    dimensions.shuffle(&mut rng);
+    let runs = dimensions.iter().take(rng.random_range(0..4)).flatten().copied().collect();
+    let inputs = Inputs::from([
+        (Source::Terms(0), stored(&terms, &TERMS, &Layout { dimensions, runs })),
+        (Source::Terms(1), stored(&rates, &RATES, &Layout::default())),
+    ]);
+    let thresholds = Thresholds::shrunk_by(*[1, 64, 10_000].choose(&mut rng).unwrap());
+    let plan = Maker { rng, fresh: Fresh::default(), columns: vec![] }.plan();
+    let expected = twin::run(&plan, &Tables::from([(Source::Terms(0), terms), (Source::Terms(1), rates)]));
+    match (expected.map(sorted), run_within(&plan, &inputs, 1 << 30, thresholds).map(answered)) {
+        (Ok(expected), Ok(answer)) => {
+            let got = sorted(rows(&answer.batch));
+            let difference = expected.iter().zip(&got).find(|(a, b)| a != b);
+            assert!(expected == got, "{seed}: {} rows for {}, {difference:?}\n{plan}", got.len(), expected.len());
+            Some(answer.trace)
+        }
+        (Err(expected), Err(error)) if expected.code.is_about_data() && error.code.is_about_data() => None,
+        (expected, got) => panic!("{seed}: {:?} for {:?}\n{plan}", got.err(), expected.err()),
+    }
+}
+
+#[test]
+fn bills_take_every_path() {
+    let traces = Vec::from_iter((0..400).map(check));
+    let taken = |count: fn(&Trace) -> u64| traces.iter().flatten().filter(|trace| count(trace) > 0).count();
+    let paths = [
+        taken(|trace| trace.compiled_aggregates),
+        taken(|trace| trace.terms_added_by_cell),
+        taken(|trace| trace.doubtful_terms),
+        taken(|trace| trace.sieves),
+        taken(|trace| trace.crossed),
+        taken(|trace| trace.layered_joins),
+        taken(|trace| trace.general_aggregates),
+        traces.iter().filter(|trace| trace.is_none()).count(),
+    ];
+    assert!(paths.iter().all(|count| *count >= 10), "{paths:?}");
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { max_shrink_iters: 0, failure_persistence: None, ..ProptestConfig::default() })]
+
+    #[test]
+    fn any_bill_agrees_with_the_twin(seed: u64) {
+        check(seed);
+    }
+}
