@@ -193,8 +193,8 @@ impl Node {
             }
             Request::ScratchWrites => Reply::ScratchWrites(self.scratch.running()),
             Request::Watch(others) => Reply::Faults(self.lookout.watch(&others).await),
-            Request::Relay { requests, ping_timeout } => {
-                Reply::Relayed(self.peers.ask_each(requests, ping_timeout).await)
+            Request::Relay { requests, ping_timeout, is_for_branch } => {
+                self.peers.relay(requests, ping_timeout, is_for_branch).await
             }
             _ if self.catalog.view().me.is_none() => Reply::Declined,
             Request::Run(request) => self.gatherer.serve(request).await?,
@@ -204,6 +204,7 @@ impl Node {
             }
             Request::Keep { segment, sources, content } => self.replicator.keep(segment, sources, content).await?,
             Request::Relist { write, edits } => Reply::Relisted(Box::pin(self.trees.relist_here(write, edits)).await?),
+            Request::Search(segment) => Reply::Places(self.fetcher.search.sweep_for(segment).await),
             Request::Audit { map } => Reply::Audit(self.monitor.audit(map).await?),
             Request::Ask { topic, question } => {
                 let answer = self.answerers.read().get(&*topic).and_then(|answer| answer(&question));

@@ -35,7 +35,6 @@ use crate::step::Step;
 const FAILURES_MIN: u32 = 5;
 /// So many of them are owed beside the watch's alarms, which may all be false: one for each of two nodes, and the last.
 const REAL_FAILURES_MIN: u32 = 3;
-const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// One for each of two nodes, and two for errors that do not say whose disk it is.
 const FULL_DISKS_MAX: u32 = 4;
 /// One for each of two nodes in trouble, and two false alarms. After that the attempts are patient even if an analyst waits,
@@ -89,6 +88,7 @@ impl<'a> Rounds<'a> {
 
     async fn round(&mut self) -> Result<()> {
         let (mut failures, mut full_disks) = (Failures::default(), 0);
+        let mut backoff = cluster::Backoff::random();
         loop {
             let latency = if self.failures < HASTY_FAILURES_MAX { self.step.latency() } else { LatencyClass::Batch };
             let holders = self.roll.call(&self.step.dataflow, latency).await?;
@@ -105,7 +105,10 @@ impl<'a> Rounds<'a> {
                     }
                     tracing::warn!(%error, "a shuffle is tried again");
                     metrics::counter!("whatif_shuffle_retries_total").increment(1);
-                    tokio::time::sleep(RETRY_AFTER * failures.all.saturating_sub(2)).await;
+                    // Each of two lost nodes may cost an attempt.
+                    if failures.all > 2 {
+                        backoff.pause().await;
+                    }
                 }
                 outcome => return outcome,
             }

@@ -92,7 +92,8 @@ async fn a_statement_either_commits_or_is_stopped() {
 async fn a_statement_that_outlasts_its_priority_is_demoted() {
     // SAFETY: the call takes no pointers.
     let niceness = || unsafe { libc::getpriority(libc::PRIO_PROCESS, 0) };
-    let usual = niceness();
+    let usual = spawn(Priority::Interactive, async move { Ok(niceness()) }).await.unwrap();
+    assert!(usual >= (niceness() + 1).min(19));
     let long = async move {
         while niceness() == usual && usual < 19 {}
         spawn(Priority::Interactive, async move { Ok(niceness()) }).await

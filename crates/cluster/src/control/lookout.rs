@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::disk::Disk;
-use crate::transport::latency::PingTimeout;
+use crate::transport::latency::{PingTimeout, listen_for};
 use crate::transport::message::{Reply, Request};
 use crate::transport::peers::Peers;
 
@@ -94,8 +94,8 @@ impl Lookout {
     }
 
     async fn lost_touch(&self, other: &str) {
-        let ping = || tokio::time::timeout(SUSPECT_PING_TIMEOUT, self.peers.call(other, Request::Ping));
-        if !self.peers.is_suspect(other) || matches!(ping().await, Ok(Ok(_))) {
+        let ping = || listen_for(SUSPECT_PING_TIMEOUT, self.peers.call(other, Request::Ping));
+        if !self.peers.is_suspect(other) || matches!(ping().await, Some(Ok(_))) {
             self.peers.silence(other, PingTimeout::Short.duration()).await;
         }
     }

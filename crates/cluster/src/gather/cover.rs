@@ -10,7 +10,7 @@ use futures::future::{BoxFuture, OptionFuture};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::sync::SetOnce;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::receipt::Partial;
 use super::task::AnyTask;
@@ -22,7 +22,7 @@ use crate::statement::StatementId;
 use crate::transport::latency::LatencyClass;
 use crate::transport::message::{GatherId, Receipt, Reply, Request, Role, TaskRequest, TaskResult};
 use crate::transport::peers::Peers;
-use crate::transport::tree::{CANDIDATES_MAX, DIRECT_NODES_MAX};
+use crate::transport::tree::{CANDIDATES_MAX, DIRECT_NODES_MAX, is_large};
 use crate::{Error, NodeId, Result, Shard};
 
 /// Less than this behind its siblings, a request is not worth repeating.
@@ -30,7 +30,9 @@ const LAG_FLOOR: Duration = Duration::from_millis(25);
 /// A request in another's place has at least so long before it lags too, since its node may have to open its terms first.
 const REPEAT_LAG_FLOOR: Duration = Duration::from_millis(500);
 /// The `unreachable_timeout` of the other holders, once one has waited for all of the statement's.
-const SECOND_OPINION_TIMEOUT: Duration = Duration::from_secs(1);
+const SECOND_OPINION_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long a repeat waits for the budget. A node that stays silent through that is doing no work that the repeat would double.
+const BUDGET_AWAITED_FOR: Duration = Duration::from_secs(1);
 const INSIST_AFTER_FIRST: Duration = Duration::from_millis(100);
 const INSIST_AFTER_MAX: Duration = Duration::from_secs(1);
 /// Long work may have large outputs, so they are combined as they arrive.
@@ -176,6 +178,7 @@ impl Gather<'_> {
             let began = Instant::now();
             let lag = Lag::default();
             let requests = self.route(shards, &history)?;
+            self.peers.budget.earn(if history.tried.is_empty() && !history.desperate { requests.len() } else { 0 });
             let attempt = |((node, role), shards)| {
                 self.attempt(node, role, shards, History { lag: lag.clone(), ..history.clone() })
             };
@@ -237,7 +240,13 @@ impl Gather<'_> {
         }
         for (group, shards) in groups {
             let is_spanned = may_ask(Role::Relay) && shards.len() > DIRECT_NODES_MAX;
-            if let Some(relay) = is_spanned.then(|| likely(self.peers.relays(&self.view, group))).flatten() {
+            let relay = is_spanned.then(|| likely(self.peers.relays(&self.view, group))).flatten();
+            // If so many are silent, the trouble is this node's, and links to all the others would add to it.
+            let are_relays_silent = is_spanned && (relay.is_none() || history.silent.len() > 2 * CANDIDATES_MAX);
+            if are_relays_silent && is_large(map) {
+                return Err(self.unreachable(shards[0]));
+            }
+            if let Some(relay) = relay {
                 requests.insert((relay, Role::Relay), shards);
                 continue;
             }
@@ -277,9 +286,13 @@ impl Gather<'_> {
         let suspects = history.tried.iter().filter(|&&tried| self.peers.suspicion(&self.view.map, tried) > 0);
         let suspects =
             suspects.map(|&suspect| self.view.map.address(suspect).into()).chain(self.suspects.clone()).collect();
-        let mut request = pin!(self.send(node, role, &shards, suspects));
+        let mut request =
+            pin!(UNREACHABLE_TIMEOUT.scope(self.timeout(&history), self.send(node, role, &shards, suspects)));
         let hedged = async {
             history.lag.wait().await;
+            if !self.peers.budget.allows_hedge() {
+                return std::future::pending().await;
+            }
             let hedged = History {
                 tried: [&history.tried[..], &[node]].concat(),
                 deadline: Some(Instant::now()),
@@ -296,13 +309,14 @@ impl Gather<'_> {
                 Ok(part) => return Ok(part),
                 Err(miss) => Some(miss),
             },
-            () = self.silence(node) => None,
+            () = self.time_to_race(node) => None,
             Ok(part) = hedged => return Ok(part),
         };
         match miss {
             Some(Miss::Anywhere(error)) => Err(error),
             Some(Miss::Here(error)) => self.replace(node, &shards, history, error).await,
             Some(Miss::Beyond(error)) => {
+                let _ = timeout(BUDGET_AWAITED_FOR, self.peers.budget.spend()).await;
                 self.replace(node, &shards, History { given_up_by: Some(role), ..history }, error).await
             }
             Some(Miss::Stranded(error)) => self.ask_other_holders(node, &shards, &history, error).await,
@@ -314,9 +328,39 @@ impl Gather<'_> {
         self.peers.silence(self.view.map.address(node), self.latency.ping_timeout().duration()).await;
     }
 
+    /// Returns when the node is silent, and still is once the budget has been waited for.
+    async fn time_to_race(&self, node: NodeId) {
+        loop {
+            self.silence(node).await;
+            let began = Instant::now();
+            let _ = timeout(BUDGET_AWAITED_FOR, self.peers.budget.spend()).await;
+            if !self.peers.was_heard_within(self.view.map.address(node), began.elapsed()) {
+                return;
+            }
+        }
+    }
+
+    /// Returns when the node is silent, and has not been heard in all the time that it may take.
+    async fn lasting_silence(&self, node: NodeId) {
+        self.silence(node).await;
+        while self.peers.was_heard_within(self.view.map.address(node), self.patience()) {
+            self.silence(node).await;
+        }
+    }
+
+    fn patience(&self) -> Duration {
+        if self.is_relay { Duration::ZERO } else { self.peers.context.unreachable_timeout() }
+    }
+
+    /// The `unreachable_timeout` of a request. One that insists has what is left of the gather's, if someone is waiting.
+    fn timeout(&self, history: &History) -> Duration {
+        let whole = self.peers.context.unreachable_timeout();
+        let deadline = history.deadline.filter(|_| history.desperate && self.latency == LatencyClass::Interactive);
+        deadline.map_or(whole, |deadline| whole.min(SECOND_OPINION_TIMEOUT.max(deadline - Instant::now())))
+    }
+
     fn without(&self, node: NodeId, history: &History) -> History {
-        let patience = if self.is_relay { Duration::ZERO } else { self.peers.context.unreachable_timeout() };
-        let deadline = history.deadline.or(Some(Instant::now() + patience));
+        let deadline = history.deadline.or(Some(Instant::now() + self.patience()));
         History { tried: [&history.tried[..], &[node]].concat(), deadline, ..history.clone() }
     }
 
@@ -404,7 +448,7 @@ impl Gather<'_> {
                 Miss::Here(_) | Miss::Beyond(_) => error,
                 Miss::Stranded(error) | Miss::Anywhere(error) => error,
             }),
-            () = self.silence(node) => Err(error),
+            () = self.lasting_silence(node) => Err(error),
         }
     }
 

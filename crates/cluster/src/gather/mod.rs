@@ -17,7 +17,8 @@
 //!
 //! While an analyst waits, the same is done for a node that merely lags behind its siblings, but with *hedged*
 //! requests. A node runs only one of those at a time, so under overload, when many lag, they add next to nothing.
-//! Two nodes may be in trouble, so a request in another's place can lag too.
+//! Two nodes may be in trouble, so a request in another's place can lag too. Hedges and races come out of one budget
+//! (see `retry`), and a node is called unreachable only if nothing was heard of it for the whole timeout.
 //!
 //! That is exact by construction, and the receipts are checked at the end all the same. Everything is
 //! one tree of futures, so dropping its root cancels the work on every node (see also `retention`).

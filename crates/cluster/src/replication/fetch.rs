@@ -1,25 +1,26 @@
 //! Finding a segment that this node lacks.
 //!
-//! Its holders usually have it. But it may still lie with a substitute or a former holder, and nothing
-//! records that, so a node that the holders cannot help asks their group, and then everyone. It does not ask everyone
-//! while the holders are merely silent: the likeliest cause is that all nodes want the segment at once. If most of
-//! their group is silent too, it is likelier that this node is cut off from it.
+//! Its holders usually have it. If they cannot help, the map tells where else it may lie: with a substitute, a node that is
+//! leaving, or a former holder. The last resort is a [search](super::search) of all nodes, but not while a holder is merely silent:
+//! the likeliest cause of that is that all want the segment at once. If most of its group is silent too, it is likelier that this
+//! node is cut off from it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::future::OptionFuture;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use store::{Aligned, SegmentId};
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
+use super::search::Search;
 use crate::catalog::lease::CatalogClient;
-use crate::context::{Context, RETRY_AFTER};
+use crate::context::Context;
 use crate::disk::{CHUNK_BYTES, Disk, Receiver};
 use crate::transport::latency::PingTimeout;
 use crate::transport::message::{Reply, Request};
@@ -34,6 +35,8 @@ const BULK_CHUNKS_IN_FLIGHT: usize = 2;
 /// A proxy whose disk has stalled may still answer pings. It gets so long, and the time for the bytes at this rate.
 const PROXY_AWAITED_FOR: Duration = Duration::from_secs(1);
 const PROXY_BYTES_A_SECOND: f64 = 1e6;
+/// Of those that a search has found, which may be all nodes.
+const SOURCES_TRIED_MAX: usize = 8;
 /// How often a reader fetches a copy that is damaged or shed again before it can be read.
 pub(crate) const FETCHES_A_READ_MAX: usize = 3;
 
@@ -44,8 +47,8 @@ struct Download {
     /// Without one, the bytes go to `memory`.
     receiver: Option<Box<dyn Receiver>>,
     memory: Aligned,
-    /// Whether a node that should have had it has said that it does not.
-    was_declined: bool,
+    /// The sources that have said that they lack it.
+    declined: BTreeSet<String>,
 }
 
 /// Reads segments, from this disk or from other nodes.
@@ -54,6 +57,7 @@ pub(crate) struct Fetcher {
     disk: Arc<dyn Disk>,
     catalog: Arc<CatalogClient>,
     peers: Arc<Peers>,
+    pub search: Arc<Search>,
     /// For each segment that is being fetched, so that it is fetched once.
     locks: Mutex<BTreeMap<Segment, Weak<tokio::sync::Mutex<()>>>>,
     bulk_chunks: Semaphore,
@@ -73,6 +77,7 @@ impl Fetcher {
             disk: disk.clone(),
             catalog: catalog.clone(),
             peers: peers.clone(),
+            search: Search::new(catalog, peers),
             locks: Mutex::default(),
             bulk_chunks: Semaphore::new(BULK_CHUNKS_IN_FLIGHT),
             keeps_no_more: AtomicBool::default(),
@@ -168,7 +173,7 @@ impl Fetcher {
         }
         let receiver = Some(self.context.pulse.watch_write(0, self.disk.receive()).await?);
         let mut download =
-            Download { segment, offset: 0, receiver, memory: Aligned::with_capacity(0), was_declined: false };
+            Download { segment, offset: 0, receiver, memory: Aligned::with_capacity(0), declined: BTreeSet::new() };
         self.download(&mut download, &hints, deadline).await?;
         let finishing = download.receiver.expect("a download keeps its receiver").finish(segment);
         self.context.pulse.watch_write(segment.bytes(), finishing).await
@@ -177,7 +182,7 @@ impl Fetcher {
     /// Reads a segment from other nodes without keeping it.
     pub async fn borrow(&self, segment: Segment) -> Result<Bytes> {
         let memory = Aligned::with_capacity(segment.bytes() as usize);
-        let mut download = Download { segment, offset: 0, receiver: None, memory, was_declined: false };
+        let mut download = Download { segment, offset: 0, receiver: None, memory, declined: BTreeSet::new() };
         self.download(&mut download, &[], Instant::now() + self.context.unreachable_timeout()).await?;
         let content = Bytes::from(download.memory);
         let is_intact = SegmentId::of(segment.0.owner, segment.0.tag, &content) == segment.0;
@@ -186,47 +191,62 @@ impl Fetcher {
 
     /// The first search is a quick one, among the nodes that are likely to answer.
     async fn download(&self, download: &mut Download, hints: &[String], deadline: Instant) -> Result<()> {
-        let segment = download.segment;
+        let mut backoff = self.context.settings.backoff();
         let mut ping_timeout = PingTimeout::Short;
-        loop {
-            let view = self.catalog.view();
-            let wait = ping_timeout.duration();
-            let map = &view.map;
-            let is_asked = |node: &NodeId| ping_timeout != PingTimeout::Short || self.peers.suspicion(map, *node) == 0;
-            let is_busy = |node: NodeId| Some(node) != view.me && map.members[&node].is_up();
-            let addresses = |nodes: Vec<NodeId>| -> Vec<String> {
-                let nodes = self.peers.likeliest_first(map, nodes).into_iter().filter(is_asked);
-                nodes.map(|node| map.address(node).to_owned()).collect()
-            };
-            let mut holders = map.holders_of(&segment).to_vec();
-            let turn = view.me.unwrap_or_default() as usize % holders.len();
-            holders.rotate_left(turn);
-            if self.pull(download, hints, wait).await? || self.pull(download, &addresses(holders), wait).await? {
-                return Ok(());
-            }
-            let group = map.group_of(segment.home(map.shard_count()));
-            let (near, far): (Vec<_>, Vec<_>) = map.up().partition(|node| map.members[node].group == group);
-            let are_holders_busy =
-                !download.was_declined && map.holders_of(&segment).iter().any(|&holder| is_busy(holder));
-            let is_cut_off =
-                || 2 * near.iter().filter(|&&node| self.peers.suspicion(map, node) > 0).count() > near.len();
-            for (nodes, is_far) in [(&near, false), (&far, true)] {
-                if is_far && are_holders_busy && !is_cut_off() {
-                    break;
-                }
-                let asked = nodes.iter().copied().filter(is_asked).map(|node| (node, vec![segment])).collect();
-                let found = self.peers.who_holds(&view, asked, None, wait).await.remove(&segment).unwrap_or_default();
-                if self.pull(download, &addresses(found), wait).await? {
-                    return Ok(());
-                }
-            }
+        while !self.pull(download, hints, ping_timeout.duration()).await?
+            && !self.look(download, ping_timeout).boxed().await?
+        {
             // A node that runs alone has no one to wait for.
-            if (ping_timeout != PingTimeout::Short && Instant::now() >= deadline) || map.members.len() == 1 {
-                return Err(unreachable(segment));
+            let is_alone = self.catalog.view().map.members.len() == 1;
+            if ping_timeout == PingTimeout::Short && !is_alone {
+                backoff.pause().await;
+            } else if is_alone || !backoff.pause_until(deadline).await {
+                return Err(unreachable(download.segment));
             }
             ping_timeout = PingTimeout::Ordinary;
-            sleep(RETRY_AFTER * (1 + map.members.len() as u32 / 100)).await;
         }
+        Ok(())
+    }
+
+    /// One search, in ever wider circles. Tells whether it has finished the download.
+    async fn look(&self, download: &mut Download, ping_timeout: PingTimeout) -> Result<bool> {
+        let (segment, wait, is_quick) = (download.segment, ping_timeout.duration(), ping_timeout == PingTimeout::Short);
+        let view = self.catalog.view().without_names();
+        let map = &view.map;
+        let is_likely = |node: &NodeId| self.peers.suspicion(map, *node) == 0;
+        let is_asked = |node: &NodeId| !is_quick || is_likely(node);
+        let addresses = |nodes: Vec<NodeId>| -> Vec<String> {
+            let nodes = self.peers.likeliest_first(map, nodes).into_iter().filter(is_asked);
+            nodes.map(|node| map.address(node).to_owned()).collect()
+        };
+        let mut holders = map.holders_of(&segment).to_vec();
+        let turn = view.me.unwrap_or_default() as usize % holders.len();
+        holders.rotate_left(turn);
+        if self.pull(download, &addresses(holders), wait).await? {
+            return Ok(true);
+        }
+        let places = BTreeSet::from_iter(map.likely_places(&segment));
+        let asked = places.iter().copied().filter(is_asked).map(|node| (node, vec![segment])).collect();
+        let found = self.peers.who_holds(&view, asked, None, wait).await.remove(&segment).unwrap_or_default();
+        if self.pull(download, &addresses(found), wait).await? {
+            return Ok(true);
+        }
+        let may_have_it = |node: &NodeId| map.members[node].is_up() && !download.declined.contains(map.address(*node));
+        let is_cut_off = || {
+            let mut near = map.group(map.group_of(segment.home(map.shard_count())), 0);
+            near.retain(|node| map.members[node].is_up());
+            2 * near.iter().copied().filter(is_likely).count() < near.len()
+        };
+        let is_hopeless = !map.holders_of(&segment).iter().any(may_have_it) || is_cut_off();
+        if !is_hopeless || map.up().all(|node| places.contains(&node)) {
+            return Ok(false);
+        }
+        let mut found = self.search.find(&view, segment).await;
+        let turn = view.me.unwrap_or_default() as usize % found.len().max(1);
+        found.rotate_left(turn);
+        found.sort_by_cached_key(|address| self.peers.is_suspect(address));
+        found.truncate(SOURCES_TRIED_MAX);
+        self.pull(download, &found, wait).await
     }
 
     /// Tells whether these sources were enough to finish the download. Errors are this node's disk's.
@@ -242,7 +262,7 @@ impl Fetcher {
             let mut chunks = futures::stream::iter(offsets).map(ask).buffered(CHUNKS_IN_FLIGHT);
             while let Some(Ok(reply)) = chunks.next().await {
                 let Reply::Chunk(chunk) = reply else {
-                    download.was_declined = true;
+                    download.declined.insert(source.clone());
                     break;
                 };
                 download.offset += CHUNK_BYTES;

@@ -11,5 +11,6 @@ pub(crate) mod manifests;
 pub(crate) mod names;
 pub(crate) mod repair;
 pub(crate) mod scratch;
+mod search;
 pub(crate) mod surplus;
 pub(crate) mod tree;

@@ -25,6 +25,8 @@ use crate::{Error, NodeId, Result, Segment, WriteId};
 
 const SCRATCH_BIT: u64 = 1 << 63;
 const ASK_EVERY: Duration = Duration::from_secs(1);
+/// All nodes may be asking the same one, so more than these take longer over a round.
+const NODES_A_ROUND: u32 = 100;
 /// The disk is searched once in so many rounds, for what a restart has left or a reader has fetched.
 const ROUNDS_A_SEARCH: u64 = 60;
 
@@ -111,7 +113,8 @@ impl ScratchWrites {
             if let Err(error) = self.collect(round % ROUNDS_A_SEARCH == 0).await {
                 tracing::warn!(%error, "collecting scratch segments failed");
             }
-            sleep(ASK_EVERY).await;
+            let nodes = self.catalog.view().map.members.len() as u32;
+            sleep(ASK_EVERY * nodes.div_ceil(NODES_A_ROUND).max(1)).await;
         }
     }
 

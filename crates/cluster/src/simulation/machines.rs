@@ -137,6 +137,7 @@ impl Port {
         let world = self.world();
         let to = machine_at(&envelope.address);
         DEEPEST_CALL.set(DEEPEST_CALL.get().min(stack_position()));
+        super::overload::note_call(self.node, to, &request);
         world.carry(self.node, to).await?;
         world.machines.lock()[to].notices += usize::from(request.is_hearsay());
         let peer = world.machines.lock()[to].node.clone();

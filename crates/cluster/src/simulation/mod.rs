@@ -24,6 +24,7 @@ mod history;
 mod keeping;
 mod leases;
 mod machines;
+mod overload;
 mod pending;
 mod quorum;
 mod reading;

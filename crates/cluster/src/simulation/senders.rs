@@ -26,7 +26,14 @@ async fn ask(node: &Node, sender: &Sender, request: Request) -> Option<Reply> {
 fn false_notices() -> [Request; 2] {
     let progress = Progress { changes: FAR_AHEAD, ..Progress::default() };
     let notice = Request::Notice(vec![Notice { progress, ..Notice::default() }]);
-    [notice.clone(), Request::Relay { requests: vec![(address(3), notice)], ping_timeout: Duration::from_secs(1) }]
+    [
+        notice.clone(),
+        Request::Relay {
+            requests: vec![(vec![address(3)], notice)],
+            ping_timeout: Duration::from_secs(1),
+            is_for_branch: false,
+        },
+    ]
 }
 
 /// So many senders that have heartbeats, and that no node has heard from.

@@ -1,69 +1,163 @@
-//! Asking many nodes at once, through one relay in each group.
+//! Asking many nodes at once, along the tree.
+//!
+//! What one relay could not deliver goes to the next, since the trouble may be in its own links. After the last it stays
+//! unanswered. Nobody goes round the relays to every node: they all seem silent just when this node is overloaded or cut off.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{BoxFuture, join_all};
 
+use super::latency::{LatencyClass, PingTimeout};
 use super::message::{Reply, Request};
 use super::peers::Peers;
-use super::tree::DIRECT_NODES_MAX;
+use super::tree::{DIRECT_NODES_MAX, branches, is_large};
 use crate::catalog::record::Revision;
 use crate::catalog::view::View;
 use crate::placement::GroupId;
 use crate::{NodeId, Segment};
 
+type Requests = Vec<(NodeId, Request)>;
+type Replies = BTreeMap<NodeId, Reply>;
+
 impl Peers {
-    /// Sends each of many nodes a request, group by group. Those that are silent have no reply.
-    pub async fn broadcast(
-        self: &Arc<Self>,
-        view: &View,
-        requests: Vec<(NodeId, Request)>,
+    /// Sends each of many nodes a request. Those that are silent have no reply.
+    pub fn broadcast<'a>(
+        self: &'a Arc<Self>,
+        view: &'a View,
+        requests: Requests,
         ping_timeout: Duration,
-    ) -> BTreeMap<NodeId, Reply> {
-        let mut groups = BTreeMap::<GroupId, (Vec<NodeId>, Vec<(String, Request)>)>::new();
-        for (node, request) in requests {
-            let (nodes, requests) = groups.entry(view.map.members[&node].group).or_default();
-            nodes.push(node);
-            requests.push((view.map.address(node).into(), request));
-        }
-        let replies = groups.into_iter().map(async |(group, (nodes, requests))| {
-            nodes.into_iter().zip(self.broadcast_in_group(view, group, requests, ping_timeout).await)
-        });
-        join_all(replies).await.into_iter().flatten().filter_map(|(node, reply)| Some((node, reply?))).collect()
+    ) -> BoxFuture<'a, Replies> {
+        Box::pin(self.ask_branches(view, requests, ping_timeout))
     }
 
-    async fn broadcast_in_group(
+    async fn ask_branches(self: &Arc<Self>, view: &View, requests: Requests, ping_timeout: Duration) -> Replies {
+        let branches = branches(&view.map, LatencyClass::Interactive);
+        let branch_of = |node| branches.iter().find(|branch| branch.contains(&view.map.members[&node].group));
+        let home = view.me.and_then(branch_of);
+        let replies = split(requests, branch_of).into_iter().map(async |(branch, requests)| {
+            match branch.filter(|_| branches.len() > 1 && branch != home && !self.are_at_hand(view, &requests)) {
+                Some(branch) => self.ask_branch(view, branch, requests, ping_timeout).await,
+                None => self.ask_groups(view, requests, ping_timeout).await,
+            }
+        });
+        join_all(replies).await.into_iter().flatten().collect()
+    }
+
+    /// Does a relay's part.
+    pub async fn relay(
+        self: &Arc<Self>,
+        requests: Vec<(Vec<String>, Request)>,
+        ping_timeout: Duration,
+        is_for_branch: bool,
+    ) -> Reply {
+        let view = self.catalog.view().without_names();
+        let each = |(addresses, request): (Vec<_>, _)| addresses.into_iter().zip(std::iter::repeat(request));
+        let requests = Vec::from_iter(requests.into_iter().flat_map(each));
+        if !is_for_branch {
+            return Reply::Relayed(self.deliver(&view, requests, ping_timeout).await);
+        }
+        if view.me.is_none() {
+            return Reply::Declined;
+        }
+        let nodes = Vec::from_iter(requests.iter().map(|(address, _)| view.map.find(address)));
+        let known = nodes.iter().zip(requests).filter_map(|(node, (_, request))| Some(((*node)?, request))).collect();
+        let mut replies = self.ask_groups(&view, known, ping_timeout).await;
+        Reply::Relayed(nodes.into_iter().map(|node| replies.remove(&node?)).collect())
+    }
+
+    fn are_at_hand(&self, view: &View, requests: &Requests) -> bool {
+        requests.len() <= DIRECT_NODES_MAX && !requests.iter().any(|(node, _)| self.is_far(view, *node))
+    }
+
+    async fn ask_branch(
+        self: &Arc<Self>,
+        view: &View,
+        branch: &[GroupId],
+        mut left: Requests,
+        ping_timeout: Duration,
+    ) -> Replies {
+        let group_of = |node| view.map.members[&node].group;
+        let mut replies = Replies::new();
+        for relay in self.branch_relays(view, branch) {
+            let Some(more) = self.ask_through(view, relay, &left, ping_timeout, true).await else { continue };
+            replies.extend(more);
+            // It has had second opinions on single nodes. Only a whole group's silence may be its own fault.
+            let is_unreached = |group: &Requests| {
+                group.len() > DIRECT_NODES_MAX && group.iter().all(|(node, _)| !replies.contains_key(node))
+            };
+            left = split(left, group_of).into_values().filter(is_unreached).flatten().collect();
+            if left.is_empty() {
+                break;
+            }
+        }
+        replies
+    }
+
+    async fn ask_groups(self: &Arc<Self>, view: &View, requests: Requests, ping_timeout: Duration) -> Replies {
+        let groups = split(requests, |node| view.map.members[&node].group).into_iter();
+        let replies = groups.map(|(group, requests)| self.ask_group(view, group, requests, ping_timeout));
+        join_all(replies).await.into_iter().flatten().collect()
+    }
+
+    async fn ask_group(
         self: &Arc<Self>,
         view: &View,
         group: GroupId,
-        requests: Vec<(String, Request)>,
-        ping_timeout: Duration,
-    ) -> Vec<Option<Reply>> {
-        if requests.len() > DIRECT_NODES_MAX && view.me.is_none_or(|me| view.map.members[&me].group != group) {
-            for relay in self.relays(view, group) {
-                let request = Request::Relay { requests: requests.clone(), ping_timeout };
-                if let Ok(Reply::Relayed(replies)) = self.ask(view.map.address(relay), request, ping_timeout).await {
-                    return self.fill_in(view, requests, replies, ping_timeout).await;
-                }
+        mut left: Requests,
+        mut ping_timeout: Duration,
+    ) -> Replies {
+        let map = &view.map;
+        let is_home = view.me.is_some_and(|me| map.members[&me].group == group);
+        let is_direct = is_home || self.are_at_hand(view, &left);
+        // Among many nodes some link is always missing, so a neighbour tries what this node could not.
+        let relays = if is_direct && !is_large(map) { Vec::new() } else { self.relays(view, group) };
+        let (mut replies, mut opinions, asked) = (Replies::new(), 0, left.len());
+        for relay in is_direct.then_some(None).into_iter().chain(relays.into_iter().map(Some)) {
+            let more = match relay {
+                Some(relay) => self.ask_through(view, relay, &left, ping_timeout, false).await,
+                None => Some(paired(&left, self.deliver(view, addressed(view, &left), ping_timeout).await)),
+            };
+            let Some(more) = more else { continue };
+            replies.extend(more);
+            left.retain(|(node, _)| !replies.contains_key(node) && map.members[node].is_up());
+            opinions += 1;
+            // A relay that reaches few of its group is likelier to be cut off than they are to be dead.
+            if left.is_empty() || (opinions > 1 && left.len() <= DIRECT_NODES_MAX.max(asked / 2)) {
+                break;
             }
+            ping_timeout = ping_timeout.min(PingTimeout::Ordinary.duration());
         }
-        self.ask_each(requests, ping_timeout).await
+        replies
     }
 
-    /// Asks again, directly, those that were silent to a relay, since the trouble may be in the relay's own links.
-    async fn fill_in(
+    /// `None` if the relay itself is silent.
+    async fn ask_through(
+        self: &Arc<Self>,
+        view: &View,
+        relay: NodeId,
+        requests: &Requests,
+        ping_timeout: Duration,
+        is_for_branch: bool,
+    ) -> Option<Replies> {
+        let request = Request::Relay { requests: bundled(addressed(view, requests)), ping_timeout, is_for_branch };
+        match self.ask_directly(view.map.address(relay), request, ping_timeout).await {
+            Ok(Reply::Relayed(replies)) => Some(paired(requests, replies)),
+            _ => None,
+        }
+    }
+
+    /// The last hop. Among many nodes there is always one that has long been silent, and nobody waits for that.
+    async fn deliver(
         self: &Arc<Self>,
         view: &View,
         requests: Vec<(String, Request)>,
-        relayed: Vec<Option<Reply>>,
         ping_timeout: Duration,
     ) -> Vec<Option<Reply>> {
-        let is_likely = |address: &str| view.map.find(address).is_some_and(|node| self.suspicion(&view.map, node) == 0);
-        let replies = requests.into_iter().zip(relayed).map(async |((address, request), reply)| match reply {
-            None if is_likely(&address) => self.ask(&address, request, ping_timeout).await.ok(),
-            reply => reply,
+        let replies = requests.into_iter().map(async |(address, request)| {
+            let is_hopeless = is_large(&view.map) && self.is_suspect_for(&address, ping_timeout);
+            if is_hopeless { None } else { self.ask_directly(&address, request, ping_timeout).await.ok() }
         });
         join_all(replies).await
     }
@@ -89,4 +183,31 @@ impl Peers {
         }
         found
     }
+}
+
+fn split<K: Ord>(requests: Requests, key: impl Fn(NodeId) -> K) -> BTreeMap<K, Requests> {
+    let mut parts = BTreeMap::<K, Requests>::new();
+    requests.into_iter().for_each(|(node, request)| parts.entry(key(node)).or_default().push((node, request)));
+    parts
+}
+
+fn addressed(view: &View, requests: &Requests) -> Vec<(String, Request)> {
+    requests.iter().map(|(node, request)| (view.map.address(*node).into(), request.clone())).collect()
+}
+
+/// Equal requests travel once.
+fn bundled(requests: Vec<(String, Request)>) -> Vec<(Vec<String>, Request)> {
+    let (mut bundles, mut last) = (Vec::<(Vec<_>, _)>::new(), None);
+    for (address, request) in requests {
+        let is_same = last.replace(format::encode(&request)) == last;
+        match bundles.last_mut().filter(|_| is_same) {
+            Some((addresses, _)) => addresses.push(address),
+            None => bundles.push((vec![address], request)),
+        }
+    }
+    bundles
+}
+
+fn paired(requests: &Requests, replies: Vec<Option<Reply>>) -> Replies {
+    requests.iter().zip(replies).filter_map(|((node, _), reply)| Some((*node, reply?))).collect()
 }

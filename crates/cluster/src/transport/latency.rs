@@ -3,6 +3,13 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, timeout};
+
+const LISTENING_STEP: Duration = Duration::from_millis(100);
+/// A node whose timer is so late has not been listening.
+const LATE_BY: Duration = Duration::from_millis(50);
+/// So many late steps count as one, or a node that is always late would wait for the dead for ever.
+const LATE_STEPS_A_STEP: u32 = 8;
 
 /// Who waits for a gather, which decides how soon a shard is also tried on another copy.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -39,5 +46,34 @@ impl PingTimeout {
             PingTimeout::Ordinary => 1000,
             PingTimeout::Long => 3000,
         })
+    }
+}
+
+/// The answer, unless this node has listened for so long in vain.
+pub(crate) async fn listen_for<T>(mut time: Duration, answer: impl Future<Output = T>) -> Option<T> {
+    let mut answer = std::pin::pin!(answer);
+    while !time.is_zero() {
+        let (began, step) = (Instant::now(), time.min(LISTENING_STEP));
+        if let Ok(answer) = timeout(step, &mut answer).await {
+            return Some(answer);
+        }
+        let is_late = began.elapsed() > step + LATE_BY;
+        time = time.saturating_sub(if is_late { LISTENING_STEP / LATE_STEPS_A_STEP } else { step });
+    }
+    None
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::{advance, sleep};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_that_was_held_up_goes_on_listening() {
+        let time = PingTimeout::Short.duration();
+        assert_eq!(listen_for(time, sleep(time * 2)).await, None);
+        let held_up = Duration::from_secs(5);
+        assert_eq!(tokio::join!(listen_for(time, sleep(held_up + time / 2)), advance(held_up)).0, Some(()));
     }
 }

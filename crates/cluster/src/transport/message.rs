@@ -11,6 +11,7 @@ use super::latency::LatencyClass;
 use crate::catalog::errand::{CatalogAnswer, Errand};
 use crate::catalog::notice::{Confirmation, Notice};
 use crate::catalog::record::Revision;
+use crate::disk::CHUNK_BYTES;
 use crate::replication::tree::relist::{Relisted, Relisting};
 use crate::replication::tree::vouch::Claim;
 use crate::statement::StatementId;
@@ -58,10 +59,12 @@ pub(crate) enum Request {
     Errand(Box<Errand>),
     /// Whether the catalog has forgotten nothing since it made this revision.
     Vouch(Revision),
-    /// Pass each of these on to its address, and answer with `Relayed`.
+    /// Pass each of these on to its addresses, and answer with `Relayed`.
     Relay {
-        requests: Vec<(String, Request)>,
+        requests: Vec<(Vec<String>, Request)>,
         ping_timeout: Duration,
+        /// Whether they go on through the relays of their groups.
+        is_for_branch: bool,
     },
     /// Run a task, and answer with `Ran` or `Declined`.
     Run(TaskRequest),
@@ -84,6 +87,8 @@ pub(crate) enum Request {
         segments: Vec<Segment>,
         map: Option<Revision>,
     },
+    /// Look for a segment on every node, and answer with `Places`.
+    Search(Segment),
     /// Count the missing copies, by a map with at least this stamp.
     Audit {
         map: Revision,
@@ -117,6 +122,14 @@ pub(crate) enum Request {
 }
 
 impl Request {
+    /// Whether it and its reply are so small that they may as well pass through relays.
+    pub fn is_small(&self) -> bool {
+        match self {
+            Request::Keep { segment, .. } | Request::Read { segment, .. } => segment.bytes() <= CHUNK_BYTES,
+            other => matches!(other, Request::ScratchWrites | Request::SharedHealth),
+        }
+    }
+
     /// Whether it bears on what a node believes of the catalog. The others are served also while the catalog is away and their
     /// sender cannot be checked: files go by their content, so no answer can come to differ by them.
     pub fn is_hearsay(&self) -> bool {
@@ -144,6 +157,8 @@ pub(crate) enum Reply {
     FreeBytes(u64),
     Health(Health),
     Names(Vec<String>),
+    /// Addresses.
+    Places(Vec<String>),
     Answer(Bytes),
     ScratchWrites(BTreeSet<WriteId>),
     Faults(BTreeSet<Fault>),

@@ -3,30 +3,37 @@
 //! No call has a time limit, since none can be right both for a scenario and for a capture. Instead a
 //! peer that has been quiet for a while is pinged, and is silent if that goes unanswered too. It is then
 //! a suspect, and is asked last, until it is heard again. All this is a guess, which safety never needs.
+//!
+//! Busy is not dead. Pings are answered on the network's threads, which run no statement and outrank those that do. Any reply
+//! is a sign of life. And time in which this node was late itself does not count, since the answer may be waiting to be read.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::latency::PingTimeout;
+use super::latency::{PingTimeout, listen_for};
 use super::message::{Envelope, Network, Reply, Request, Responder, Sender};
 use crate::catalog::lease::CatalogClient;
 use crate::context::Context;
 use crate::placement::Map;
+use crate::retry::Budget;
 use crate::{Error, NodeId, Result};
 
-const RECHECK_SUSPECT_EVERY: Duration = Duration::from_millis(500);
+const RECHECK_AFTER_FIRST: Duration = Duration::from_millis(250);
+const RECHECK_AFTER_MAX: Duration = Duration::from_millis(750);
 const LOOK_AT_MAP_EVERY: Duration = Duration::from_secs(1);
 
 /// Calls other nodes, and remembers which have stopped answering.
 pub(crate) struct Peers {
     pub context: Arc<Context>,
     pub(super) catalog: Arc<CatalogClient>,
+    /// For all requests to other nodes that repeat one.
+    pub budget: Budget,
     network: Arc<dyn Network>,
     /// Answers the calls that this node makes to itself.
     local: Weak<dyn Responder>,
@@ -36,7 +43,8 @@ pub(crate) struct Peers {
 #[derive(Default)]
 struct Peer {
     replies: AtomicU64,
-    suspect: AtomicBool,
+    heard: Mutex<Option<Instant>>,
+    suspected: Mutex<Option<Instant>>,
     /// Held during a ping, so that many calls share one.
     pinging: tokio::sync::Mutex<()>,
 }
@@ -51,6 +59,7 @@ impl Peers {
         Arc::new(Peers {
             context: context.clone(),
             catalog: catalog.clone(),
+            budget: Budget::default(),
             network,
             local,
             by_address: Mutex::default(),
@@ -63,7 +72,17 @@ impl Peers {
     }
 
     pub fn is_suspect(&self, address: &str) -> bool {
-        self.by_address.lock().get(address).is_some_and(|peer| peer.suspect.load(Relaxed))
+        self.is_suspect_for(address, Duration::ZERO)
+    }
+
+    pub(super) fn is_suspect_for(&self, address: &str, time: Duration) -> bool {
+        let suspected = self.by_address.lock().get(address).and_then(|peer| *peer.suspected.lock());
+        suspected.is_some_and(|since| since.elapsed() >= time)
+    }
+
+    pub fn was_heard_within(&self, address: &str, time: Duration) -> bool {
+        let heard = self.by_address.lock().get(address).and_then(|peer| *peer.heard.lock());
+        heard.is_some_and(|heard| heard.elapsed() < time)
     }
 
     /// Sorts nodes that are likely to answer before those that are not.
@@ -99,17 +118,35 @@ impl Peers {
         } else if shows_life {
             let peer = self.get(address);
             peer.replies.fetch_add(1, Relaxed);
-            peer.suspect.store(false, Relaxed);
+            *peer.heard.lock() = Some(Instant::now());
+            *peer.suspected.lock() = None;
         }
         reply
     }
 
-    /// Waits for as long as the peer shows signs of life.
+    /// Waits for as long as the peer shows signs of life. A small request makes no new link in a large cluster.
     pub async fn ask(self: &Arc<Self>, address: &str, request: Request, ping_timeout: Duration) -> Result<Reply> {
+        let view = self.catalog.view().without_names();
+        let node = request.is_small().then(|| view.map.find(address)).flatten();
+        match node.filter(|&node| self.is_far(&view, node)) {
+            Some(node) => {
+                let mut replies = self.broadcast(&view, vec![(node, request)], ping_timeout).await;
+                replies.remove(&node).ok_or_else(|| no_answer(address))
+            }
+            None => self.ask_directly(address, request, ping_timeout).await,
+        }
+    }
+
+    pub(super) async fn ask_directly(
+        self: &Arc<Self>,
+        address: &str,
+        request: Request,
+        ping_timeout: Duration,
+    ) -> Result<Reply> {
         tokio::select! {
             biased;
             reply = self.call(address, request) => reply,
-            () = self.silence(address, ping_timeout) => Err(Error::Unreachable(format!("node {address} does not answer"))),
+            () = self.silence(address, ping_timeout) => Err(no_answer(address)),
         }
     }
 
@@ -127,7 +164,7 @@ impl Peers {
                 let _pinging = peer.pinging.lock().await;
                 heard() || self.call(address, Request::Ping).await.is_ok()
             };
-            if !heard() && timeout(ping_timeout, ping).await != Ok(true) && !heard() {
+            if !heard() && listen_for(ping_timeout, ping).await != Some(true) && !heard() {
                 return self.suspect(address);
             }
         }
@@ -149,23 +186,27 @@ impl Peers {
 
     pub fn suspect(self: &Arc<Self>, address: &str) {
         let peer = self.get(address);
-        if peer.suspect.swap(true, Relaxed) {
-            return;
+        let since = Some(Instant::now());
+        match &mut *peer.suspected.lock() {
+            Some(_) => return,
+            suspected => *suspected = since,
         }
         let peers = self.clone();
         let address = address.to_owned();
         self.context.spawn(async move {
             // Once the map has it as down, the map also tells when it is back.
             let is_up = |map: &Map| map.find(&address).is_some_and(|id| map.members[&id].is_up());
-            while peer.suspect.load(Relaxed) && is_up(&peers.catalog.view().map) {
+            let mut backoff = peers.context.settings.backoff().between(RECHECK_AFTER_FIRST, RECHECK_AFTER_MAX);
+            while *peer.suspected.lock() == since && is_up(&peers.catalog.view().map) {
                 let to = peers.envelope(&address);
                 let ping = timeout(PingTimeout::Long.duration(), peers.network.call(&to, Request::Ping));
                 if matches!(ping.await, Ok(Ok(_))) {
+                    *peer.heard.lock() = Some(Instant::now());
                     break;
                 }
-                sleep(RECHECK_SUSPECT_EVERY).await;
+                backoff.pause().await;
             }
-            peer.suspect.store(false, Relaxed);
+            peer.suspected.lock().take_if(|latest| Some(*latest) == since);
         });
     }
 
@@ -179,4 +220,8 @@ impl Peers {
         )
         .await
     }
+}
+
+fn no_answer(address: &str) -> Error {
+    Error::Unreachable(format!("node {address} does not answer"))
 }

@@ -9,13 +9,12 @@
 //! A *branch* is about the square root of all the groups.
 //!
 //! Each node has relays of its own, so all take turns at combining, and always the same, so that its peers are
-//! few and its connections to them warm.
+//! few and its connections to them warm. In a *large* cluster all small requests keep to these links, of which a node of
+//! a thousand has about sixty: its group, and three relays for each group of its branch and for each branch.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
-
-use tokio::time::sleep;
 
 use super::latency::{LatencyClass, PingTimeout};
 use super::message::Request;
@@ -24,6 +23,8 @@ use crate::NodeId;
 use crate::catalog::view::View;
 use crate::placement::{GroupId, Map};
 
+/// Among up to so many nodes, each may as well have a link to every other.
+const SMALL_CLUSTER_NODES_MAX: usize = 72;
 /// So few are asked directly, not through a relay.
 pub(crate) const DIRECT_NODES_MAX: usize = 2;
 /// How many relays a coordinator asks itself. Long work may have large outputs, which take longer to combine.
@@ -31,10 +32,14 @@ const RELAYS_MAX: usize = 24;
 const LONG_RELAYS_MAX: usize = 12;
 /// How many nodes are tried as the relay of a group or a branch: one more than may be lost.
 pub(crate) const CANDIDATES_MAX: usize = 3;
-/// With how many of those a connection is kept open.
-const CANDIDATES_WARM: usize = 2;
 /// Some networks forget a route after half a minute.
 const WARM_EVERY: Duration = Duration::from_secs(20);
+const COLD_AFTER: Duration = Duration::from_secs(30);
+
+/// Whether nodes must keep to the tree.
+pub(crate) fn is_large(map: &Map) -> bool {
+    map.members.len() > SMALL_CLUSTER_NODES_MAX
+}
 
 /// The groups in about as many branches as each has groups, or all in one if a node can combine what they send.
 pub(crate) fn branches(map: &Map, latency: LatencyClass) -> Vec<Vec<GroupId>> {
@@ -45,29 +50,45 @@ pub(crate) fn branches(map: &Map, latency: LatencyClass) -> Vec<Vec<GroupId>> {
 }
 
 impl Peers {
-    /// The other nodes through which this one reaches a group, the likeliest first.
-    pub fn relays(&self, view: &View, group: GroupId) -> Vec<NodeId> {
-        let mut nodes = view.map.group(group, view.me.unwrap_or_default());
-        nodes.retain(|&node| Some(node) != view.me);
-        self.likeliest_first(&view.map, nodes).into_iter().take(CANDIDATES_MAX).collect()
+    /// Whether to call the node would take a new link, where links are to be few.
+    pub(super) fn is_far(&self, view: &View, node: NodeId) -> bool {
+        let (map, member) = (&view.map, &view.map.members[&node]);
+        is_large(map)
+            && view.me.is_none_or(|me| map.members[&me].group != member.group)
+            && !self.was_heard_within(&member.address, COLD_AFTER)
     }
 
-    /// The same for a branch. They are in different groups.
+    /// The other nodes through which this one reaches a group, the likeliest first.
+    pub fn relays(&self, view: &View, group: GroupId) -> Vec<NodeId> {
+        let mut nodes = self.likeliest_first(&view.map, others_in(view, group));
+        nodes.truncate(CANDIDATES_MAX);
+        self.readiest_first(view, nodes)
+    }
+
+    /// The same for a branch. They are in different groups. A suspect keeps its place, since no link to its successor is warm.
     pub fn branch_relays(&self, view: &View, branch: &[GroupId]) -> Vec<NodeId> {
         let home = view.me.map_or(0, |me| view.map.members[&me].group);
-        let groups = branch.iter().cycle().skip(home as usize % branch.len()).take(CANDIDATES_MAX.min(branch.len()));
-        groups.filter_map(|&group| self.relays(view, group).first().copied()).collect()
+        let groups = branch.iter().cycle().skip(home as usize % branch.len()).take(branch.len());
+        let first_up = |&group| others_in(view, group).into_iter().find(|node| view.map.members[node].is_up());
+        self.readiest_first(view, groups.filter_map(first_up).take(CANDIDATES_MAX).collect())
+    }
+
+    fn readiest_first(&self, view: &View, mut nodes: Vec<NodeId>) -> Vec<NodeId> {
+        nodes.sort_by_cached_key(|&node| (self.suspicion(&view.map, node), self.is_far(view, node)));
+        nodes
     }
 
     /// Keeps open the connections that a scenario will want, since a first packet can take long.
     pub async fn keep_connections_warm(self: Arc<Self>) {
+        // Not all nodes at once, though they began so.
+        let mut backoff = self.context.settings.backoff().between(WARM_EVERY / 4, WARM_EVERY);
         loop {
             let view = self.catalog.view();
             let peers = self.usual_peers(&view).into_iter().map(|node| &view.map.members[&node]);
             let pings = peers.filter(|peer| peer.is_up()).map(|peer| (peer.address.clone(), Request::Ping)).collect();
             drop(view);
             self.ask_each(pings, PingTimeout::Long.duration()).await;
-            sleep(WARM_EVERY).await;
+            backoff.pause().await;
         }
     }
 
@@ -77,8 +98,14 @@ impl Peers {
         let near = branches.iter().filter(|branch| branch.contains(&home)).flatten();
         let branch_relays =
             branches.iter().filter(|_| branches.len() > 1).map(|branch| self.branch_relays(view, branch));
-        let gatherers = near.map(|&group| self.relays(view, group)).chain(branch_relays);
-        let gatherers = gatherers.flat_map(|candidates| candidates.into_iter().take(CANDIDATES_WARM));
+        let gatherers = near.map(|&group| self.relays(view, group)).chain(branch_relays).flatten();
         view.map.group(home, 0).into_iter().chain(gatherers).collect()
     }
+}
+
+/// A group's nodes but this one, in an order of this node's own.
+fn others_in(view: &View, group: GroupId) -> Vec<NodeId> {
+    let mut nodes = view.map.group(group, view.me.unwrap_or_default());
+    nodes.retain(|&node| Some(node) != view.me);
+    nodes
 }
