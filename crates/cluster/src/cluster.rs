@@ -22,6 +22,7 @@ use crate::control::health::NodeStatus;
 use crate::control::{fitness, retirement};
 use crate::disk::blocking;
 use crate::file::SegmentFile;
+use crate::gather::door::{Lane, Ticket};
 use crate::gather::receipt::Complete;
 use crate::gather::task::{Handler, Task};
 use crate::machine::Machine;
@@ -45,6 +46,7 @@ pub struct Cluster {
     pub(crate) node: Arc<Node>,
     machine: Arc<Machine>,
     timeout: Option<Timeout>,
+    ticket: Option<Arc<Ticket>>,
     ping_timeout: PingTimeout,
     preferred: Arc<BTreeSet<String>>,
 }
@@ -62,6 +64,7 @@ impl Cluster {
             node,
             machine: Arc::new(machine),
             timeout: None,
+            ticket: None,
             ping_timeout: PingTimeout::Long,
             preferred: Arc::default(),
         })
@@ -86,6 +89,21 @@ impl Cluster {
     /// The same cluster, in which [`Cluster::stage`] asks the nodes at these addresses for copies before any others.
     pub fn preferring(&self, addresses: BTreeSet<String>) -> Cluster {
         Cluster { preferred: Arc::new(addresses), ..self.clone() }
+    }
+
+    /// The same cluster, for one statement that may be refused under overload. See [`Task::lane`].
+    pub fn with_ticket(&self, ticket: Ticket) -> Cluster {
+        Cluster { ticket: Some(Arc::new(ticket)), ..self.clone() }
+    }
+
+    /// Refuses the statement if a gather in this lane would be refused. If not, nothing refuses it later.
+    pub fn admit(&self, lane: Lane) -> Result<()> {
+        self.ticket.as_ref().map_or(Ok(()), |ticket| self.node.gatherer.door.admit(lane, ticket))
+    }
+
+    /// Counts work that is no gather's in this node's line.
+    pub async fn in_lane<T, E>(&self, lane: Lane, work: impl Future<Output = Result<T, E>>) -> Result<T, E> {
+        self.node.gatherer.door.gauge(lane).measure(work).await
     }
 
     /// How long a statement waits for what it cannot reach.
@@ -147,6 +165,16 @@ impl Cluster {
     /// Returns when a peer is silent and has lost its lease.
     pub async fn departure(&self, address: &str) {
         self.node.peers.departure(address).await;
+    }
+
+    /// Fails if this node reaches neither the catalog nor any other node of its group. That takes two seconds to find out.
+    pub async fn check_in_touch(&self) -> Result<()> {
+        self.node.peers.check_in_touch().await
+    }
+
+    /// Returns when that is so, unless the timeout has been raised. It is for ending a wait early.
+    pub async fn cut_off(&self) -> crate::Error {
+        self.timed(self.node.peers.cut_off()).await
     }
 
     /// Those of these peers that do not answer a ping.
@@ -435,7 +463,10 @@ impl Cluster {
         shards: &[Shard],
         latency: LatencyClass,
     ) -> Result<Complete<T::Output>> {
-        self.timed(self.node.gatherer.gather(task, shards, latency)).await
+        match &self.ticket {
+            Some(ticket) => self.timed(self.node.gatherer.gather_for(ticket, task, shards, latency)).await,
+            None => self.timed(self.node.gatherer.gather(task, shards, latency)).await,
+        }
     }
 
     /// How each node is, found out afresh.

@@ -19,6 +19,10 @@ pub enum Error {
     Aborted(String),
     /// A commit changes more names than the catalog can at once, or a longer one than it takes.
     TooLarge(String),
+    /// A statement was not begun, since it would wait too long for others. Safe to retry.
+    Overloaded(String),
+    /// This node reaches no other, and does not wait for them. Safe to retry elsewhere.
+    CutOff(String),
     /// A disk has no room.
     DiskFull(String),
     /// A disk failed, or gave bytes that make no sense. Another node may do better.
@@ -37,6 +41,8 @@ impl fmt::Display for Error {
         | Error::OutcomeUnknown(reason)
         | Error::Aborted(reason)
         | Error::TooLarge(reason)
+        | Error::Overloaded(reason)
+        | Error::CutOff(reason)
         | Error::DiskFull(reason)
         | Error::Io(reason)
         | Error::Lost(reason)

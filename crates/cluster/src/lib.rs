@@ -69,6 +69,7 @@ pub use etcd::acceptance::{recover_lone_node, recover_own_etcd};
 pub use etcd::recover::{Changes, Recovered};
 pub use file::SegmentFile;
 pub use founding::Initialised;
+pub use gather::door::{Lane, Ticket};
 pub use gather::receipt::Complete;
 pub use gather::task::{AnyTask, Handler, Task};
 pub use placement::losses_survived;

@@ -2,16 +2,22 @@
 //!
 //! The [`scheduler`] shares out the cores. What is bounded here is memory: a job is at most a node's share of one stage,
 //! and needs a permit from the pool of its priority.
+//!
+//! By niceness alone, scans that never end would leave a capture a thirtieth of a core. So scans that have had to wait in line
+//! start none of their work in the first part of each second, while there is bulk work. That is the same part on every node.
 
-use std::time::Duration;
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use cluster::StatementId;
+use cluster::{Lane, StatementId};
 use exact::Result;
-use futures::StreamExt;
 use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt};
 use scheduler::Account;
 pub use scheduler::{Permit, Priority, Queue, Spawned};
+use tables::from_cluster;
 use tokio::sync::mpsc;
+
+use crate::node::Dataflow;
 
 /// How far a stream runs ahead of its reader, in items.
 const READ_AHEAD: usize = 2;
@@ -22,6 +28,10 @@ const JOB_BYTES_MAX: usize = 256 << 20;
 /// Statements with streams that a client is reading. Each holds batches in every operator of its plan.
 const MAX_STREAMS: usize = 16;
 
+const BULK_OF_A_SECOND: Duration = Duration::from_millis(200);
+/// A scan that has waited so long shows that scans would not pause by themselves.
+const LONG_WAIT: Duration = Duration::from_millis(250);
+
 /// A node's pool for each priority.
 pub struct PriorityPools([PriorityPool; 3]);
 
@@ -30,11 +40,13 @@ impl PriorityPools {
     pub(crate) fn new(cores: usize, scans_bytes: usize) -> PriorityPools {
         let job_bytes = (scans_bytes / (cores + 1)).min(JOB_BYTES_MAX);
         // Each quantum is well above what a job of that priority usually takes.
+        let bulk = PriorityPool::new(Priority::Bulk, cores, job_bytes, Duration::from_secs(2));
+        let scan = PriorityPool::new(Priority::Scan, cores + 1, job_bytes, Duration::from_millis(500));
         PriorityPools([
             // Far more jobs than cores, so that those that were wrongly thought cheap do not hold up the others.
             PriorityPool::new(Priority::Interactive, cores + 15, job_bytes / 4, Duration::from_millis(10)),
-            PriorityPool::new(Priority::Scan, cores + 1, job_bytes, Duration::from_millis(500)),
-            PriorityPool::new(Priority::Bulk, cores, job_bytes, Duration::from_secs(2)),
+            PriorityPool { shares_with: Some(bulk.jobs.clone()), ..scan },
+            bulk,
         ])
     }
 
@@ -51,6 +63,8 @@ pub struct PriorityPool {
     /// Jobs that wait for other jobs. In the same queue they could take every permit, and wait for ever.
     waiters: Queue,
     streams: Queue,
+    /// The jobs that are left a part of each second.
+    shares_with: Option<Queue>,
     /// What the term executor may hold in one job.
     pub job_bytes: usize,
 }
@@ -59,12 +73,25 @@ impl PriorityPool {
     fn new(priority: Priority, max_jobs: usize, job_bytes: usize, quantum: Duration) -> PriorityPool {
         let queue = |max_running| Queue::new("statements", max_running, MAX_WAITING_JOBS, quantum);
         let streams = queue(MAX_STREAMS.max(max_jobs));
-        PriorityPool { priority, jobs: queue(max_jobs), waiters: queue(MAX_WAITERS), streams, job_bytes }
+        PriorityPool {
+            priority,
+            jobs: queue(max_jobs),
+            waiters: queue(MAX_WAITERS),
+            streams,
+            shares_with: None,
+            job_bytes,
+        }
     }
 
     /// The right to run a job.
     pub async fn permit(&self, waits_for_others: bool) -> Result<Permit> {
-        if waits_for_others { self.waiters.permit().await } else { self.jobs.permit().await }
+        let began = Instant::now();
+        let permit = if waits_for_others { &self.waiters } else { &self.jobs }.permit().await?;
+        if began.elapsed() > LONG_WAIT && self.shares_with.as_ref().is_some_and(Queue::is_in_use) {
+            let into_second = Duration::new(0, UNIX_EPOCH.elapsed().unwrap_or_default().subsec_nanos());
+            tokio::time::sleep(BULK_OF_A_SECOND.saturating_sub(into_second)).await;
+        }
+        Ok(permit)
     }
 
     /// The right to have streams open to a client. A statement needs only one, since it may leave some streams unread until
@@ -120,6 +147,21 @@ impl PriorityPool {
     }
 }
 
+impl Dataflow {
+    /// Runs a stage on this node alone. A scan waits in the same line as other nodes' requests, and may be refused like those.
+    pub(crate) async fn past_door<T>(
+        &self,
+        priority: Priority,
+        stage: impl Future<Output = Result<T>> + Send,
+    ) -> Result<T> {
+        if priority != Priority::Scan {
+            return stage.await;
+        }
+        self.cluster.admit(priority as Lane).map_err(from_cluster)?;
+        self.cluster.in_lane(priority as Lane, stage.boxed()).await
+    }
+}
+
 /// Starts a job that mostly waits for other nodes. It is not demoted with its statement, so that it keeps its timers.
 pub(crate) fn coordinate<T: Send + 'static>(work: impl Future<Output = Result<T>> + Send + 'static) -> Spawned<T> {
     Account::current().spawn(Priority::Interactive, StatementId::inherit(work))
@@ -145,6 +187,21 @@ mod tests {
         assert_eq!(interactive.compute(interactive.permit(false).await.unwrap(), || Ok(7)).await, Ok(7));
         drop(endless);
         assert_eq!(bulk.compute(bulk.permit(false).await.unwrap(), || Ok(8)).await, Ok(8));
+    }
+
+    #[tokio::test]
+    async fn a_scan_that_has_stood_in_line_leaves_bulk_work_its_part_of_the_second() {
+        let pools = PriorityPools::new(1, 1 << 30);
+        let (scans, _capture) = (pools.of(Priority::Scan), pools.of(Priority::Bulk).permit(false).await);
+        let ahead = (scans.permit(false).await, scans.permit(false).await);
+        let now = || UNIX_EPOCH.elapsed().unwrap();
+        let second = Duration::from_secs((now() + LONG_WAIT * 2).as_secs() + 1);
+        let leaving = async {
+            tokio::time::sleep(second.saturating_sub(now())).await;
+            drop(ahead);
+        };
+        assert!(tokio::join!(scans.permit(false), leaving).0.is_ok());
+        assert!(now() >= second + BULK_OF_A_SECOND);
     }
 
     #[tokio::test]

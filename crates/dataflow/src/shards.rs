@@ -230,6 +230,10 @@ impl cluster::Task for ShardTask {
         self.step.sends_many_files().then(|| self.request().map(narrow))
     }
 
+    fn lane(&self) -> Option<cluster::Lane> {
+        (self.step.latency() == cluster::LatencyClass::Interactive).then_some(self.step.priority as cluster::Lane)
+    }
+
     async fn run(&self, shard: Shard) -> cluster::Result<Output> {
         self.run_together(&[shard]).await
     }

@@ -88,6 +88,11 @@ impl Queue {
         self.wait(true).await
     }
 
+    /// Whether any job has a permit.
+    pub fn is_in_use(&self) -> bool {
+        !self.0.state.lock().holders.is_empty()
+    }
+
     async fn wait(&self, shares: bool) -> Result<Permit> {
         let permit = self.join(Account::current(), shares)?;
         self.admit();

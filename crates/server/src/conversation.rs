@@ -285,7 +285,14 @@ impl Conversation {
         self.session.set_authority(Arc::new(Accounts { cluster: cluster.clone(), own: before.clone() }));
         let timeout = self.session.statement_timeout().unwrap_or(Duration::MAX);
         let too_late = |_| Error::new(Code::CANCELED, "canceling statement due to statement timeout");
-        match tokio::time::timeout(timeout, before.renewed(&cluster)).await.map_err(too_late)?? {
+        let renewing = async {
+            tokio::select! {
+                biased;
+                renewed = before.renewed(&cluster) => renewed,
+                error = cluster.cut_off() => Err(session::from_cluster(error)),
+            }
+        };
+        match tokio::time::timeout(timeout, renewing).await.map_err(too_late)?? {
             None => self.backend.terminate(),
             Some(now) if now != before => {
                 self.session.set_rights(now.user.role, now.quotas.clone());

@@ -370,7 +370,12 @@ impl Session {
                 if Writes::of(command) == Writes::Alone {
                     self.end_implicit_block().await?;
                 }
-                let call = self.call(settings, arguments, notices);
+                let mut call = self.call(settings, arguments, notices);
+                // To refuse any other would waste what has been written.
+                if Writes::of(command) == Writes::Nothing && !self.state.has_changes() {
+                    let ticket = cluster::Ticket::new(&self.user.name, call.settings.queue_timeout());
+                    call.dataflow.cluster = call.dataflow.cluster.with_ticket(ticket);
+                }
                 // Whatever was committed just now, on this statement's account, was the work of earlier ones.
                 call.interrupt.return_from_commit();
                 let outcome = call.interrupt.guard(self.run_in_transaction(call.clone(), statement)).await;

@@ -98,6 +98,7 @@ const KNOWN: &[(&str, &str, Accepts)] = &[
     ("max_index_keys", "32", Accepts::Nothing),
     ("merge_limit_terms", "400000", Accepts::Count),
     ("password_encryption", "scram-sha-256", Accepts::Only(&["scram-sha-256"])),
+    ("queue_timeout", "1s", Accepts::Milliseconds),
     ("row_security", "on", Accepts::Switch),
     ("scenario", "", Accepts::Anything),
     ("search_path", "\"$user\", public", Accepts::SearchPath),
@@ -370,6 +371,11 @@ impl Settings {
 
     pub fn statement_timeout(&self) -> Option<Duration> {
         Some(self.amount("statement_timeout", TIME_UNITS)).filter(|ms| *ms > 0).map(Duration::from_millis)
+    }
+
+    /// A query that would wait longer than this for others is refused, unless it is zero.
+    pub fn queue_timeout(&self) -> Duration {
+        Duration::from_millis(self.amount("queue_timeout", TIME_UNITS))
     }
 
     /// How long to wait for a shard or the catalog before giving up with `WI002`.

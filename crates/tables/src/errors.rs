@@ -20,6 +20,9 @@ pub fn from_cluster(error: cluster::Error) -> Error {
         TooLarge(reason) => {
             Error::new(Code::LIMIT_EXCEEDED, reason).with_hint("Commit in several steps, or choose a shorter name.")
         }
+        Overloaded(reason) => Error::new(Code::OVERLOADED, reason)
+            .with_hint("Nothing was done. Try again shortly, or SET queue_timeout = 0 to wait in line."),
+        CutOff(reason) => Error::new(Code::OVERLOADED, reason).with_hint("Nothing was changed. Use another node."),
         DiskFull(reason) => Error::new(Code::DISK_FULL, reason).with_hint("Drop a table or a capture, or add nodes."),
         Io(reason) => Error::new(Code::IO, reason),
         Lost(reason) => Error::new(UNREADABLE, format!("a record cannot be read: {reason}"))

@@ -12,6 +12,8 @@ use futures::{FutureExt, StreamExt};
 use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep_until, timeout};
 
+use super::backlog::Report;
+use super::door::Door;
 use super::receipt::Partial;
 use super::task::AnyTask;
 use crate::catalog::view::View;
@@ -20,7 +22,7 @@ use crate::placement::GroupId;
 use crate::replication::repair::Repair;
 use crate::statement::StatementId;
 use crate::transport::latency::LatencyClass;
-use crate::transport::message::{GatherId, Receipt, Reply, Request, Role, TaskRequest, TaskResult};
+use crate::transport::message::{GatherId, Receipt, Reply, Request, Role, TaskRequest, TaskResult, Turnout};
 use crate::transport::peers::Peers;
 use crate::transport::tree::{CANDIDATES_MAX, DIRECT_NODES_MAX, is_large};
 use crate::{Error, NodeId, Result, Shard};
@@ -63,6 +65,8 @@ impl Role {
 pub(super) struct Gather<'a> {
     pub peers: &'a Arc<Peers>,
     pub admission: &'a Admission,
+    pub door: &'a Door,
+    pub turnout: Option<Turnout>,
     pub view: View,
     pub task: Arc<dyn AnyTask>,
     pub encoded: OnceLock<Result<Bytes>>,
@@ -77,6 +81,8 @@ pub(super) struct Gather<'a> {
     /// A relay gives up as soon as no likely node is left for a shard. The trouble may be in its own links, and it is
     /// for the coordinator to insist.
     pub is_relay: bool,
+    /// Set once every copy of some shard is suspect, or has been tried in vain.
+    pub is_stuck: SetOnce<()>,
 }
 
 /// What has happened to some shards so far.
@@ -199,6 +205,8 @@ impl Gather<'_> {
                     Ok(Some(part)) => {
                         let part = part?;
                         whole.receipts.extend(part.receipts);
+                        whole.busiest = Report::longer(whole.busiest, part.busiest);
+                        whole.is_hedged |= part.is_hedged;
                         // What combining left as many as before must not be combined again and again.
                         let is_few = part.outputs.len() < OUTPUTS_HELD_MAX;
                         whole.outputs.extend(part.outputs);
@@ -283,6 +291,9 @@ impl Gather<'_> {
 
     /// Gets the shards run by one node, or else by others.
     async fn attempt(&self, node: NodeId, role: Role, shards: Vec<Shard>, history: History) -> Result<Partial> {
+        if self.peers.suspicion(&self.view.map, node) > 0 {
+            self.note_stuck(&history);
+        }
         let suspects = history.tried.iter().filter(|&&tried| self.peers.suspicion(&self.view.map, tried) > 0);
         let suspects =
             suspects.map(|&suspect| self.view.map.address(suspect).into()).chain(self.suspects.clone()).collect();
@@ -310,7 +321,7 @@ impl Gather<'_> {
                 Err(miss) => Some(miss),
             },
             () = self.time_to_race(node) => None,
-            Ok(part) = hedged => return Ok(part),
+            Ok(part) = hedged => return Ok(Partial { is_hedged: true, ..part }),
         };
         match miss {
             Some(Miss::Anywhere(error)) => Err(error),
@@ -345,6 +356,12 @@ impl Gather<'_> {
         self.silence(node).await;
         while self.peers.was_heard_within(self.view.map.address(node), self.patience()) {
             self.silence(node).await;
+        }
+    }
+
+    fn note_stuck(&self, history: &History) {
+        if !history.hedged {
+            let _ = self.is_stuck.set(());
         }
     }
 
@@ -457,6 +474,7 @@ impl Gather<'_> {
         let passed_over = std::mem::take(&mut history.passed_over);
         history.tried.retain(|node| !passed_over.contains(node));
         let deadline = history.deadline.unwrap_or_else(Instant::now);
+        self.note_stuck(&history);
         let mut backoff = self.peers.context.settings.backoff().between(INSIST_AFTER_FIRST, INSIST_AFTER_MAX);
         while matches!(error, Error::Unreachable(_)) && backoff.pause_until(deadline).await {
             history.forgive_silence(|node| self.peers.suspicion(&self.view.map, node) == 0);
@@ -492,11 +510,13 @@ impl Gather<'_> {
             statement: StatementId::current(),
             suspects,
             caller: self.peers.context.settings.address.clone(),
+            turnout: self.turnout,
         };
         match self.peers.call(address, Request::Run(request)).await.map_err(Miss::Here)? {
-            Reply::Ran(TaskResult { receipts, outputs }) => {
+            Reply::Ran(TaskResult { receipts, outputs, busiest, is_hedged }) => {
                 let outputs = outputs.into_iter().map(|output| self.task.decode_any_output(output));
-                Ok(Partial { receipts, outputs: outputs.collect::<Result<_>>().map_err(Miss::Anywhere)? })
+                let outputs = outputs.collect::<Result<_>>().map_err(Miss::Anywhere)?;
+                Ok(Partial { receipts, outputs, busiest: busiest.map(Report::received), is_hedged })
             }
             Reply::Failed(error) => Err(blame(error)),
             Reply::Declined if role.gathers() => Err(Miss::Beyond(Reply::Declined.into_error(address))),
@@ -506,9 +526,11 @@ impl Gather<'_> {
 
     pub(super) async fn run_here(&self, shards: &[Shard]) -> Result<Partial> {
         fail::fail_point!("gather::task", |_| std::process::abort());
-        let outputs = self.task.run_any(shards).await?;
+        let gauge = self.task.any_lane().map(|lane| self.door.gauge(lane)).unwrap_or_default();
+        let outputs = gauge.measure(self.task.run_any(shards)).await?;
         let node = self.view.me.unwrap_or_default();
-        Ok(Partial { receipts: shards.iter().map(|&shard| Receipt { shard, node }).collect(), outputs })
+        let receipts = shards.iter().map(|&shard| Receipt { shard, node }).collect();
+        Ok(Partial { receipts, outputs, busiest: gauge.report(), is_hedged: false })
     }
 
     fn unreachable(&self, shard: Shard) -> Error {

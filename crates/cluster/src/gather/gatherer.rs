@@ -5,7 +5,9 @@ use std::sync::{Arc, OnceLock};
 use futures::FutureExt;
 use tokio::time::Instant;
 
+use super::backlog::Report;
 use super::cover::{Admission, Gather};
+use super::door::{Door, Ticket};
 use super::receipt::Complete;
 use super::retention::Retention;
 use super::task::{Handler, Task, typed};
@@ -14,7 +16,7 @@ use crate::context::{Context, UNREACHABLE_TIMEOUT};
 use crate::replication::repair::Repair;
 use crate::statement::StatementId;
 use crate::transport::latency::LatencyClass;
-use crate::transport::message::{GatherId, Reply, Role, TaskRequest, TaskResult};
+use crate::transport::message::{GatherId, Reply, Role, TaskRequest, TaskResult, Turnout};
 use crate::transport::peers::Peers;
 use crate::transport::tree::branches;
 use crate::{Error, Result, Shard};
@@ -25,6 +27,7 @@ pub(crate) struct Gatherer {
     catalog: Arc<CatalogClient>,
     peers: Arc<Peers>,
     admission: Admission,
+    pub door: Door,
     retention: Arc<Retention>,
     pub handler: OnceLock<Arc<dyn Handler>>,
 }
@@ -41,6 +44,7 @@ impl Gatherer {
             catalog: catalog.clone(),
             peers: peers.clone(),
             admission: Admission::new(repair.clone()),
+            door: Door::default(),
             retention: Retention::new(catalog, peers),
             handler: OnceLock::new(),
         })
@@ -58,7 +62,31 @@ impl Gatherer {
         shards: &[Shard],
         latency: LatencyClass,
     ) -> Result<Complete<T::Output>> {
+        self.gather_with(None, task, shards, latency).await
+    }
+
+    /// The same, if the door lets the statement in.
+    pub async fn gather_for<T: Task>(
+        self: &Arc<Self>,
+        ticket: &Ticket,
+        task: Arc<T>,
+        shards: &[Shard],
+        latency: LatencyClass,
+    ) -> Result<Complete<T::Output>> {
+        let turnout = task.lane().map(|lane| self.door.enter(lane, ticket)).transpose()?;
+        ticket.let_in()?;
+        self.gather_with(turnout, task, shards, latency).await
+    }
+
+    async fn gather_with<T: Task>(
+        self: &Arc<Self>,
+        turnout: Option<Turnout>,
+        task: Arc<T>,
+        shards: &[Shard],
+        latency: LatencyClass,
+    ) -> Result<Complete<T::Output>> {
         let view = self.catalog.view();
+        let (lane, is_of_all) = (task.lane(), shards.len() == view.map.shard_count() as usize);
         let branches = branches(&view.map, latency);
         let asks = match &branches[..] {
             [only] if only.len() == 1 => Role::IfReady,
@@ -70,6 +98,8 @@ impl Gatherer {
         let gather = Gather {
             peers: &self.peers,
             admission: &self.admission,
+            door: &self.door,
+            turnout,
             view,
             task,
             encoded: OnceLock::new(),
@@ -79,8 +109,16 @@ impl Gatherer {
             suspects: Vec::new(),
             retained_for,
             is_relay: false,
+            is_stuck: Default::default(),
         };
-        let part = gather.all(shards).await?;
+        let part = tokio::select! {
+            biased;
+            part = gather.all(shards) => part?,
+            error = gather.is_stuck.wait().then(|_| self.peers.cut_off()), if turnout.is_some() => return Err(error),
+        };
+        if let Some((lane, busiest)) = lane.zip(part.busiest) {
+            self.door.learn(lane, busiest, is_of_all && !part.is_hedged);
+        }
         Complete::check(shards, &part.receipts, part.outputs.into_iter().map(typed::<T>).collect())
     }
 
@@ -115,6 +153,7 @@ impl Gatherer {
         }
         let Some(handler) = self.handler.get() else { return Ok(Reply::Declined) };
         let Some(_turn) = self.admission.accept(role, &request.shards).await else { return Ok(Reply::Declined) };
+        request.turnout.iter().filter(|_| role == Role::IfReady).for_each(|turnout| self.door.hear(turnout));
         let retained_for = request.retained_for.filter(|_| !role.gathers()).map(|id| (id, request.shards.clone()));
         let work = self.clone().run_hosted(handler.clone(), request);
         Ok(Reply::Ran(match retained_for {
@@ -135,12 +174,14 @@ impl Gatherer {
     }
 
     async fn run(self: Arc<Self>, handler: Arc<dyn Handler>, request: TaskRequest) -> Result<TaskResult> {
-        let TaskRequest { task, shards, latency, role, retained_for, suspects, .. } = request;
+        let TaskRequest { task, shards, latency, role, retained_for, suspects, turnout, .. } = request;
         let encoded = OnceLock::from(Ok(task.clone()));
         let task = handler.decode(task).await?;
         let gather = Gather {
             peers: &self.peers,
             admission: &self.admission,
+            door: &self.door,
+            turnout,
             view: self.catalog.view(),
             task,
             encoded,
@@ -150,10 +191,17 @@ impl Gatherer {
             suspects,
             retained_for,
             is_relay: role.gathers(),
+            is_stuck: Default::default(),
         };
         let part = if role.gathers() { gather.all(&shards).await? } else { gather.run_here(&shards).await? };
         let part = gather.combine(part).await?;
         let outputs = part.outputs.into_iter().map(|output| gather.task.encode_any_output(output));
-        Ok(TaskResult { receipts: part.receipts, outputs: outputs.collect::<Result<_>>()? })
+        let busiest = part.busiest.map(Report::to_send);
+        Ok(TaskResult {
+            receipts: part.receipts,
+            outputs: outputs.collect::<Result<_>>()?,
+            busiest,
+            is_hedged: part.is_hedged,
+        })
     }
 }

@@ -23,7 +23,9 @@
 //! That is exact by construction, and the receipts are checked at the end all the same. Everything is
 //! one tree of futures, so dropping its root cancels the work on every node (see also `retention`).
 
+mod backlog;
 mod cover;
+pub(crate) mod door;
 pub(crate) mod gatherer;
 pub(crate) mod receipt;
 mod retention;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use super::backlog::Report;
 use super::task::AnyOutput;
 use crate::transport::message::Receipt;
 use crate::{Error, Result, Shard};
@@ -11,6 +12,10 @@ use crate::{Error, Result, Shard};
 pub(crate) struct Partial {
     pub receipts: Vec<Receipt>,
     pub outputs: Vec<AnyOutput>,
+    /// The longest line among the nodes that made them.
+    pub busiest: Option<Report>,
+    /// Whether a node was not waited for, whose line may be longer.
+    pub is_hedged: bool,
 }
 
 /// Outputs whose receipts cover every shard that was asked exactly once.

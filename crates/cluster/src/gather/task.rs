@@ -7,6 +7,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::{BoxFuture, try_join_all};
 
+use super::door::Lane;
 use crate::StatementId;
 use crate::{Result, Shard};
 
@@ -25,6 +26,11 @@ pub trait Task: Send + Sync + 'static {
 
     /// The same for a node that is asked for only these shards, if that is much less. Called for each node that is asked.
     fn encode_for(&self, _shards: &[Shard]) -> Option<Result<Bytes>> {
+        None
+    }
+
+    /// The line that it waits in, if a statement may be refused for that line's length.
+    fn lane(&self) -> Option<Lane> {
         None
     }
 
@@ -69,6 +75,7 @@ pub(crate) type AnyOutput = Box<dyn Any + Send>;
 pub trait AnyTask: Send + Sync {
     fn encode_any(&self) -> Result<Bytes>;
     fn encode_any_for(&self, shards: &[Shard]) -> Option<Result<Bytes>>;
+    fn any_lane(&self) -> Option<Lane>;
     async fn run_any(&self, shards: &[Shard]) -> Result<Vec<AnyOutput>>;
     async fn combine_any(&self, outputs: Vec<AnyOutput>) -> Result<Vec<AnyOutput>>;
     fn encode_any_output(&self, output: AnyOutput) -> Result<Bytes>;
@@ -91,6 +98,10 @@ impl<T: Task> AnyTask for T {
 
     fn encode_any_for(&self, shards: &[Shard]) -> Option<Result<Bytes>> {
         self.encode_for(shards)
+    }
+
+    fn any_lane(&self) -> Option<Lane> {
+        self.lane()
     }
 
     async fn run_any(&self, shards: &[Shard]) -> Result<Vec<AnyOutput>> {

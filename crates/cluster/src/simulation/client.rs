@@ -184,6 +184,8 @@ pub enum Job {
     Read(Segment),
     /// Takes so many seconds for each shard.
     Toil(Vec<u64>),
+    /// Takes a node's one core for a while.
+    Scan,
     /// Reads each shard's segments. The replicated ones are needed even to decode it, as a stage's manifests are.
     Consult(Vec<Segment>),
 }
@@ -202,6 +204,10 @@ impl Task for Work {
         Ok(encode(&self.job))
     }
 
+    fn lane(&self) -> Option<crate::Lane> {
+        matches!(self.job, Job::Scan).then_some(0)
+    }
+
     async fn run(&self, shard: Shard) -> Result<Output> {
         let mut output = Output::default();
         match self.job {
@@ -211,6 +217,7 @@ impl Task for Work {
                     .push(self.node.replicator.stage_bytes(write, Place::Shard(shard), encode(&number)).await?);
             }
             Job::Toil(ref seconds) => super::gathering::toil(&self.node, shard, seconds[shard as usize]).await,
+            Job::Scan => super::shedding::scan(&self.node).await,
             Job::Consult(ref segments) => consult(&self.node, segments, Place::Shard(shard)).await?,
             Job::Read(id) => {
                 let (snapshot, mut numbers) =

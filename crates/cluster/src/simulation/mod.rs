@@ -29,6 +29,7 @@ mod pending;
 mod quorum;
 mod reading;
 mod senders;
+mod shedding;
 mod stepping_aside;
 mod stranded;
 mod traffic;

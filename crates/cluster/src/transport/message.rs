@@ -189,6 +189,28 @@ pub(crate) struct TaskRequest {
     pub suspects: Vec<String>,
     /// The address of the node that asks.
     pub caller: String,
+    pub turnout: Option<Turnout>,
+}
+
+/// What a gather that has been let in tells every node's door.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Turnout {
+    pub lane: u8,
+    /// A digest of the name.
+    pub user: u64,
+    pub patience: Duration,
+    /// The longest line that its coordinator knew of, without it.
+    pub busiest: Option<Backlog>,
+}
+
+/// The line of requests at some node.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Backlog {
+    pub wait: Duration,
+    /// What each request adds to that.
+    pub pace: Duration,
+    /// Of the measurement that this goes back to.
+    pub age: Duration,
 }
 
 /// The answer to an [`TaskRequest`]: outputs, with the receipts of the shards that went into them.
@@ -196,6 +218,8 @@ pub(crate) struct TaskRequest {
 pub(crate) struct TaskResult {
     pub receipts: Vec<Receipt>,
     pub outputs: Vec<Bytes>,
+    pub busiest: Option<Backlog>,
+    pub is_hedged: bool,
 }
 
 /// What a node is to do with the shards of an [`TaskRequest`].

@@ -5,6 +5,7 @@ pub(crate) mod address;
 mod broadcast;
 pub(crate) mod credentials;
 pub(crate) mod grpc;
+mod isolation;
 pub(crate) mod latency;
 pub(crate) mod link;
 mod lobby;

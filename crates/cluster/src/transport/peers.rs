@@ -16,6 +16,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::isolation::Isolation;
 use super::latency::{PingTimeout, listen_for};
 use super::message::{Envelope, Network, Reply, Request, Responder, Sender};
 use crate::catalog::lease::CatalogClient;
@@ -34,6 +35,7 @@ pub(crate) struct Peers {
     pub(super) catalog: Arc<CatalogClient>,
     /// For all requests to other nodes that repeat one.
     pub budget: Budget,
+    pub(super) isolation: Isolation,
     network: Arc<dyn Network>,
     /// Answers the calls that this node makes to itself.
     local: Weak<dyn Responder>,
@@ -60,6 +62,7 @@ impl Peers {
             context: context.clone(),
             catalog: catalog.clone(),
             budget: Budget::default(),
+            isolation: Isolation::default(),
             network,
             local,
             by_address: Mutex::default(),

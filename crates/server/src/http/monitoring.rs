@@ -78,10 +78,12 @@ fn resident_bytes() -> Option<f64> {
     Some(kib.parse::<f64>().ok()? * 1024.0)
 }
 
-/// A node is ready if it can read the catalog. One that is draining has closed its listener.
+/// A node is ready if it can read the catalog, and is not cut off. One that is draining has closed its listener.
 pub async fn readiness(State(server): State<Arc<Server>>) -> Result<&'static str, Refusal> {
-    match tokio::time::timeout(PROBE_TIMEOUT, users::find(server.engine.cluster(), ADMINISTRATOR)).await {
-        Ok(Ok(_)) => Ok("ready\n"),
+    let cluster = server.engine.cluster();
+    let probes = futures::future::join(users::find(cluster, ADMINISTRATOR), cluster.check_in_touch());
+    match tokio::time::timeout(PROBE_TIMEOUT, probes).await {
+        Ok((Ok(_), Ok(()))) => Ok("ready\n"),
         _ => Err(Error::new(Code::UNREACHABLE, "the catalog is unreachable").into()),
     }
 }

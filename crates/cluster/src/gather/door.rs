@@ -1,0 +1,170 @@
+//! Refusing at once what cannot be answered in time, so that the rest is.
+//!
+//! A gather takes as long as the line at its busiest node. Each node measures its own line (`backlog`), the longest comes up
+//! the tree with the answer, and the next requests take it down to every node. Between two reports a node counts for itself:
+//! the line shortens as time passes, and grows by one with each request that the node sees. So a thousand coordinators keep one
+//! line short, without a message of their own.
+//!
+//! A statement shows its [`Ticket`] once, before its first stage that would join the line, and nothing refuses it later. It is let in if
+//!
+//! - its wait would be within its patience, or only a few are ahead of it, however long they take;
+//! - or the line has only just formed, since a burst ends by itself.
+//!
+//! A user's patience is stretched by as much as the greediest has lately had more of the cluster. So one who floods it is refused
+//! first, through whichever nodes.
+
+use std::collections::BTreeMap;
+use std::sync::OnceLock;
+use std::time::Duration;
+
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use tokio::time::Instant;
+
+use super::backlog::{Gauge, Report};
+use crate::catalog::ledger::checksum;
+use crate::transport::message::Turnout;
+use crate::{Error, Result};
+
+const FEW_AHEAD: u32 = 8;
+/// For so long after the line has become too long, it may grow to a multiple of that.
+const BURST_LASTS: Duration = Duration::from_secs(1);
+const BURST_TIMES: u32 = 8;
+/// A line that has been short for so long may have a burst again.
+const CALM_AFTER: Duration = Duration::from_secs(3);
+/// Users' shares are those of about so many gathers.
+const GATHERS_REMEMBERED: f64 = 256.0;
+/// Shares that are smaller count as much the same.
+const SMALL_SHARE: f64 = 0.05;
+
+/// Tasks of one lane wait for each other on a node, and pass those of the others.
+pub type Lane = u8;
+
+/// One statement's claim to be let in.
+pub struct Ticket {
+    pub(super) user: u64,
+    patience: Duration,
+    verdict: OnceLock<Result<()>>,
+}
+
+impl Ticket {
+    /// For a statement that would rather be refused than wait in line for longer than `patience`, unless that is zero.
+    pub fn new(user: &str, patience: Duration) -> Ticket {
+        let verdict = if patience.is_zero() { OnceLock::from(Ok(())) } else { OnceLock::new() };
+        Ticket { user: checksum(user, &[]), patience, verdict }
+    }
+
+    /// Its statement begins work that joins no line, and which a refusal would waste.
+    pub(super) fn let_in(&self) -> Result<()> {
+        self.verdict.get_or_init(|| Ok(())).clone()
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Door(Mutex<BTreeMap<Lane, Line>>);
+
+#[derive(Default)]
+struct Line {
+    here: Gauge,
+    busiest: Option<Report>,
+    /// Since when it has been too long, and when it last was not short.
+    rush: Option<(Instant, Instant)>,
+    shares: BTreeMap<u64, f64>,
+}
+
+impl Door {
+    fn line(&self, lane: Lane) -> MappedMutexGuard<'_, Line> {
+        MutexGuard::map(self.0.lock(), |lines| lines.entry(lane).or_default())
+    }
+
+    /// Measures this node's own line.
+    pub fn gauge(&self, lane: Lane) -> Gauge {
+        self.line(lane).here.clone()
+    }
+
+    /// Lets a gather in or not, and gives what its requests tell the other nodes.
+    pub(super) fn enter(&self, lane: Lane, ticket: &Ticket) -> Result<Turnout> {
+        let mut line = self.line(lane);
+        ticket.verdict.get_or_init(|| line.judge(ticket)).clone()?;
+        let turnout =
+            Turnout { lane, user: ticket.user, patience: ticket.patience, busiest: line.busiest.map(Report::to_send) };
+        line.count(&turnout);
+        Ok(turnout)
+    }
+
+    /// The same for work that is no gather.
+    pub fn admit(&self, lane: Lane, ticket: &Ticket) -> Result<()> {
+        let mut line = self.line(lane);
+        ticket.verdict.get_or_init(|| line.judge(ticket)).clone().inspect(|()| line.add_share(ticket.user))
+    }
+
+    /// Another node has let a gather in.
+    pub(super) fn hear(&self, turnout: &Turnout) {
+        let mut line = self.line(turnout.lane);
+        if let Some(report) = turnout.busiest.map(Report::received) {
+            line.busiest = Some(line.busiest.filter(|own| !report.is_newer_than(own)).unwrap_or(report));
+        }
+        line.count(turnout);
+    }
+
+    /// A gather has ended. Only one that has heard all nodes can tell that no line is longer.
+    pub(super) fn learn(&self, lane: Lane, report: Report, is_of_all: bool) {
+        let mut line = self.line(lane);
+        line.busiest = Report::longer(Some(report.renewed()), line.busiest.filter(|_| !is_of_all));
+    }
+}
+
+impl Line {
+    fn longest(&self) -> Option<Report> {
+        Report::longer(self.busiest, self.here.report())
+    }
+
+    fn judge(&mut self, ticket: &Ticket) -> Result<()> {
+        let Some(longest) = self.longest() else { return Ok(()) };
+        let is_burst = self.note_rush(longest, ticket.patience);
+        let greediest = self.shares.values().copied().fold(0.0, f64::max);
+        let lead = (greediest + SMALL_SHARE) / (self.shares.get(&ticket.user).unwrap_or(&0.0) + SMALL_SHARE);
+        let stretch = lead.max(if is_burst { BURST_TIMES.into() } else { 1.0 });
+        let wait = longest.wait();
+        if wait <= too_long(longest, ticket.patience).mul_f64(stretch) {
+            return Ok(());
+        }
+        metrics::counter!("whatif_shed_total").increment(1);
+        Err(Error::Overloaded(format!(
+            "the cluster is overloaded: this statement would wait {:.1} s for others",
+            wait.as_secs_f64()
+        )))
+    }
+
+    /// Tells whether the line has only just become too long.
+    fn note_rush(&mut self, longest: Report, patience: Duration) -> bool {
+        let (now, too_long) = (Instant::now(), too_long(longest, patience));
+        self.rush.take_if(|(_, last)| now > *last + CALM_AFTER);
+        let short_at = now + longest.wait().saturating_sub(too_long / 2);
+        match &mut self.rush {
+            Some((_, last)) if short_at > now => *last = short_at,
+            None if longest.wait() > too_long => self.rush = Some((now, short_at)),
+            _ => {}
+        }
+        self.rush.is_some_and(|(since, _)| now < since + BURST_LASTS)
+    }
+
+    fn count(&mut self, turnout: &Turnout) {
+        self.add_share(turnout.user);
+        self.busiest = self.busiest.map(Report::with_one_more);
+        if let Some(longest) = self.longest().filter(|_| !turnout.patience.is_zero()) {
+            self.note_rush(longest, turnout.patience);
+        }
+    }
+
+    fn add_share(&mut self, user: u64) {
+        self.shares.retain(|_, share| {
+            *share *= 1.0 - 1.0 / GATHERS_REMEMBERED;
+            *share > 0.1 / GATHERS_REMEMBERED
+        });
+        *self.shares.entry(user).or_default() += 1.0 / GATHERS_REMEMBERED;
+    }
+}
+
+fn too_long(line: Report, patience: Duration) -> Duration {
+    patience.max(line.pace * FEW_AHEAD)
+}

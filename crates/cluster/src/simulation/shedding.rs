@@ -1,0 +1,114 @@
+//! More scans than the nodes can do, and a node that cannot do any.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::SeedableRng;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+
+use super::client::{Job, Work, all_shards};
+use super::world::World;
+use crate::node::Node;
+use crate::{Error, LatencyClass, Result, Ticket};
+
+thread_local! {
+    static CORES: RefCell<BTreeMap<String, Arc<tokio::sync::Mutex<()>>>> = RefCell::default();
+}
+
+/// Each of six nodes has one shard, and the slower half can do so many a second.
+const CAPACITY: u64 = 20;
+const IN_TIME: Duration = Duration::from_secs(2);
+
+async fn take_core(address: &str) -> impl Drop + use<> {
+    CORES.with_borrow_mut(|cores| cores.entry(address.into()).or_default().clone()).lock_owned().await
+}
+
+pub async fn scan(node: &Node) {
+    let address = &node.context.settings.address;
+    let _core = take_core(address).await;
+    sleep(Duration::from_millis(if address.as_str() < "3" { 500 } else { 1000 } / CAPACITY)).await;
+}
+
+async fn start() -> Arc<World> {
+    let world = World::found_with(SeedableRng::seed_from_u64(0), 6, false).await;
+    sleep(Duration::from_secs(5)).await;
+    assert!(traffic(&world, "ada", 0..6, 5, 2).await.iter().all(Result::is_ok));
+    world
+}
+
+async fn ask(node: Arc<Node>, user: &str) -> Result<Duration> {
+    let (began, ticket) = (Instant::now(), Ticket::new(user, Duration::from_secs(1)));
+    let work = Arc::new(Work { node: node.clone(), job: Job::Scan });
+    node.gatherer.gather_for(&ticket, work, &all_shards(&node), LatencyClass::Interactive).await?;
+    Ok(began.elapsed())
+}
+
+/// The waits of scans that are sent through these nodes.
+async fn traffic(
+    world: &World,
+    user: &'static str,
+    nodes: std::ops::Range<u64>,
+    a_second: u64,
+    seconds: u64,
+) -> Vec<Result<Duration>> {
+    let mut asked = JoinSet::new();
+    for _ in 0..a_second * seconds {
+        asked.spawn(ask(world.serving(world.draw(nodes.clone()) as usize).unwrap(), user));
+        world.pass_time(0..2000 / a_second + 1).await;
+    }
+    asked.join_all().await
+}
+
+#[tokio::test(start_paused = true)]
+async fn four_times_the_capacity_is_answered_in_time_or_refused_at_once() {
+    // The nodes that take the statements are not those at which they pile up.
+    for coordinators in [0..3, 0..6] {
+        let waits = traffic(&*start().await, "ada", coordinators, 4 * CAPACITY, 60).await;
+        let in_time = waits.iter().flatten().filter(|wait| **wait < IN_TIME).count() as u64;
+        assert!(
+            in_time > CAPACITY * 60 * 9 / 10,
+            "{in_time} of {:?}",
+            Vec::from_iter(waits.iter().flatten().step_by(10))
+        );
+        assert!(waits.iter().all(|wait| matches!(wait, Ok(_) | Err(Error::Overloaded(_)))));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn bursts_are_not_refused() {
+    let world = start().await;
+    for _ in 0..3 {
+        assert!(traffic(&world, "ada", 0..6, 4 * CAPACITY, 1).await.iter().all(Result::is_ok));
+        sleep(Duration::from_secs(5)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_users_flood_refuses_no_other() {
+    let world = start().await;
+    let (flood, modest) =
+        tokio::join!(traffic(&world, "ada", 0..3, 4 * CAPACITY, 30), traffic(&world, "bob", 3..6, 2, 30));
+    assert!(flood.iter().filter(|wait| wait.is_err()).count() > flood.len() / 2);
+    assert!(modest.iter().all(Result::is_ok));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_is_cut_off_says_so_quickly() {
+    let world = start().await;
+    let node = world.serving(0).unwrap();
+    world.cuts.lock().extend((1..6).flat_map(|other| [(0, other), (other, 0)]));
+    world.cut_from_catalog(&[0]);
+    // It would wait for the segments that it lacks.
+    let _core = take_core("0").await;
+    for seconds_max in [4, 2] {
+        let began = Instant::now();
+        assert!(matches!(ask(node.clone(), "ada").await, Err(Error::CutOff(_))));
+        assert!(began.elapsed() < Duration::from_secs(seconds_max), "{:?}", began.elapsed());
+    }
+    world.mend();
+    sleep(Duration::from_secs(1)).await;
+    assert!(node.peers.check_in_touch().await.is_ok());
+}
