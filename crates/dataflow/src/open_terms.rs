@@ -36,8 +36,9 @@ pub struct OpenTerms {
 struct State {
     open: HashMap<Segment, Open>,
     bytes: usize,
-    /// Many scenarios may want a segment at once, and only the first should read it.
-    opening: HashMap<Segment, Weak<OnceCell<Terms>>>,
+    /// Many scenarios may want a segment at once, and only the first should read it. They share its failure too,
+    /// or each would wait out a timeout in its turn.
+    opening: HashMap<Segment, Weak<OnceCell<Result<Terms>>>>,
 }
 
 struct Open {
@@ -83,7 +84,7 @@ impl OpenTerms {
             opening
         };
         let open = async || read_terms(cluster, segment).await.inspect(|terms| self.keep(segment, terms));
-        Box::pin(opening.get_or_try_init(open)).await.cloned()
+        Box::pin(opening.get_or_init(open)).await.clone()
     }
 
     /// For a segment that nobody has asked for yet. That of a shard must not push out one that somebody has.

@@ -91,7 +91,12 @@ impl Conversation {
     /// Waits for room if the text is long.
     pub async fn parse(&self, text: &str) -> Result<Parsed> {
         let parsing = async {
-            let reservation = self.server.parsed.reserve(text.len()).await?.giving_way(&self.backend.canceller);
+            let reservation = self
+                .server
+                .parsed
+                .reserve(Some(&self.session.user().name), text.len())
+                .await?
+                .giving_way(&self.backend.canceller);
             fail::fail_point!("statement::parse");
             Ok(Parsed { statements: language::parse(text)?, reservation })
         };

@@ -62,7 +62,7 @@ pub async fn run(
     let name = identity.user.name.clone();
     let mut conversation = Conversation::open(&server, identity, client, hang_up_test)?;
     let bytes_max = body.size_hint().exact().map_or(MESSAGE_BYTES_SMALL, |bytes| bytes as usize);
-    let reservation = server.messages.reserve(bytes_max).await?;
+    let reservation = server.messages.reserve(None, bytes_max).await?;
     let request = tokio::select! {
         biased;
         request = read(&headers, body, bytes_max) => request?,

@@ -144,7 +144,7 @@ impl Socket {
 
     /// Makes room for a message, and waits for all of it. One that is slow to come is refused if others need the room.
     async fn await_body(&mut self, server: &Server, body_bytes: usize) -> Result<()> {
-        let reservation = server.messages.reserve(body_bytes).await?;
+        let reservation = server.messages.reserve(None, body_bytes).await?;
         tokio::select! {
             biased;
             filled = self.fill(HEADER_BYTES + body_bytes) => filled?,
