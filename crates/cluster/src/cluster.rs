@@ -101,6 +101,11 @@ impl Cluster {
         self.ticket.as_ref().map_or(Ok(()), |ticket| self.node.gatherer.door.admit(lane, ticket))
     }
 
+    /// When the statement began, if it would rather be refused than wait long.
+    pub fn refusable_since(&self) -> Option<tokio::time::Instant> {
+        self.ticket.as_ref()?.refusable_since()
+    }
+
     /// Counts work that is no gather's in this node's line.
     pub async fn in_lane<T, E>(&self, lane: Lane, work: impl Future<Output = Result<T, E>>) -> Result<T, E> {
         self.node.gatherer.door.gauge(lane).measure(work).await

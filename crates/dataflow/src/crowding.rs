@@ -5,19 +5,24 @@
 //! crowd each other out once more, and the one that has waited longest [goes before newcomers](scheduler::first_in_line).
 //!
 //! A query may be only a part of its statement, as a point of a sweep is, and the other parts keep their rows. The one whose turn
-//! it is may be waiting for just that memory. So such a query does not wait for its turn.
+//! it is may be waiting for just that memory. So such a query does not wait for its turn. Where no row has left yet, as
+//! from a statement in `FROM`, the whole starts again instead.
+//!
+//! Whoever is in line stays there. But a statement that was sent when the line was long already is refused at once.
 
 use std::pin::pin;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use exact::{Error, Result};
+use cluster::Backoff;
+use exact::{Code, Error, Result};
 use futures::future::maybe_done;
 use futures::{StreamExt, TryStreamExt, stream};
 use scheduler::{Account, Restartable};
 use tokio::sync::Mutex;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, timeout};
 
 use crate::node::{Batches, Dataflow};
 
@@ -33,12 +38,39 @@ const ATTEMPTS_IN_TURN_MAX: usize = 24;
 /// In turn or not, and whoever is served. They take over a quarter of an hour.
 const ATTEMPTS_MAX: usize = 1000;
 
+/// How long its first has waited.
+const LONG_LINE: Duration = Duration::from_secs(15);
+
 /// The queries of one node that have been crowded out.
 #[derive(Default)]
 pub(crate) struct Line {
     turn: Mutex<()>,
     /// How many have since found room.
     served: AtomicU64,
+    /// When each joined, the earliest first.
+    joined: parking_lot::Mutex<Vec<Weak<Instant>>>,
+}
+
+impl Line {
+    /// A query is in line until it drops this.
+    fn join(&self) -> Arc<Instant> {
+        let (place, mut joined) = (Arc::new(Instant::now()), self.joined.lock());
+        joined.retain(|place| place.strong_count() > 0);
+        joined.push(Arc::downgrade(&place));
+        place
+    }
+
+    /// Refuses an attempt that is crowded out, if the line was long when its statement was `sent`.
+    async fn unless_long<T>(&self, sent: Option<Instant>, attempt: impl Future<Output = Result<T>>) -> Result<T> {
+        let long_since = || self.joined.lock().iter().find_map(Weak::upgrade).map(|first| *first + LONG_LINE);
+        match attempt.await {
+            Err(error) if error.is_crowded_out() && long_since().is_some_and(|since| Some(since) < sent) => {
+                Err(Error::new(Code::OVERLOADED, "this node is overloaded: many statements are waiting for memory")
+                    .with_hint("Nothing was changed. Try again shortly, or SET queue_timeout = 0 to wait in line."))
+            }
+            outcome => outcome,
+        }
+    }
 }
 
 impl Dataflow {
@@ -47,10 +79,19 @@ impl Dataflow {
     where
         F: Future<Output = Result<(T, Batches)>>,
     {
-        let attempt = || async {
+        self.as_a_whole(|| async {
             let (head, batches) = start().await?;
             Ok((head, with_first_batch(batches).await?))
-        };
+        })
+        .await
+    }
+
+    /// The same for any work that has no effect until it ends. Its queries should know that they are [part of it](Self::is_part_of_attempt).
+    pub async fn as_a_whole<T, F: Future<Output = Result<T>>>(&self, attempt: impl Fn() -> F) -> Result<T> {
+        if self.is_part_of_attempt {
+            return attempt().await;
+        }
+        let attempt = || self.node.crowded_out.unless_long(self.cluster.refusable_since(), attempt());
         let account = Account::current();
         in_turn(&self.node.crowded_out, || self.node.transit.has_much_of(&account), attempt).await
     }
@@ -65,7 +106,8 @@ async fn in_turn<T, F: Future<Output = Result<T>>>(
     let mut turn = pin!(maybe_done(line.turn.lock()));
     let mut attempts_in_turn = 0;
     let mut served = line.served.load(Relaxed);
-    let mut pause = PAUSE_FIRST;
+    let mut backoff = Backoff::random().between(PAUSE_FIRST, PAUSE_MAX);
+    let mut place = None;
     let restartable = Restartable::current();
     for attempts in 0..ATTEMPTS_MAX {
         let outcome = restartable.attempt(attempt()).await;
@@ -78,6 +120,7 @@ async fn in_turn<T, F: Future<Output = Result<T>>>(
             return outcome;
         }
         metrics::counter!("whatif_crowded_out_total").increment(1);
+        place.get_or_insert_with(|| line.join());
         let waiting = async {
             while timeout(LOOK_EVERY, turn.as_mut()).await.is_err() {
                 if keeps_rows() {
@@ -88,8 +131,7 @@ async fn in_turn<T, F: Future<Output = Result<T>>>(
         };
         let has_turn = timeout(TURN_WAIT_MAX, waiting).await == Ok(true);
         attempts_in_turn += usize::from(has_turn);
-        sleep(pause.mul_f64(rand::random::<f64>().midpoint(1.0))).await;
-        pause = PAUSE_MAX.min(pause * 2);
+        backoff.pause().await;
         Account::current().note_crowded_out();
     }
     Err(Error::crowded_out())
@@ -107,7 +149,7 @@ mod tests {
     use std::cell::Cell;
 
     use futures::future::join_all;
-    use tokio::time::Instant;
+    use tokio::time::sleep;
 
     use super::*;
 
@@ -138,6 +180,24 @@ mod tests {
         let began = Instant::now();
         join_all((0..40).map(|_| in_turn(&line, || false, attempt))).await;
         assert!(began.elapsed() < Duration::from_secs(60), "the last reply came after {:?}", began.elapsed());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn under_lasting_overload_every_query_has_a_reply_within_a_minute() {
+        let (line, room) = (Line::default(), Mutex::new(()));
+        let attempt = || async {
+            let _room = room.try_lock().map_err(|_| Error::crowded_out())?;
+            sleep(Duration::from_secs(5)).await;
+            Ok(())
+        };
+        let ask = async |number: u64| {
+            sleep(Duration::from_secs(3 * number)).await;
+            let sent = Instant::now();
+            let outcome = in_turn(&line, || false, || line.unless_long(Some(sent), attempt())).await;
+            assert!(sent.elapsed() < Duration::from_secs(if outcome.is_ok() { 60 } else { 1 }));
+            outcome
+        };
+        assert!(join_all((0..200).map(ask)).await.iter().flatten().count() > 80);
     }
 
     #[tokio::test(start_paused = true)]

@@ -41,6 +41,8 @@ pub struct Dataflow {
     pub is_awaited: bool,
     /// Whether its plans are known to read few terms, however large their tables are.
     pub is_light: bool,
+    /// Whether something larger starts again if this is crowded out.
+    pub is_part_of_attempt: bool,
 }
 
 /// What all statements on a node share.

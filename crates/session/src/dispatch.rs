@@ -6,7 +6,7 @@ use std::sync::Arc;
 use algebra::{Plan, SortKey, Source};
 use capture::grain::Grain;
 use capture::{ask, build, explore, scenarios, why_not};
-use dataflow::Input;
+use dataflow::{Dataflow, Input};
 use exact::{Code, Column, Error, Result, Type, Vector};
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryStreamExt};
@@ -119,8 +119,10 @@ async fn run_inner(
     inner: &Statement,
     depth: usize,
 ) -> Result<(Table, Input)> {
-    let holding = async { hold(call, name, run(call, loader, inner, None, deeper(depth)?).await?).await };
-    holding.await.map_err(without_position)
+    let dataflow = Dataflow { is_part_of_attempt: true, ..call.dataflow.clone() };
+    let part = Call { dataflow, ..call.clone() };
+    let holding = || async { hold(&part, name, run(&part, loader, inner, None, deeper(depth)?).await?).await }.boxed();
+    call.dataflow.as_a_whole(holding).await.map_err(without_position)
 }
 
 fn fields(binder: &mut Binder, scope: &Scope, what_if: &WhatIf, statement: &Statement) -> Result<Option<Vec<Field>>> {

@@ -81,6 +81,7 @@ impl Engine {
             thresholds: Default::default(),
             is_awaited: false,
             is_light: false,
+            is_part_of_attempt: false,
         };
         let loads =
             Arc::new(Loads::new(Origins { import_folders, export_folders, s3, generators }, cores, memory_bytes / 8));

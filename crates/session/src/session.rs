@@ -573,6 +573,7 @@ impl Session {
             thresholds: settings.thresholds(),
             is_awaited: false,
             is_light: false,
+            is_part_of_attempt: false,
         }
     }
 

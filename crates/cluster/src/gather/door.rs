@@ -43,6 +43,7 @@ pub type Lane = u8;
 pub struct Ticket {
     pub(super) user: u64,
     patience: Duration,
+    made: Instant,
     verdict: OnceLock<Result<()>>,
 }
 
@@ -50,7 +51,11 @@ impl Ticket {
     /// For a statement that would rather be refused than wait in line for longer than `patience`, unless that is zero.
     pub fn new(user: &str, patience: Duration) -> Ticket {
         let verdict = if patience.is_zero() { OnceLock::from(Ok(())) } else { OnceLock::new() };
-        Ticket { user: checksum(user, &[]), patience, verdict }
+        Ticket { user: checksum(user, &[]), patience, made: Instant::now(), verdict }
+    }
+
+    pub(crate) fn refusable_since(&self) -> Option<Instant> {
+        (!self.patience.is_zero()).then_some(self.made)
     }
 
     /// Its statement begins work that joins no line, and which a refusal would waste.

@@ -102,6 +102,18 @@ fn queries_that_fit_alone_are_delayed_by_each_other_and_not_refused() {
 }
 
 #[test]
+fn sweeps_in_from_that_fit_alone_are_not_refused() {
+    let service = node(256);
+    connect(&service, 0).execute("CREATE TABLE t AS SELECT g AS id FROM generate_series(1, 100000) g").unwrap();
+    let sweep = "SELECT count(*) FROM (WHAT IF () SWEEP $x FROM 1 TO 6 STEP 1 SELECT id, id * 1.5 * $x AS y FROM t) p";
+    let mut clients: Vec<Connection> = (0..12).map(|_| connect(&service, 0)).collect();
+    clients.iter_mut().for_each(|client| client.send(sweep).unwrap());
+    for client in &mut clients {
+        assert_eq!(client.receive().unwrap().unwrap().unwrap().scalar(), Some("600000"));
+    }
+}
+
+#[test]
 fn any_number_of_unread_results_stay_within_the_limit() {
     let service = node(256);
     let cursors = (0..60).flat_map(|n| [bind(&format!("p{n}"), "", false, &[]), execute(&format!("p{n}"), 1)]);
