@@ -36,7 +36,8 @@ const GATHERS_REMEMBERED: f64 = 256.0;
 /// Shares that are smaller count as much the same.
 const SMALL_SHARE: f64 = 0.05;
 
-/// Tasks of one lane wait for each other on a node, and pass those of the others.
+/// Tasks of one lane wait for each other on a node, and pass those of the others. Those of lane 0 are so light that their
+/// statement may still be refused at another.
 pub type Lane = u8;
 
 /// One statement's claim to be let in.
@@ -44,14 +45,15 @@ pub struct Ticket {
     pub(super) user: u64,
     patience: Duration,
     made: Instant,
-    verdict: OnceLock<Result<()>>,
+    /// For the first lane, and for all others.
+    verdicts: [OnceLock<Result<()>>; 2],
 }
 
 impl Ticket {
     /// For a statement that would rather be refused than wait in line for longer than `patience`, unless that is zero.
     pub fn new(user: &str, patience: Duration) -> Ticket {
         let verdict = if patience.is_zero() { OnceLock::from(Ok(())) } else { OnceLock::new() };
-        Ticket { user: checksum(user, &[]), patience, made: Instant::now(), verdict }
+        Ticket { user: checksum(user, &[]), patience, made: Instant::now(), verdicts: [OnceLock::new(), verdict] }
     }
 
     pub(crate) fn refusable_since(&self) -> Option<Instant> {
@@ -59,8 +61,12 @@ impl Ticket {
     }
 
     /// Its statement begins work that joins no line, and which a refusal would waste.
-    pub(super) fn let_in(&self) -> Result<()> {
-        self.verdict.get_or_init(|| Ok(())).clone()
+    pub(super) fn let_in(&self) {
+        self.verdicts[1].get_or_init(|| Ok(()));
+    }
+
+    fn verdict(&self, lane: Lane, judge: impl FnOnce() -> Result<()>) -> Result<()> {
+        self.verdicts[1].get().unwrap_or_else(|| self.verdicts[usize::from(lane > 0)].get_or_init(judge)).clone()
     }
 }
 
@@ -89,7 +95,7 @@ impl Door {
     /// Lets a gather in or not, and gives what its requests tell the other nodes.
     pub(super) fn enter(&self, lane: Lane, ticket: &Ticket) -> Result<Turnout> {
         let mut line = self.line(lane);
-        ticket.verdict.get_or_init(|| line.judge(ticket)).clone()?;
+        ticket.verdict(lane, || line.judge(ticket))?;
         let turnout =
             Turnout { lane, user: ticket.user, patience: ticket.patience, busiest: line.busiest.map(Report::to_send) };
         line.count(&turnout);
@@ -99,7 +105,7 @@ impl Door {
     /// The same for work that is no gather.
     pub fn admit(&self, lane: Lane, ticket: &Ticket) -> Result<()> {
         let mut line = self.line(lane);
-        ticket.verdict.get_or_init(|| line.judge(ticket)).clone().inspect(|()| line.add_share(ticket.user))
+        ticket.verdict(lane, || line.judge(ticket)).inspect(|()| line.add_share(ticket.user))
     }
 
     /// Another node has let a gather in.

@@ -74,7 +74,9 @@ impl Gatherer {
         latency: LatencyClass,
     ) -> Result<Complete<T::Output>> {
         let turnout = task.lane().map(|lane| self.door.enter(lane, ticket)).transpose()?;
-        ticket.let_in()?;
+        if latency == LatencyClass::Batch {
+            ticket.let_in();
+        }
         self.gather_with(turnout, task, shards, latency).await
     }
 
