@@ -4,7 +4,8 @@
 price cut needs some 45 thousand. A level makes the scenarios that it serves quicker, and costs time at capture and bytes on three
 disks. A merged level is also cached on every node. Six classes have 64 subsets, and nobody tells us which will be asked.
 
-The choice described here has since been put under a budget of work: see [factorised.md](factorised.md#levels-within-a-budget).
+The choice described here was later put under a budget of work ([factorised.md](factorised.md#levels-within-a-budget)), and then
+replaced by [a cache](level-cache.md).
 
 All figures are from one quiet machine (AMD EPYC, 32 cores) that ran a cluster of one-core nodes with 15 million calls each.
 Each column is **one run**, with the same seed, and its answers were checked against reruns. Figures that a choice cannot
