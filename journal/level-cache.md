@@ -40,7 +40,7 @@ Most other scenarios get no level: their terms do not fold, or a committed level
 median gain over DuckDB on those 24 parcel scenarios was 6.5×, and 5.0× for 7cafeedf, which also lacks version 0.3's kernels. Five became
 4 to 21 times quicker. First requests were unchanged (4.8× and 4.6×), and the median capture took 1.2 times its query in place of 1.5.
 
-On 25 tariff scenarios the median gain was 69×, and 59× for first requests. The run of 7cafeedf was stopped after 16 of them, of which 12 had
+On 25 tariff scenarios the median gain was 69×, and 59× for first requests. The run of 7cafeedf was stopped after 16 of them, of which 11 had
 **higher** gains, by up to 5 times. The load had doubled by then, and DuckDB's core was shared while the node's was not. So that comparison
 shows neither a gain nor a loss, and is still to be made on a quiet machine.
 
