@@ -37,6 +37,8 @@ pub struct Trace {
     pub sifted_joins: u64,
     /// Rows of a product's small side that were taken as constants.
     pub constant_partners: u64,
+    /// Filters whose terms an index found.
+    pub index_searches: u64,
     /// Filters that a kernel applied before all else.
     pub sieves: u64,
     /// Aggregates that a kernel computed.
@@ -68,6 +70,7 @@ impl Trace {
         self.sifted_joins += other.sifted_joins;
         self.constant_partners += other.constant_partners;
         self.layered_joins += other.layered_joins;
+        self.index_searches += other.index_searches;
         self.sieves += other.sieves;
         self.compiled_aggregates += other.compiled_aggregates;
         self.terms_added_by_cell += other.terms_added_by_cell;
@@ -93,6 +96,7 @@ impl fmt::Display for Trace {
             (self.layered_joins, "joins in layers"),
             (self.sifted_joins, "joins sifted"),
             (self.constant_partners, "partners as constants"),
+            (self.index_searches, "index searches"),
             (self.sieves, "sieves"),
             (self.compiled_aggregates, "compiled aggregates"),
             (self.terms_added_by_cell, "terms added by cell"),

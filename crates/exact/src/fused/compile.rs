@@ -22,6 +22,8 @@ pub(super) struct Compiler<'a> {
     pub define: &'a mut dyn FnMut(Column) -> Option<Definition>,
     pub columns: BTreeMap<Column, Number>,
     pub emitter: Emitter,
+    /// Whether quotients are worked out to their last digit, which only a sum of them needs.
+    pub wants_whole_quotients: bool,
     depth: usize,
 }
 
@@ -30,7 +32,7 @@ pub(super) struct Compiler<'a> {
 pub(super) struct Number {
     pub digits: FloatColumn,
     pub scale: i32,
-    /// How many places it shows. Those of a quotient are not worked out, so it must be rounded or compared.
+    /// How many places it shows, if that is known. A quotient may show more than the scale.
     pub places: Option<FloatColumn>,
 }
 
@@ -59,7 +61,7 @@ impl Number {
 
 impl<'a> Compiler<'a> {
     pub fn new(define: &'a mut dyn FnMut(Column) -> Option<Definition>) -> Compiler<'a> {
-        Compiler { define, columns: BTreeMap::new(), emitter: Emitter::new(), depth: 0 }
+        Compiler { define, columns: BTreeMap::new(), emitter: Emitter::new(), wants_whole_quotients: false, depth: 0 }
     }
 
     pub fn number(&mut self, expr: &Expr) -> Option<Number> {
@@ -242,20 +244,6 @@ impl<'a> Compiler<'a> {
         Some(number)
     }
 
-    /// PostgreSQL's `/` of numerics.
-    fn over(&mut self, a: Number, b: Number) -> Option<Number> {
-        // It keeps more than 16 digits, so it does not round a quotient that ends and is exact as a float.
-        if let Some(divisor @ 1.0..) = b.digits.bounded.constant()
-            && let Some(places) = (0..10).find(|places| 10_i64.pow(*places) % divisor as i64 == 0)
-            && let factor = FloatColumn::integer((10_i64.pow(places) / divisor as i64).into())
-            && a.digits.bounded.times(factor.bounded).is_exact()
-        {
-            let scale = a.scale - b.scale + places as i32;
-            return Some(Number { digits: self.emitter.times(a.digits, factor), scale, places: None });
-        }
-        Some(Number { digits: self.emitter.over(a.digits, b.digits)?, scale: a.scale - b.scale, places: None })
-    }
-
     /// The exact quotient, rounded once.
     fn quotient(&mut self, a: Number, b: Number, places: i32, rounding: Rounding) -> Option<Number> {
         let shift = places + b.scale - a.scale;
@@ -275,7 +263,7 @@ impl<'a> Compiler<'a> {
             }
             _ => {
                 let number = self.number(argument)?;
-                if number.places.is_some() && places >= number.scale {
+                if (number.digits.bounded.is_exact() || number.digits.low.is_some()) && places >= number.scale {
                     return Some(Number::fixed(self.rescaled(number, places)?, places));
                 }
                 (self.quotient(number, Number::fixed(FloatColumn::integer(1), 0), places, rounding), number)

@@ -71,7 +71,7 @@ impl FloatColumn {
     }
 
     /// Whether its quotients are exact in floats (`divide`).
-    fn is_small(&self) -> bool {
+    pub fn is_small(&self) -> bool {
         self.bounded.is_exact() && self.bounded.magnitude() < FLOAT_EXACT as f64
     }
 }
@@ -203,7 +203,7 @@ impl Emitter {
     }
 
     /// A step that looks for errors. It runs even if no output depends on the value.
-    fn check(&mut self, operation: Operation, lane: FloatColumn) {
+    pub fn check(&mut self, operation: Operation, lane: FloatColumn) {
         let lane = self.choose(self.reached, lane, FloatColumn::NULL);
         let step = self.step_of(lane);
         let check = self.steps.add(operation, &[step]);

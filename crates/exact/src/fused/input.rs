@@ -139,16 +139,14 @@ impl Compiler<'_> {
                 if grain == Grain::Row { rows } else { steps.add_at(grain, Operation::Firsts, &[rows]) }
             }),
             Definition::LookedUp(floats, places) => {
-                let (places, last) = (self.number(&places.into())?.digits, floats.parts[0].len().checked_sub(1)?);
+                let places = self.number(&places.into()).filter(|_| !floats.parts[0].is_empty())?.digits;
                 let places = self.emitter.step_of(places);
                 outlined(floats.outline, |part| {
                     let (steps, table) = (&mut self.emitter.steps, floats.part(part));
                     if part != Part::Low && table.iter().zip(0..).all(|(value, place)| *value == f64::from(place)) {
                         return places;
                     }
-                    steps.tables.push(table.clone());
-                    let places = steps.add(Operation::Place(last as f64), &[places]);
-                    steps.add(Operation::LookUp(steps.tables.len() - 1), &[places])
+                    steps.look_up(table.clone(), places)
                 })
             }
         };

@@ -29,6 +29,7 @@ mod operand;
 mod operation;
 mod pass;
 mod program;
+mod quotient;
 mod set;
 mod totals;
 

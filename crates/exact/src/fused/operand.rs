@@ -62,7 +62,8 @@ pub(crate) fn evaluate<'a>(
     };
     let mut compiler = Compiler::new(&mut define);
     let number = compiler.number(expr).filter(|number| number.digits.bounded.is_exact())?;
-    let places = Some(number.places?).filter(|places| places.bounded.constant() != Some(number.scale.into()));
+    let places = number.places.filter(|places| places.bounded.max <= number.scale.into())?;
+    let places = Some(places).filter(|places| places.bounded.constant() != Some(number.scale.into()));
     let parts = || [number.digits].into_iter().chain(places);
     let steps = Vec::from_iter(parts().map(|part| compiler.emitter.step_of(part)));
     let mut program = compiler.emitter.steps.finish(&steps);

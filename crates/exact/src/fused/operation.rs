@@ -4,6 +4,7 @@
 
 use super::grain::Grain;
 use super::input::Part;
+use super::quotient::{leading, word_quotient};
 use crate::kernel::lanes::{self, WORD};
 use crate::kernel::whole;
 use crate::{Column, Rounding};
@@ -40,6 +41,14 @@ pub(super) enum Operation {
         shift: u32,
     },
     WordProduct,
+    /// [`word_quotient`] of a, whose low bits are b, by c.
+    WordQuotient,
+    /// See [`leading`].
+    Leading {
+        scale: i32,
+    },
+    /// The nearest float to the word a.
+    Float,
     /// Makes the rows doubtful in which a lies outside this range.
     Within(f64, f64),
     /// `a × factor + addend`.
@@ -166,6 +175,13 @@ impl Operation {
             Place(last) => map(out, a, |a| word(if a > 0.0 { if a < last { a } else { last } } else { 0.0 })),
             WordSum { shift } => zip(out, a, b, |a, b| f64::from_bits(a.to_bits().wrapping_add(b.to_bits() << shift))),
             WordProduct => zip(out, a, b, |a, b| f64::from_bits(a.to_bits().wrapping_mul(b.to_bits()))),
+            WordQuotient => {
+                for (((out, a), b), c) in out.iter_mut().zip(a).zip(b).zip(c) {
+                    *out = f64::from_bits(word_quotient(*a, b.to_bits() as i64, *c) as u64);
+                }
+            }
+            Leading { scale } => map(out, a, leading(scale)),
+            Float => map(out, a, |a| a.to_bits() as i64 as f64),
             Within(min, max) => map_doubting(out, a, doubts, |a| a, |a| (a < min) | (a > max)),
             Affine { factor, addend } => map(out, a, |a| a * factor + addend),
             Sum { factors } => zip(out, a, b, |a, b| a * factors[0] + b * factors[1]),

@@ -77,6 +77,13 @@ impl Steps {
         self.add_at(Grain::Row, operation, &[arg])
     }
 
+    /// A table's values at the places that a step gives.
+    pub fn look_up(&mut self, table: ScalarBuffer<f64>, places: usize) -> usize {
+        let places = self.add(Operation::Place((table.len() - 1) as f64), &[places]);
+        self.tables.push(table);
+        self.add(Operation::LookUp(self.tables.len() - 1), &[places])
+    }
+
     /// A step that takes its arguments as they are.
     pub fn add_at(&mut self, grain: Grain, operation: Operation, args: &[usize]) -> usize {
         let step = Step { operation, args: std::array::from_fn(|at| args.get(at).map(|arg| *arg as u32)), grain };

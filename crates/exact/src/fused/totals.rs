@@ -8,6 +8,7 @@
 //! | the places that a sum shows | the greatest of the rows' places |
 //! | a maximum or a minimum | the greatest distance from just beyond the other end of the range |
 //! | a sum of more than 64 bits | its low bits, which wrap, and the sum of the floats in coarse units, which tells how often |
+//! | a sum of more than about 80 bits | the same of each row's low bits, and the sum of its high bits |
 //!
 //! A sum gets as many bits as its bound needs, and several share a word. A negative one borrows from the next, and gives
 //! it back when they are unpacked. Words are added up for each cell in vectors, and only then go to their group.
@@ -16,19 +17,21 @@ use arrow::buffer::{NullBuffer, ScalarBuffer};
 
 use super::bounded::Bounded;
 use super::compile::Compiler;
-use super::emit::{Emitter, FloatColumn};
+use super::emit::{Emitter, FloatColumn, Low};
 use super::grain::{Grain, Mask};
 use super::input::{Digit, Feed};
 use super::operation::Operation;
 use super::pass::Kernel;
 use super::program::Program;
 use crate::kernel::{Digits, Number, lanes};
-use crate::{Aggregate, Fold, Result, Rounding, Type, Vector};
+use crate::{Aggregate, Fold, Numeric, Result, Rounding, Type, Value, Vector};
 
 /// No lane's sum is larger.
 const SUM_MAX: f64 = (1_u64 << 62) as f64;
 /// The errors of a wide sum's floats come to no more than this, and neither do their roundings to coarse units.
 const DRIFT_BITS: u32 = 60;
+/// Among so few groups, a row is so seldom a new extreme that a branch beats a store.
+const FEW_GROUPS: usize = 1024;
 /// An extreme's places lie below its digits, as a digit of this radix.
 const PLACES_RADIX: i64 = 64;
 
@@ -58,6 +61,7 @@ enum Form {
     Sum {
         low: Lane,
         coarse: Option<(Lane, u32)>,
+        high: Option<Lane>,
         count: Lane,
         scale: u16,
         places: Places,
@@ -117,7 +121,14 @@ impl Kernel<'_> {
 
 impl Lanes {
     fn form(&mut self, aggregate: &Aggregate, compiler: &mut Compiler) -> Option<Form> {
-        let (number, emitter) = (compiler.number(&aggregate.argument)?, &mut compiler.emitter);
+        let is_whole = |digits: &FloatColumn| digits.bounded.is_exact() || digits.low.is_some();
+        let mut number = compiler.number(&aggregate.argument)?;
+        if aggregate.fold == Fold::Sum && !is_whole(&number.digits) {
+            compiler.columns.retain(|_, number| is_whole(&number.digits));
+            compiler.wants_whole_quotients = true;
+            number = compiler.number(&aggregate.argument)?;
+        }
+        let emitter = &mut compiler.emitter;
         let (zero, is_null) = (FloatColumn::integer(0), emitter.is_null(number.digits));
         let present = emitter.not(is_null);
         if aggregate.fold == Fold::Count {
@@ -127,16 +138,21 @@ impl Lanes {
         let always = places.bounded.constant().map(|places| places as i64);
         if aggregate.fold == Fold::Sum {
             let digits = emitter.coalesce(number.digits, zero);
-            let (low, coarse) = match self.sum(digits, emitter) {
-                Some(lane) => (lane, None),
-                None => self.wide_sum(digits, emitter)?,
+            let ((low, coarse), high) = match self.sum(digits, emitter) {
+                Some(lane) => ((lane, None), None),
+                None if let Some(lanes) = self.wide_sum(digits, emitter) => (lanes, None),
+                None => {
+                    let (low, high) = halves(digits, self.rows, emitter)?;
+                    (self.wide_sum(low, emitter)?, Some(self.sum(high, emitter)?))
+                }
             };
             let shown = emitter.choose(is_null, zero, places);
             let places = always.map(Places::Always).or_else(|| self.greatest(shown, emitter).map(Places::Greatest))?;
-            return Some(Form::Sum { low, coarse, count: self.sum(present, emitter)?, scale, places });
+            return Some(Form::Sum { low, coarse, high, count: self.sum(present, emitter)?, scale, places });
         }
         let mut value = number.digits;
         if always.is_none() {
+            (places.bounded.max < PLACES_RADIX as f64).then_some(())?;
             value = emitter.times(value, FloatColumn::integer(PLACES_RADIX.into()));
             value = emitter.plus(value, places);
         }
@@ -190,6 +206,33 @@ impl Lanes {
     }
 }
 
+/// Each value's low 64 bits, and how many times 2^64 is to be added to those. None if a sum of so many may pass 128.
+fn halves(values: FloatColumn, rows: usize, emitter: &mut Emitter) -> Option<(FloatColumn, FloatColumn)> {
+    const UNIT: f64 = (1_u128 << 64) as f64;
+    let (word, most) = (emitter.word_of(values)?, values.bounded.magnitude() / UNIT + 2.0);
+    let bounded = Bounded::of_integers((i64::MIN.into(), i64::MAX.into()));
+    let mut low = FloatColumn::of_step(bounded, || emitter.steps.add(Operation::Float, &[word]));
+    let less = emitter.negated(low);
+    let rest = emitter.plus(values, less);
+    (rest.bounded.tolerance() < UNIT / 4.0 && most * (rows as f64) < SUM_MAX).then_some(())?;
+    low.low = Some(Low::Step(word));
+    let nearest = Operation::Round { factor: UNIT.recip(), rounding: Rounding::Nearest, tolerance: 0.0 };
+    Some((low, emitter.emit(nearest, &[rest], Bounded::of_integers((-most as i128, most as i128)))))
+}
+
+/// Numerics, some of which show more places than their digits have.
+fn padded(number: Number, len: usize, nulls: Option<NullBuffer>) -> Vector {
+    let scale = number.places.range().1 as u16;
+    if let Some(digits) = number.digits_at(scale) {
+        return Number { digits, scale, ..number }.into_vector(Type::Numeric, len, nulls);
+    }
+    let value = |row| {
+        let unpadded = Numeric::new(number.digits.at(row), number.scale);
+        Value::Numeric(unpadded.round(number.places.at(row) as _, Rounding::Truncate))
+    };
+    Vector::from_values(&Vec::from_iter((0..len).map(value)), Type::Numeric).masked(nulls.as_ref())
+}
+
 impl Totals {
     /// Whether it computes the aggregate at this place.
     pub fn has(&self, aggregate: usize) -> bool {
@@ -220,7 +263,8 @@ impl Totals {
             match sums.take_if(|_| *is_sum) {
                 Some(other) => scatter([other, own], &self.groups, add),
                 None if *is_sum => sums = Some(own),
-                None => scatter([own], &self.groups, raise),
+                None if count <= FEW_GROUPS => scatter([own], &self.groups, raise),
+                None => scatter([own], &self.groups, |greatest, word| *greatest = word.max(*greatest)),
             }
         }
         sums.into_iter().for_each(|own| scatter([own], &self.groups, add));
@@ -252,7 +296,7 @@ impl Totals {
         let (form, ty) = self.aggregates[aggregate].as_ref().expect("it has the aggregate");
         let (number, present) = match *form {
             Form::Count(lane) => return Vector::narrow(self.values(lane), Type::Int8, None).cast(*ty),
-            Form::Sum { low, coarse, count, scale, ref places } => {
+            Form::Sum { low, coarse, high, count, scale, ref places } => {
                 let digits = match coarse {
                     None => Digits::from_narrow(self.values(low)),
                     Some((coarse, bits)) => Digits::from_wide(lanes::map_pairs(
@@ -264,6 +308,12 @@ impl Totals {
                         },
                     )),
                 };
+                let digits = high.map_or(digits.clone(), |high| {
+                    let high = self.values(high);
+                    Digits::from_wide(
+                        (0..high.len()).map(|group| digits.at(group) + (i128::from(high[group]) << 64)).collect(),
+                    )
+                });
                 let places = match *places {
                     Places::Always(places) => Digits::Constant(places.into()),
                     Places::Greatest(lane) => Digits::from_narrow(self.values(lane)),
@@ -286,6 +336,9 @@ impl Totals {
         // The cast to the result's type is what checks its range.
         let unchecked = match *ty {
             Type::Bool => return Ok(Vector::booleans(number.digits.equal(&Digits::Constant(1), present.len()), nulls)),
+            _ if number.places.range().1 > number.scale.into() => {
+                return padded(number, present.len(), nulls).cast(*ty);
+            }
             ty if ty.is_number() && ty != Type::Numeric => Type::decimal(None, number.scale),
             ty => ty,
         };

@@ -12,7 +12,7 @@ use arrow::buffer::{NullBuffer, ScalarBuffer};
 use super::frame::{Comparer, Exclusion, FrameBound, FrameUnit, Frames, WindowFrame};
 use super::{SortedRows, pick};
 use crate::kernel::{Digits, Number, lanes};
-use crate::{Data, Fold, Function, Result, Type, Value, Vector, scalar};
+use crate::{Fold, Function, Result, Type, Value, Vector, scalar};
 
 /// Values that combine, in the order of their rows, into another of their kind.
 trait Semigroup {
@@ -60,35 +60,52 @@ pub(super) fn fold(fold: Fold, frames: &Frames, values: &Vector, ty: Type) -> Re
 }
 
 /// Sums and counts from the partition's start. None for any other frame, or
-/// unless there are no NULLs and 64 bits will do.
+/// unless 64 bits will do.
 pub(super) fn running(fold: Fold, frame: &WindowFrame, rows: &SortedRows, values: &Vector) -> Option<Vector> {
     let is_plain = frame.start == FrameBound::Unbounded && frame.exclusion == Exclusion::NoOthers;
-    (is_plain && values.validity().is_none()).then_some(())?;
+    is_plain.then_some(())?;
     let last_rows = match (&frame.end, frame.unit) {
         (FrameBound::Unbounded, _) => Some(&rows.partitions),
         (FrameBound::CurrentRow, FrameUnit::Rows) => None,
         (FrameBound::CurrentRow, _) => Some(&rows.peers).filter(|peers| peers.len() <= values.len),
         _ => return None,
     };
-    let ones;
-    let (digits, (min, max), ty) = match (fold, &values.data) {
-        (Fold::Count, _) => {
-            ones = vec![1; values.len];
-            (&ones[..], (1, 1), Type::Int8)
-        }
-        (Fold::Sum, Data::Narrow { values: digits, min, max }) if values.ty.is_number() => {
-            (&digits[..], (*min, *max), Type::decimal(None, values.ty.scale()))
-        }
+    let longest = rows.partitions.windows(2).map(|ends| ends[1] - ends[0]).max()?;
+    let at_ends = |all: ScalarBuffer<i64>| match last_rows.map(|boundaries| &boundaries[1..]) {
+        Some(ends) => lanes::repeated(&lanes::take(&all, &lanes::map(ends, |end| end - 1), 0), ends),
+        None => all,
+    };
+    let nulls = values.validity();
+    let each = |digits: &Digits| match digits.or_under_nulls(0, nulls.as_ref()) {
+        Digits::Narrow { values, .. } => Some(values),
+        Digits::Constant(digits) => Some(vec![digits.try_into().ok()?; values.len].into()),
+        Digits::Wide(_) => None,
+    };
+    let sums = |digits: &Digits| {
+        let (own, (min, max)) = (each(digits)?, digits.range());
+        let [min, max] = [min.min(0), max.max(0)].map(|end| i64::try_from(end * i128::from(longest)).ok());
+        Some(Digits::Narrow { min: min?, max: max?, values: at_ends(running_totals(&own, &rows.partitions)) })
+    };
+    let counts = || sums(&Digits::Constant(1));
+    let mut number = match fold {
+        Fold::Count => return Some(Number::fixed(counts()?, 0).into_vector(Type::Int8, values.len, None)),
+        Fold::Sum if values.ty.is_number() => Number::of(values)?,
         _ => return None,
     };
-    let longest = rows.partitions.windows(2).map(|ends| ends[1] - ends[0]).max()?;
-    let (min, max) = (min.min(0).checked_mul(longest.into())?, max.max(0).checked_mul(longest.into())?);
-    let mut totals = running_totals(digits, &rows.partitions);
-    if let Some(boundaries) = last_rows {
-        let ends = &boundaries[1..];
-        totals = lanes::repeated(&lanes::take(&totals, &lanes::map(ends, |end| end - 1), 0), ends);
+    number.digits = sums(&number.digits)?;
+    if let Digits::Narrow { .. } = number.places {
+        let mut places = each(&number.places)?.to_vec();
+        for ends in rows.partitions.windows(2) {
+            (ends[0] as usize + 1..ends[1] as usize).for_each(|row| places[row] = places[row].max(places[row - 1]));
+        }
+        number.places = Digits::from_narrow(at_ends(places.into()));
     }
-    Some(Vector { ty, len: values.len, data: Data::Narrow { values: totals, min, max }, nulls: None })
+    let nulls = nulls
+        .as_ref()
+        .and_then(|_| counts())
+        .map(|counts| NullBuffer::new(Digits::Constant(0).less(&counts, values.len)));
+    let ty = if values.ty == Type::Numeric { values.ty } else { Type::decimal(None, number.scale) };
+    Some(number.into_vector(ty, values.len, nulls.filter(|nulls| nulls.null_count() > 0)))
 }
 
 /// Of each partition by itself. A loop for each would end with a branch that cannot be foreseen, so there is only one.

@@ -1,8 +1,8 @@
 //! Running sums against the fold that slides over any frame.
 
 use exact::{
-    Column, Exclusion, Expr, Fold, FrameBound, FrameUnit, SortedRows, Type, Value, Vector, WindowCall, WindowFrame,
-    WindowFunction,
+    Column, Exclusion, Expr, Fold, FrameBound, FrameUnit, Numeric, SortedRows, Type, Value, Vector, WindowCall,
+    WindowFrame, WindowFunction,
 };
 use proptest::prelude::{any, proptest};
 use rand::prelude::*;
@@ -22,8 +22,14 @@ proptest! {
         let sorted = SortedRows::new(rows, &[key(20)], &[(key(1 + seed as u32 % 3), false)]).unwrap();
         let most = i64::MAX >> rng.random_range(0..20);
         let values = Vector::narrow((0..rows).map(|_| rng.random_range(-most / 8..=most)).collect(), Type::Int8, None);
+        let mixed = |_| match rng.random_range(0..4) {
+            3 => Value::Null,
+            places => Value::Numeric(Numeric::new(rng.random_range(-999..9999), places)),
+        };
+        let mixed = Vector::from_values(&Vec::from_iter((0..rows).map(mixed)), Type::Numeric);
+        let (values, sum_type) = if rng.random() { (values, Type::decimal(None, 0)) } else { (mixed, Type::Numeric) };
         let far = Expr::Literal(Value::Int(1000), Type::Int8);
-        for (fold, ty) in [(Fold::Sum, Type::decimal(None, 0)), (Fold::Count, Type::Int8)] {
+        for (fold, ty) in [(Fold::Sum, sum_type), (Fold::Count, Type::Int8)] {
             for unit in [FrameUnit::Rows, FrameUnit::Groups] {
                 for end in [FrameBound::CurrentRow, FrameBound::Unbounded] {
                     let [running, sliding] = [FrameBound::Unbounded, FrameBound::Preceding(far.clone())].map(|start| {

@@ -8,10 +8,10 @@
 use std::collections::BTreeMap;
 
 use arrow::buffer::NullBuffer;
-use exact::{Bounds, Column, Digit, Expr, Type, Vector, lanes};
+use exact::{Bounds, Column, Digit, Expr, Function, Type, Vector, lanes};
 use itertools::Itertools;
 
-use super::{Codes, Frame, FrameOperator, Plain};
+use super::{ByRow, Codes, Frame, FrameOperator, Plain};
 use crate::context::Context;
 use crate::integers::{self, Integers};
 use crate::table::{Columns, Dimension, Table};
@@ -91,12 +91,51 @@ impl Frame {
         value.bounds(&|column| known[&column].clone())
     }
 
+    /// If a value is the `scale` of a sum of products, the most that it can be.
+    fn scale_max(&self, value: &Expr) -> Option<u16> {
+        match value {
+            Expr::Column(column) => self.scale_max(self.computed(*column)?),
+            Expr::Call { function: Function::Scale, args, .. } => self.places_max(&args[0], &mut BTreeMap::new()),
+            _ => None,
+        }
+    }
+
+    fn places_max(&self, value: &Expr, known: &mut BTreeMap<Column, u16>) -> Option<u16> {
+        use Function::*;
+        match value {
+            _ if value.ty() != Type::Numeric => {
+                (value.ty().is_number() || value.ty() == Type::Bool).then(|| value.ty().scale())
+            }
+            Expr::Literal(value, ty) => Vector::constant(value.clone(), *ty, 1).digits_scale(),
+            Expr::Column(column) if let Some(places) = known.get(column) => Some(*places),
+            &Expr::Column(column) => {
+                let places = match (self.by_row(column), self.dimension_of(column)) {
+                    (Some(ByRow::Stored(stored)), _) => stored.places.as_ref()?.0,
+                    (Some(ByRow::Memory(vector)), _) => vector.digits_scale()?,
+                    (None, Some(dimension)) => self.dimensions[dimension].1.source(column)?.digits_scale()?,
+                    (None, None) => self.places_max(self.computed(column)?, known)?,
+                };
+                Some(*known.entry(column).or_insert(places))
+            }
+            Expr::Call { function: Multiply, args, .. } => {
+                args.iter().try_fold(0, |sum, arg| self.places_max(arg, known)?.checked_add(sum))
+            }
+            Expr::Call {
+                function: Add | Subtract | Negate | Abs | Cast | Case | Coalesce | NullIf | Greatest | Least,
+                args,
+                ..
+            } => args.iter().try_fold(0, |most, arg| Some(self.places_max(arg, known)?.max(most))),
+            _ => None,
+        }
+    }
+
     /// A value as a digit that stands for this column. None unless it is made of integers and raises no error.
     pub fn value_factor(&self, value: &Expr, name: Column) -> Option<Factor> {
         integers::limit(value.ty())?;
         let Bounds { range, nullable, can_fail: false } = self.bounds(value) else { return None };
         let (least, most) = match range {
             _ if value.ty() == Type::Bool => (0, 1),
+            _ if let Some(places) = self.scale_max(value) => (0, places.into()),
             Some((min, max)) => (integers::of_value(&min, name.ty)?, integers::of_value(&max, name.ty)?),
             None => return None,
         };

@@ -1,18 +1,18 @@
 //! Filters. One that drops many rows is applied at once, so that all that follows costs in proportion to the rest.
 //!
 //! The rows stay where they are, and the frame notes which are left. They are found in the cheapest way that serves:
-//! from the runs, from zone maps, or by a kernel that reads only the condition's columns. Large dimensions are then cut
+//! from the runs, from an index or zone maps, or by a kernel that reads only the condition's columns. Large dimensions are then cut
 //! down to the rows that are still used.
 
 use std::ops::Range;
 
-use exact::{Column, Expr, Function, Value};
+use exact::{Column, Digit, Expr, Function, Value};
 
 use super::ranges::RangeTest;
-use super::{Codes, Frame, FrameOperator};
+use super::{Codes, Frame, FrameOperator, Plain};
 use crate::context::Context;
 use crate::runs::Runs;
-use crate::strips::{self, RowSet, Strip};
+use crate::strips::{self, RowSet, STRIP_ROWS, Strip};
 
 /// Zone maps are searched for at most one row in this many.
 const SELECTIVE: usize = 32;
@@ -29,7 +29,9 @@ impl Frame {
     pub fn filter(&mut self, condition: &Expr, context: &mut Context) {
         if self.can_filter_first()
             && !self.reads_neighbours()
-            && let Some(rows) = RangeTest::new(condition, self).and_then(|test| test.rows(self.live_rows() / SELECTIVE))
+            && let Some(rows) = RangeTest::new(condition, self)
+                .filter(|test| test.strips(self.indexed_max()).is_none())
+                .and_then(|test| test.rows(self.live_rows() / SELECTIVE))
         {
             return self.keep(RowSet::of_ranges(rows.into_iter().map(|row| row as usize..row as usize + 1)), context);
         }
@@ -47,9 +49,66 @@ impl Frame {
                 args.into_iter().for_each(|condition| self.filter_hoisted(condition, context));
             }
             condition => {
+                let may_skip = self.can_filter_first() && !self.reads_neighbours();
+                let indexed = may_skip.then(|| self.indexed_strips(&condition)).flatten().map(|mut strips| {
+                    strips.sort_unstable();
+                    strips.dedup();
+                    let rows = |strip: i64| (strip.max(0) as usize).saturating_mul(STRIP_ROWS).min(self.rows);
+                    let rows =
+                        RowSet::of_ranges(strips.into_iter().map(|strip| rows(strip)..rows(strip.saturating_add(1))));
+                    context.trace.index_searches += 1;
+                    self.skip_others(rows, context);
+                });
                 self.steps.push(FrameOperator::Filter(condition));
-                self.sieve(context);
+                let is_large = self.live_rows() >= context.thresholds().shrink(SIEVED_ROWS_MIN);
+                if (is_large || indexed.is_some()) && self.sieve(context).is_none() && indexed.is_some() {
+                    self.cut_dimensions(context);
+                }
             }
+        }
+    }
+
+    /// The most entries of an index that are worth reading.
+    fn indexed_max(&self) -> usize {
+        self.kept.as_ref().map_or(self.rows.div_ceil(STRIP_ROWS), |kept| kept.strips.len()).div_ceil(2)
+    }
+
+    /// The numbers of some strips outside which a condition is never true, if indexes tell that those are few.
+    fn indexed_strips(&self, condition: &Expr) -> Option<Vec<i64>> {
+        match condition {
+            &Expr::Column(column) => {
+                let (codes, table) = &self.dimensions[self.dimension_of(column)?];
+                let (key, least) = match codes {
+                    Codes::Stored(codes) => (codes, 0),
+                    Codes::Mixed(digits) if let [Digit { value: Expr::Column(plain), least, .. }] = digits[..] => {
+                        match self.plain(plain)? {
+                            Plain::Stored(stored) if stored.is_simple() => (&stored.values, least),
+                            _ => return None,
+                        }
+                    }
+                    Codes::Runs(runs) => {
+                        let ranges = runs.ranges(&runs.truths(&table.vector(column).truths()));
+                        let strips =
+                            Some(RowSet::of_ranges(ranges).strips).filter(|own| own.len() <= self.indexed_max())?;
+                        return Some(strips.iter().map(|strip| i64::from(strip.start) / STRIP_ROWS as i64).collect());
+                    }
+                    _ => return None,
+                };
+                let truths = key.has_index().then(|| table.vector(column).truths())?;
+                let ranges = truths.set_slices().map(|(start, end)| least + start as i64..=least + (end - 1) as i64);
+                key.strips_with(ranges, self.indexed_max())
+            }
+            Expr::Call { function: Function::Or, args, .. } => {
+                Some(args.iter().map(|arg| self.indexed_strips(arg)).collect::<Option<Vec<_>>>()?.concat())
+            }
+            // An error in a row that is skipped would be missed.
+            _ if condition.can_fail() => None,
+            _ if let Some(test) = RangeTest::new(condition, self) => test.strips(self.indexed_max()),
+            Expr::Call { function: Function::And, args, .. } => args.iter().find_map(|arg| self.indexed_strips(arg)),
+            Expr::Call { function: Function::Coalesce, args, .. } if args[1..] == [false.into()] => {
+                self.indexed_strips(&args[0])
+            }
+            _ => None,
         }
     }
 
@@ -67,7 +126,7 @@ impl Frame {
 
     /// Applies the filters among the steps, if they drop enough. They stay steps if some row is in doubt, and so does that row.
     fn sieve(&mut self, context: &mut Context) -> Option<()> {
-        (self.live_rows() >= context.thresholds().shrink(SIEVED_ROWS_MIN)).then_some(())?;
+        (self.live_rows() > 0).then_some(())?;
         let (mut sieve, mut sources) = self.compile(&[], |kernel| Some(kernel.into_sieve()))?;
         let mut is_sure = true;
         let mut sift = |strips: &[Strip]| {
@@ -129,6 +188,11 @@ impl Frame {
 
     /// Drops the rows that are not among these.
     fn keep(&mut self, rows: RowSet, context: &mut Context) {
+        self.skip_others(rows, context);
+        self.cut_dimensions(context);
+    }
+
+    fn skip_others(&mut self, rows: RowSet, context: &mut Context) {
         let rows = self.kept.as_ref().map_or_else(|| rows.clone(), |kept| rows.and(kept));
         if self.is_stored {
             let skipped = (self.live_rows() - rows.count) as u64;
@@ -136,6 +200,12 @@ impl Frame {
             // The copies of a frame share the terms that it has read.
             context.trace.terms_read = context.trace.terms_read.saturating_sub(skipped);
         }
+        self.kept = Some(rows);
+    }
+
+    /// Leaves large dimensions only the rows that are still used.
+    fn cut_dimensions(&mut self, context: &Context) {
+        let rows = self.live();
         for dimension in 0..self.dimensions.len() {
             let size = self.dimensions[dimension].1.rows;
             if size >= context.thresholds().shrink(CUT_ROWS_MIN)
@@ -147,7 +217,6 @@ impl Frame {
                 (*codes, *table) = (Runs::numbered(ends.into()).into(), table.take(&used.codes));
             }
         }
-        self.kept = Some(rows);
     }
 
     /// At least one run, and as few as can be, that give these rows their codes in a dimension. None if they may be many.

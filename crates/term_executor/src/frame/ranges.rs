@@ -48,6 +48,12 @@ impl RangeTest {
         Some(RangeTest { values: stored.values.clone(), load_ordered, ranges, outside, sieve: OnceLock::new() })
     }
 
+    /// As [`Packed::strips_with`], for the values that pass.
+    pub fn strips(&self, limit: usize) -> Option<Vec<i64>> {
+        (!self.outside && self.load_ordered.is_none()).then_some(())?;
+        self.values.strips_with(self.ranges.iter().map(|&(low, high)| low..=high), limit)
+    }
+
     /// The rows that pass, unless they are more than `limit`.
     pub fn rows(&self, limit: usize) -> Option<Vec<u32>> {
         let runs = self.runs(limit)?;

@@ -23,6 +23,7 @@ use super::coding::{count_up_to, number};
 use super::column::StoredColumn;
 use super::dictionary::Dictionary;
 use super::format::{self, SEGMENT_ROWS_MAX, StoredTable};
+use super::inverted::Inverted;
 use super::order::into_runs;
 use super::packed::{BLOCK_ROWS, Packed, pack_codes};
 use super::staging::{PendingColumn, Staging};
@@ -36,6 +37,9 @@ const SPLIT_RUN_ROWS_MIN: usize = 256;
 const SMALL_ROWS: usize = 16;
 /// A plan can make a dimension of a plain column at any time, if it has this many rows for each value in its range.
 const ROWS_A_PLAIN_VALUE_MIN: u64 = 32;
+/// With fewer values, each is in so many strips that an index spares little. One takes up to two bytes a term.
+const INDEXED_VALUES_MIN: u64 = 256;
+const INDEXES_MAX: usize = 2;
 /// The dimension of the runs nests one deeper for each group of keys, and the format bounds that.
 const RUN_LEVELS_MAX: usize = 8;
 /// Wide rows fill a segment before [`SEGMENT_ROWS_MAX`] does. Sorting one within its runs takes 12 bytes a term more.
@@ -144,8 +148,28 @@ impl Encoder {
             members.extend(plain);
         }
         self.summary.rows += rows as u64;
-        let terms = table(members, rows, None, &mut self.summary);
-        format::write(&self.types, &if has_runs { into_runs(terms, 0, &self.layout, &self.types) } else { terms })
+        let mut terms = table(members, rows, None, &mut self.summary);
+        if has_runs {
+            terms = into_runs(terms, 0, &self.layout, &self.types);
+            add_indexes(&mut terms, &self.layout);
+        }
+        format::write(&self.types, &terms)
+    }
+}
+
+/// Gives an index to those of the layout's dimensions and whole numbers that have the most values.
+fn add_indexes(terms: &mut StoredTable, layout: &Layout) {
+    let is_key = |(position, column): &(usize, StoredColumn)| {
+        !column.ty.is_numeric() && layout.dimensions.iter().flatten().contains(position)
+    };
+    let (are_keys, rows) = (Vec::from_iter(terms.columns.iter().map(is_key)), terms.rows as u64);
+    let span = |key: &Packed| key.range().1.abs_diff(key.range().0);
+    let keys = terms.keys_mut().zip(are_keys.into_iter().chain(std::iter::repeat(true)));
+    let keys = keys.filter(|(key, is_key)| {
+        *is_key && (INDEXED_VALUES_MIN.min(rows / 8 + 1)..rows).contains(&span(key)) && !key.mostly_ascends()
+    });
+    for (key, _) in keys.sorted_by_key(|(key, _)| std::cmp::Reverse(span(key))).take(INDEXES_MAX) {
+        key.inverted = Some(Inverted::of(key).into());
     }
 }
 

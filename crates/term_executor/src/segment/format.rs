@@ -4,8 +4,11 @@
 //! bits … | header (postcard) | header's length (u32) | "WIT5"
 //! ```
 //!
-//! If some column has `high` bits or `places`, a list of where those lie follows the header, and the magic number is
-//! "WIT6".
+//! If some column has `high` bits, `places` or an index, lists of where those lie follow the header, and the magic
+//! number is "WIT6".
+//!
+//! Each column is one extent, and the header has the place and the range of each of its blocks. So a block can be read
+//! with nothing but the header, and a term keeps its number for good.
 //!
 //! The store detects damage by checksums. Here it is enough that no bytes, however damaged, can cause a panic.
 
@@ -16,6 +19,7 @@ use exact::{Error, Result, SmallNumeric, Type, Value, Vector};
 use serde::{Deserialize, Serialize};
 
 use super::column::StoredColumn;
+use super::inverted::Inverted;
 use super::load_order::LoadOrdered;
 use super::packed::{Directory, Packed};
 use super::permutation::Permutation;
@@ -49,6 +53,21 @@ impl StoredTable {
     /// Its dimensions, that of the runs first.
     pub fn all_dimensions(&self) -> impl Iterator<Item = &(Packed, StoredTable)> {
         self.runs.as_deref().into_iter().chain(&self.dimensions)
+    }
+
+    /// What may have an index: its columns' values, and then its dimensions' codes.
+    pub fn keys_mut(&mut self) -> impl Iterator<Item = &mut Packed> {
+        self.columns
+            .iter_mut()
+            .map(|(_, column)| &mut column.values)
+            .chain(self.dimensions.iter_mut().map(|own| &mut own.0))
+    }
+
+    /// The indexes, each with its place among those.
+    fn indexes(&self) -> impl Iterator<Item = (usize, &Inverted)> {
+        let keys =
+            self.columns.iter().map(|(_, column)| &column.values).chain(self.dimensions.iter().map(|own| &own.0));
+        keys.enumerate().filter_map(|(place, key)| Some((place, key.inverted.as_deref()?)))
     }
 
     /// Whether the column at this position lies here or in a dimension.
@@ -87,6 +106,8 @@ struct NumberHeader {
 }
 
 type ColumnHeader = (usize, PackedHeader, Option<PackedHeader>);
+/// Its place among the [keys](StoredTable::keys_mut) of the terms, its starts, and so many entries.
+type IndexHeader = (usize, PackedHeader, usize, PackedHeader);
 type PackedHeader = (Directory, Extent);
 type Extent = std::ops::Range<usize>;
 
@@ -101,10 +122,14 @@ pub fn write(types: &[Type], terms: &StoredTable) -> Bytes {
     let runs = terms.runs.as_ref().map(|runs| writer.packed(&runs.0));
     let load_ordered =
         (terms.load_ordered.as_ref()).map(|(position, own)| (*position, own.parts().map(|part| writer.packed(part))));
+    let index = |(place, own): (usize, &Inverted)| {
+        (place, writer.packed(&own.starts), own.entries.len(), writer.packed(&own.entries))
+    };
+    let indexes: Vec<IndexHeader> = terms.indexes().map(index).collect();
     let header = Header { types: types.to_vec(), tables: writer.tables, runs, load_ordered };
-    let (header, magic) = match writer.numbers.is_empty() {
+    let (header, magic) = match writer.numbers.is_empty() && indexes.is_empty() {
         true => (postcard::to_stdvec(&header), MAGIC),
-        false => (postcard::to_stdvec(&(header, writer.numbers)), MAGIC_WITH_NUMBERS),
+        false => (postcard::to_stdvec(&(header, writer.numbers, indexes)), MAGIC_WITH_NUMBERS),
     };
     let header = header.expect("a header serialises");
     let mut bytes = writer.bytes;
@@ -117,6 +142,7 @@ fn room_bytes(table: &StoredTable) -> usize {
     let codes = table.all_dimensions().map(|(codes, _)| codes);
     let packed = table.columns.iter().flat_map(|(_, column)| column.parts()).chain(codes);
     let packed = packed.chain(table.load_ordered.iter().flat_map(|(_, own)| own.parts()));
+    let packed = packed.chain(table.indexes().flat_map(|(_, own)| [&own.starts, &own.entries]));
     let packed = packed.map(|packed| packed.parts().1.len() + size_of_val(packed.blocks()));
     let extents =
         packed.chain(table.lists.iter().map(|(_, list)| list.len())).map(|bytes| bytes + 2 * CACHE_LINE_BYTES);
@@ -164,8 +190,8 @@ pub fn read(bytes: &Bytes) -> Option<(Vec<Type>, StoredTable)> {
     let (rest, magic) = bytes.split_last_chunk()?;
     let (rest, length) = rest.split_last_chunk()?;
     let header = &rest[rest.len().checked_sub(u32::from_le_bytes(*length) as usize)?..];
-    let (Header { types, tables, runs, load_ordered }, numbers) = match magic {
-        MAGIC => (postcard::from_bytes(header).ok()?, vec![]),
+    let (Header { types, tables, runs, load_ordered }, numbers, indexes) = match magic {
+        MAGIC => (postcard::from_bytes(header).ok()?, vec![], Vec::<IndexHeader>::new()),
         MAGIC_WITH_NUMBERS => postcard::from_bytes(header).ok()?,
         _ => return None,
     };
@@ -189,6 +215,14 @@ pub fn read(bytes: &Bytes) -> Option<(Vec<Type>, StoredTable)> {
         let order =
             Permutation { buckets: reader.packed(terms.rows, buckets)?, ranks: reader.packed(terms.rows, ranks)? };
         terms.load_ordered = Some((position, Arc::new(LoadOrdered::new(column, order)?)));
+    }
+    for (place, starts, count, entries) in indexes {
+        let key = terms.keys_mut().nth(place)?;
+        let values = usize::try_from(key.range().1.abs_diff(key.range().0)).ok().filter(|span| *span < key.len())? + 1;
+        key.inverted = Some(Arc::new(Inverted {
+            starts: reader.packed(values + 1, starts)?,
+            entries: reader.packed(count, entries)?,
+        }));
     }
     (stack.is_empty() && terms.lists.is_empty() && reader.unseen.iter().all(Option::is_none)).then_some((types, terms))
 }

@@ -6,6 +6,7 @@ mod column;
 mod dictionary;
 mod encoder;
 mod format;
+mod inverted;
 mod load_order;
 mod order;
 mod packed;

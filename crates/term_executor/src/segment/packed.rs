@@ -18,6 +18,7 @@ use exact::lanes;
 use serde::{Deserialize, Serialize};
 
 use super::bits::Bits;
+use super::inverted::Inverted;
 use super::prefetch;
 use crate::integers::{self, Bounds};
 
@@ -67,6 +68,7 @@ pub struct Packed {
     bits: Bytes,
     slopes: Arc<OnceLock<Slopes>>,
     changes: Arc<OnceLock<f32>>,
+    pub(super) inverted: Option<Arc<Inverted>>,
 }
 
 /// For each value but the last, whether the next is greater, and whether it is less.
@@ -97,6 +99,7 @@ impl Packed {
             bits,
             slopes: Arc::default(),
             changes: Arc::default(),
+            inverted: None,
         })
     }
 

@@ -98,7 +98,8 @@ impl Maker {
             return if self.rng.random_bool(0.8) { self.column(Type::is_number).into() } else { self.literal() };
         }
         let (a, b) = (self.number(depth - 1), self.number(depth - 1));
-        match self.rng.random_range(0..16) {
+        match self.rng.random_range(0..17) {
+            16 => call(Scale, [a]),
             0..3 => call(Multiply, [a, b]),
             3..5 => call(Divide, [a, self.literal()]),
             5 if self.rng.random_bool(0.2) => call(Divide, [a, b]),
@@ -165,6 +166,14 @@ impl Maker {
     fn plan(&mut self) -> Plan {
         let columns = TERMS.iter().map(|ty| self.fresh.column(*ty)).enumerate().collect();
         let (mut plan, joined_at) = (Plan::Scan { source: Source::Terms(0), columns }, self.rng.random_range(0..4));
+        // As a patch does: a few owners, or a few days.
+        if self.rng.random_bool(0.25) {
+            let listed = [0, 4].map(|at| plan.columns()[at]).map(|key| {
+                call(Function::In((0..2).map(|_| value(key.ty, self.rng.random_range(0..300))).collect()), [key.into()])
+            });
+            let count = self.rng.random_range(1..3);
+            plan = plan.filter(vec![Expr::any(listed.into_iter().choose_multiple(&mut self.rng, count))]);
+        }
         for step in 0..self.rng.random_range(0..6) {
             self.columns = plan.columns();
             let value = if self.rng.random_bool(0.3) { self.text() } else { self.number(2) };
@@ -225,6 +234,7 @@ fn bills_take_every_path() {
         taken(|trace| trace.terms_added_by_cell),
         taken(|trace| trace.doubtful_terms),
         taken(|trace| trace.sieves),
+        taken(|trace| trace.index_searches),
         taken(|trace| trace.crossed),
         taken(|trace| trace.layered_joins),
         taken(|trace| trace.general_aggregates),

@@ -164,6 +164,19 @@ fn a_sum_that_passes_63_bits_is_compiled_too() {
     assert_eq!(shop.check(&plan).unwrap().compiled_aggregates, 4);
 }
 
+#[test]
+fn sums_of_quotients_are_compiled_to_their_last_digit() {
+    let mut shop = Shop::new();
+    let by_shop = call(Function::Subtract, [Expr::number("-0.37").unwrap(), shop.shop.into()]);
+    for divisor in
+        ["100.0", "60.0", "0.07", "4194304.0"].map(|text| Expr::number(text).unwrap()).into_iter().chain([by_shop])
+    {
+        let quotient = call(Function::Divide, [shop.amount.into(), divisor]);
+        let plan = shop.sum_by_shop(shop.orders(), call(Function::Multiply, [quotient, shop.size.into()]));
+        assert_eq!(shop.check(&plan).unwrap().compiled_aggregates, 4, "{plan}");
+    }
+}
+
 /// Sums, products and choices among the amount, NULL and constants of several scales.
 fn mixed_number(shop: &Shop, rng: &mut StdRng, depth: u32) -> Expr {
     use Function::*;
