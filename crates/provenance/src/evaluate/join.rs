@@ -174,7 +174,8 @@ impl Evaluator<'_> {
     }
 
     fn reach(&self, changed: &Rows, columns: &[Column], on: &[Expr]) -> Result<Reach> {
-        let (keys, rest) = join_keys(on, columns);
+        let on: Vec<Expr> = on.iter().map(|condition| self.before.filled(condition)).try_collect()?;
+        let (keys, rest) = join_keys(&on, columns);
         let mut lists = vec![];
         for key in keys.iter().filter(|key| !key.left.ty().has_synonyms()) {
             lists.push((key, Listed::of(&changed.evaluate(columns, &key.left)?, key.nulls_equal)));

@@ -75,6 +75,16 @@ fn a_parameter_changes_only_the_rows_between_its_values() -> Result<()> {
 }
 
 #[test]
+fn a_parameter_that_is_left_alone_has_its_default_in_a_joins_keys() -> Result<()> {
+    let mut star = Star::on(1)?;
+    let query = "SELECT sum(round(id * w / 7, 2)) FROM f JOIN tags ON f.b = tags.b + $shift AND tag = 0";
+    star.capture(query, "UPDATE tags SET w; DELETE FROM f; SET $shift integer DEFAULT 1")?;
+    let explained = star.ask(&query.replace("$shift", "1"), "UPDATE tags SET w = 9 WHERE b = 7")?;
+    assert!(explained.contains("Compared a side"), "{explained}");
+    Ok(())
+}
+
+#[test]
 fn a_scenario_that_names_a_key_goes_to_its_shard_alone() -> Result<()> {
     let mut star = Star::on(3)?;
     star.capture(CHARGES, "UPDATE a SET k; UPDATE f SET x")?;
