@@ -18,7 +18,7 @@ from .lab import episodes
 from .lab.cluster import Cluster
 from .lab.identities import BY_NAME_DECK
 from .lab.stage import FIRST_CALM_S, RECOVERY_S, Stage
-from .record import CALM, DUTIES, Recorder, add_event, now
+from .record import CALM, DUTIES, SCALE_FROM_SEED, Recorder, add_event, now
 from .session import seems_whole_to
 
 INSIDE_NAMESPACES = "PROMISES_INSIDE_NAMESPACES"
@@ -48,7 +48,8 @@ def break_a_cluster(options):
     for log in options.record.glob("*.log"):
         log.unlink()
     first_binary = (options.upgrade_from or options.binary).resolve()
-    shape = {name: getattr(options, name) for name in ("own_etcd", "node_cores", "by_name")}
+    shape = {name: getattr(options, name) for name in ("own_etcd", "node_cores", "by_name", "zones")}
+    shape["lists"] = options.seed >= SCALE_FROM_SEED
     cluster = Cluster(first_binary, options.nodes, scratch, options.record, **shape)
     addresses = [node.address for node in cluster.nodes]
     clients = Clients(addresses, recorder, options.seed, cluster.import_folder, options.large_rows)
@@ -152,6 +153,9 @@ def parse_arguments():
     # Caught version 0.2 counting a disk twice, which no run by address did. Off, so that old seeds
     # run as before. Turn it on after a change to how nodes know each other.
     running.add_argument("--by-name", action="store_true", help="nodes go by `localhost`")
+    # Spares the first episode on zones its rolling restart, of some seconds a node. Off, since that
+    # restart is a test too. Turn it on for dozens of nodes, or to have every episode meet zones.
+    running.add_argument("--zones", action="store_true", help="begin with three zones")
     # Checks an upgrade. Off, since it needs a second program. Turn it on for a release. The
     # gain was not measured.
     running.add_argument("--upgrade-from", type=Path, help="start on this program")

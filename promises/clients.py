@@ -11,9 +11,11 @@ from . import hostile, workload
 from .chains import Chains
 from .imports import Importer
 from .lab.strain import repeating
-from .record import UNSENT, now
+from .record import SCALE_FROM_SEED, UNSENT, now
 from .session import DEFAULT_TIMEOUT_S, Session
 from .stock import Warehouse
+from .warmth import ask_warmly
+from .witnesses import Witnesses
 
 LOADERS, CAPTURERS = 2, 3
 KEPT_TABLES, KEPT_CAPTURES = 4, 6
@@ -48,7 +50,7 @@ class Clients:
         self._droppable = []
         # What the last rush wrote to: tables, and captures with their table.
         self._rushed_tables, self._rushed_captures = [], {}
-        self._lone_tables = []
+        self._lone_tables, self._witnesses = [], []
         self._loaded, self._last_load_start = threading.Condition(), 0
         # Clients with tables of their own.
         self._guests = [Warehouse(seed, self._nodes)]
@@ -63,6 +65,7 @@ class Clients:
         roles += [(self._load, n) for n in range(LOADERS)]
         roles += [(self._capture, n) for n in range(CAPTURERS)]
         roles += [(self._use_large_table, 0), (self._rerun, 0), (self._watch, 0)]
+        roles += [(self._ask_warmly, 0)] * (self._seed >= SCALE_FROM_SEED)
         roles += [role for guest in self._guests for role in guest.roles()]
         for role, index in roles:
             self._sessions.append(Session(self._addresses, self._recorder))
@@ -226,12 +229,29 @@ class Clients:
             yield session
 
     @contextmanager
-    def lone_load(self, node, rng):
-        """Yields a function that loads a new table, while no other client sends anything."""
-        table = self._name("sales")
+    def hushed(self):
+        """None of the usual clients sends anything."""
         with ExitStack() as turns:
             for turn in self._turns:
                 turns.enter_context(turn)
+            yield
+
+    @contextmanager
+    def witnessing(self, writers, watched, pause_s):
+        """One more writer, each of whose writes is at once looked for on the watched nodes."""
+        witnesses = Witnesses(lambda: Session(self._addresses, self._recorder), self._name, self._serial)
+        if not witnesses.set_up(writers[0]):
+            yield witnesses
+            return
+        self._witnesses.append(witnesses)
+        with witnesses.watching(writers, watched, pause_s):
+            yield witnesses
+
+    @contextmanager
+    def lone_load(self, node, rng):
+        """Yields a function that loads a new table, while no other client sends anything."""
+        table = self._name("sales")
+        with self.hushed():
             if self._own.send(workload.create_table(table, workload.SALES, "BY (sale_id)"), node).ok:
                 self._lone_tables.append(table)
             call = workload.load(table, 0, workload.sales_rows(0, LONE_ROWS, rng))
@@ -258,6 +278,7 @@ class Clients:
             calls += [workload.what_if(*item, self._rng) for item in list(self._captures.items())]
             calls += [workload.what_if("large", self._large, self._rng), workload.list_captures()]
             calls += [call for guest in self._guests for call in guest.audit(self._rng)]
+            calls += [call for witnesses in self._witnesses for call in witnesses.reads()]
             for call in calls + self._rush_reads():
                 call.facts["final"] = final
                 if self._own.send(call, node).outcome in ("WI002", UNSENT):
@@ -339,6 +360,12 @@ class Clients:
             session.send(workload.explain(name, table, rng), node)
         else:
             session.send(workload.what_if(name, table, rng), node)
+        return 0.3
+
+    def _ask_warmly(self, session, _index, rng):
+        name = rng.choice(CONTESTED)
+        call = workload.what_if(name, self._captures[name], rng)
+        ask_warmly(session, call, name, rng.choice(self._nodes), rng)
         return 0.3
 
     def _load(self, session, _index, rng):

@@ -24,6 +24,8 @@ CALM = "calm"  # The same, with nothing amiss. Its waits are the measure of the 
 DUTIES = [SAFE, ANSWERING, PROMPT, BESET, CALM]
 
 COPIES = 3
+# From this seed up tables have lists, scenarios read caches, and delegates and zones fail.
+SCALE_FROM_SEED = 40_000
 
 _EPOCH = time.time() - time.monotonic()
 

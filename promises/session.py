@@ -107,6 +107,10 @@ class Session:
         with suppress(KeyError, psycopg.Error):
             self._connections[node].cancel_safe(timeout=PATIENCE_S)
 
+    def close(self):
+        while self._connections:
+            self._connections.popitem()[1].close()
+
     def _outcome(self, call):
         try:
             connection = self._prepare(call)

@@ -11,7 +11,8 @@ tell by `side` to which of them they belong.
 import itertools
 
 from . import workload
-from .record import Call
+from .record import SCALE_FROM_SEED, Call
+from .warmth import ask_warmly
 
 ITEMS = 300
 KEEPERS, REFRESHERS, READERS = 2, 2, 2
@@ -24,6 +25,7 @@ class Warehouse:
             f"{stem}_{seed}" for stem in ("stock", "moves", "worth")
         )
         self._nodes, self._numbers = nodes, itertools.count(1)
+        self._is_warm = seed >= SCALE_FROM_SEED
         self._query = (
             "SELECT s.bin, max(s.trail) AS trail, count(*) AS moves, "
             "sum(m.units * s.price + s.units) AS worth "
@@ -41,6 +43,7 @@ class Warehouse:
             *((self._refresh, n) for n in range(REFRESHERS)),
             *((self._ask_worth, n) for n in range(READERS)),
             (self._take_stock, 0),
+            *[(self._ask_worth_warmly, 0)] * self._is_warm,
         ]
 
     def opening(self):
@@ -81,6 +84,12 @@ class Warehouse:
     def _ask_worth(self, session, _index, rng):
         session.send(self._question(rng), rng.choice(self._nodes))
         return 0.5
+
+    def _ask_worth_warmly(self, session, _index, rng):
+        step = self._under([self._declared(rng)])
+        call = _script("pinned", self._stock, [step], capture=self._capture)
+        ask_warmly(session, call, self._capture, rng.choice(self._nodes), rng)
+        return 0.3
 
     def _take_stock(self, session, _index, rng):
         pause_s = 12 if rng.random() < 0.1 else rng.uniform(0, 2)

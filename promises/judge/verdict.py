@@ -16,6 +16,7 @@ AVAILABLE = "with at most two nodes in trouble no read is refused, and with none
 TIMELY = "with two nodes down, or beside hostile statements, no scenario waits more than 2 s longer"
 RECOVERS = "the cluster becomes whole by itself, and whatif.health is truthful"
 COPIED = "each file is on three disks whenever whatif.health says so, or no disk has been lost"
+CACHED = "captures that are replaced and refreshed answer from cached levels and baselines"
 PROMISES = [
     DURABLE,
     EXACT,
@@ -30,6 +31,7 @@ PROMISES = [
     TIMELY,
     RECOVERS,
     COPIED,
+    CACHED,
 ]
 
 SHOWN_PER_PROMISE = 5

@@ -23,6 +23,8 @@ from .network import FIRST_GROUP, Network
 from .own_etcd import URL, OwnEtcd
 
 PORT = 24_000
+# Gives tables and captures of a few files the lists that large ones have.
+LISTS = "listing::loose_files_max=return(2)"
 
 
 class Node:
@@ -33,14 +35,15 @@ class Node:
         self._log, self._process = logs / f"node-{index}.log", None
         self._clock = disk.folder.with_suffix(".clock")
         self.set_clock(0)
-        self.usual_cores = ()
+        self.usual_cores, self.usual_failpoints = (), ""
+        self.zone: str | None = None
 
     def start(self, failpoints="", cores=(), flags=(), environment=None):
         cores = cores or self.usual_cores
         confinement = ["taskset", "--cpu-list", ",".join(map(str, cores))] if cores else []
         environment = {
             **os.environ,
-            "FAILPOINTS": failpoints,
+            "FAILPOINTS": ";".join(filter(None, [self.usual_failpoints, failpoints])),
             "LD_PRELOAD": glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")[0],
             "FAKETIME_TIMESTAMP_FILE": str(self._clock),
             "FAKETIME_CACHE_DURATION": "1",
@@ -51,7 +54,7 @@ class Node:
         with self._log.open("ab") as log:
             self._log_start = log.tell()
             self._process = subprocess.Popen(
-                [*confinement, *self._command, *flags],
+                [*confinement, *self._command, *["--zone", self.zone] * bool(self.zone), *flags],
                 env=environment,
                 stdout=log,
                 stderr=log,
@@ -175,8 +178,10 @@ class Node:
 
 
 class Cluster:
-    def __init__(self, binary, size, scratch, logs, own_etcd=False, node_cores=0, by_name=False):
-        self.network = Network()
+    def __init__(
+        self, binary, size, scratch, logs, own_etcd=False, node_cores=0, by_name=False, zones=False, lists=False
+    ):
+        self.network, self.has_lists = Network(), lists
         data = scratch / "cluster"
         self.scratch = scratch
         self._binary, self._credentials = binary, data / "credentials"
@@ -193,6 +198,8 @@ class Cluster:
         cores = itertools.cycle(sorted(os.sched_getaffinity(0)))
         for node in self.nodes:
             node.usual_cores = list(itertools.islice(cores, node_cores))
+            node.usual_failpoints = LISTS * lists
+            node.zone = f"zone-{node.index % 3}" if zones else None
             node.disk.back_up()
             node.start()
 
@@ -238,8 +245,8 @@ class Cluster:
     def retire(self, node):
         run(self._binary, "cluster", "retire", node.peer, "--credentials", self._credentials)
 
-    def retire_dead(self, address):
-        flags = ["--via", self.nodes[0].peer, "--credentials", self._credentials]
+    def retire_dead(self, address, via=None):
+        flags = ["--via", (via or self.nodes[0]).peer, "--credentials", self._credentials]
         run(self._binary, "cluster", "retire", address, *flags)
 
     def recover(self, via: Node) -> str:
@@ -262,6 +269,9 @@ class Cluster:
         """
         first = [node.disk.segments() for node in nodes]
         return Counter(n for node, seen in zip(nodes, first) for n in seen | node.disk.segments())
+
+    def writes_with_lists(self):
+        return {name.split("-")[0] for node in self.nodes for name in node.disk.lists()}
 
     def voters(self):
         """The nodes that run a voter of the catalog, the leader first."""

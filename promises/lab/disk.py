@@ -117,6 +117,13 @@ class Disk:
                         names.add(entry.name)
         return names
 
+    def lists(self):
+        """The stored files that are lists of others, by the name of their first field."""
+        for name in self.segments():
+            with suppress(OSError), (self.folder / "store/segments" / name).open("rb") as file:
+                if b"links" in file.read(16):
+                    yield name
+
     @contextmanager
     def stalled(self):
         """Every write blocks. Not even SIGKILL ends a process that waits, so this must be left."""

@@ -4,9 +4,9 @@ import signal
 import time
 from contextlib import ExitStack
 
-from ..record import ANSWERING, PROMPT, SAFE
+from ..record import ANSWERING, PROMPT, SAFE, SCALE_FROM_SEED
 from ..session import VOTERS
-from . import catalogs, faults, identities, instants, machines, members, own_etcd, relays, strain
+from . import catalogs, delegates, faults, identities, instants, machines, members, own_etcd, relays, strain, zones
 from .faults import AILMENTS, OUTAGES
 
 HALTS = [faults.kill, faults.pause, faults.power_loss]
@@ -490,14 +490,15 @@ OWN_ETCD_DECK = [
     blackout_that_ruins_two_disks,
 ]
 DECKS = [DECK, CELLS_DECK, LATER_DECK, STRAIN_DECK, MISHAP_DECK, IDENTITY_DECK, OWN_ETCD_DECK]
-DECKS += [relays.DECK, instants.DECK, identities.BY_NAME_DECK]
+DECKS += [relays.DECK, instants.DECK, identities.BY_NAME_DECK, delegates.DECK, zones.DECK]
 BY_NAME = {episode.__name__: episode for deck in DECKS for episode in deck}
 
 
-def deck_for(seed, cells):
+def deck_for(seed, cells, size):
     later = LATER_DECK * (seed >= LATER_DECK_FROM_SEED)
     strains = STRAIN_DECK * (seed >= STRAIN_DECK_FROM_SEED)
     mishaps = MISHAP_DECK * (seed >= MISHAP_DECK_FROM_SEED)
     latest = (IDENTITY_DECK + relays.DECK * (cells > 1)) * (seed >= IDENTITY_DECK_FROM_SEED)
     latest += instants.DECK * (seed >= INSTANT_DECK_FROM_SEED)
+    latest += (delegates.DECK + zones.DECK * (size >= zones.NODES_MIN)) * (seed >= SCALE_FROM_SEED)
     return DECK + CELLS_DECK * (cells > 1) + later + strains + mishaps + latest

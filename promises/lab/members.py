@@ -46,7 +46,7 @@ def retiring_nodes_paused(stage, rng):
                 stack.enter_context(stage.inflict(faults.pause, node, rng))
             time.sleep(ABSENCE_S)
     _await_retirement(stage, rack)
-    _join_anew(rack)
+    join_anew(rack)
 
 
 def retired_node_boots_again(stage, rng):
@@ -63,7 +63,7 @@ def retired_node_boots_again(stage, rng):
         time.sleep(0.1)
     if (node.peer,) in (ask(rng.choice(rest).address, "SELECT address FROM whatif.nodes") or []):
         stage.breach(f"node {node.index} has retired, and is a member on its old disk")
-    _join_anew([node])
+    join_anew([node])
 
 
 def voters_destroyed_as_one_retires(stage, rng):
@@ -81,7 +81,7 @@ def voters_destroyed_as_one_retires(stage, rng):
         for node in lost:
             stack.enter_context(stage.inflict(faults.empty_disk, node, rng))
     _await_retirement(stage, [retiring])
-    _join_anew([retiring])
+    join_anew([retiring])
 
 
 def _retire(stage, nodes):
@@ -98,7 +98,7 @@ def _await_retirement(stage, nodes):
             stage.breach(f"node {node.index} was retired, and exited with {node.exit_status}")
 
 
-def _join_anew(nodes):
+def join_anew(nodes):
     for node in nodes:
         node.kill()
         node.disk.replace_with_empty()
@@ -139,7 +139,7 @@ def cloned_disk(stage, rng):
     with clone.configured(**{"moved-from": original.peer}), faults.all_down(cluster):
         clone.disk.replace_with_copy_of(original.disk.folder)
     stage.expect_service_without([clone], voters, "beside a clone")
-    _join_anew([clone])
+    join_anew([clone])
 
 
 def nodes_under_other_names(stage, rng):

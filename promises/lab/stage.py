@@ -14,6 +14,8 @@ RECOVERY_S = 120
 ASKS_FOR_RECOVERY = "cannot prove that they have its latest changes"
 # Longer than voters that have proof wait for a silent one.
 REFUSAL_S = 30
+# More than the first tables, so some are captures.
+FIRST_WRITES_WITH_LISTS = 6
 FIRST_CALM_S, CALM_S, COLLECTING_S = 5, 1, 3
 
 
@@ -34,9 +36,11 @@ class Stage:
         if not self.await_whole(self.cluster.nodes):
             return
         self._episode = f"start, with cells of {[len(cell) for cell in self.cluster.cells()]}"
-        deck = deck or episodes.deck_for(seed, len(self.cluster.cells()))
+        deck = deck or episodes.deck_for(seed, len(self.cluster.cells()), len(everyone))
         self.phase(CALM, [])
         self._clients.set_up()
+        if self.cluster.has_lists and not upgrade_to:
+            self._expect_lists()
         self._clients.start()
         self.count_copies(since=self._asked_at)
         time.sleep(first_calm_s)
@@ -60,6 +64,10 @@ class Stage:
             self._clients.start()
             episodes.ruin(self, shuffler)
             self._clients.stop()
+
+    def _expect_lists(self):
+        if (count := len(self.cluster.writes_with_lists())) < FIRST_WRITES_WITH_LISTS:
+            self.breach(f"only {count} tables and captures have lists, so those meet no faults")
 
     def _upgrade(self, binary, rng):
         nodes = self.cluster.nodes
@@ -104,6 +112,23 @@ class Stage:
             time.sleep(0.3)
         health = {node.index: ask(node.address, "SELECT * FROM whatif.health") for node in nodes}
         self.breach(f"not whole again after {RECOVERY_S} s; whatif.health: {health}")
+        return False
+
+    def await_zones(self):
+        sql = "SELECT survives_a_zone FROM whatif.health"
+        return self._await_true(self.cluster.nodes[0], sql)
+
+    def await_forgotten(self, nodes, via):
+        peers = ", ".join(f"'{node.peer}'" for node in nodes)
+        self._await_true(via, f"SELECT count(*) = 0 FROM whatif.nodes WHERE address IN ({peers})")
+
+    def _await_true(self, node, sql):
+        deadline = now() + RECOVERY_S
+        while now() < deadline:
+            if ask(node.address, sql) == [(True,)]:
+                return True
+            time.sleep(0.3)
+        self.breach(f"not true after {RECOVERY_S} s: {sql}")
         return False
 
     def count_copies(self, since):
@@ -208,6 +233,12 @@ class Stage:
 
     def lone_load(self, node, rng):
         return self._clients.lone_load(node.index, rng)
+
+    def hushed(self):
+        return self._clients.hushed()
+
+    def witnessing(self, writers, watched, pause_s):
+        return self._clients.witnessing([n.index for n in writers], [n.index for n in watched], pause_s)
 
     def volleys(self, nodes):
         return self._clients.volleys([node.index for node in nodes])
