@@ -237,14 +237,14 @@ class Clients:
             yield
 
     @contextmanager
-    def witnessing(self, writers, watched, pause_s):
+    def witnessing(self, writers, watched):
         """One more writer, each of whose writes is at once looked for on the watched nodes."""
         witnesses = Witnesses(lambda: Session(self._addresses, self._recorder), self._name, self._serial)
         if not witnesses.set_up(writers[0]):
             yield witnesses
             return
         self._witnesses.append(witnesses)
-        with witnesses.watching(writers, watched, pause_s):
+        with witnesses.watching(writers, watched):
             yield witnesses
 
     @contextmanager

@@ -13,7 +13,8 @@ SIGNS = {"a cached level": "A cached level covers it", "a kept baseline": "Took 
 def ask_warmly(session: Session, call: Call, capture: str, node: int, rng: random.Random) -> None:
     """Sends a scenario twice, and between the two asks how it is answered."""
     call.facts["settings"] = {
-        "shrink_thresholds": 1000,
+        "shrink_thresholds": rng.choice([1000, 1_000_000]),
+        "long_scan_terms": 0,
         "level_cache": rng.choice(["wait", "DEFAULT"]),
         "merge_limit_terms": rng.choice([0, "DEFAULT", "DEFAULT"]),
     }

@@ -16,6 +16,7 @@ from .record import Call, now
 from .session import Session
 
 WAITING_READS_MAX = 200
+PAUSE_S = 0.3
 
 
 class Witnesses:
@@ -33,16 +34,17 @@ class Witnesses:
         return all(self._writer.send(call, node).ok for call in calls)
 
     @contextmanager
-    def watching(self, writers: list[int], watched: list[int], pause_s: float) -> Iterator[None]:
+    def watching(self, writers: list[int], watched: Iterator[list[int]]) -> Iterator[None]:
+        """`watched` gives the nodes to ask after each write."""
         ended = threading.Event()
         with ThreadPoolExecutor(WAITING_READS_MAX) as pool:
 
             def look() -> list[Future[None]]:
-                return [pool.submit(self._read, call, node) for node in watched for call in self.reads()]
+                return [pool.submit(self._read, call, node) for node in next(watched) for call in self.reads()]
 
             def write() -> list[Future[None]]:
                 reads = look()
-                for call in itertools.takewhile(lambda _: not ended.wait(pause_s), self._writes()):
+                for call in itertools.takewhile(lambda _: not ended.wait(PAUSE_S), self._writes()):
                     if self._writer.send(call, self._rng.choice(writers)).ok:
                         reads += look()
                         with self._acknowledged:
@@ -67,7 +69,7 @@ class Witnesses:
             return bool(self._acknowledged.wait_for(lambda: self._last_start > since, timeout_s))
 
     def reads(self) -> list[Call]:
-        return [workload.scan(self.table), workload.what_if(self.capture, self.table, self._rng)]
+        return [workload.scan(self.table), workload.what_if(self.capture, self.table, self._rng), workload.list_captures()]
 
     def _read(self, call: Call, node: int) -> None:
         try:
@@ -81,6 +83,8 @@ class Witnesses:
         for number in itertools.count(1):
             if number < workload.LOADS_PER_TABLE:
                 yield self._load(number)
+            if number % 3 == 0:
+                yield workload.drop_capture(self.capture)
             yield self._replacement()
 
     def _load(self, number: int) -> Call:

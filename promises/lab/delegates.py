@@ -10,7 +10,7 @@ import random
 import signal
 import time
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager, nullcontext
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from typing import TYPE_CHECKING
 
@@ -26,7 +26,7 @@ OUTAGE_S = 16
 # About when a delegate is overdue, and when a lease ends.
 STUTTERS_S = [0.8, 1.5, 3.2, 6.5, 7.5]
 # A node that has had no reader for so long gets fewer notices.
-QUIET_S, BUSY_S = 3.5, 0.2
+QUIET_S = 122
 MEMBERS_WATCHED = 3
 
 
@@ -48,14 +48,10 @@ def _delegation(cluster: Cluster, rng: random.Random) -> Delegation:
 
 @contextmanager
 def _amid_commits(stage: Stage, rng: random.Random) -> Iterator[Delegation]:
-    """One time in three the other clients rest, so that nodes have no readers but these."""
-    aim, is_quiet = _delegation(stage.cluster, rng), rng.random() < 1 / 3
+    aim = _delegation(stage.cluster, rng)
     watched = [aim.delegate, *aim.members[:MEMBERS_WATCHED]]
     writers = stage.cluster.others(aim.delegate, aim.stand_in, aim.members[0])
-    with (
-        stage.hushed() if is_quiet else nullcontext(),
-        stage.witnessing(writers, watched, QUIET_S if is_quiet else BUSY_S),
-    ):
+    with stage.witnessing(writers, watched):
         time.sleep(rng.uniform(1, 4))
         yield aim
         time.sleep(2)
@@ -106,11 +102,15 @@ def member_hears_only_a_stuttering_delegate(stage: Stage, rng: random.Random) ->
         stage.phase(ANSWERING, victims)
         stage.note("stuttering delegate", victims)
         with _parted(stage.cluster, aim.members[:1], stage.cluster.others(*victims)):
-            for stutter_s in rng.sample(STUTTERS_S, len(STUTTERS_S)):
-                time.sleep(rng.uniform(0.05, 2))
-                aim.delegate.signal_alone(signal.SIGSTOP)
-                time.sleep(stutter_s)
-                aim.delegate.signal_alone(signal.SIGCONT)
+            _stutter(aim.delegate, rng)
+
+
+def _stutter(node: Node, rng: random.Random) -> None:
+    for stutter_s in rng.sample(STUTTERS_S, len(STUTTERS_S)):
+        time.sleep(rng.uniform(0.05, 2))
+        node.signal_alone(signal.SIGSTOP)
+        time.sleep(stutter_s)
+        node.signal_alone(signal.SIGCONT)
 
 
 def member_wakes_to_its_delegates_old_answer(stage: Stage, rng: random.Random) -> None:
@@ -130,6 +130,19 @@ def member_wakes_to_its_delegates_old_answer(stage: Stage, rng: random.Random) -
             time.sleep(OUTAGE_S / 3)
 
 
+def idle_members_are_asked(stage: Stage, rng: random.Random) -> None:
+    """Each has its first reader for minutes just after a write in another group, while its delegate stutters."""
+    writers, (delegate, *members) = rng.sample(stage.cluster.cells(), 2)
+    with stage.hushed():
+        time.sleep(QUIET_S)
+        with stage.witnessing(writers, *([member] for member in members)):
+            stage.phase(ANSWERING, [delegate])
+            stage.note("stuttering delegate", [delegate])
+            _stutter(delegate, rng)
+
+
+# These need several placement groups.
+GROUPS_DECK = [idle_members_are_asked]
 DECK = [
     delegate_and_its_stand_in_down,
     delegate_cut_one_way,

@@ -490,7 +490,7 @@ OWN_ETCD_DECK = [
     blackout_that_ruins_two_disks,
 ]
 DECKS = [DECK, CELLS_DECK, LATER_DECK, STRAIN_DECK, MISHAP_DECK, IDENTITY_DECK, OWN_ETCD_DECK]
-DECKS += [relays.DECK, instants.DECK, identities.BY_NAME_DECK, delegates.DECK, zones.DECK]
+DECKS += [relays.DECK, instants.DECK, identities.BY_NAME_DECK, delegates.DECK, delegates.GROUPS_DECK, zones.DECK]
 BY_NAME = {episode.__name__: episode for deck in DECKS for episode in deck}
 
 
@@ -500,5 +500,7 @@ def deck_for(seed, cells, size):
     mishaps = MISHAP_DECK * (seed >= MISHAP_DECK_FROM_SEED)
     latest = (IDENTITY_DECK + relays.DECK * (cells > 1)) * (seed >= IDENTITY_DECK_FROM_SEED)
     latest += instants.DECK * (seed >= INSTANT_DECK_FROM_SEED)
-    latest += (delegates.DECK + zones.DECK * (size >= zones.NODES_MIN)) * (seed >= SCALE_FROM_SEED)
+    if seed >= SCALE_FROM_SEED:
+        latest += delegates.DECK + delegates.GROUPS_DECK * (cells > 1)
+        latest += zones.DECK * (size >= zones.NODES_MIN)
     return DECK + CELLS_DECK * (cells > 1) + later + strains + mishaps + latest

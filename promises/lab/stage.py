@@ -237,8 +237,10 @@ class Stage:
     def hushed(self):
         return self._clients.hushed()
 
-    def witnessing(self, writers, watched, pause_s):
-        return self._clients.witnessing([n.index for n in writers], [n.index for n in watched], pause_s)
+    def witnessing(self, writers, *watched):
+        """The lists of watched nodes take turns."""
+        turns = itertools.cycle([node.index for node in nodes] for nodes in watched)
+        return self._clients.witnessing([node.index for node in writers], turns)
 
     def volleys(self, nodes):
         return self._clients.volleys([node.index for node in nodes])

@@ -63,7 +63,7 @@ def _amid_writes(stage: Stage, zone: list[Node], rng: random.Random) -> Iterator
     rest = stage.cluster.others(*zone)
     if stage.await_zones():
         stage.phase(CALM, [])
-    with stage.witnessing(rest, [rng.choice(zone), rng.choice(rest)], 0.5) as witnesses:
+    with stage.witnessing(rest, [rng.choice(zone), rng.choice(rest)]) as witnesses:
         stage.await_coordinator(rng.choice(["create capture", "load"]))
         stage.phase(ANSWERING, zone)
         yield witnesses
