@@ -155,9 +155,10 @@ impl CatalogClient {
         }
     }
 
-    /// Whether this node's last call went to the catalog itself.
-    pub fn is_own_delegate(&self) -> bool {
-        self.route.lock().last.as_ref() == Some(&self.context.settings.address)
+    /// Whether this node is one of the few that look after the catalog: a voter, or on an operator's etcd, a delegate.
+    pub fn is_caretaker(&self) -> bool {
+        let is_delegate = || self.route.lock().last.as_ref() == Some(&self.context.settings.address);
+        self.backend.voting().map_or_else(is_delegate, |voting| voting.votes_here)
     }
 
     /// Nothing if the member follows another catalog than this node does.

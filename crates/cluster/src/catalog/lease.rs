@@ -2,42 +2,36 @@
 //!
 //! A node sends a heartbeat by writing to the catalog and bringing its view up to date. If the map then has it as up,
 //! it may trust that view for the length of a lease, counted on its own clock from before it sent the heartbeat.
+//! So it does not matter who carries that, or for how long (`delegate`).
 //!
 //! Meanwhile writers tell it of their changes (`notice`). Clocks need not agree; they must only run at about the same
 //! rate (`clock`).
-//!
-//! Notices may overtake each other. That does no harm to a reader of one name, but a reader of several could see half a
-//! commit: if the first commit changed `a` and `b` and the second changed `b` again, the second's notice brings the
-//! first's `b` without its `a`. So each notice has a digest of all the names as of its revision. A cache that matches
-//! its latest notice is the catalog at one revision; one that does not has such a reader wait for a heartbeat.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout, timeout_at};
 
+use super::cache::{Cache, Consistent, ControllerSeen, Noticed, Warning};
 use super::clock::{Moment, Sightings};
 use super::delegate::Delegate;
 use super::errand::Route;
-use super::notice::{Audience, Confirmation, Notice, Telling, names_digest};
+use super::notice::{Audience, Confirmation, Notice, Telling};
 use super::record::{Fitness, Heartbeat, Process, Revision};
 use super::snapshot::{Pin, Pins};
 use super::tenure::Tenure;
 use super::trust::{Trust, Viewing};
-use super::view::{Binding, Bindings, KnownProposal, State, View};
-use super::{Catalog, FORGETS_AFTER, Outcome, Read, Transaction, catalog_is_unreachable, record};
+use super::view::{Binding, Bindings, State, View};
+use super::{Catalog, Outcome, Read, Transaction, catalog_is_unreachable, record};
 use crate::context::{Context, RETRY_AFTER, Settings};
-use crate::placement::{HEARTBEAT, LEASE, polling_interval};
+use crate::placement::{HEARTBEAT, polling_interval};
 use crate::{Error, Result};
 
-/// The share of a lease that its holder uses. The rest allows for clocks that run at different rates.
-const LEASE_USED: f64 = 0.95;
 /// A node that has had no reader for so long is a bystander.
 const BYSTANDER_AFTER: Duration = Duration::from_secs(120);
 
@@ -69,148 +63,6 @@ pub(crate) struct CatalogClient {
     heartbeats_begun: AtomicU64,
     /// Held during a heartbeat. The number of the last one that succeeded.
     renewing: tokio::sync::Mutex<(u64, Tenure)>,
-}
-
-#[derive(Default)]
-struct Cache {
-    view: View,
-    /// When the heartbeat began that brought the view.
-    renewed: Option<Moment>,
-    /// The catalog has forgotten nothing since this revision, so later proposals are not in doubt.
-    watched_from: Revision,
-    /// Changes that are newer than the view.
-    notices: BTreeMap<String, Noticed>,
-    /// Proposals that are newer than the view.
-    warnings: Vec<Warning>,
-    /// The latest warning that this node has confirmed as a bystander.
-    stood_by: Revision,
-    last_reader: Option<Instant>,
-    sightings: Sightings,
-    /// Those of the view, with the notices applied.
-    bindings: Arc<Bindings>,
-    /// Whether a notice has overtaken another, so that the catalog never had the names as `bindings` does.
-    has_gap: bool,
-    controller: Option<ControllerSeen>,
-    /// What the next heartbeat will say.
-    fitness: Fitness,
-    /// From before a heartbeat that waives the lease is sent, until one that does not has come back.
-    is_waived: bool,
-}
-
-struct Noticed {
-    revision: Revision,
-    binding: Option<Binding>,
-    names_digest: u64,
-    at: Instant,
-}
-
-struct Warning {
-    stamp: Revision,
-    proposed: Vec<(String, Option<Bytes>)>,
-    at: Instant,
-}
-
-#[derive(Clone)]
-pub(crate) struct ControllerSeen {
-    pub address: Option<String>,
-    pub stamp: Revision,
-    /// When a heartbeat first and last found this stamp.
-    pub first: Instant,
-    pub last: Instant,
-}
-
-/// The names as the catalog had them at one revision.
-#[derive(Clone)]
-pub(crate) struct Consistent {
-    pub bindings: Arc<Bindings>,
-    /// The proposals that were waiting then.
-    pub proposed: Vec<Proposed>,
-    /// The full keys of the writes that were running then.
-    pub being_written: BTreeSet<String>,
-    /// The keys of the names that may have been changed already, though their writers have yet to be told so. None of
-    /// them was wanted. Each is with whether it is to have a value.
-    pub lagging: Vec<(String, bool)>,
-}
-
-#[derive(Clone)]
-pub(crate) struct Proposed {
-    /// What it would make of each key.
-    pub bindings: BTreeMap<String, Option<Binding>>,
-    /// Present if the catalog may have forgotten that it was enacted. Once that is settled: whether it counts as enacted.
-    pub doubt: Option<Arc<OnceLock<bool>>>,
-}
-
-impl Cache {
-    /// Whether the last heartbeat that came back is so recent that no other process can hold this node's lease.
-    fn is_recent(&self, now: Moment) -> bool {
-        self.view.is_up() && self.is_younger_than(LEASE, now)
-    }
-
-    fn is_younger_than(&self, age: Duration, now: Moment) -> bool {
-        self.renewed.is_some_and(|renewed| now.since(renewed) < age.mul_f64(LEASE_USED))
-    }
-
-    /// Whether no node can have shown a later value of any key that is wanted.
-    fn is_valid_for(&self, is_wanted: impl Fn(&str) -> bool, now: Moment) -> bool {
-        !self.is_waived && self.is_recent(now) && !self.changing().any(|(key, _)| is_wanted(key))
-    }
-
-    /// The keys that a proposal may have changed by now, each with whether it would have a value.
-    fn changing(&self) -> impl Iterator<Item = (&str, bool)> {
-        let proposals = self.view.state.proposals.values().filter(|known| !known.proposal.is_suspended);
-        let viewed = proposals.flat_map(|known| known.proposal.bindings().map(|change| (known.stamp, change)));
-        let warned = self.warnings.iter().flat_map(|it| it.proposed.iter().map(|change| (it.stamp, change)));
-        let is_news = |(stamp, (key, value)): &(Revision, &(String, Option<Bytes>))| match self.bindings.get(key) {
-            Some(binding) => binding.stamp < *stamp && Some(&binding.value) != value.as_ref(),
-            None => value.is_some(),
-        };
-        viewed.chain(warned).filter(is_news).map(|(_, (key, value))| (key.as_str(), value.is_some()))
-    }
-
-    /// Whether a change that is under way as far as this node knows may have been acknowledged.
-    fn may_miss_notice(&self) -> bool {
-        let proposed = self.view.state.proposals.values().map(|known| known.created);
-        proposed.chain(self.warnings.iter().map(|warning| warning.stamp)).any(|stamp| stamp <= self.stood_by)
-    }
-
-    fn get(&self, key: &str) -> Option<Binding> {
-        self.bindings.get(key).cloned()
-    }
-
-    /// To be called when the view or the notices have changed.
-    fn apply_notices(&mut self) {
-        self.bindings = self.view.state.bindings.clone();
-        for (key, noticed) in &self.notices {
-            match noticed.binding.clone() {
-                Some(binding) => Arc::make_mut(&mut self.bindings).insert(key.clone(), binding),
-                None => Arc::make_mut(&mut self.bindings).remove(key),
-            };
-        }
-        let values = self.bindings.iter().map(|(key, binding)| (key, &binding.value));
-        let latest = self.notices.values().max_by_key(|noticed| noticed.revision);
-        self.has_gap = latest.is_some_and(|latest| latest.names_digest != names_digest(values));
-    }
-
-    fn consistent(&self, bindings: &Arc<Bindings>, lagging: Vec<(String, bool)>) -> Consistent {
-        let state = &self.view.state;
-        let proposed = state.proposals.iter().map(|(key, known)| Proposed {
-            bindings: state.proposed.get(key).cloned().unwrap_or_default(),
-            doubt: self.doubts(known).then(Arc::default),
-        });
-        let being_written = state.writes.values().flat_map(|write| write.record.keys()).collect();
-        Consistent { bindings: bindings.clone(), proposed: proposed.collect(), being_written, lagging }
-    }
-
-    /// `None` once the catalog has had time to forget what the view has.
-    fn remembered_until(&self, now: Moment) -> Option<Instant> {
-        let left = FORGETS_AFTER.mul_f64(LEASE_USED).checked_sub(now.since(self.renewed?))?;
-        Some(now.instant + left)
-    }
-
-    /// Whether others may have seen a proposal enacted, though the catalog does not show it.
-    fn doubts(&self, known: &KnownProposal) -> bool {
-        !known.proposal.is_suspended && known.stamp <= self.watched_from
-    }
 }
 
 impl CatalogClient {

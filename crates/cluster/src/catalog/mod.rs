@@ -8,6 +8,7 @@
 //! Calls reach them as an `errand` to a `delegate`, and bring only what a node's `mirror` lacks.
 //! `trust` decides whether those are believed, and `migration` takes over those of the previous format.
 
+pub(crate) mod cache;
 pub(crate) mod clock;
 mod delegate;
 pub(crate) mod embedded;

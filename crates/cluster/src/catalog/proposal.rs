@@ -227,7 +227,7 @@ impl CatalogClient {
         let mut writers = BTreeMap::new();
         loop {
             self.proposed.notified().await;
-            if !self.backend.voting().map_or_else(|| self.is_own_delegate(), |voting| voting.votes_here) {
+            if !self.is_caretaker() {
                 continue;
             }
             let (state, before, mut enactments) = (self.view().state, std::mem::take(&mut writers), Vec::new());

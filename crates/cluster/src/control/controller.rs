@@ -12,7 +12,8 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::catalog::lease::{CatalogClient, ControllerSeen};
+use crate::catalog::cache::ControllerSeen;
+use crate::catalog::lease::CatalogClient;
 use crate::catalog::ledger::with_checksum;
 use crate::catalog::patch::Patches;
 use crate::catalog::record::{Fitness, Heartbeat, INTERRUPTED, Revision, Standing, WriteRecord, WriteState};
@@ -80,8 +81,7 @@ pub(crate) async fn stand_for_controller(context: Arc<Context>, catalog: Arc<Cat
         let mine = |address: &String| *address == settings.address && catalog.view().map.members.len() <= 1;
         let vacant = catalog.controller_seen().filter(|seen| {
             let silent = seen.last.duration_since(seen.first);
-            // The few that call the catalog anyway come first.
-            if catalog.is_own_delegate() {
+            if catalog.is_caretaker() {
                 seen.address.as_ref().is_none_or(mine) || silent > ABSENT_AFTER
             } else {
                 catalog.view().map_stamp > 0 && silent > ABSENT_AFTER + 2 * HEARTBEAT

@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use super::manifests::Manifests;
-use crate::catalog::lease::Consistent;
+use crate::catalog::cache::Consistent;
 use crate::catalog::record;
 use crate::catalog::view::{Binding, View};
 use crate::context::UNREACHABLE_TIMEOUT;
