@@ -31,7 +31,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, oneshot};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::clock::Moment;
 use super::mirror::{Depths, Mirror, MirrorDigests, MirrorUpdate, heading};
@@ -132,17 +132,26 @@ impl Delegate {
                 self.queue.lock().last_routine_batch = Some(Instant::now());
             }
             let Some(mut batch) = self.take_batch() else { return };
+            let epoch = batch.iter().filter_map(|waiting| waiting.transaction.epoch).min();
             let is_in_doubt = batch.iter().any(|waiting| waiting.wanted.is_in_doubt);
             let parts = batch.iter().map(|waiting| waiting.transaction.clone()).collect();
             let read = tokio::select! {
                 biased;
-                read = self.send(parts, is_in_doubt) => read,
+                read = self.send(parts, epoch, is_in_doubt) => read,
+                () = self.recovery_beyond(epoch) => continue,
                 _ = join_all(batch.iter_mut().map(|waiting| waiting.reply.closed())) => continue,
             };
             for Waiting { transaction, wanted, reply } in batch {
                 let share = read.as_ref().map(|(all, mirror)| self.share(all, mirror, &transaction, wanted));
                 drop(reply.send(share.map_err(Clone::clone)));
             }
+        }
+    }
+
+    /// Returns when this node follows a catalog that will never answer a batch of this epoch.
+    async fn recovery_beyond(&self, epoch: Option<u64>) {
+        while epoch.is_none_or(|epoch| epoch >= self.backend.epoch()) {
+            sleep(HEARTBEAT).await;
         }
     }
 
@@ -172,11 +181,15 @@ impl Delegate {
     }
 
     /// Gives one outcome with the reads of all the parts, and the mirror as of that.
-    async fn send(&self, mut parts: Vec<Transaction>, is_in_doubt: bool) -> Result<(Outcome, Mirror)> {
+    async fn send(
+        &self,
+        mut parts: Vec<Transaction>,
+        epoch: Option<u64>,
+        is_in_doubt: bool,
+    ) -> Result<(Outcome, Mirror)> {
         let now = || Moment::now(&self.context.settings);
         let (old, asked) = (self.mirror.lock().clone(), now());
         let own_reads: BTreeSet<Read> = parts.iter_mut().flat_map(|part| std::mem::take(&mut part.reads)).collect();
-        let epoch = parts.iter().filter_map(|part| part.epoch).min();
         parts.retain(|part| !part.changes.is_empty());
         let expects_changes = self.queue.lock().last_change.is_some_and(|at| at.elapsed() < CHANGES_EXPECTED_FOR);
         let mut depths = old.depths(expects_changes, asked);

@@ -103,6 +103,9 @@ fn unexpected() -> Error {
 impl CatalogClient {
     /// What the catalog answers, unchecked.
     pub(super) async fn carry(&self, transaction: Transaction) -> Result<Outcome> {
+        if transaction.is_perishable {
+            return self.backend.transact(&transaction).await;
+        }
         match self.call(CatalogCall::Transact(transaction)).await? {
             CatalogAnswer::Outcome(outcome) => Ok(outcome),
             _ => Err(unexpected()),

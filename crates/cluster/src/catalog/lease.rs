@@ -94,6 +94,12 @@ impl CatalogClient {
         self.with_catalog(self.ask(transaction)).await
     }
 
+    /// The same for one that must not reach a catalog which has had time to forget.
+    pub async fn transact_by(&self, deadline: Instant, transaction: Transaction) -> Result<Outcome> {
+        let perishable = Transaction { is_perishable: true, ..transaction };
+        timeout_at(deadline, self.transact(&perishable)).await.map_err(|_| catalog_is_unreachable())?
+    }
+
     /// The last heartbeat under an address. Nodes that ask at once share a transaction.
     pub async fn heartbeat_at(&self, address: &str) -> Result<Option<Heartbeat>> {
         let key = record::heartbeat_key(address);

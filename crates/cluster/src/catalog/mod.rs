@@ -149,6 +149,8 @@ pub(crate) struct Transaction {
     pub reads: Vec<Read>,
     /// The [`Catalog::epoch`] of the member that it is sent for.
     pub epoch: Option<u64>,
+    /// Whether it must not be sent once its caller has given up. It then goes through no delegate, which might be paused.
+    pub is_perishable: bool,
     /// What its changes do to the digest of names and values.
     pub ledger_entry: u64,
     /// For a swap that depends on all names, and on there being no others: their [`notice::names_digest`].

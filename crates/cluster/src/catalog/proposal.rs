@@ -38,7 +38,7 @@ use super::lease::CatalogClient;
 use super::notice;
 use super::record::{Progress, Proposal, Revision, is_binding};
 use super::view::{KnownProposal, State};
-use super::{Outcome, Read, Transaction, catalog_is_unreachable, record};
+use super::{Outcome, Read, Transaction, record};
 use crate::context::RETRY_AFTER;
 use crate::encoding::encode;
 use crate::placement::voters_for_a_change;
@@ -182,7 +182,7 @@ impl CatalogClient {
             let outcome = match (self.await_next_step(&known, is_own).await?, known.proposal.clone()) {
                 (Waited::InVain { suspend_by }, proposal) => {
                     let suspend = step.put(&key, &Proposal { is_suspended: true, ..proposal });
-                    timeout_at(suspend_by, self.transact(&suspend)).await.map_err(|_| catalog_is_unreachable())??
+                    self.transact_by(suspend_by, suspend).await?
                 }
                 (Waited::Enough { .. }, Proposal { is_suspended: true, changes, .. }) => {
                     let resumed = Proposal { is_suspended: false, changes, was_resumed: true };

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep};
 
 use crate::catalog::cache::ControllerSeen;
 use crate::catalog::lease::CatalogClient;
@@ -18,7 +18,7 @@ use crate::catalog::ledger::with_checksum;
 use crate::catalog::patch::Patches;
 use crate::catalog::record::{Fitness, Heartbeat, INTERRUPTED, Revision, Standing, WriteRecord, WriteState};
 use crate::catalog::view::{KnownWrite, View};
-use crate::catalog::{Outcome, Read, Transaction, catalog_is_unreachable, record};
+use crate::catalog::{Outcome, Read, Transaction, record};
 use crate::context::{Context, RETRY_AFTER, Settings};
 use crate::encoding::{decode, encode};
 use crate::placement::{
@@ -201,9 +201,7 @@ impl Controller<'_> {
         let seen_by_all = if are_all_up { self.seen_by_all(view) } else { 0 };
         let tidyings = [audit.tidying(), audit.lineage.tidying(seen_by_all)];
         for tidying in tidyings.into_iter().flatten() {
-            timeout_at(remembered_until, self.catalog.transact(&tidying))
-                .await
-                .map_err(|_| catalog_is_unreachable())??;
+            self.catalog.transact_by(remembered_until, tidying).await?;
         }
         Ok(())
     }

@@ -107,6 +107,7 @@ impl Network for Port {
         let has_bad_delegates = |node: usize| self.world().machines.lock()[node].has_bad_delegates;
         match &request {
             Request::Errand(errand) => {
+                assert!(!matches!(&errand.call, CatalogCall::Transact(it) if it.is_perishable));
                 let is_heartbeat = matches!(errand.call, CatalogCall::WithView(..));
                 Box::pin(self.run_errand(envelope, request, is_heartbeat && has_bad_delegates(self.node))).await
             }
