@@ -204,7 +204,7 @@ impl Delegate {
             let outcome = self.backend.transact(&batch).await?;
             match old.caught_up(&outcome, depths, asked, now()) {
                 Ok(mirror) => {
-                    if mirror.digests().state != old.digests().state {
+                    if mirror.state_stamp() != old.state_stamp() {
                         self.queue.lock().last_change = Some(Instant::now());
                     }
                     *self.mirror.lock() = mirror.clone();

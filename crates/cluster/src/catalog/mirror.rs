@@ -108,7 +108,7 @@ impl Depths {
         match self.state {
             Depth::Stamp => {}
             Depth::Changes => {
-                reads.push(Read::Changed(record::STATE.into(), mirror.source.map_or(0, |it| it.state_stamp)));
+                reads.push(Read::Changed(record::STATE.into(), mirror.state_stamp()));
                 reads.extend(FLEETING.map(|prefix| Read::Stamps(prefix.into())));
             }
             Depth::Whole => reads.push(Read::Prefix(record::STATE.into())),
@@ -215,6 +215,10 @@ impl MapCopy {
 impl Mirror {
     pub fn digests(&self) -> MirrorDigests {
         MirrorDigests { state: self.state.digest, map: self.map.digest }
+    }
+
+    pub fn state_stamp(&self) -> Revision {
+        self.source.map_or(0, |source| source.state_stamp)
     }
 
     /// What to read first.
