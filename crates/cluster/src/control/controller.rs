@@ -283,7 +283,8 @@ impl Controller<'_> {
                     *change = std::mem::take(change).expect(&heartbeat, heard.stamp);
                     Liveness::Down
                 }
-                (Liveness::Down, silent) if silent > LEASE + lost_after => Liveness::Lost,
+                // One that retires has no shards to lose, and is struck off only when the map stands still.
+                (Liveness::Down, silent) if silent > LEASE + lost_after && !member.retiring => Liveness::Lost,
                 (unchanged, _) => unchanged,
             };
             let retiring = member.retiring || view.state.retiring.contains(&member.address);
