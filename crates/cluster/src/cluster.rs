@@ -446,6 +446,12 @@ impl Cluster {
         self.timed(self.node.trees.lists_of(tree, shard)).await
     }
 
+    /// Fails unless some node has each of a manifest's lists, and with [`Error::Lost`] if none ever will. Nothing is collected in
+    /// the shard of a list that cannot be read.
+    pub async fn check_lists(&self, manifest: &Snapshot) -> Result<()> {
+        self.timed(self.node.trees.check_lists(manifest)).await
+    }
+
     /// The totals of each shard in which a tree has anything.
     pub async fn heads(&self, tree: Tree) -> Result<Vec<Link>> {
         Ok(self.timed(self.node.trees.list(tree.0)).await?.links.clone())

@@ -187,16 +187,18 @@ impl Found {
     }
 }
 
-/// The names whose entries are lost, or which this program does not understand, and why.
+/// The names whose entries or lists are lost, or which this program does not understand, and why.
 pub async fn unreadable(cluster: &Cluster) -> Result<Vec<(String, Error)>> {
     let names = &cluster.names(|_| false).await.map_err(from_cluster)?;
     let mut unreadable = vec![];
-    for (name, found) in
-        join_all(names.starting_with("").map(async |name| (name, Found::among(names, name).await))).await
-    {
-        match found {
+    let read = async |name| match Found::among(names, name).await?.and_then(|found| found.snapshot) {
+        Some(manifest) => Box::pin(cluster.check_lists(&manifest)).await.map_err(from_cluster),
+        None => Ok(()),
+    };
+    for (name, read) in join_all(names.starting_with("").map(async |name| (name, read(name).await))).await {
+        match read {
             Err(error) if error.code == UNREADABLE => unreadable.push((name.to_owned(), error)),
-            found => _ = found?,
+            read => read?,
         }
     }
     Ok(unreadable)

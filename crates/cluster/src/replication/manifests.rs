@@ -83,7 +83,7 @@ impl Manifests {
     async fn read(&self, id: Segment) -> Result<Bytes> {
         let found_lost = async {
             sleep(LOOK_FOR_LOSS_EVERY).await;
-            while !self.is_lost(id).await {
+            while !self.is_lost(id, id).await {
                 sleep(LOOK_FOR_LOSS_EVERY).await;
             }
         };
@@ -95,14 +95,14 @@ impl Manifests {
             () = found_lost, if !is_alone() => return Err(lost()),
         };
         match read {
-            Err(Error::Unreachable(_)) if self.is_lost(id).await => Err(lost()),
+            Err(Error::Unreachable(_)) if self.is_lost(id, id).await => Err(lost()),
             read => read,
         }
     }
 
-    /// Whether a name stands for a manifest that every member says it lacks, as after the catalog was restored from a backup.
+    /// Whether every member says it lacks what a named manifest is or reaches, as after the catalog was restored from a backup.
     /// A member that is silent may have it, unless an operator has given that one up. So may one whose disk gives errors.
-    async fn is_lost(&self, id: Segment) -> bool {
+    pub async fn is_lost(&self, id: Segment, manifest: Segment) -> bool {
         // The holders nearly always have it, and then nobody else is asked.
         let view = self.catalog.view().without_names();
         if !self.is_denied(&view, id, view.map.holders_of(&id).to_vec()).await {
@@ -114,7 +114,7 @@ impl Manifests {
         // Twice, since a copy may move during one look.
         for _ in 0..2 {
             let Ok(view) = self.catalog.refresh().await else { return false };
-            let is_named = view.state.pins().iter().any(|pin| pin.id == id);
+            let is_named = view.state.pins().iter().any(|pin| pin.id == manifest);
             if !is_named || !self.is_denied(&view, id, view.map.members.keys().copied().collect()).await {
                 return false;
             }

@@ -79,7 +79,7 @@ async fn refresh_captures(call: &Call, purged: &[PinnedTable]) -> Result<()> {
     if are_failures_erased { Ok(()) } else { Err(failures_stay()) }
 }
 
-/// What cannot be read may be a capture of the table. And while a manifest is lost, no file is known to be garbage.
+/// What cannot be read may be a capture of the table. And a lost manifest or list keeps others' files from being collected.
 async fn check_all_is_readable(call: &Call) -> Result<()> {
     let unreadable = tables::unreadable(&call.dataflow.cluster).await;
     let unreadable = unreadable.map_err(|error| not_refreshed("each capture", error))?;

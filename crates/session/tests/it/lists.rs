@@ -77,3 +77,16 @@ async fn a_pin_keeps_listed_files_until_a_purge_leaves_their_values_in_no_list()
         tokio::time::sleep(std::time::Duration::from_millis(200)).await;
     }
 }
+
+#[tokio::test]
+async fn no_purge_is_said_to_be_whole_while_another_tables_list_is_lost() {
+    let (node, mut client) = start().await;
+    client.run("CREATE TABLE other (n int); PURGE TABLE other").await;
+    let cluster = node.engine.cluster();
+    let tree = cluster.lookup("t").await.unwrap().unwrap().trees()[0];
+    let chunk = cluster.lists(tree, 0).await.unwrap().last().unwrap().links[0].list;
+    std::fs::remove_file(node.file_of(chunk)).unwrap();
+    assert_eq!(client.try_run("PURGE TABLE other").await.unwrap_err().code, exact::Code::PURGED_IN_PART);
+    assert_eq!(client.run("SELECT name FROM whatif.unreadable").await, "t");
+    client.run("DROP TABLE t; PURGE TABLE other").await;
+}

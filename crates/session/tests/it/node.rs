@@ -36,6 +36,10 @@ impl Node {
         self.folder.path().join("import").join(name)
     }
 
+    pub fn file_of(&self, segment: cluster::Segment) -> PathBuf {
+        self.folder.path().join("data/store/segments").join(segment.file_name())
+    }
+
     /// Whether any file of the node's has these bytes.
     pub fn has_on_disk(&self, wanted: &str) -> bool {
         let mut paths = vec![self.folder.path().to_owned()];

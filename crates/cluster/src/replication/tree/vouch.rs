@@ -30,6 +30,8 @@ pub(crate) enum Claim {
     File(Segment),
     /// With all that is beneath it.
     List(Segment),
+    /// With the lists beneath it, but not their files.
+    Lists(Segment),
 }
 
 impl Claim {
@@ -40,13 +42,13 @@ impl Claim {
     }
 
     pub fn segment(self) -> Segment {
-        let (Claim::File(segment) | Claim::List(segment)) = self;
+        let (Claim::File(segment) | Claim::List(segment) | Claim::Lists(segment)) = self;
         segment
     }
 
     /// No one node has all that is beneath an index.
     fn is_of_an_index(self) -> bool {
-        matches!(self, Claim::List(list) if list.place() == Place::Replicated)
+        matches!(self, Claim::List(list) | Claim::Lists(list) if list.place() == Place::Replicated)
     }
 }
 
@@ -82,22 +84,44 @@ impl Trees {
                 } else {
                     unvouched.segments.insert(claim.segment());
                 }
-                if let Claim::List(list) = claim {
-                    opening.push(self.list(list));
-                }
+                opening.push(self.beneath(claim));
             }
             let mut opened = stream::iter(opening).buffer_unordered(LISTS_AT_ONCE);
-            while let Some(list) = opened.next().await {
-                match list {
-                    Ok(list) => {
-                        claims.extend(list.links.iter().map(|link| Claim::List(link.list)));
-                        claims.extend(list.items.iter().map(|item| Claim::File(item.segment)));
-                    }
+            while let Some(beneath) = opened.next().await {
+                match beneath {
+                    Ok(beneath) => claims.extend(beneath),
                     Err(error) => unvouched.unread = Some(error),
                 }
             }
         }
         unvouched
+    }
+
+    /// See [`crate::Cluster::check_lists`].
+    pub async fn check_lists(&self, manifest: &Snapshot) -> Result<()> {
+        let view = self.catalog.view().without_names();
+        let claims = manifest.trees().iter().map(|tree| Claim::Lists(tree.0)).collect();
+        let looking = Box::pin(self.unvouched_by(&view, claims, &|_, nodes| !nodes.is_empty()));
+        let Unvouched { segments, unread } = UNREACHABLE_TIMEOUT.scope(Duration::ZERO, looking).await;
+        for list in segments {
+            if self.manifests.is_lost(list, manifest.id()).await {
+                return Err(Error::Lost(format!("a list of its files, {list}, is damaged or missing")));
+            }
+        }
+        unread.map_or(Ok(()), Err)
+    }
+
+    /// What a claim has besides its own segment, one tier down.
+    async fn beneath(&self, claim: Claim) -> Result<Vec<Claim>> {
+        Ok(match claim {
+            Claim::File(_) => Vec::new(),
+            Claim::Lists(list) => self.list(list).await?.links.iter().map(|link| Claim::Lists(link.list)).collect(),
+            Claim::List(list) => {
+                let list = self.list(list).await?;
+                let files = list.items.iter().map(|item| Claim::File(item.segment));
+                list.links.iter().map(|link| Claim::List(link.list)).chain(files).collect()
+            }
+        })
     }
 
     async fn vouchers(&self, view: &View, claims: BTreeSet<Claim>) -> BTreeMap<Claim, Vec<NodeId>> {
@@ -136,11 +160,7 @@ impl Trees {
             if !self.catalog.context.pulse.watch(segment, self.keeps(segment, verify_until)).await? {
                 return Ok(false);
             }
-            if let Claim::List(list) = claim {
-                let list = self.list(list).await?;
-                due.extend(list.links.iter().map(|link| Claim::List(link.list)));
-                due.extend(list.items.iter().map(|item| Claim::File(item.segment)));
-            }
+            due.extend(self.beneath(claim).await?);
         }
         Ok(true)
     }
