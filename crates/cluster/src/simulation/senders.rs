@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use rand::SeedableRng;
 use tokio::time::{Instant, sleep};
 
@@ -74,6 +75,16 @@ async fn a_stranger_gets_no_work_done_and_costs_the_catalog_little() {
     for _ in 0..1000 {
         assert!(ask(&node(&world, 4), &stranger, Request::FreeBytes).await.is_none());
         sleep(Duration::from_millis(1)).await;
+    }
+    assert!(catalog_calls(&world) - before < 40);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_thousand_senders_that_are_not_listed_yet_are_checked_in_a_few_calls() {
+    let world = loaded(5).await;
+    let (senders, before, node) = (newcomers(&world, 1000).await, catalog_calls(&world), node(&world, 4));
+    for reply in join_all(senders.iter().map(|it| ask(&node, it, Request::Notice(vec![Notice::default()])))).await {
+        assert!(matches!(reply, Some(Reply::Confirmed(_))), "{reply:?}");
     }
     assert!(catalog_calls(&world) - before < 40);
 }
