@@ -19,9 +19,11 @@ On a table partitioned by day, an append on day 1,500 took 7.6 times the process
 | A transaction's changes | New lists for each statement | Kept beside the tree until the commit, by position. A segment is no key: two equal inserts in one transaction make the same one. |
 | Collection | Counting references as versions come and go | The whole proof each time, over lists that are kept in memory. What has changed only picks the files to judge, so a mistake there delays and never deletes. |
 | Bystanders | Proving from the catalog that a new manifest agrees in their shards | The record of the superseded manifest tells which shards it concerns. That is only a hint, and the survey every 30 s reads the latest manifest. |
-| After a restart | Reading every file before it counts for a commit | A holder reads for 200 ms, and then vouches for files that lie as the last process left them. Nothing is removed on that word. |
+| After a restart | Built, and taken out: a holder reads for 200 ms, and then vouches for files that lie as the last process left them | It reads each file that a capture pins before it vouches for it. A write to a table asks about no old file, and so never waits for that. |
 
-The last has a price: damage done while a node was down, which keeps a file's length, can pass for a copy until the background reading finds it. Rot between two scrubs always could.
+The first way (f1d84e16) let a file that was damaged while its node was down pass for a copy, and two losses then took an acknowledged capture.
+Rot between two scrubs can do the same. But damage is likeliest around a crash or a power cut, which is just when no holder had read anything.
+The price of the second is that the first capture after a restart waits until that node has read its part of the capture's tables.
 
 ## Numbers
 

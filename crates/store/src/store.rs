@@ -1,13 +1,13 @@
 //! The folder of segments, and what this process knows about each.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::fs::{self, File, Metadata};
 use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -40,9 +40,6 @@ struct Folders {
     ballast: Ballast,
     /// The files that this process has written or read whole, and so counts as good copies. No read relies on this.
     verified: Mutex<HashMap<SegmentId, Stamp>>,
-    /// The files that were here when the store was opened, and have given no trouble since.
-    inherited: Mutex<HashSet<SegmentId>>,
-    opened_at: SystemTime,
     /// See [`Store::take_arrivals`].
     arrivals: Mutex<Vec<SegmentId>>,
     /// The checksums for which the disk had no room.
@@ -96,8 +93,6 @@ impl Store {
             }
         }
         let folders = Folders {
-            inherited: Mutex::new(list(&segments).unwrap_or_default().into_iter().collect()),
-            opened_at: SystemTime::now(),
             arrivals: Mutex::default(),
             segments,
             unfinished,
@@ -124,14 +119,6 @@ impl Store {
     pub fn is_verified(&self, id: &SegmentId) -> bool {
         let stamp = self.0.verified.lock().get(id).copied();
         stamp.is_some_and(|stamp| self.still_has(id, stamp))
-    }
-
-    /// Whether its file lies as an earlier process left it, synced and of the right length, and has given no trouble. Costs one `stat`.
-    pub fn is_inherited(&self, id: &SegmentId) -> bool {
-        let is_untouched =
-            |file: Metadata| file.len() == id.bytes && file.modified().is_ok_and(|at| at <= self.0.opened_at);
-        let is_inherited = self.0.inherited.lock().contains(id);
-        is_inherited && fs::metadata(self.file(id)).is_ok_and(is_untouched)
     }
 
     /// The segments that have been written since the last call.
@@ -190,8 +177,7 @@ impl Store {
 
     /// Hashes the whole file, and shows `see` each piece that it hashes. None if the file is missing or has a flaw.
     fn verify(&self, id: &SegmentId, see: impl FnMut(&[u8])) -> io::Result<Option<BlockHasher>> {
-        let file = File::open(self.file(id)).inspect_err(|_| _ = self.0.inherited.lock().remove(id));
-        let file = found(file)?.map_or_else(|| self.reinstate(id), |file| Ok(Some(file)))?;
+        let file = found(File::open(self.file(id)))?.map_or_else(|| self.reinstate(id), |file| Ok(Some(file)))?;
         let Some(file) = file else {
             self.0.verified.lock().remove(id);
             return Ok(None);
@@ -244,7 +230,6 @@ impl Store {
         let files = [self.quarantined_file(id), self.file(id), self.checksums_file(id)];
         let removed = files.map(|file| found(fs::remove_file(file)));
         self.0.verified.lock().remove(id);
-        self.0.inherited.lock().remove(id);
         self.0.unsaved_checksums.lock().remove(id);
         removed.into_iter().try_for_each(|removed| removed.map(drop))
     }
@@ -264,7 +249,6 @@ impl Store {
         };
         if !self.0.is_failing.swap(probed.is_err(), Ordering::Relaxed) && probed.is_err() {
             self.0.verified.lock().clear();
-            self.0.inherited.lock().clear();
         }
         probed
     }
@@ -333,7 +317,6 @@ impl Store {
             return Ok(());
         }
         self.0.verified.lock().remove(id);
-        self.0.inherited.lock().remove(id);
         if let Flaw::Unreadable(error) = flaw {
             tracing::error!(segment = %id, %error, "a segment cannot be read");
             metrics::counter!("whatif_read_errors_total").increment(1);

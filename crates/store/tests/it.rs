@@ -187,16 +187,9 @@ proptest! {
 }
 
 #[test]
-fn a_file_is_inherited_only_while_nothing_is_known_against_it() {
+fn each_arrival_is_told_once() {
     let folder = tempfile::tempdir().unwrap();
     let store = Store::open(folder.path()).unwrap();
-    let ids @ [_, cut, flipped, gone] = [1, 2, 3, 4].map(|byte| put(&store, &[byte; 100]));
+    let ids = [1, 2, 3, 4].map(|byte| put(&store, &[byte; 100]));
     assert_eq!((store.take_arrivals(), store.take_arrivals()), (ids.to_vec(), vec![]));
-    fs::write(file(folder.path(), &cut), [2; 99]).unwrap();
-    fs::write(file(folder.path(), &flipped), [9; 100]).unwrap();
-
-    let store = Store::open(folder.path()).unwrap();
-    fs::remove_file(file(folder.path(), &gone)).unwrap();
-    assert!(store.is_inherited(&flipped) && !store.scrub(&flipped).unwrap());
-    assert_eq!(ids.map(|id| store.is_inherited(&id)), [true, false, false, false]);
 }

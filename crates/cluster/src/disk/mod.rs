@@ -29,8 +29,6 @@ pub(crate) trait Disk: Send + Sync {
     async fn holds(&self, segment: Segment) -> Result<bool>;
     /// The same, by reading it all again.
     async fn scrub(&self, segment: Segment) -> Result<bool>;
-    /// Whether it lies as an earlier process left it, with nothing known against it. It need not have been read since.
-    fn is_inherited(&self, segment: Segment) -> bool;
     /// The segments that have got a file since the last call.
     fn take_arrivals(&self) -> Vec<Segment>;
     /// Whether it has a file outside quarantine, even one that cannot be read just now.
@@ -76,10 +74,6 @@ impl Disk for Store {
 
     async fn scrub(&self, segment: Segment) -> Result<bool> {
         in_turn(self, segment.bytes(), move |store| Store::scrub(store, &segment.0)).await
-    }
-
-    fn is_inherited(&self, segment: Segment) -> bool {
-        Store::is_inherited(self, &segment.0)
     }
 
     fn take_arrivals(&self) -> Vec<Segment> {

@@ -207,7 +207,7 @@ async fn replace_if_admitted(world: &Arc<World>, twin: &Node) {
 async fn watch(world: &World) {
     let named = async |node: &Node| {
         let view = node.catalog.refresh().await.ok()?;
-        super::trees::named(node, &view).await
+        Some(super::trees::readably_named(node, &view).await.0)
     };
     let copies = |segment| world.machines.lock().iter().filter(|it| it.disk.contains_key(&segment)).count();
     let look = async |node: &Node| {

@@ -224,15 +224,12 @@ impl Keys for BTreeMap<String, Stored> {
 impl Disk for Port {
     async fn holds(&self, segment: Segment) -> Result<bool> {
         self.world().machines.lock()[self.node].looked_at.insert(segment);
-        if self.is_inherited(segment) {
+        if self.world().machines.lock()[self.node].unverified.contains(&segment) {
             sleep(Duration::from_secs(60)).await;
             self.world().machines.lock()[self.node].unverified.remove(&segment);
+            return self.scrub(segment).await;
         }
         self.on_disk(|machine| !machine.is_unreadable && machine.disk.contains_key(&segment)).await
-    }
-
-    fn is_inherited(&self, segment: Segment) -> bool {
-        self.world().machines.lock()[self.node].unverified.contains(&segment)
     }
 
     fn take_arrivals(&self) -> Vec<Segment> {

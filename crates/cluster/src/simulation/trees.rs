@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use rand::SeedableRng;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -32,13 +33,17 @@ pub async fn walk(node: &Node, manifest: &Snapshot) -> Result<(Vec<Segment>, Vec
 
 /// All that the names reach, unless some of it cannot be read.
 pub async fn named(node: &Node, view: &View) -> Option<BTreeSet<Segment>> {
-    let mut named = BTreeSet::new();
-    for pin in view.state.pins() {
-        let manifest = node.manifests.load(pin).await.ok()?;
-        let (files, lists) = walk(node, &manifest).await.ok()?;
-        named.extend(files.into_iter().chain(lists).chain([manifest.id()]));
-    }
-    Some(named)
+    let (named, is_all) = readably_named(node, view).await;
+    is_all.then_some(named)
+}
+
+/// The names' manifests, what those reach that can be read, and whether all can.
+pub async fn readably_named(node: &Node, view: &View) -> (BTreeSet<Segment>, bool) {
+    let pins = view.state.pins();
+    let mut named = BTreeSet::from_iter(pins.iter().map(|pin| pin.id));
+    let walks = join_all(pins.into_iter().map(async |pin| walk(node, &node.manifests.load(pin).await?).await)).await;
+    named.extend(walks.iter().flatten().flat_map(|(files, lists)| files.iter().chain(lists)));
+    (named, walks.iter().all(Result::is_ok))
 }
 
 pub fn item(segment: Segment) -> Item {
@@ -163,6 +168,7 @@ async fn a_list_that_cannot_be_read_spares_all_that_it_may_name() {
         for _ in 0..tier {
             list = reader.trees.list(list).await.unwrap().links[0].list;
         }
+        reader.trees.check_lists(&version).await.unwrap();
         let content = reader.fetcher.borrow(list).await.unwrap();
         let write = reader.committer.begin("failed", Bytes::new()).await.unwrap();
         let garbage = reader.replicator.stage_bytes(write.id(), Place::Shard(1), "rows".into()).await.unwrap().segment;
@@ -185,6 +191,7 @@ async fn a_list_that_cannot_be_read_spares_all_that_it_may_name() {
         if !is_superseded {
             let other = world.nodes().into_iter().map(|it| node(&world, it)).find(|it| !Arc::ptr_eq(it, &reader));
             assert_eq!(other.unwrap().monitor.incomplete_names().await.unwrap(), ["table"]);
+            assert!(matches!(reader.trees.check_lists(&version).await, Err(Error::Lost(_))));
             assert!(reader.monitor.health().await.unwrap().missing_copies > 0);
             let holder = machine_at(reader.catalog.view().map.address(reader.catalog.view().map.holders_of(&list)[0]));
             world.harm(holder, |machine| drop(machine.disk.insert(list, content)));
@@ -262,15 +269,26 @@ async fn all_that_is_beneath_a_pinned_tree_has_its_copies() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_holder_that_has_yet_to_reread_its_disk_holds_up_no_commit() {
+async fn a_holder_that_has_yet_to_reread_its_disk_holds_up_no_append() {
     let world = planted(5).await;
     let (rack, other) = rack(&world);
     let files = walk(&other, &table(&other).await).await.unwrap().0;
     world.harm(rack[0], |machine| machine.unverified = files.into_iter().collect());
     let began = Instant::now();
     edit(&other, &[0], BTreeMap::new()).await;
-    commit(&other, "pin", Change::Alias(table(&other).await)).await.unwrap();
     assert!(began.elapsed() < Duration::from_secs(2), "{:?}", began.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pin_survives_two_losses_though_the_third_holders_file_was_damaged_while_it_was_down() {
+    let world = planted(5).await;
+    let (rack, other) = rack(&world);
+    let version = table(&other).await;
+    let file = walk(&other, &version).await.unwrap().0.into_iter().find(|it| it.shard() == Some(0)).unwrap();
+    world.harm(rack[0], |machine| (machine.unverified, machine.rotten) = ([file].into(), [file].into()));
+    commit(&other, "pin", Change::Alias(version)).await.unwrap();
+    rack[1..].iter().for_each(|&holder| world.wipe(holder));
+    assert!(world.machines.lock().iter().any(|it| it.disk.contains_key(&file) && !it.rotten.contains(&file)));
 }
 
 #[tokio::test(start_paused = true)]

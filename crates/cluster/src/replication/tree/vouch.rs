@@ -2,9 +2,8 @@
 //!
 //! Only where the holders cannot vouch is a list opened, and its files looked for one by one.
 //!
-//! A process counts a file as a copy once it has read it whole, and after a restart that takes as long as reading the disk. So a
-//! holder that has had no time for that vouches for a file which lies as an earlier process left it. Nothing is ever removed on
-//! such a word: `surplus` and retirement ask for copies that have been read.
+//! A holder vouches only for files that its process has read whole. So after a restart it first reads those that it is asked
+//! about: one that was damaged while the node was down would otherwise pass for a third copy (journal/manifests.md).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -12,7 +11,6 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::task::coop::consume_budget;
-use tokio::time::{Instant, timeout_at};
 
 use super::{LISTS_AT_ONCE, Trees};
 use crate::catalog::view::View;
@@ -20,9 +18,6 @@ use crate::context::UNREACHABLE_TIMEOUT;
 use crate::transport::latency::PingTimeout;
 use crate::transport::message::{Reply, Request};
 use crate::{Error, NodeId, Place, Result, Segment, Shard, Snapshot};
-
-/// For how long one request may have a holder read files that it has not read since it started.
-const VERIFY_FOR: Duration = Duration::from_millis(200);
 
 /// What a holder is asked to vouch for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -143,34 +138,24 @@ impl Trees {
 
     /// Whether this disk has each.
     pub async fn vouch(&self, claims: Vec<Claim>) -> Vec<bool> {
-        let verify_until = Instant::now() + VERIFY_FOR;
         let mut kept = Vec::with_capacity(claims.len());
         for claim in claims {
-            kept.push(UNREACHABLE_TIMEOUT.scope(Duration::ZERO, self.keeps_all(claim, verify_until)).await == Ok(true));
+            kept.push(UNREACHABLE_TIMEOUT.scope(Duration::ZERO, self.keeps_all(claim)).await == Ok(true));
         }
         kept
     }
 
-    async fn keeps_all(&self, claim: Claim, verify_until: Instant) -> Result<bool> {
+    async fn keeps_all(&self, claim: Claim) -> Result<bool> {
         let mut due = vec![claim];
         while let Some(claim) = due.pop() {
             // There may be thousands, and scenarios share this thread.
             consume_budget().await;
             let segment = claim.segment();
-            if !self.catalog.context.pulse.watch(segment, self.keeps(segment, verify_until)).await? {
+            if !self.catalog.context.pulse.watch(segment, self.disk.holds(segment)).await? {
                 return Ok(false);
             }
             due.extend(self.beneath(claim).await?);
         }
         Ok(true)
-    }
-
-    async fn keeps(&self, segment: Segment, verify_until: Instant) -> Result<bool> {
-        if Instant::now() < verify_until
-            && let Ok(is_held) = timeout_at(verify_until, self.disk.holds(segment)).await
-        {
-            return is_held;
-        }
-        Ok(self.disk.is_inherited(segment) || self.disk.holds(segment).await?)
     }
 }
