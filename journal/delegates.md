@@ -72,6 +72,10 @@ and 13 s after the voters' minute of pause. Sixteen commits at once on one node 
 With real etcds at 9% of a core, 80 nodes that had one voter after 60 s all served after 56, with 6 sockets at the first etcd in place of 276. After a minute's pause, 40 nodes
 took a write and were whole in 11 s. Both runs had the new links too, but not the ordered founding.
 
+On one busy machine, 240 real nodes formed in 18 s. A one-row insert took 203 ms, and cost the median node 1.4 ms of processor time, where b3086fd took 30. That
+includes the gain from manifests as trees. After two losses nothing was refused, and the longest write took 6.6 s. With voters among the lost, a write
+[still waits for their successors](bugs/writes_wait_for_successors_of_paused_voters.md).
+
 ## Options
 
 | | |
