@@ -33,6 +33,13 @@ Zones begin to count when the last node has one, so a rolling restart moves the 
 
 0.3 moved them by code of its own. Here a better zone is only a reason to add a sixth voter, and the succession then removes one from the fullest zone. Candidates are asked from every zone, since the one with the fewest votes may be the one that has just failed.
 
+At first a zone could get every vote. Then [a cluster that was stopped node by node](bugs/one_zone_gets_every_vote.md) had its whole catalog in the zone that stopped last.
+
+| A zone may have | |
+|---|---|
+| Three votes | Not built. Every acknowledged write would be in two zones' logs, but one zone alone would take no write, and zones of 7, 1 and 1 would lack a voter whenever a small one is down. |
+| **Four** | Chosen. It matters only while one zone alone is up. |
+
 ## Measured
 
 One run of 21 processes in three zones, on a machine with a load average of about 100. Each zone in turn was killed for 30 s under load, each time with two voters.

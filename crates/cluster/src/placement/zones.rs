@@ -11,7 +11,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use super::{COPIES, GroupId, Liveness, Map, Member};
+use super::{COPIES, GroupId, Liveness, Map, Member, voters_wanted};
 use crate::{NodeId, Shard};
 
 /// A zone has a copy of every shard of a group only if that gives its nodes at most so many times their share.
@@ -108,6 +108,19 @@ impl Map {
             && self.sizes(self.up()).len() >= ZONES_TO_LOSE_ONE
             && self.holders.iter().all(|holders| self.span_zones(&up(holders)))
             && self.sizes(voters.iter().copied()).values().all(|lost| voters.len() - lost > seats / 2)
+    }
+
+    /// No zone gets every vote, even while it alone is up. The log that is elsewhere can then be recovered from.
+    pub fn votes_a_zone_max(&self) -> Option<usize> {
+        let staying = self.members.iter().filter(|(_, member)| !member.retiring).map(|(&node, _)| node);
+        (self.sizes(staying).len() >= ZONES_TO_LOSE_ONE).then(|| voters_wanted(self.node_count()) - 1)
+    }
+
+    /// How many voters the nodes that are up can give the catalog.
+    pub fn voters_possible(&self) -> usize {
+        let most = self.votes_a_zone_max().unwrap_or(usize::MAX);
+        let possible = self.sizes(self.up()).into_values().map(|size| size.min(most)).sum();
+        voters_wanted(self.node_count()).min(possible)
     }
 
     /// The nodes in the order in which they are given votes: each zone's first, then each zone's second, and so on.

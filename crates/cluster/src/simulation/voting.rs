@@ -248,6 +248,21 @@ async fn a_node_that_stops_passes_its_vote_on_unless_all_stop() {
     assert!(began.elapsed() < SECOND && site.0.lock().additions == 4 + 1);
 }
 
+#[tokio::test(start_paused = true)]
+async fn the_zone_that_stops_last_does_not_get_every_vote() {
+    let site = Site::found(0, &[2, 2, 7]).await;
+    for node in 0..6 {
+        site.node(node).unwrap().resign().await;
+        site.0.lock().kill(node);
+        sleep(30 * SECOND).await;
+        assert!(site.voters().len() == 5 && site.spread().len() > 1, "{}", site.describe());
+        let voter = *site.voters().last().unwrap();
+        assert!(site.write(voter, 0).await && site.node(voter).unwrap().is_at_strength().await);
+    }
+    site.boot().await;
+    site.within(60, "spreading", |site| site.is_whole() && site.spread() == [2, 2, 1]).await;
+}
+
 #[test]
 fn a_cluster_starts_again_however_its_nodes_were_stopped() {
     for_each_seed(|seed| {

@@ -1,7 +1,7 @@
 //! What the node decides whose voter leads. It keeps the seats filled and spread over the zones, by one change at a time
 //! (`succession`).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -72,7 +72,13 @@ impl Leader {
         let zones = Vec::from_iter(membership.members.iter().map(|member| known.zone_at(&member.address)));
         let staying = Vec::from_iter(zones.iter().zip(&seats).filter(|(_, seat)| seat.stays()).map(|(zone, _)| *zone));
         let votes_in = |zone: Zone| staying.iter().filter(|other| zone.is_some() && **other == zone).count();
-        seats.iter_mut().zip(&zones).for_each(|(seat, zone)| seat.votes_in_zone = votes_in(*zone));
+        let votes_max = known.map.as_ref().and_then(|map| map.votes_a_zone_max());
+        for (seat, zone) in seats.iter_mut().zip(&zones) {
+            let others = membership.voters().filter(|other| other.id != seat.id);
+            let others = BTreeSet::from_iter(others.map(|other| known.zone_at(&other.address)));
+            seat.is_last_elsewhere = votes_max.is_some() && others.len() == 1 && !others.contains(zone);
+            seat.votes_in_zone = votes_in(*zone);
+        }
 
         let voters = || seats.iter().filter(|seat| !seat.is_learner);
         let is_calm = !was_held_up && voters().all(|seat| seat.condition == Condition::Works);
@@ -83,7 +89,8 @@ impl Leader {
         let most_in_a_zone = voters().map(|seat| seat.votes_in_zone).max().unwrap_or(0);
         let may_spread = seats.len() == wanted && self.calm_since.is_some_and(|since| look.end - since > SPREAD_AFTER);
         let candidates = if is_short(&seats, wanted) {
-            self.candidates(known, &membership, |zone| Some(votes_in(zone)))
+            let has_room = |votes: &usize| votes_max.is_none_or(|most| *votes < most);
+            self.candidates(known, &membership, |zone| Some(votes_in(zone)).filter(has_room))
         } else if may_spread && most_in_a_zone > 1 {
             let is_gain = |votes: &usize| votes + 1 < most_in_a_zone;
             let mut nodes = self.candidates(known, &membership, |zone| zone.map(|_| votes_in(zone)).filter(is_gain));
@@ -148,6 +155,7 @@ impl Leader {
             can_rejoin: !retires && seen.report.as_ref().is_some_and(|report| can_join(report, all)),
             is_seed: known.peering.seeds.contains(&member.address),
             votes_in_zone: 0,
+            is_last_elsewhere: false,
         }
     }
 

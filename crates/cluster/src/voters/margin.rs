@@ -10,7 +10,7 @@ use super::discovery::REPORT_WITHIN;
 use super::host::{CaughtUp, Host};
 use super::known::Known;
 use super::supervisor::{Supervisor, within};
-use crate::placement::{voters_for_a_change, voters_wanted};
+use crate::placement::voters_for_a_change;
 
 /// A reign that is not noted by then never will be, as when its record is damaged.
 const REIGN_NOTED_WITHIN: Duration = Duration::from_secs(10);
@@ -27,7 +27,7 @@ impl<H: Host> Supervisor<H> {
     /// Whether every voter that the cluster should have, and could have now, is in touch with a leader.
     pub async fn is_at_strength(&self) -> bool {
         let map = self.known.lock().map.clone();
-        self.caught_up(map.map_or(0, |map| voters_wanted(map.node_count()).min(map.up().count()))).await.is_some()
+        self.caught_up(map.map_or(0, |map| map.voters_possible())).await.is_some()
     }
 
     /// Whether more voters than a bare quorum have all that the catalog has now. This node is then a witness of that.

@@ -41,6 +41,8 @@ pub(crate) struct Seat {
     pub is_seed: bool,
     /// How many voters are to stay in its zone. It is 0 without zones.
     pub votes_in_zone: usize,
+    /// All other voters are in one zone, so only its log would outlive that. It keeps its seat even while it is away.
+    pub is_last_elsewhere: bool,
 }
 
 impl Seat {
@@ -80,8 +82,9 @@ pub(crate) fn next_step(seats: &[Seat], wanted: usize, has_spare: bool) -> Step 
     if working <= voters.len() / 2 {
         return Step::Wait;
     }
-    let broken = voters.iter().filter(|seat| seat.is_broken()).min_by_key(|seat| seat.condition);
-    let leaving = voters.iter().find(|seat| seat.should_go);
+    let removable = || voters.iter().filter(|seat| !seat.is_last_elsewhere);
+    let broken = removable().filter(|seat| seat.is_broken()).min_by_key(|seat| seat.condition);
+    let leaving = removable().find(|seat| seat.should_go);
     // A vote is moving to another zone, or one that was being replaced has come back. Seeds stay if they can, since that
     // is where a wiped node looks.
     let surplus = voters.iter().filter(|seat| voters.len() > voters_wanted(usize::MAX) || seat.votes_in_zone > 1);
@@ -127,6 +130,7 @@ mod tests {
             can_rejoin: matches!(condition, Wiped | Stopped),
             is_seed: true,
             votes_in_zone: 0,
+            is_last_elsewhere: false,
         };
         (0..).zip(conditions).map(seat).collect()
     }
