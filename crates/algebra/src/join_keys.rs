@@ -51,7 +51,7 @@ fn key(condition: &Expr, left_columns: &[Column]) -> Option<JoinKey> {
 }
 
 /// A type to which both cast without loss. For decimals of two scales it is narrower than SQL's common type.
-fn holding_both(a: Type, b: Type) -> Option<Type> {
+pub fn holding_both(a: Type, b: Type) -> Option<Type> {
     if a == b || (a.is_integer() && b.is_integer()) {
         return Some(a.max(b));
     }

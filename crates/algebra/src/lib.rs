@@ -27,7 +27,7 @@ pub use distinct::without_distinct;
 pub use estimate::{Estimate, cycle_of, estimate_rows};
 pub use existence::condense;
 pub use fallible::SafeColumns;
-pub use join_keys::{JoinKey, join_keys};
+pub use join_keys::{JoinKey, holding_both, join_keys};
 pub use optimize::{optimize, prune};
 pub use plan::{Fresh, JoinKind, Plan, SortKey, Vary, Window};
 pub use selection::Selection;

@@ -96,6 +96,11 @@ struct FuzzFlags {
     // draw the cases that they drew before. Turn it on for every new campaign. See journal/fuzzing.md.
     #[arg(long)]
     wide: bool,
+    /// Draw totals over bills: inner aggregates and windows by keys, searches, quotients and a WITH that is used twice.
+    // Reaches the rules that fold through those. Off, so that a seed keeps its case. Turn it on after a change to how
+    // plans are cut. See journal/folding.md.
+    #[arg(long)]
+    bills: bool,
     /// How many findings of one kind are shrunk. The rest are only counted.
     #[arg(long, default_value_t = 5)]
     max_alike: usize,
@@ -266,8 +271,8 @@ fn main() -> Result<()> {
 }
 
 fn run_fuzzer(flags: FuzzFlags) -> Result<()> {
-    let FuzzFlags { campaign: flags, picky, max_alike, with_changes, outer_percent, wide } = flags;
-    let shapes = fuzz::Shapes { outer_percent, with_changes, wide };
+    let FuzzFlags { campaign: flags, picky, max_alike, with_changes, outer_percent, wide, bills } = flags;
+    let shapes = fuzz::Shapes { outer_percent, with_changes, wide, bills };
     let options = fuzz::Options { campaign: flags.campaign(), picky, max_alike, shapes };
     let report = fuzz::run(&options, |finding| {
         let path = flags.keep(&format!("{}.sql", finding.seed), &finding.psql_script)?;

@@ -29,6 +29,8 @@ pub struct Output {
     pub plan: Plan,
     /// How its segments are laid out.
     pub layout: Layout,
+    /// Unless its rows lie in shards by one of the columns at these positions, they are moved by the first.
+    pub homes: Vec<usize>,
     /// Whether its rows are likely to be few, and had best be readable by any node. Otherwise they stay in their shards.
     pub replicated: bool,
     /// With more rows than this it ends in `Code::DECLINED`.
@@ -131,7 +133,7 @@ impl Dataflow {
 
 impl Output {
     fn sink(&self) -> Sink {
-        Sink { layout: self.layout.clone(), rest: None, rows_max: self.rows_max }
+        Sink { layout: self.layout.clone(), homes: self.homes.clone(), rest: None, rows_max: self.rows_max }
     }
 }
 

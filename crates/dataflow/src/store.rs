@@ -44,6 +44,9 @@ pub struct Storing {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Sink {
     pub layout: Layout,
+    /// See [`crate::Output::homes`]. Only the coordinator needs them.
+    #[serde(skip)]
+    pub homes: Vec<usize>,
     /// If set, the plan serves two outputs, and its last column is true in the rows of the narrower. The other rows get
     /// segments of their own, in this layout.
     pub rest: Option<Layout>,
@@ -112,7 +115,7 @@ impl Dataflow {
         let mut distributions = vec![];
         for (plan, sink) in plans {
             let executor = executor_for(plan, inputs);
-            let staged = self.stage((*plan).clone(), inputs, goal)?;
+            let staged = self.stage((*plan).clone(), inputs, goal)?.spread_by(&sink.homes);
             let (step, _) = self.run_to_last(staged.stages, inputs.clone(), executor, goal).await?;
             last_steps.push((step, (*sink).clone()));
             distributions.push(staged.distribution);

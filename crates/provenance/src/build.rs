@@ -76,6 +76,7 @@ pub fn is_empty(plan: &Plan) -> bool {
     match plan {
         Plan::Values { rows, .. } => rows.is_empty(),
         Plan::Filter { input, .. } | Plan::Extend { input, .. } | Plan::Keep { input, .. } => is_empty(input),
+        Plan::Join { kind: JoinKind::Inner, left, right, .. } if is_empty(right) && !left.can_fail() => true,
         Plan::Join { kind, left, .. } => *kind != JoinKind::Full && is_empty(left),
         Plan::Aggregate { input, keys, .. } => !keys.is_empty() && is_empty(input),
         _ => false,

@@ -4,6 +4,9 @@
 //! does not change. If the residual has a window, or an aggregate with many groups, a run is one of its partitions or
 //! groups. Otherwise a run is the terms that the next level sums up into one: those that agree on the group and on the
 //! variables of all tables but the largest.
+//!
+//! If such partitions or groups span shards, every scenario would have to bring them together. The terms are moved once
+//! instead, as they are stored.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,9 +15,15 @@ use exact::{Column, Expr};
 
 use crate::classes::parameters_in;
 use crate::estimate::{ColumnEstimate, combinations};
+use crate::sink::CostContext;
+use crate::unique::plain;
 
 /// An aggregate with more groups than this outgrows the cache, unless its terms come a group at a time.
 pub(crate) const CACHED_GROUPS_MAX: u64 = 10_000;
+/// Terms are moved for an aggregate whose shards would otherwise send one partial result for so many of them, or fewer.
+const TERMS_A_PARTIAL_MAX: f64 = 8.0;
+/// A key spreads terms evenly enough if it has so many values for each shard.
+const HOME_VALUES_MIN: u64 = 32;
 
 /// How a table of terms had best be laid out, by the positions of its columns. Only speed and size depend on it.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -23,6 +32,8 @@ pub struct Clustering {
     pub dimensions: Vec<Vec<usize>>,
     /// The keys by which the terms are sorted.
     pub runs: Vec<usize>,
+    /// The terms should lie in shards by one of these, and had best be moved by the first. Without any, they stay.
+    pub homes: Vec<usize>,
 }
 
 /// Where the stored columns are in the rows of some operator above their scan.
@@ -31,7 +42,7 @@ type Positions = BTreeMap<Column, usize>;
 impl Clustering {
     /// For rows that are only ever read whole.
     pub(crate) fn all_together(width: usize) -> Clustering {
-        Clustering { dimensions: vec![(0..width).collect()], runs: vec![] }
+        Clustering { dimensions: vec![(0..width).collect()], ..Clustering::default() }
     }
 
     /// For the table of terms `id`, which has these columns, as a residual reads it.
@@ -99,8 +110,39 @@ impl Clustering {
         }
         let mut seen = BTreeSet::new();
         runs.retain(|position| seen.insert(*position));
-        Clustering { dimensions: [outer, vec![inner]].concat(), runs }
+        Clustering { dimensions: [outer, vec![inner]].concat(), runs, homes: vec![] }
     }
+}
+
+/// The [`Clustering::homes`] of about so many `terms`: the keys of the first window or aggregate that reads them.
+pub(crate) fn homes(
+    id: u32,
+    columns: &[ColumnEstimate],
+    terms: u64,
+    residual: &Plan,
+    context: CostContext,
+) -> Vec<usize> {
+    let mut path = path_from(id, residual).unwrap_or_default().into_iter();
+    let Some(Plan::Scan { columns: scanned, .. }) = path.next() else { return vec![] };
+    let mut positions: Positions = scanned.iter().map(|(position, column)| (*column, *position)).collect();
+    let (keys, is_window) = loop {
+        match path.next() {
+            None => return vec![],
+            Some(Plan::Window { window, .. }) => break (BTreeSet::from_iter(window.partition.clone()), true),
+            Some(Plan::Aggregate { keys, aggregates, additive: false, .. }) => {
+                let counted = aggregates.iter().filter_map(|(_, own)| plain(&own.argument).filter(|_| own.distinct));
+                break (keys.iter().copied().chain(counted).collect(), false);
+            }
+            Some(operator) => follow_aliases(operator, &mut positions),
+        }
+    };
+    let mut keys = Vec::from_iter(keys.iter().filter_map(|key| positions.get(key).copied()));
+    keys.sort_by(|a, b| columns[*b].distinct.total_cmp(&columns[*a].distinct));
+    let shards = context.partitions as f64;
+    let values_min = context.thresholds.shrink(HOME_VALUES_MIN * context.partitions) as f64;
+    let partials = combinations(keys.iter().map(|key| &columns[*key])) * shards;
+    let pays = is_window || partials * TERMS_A_PARTIAL_MAX >= terms as f64;
+    if pays && keys.first().is_some_and(|key| columns[*key].distinct >= values_min) { keys } else { vec![] }
 }
 
 /// The scan of the terms `id`, and then each operator above it.

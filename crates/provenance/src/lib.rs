@@ -24,7 +24,6 @@
 //! | Tracing | `lineage` finds the rows that fed an answer, and `twins` tells identical ones apart |
 
 mod admit;
-mod apart;
 mod build;
 mod classes;
 mod clustering;
@@ -44,6 +43,7 @@ mod sink;
 mod specialise;
 mod split;
 mod twins;
+mod unique;
 mod valuation;
 mod variables;
 mod vary;

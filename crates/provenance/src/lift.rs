@@ -10,10 +10,11 @@
 use std::collections::BTreeSet;
 
 use algebra::{Fresh, JoinKind, Plan, Sources, Vary, estimate_rows, join_keys};
-use exact::{Aggregate, Column, Expr, Function, Result, Type};
+use exact::{Column, Expr, Result, Type};
 
 use crate::build::{is_null, name, not, only_if};
 use crate::classes::parameters_in;
+use crate::unique::{plain, repeated};
 
 /// Stands among a lifted [`Vary`]'s columns, as if it were a position in the table, for whether the partner is there.
 pub const PRESENT: usize = usize::MAX;
@@ -92,25 +93,6 @@ impl<'a> Side<'a> {
         plan.rename(&twins.iter().copied().collect());
         twins.into_iter().fold(plan, |plan, (output, twin)| plan.extend(output, only_if(present.into(), twin.into())))
     }
-}
-
-/// The column that a key is, but for casts that keep different values apart.
-fn plain(key: &Expr) -> Option<Column> {
-    match key {
-        Expr::Column(column) if !column.ty.has_synonyms() => Some(*column),
-        Expr::Call { function: Function::Cast, args, ty } if args[0].ty().is_integer() && ty.is_number() => {
-            plain(&args[0])
-        }
-        _ => None,
-    }
-}
-
-fn repeated(rows: &Plan, keys: &[Column]) -> Result<Plan> {
-    let keys: Vec<Column> = keys.iter().copied().collect::<BTreeSet<_>>().into_iter().collect();
-    let count = Fresh::after([rows]).column(Type::Int8);
-    let conditions = keys.iter().map(|key| not(is_null((*key).into()))).collect();
-    let counted = rows.clone().filter(conditions).aggregate(keys, vec![(count, Aggregate::count_rows())]);
-    Ok(counted.filter(vec![Expr::call(Function::Greater, vec![count.into(), Expr::integer(1)])?]).keep(vec![]))
 }
 
 /// The columns whose values a scenario or a parameter can change, as far as row-wise operators show.

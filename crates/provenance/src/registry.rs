@@ -11,10 +11,11 @@ use crate::classes::{Classes, acting_in};
 use crate::clustering::{CACHED_GROUPS_MAX, Clustering};
 use crate::estimate::{ColumnEstimate, Estimates, expected_bytes};
 use crate::sink::{CostContext, TermQuery, TermSink};
+use crate::unique::UniqueKey;
 use crate::valuation::Valuation;
 
 /// A key with this share of its rows as distinct values folds too little to be worth grouping by.
-const NEAR_UNIQUE: f64 = 0.9;
+pub(crate) const NEAR_UNIQUE: f64 = 0.9;
 /// A key with no more rows for each value can fold them only so far. That bounds the loss if they are left ungrouped.
 const FEW_ROWS_A_VALUE: f64 = 32.0;
 /// Keys with so many combinations for each row leave nearly every row in a group of its own.
@@ -42,11 +43,14 @@ pub struct Registry {
     /// Statistics about the tables and the terms; estimates, until the terms are kept. Since terms may be recomputed under
     /// a scenario, these hold nothing that is true only of the baseline.
     pub sources: Sources,
+    /// Those of the tables' keys that cuts may rely on.
+    #[serde(default)]
+    pub(crate) unique: Vec<UniqueKey>,
 }
 
 impl Registry {
     pub fn new(tables: &Sources) -> Registry {
-        Registry { stored: vec![], sources: tables.clone() }
+        Registry { stored: vec![], sources: tables.clone(), unique: vec![] }
     }
 
     pub fn len(&self) -> u32 {

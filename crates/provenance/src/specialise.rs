@@ -34,7 +34,8 @@ impl Polynomials {
         preserves_errors: bool,
     ) -> Result<Specialised> {
         let mut registry = self.registry.clone();
-        let residual = Cut { preserves_errors, ..Cut::new(declaration, open) }.split(plan, &mut registry)?;
+        let residual = Cut { preserves_errors, ..Cut::new(declaration, open, algebra::Thresholds::FULL) }
+            .split(plan, &mut registry)?;
         let terms = (self.registry.len()..registry.len()).map(|id| (id, registry.get(id).definition.clone())).collect();
         Ok(Specialised { terms, residual: optimize(residual, &registry.sources)? })
     }

@@ -124,6 +124,23 @@ pub fn stage(
     Ok(Staged { stages: planner.stages, distribution })
 }
 
+impl Staged {
+    /// The same, but that sharded rows end up in shards by one of the columns at these positions, if any are given.
+    pub fn spread_by(mut self, positions: &[usize]) -> Staged {
+        let Distribution::Sharded { key, .. } = self.distribution else { return self };
+        let source = Source::Stage(self.stages.len() as u32 - 1);
+        let last = self.stages.last_mut().expect("a plan has a last stage");
+        let columns = Vec::from_iter(last.plan.columns().into_iter().enumerate());
+        let home = positions.iter().find(|position| !columns[**position].1.ty.has_synonyms());
+        if let Some(&home) = home.filter(|_| key.is_none_or(|key| !positions.contains(&key))) {
+            last.runs = Runs::Shuffled { key: home };
+            self.stages.push(Stage { plan: Plan::Scan { source, columns }, runs: Runs::PerShard { combine: None } });
+            self.distribution = Distribution::Sharded { key: Some(home), split: vec![] };
+        }
+        self
+    }
+}
+
 fn reads_a_stage(plan: &Plan) -> bool {
     plan.contains(&|plan| matches!(plan, Plan::Scan { source: Source::Stage(_), .. }))
 }

@@ -39,11 +39,13 @@ pub struct Shapes {
     pub with_changes: bool,
     /// Whether cases are wide, as [`crate::random`] has it, and have views, renames, bound parameters and alterations.
     pub wide: bool,
+    /// Whether every query is a total over bills.
+    pub bills: bool,
 }
 
 impl Default for Shapes {
     fn default() -> Shapes {
-        Shapes { outer_percent: OUTER_QUERY_PERCENT, with_changes: false, wide: false }
+        Shapes { outer_percent: OUTER_QUERY_PERCENT, with_changes: false, wide: false, bills: false }
     }
 }
 
@@ -93,6 +95,7 @@ impl Case {
 
     pub fn of(shapes: Shapes, seed: u64) -> Case {
         let random = Random::new(seed).with_rarer_sql();
+        let random = if shapes.bills { random.with_bills() } else { random };
         let mut random = if shapes.wide { random.widened() } else { random };
         let tables = random.tables();
         let mut capture = random.capture(&tables);

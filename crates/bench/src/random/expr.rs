@@ -33,6 +33,7 @@ impl Random {
             };
         }
         let templates = match kind {
+            Kind::Number if self.bills && self.chance(30) => super::bills::CHARGES,
             Kind::Number if self.as_a_tariff() => POLYNOMIAL,
             _ if self.chance(20) => ANY,
             _ => self.templates(kind),

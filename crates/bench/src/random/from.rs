@@ -148,6 +148,12 @@ impl Random {
                 return;
             }
         }
+        if self.bills && self.chance(25) {
+            relation
+                .on
+                .extend(["=", "<="].map(|operator| self.link(&left.scope, right, operator)).into_iter().flatten());
+            return;
+        }
         if let (true, Some(id)) = (self.as_a_tariff(), right.iter().find(|key| column_name(key) == KEY_NAMES[0])) {
             let foreign: Vec<_> = left.scope.iter().filter(|key| column_name(key) != KEY_NAMES[0]).cloned().collect();
             relation.on.extend(self.link(&foreign, std::slice::from_ref(id), "="));
@@ -192,6 +198,6 @@ impl Random {
 }
 
 /// The name of a column, or nothing for another operand.
-fn column_name(operand: &Operand) -> &str {
+pub(super) fn column_name(operand: &Operand) -> &str {
     if let Form::Column { name, .. } = &operand.expr.form { name } else { "" }
 }

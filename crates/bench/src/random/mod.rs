@@ -11,6 +11,7 @@
 //! *wide* cases: more types, schemas, `LATERAL`, several windows, chains of left joins, and what is put over a capture.
 
 mod alter;
+mod bills;
 mod data;
 mod expr;
 mod from;
@@ -38,6 +39,8 @@ pub struct Random {
     tariff: bool,
     rarer_sql: bool,
     wide: bool,
+    /// Whether the query being written is a total over bills.
+    bills: bool,
     /// Whether the case is a tariff whose joins are left joins, with a class on every table.
     chain: bool,
     /// Keys run from 1 to this, give or take the dangling ones.
@@ -65,6 +68,7 @@ impl Random {
             tariff,
             rarer_sql: false,
             wide: false,
+            bills: false,
             chain: false,
             outer: Vec::new(),
             seen: Vec::new(),
@@ -88,11 +92,17 @@ impl Random {
         self
     }
 
+    /// Makes the case a total over bills.
+    pub fn with_bills(self) -> Random {
+        Random { bills: true, tariff: true, ..self }
+    }
+
     /// A query over `tables`, with classes on those that it reads.
     pub fn capture(&mut self, tables: &[Table]) -> Capture {
         self.sources = tables.iter().map(from::Readable::table).collect();
         self.parameters = self.chance(50).then(Vec::new);
-        let query = self.outermost_query();
+        let query = if self.bills { self.total_of_bills() } else { self.outermost_query() };
+        self.bills = false;
         let read: Vec<_> = tables.iter().filter(|table| query.reads(&table.name)).collect();
         let parameters = self.parameters.take().unwrap_or_default();
         Capture { name: format!("capture_{}", self.seed), classes: self.classes(&read, &query), query, parameters }

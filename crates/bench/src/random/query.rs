@@ -161,11 +161,13 @@ impl Random {
     }
 
     /// Adds `GROUP BY` and `HAVING`, and returns the keys and aggregates.
-    fn group(&mut self, select: &mut Select, scope: &[Operand], nesting: usize) -> Vec<Operand> {
+    pub(super) fn group(&mut self, select: &mut Select, scope: &[Operand], nesting: usize) -> Vec<Operand> {
         let key_count = self.weighted(&[(5, 0), (10, 1), (5, 2), (1, 3)]);
         let mut outputs = self.several(key_count..=key_count, |this| this.reading(scope, 25));
+        // Equal quotients may show other places, and it is open which of them a group keeps.
+        outputs.retain(|key| !self.bills || key.expr.kind != Kind::Number);
         select.group_by = outputs.iter().map(|key| key.expr.clone()).collect();
-        if key_count > 0
+        if !outputs.is_empty()
             && select.group_by.iter().all(|key| key.arguments().is_empty() && key.subqueries().next().is_none())
             && self.chance(20)
         {

@@ -48,6 +48,16 @@ impl Random {
     /// One or two calls. They may tell peers apart only if it is given what else is `shown` of a row.
     fn calls_of_one_window(&mut self, scope: &[Operand], shown: Option<&[Expr]>) -> Vec<Expr> {
         let partition = self.several(0..=2, |this| this.reading(scope, 15).expr);
+        self.calls_in_partitions(scope, partition, shown)
+    }
+
+    /// The same, for a window with this `PARTITION BY`.
+    pub(super) fn calls_in_partitions(
+        &mut self,
+        scope: &[Operand],
+        partition: Vec<Expr>,
+        shown: Option<&[Expr]>,
+    ) -> Vec<Expr> {
         let order = self.several(0..=2, |this| (this.reading(scope, 15).expr, this.weighted(DIRECTIONS)));
         let argument = self.pick(scope).expr.clone();
         let tie_breakers = shown.into_iter().flatten().chain([&argument]).map(|expr| (expr.clone(), ""));

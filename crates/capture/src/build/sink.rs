@@ -173,6 +173,7 @@ impl TermSink for ArtefactSink<'_> {
 
 pub(crate) fn output(query: &TermQuery) -> Output {
     tracing::trace!(plan = %query.plan, clustering = ?query.clustering, "storing terms");
-    let TermQuery { plan, clustering: Clustering { dimensions, runs }, replicated, terms_max, .. } = query.clone();
-    Output { plan, layout: Layout { dimensions, runs }, replicated, rows_max: terms_max, may_subsume: false }
+    let TermQuery { plan, clustering: Clustering { dimensions, runs, homes }, replicated, terms_max, .. } =
+        query.clone();
+    Output { plan, layout: Layout { dimensions, runs }, homes, replicated, rows_max: terms_max, may_subsume: false }
 }

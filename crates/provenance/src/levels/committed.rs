@@ -15,7 +15,6 @@ use algebra::{Distribution, Plan, Source, estimate_rows};
 use exact::{Code, Error, Result};
 
 use super::{Level, NEGLIGIBLE_TERMS, Polynomials, Subject, is_aggregate};
-use crate::apart::has_distinct_and_plain;
 use crate::classes::{Classes, Line, parameters_in};
 use crate::estimate::Estimates;
 use crate::footprint::Footprint;
@@ -67,11 +66,6 @@ impl<'a, Sink: TermSink> RollUp<'a, Sink> {
 
     /// `uncut` is the finest level's plan over the tables.
     pub async fn store_levels(mut self, uncut: &Plan) -> Result<Polynomials> {
-        let finest = &self.polynomials.levels[0];
-        if self.subject.always.is_empty() && finest.residual.contains(&has_distinct_and_plain) {
-            let apart = self.next_in_chain(finest.live.clone())?;
-            self.store(Vec::from_iter(apart)).await?;
-        }
         let mut groups = self.classes_by_table(uncut);
         while let Some(dropped) = groups.pop() {
             let left: Classes = groups.iter().flatten().chain(self.subject.always).copied().collect();
@@ -159,7 +153,7 @@ impl<'a, Sink: TermSink> RollUp<'a, Sink> {
         let finer = self.polynomials.levels.iter().rposition(|level| level.in_chain).expect("the finest is in it");
         let Polynomials { registry, levels, .. } = &mut self.polynomials;
         let first = registry.len();
-        let cut = Cut::new(self.subject.declaration, &live.classes);
+        let cut = Cut::new(self.subject.declaration, &live.classes, self.subject.context.thresholds);
         let terms = levels[finer].cut(&live, cut, registry).map(|level| {
             let rows = |id| if id < first { registry.statistics(id).rows } else { registry.pessimistic_rows(id) };
             terms_in(&level.residual).map(rows).fold(0, u64::saturating_add)
@@ -193,7 +187,7 @@ impl<'a, Sink: TermSink> RollUp<'a, Sink> {
         let mut registry = self.polynomials.registry.clone();
         let (first, mut levels, mut together) = (registry.len(), vec![], vec![]);
         for &Candidate { ref live, finer, preserves_errors, terms_max, in_chain, .. } in &*round {
-            let cut = Cut { preserves_errors, ..Cut::new(declaration, &live.classes) };
+            let cut = Cut { preserves_errors, ..Cut::new(declaration, &live.classes, context.thresholds) };
             let start = registry.len();
             let level = self.polynomials.levels[finer].cut(live, cut, &mut registry)?;
             for id in start..registry.len() {

@@ -72,7 +72,8 @@ impl Polynomials {
         let long_gain = context.thresholds.shrink(LONG_GAIN);
         for preserves_errors in [false, true] {
             let mut registry = self.registry.clone();
-            let cut = Cut { preserves_errors, ..Cut::new(declaration, &live.classes) };
+            let cut =
+                Cut { preserves_errors, is_final: true, ..Cut::new(declaration, &live.classes, context.thresholds) };
             let level = finer.cut(live, cut, &mut registry)?;
             let mut terms_max = terms_max(&finer.residual, &level.residual, &registry, context);
             if has_shortcut {

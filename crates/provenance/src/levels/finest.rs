@@ -3,27 +3,28 @@
 //! It is made in two steps. A [`Draft`] has the term queries, which the caller may run together with others over the
 //! same tables. The draft then learns what they gave, and goes on to the coarser levels.
 //!
-//! The first cut is optimistic in two ways. It computes things for rows that a live condition might have kept from them,
-//! which may fail, and it trusts the estimates that a join does not multiply rows. If either goes wrong, the plan is cut
-//! again without that liberty.
+//! The first cut takes some [`Liberties`]. If one goes wrong, the plan is cut again without it.
 
-use algebra::{Plan, Source, Sources, Statistics, optimize, prune};
+use algebra::{Plan, Source, Sources, Statistics, join_keys, optimize, prune};
 use exact::{Code, Result};
 use language::{Action, Declaration};
 
 use super::committed::RollUp;
 use super::{Level, Polynomials};
 use crate::classes::{Classes, Line, acting_in, settable};
-use crate::clustering::Clustering;
+use crate::clustering::{Clustering, homes};
 use crate::footprint::Footprint;
 use crate::lift::lift;
 use crate::registry::Registry;
 use crate::sink::{CostContext, TermQuery, TermSink};
 use crate::split::Cut;
+use crate::unique::{UniqueKey, unique_keys};
 use crate::vary::introduce;
 
 /// No table of the finest terms has more than this many for each row that its query scans.
 const TERMS_A_ROW_MAX: u64 = 2;
+/// But a search may store a pair for each row that the whole query scans, and so many in any case.
+const PAIRS_MIN: u64 = 400_000;
 
 /// What is to be captured.
 #[derive(Clone, Copy)]
@@ -48,13 +49,28 @@ pub struct Size {
     pub bytes: u64,
 }
 
+/// In what ways a cut is optimistic.
+#[derive(Clone, Copy)]
+struct Liberties {
+    /// It computes things for rows that a live condition might have kept from them, which may fail.
+    computes_early: bool,
+    /// It hopes that a fixed search finds few pairs.
+    stores_pairs: bool,
+    /// It trusts the estimates that a join does not multiply rows.
+    joins: bool,
+}
+
+impl Liberties {
+    const ALL: Liberties = Liberties { computes_early: true, stores_pairs: true, joins: true };
+}
+
 /// The finest level, with its terms yet to be stored.
 pub struct Draft<'a> {
     subject: Subject<'a>,
     /// The plan with all that scenarios can do to it, as if it were a level finer than any.
     uncut: Level,
-    preserves_errors: bool,
-    keeps_tables_apart: bool,
+    liberties: Liberties,
+    pairs_max: u64,
     finest: Level,
     registry: Registry,
 }
@@ -66,14 +82,15 @@ impl<'a> Subject<'a> {
         let mut answers: Vec<(Plan, bool)> = vec![];
         loop {
             let mut unanswered = None;
-            let uncut = self.uncut(&mut |question| match answers.iter().find(|(asked, _)| *asked == question) {
-                Some((_, is_empty)) => *is_empty,
-                None => {
-                    unanswered.get_or_insert(question);
-                    false
-                }
-            })?;
-            let Some(question) = unanswered else { return Draft::new(self, uncut, false, false) };
+            let (uncut, unique) =
+                self.uncut(&mut |question| match answers.iter().find(|(asked, _)| *asked == question) {
+                    Some((_, is_empty)) => *is_empty,
+                    None => {
+                        unanswered.get_or_insert(question);
+                        false
+                    }
+                })?;
+            let Some(question) = unanswered else { return Draft::new(self, uncut, unique, Liberties::ALL) };
             let plan = optimize(question.clone(), self.tables)?;
             let clustering = Clustering::default();
             let repeats =
@@ -84,11 +101,12 @@ impl<'a> Subject<'a> {
 
     /// The draft that [`Subject::draft`] most likely gives, with nothing run.
     pub fn likely_draft(self) -> Result<Draft<'a>> {
-        Draft::new(self, self.uncut(&mut |_| true)?, false, false)
+        let (uncut, unique) = self.uncut(&mut |_| true)?;
+        Draft::new(self, uncut, unique, Liberties::ALL)
     }
 
-    /// The plan with its `Vary` operators. `is_empty` answers whether a query for repeated keys has no rows.
-    fn uncut(&self, is_empty: &mut dyn FnMut(Plan) -> bool) -> Result<Level> {
+    /// The plan with its `Vary` operators, and its unique keys. `is_empty` answers whether a query for repeated keys has no rows.
+    fn uncut(&self, is_empty: &mut dyn FnMut(Plan) -> bool) -> Result<(Level, Vec<UniqueKey>)> {
         // The optimiser drops tests for NULL that the data rules out, but a scenario may bring NULLs.
         let mut tables = self.tables.clone();
         for class in &self.declaration.classes {
@@ -100,29 +118,50 @@ impl<'a> Subject<'a> {
         let plan = prune(optimize(self.plan.clone(), &tables)?);
         let residual = prune(lift(prune(introduce(plan, self.declaration)?), self.tables, is_empty)?);
         let live = Footprint::of_classes(acting_in(&residual, self.declaration), self.declaration);
-        Ok(Level { live, bound: Footprint::default(), residual, finer: None, in_chain: true })
+        let unique = unique_keys(&residual, self.tables, self.declaration, is_empty)?;
+        Ok((Level { live, bound: Footprint::default(), residual, finer: None, in_chain: true }, unique))
     }
 }
 
 impl<'a> Draft<'a> {
-    fn new(subject: Subject<'a>, uncut: Level, preserves_errors: bool, keeps_tables_apart: bool) -> Result<Draft<'a>> {
+    fn new(subject: Subject<'a>, uncut: Level, unique: Vec<UniqueKey>, liberties: Liberties) -> Result<Draft<'a>> {
         let mut registry = Registry::new(subject.tables);
-        let cut = Cut { preserves_errors, keeps_tables_apart, ..Cut::new(subject.declaration, &uncut.live.classes) };
+        registry.unique = unique;
+        let cut = Cut {
+            preserves_errors: !liberties.computes_early,
+            keeps_tables_apart: !liberties.joins,
+            pairs_max: if liberties.stores_pairs {
+                registry.rows_scanned(&uncut.residual).max(subject.context.thresholds.shrink(PAIRS_MIN))
+            } else {
+                0
+            },
+            ..Cut::new(subject.declaration, &uncut.live.classes, subject.context.thresholds)
+        };
+        let pairs_max = cut.pairs_max;
         let finest = Level { in_chain: true, ..uncut.cut(&uncut.live, cut, &mut registry)? };
-        Ok(Draft { subject, uncut, preserves_errors, keeps_tables_apart, finest, registry })
+        Ok(Draft { subject, uncut, liberties, pairs_max, finest, registry })
     }
 
     /// The term queries, which read only tables. They are numbered from 0.
     pub fn queries(&self) -> Result<Vec<TermQuery>> {
         let Subject { declaration, context, .. } = self.subject;
         let query = |id| {
-            let query = self.registry.query(id, Some(&self.finest.residual), declaration, context)?;
+            let mut query = self.registry.query(id, Some(&self.finest.residual), declaration, context)?;
+            if !query.replicated {
+                let columns = &self.registry.get(id).columns;
+                query.clustering.homes = homes(id, columns, query.expected_terms, &self.finest.residual, context);
+            }
             let joins = query.plan.contains(&|node| matches!(node, Plan::Join { .. } | Plan::Series { .. }));
-            if self.keeps_tables_apart || !joins {
+            if !self.liberties.joins || !joins {
                 return Ok(query);
             }
+            let searches = |node: &Plan| {
+                matches!(node, Plan::Join { left, on, .. } if !join_keys(on, &left.columns()).1.is_empty())
+                    || matches!(node, Plan::Filter { input, .. } if matches!(**input, Plan::Join { .. }))
+            };
+            let pairs_max = if query.plan.contains(&searches) { self.pairs_max } else { 0 };
             Ok(TermQuery {
-                terms_max: self.registry.rows_scanned(&query.plan).saturating_mul(TERMS_A_ROW_MAX),
+                terms_max: self.registry.rows_scanned(&query.plan).saturating_mul(TERMS_A_ROW_MAX).max(pairs_max),
                 ..query
             })
         };
@@ -151,7 +190,12 @@ impl<'a> Draft<'a> {
         let alone = |line: &Line| {
             let live = Footprint::of_classes(always | &Classes::from([*line]), declaration);
             let mut registry = Registry::new(tables);
-            let level = self.uncut.cut(&live, Cut::new(declaration, &live.classes), &mut registry)?;
+            registry.unique.clone_from(&self.registry.unique);
+            let level = self.uncut.cut(
+                &live,
+                Cut::new(declaration, &live.classes, self.subject.context.thresholds),
+                &mut registry,
+            )?;
             Ok((*line, Size::of(&level, &registry)))
         };
         self.uncut.live.classes.difference(always).map(alone).collect()
@@ -186,17 +230,26 @@ impl<'a> Draft<'a> {
         sink: &mut impl TermSink,
     ) -> Result<Polynomials> {
         let stored = loop {
-            let Draft { subject, preserves_errors, keeps_tables_apart, .. } = self;
-            self = match stored {
+            let mut liberties = self.liberties;
+            match stored {
                 Ok(stored) => break stored,
-                Err(error) if error.code.may_depend_on_rows() && !preserves_errors => {
-                    Draft::new(subject, self.uncut, true, keeps_tables_apart)?
+                Err(ref error) if error.code.may_depend_on_rows() && liberties.computes_early => {
+                    liberties.computes_early = false
                 }
-                Err(error) if error.code == Code::DECLINED && !keeps_tables_apart => {
-                    Draft::new(subject, self.uncut, preserves_errors, true)?
+                Err(ref error) if error.code == Code::DECLINED && liberties.stores_pairs => {
+                    liberties.stores_pairs = false
                 }
+                Err(ref error) if error.code == Code::DECLINED && liberties.joins => liberties.joins = false,
                 Err(error) => return Err(error),
-            };
+            }
+            let tried = self.registry;
+            self = Draft::new(self.subject, self.uncut, tried.unique.clone(), liberties)?;
+            if self.registry == tried
+                && liberties.joins
+                && stored.as_ref().is_err_and(|error| error.code == Code::DECLINED)
+            {
+                continue;
+            }
             stored = store_each(self.queries()?, sink).await;
         };
         let rows = self.rows_worked_on();

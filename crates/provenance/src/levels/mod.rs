@@ -9,15 +9,14 @@ mod committed;
 mod demand;
 mod finest;
 
-use algebra::{Plan, optimize};
+use algebra::Plan;
 use exact::Result;
 use serde::{Deserialize, Serialize};
 
 pub use self::finest::{Draft, Size, Subject};
-use crate::apart::distinct_apart;
 use crate::footprint::Footprint;
-use crate::registry::{Registry, terms_in};
-use crate::split::Cut;
+use crate::registry::Registry;
+use crate::split::{Cut, settled};
 use crate::vary::bind_to_baseline;
 
 /// A level with no more terms is read in about the time that any request takes.
@@ -51,16 +50,13 @@ impl Level {
     /// The coarser level in which only this much is `live`. Its term queries are added to the registry.
     fn cut(&self, live: &Footprint, cut: Cut, registry: &mut Registry) -> Result<Level> {
         let (plan, bound) = bind_to_baseline(self.residual.clone(), live, cut.declaration)?;
-        // If no class is dropped, only splitting off the DISTINCT aggregates can shrink a level that is made from terms.
-        let drops_nothing = *live == self.live && terms_in(&plan).next().is_some();
-        let plan = if drops_nothing { distinct_apart(plan)? } else { plan };
         let residual = cut.split(plan, registry)?;
         Ok(Level { live: live.clone(), bound: bound.union(&self.bound), residual, finer: None, in_chain: false })
     }
 
     /// The same, with its joins ordered by what has been counted of its terms.
     fn optimized(self, registry: &Registry) -> Result<Level> {
-        Ok(Level { residual: optimize(self.residual, &registry.sources)?, ..self })
+        Ok(Level { residual: settled(self.residual, registry)?, ..self })
     }
 
     pub fn is_baseline(&self) -> bool {

@@ -17,6 +17,7 @@ use exact::{Aggregate, Column, Expr, Fold, Function, Result, Type, Value};
 
 use super::Splitter;
 use super::polynomial::{Monomial, Polynomial, combine, is_lossless_cast, is_piece_of, is_ring_operation};
+use super::quotients::Ranges;
 use super::region::Region;
 use crate::build::{choose, is_null, not, only_if, substituted};
 use crate::estimate::Estimates;
@@ -39,17 +40,18 @@ pub struct Distributed {
 }
 
 pub struct Distributor<'r, 's> {
-    region: &'r mut Region,
+    pub(super) region: &'r mut Region,
     part: usize,
-    splitter: &'r mut Splitter<'s>,
-    estimates: Estimates,
+    pub(super) splitter: &'r mut Splitter<'s>,
+    pub(super) estimates: Estimates,
+    pub(super) ranges: Ranges,
     distributed: Distributed,
     /// Integer expressions that the aggregate at hand evaluates only to see them overflow.
     guards: Vec<Expr>,
 }
 
 #[derive(PartialEq)]
-enum Kind {
+pub(super) enum Kind {
     Constant,
     Fixed,
     Mixed,
@@ -58,7 +60,9 @@ enum Kind {
 impl<'r, 's> Distributor<'r, 's> {
     pub fn new(region: &'r mut Region, part: usize, keys: BTreeSet<Column>, splitter: &'r mut Splitter<'s>) -> Self {
         let estimates = Estimates::of(&region.parts[part].plan, splitter.registry);
+        let ranges = Ranges::of(&region.clone().joined(), &splitter.registry.sources);
         Distributor {
+            ranges,
             region,
             part,
             splitter,
@@ -70,7 +74,11 @@ impl<'r, 's> Distributor<'r, 's> {
 
     pub fn distribute(&mut self, aggregates: &[(Column, Aggregate)], is_ungrouped: bool) -> Result<Distributed> {
         for (column, aggregate) in aggregates {
-            let mut result = self.result(aggregate)?;
+            let mut argument = self.respelled(&aggregate.argument)?;
+            if aggregate.fold != Fold::Sum || aggregate.distinct {
+                argument = argument.cast(aggregate.argument.ty())?;
+            }
+            let mut result = self.result(&Aggregate { argument, ..aggregate.clone() })?;
             if aggregate.fold == Fold::Count && is_ungrouped {
                 result = Expr::call(Function::Coalesce, vec![result, zero()])?;
             }
@@ -80,7 +88,10 @@ impl<'r, 's> Distributor<'r, 's> {
         Ok(std::mem::take(&mut self.distributed))
     }
 
-    fn result(&mut self, aggregate: &Aggregate) -> Result<Expr> {
+    pub(super) fn result(&mut self, aggregate: &Aggregate) -> Result<Expr> {
+        if let Some(result) = self.over_quotients(aggregate)? {
+            return Ok(result);
+        }
         let argument = &aggregate.argument;
         let over_terms = match (aggregate.fold, self.kind(argument)) {
             (_, Kind::Fixed) if !aggregate.distinct => aggregate.merge(self.coefficient(aggregate.clone())),
@@ -111,7 +122,7 @@ impl<'r, 's> Distributor<'r, 's> {
         Ok(choose(Expr::call(Function::Less, ends)?, Expr::null(result.ty()), result))
     }
 
-    fn kind(&self, expr: &Expr) -> Kind {
+    pub(super) fn kind(&self, expr: &Expr) -> Kind {
         let varies = |column| !self.distributed.keys.contains(&column) && self.region.owner(column) == Some(self.part);
         match expr.columns().into_iter().any(varies) {
             false => Kind::Constant,
@@ -121,18 +132,18 @@ impl<'r, 's> Distributor<'r, 's> {
     }
 
     /// Makes the expression constant within each term.
-    fn opaque(&mut self, expr: &Expr) -> Expr {
+    pub(super) fn opaque(&mut self, expr: &Expr) -> Expr {
         let mut expr = expr.clone();
         self.region.hoist(&mut expr, &self.distributed.keys, self.splitter);
         self.distributed.keys.extend(expr.columns());
         expr
     }
 
-    fn coefficient(&mut self, aggregate: Aggregate) -> Expr {
+    pub(super) fn coefficient(&mut self, aggregate: Aggregate) -> Expr {
         intern(&mut self.distributed.coefficients, aggregate, self.splitter)
     }
 
-    fn aggregate(&mut self, aggregate: Aggregate) -> Expr {
+    pub(super) fn aggregate(&mut self, aggregate: Aggregate) -> Expr {
         intern(&mut self.distributed.aggregates, aggregate, self.splitter)
     }
 
@@ -245,7 +256,7 @@ impl<'r, 's> Distributor<'r, 's> {
             (Kind::Mixed, Expr::Call { args, .. }) if is_ring_operation(expr) => args,
             _ => return Ok(Polynomial::constant(self.opaque(expr))),
         };
-        if expr.ty().is_integer() && expr.call_can_fail() && !is_guarded {
+        if expr.ty().is_integer() && expr.call_can_fail() && !is_guarded && !self.ranges.is_safe(expr) {
             if !self.is_monotone(expr) {
                 return Ok(Polynomial::constant(self.opaque(expr)));
             }
@@ -340,6 +351,6 @@ fn zero() -> Expr {
     Expr::Literal(Value::Int(0), Type::Int8)
 }
 
-fn is_condition(index: usize, case_args: &[Expr]) -> bool {
+pub(super) fn is_condition(index: usize, case_args: &[Expr]) -> bool {
     index.is_multiple_of(2) && index + 1 < case_args.len()
 }

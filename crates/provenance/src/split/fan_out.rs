@@ -25,7 +25,7 @@ impl Splitter<'_> {
         let outgrows = |rows: f64| self.cut.keeps_tables_apart || self.rows(plan) > rows;
         match plan {
             Plan::Join { kind: JoinKind::Semi | JoinKind::Anti | JoinKind::Mark(_), left, .. } => self.is_product(left),
-            Plan::Join { .. } | Plan::Series { .. } if self.multiplies_rows(plan) => true,
+            Plan::Join { .. } | Plan::Series { .. } if self.multiplies_rows(plan) && !self.is_search(plan) => true,
             Plan::Aggregate { input, .. } | Plan::Limit { input, .. } => {
                 outgrows(self.registry.rows_scanned(plan) as f64) && self.is_product(input)
             }
@@ -39,7 +39,7 @@ impl Splitter<'_> {
         self.cut.keeps_tables_apart || self.rows(plan) > FAN_OUT_MAX * apart
     }
 
-    fn rows(&self, plan: &Plan) -> f64 {
+    pub(super) fn rows(&self, plan: &Plan) -> f64 {
         estimate_rows(plan, &self.registry.sources)
     }
 }
@@ -80,7 +80,7 @@ impl Region {
     }
 
     /// The parts that these columns are computed from.
-    fn parts_behind(&self, mut columns: BTreeSet<Column>) -> BTreeSet<usize> {
+    pub(super) fn parts_behind(&self, mut columns: BTreeSet<Column>) -> BTreeSet<usize> {
         for step in self.steps.iter().rev() {
             if step.action.defines().iter().any(|column| columns.contains(column)) {
                 columns.extend(step.action.reads());

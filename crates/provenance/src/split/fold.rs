@@ -5,13 +5,15 @@
 
 use std::collections::BTreeSet;
 
-use algebra::Plan;
+use algebra::{Fresh, Plan};
 use exact::{Aggregate, Column, Expr, Fold, Result};
 
 use super::Splitter;
 use super::distribute::Distributor;
 use super::region::{Action, Nature, Region};
 use crate::build::{name, renamed, substituted};
+use crate::clustering::CACHED_GROUPS_MAX;
+use crate::estimate::Estimates;
 
 /// The largest expression, in nodes, into which further columns' definitions are copied.
 const MAX_INLINED_NODES: usize = 200;
@@ -26,14 +28,12 @@ impl Region {
         splitter: &mut Splitter,
     ) -> Result<Plan> {
         let columns = keys.iter().copied().chain(aggregates.iter().map(|(column, _)| *column)).collect();
-        aggregates.iter_mut().for_each(|(_, aggregate)| self.inline(&mut aggregate.argument));
-        let arguments = aggregates.iter().flat_map(|(_, aggregate)| aggregate.argument.columns());
-        self.drop_unread(keys.iter().copied().chain(arguments).collect());
-        let mut term_keys = self.term_keys(&keys, splitter);
+        let mut term_keys = self.prepare(&keys, &mut aggregates, splitter);
 
         let largest = self.largest(splitter);
         let mut results = vec![];
-        if self.may_fold(largest, &term_keys, splitter)
+        if !self.only_merges(splitter)
+            && self.may_fold(largest, &term_keys, splitter)
             && aggregates.iter().all(|(_, aggregate)| is_distributive(aggregate))
         {
             let mut distributor = Distributor::new(&mut self, largest, term_keys.clone(), splitter);
@@ -62,8 +62,27 @@ impl Region {
         Ok(self.finish(splitter)?.keep(columns))
     }
 
+    /// Moves the work that only the aggregates need into their arguments, and gives the keys that the rest needs.
+    pub fn prepare(
+        &mut self,
+        keys: &[Column],
+        aggregates: &mut [(Column, Aggregate)],
+        splitter: &mut Splitter,
+    ) -> BTreeSet<Column> {
+        aggregates.iter_mut().for_each(|(_, aggregate)| self.inline(&mut aggregate.argument));
+        let arguments = aggregates.iter().flat_map(|(_, aggregate)| aggregate.argument.columns());
+        self.drop_unread(keys.iter().copied().chain(arguments).collect());
+        self.term_keys(keys, splitter)
+    }
+
+    /// About how many terms a part would fold into by its share of these keys.
+    pub fn expected_terms(&self, part: usize, keys: &BTreeSet<Column>, splitter: &Splitter) -> f64 {
+        let plan = &self.parts[part].plan;
+        Estimates::of(plan, splitter.registry).combinations(self.own_keys(part, keys)).min(splitter.rows(plan))
+    }
+
     /// Writes out the live columns that an expression reads, so that its fixed factors can be seen.
-    fn inline(&self, expr: &mut Expr) {
+    pub fn inline(&self, expr: &mut Expr) {
         for step in self.steps.iter().rev() {
             if let Action::Extend(column, value) = &step.action {
                 let inlined = substituted(expr, &(*column).into(), value);
@@ -97,8 +116,21 @@ impl Region {
         keys
     }
 
-    fn own_keys(&self, part: usize, keys: &BTreeSet<Column>) -> BTreeSet<Column> {
+    pub fn own_keys(&self, part: usize, keys: &BTreeSet<Column>) -> BTreeSet<Column> {
         self.parts[part].plan.columns().into_iter().filter(|column| keys.contains(column)).collect()
+    }
+
+    /// Whether it is just a union of a few groups that have been added up already.
+    fn only_merges(&self, splitter: &Splitter) -> bool {
+        fn is_added_up(plan: &Plan) -> bool {
+            match plan {
+                Plan::Keep { input, .. } | Plan::Extend { input, .. } => is_added_up(input),
+                _ => matches!(plan, Plan::Aggregate { .. } | Plan::Scan { source: algebra::Source::Terms(_), .. }),
+            }
+        }
+        let ([part], []) = (&self.parts[..], &self.steps[..]) else { return false };
+        let is_few = |input: &Plan| splitter.rows(input) <= CACHED_GROUPS_MAX as f64;
+        matches!(&part.plan, Plan::Union { inputs, .. } if inputs.iter().all(|input| is_added_up(input) && is_few(input)))
     }
 
     fn may_fold(&self, part: usize, keys: &BTreeSet<Column>, splitter: &Splitter) -> bool {
@@ -134,24 +166,29 @@ impl Region {
 }
 
 /// Whether a count of rows can stand in for adding the argument up that often.
-fn is_distributive(aggregate: &Aggregate) -> bool {
+pub fn is_distributive(aggregate: &Aggregate) -> bool {
     aggregate.fold != Fold::Sum || aggregate.distinct || aggregate.ty.is_number()
 }
 
 /// Terms over a union, as the union of the terms over each branch.
 fn by_branch(terms: &Plan, splitter: &mut Splitter) -> Result<Plan> {
+    let copies = for_each_branch(terms, &mut splitter.fresh).into_iter();
+    let inputs = copies.map(|copy| splitter.separate(copy)).collect::<Result<_>>()?;
+    Ok(Plan::Union { inputs, columns: terms.columns() })
+}
+
+/// For a plan that rests on a union, a copy over each of its branches.
+pub fn for_each_branch(plan: &Plan, fresh: &mut Fresh) -> Vec<Plan> {
     fn union_in(plan: &mut Plan) -> &mut Plan {
         if matches!(plan, Plan::Union { .. }) { plan } else { union_in(plan.inputs_mut().remove(0)) }
     }
-    let Plan::Union { inputs: branches, columns } = union_in(&mut terms.clone()).take() else {
+    let Plan::Union { inputs: branches, columns } = union_in(&mut plan.clone()).take() else {
         unreachable!("an open part rests on a union")
     };
-    let mut inputs = vec![];
-    for branch in branches {
-        let mut copy = terms.clone();
+    let over = |branch| {
+        let mut copy = plan.clone();
         *union_in(&mut copy) = renamed(branch, &columns);
-        let copy = copy.renumbered(&mut splitter.fresh);
-        inputs.push(splitter.separate(copy)?);
-    }
-    Ok(Plan::Union { inputs, columns: terms.columns() })
+        copy.renumbered(fresh)
+    };
+    branches.into_iter().map(over).collect()
 }

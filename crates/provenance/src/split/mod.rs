@@ -8,22 +8,35 @@
 //! The polynomial stays *factorised*: a join that would multiply rows is not made in advance, even if it could be. Its
 //! sides are stored apart, and its key stays in each term as that term's condition (`fan_out`).
 //!
+//! Further rules remove what would keep terms apart, or have a scenario repeat fixed work: a division by a constant
+//! (`quotients`, `places`), an inner aggregate or window (`inner`, `alike`), aggregates that need different keys (`apart`), a join
+//! that searches (`pairs`), and the copies of a `WITH` query (`share`).
+//!
 //! Doing fixed work early means doing it for rows that a live condition might have kept from it, and `x / y` may fail
 //! on those. A cut that fails in this way is made again so that it *preserves errors*: nothing that can fail overtakes
 //! anything live.
 
+mod alike;
+mod apart;
+mod dependencies;
 mod distribute;
 mod fan_out;
 mod fold;
+mod inner;
+mod linear;
 mod narrow;
+mod pairs;
+mod places;
 mod polynomial;
+mod quotients;
 mod reduce;
 mod region;
+mod share;
 mod twins;
 
 use std::collections::BTreeSet;
 
-use algebra::{Fresh, Plan, Source, optimize, prune};
+use algebra::{Fresh, Plan, Source, Thresholds, optimize, prune};
 use exact::{Column, Expr, Result};
 use language::Declaration;
 
@@ -43,16 +56,29 @@ pub struct Cut<'a> {
     pub preserves_errors: bool,
     /// Whether no join at all is made in advance, since the estimates have proved wrong.
     pub keeps_tables_apart: bool,
+    /// How many pairs of a fixed search the caller is ready to store (`pairs`).
+    pub pairs_max: u64,
+    /// Whether no scenario will recompute the terms, so that only live classes can insert rows.
+    pub is_final: bool,
+    pub thresholds: Thresholds,
 }
 
 impl<'a> Cut<'a> {
-    pub fn new(declaration: &'a Declaration, live: &'a Classes) -> Cut<'a> {
-        Cut { declaration, live, preserves_errors: false, keeps_tables_apart: false }
+    pub fn new(declaration: &'a Declaration, live: &'a Classes, thresholds: Thresholds) -> Cut<'a> {
+        Cut {
+            declaration,
+            live,
+            preserves_errors: false,
+            keeps_tables_apart: false,
+            pairs_max: 0,
+            is_final: false,
+            thresholds,
+        }
     }
 
     /// Adds the plan's term queries to the registry, and returns its residual.
     pub fn split(self, plan: Plan, registry: &mut Registry) -> Result<Plan> {
-        let plan = optimize(plan, &registry.sources)?;
+        let plan = optimize(quotients::as_products(plan, &registry.sources)?, &registry.sources)?;
         let first = registry.len();
         let mut splitter = Splitter::new(self, &plan, registry, false);
         let factorised = splitter.split(plan.clone())?;
@@ -70,6 +96,13 @@ impl<'a> Cut<'a> {
     }
 }
 
+/// The residual as it is best run, now that its terms have been counted and their ranges are known.
+pub fn settled(residual: Plan, registry: &Registry) -> Result<Plan> {
+    let mut residual = optimize(quotients::as_products(residual, &registry.sources)?, &registry.sources)?;
+    share::share(&mut residual, registry.len(), registry);
+    Ok(residual)
+}
+
 struct Splitter<'a> {
     cut: Cut<'a>,
     /// Whether the plan still reads tables. If so, the rows that no declared scenario can bring into the result have yet
@@ -79,6 +112,8 @@ struct Splitter<'a> {
     multiplies: bool,
     /// Whether such a join has been met.
     could_multiply: bool,
+    /// The columns of the likenesses that have been made, which are not taken apart again.
+    likenesses: BTreeSet<Column>,
     fresh: Fresh,
     /// The first table of terms that this cut adds. It and the later ones are not cut again.
     first: u32,
@@ -89,14 +124,24 @@ impl<'a> Splitter<'a> {
     fn new(cut: Cut<'a>, plan: &Plan, registry: &'a mut Registry, multiplies: bool) -> Splitter<'a> {
         let is_finest = terms_in(plan).next().is_none();
         let fresh = Fresh::after([plan]);
-        Splitter { cut, is_finest, multiplies, could_multiply: false, fresh, first: registry.len(), registry }
+        Splitter {
+            cut,
+            is_finest,
+            multiplies,
+            could_multiply: false,
+            likenesses: BTreeSet::new(),
+            fresh,
+            first: registry.len(),
+            registry,
+        }
     }
 
     fn split(&mut self, plan: Plan) -> Result<Plan> {
         let columns = plan.columns();
         let separated = prune(self.separate(plan)?.keep(columns.clone()));
         let reduced = self.reduce(separated)?;
-        self.store_fixed(reduced, &columns.into_iter().collect(), true)
+        let residual = self.store_fixed(reduced, &columns.into_iter().collect(), true)?;
+        share::share_terms(residual, self.first, self.registry, self.cut.declaration)
     }
 
     /// Whether the plan can be stored as it is: no live class acts in it, and it is no product.
@@ -114,12 +159,13 @@ impl<'a> Splitter<'a> {
     fn separate(&mut self, plan: Plan) -> Result<Plan> {
         match plan {
             _ if self.is_fixed(&plan) => Ok(plan),
-            Plan::Aggregate { input, keys, aggregates, additive } => {
-                Region::of(*input, self)?.aggregate(keys, aggregates, additive, self)
+            Plan::Aggregate { input, keys, aggregates, additive: false } => self.in_families(*input, keys, aggregates),
+            Plan::Aggregate { input, keys, aggregates, additive: true } => {
+                Region::of(*input, true, self)?.aggregate(keys, aggregates, true, self)
             }
             _ if Region::spans(&plan) => {
                 let columns = plan.columns();
-                Ok(Region::of(plan, self)?.assemble(self)?.keep(columns))
+                Ok(Region::of(plan, false, self)?.assemble(self)?.keep(columns))
             }
             _ => plan.map_inputs(|input| {
                 let columns = input.columns();

@@ -1,7 +1,7 @@
 //! Pruning to the declaration.
 //!
 //! With `seconds >= $min` and `$min BETWEEN 1 AND 30`, no scenario lets in a call of 0 seconds, so it is not stored;
-//! and none tells 31 seconds from 3,000, so those are one term. Nor can a parameter that is a date tell the
+//! and none tells 31 seconds from 3,000, so those are one term. Nor can a live date tell the
 //! hours of one day apart.
 //!
 //! A domain admits every value that is equal to a listed one: 30 days for 1 month, and 1.50 for 1.5. So the listed
@@ -48,10 +48,11 @@ impl Region {
         self.steps.extend(pruning);
     }
 
-    /// A comparison of a fixed value with parameters, as one whose fixed side takes only values that can differ in
+    /// A comparison of a fixed value with parameters or dates, as one whose fixed side takes only values that can differ in
     /// their outcome.
     pub fn narrowed(&self, expr: &Expr, splitter: &Splitter) -> Option<Expr> {
-        let (function, fixed, bound) = comparison(expr)?;
+        let is_fixed_time = |side: &Expr| side.ty() == Type::Timestamp && self.home_of(side, splitter).is_some();
+        let (function, fixed, bound) = comparison(expr).or_else(|| comparison_of(expr, is_fixed_time))?;
         self.home_of(fixed, splitter)?;
         if let Some(Ok(whole)) = in_whole_units(&function, fixed, bound) {
             return Some(self.narrowed(&whole, splitter).unwrap_or(whole));
@@ -99,6 +100,11 @@ fn in_whole_units(function: &Function, value: &Expr, bound: &Expr) -> Option<Res
 
 /// A comparison of something that reads columns with something that reads none, turned so that they are in this order.
 fn comparison(expr: &Expr) -> Option<(Function, &Expr, &Expr)> {
+    comparison_of(expr, |side| !side.columns().is_empty())
+}
+
+/// A comparison of which just one side is `wanted`, turned so that that comes first.
+fn comparison_of(expr: &Expr, wanted: impl Fn(&Expr) -> bool) -> Option<(Function, &Expr, &Expr)> {
     let Expr::Call { function, args, .. } = expr else { return None };
     let turned = match function {
         Function::Equal | Function::NotEqual => function.clone(),
@@ -108,7 +114,7 @@ fn comparison(expr: &Expr) -> Option<(Function, &Expr, &Expr)> {
         Function::GreaterOrEqual => Function::LessOrEqual,
         _ => return None,
     };
-    match (args[0].columns().is_empty(), args[1].columns().is_empty()) {
+    match (!wanted(&args[0]), !wanted(&args[1])) {
         (false, true) => Some((function.clone(), &args[0], &args[1])),
         (true, false) => Some((turned, &args[1], &args[0])),
         _ => None,

@@ -89,7 +89,22 @@ pub fn combine(function: Function, a: Option<Expr>, b: Option<Expr>) -> Result<O
     }
 }
 
-fn exact(number: Expr) -> Result<Expr> {
+/// The factors of a product of `numeric`s, down to those that are to stay `whole`.
+pub fn factors<'e>(expr: &'e Expr, whole: &impl Fn(&Expr) -> bool) -> Vec<&'e Expr> {
+    match expr {
+        Expr::Call { function: Function::Multiply, args, ty } if ty.is_numeric() && !whole(expr) => {
+            args.iter().flat_map(|arg| factors(arg, whole)).collect()
+        }
+        _ => vec![expr],
+    }
+}
+
+/// None for no factors.
+pub fn product<'e>(factors: impl IntoIterator<Item = &'e Expr>) -> Result<Option<Expr>> {
+    factors.into_iter().try_fold(None, |product, factor| combine(Function::Multiply, product, Some(factor.clone())))
+}
+
+pub fn exact(number: Expr) -> Result<Expr> {
     let ty = number.ty().as_numeric();
     number.cast(ty)
 }

@@ -8,7 +8,7 @@
 use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
 
-use algebra::{JoinKind, Plan, Vary, Window, estimate_rows};
+use algebra::{JoinKind, Plan, Vary, estimate_rows};
 use exact::{Column, Expr, Function, Result, Type, Value};
 
 use super::Splitter;
@@ -27,6 +27,7 @@ pub enum Nature {
     Done,
 }
 
+#[derive(Clone)]
 pub struct Part {
     pub plan: Plan,
     pub nature: Nature,
@@ -34,6 +35,7 @@ pub struct Part {
     leaves: Vec<usize>,
 }
 
+#[derive(Clone)]
 pub enum Action {
     Filter(Expr),
     /// A filter that later ones imply. It is worth running only if it keeps rows from being stored.
@@ -48,13 +50,14 @@ pub enum Action {
     },
 }
 
+#[derive(Clone)]
 pub struct Step {
     pub action: Action,
     /// The leaves that lay below it. It goes to the part of the first, should it read no column.
     pub below: Range<usize>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Region {
     pub parts: Vec<Part>,
     pub steps: Vec<Step>,
@@ -69,7 +72,7 @@ impl Action {
         }
     }
 
-    fn exprs(&self) -> &[Expr] {
+    pub fn exprs(&self) -> &[Expr] {
         match self {
             Action::Filter(expr) | Action::Prune(expr) | Action::Extend(_, expr) => std::slice::from_ref(expr),
             Action::Attach { on, .. } => on,
@@ -127,10 +130,10 @@ impl Region {
         }
     }
 
-    /// The region at the top of a plan, with all its fixed work done in its parts.
-    pub fn of(plan: Plan, splitter: &mut Splitter) -> Result<Region> {
+    /// The region at the top of a plan, with all its fixed work done in its parts. Its rows may be `to_fold`.
+    pub fn of(plan: Plan, to_fold: bool, splitter: &mut Splitter) -> Result<Region> {
         let mut region = Region::default();
-        region.flatten(plan, splitter)?;
+        region.flatten(plan, to_fold, splitter)?;
         if splitter.is_finest {
             region.open_null_tests();
         }
@@ -138,20 +141,17 @@ impl Region {
         if splitter.is_finest || region.parts.iter().any(Part::has_fixed_groups) {
             region.add_pruning(splitter.cut.declaration);
         }
-        while region.run_fixed_steps(splitter) || region.run_multiplying_join(splitter) {}
+        while region.run_fixed_steps(splitter) || region.run_search(splitter) || region.run_multiplying_join(splitter) {
+        }
         region.steps.retain(|step| !matches!(step.action, Action::Prune(_)));
         Ok(region)
     }
 
-    fn flatten(&mut self, plan: Plan, splitter: &mut Splitter) -> Result<()> {
+    fn flatten(&mut self, mut plan: Plan, to_fold: bool, splitter: &mut Splitter) -> Result<()> {
         let home = self.parts.len();
         let is_fixed = splitter.is_fixed(&plan);
-        if let (false, Plan::Window { input, window }) = (is_fixed, &plan)
-            && let Some((plan, actions)) = Region::under_window(input, window, splitter)?
-        {
-            self.parts.push(Part { plan, nature: Nature::Fixed, leaves: vec![home] });
-            self.steps.extend(actions.into_iter().map(|action| Step { action, below: home..home + 1 }));
-            return Ok(());
+        if !is_fixed && let Some(opened) = splitter.opened(&mut plan, to_fold)? {
+            return self.flatten(opened, to_fold, splitter);
         }
         if is_fixed || !Region::spans(&plan) {
             let nature = match plan {
@@ -162,7 +162,7 @@ impl Region {
             self.parts.push(Part { plan, nature, leaves: vec![home] });
             return Ok(());
         }
-        let (inputs, actions): (Vec<Box<Plan>>, Vec<Action>) = match plan {
+        let (inputs, mut actions): (Vec<Box<Plan>>, Vec<Action>) = match plan {
             Plan::Keep { input, .. } => (vec![input], vec![]),
             Plan::Filter { input, conditions } => (vec![input], conditions.into_iter().map(Action::Filter).collect()),
             Plan::Extend { input, column, value } => (vec![input], vec![Action::Extend(column, value)]),
@@ -173,27 +173,15 @@ impl Region {
             Plan::Join { kind, left, right, on } => (vec![left], vec![Action::Attach { kind, right: *right, on }]),
             _ => unreachable!("the plan spans a region"),
         };
-        inputs.into_iter().try_for_each(|input| self.flatten(*input, splitter))?;
+        inputs.into_iter().try_for_each(|input| self.flatten(*input, to_fold, splitter))?;
+        if let ([Action::Attach { kind: JoinKind::Left, right, on }], true) = (&actions[..], to_fold)
+            && let Some(steps) = self.like_partners(right, on, splitter)?
+        {
+            actions = steps;
+        }
         let below = home..self.parts.len();
         self.steps.extend(actions.into_iter().map(|action| Step { action, below: below.clone() }));
         Ok(())
-    }
-
-    /// A window that can be computed in advance, and the live actions that were below it. That takes actions which
-    /// neither add nor drop rows nor fail, and whose columns the window does not read.
-    fn under_window(input: &Plan, window: &Window, splitter: &mut Splitter) -> Result<Option<(Plan, Vec<Action>)>> {
-        let Region { mut parts, steps } = Region::of(input.clone(), splitter)?;
-        let commutes = |step: &Step| match &step.action {
-            Action::Vary(vary) => !vary.deletes,
-            Action::Extend(_, value) => !value.can_fail(),
-            _ => false,
-        };
-        let [Part { plan, nature: Nature::Fixed, .. }] = &mut parts[..] else { return Ok(None) };
-        let columns: BTreeSet<Column> = plan.columns().into_iter().collect();
-        let windowed = plan.take().window(window.clone());
-        let is_fixed =
-            steps.iter().all(commutes) && windowed.reads().is_subset(&columns) && splitter.is_fixed(&windowed);
-        Ok(is_fixed.then(|| (windowed, steps.into_iter().map(|step| step.action).collect())))
     }
 
     /// `(CASE WHEN c THEN x END) IS NULL` needs to know of `x` only whether it is NULL.
@@ -296,7 +284,7 @@ impl Region {
     }
 
     /// Makes one part of several.
-    fn join(&mut self, mut owners: BTreeSet<usize>) -> &mut Part {
+    pub fn join(&mut self, mut owners: BTreeSet<usize>) -> &mut Part {
         let first = owners.pop_first().expect("a region has a part");
         for other in owners.into_iter().rev() {
             let other = self.parts.remove(other);
@@ -376,24 +364,31 @@ impl Region {
         for part in self.parts.iter_mut().filter(|part| matches!(part.nature, Nature::Open | Nature::Live)) {
             part.plan = separate_leaf(part.plan.take(), splitter)?;
         }
-        for mut step in std::mem::take(&mut self.steps) {
+        for step in &mut self.steps {
             if let Action::Attach { kind, right, on } = &mut step.action {
                 *right = match kind {
                     JoinKind::Left => splitter.separate(right.take())?,
                     _ => {
                         let compared: BTreeSet<Column> = on.iter().flat_map(Expr::columns).collect();
                         let keys = right.columns().into_iter().filter(|column| compared.contains(column)).collect();
-                        Region::of(right.take(), splitter)?.without_repeats(keys, splitter)?
+                        Region::of(right.take(), true, splitter)?.without_repeats(keys, splitter)?
                     }
                 };
             }
+        }
+        Ok(self.joined())
+    }
+
+    /// The plan that the parts and the steps make up.
+    pub fn joined(mut self) -> Plan {
+        for step in std::mem::take(&mut self.steps) {
             let awaited = self.awaited(&step);
             if !awaited.is_empty() {
                 self.join(awaited);
             }
             self.run(step);
         }
-        Ok(self.join((0..self.parts.len()).collect()).plan.take())
+        self.join((0..self.parts.len()).collect()).plan.take()
     }
 }
 
@@ -403,7 +398,7 @@ fn separate_leaf(plan: Plan, splitter: &mut Splitter) -> Result<Plan> {
 }
 
 /// The column in which the top of the plan has already computed the expression.
-fn computed(plan: &Plan, expr: &Expr) -> Option<Column> {
+pub fn computed(plan: &Plan, expr: &Expr) -> Option<Column> {
     let Plan::Extend { input, column, value } = plan else { return None };
     if value == expr { Some(*column) } else { computed(input, expr) }
 }

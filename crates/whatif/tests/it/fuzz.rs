@@ -44,6 +44,11 @@ fn wide_scenarios_on_one_node() {
 }
 
 #[test]
+fn totals_over_bills_on_one_node() {
+    agrees_with_postgresql(1, 4, 4000..4150, Shapes { bills: true, ..Shapes::default() });
+}
+
+#[test]
 fn wide_changes_on_one_node() {
     agrees_with_postgresql(1, 2, 3150..3200, Shapes { wide: true, with_changes: true, ..Shapes::default() });
 }
