@@ -42,6 +42,11 @@ impl Lookup {
         side.columns.push((found, Vector::booleans(BooleanBuffer::collect_bool(side.rows, |row| row < absent), None)));
         Lookup { keys, finder: Finder::ByIndex { index, absent: absent as u32 }, side }
     }
+
+    /// For rows that have their partner's `place` in a column already.
+    pub(super) fn at(place: Column, side: Side) -> Lookup {
+        Lookup { keys: vec![place.into()], finder: Finder::ByNumber, side: side.padded() }
+    }
 }
 
 /// From a row's keys to its partner's place.

@@ -3,6 +3,7 @@
 //! | The right side | The join |
 //! |---|---|
 //! | has at most one partner for a row, or any one will do | a [`lookup`] within the left side's chain |
+//! | has several, among which inequalities choose | a search in its sorted [`bands`] |
 //! | has several | DataFusion's hash join, or its nested loop if there is no key |
 //! | does not fit in memory | DataFusion's sort-merge join, which spills |
 //!
@@ -10,6 +11,7 @@
 //! as [`RowTest`]s. Where the left side is much the smaller, as it often is beside a subquery, that is read first of all,
 //! and its keys go down to the right side's scan.
 
+mod bands;
 mod lookup;
 mod operators;
 mod side;
@@ -21,6 +23,7 @@ use algebra::{JoinKey, JoinKind, Plan, join_keys};
 use exact::{Column, Expr, Function, Result, Type};
 use keys::index::Index;
 
+use self::bands::Bands;
 use self::lookup::Lookup;
 pub(crate) use self::lookup::{Finder, Links};
 use self::operators::{Method, in_turn};
@@ -138,6 +141,12 @@ impl Lowering<'_> {
         if join.can_look_up(&index) {
             self.reservations.push(memory);
             return self.join_by_lookup(join, probe, side, index);
+        }
+        if let Some(bands) = Bands::new(&join, &side, &index, &right_keys)
+            && memory.try_grow(bands.size_bytes()).is_ok()
+        {
+            self.reservations.push(memory);
+            return Ok(self.join_by_bands(join, probe, side, bands));
         }
         let method = if join.keys.is_empty() { Method::NestedLoop } else { Method::Hash };
         self.join_by(method, &join, probe, side.handed_over(memory)?, &right_keys)
