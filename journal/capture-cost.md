@@ -2,6 +2,7 @@
 
 This was measured in [version 0.3](version-0.3.md). Its budget for levels, its borrowed level and its estimates for corrections were not carried over: the
 budget dropped everyday levels, a borrowed level makes a scenario a rerun, and the corrections were about to be replaced. The totals below include them.
+Nor was its rule to borrow variables unless they fold 256 times: a statement that ranges cannot prove safe would then read the table.
 
 **The problem.** In 1,000 cases of the cost fuzzer, 49 captures took over ten times their query, the worst 28 times, and 39 of 3,531
 scenarios were slower than a rerun. We profiled all 49 captures, and read the plans of the slow scenarios.

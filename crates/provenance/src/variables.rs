@@ -23,8 +23,6 @@ use crate::vary::{Row, fresh_row, over, positions, scan};
 
 /// By how much variables must be fewer than the rows that they are found from, to be worth storing.
 const FOLDING_GAIN: u64 = 4;
-/// Likewise where no class has a scope or a domain, so that ranges prove most statements safe without reading any.
-const SELDOM_READ_GAIN: u64 = 256;
 /// Variables with no more values than this are stored even if they do not fold.
 const FEW_VALUES: u64 = 400_000;
 /// A query that keeps less than one in so many of a table's rows may skip most of its files, and so must its capture.
@@ -171,8 +169,7 @@ impl<'a> VariablesDraft<'a> {
             let rows = tables.get(&source).map_or(0, |statistics| statistics.rows);
             let count = variables.registry.statistics(id).rows;
             let values = rows.saturating_mul(variables.tables[id as usize].1.len() as u64);
-            let gain = if classes().any(|(_, class)| is_limited(class)) { FOLDING_GAIN } else { SELDOM_READ_GAIN };
-            let folds = count <= context.merge_limit_terms.min(rows / gain);
+            let folds = count <= context.merge_limit_terms.min(rows / FOLDING_GAIN);
             let is_skipped = terms.rows_kept(&table.name) < rows / KEPT_ONE_IN_MIN;
             let is_cheap = values <= context.thresholds.shrink(FEW_VALUES) || (folds && !is_skipped);
             // A scope that fails on some row must fail the capture, and not the scenarios.

@@ -18,14 +18,6 @@ enum Unsteady {
 
 type Columns = BTreeMap<Column, Unsteady>;
 
-impl Plan {
-    /// Whether all computations of it give the very same rows.
-    pub fn is_repeatable(&self) -> bool {
-        !self.contains(&|node| matches!(node, Plan::Limit { .. }))
-            && unsteady_columns(self).is_some_and(|columns| columns.is_empty())
-    }
-}
-
 /// Whether all computations of the plan give the same rows, as far as these conditions can tell.
 pub(super) fn copies_agree(plan: &Plan, conditions: &[Expr]) -> bool {
     unsteady_columns(plan).is_some_and(|columns| are_steady(conditions, &columns))

@@ -90,7 +90,8 @@ impl<'a> Runner<'a> {
         inputs: &Inputs,
         rows_max: u64,
     ) -> Result<(Kept, usize)> {
-        let output = Output { plan, layout: Layout::default(), replicated: true, rows_max, may_subsume: false };
+        let output =
+            Output { plan, layout: Layout::default(), homes: vec![], replicated: true, rows_max, may_subsume: false };
         let is_lasting = |error: &Error| {
             error.code.may_depend_on_rows() || [Code::DECLINED, Code::OUT_OF_MEMORY].contains(&error.code)
         };

@@ -15,6 +15,7 @@ use super::polynomial::{factors, product};
 use super::quotients::Ranges;
 use super::region::{Action, Nature, Region};
 use crate::build::{name, only_if, same};
+use crate::repeatable::is_repeatable;
 use crate::unique::plain;
 
 /// By how much likenesses must be fewer than rows, to be worth a second table of terms and a join.
@@ -159,7 +160,7 @@ impl Region {
             || likeness.iter().any(|column| column.ty.has_synonyms())
             || splitter.dependencies(&rows).is_key(&likeness)
             || rows.columns().iter().any(|column| splitter.likenesses.contains(column))
-            || !rows.is_repeatable()
+            || !is_repeatable(&rows)
             || self.expected_terms(part, &read, splitter) * gain > splitter.rows(&rows)
         {
             return None;

@@ -14,6 +14,7 @@ use super::distribute::Distributor;
 use super::fold::is_distributive;
 use super::region::{Action, Nature, Region};
 use crate::estimate::Estimates;
+use crate::repeatable::is_repeatable;
 
 /// Fewer terms are read in less time than a further aggregate takes.
 const TERMS_MIN: u64 = 20_000;
@@ -56,7 +57,7 @@ impl Splitter<'_> {
         let gain = APART_GAIN * weight;
         if !(2..=AGGREGATES_MAX).contains(&aggregates.len())
             || (self.registry.rows_scanned(input) as f64) < terms_min
-            || !input.is_repeatable()
+            || !is_repeatable(input)
         {
             return Ok(None);
         }

@@ -17,6 +17,9 @@ use super::distribute::Distributor;
 use super::fold::is_distributive;
 use super::region::{Action, Nature, Region};
 
+/// Fewer rows are not worth a residual that looks less like its query.
+const ROWS_MIN: u64 = 1000;
+
 impl Splitter<'_> {
     /// The rows of a live aggregate or window, from a plan that spans a region. They may be `to_fold` there.
     pub(super) fn opened(&mut self, plan: &mut Plan, to_fold: bool) -> Result<Option<Plan>> {
@@ -72,6 +75,9 @@ impl Region {
         aggregates: &[(Column, Aggregate)],
         splitter: &mut Splitter,
     ) -> Result<Option<Plan>> {
+        if splitter.registry.rows_scanned(&self.parts[part].plan) < splitter.cut.thresholds.shrink(ROWS_MIN) {
+            return Ok(None);
+        }
         let mut aggregates = aggregates.to_vec();
         let term_keys = self.prepare(keys, &mut aggregates, splitter);
         if self.can_fail() || !aggregates.iter().all(|(_, aggregate)| is_distributive(aggregate)) {

@@ -15,6 +15,7 @@ use algebra::{JoinKind, Plan, join_keys};
 use super::Splitter;
 use super::fold::for_each_branch;
 use super::region::{Action, Nature, Region, Step};
+use crate::repeatable::is_repeatable;
 
 /// Each side has at most one row for so many of the pairs that may be stored.
 const SIDE_ONE_IN: u64 = 4;
@@ -61,7 +62,7 @@ impl Region {
     fn search(&self, mut pair: [usize; 2], splitter: &Splitter) -> Option<([usize; 2], Vec<usize>, Plan)> {
         pair.sort_by_key(|part| self.parts[*part].nature == Nature::Fixed);
         let [left, right] = pair.map(|part| &self.parts[part]);
-        let may_join = left.nature == Nature::Fixed || (left.nature == Nature::Open && right.plan.is_repeatable());
+        let may_join = left.nature == Nature::Fixed || (left.nature == Nature::Open && is_repeatable(&right.plan));
         (may_join && right.nature == Nature::Fixed).then_some(())?;
         let (mut links, mut on) = (vec![], vec![]);
         for (place, step) in self.steps.iter().enumerate() {

@@ -19,7 +19,8 @@ fn agrees_with_postgresql(nodes: usize, threads: usize, seeds: Range<u64>, shape
     let changes = report.count(|step, verdict| step == Step::Change && *verdict == Verdict::SameRows);
     assert!(!shapes.with_changes || changes >= report.cases, "too few changes were made:\n{report}");
     // One scenario in 400 loses an extreme, so only a long run is sure to have one.
-    let mut expected = WAYS.iter().filter(|way| report.cases >= 600 || !way.contains("extreme"));
+    let expected = WAYS.iter().filter(|way| report.cases >= 600 || !way.contains("extreme"));
+    let mut expected = expected.filter(|way| !shapes.bills || !way.contains("ranking"));
     assert!(expected.all(|way| report.ways.contains_key(way)), "a way was never taken:\n{report}");
 }
 

@@ -108,9 +108,12 @@ fn a_distinct_aggregate_adds_terms_and_does_not_multiply_them() -> Result<()> {
                  FROM calls JOIN customers USING (customer_id) JOIN plans p USING (plan_id) GROUP BY 1 ORDER BY 1";
     let finest = larkspur.finest(query, "UPDATE plans SET rate")?;
     let scenario = "WHAT IF (UPDATE plans SET rate = rate * 2) SELECT * FROM c";
-    let explained = larkspur.text(&format!("EXPLAIN {scenario}"))?;
-    let terms = explained.split("level 1, ").nth(1).and_then(|rest| rest.split(' ').next()).context("no level")?;
-    assert!(terms.parse::<u64>()? * 3 < finest, "{terms} of {finest} terms");
+    let together = larkspur.text(
+        "SELECT count(*) FROM (SELECT DISTINCT plan_id, extract(month FROM started_at), seconds / 60
+                               FROM calls JOIN customers USING (customer_id) JOIN plans USING (plan_id)) keys",
+    )?;
+    let together = together.lines().find_map(|line| line.trim().parse::<u64>().ok()).context("no count")?;
+    assert!(finest * 3 < together, "{finest} of {together} terms");
     let rerun = larkspur.client.execute(&query.replace("p.rate", "p.rate * 2"))?;
     assert!(larkspur.client.execute(scenario)?.equals(&rerun, true));
     Ok(())
