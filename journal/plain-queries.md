@@ -91,3 +91,16 @@ sees a stream, and widens its layout as it goes. Neither was tried in the other'
 
 A `WITH` that is used twice is computed twice (TPC-DS 4, 11, 14, 47, 57), and so is the common part of several subqueries (9, 28, 88).
 Stages run one after the other. Grouping by a `numeric` of no fixed scale goes value by value (75).
+
+## Joins on ranges
+
+A day between two dates went to DataFusion's nested loop, or with a key to its hash join, which lists all pairs of that key. `join/bands.rs` sorts the
+right side and searches it. The node's CPU time in ms for a million rows, in turn, at opt-level 1 on a busy machine:
+
+| | Before | Now |
+|---|--:|--:|
+| Sales in 53 weeks | 247, 261, 364 | 76, 89, 87 |
+| Readings in their tariff's four bands of hours | 202, 193, 187 | 120, 119, 108 |
+| Days from `sold_on` to `sold_on + qty` | 3,357, 3,336, 2,147 | 2,964, 2,382, 2,256 |
+
+The last gains nothing. Its sum can overflow, and such a condition is tested above the join.
