@@ -5,7 +5,7 @@ use itertools::Itertools;
 use super::renames::{self, Rename};
 use crate::Answer;
 use crate::random::Random;
-use crate::sql::{Alteration, Capture, Form, Query, Select, Statement, Table};
+use crate::sql::{Alteration, Capture, Form, Item, Query, Select, Statement, Table};
 
 const SCENARIOS_A_CASE: usize = 20;
 const CHANGES_A_CASE: usize = 4;
@@ -254,11 +254,9 @@ impl Case {
 
     /// What PostgreSQL runs after the request's statements, with its parameters still to be filled.
     pub fn rerun(&self, request: &Request) -> Query {
-        let mut query = self.capture.query.clone();
-        query.break_ties();
+        let query = with_ties_broken(&self.capture.query);
         let Request::Scenario { outer: Some(outer), .. } = request else { return query };
-        let mut outer = outer.clone();
-        outer.break_ties();
+        let mut outer = with_ties_broken(outer);
         outer.with.insert(0, (self.capture.name.clone(), query));
         outer
     }
@@ -266,6 +264,20 @@ impl Case {
     pub fn is_ordered(&self, request: &Request) -> bool {
         !self.rerun(request).order_by.is_empty()
     }
+}
+
+/// A series is made no key of a `DISTINCT ON`: PostgreSQL would then expand it first, and keep one of its rows.
+fn with_ties_broken(query: &Query) -> Query {
+    let (mut sorted, select) = (query.clone(), &query.selects[0]);
+    sorted.break_ties();
+    if !select.distinct_on.is_empty() {
+        sorted.order_by.retain(|key| query.order_by.contains(key) || !is_series(&select.items[key.column]));
+    }
+    sorted
+}
+
+fn is_series(item: &Item) -> bool {
+    matches!(&item.expr.form, Form::Aggregate { template, .. } if template.starts_with("generate_series"))
 }
 
 /// A view has no parameters. And what whatif refuses by name stays in the query, where the refusal is counted.

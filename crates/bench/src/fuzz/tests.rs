@@ -216,3 +216,18 @@ fn over_zero_and_three(expr: Expr, filter: Vec<Expr>) -> Case {
         spelling: Spelling::WhatIf,
     }
 }
+
+#[test]
+fn breaking_ties_loses_no_rows_of_a_series_under_distinct_on() {
+    let form = Form::Aggregate { template: "generate_series(1, 2)".into(), arguments: vec![] };
+    let exprs = [Expr::call(Kind::Integer, "abs(1)", []), Expr { kind: Kind::Integer, form }];
+    let items = exprs.into_iter().map(|expr| Item { expr, alias: None }).collect();
+    let mut outer = Query::of(Select { distinct_on: vec![0], items, ..Select::default() });
+    outer.order_by.push(crate::sql::Order { column: 0, direction: "" });
+
+    let (oracle, case) = (Oracle::start().unwrap(), small_cases(1).next().unwrap());
+    let mut reference = Reference::new(&oracle).unwrap();
+    reference.load(&case).unwrap().unwrap();
+    let request = Request::Scenario { statements: vec![], outer: Some(outer) };
+    assert_eq!(reference.expect(&case, &request).unwrap().outcome.unwrap().rows.len(), 2);
+}
