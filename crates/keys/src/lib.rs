@@ -9,7 +9,7 @@
 //! | [`distinct`] | numbers for rows of words, in the order in which they first appear |
 //! | [`numbering`] | words for rows that are all at hand: so dense that an array can mostly stand in for `distinct` |
 //! | [`rows`] | words for rows that come in batches, in a layout that widens as it must |
-//! | [`slots`] | numbers for words that mostly come in order, with no hashing while they do |
+//! | [`slots`] | numbers for words that come in order or can be read twice, mostly without hashing |
 //! | [`index`] | from a join's key to the rows that have it |
 //! | [`sketch`] | about how many different keys there are |
 

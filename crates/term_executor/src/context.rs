@@ -136,6 +136,12 @@ impl Context {
         Ok(())
     }
 
+    /// Whether such a [claim](Context::claim) would take no more than half of what is left.
+    pub fn has_room(&self, rows: usize, columns: usize) -> bool {
+        2 * rows * columns * VALUE_BYTES + self.claimed_bytes + self.held_bytes
+            <= self.limits.memory_bytes.min(u32::MAX as usize)
+    }
+
     /// Does the work for one segment. What that claims is given back afterwards, unless it is [held](Context::hold).
     pub fn for_segment(&mut self, work: impl FnOnce(&mut Context) -> Result<()>) -> Result<()> {
         let before = self.claimed_bytes;

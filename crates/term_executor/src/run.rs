@@ -218,12 +218,18 @@ impl Run<'_> {
         sink: Sink,
     ) -> Result<()> {
         let mut all = Gathered::default();
-        self.frames(input, read, &mut |mut frame, context| match aggregation.key_ranges(&mut frame) {
-            Some(key_ranges) if additive => sink(aggregation.stream_parts(frame, &key_ranges, context)?, context),
-            Some(key_ranges) => context.hold_frame(&frame).map(|()| all.frames.push((frame, key_ranges))),
-            None if additive && aggregation.parts_are_rows() => sink(aggregation.part(frame, context)?.into(), context),
-            None => aggregation.part(frame, context).and_then(|part| context.hold(part, &mut all.parts)),
-        })?;
+        self.frames(
+            input,
+            read,
+            &mut |mut frame, context| match aggregation.key_ranges(&mut frame, additive, context) {
+                Some(key_ranges) if additive => sink(aggregation.stream_parts(frame, &key_ranges, context)?, context),
+                Some(key_ranges) => context.hold_frame(&frame).map(|()| all.frames.push((frame, key_ranges))),
+                None if additive && aggregation.parts_are_rows() => {
+                    sink(aggregation.part(frame, context)?.into(), context)
+                }
+                None => aggregation.part(frame, context).and_then(|part| context.hold(part, &mut all.parts)),
+            },
+        )?;
         all.finish(aggregation, &mut self.context, sink)
     }
 

@@ -259,7 +259,10 @@ impl<'a> Compiler<'a> {
             Expr::Call { function: Function::Divide, args, ty: Type::Numeric } => {
                 let dividend = self.number(&args[0])?;
                 let divisor = self.number(&args[1])?;
-                (self.quotient(dividend, divisor, places, rounding), self.over(dividend, divisor)?)
+                if let Some(exact) = self.quotient(dividend, divisor, places, rounding) {
+                    return Some(exact);
+                }
+                (None, self.over(dividend, divisor)?)
             }
             _ => {
                 let number = self.number(argument)?;
@@ -269,9 +272,12 @@ impl<'a> Compiler<'a> {
                 (self.quotient(number, Number::fixed(FloatColumn::integer(1), 0), places, rounding), number)
             }
         };
-        exact.or_else(|| {
-            let digits = self.rescaled(number, places)?;
-            Some(Number::fixed(self.emitter.round(digits, rounding)?, places))
-        })
+        let dropped = u32::try_from(number.scale - places).ok().filter(|dropped| *dropped > 0);
+        exact
+            .or_else(|| Some(Number::fixed(self.emitter.round_whole(number.digits, dropped?, rounding)?, places)))
+            .or_else(|| {
+                let digits = self.rescaled(number, places)?;
+                Some(Number::fixed(self.emitter.round(digits, rounding)?, places))
+            })
     }
 }

@@ -10,6 +10,8 @@ use crate::{Function, Rounding};
 
 /// With a larger error, so many rows would be doubtful that floats would gain nothing.
 const ERROR_MAX: f64 = 1.0 / 64.0;
+/// A number whose float is within this of zero, and errs by no more, is all in its low bits.
+const SETTLED_MAX: f64 = (1_u64 << 62) as f64;
 
 /// A float in each row: a step's result times a factor, which the next step can mostly multiply by for nothing.
 #[derive(Clone, Copy)]
@@ -81,11 +83,12 @@ pub(super) struct Emitter {
     pub steps: Steps,
     /// True in the rows that reach the branch of a `CASE` that is being emitted. The others can raise no error there.
     pub reached: FloatColumn,
+    pub settles_ties: bool,
 }
 
 impl Emitter {
     pub fn new() -> Emitter {
-        Emitter { steps: Steps::default(), reached: FloatColumn::integer(1) }
+        Emitter { steps: Steps::default(), reached: FloatColumn::integer(1), settles_ties: false }
     }
 
     /// A step on whole lanes.
@@ -252,6 +255,29 @@ impl Emitter {
         Some(self.lane(Operation::Round { factor, rounding, tolerance }, &[step], a.bounded.whole()))
     }
 
+    /// A whole number as a float that is exact near zero, if its low bits can make it so.
+    fn with_sure_sign(&mut self, a: FloatColumn) -> Option<FloatColumn> {
+        let tolerance =
+            Some(a.bounded.tolerance()).filter(|tolerance| self.settles_ties && *tolerance < SETTLED_MAX)?;
+        let args = [self.step_of(a), self.word_of(a)?];
+        Some(self.lane(Operation::Settled { tolerance }, &args, a.bounded))
+    }
+
+    /// A whole number over a power of ten, rounded. The float finds the nearest boundary, and the low bits the side of it.
+    pub fn round_whole(&mut self, a: FloatColumn, places: u32, rounding: Rounding) -> Option<FloatColumn> {
+        let unit = 10_i128.checked_pow(places).filter(|_| self.settles_ties && a.low.is_some())?;
+        let near = self.over(a, FloatColumn::integer(unit)).filter(|near| near.bounded.tolerance() < ERROR_MAX)?;
+        let (first, half) =
+            if rounding == Rounding::Nearest { (Rounding::Floor, unit / 2) } else { (Rounding::Nearest, 0) };
+        let bounded = near.bounded.whole().plus(Bounded::of_integers((-1, 1)));
+        let whole = self.emit(Operation::Round { factor: 1.0, rounding: first, tolerance: 0.0 }, &[near], bounded);
+        let boundary = self.times(whole, FloatColumn::integer(-unit));
+        let boundary = self.plus(boundary, FloatColumn::integer(-half));
+        let beyond = self.plus(a, boundary);
+        let beyond = self.with_sure_sign(beyond)?;
+        Some(self.emit(Operation::Beside(rounding), &[whole, beyond], near.bounded.whole()))
+    }
+
     pub fn abs(&mut self, a: FloatColumn) -> FloatColumn {
         let bounded = Bounded { min: 0.0, max: a.bounded.max.max(-a.bounded.min), ..a.bounded };
         self.emit(Operation::Abs, &[a], bounded)
@@ -275,9 +301,12 @@ impl Emitter {
     /// One of the six comparisons.
     pub fn compare(&mut self, function: &Function, mut a: FloatColumn, mut b: FloatColumn) -> FloatColumn {
         if !(a.bounded.is_exact() && b.bounded.is_exact()) {
-            let difference = self.plus(a, b.negated());
+            let less = self.negated(b);
+            let difference = self.plus(a, less);
             let operation = Operation::AwayFromZero { tolerance: difference.bounded.tolerance() };
-            a = self.emit(operation, &[difference], difference.bounded);
+            a = self
+                .with_sure_sign(difference)
+                .unwrap_or_else(|| self.emit(operation, &[difference], difference.bounded));
             b = FloatColumn::integer(0);
         }
         let bounded = Bounded::truth(a.bounded.nullable || b.bounded.nullable);

@@ -79,15 +79,13 @@ impl Floats {
                 kernel::Number::fixed(Digits::select(&vector.truths(), &Digits::Constant(1), &Digits::Constant(0)), 0)
             }
             _ if vector.is_all_null() => kernel::Number::fixed(Digits::Constant(0), vector.ty.scale()),
+            Type::Numeric => without_zeros(kernel::Number::of(vector)?),
             _ => kernel::Number::of(vector)?,
         };
         let floats = |digits: &Digits| match digits {
             Digits::Constant(value) => vec![*value as f64; vector.len].into(),
             Digits::Narrow { values, .. } => lanes::map(values, |value| value as f64),
-            Digits::Wide(values) => lanes::map(values, |value| {
-                let low = value as i64;
-                wide_float(low as f64, (value.saturating_sub(low.into()) >> 64) as i64 as f64)
-            }),
+            Digits::Wide(values) => lanes::map(values, to_float),
         };
         let (digits, places, nulls) = (number.digits.tightened(), number.places.tightened(), vector.validity());
         let outline =
@@ -115,6 +113,28 @@ impl Floats {
     pub fn part(&self, part: Part) -> &ScalarBuffer<f64> {
         &self.parts[part as usize]
     }
+}
+
+/// Quotients that end, such as those by 100, are exact as floats once they are rid of the zeros that follow.
+fn without_zeros(number: kernel::Number) -> kernel::Number {
+    let Digits::Wide(values) = &number.digits else { return number };
+    let fewer = |scale: u16| {
+        let unit = 10_i128.checked_pow(number.scale.checked_sub(scale)?.into())?;
+        let inverse = (unit as f64).recip();
+        let digits = values.iter().map(|&value| {
+            let digits = kernel::whole(to_float(value) * inverse);
+            (unit.checked_mul(digits.into()) == Some(value)).then_some(digits)
+        });
+        let digits = Digits::from_narrow(digits.collect::<Option<Vec<_>>>()?.into());
+        Some(kernel::Number { digits, scale, places: number.places.clone() })
+    };
+    [2, 4, 8].into_iter().find_map(fewer).unwrap_or_else(|| number.clone())
+}
+
+#[inline(always)]
+fn to_float(value: i128) -> f64 {
+    let low = value as i64;
+    wide_float(low as f64, (value.saturating_sub(low.into()) >> 64) as i64 as f64)
 }
 
 /// `low + high × 2^64`, to within what a program allows for.

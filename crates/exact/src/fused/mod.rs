@@ -37,7 +37,7 @@ pub use self::grain::{Grain, Mask, SLACK_ROWS, TILE_ROWS, is_empty, keep};
 pub use self::input::{Definition, Digit, Feed, Floats, Outline, Part, wide_float};
 pub use self::operand::Operand;
 pub(crate) use self::operand::evaluate;
-pub use self::pass::{Kernel, Sieve};
+pub use self::pass::{Kernel, Sieve, Ties};
 pub use self::totals::Totals;
 use crate::{Expr, Function, Type};
 

@@ -85,6 +85,12 @@ pub(super) enum Operation {
     AwayFromZero {
         tolerance: f64,
     },
+    /// a, or within `tolerance` of zero the word b.
+    Settled {
+        tolerance: f64,
+    },
+    /// The rounding of a value that lies on b's side of a, or for the nearest, of a and a half.
+    Beside(Rounding),
     Less,
     Equal,
     And,
@@ -215,6 +221,11 @@ impl Operation {
                 }
             }
             AwayFromZero { tolerance } => map_doubting(out, a, doubts, |a| a, |a| a.abs() <= tolerance),
+            Settled { tolerance } => zip(out, a, b, |a, b| select(a.abs() <= tolerance, b.to_bits() as i64 as f64, a)),
+            Beside(Rounding::Nearest) => zip(out, a, b, |a, b| a + truth((b > 0.0) | ((b == 0.0) & (a >= 0.0)))),
+            Beside(Rounding::Floor) => zip(out, a, b, |a, b| a - truth(b < 0.0)),
+            Beside(Rounding::Ceil) => zip(out, a, b, |a, b| a + truth(b > 0.0)),
+            Beside(Rounding::Truncate) => zip(out, a, b, |a, b| a - truth(a * b < 0.0).copysign(a)),
             Less => zip(out, a, b, |a, b| if a.is_nan() | b.is_nan() { f64::NAN } else { truth(a < b) }),
             Equal => zip(out, a, b, |a, b| if a.is_nan() | b.is_nan() { f64::NAN } else { truth(a == b) }),
             And => zip(out, a, b, |a, b| if (a == 0.0) | (b == 0.0) { 0.0 } else { a * b }),

@@ -11,13 +11,24 @@ use crate::{Column, Expr};
 /// [`Totals`](super::Totals). Where a method gives None, floats cannot do that work, and the kernel is of no more use.
 pub struct Kernel<'a>(pub(super) Compiler<'a>);
 
+/// What becomes of a value that is too near a boundary for its float to tell.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Ties {
+    Doubtful,
+    /// Its low 64 bits tell, if it has no more than about thirty digits. That doubles the work for every row.
+    Settled,
+}
+
 /// Finds the rows that pass some filters.
 pub struct Sieve(Program);
 
 impl<'a> Kernel<'a> {
     /// `define` is asked about each column that is read.
-    pub fn new(define: &'a mut dyn FnMut(Column) -> Option<Definition>) -> Kernel<'a> {
-        Kernel(Compiler::new(define))
+    pub fn new(define: &'a mut dyn FnMut(Column) -> Option<Definition>, ties: Ties) -> Kernel<'a> {
+        let mut compiler = Compiler::new(define);
+        compiler.emitter.settles_ties = ties == Ties::Settled;
+        compiler.wants_whole_quotients = ties == Ties::Settled;
+        Kernel(compiler)
     }
 
     /// Makes the rows doubtful in which a column fails, whether or not anything reads it.

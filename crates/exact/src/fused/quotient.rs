@@ -13,9 +13,9 @@ use crate::kernel::whole;
 
 /// A [`leading`] has the weight in units of this, which is more than any digit.
 const WEIGHT: f64 = 16384.0;
-/// A whole quotient has at most so many digits, which leaves a wide sum room for a factor. Rows that need more places
-/// than that allows are doubtful, so it must allow at least so many.
-const DIGITS_MAX: f64 = 29.0;
+/// A whole quotient has no more digits than these, which leaves room for factors, unless so many places take more. Rows
+/// that need more places than it has are doubtful.
+const DIGITS: std::ops::RangeInclusive<f64> = 26.0..=30.0;
 const PLACES_MIN: i32 = 20;
 /// No dividend is larger once it is shifted, so that the remainder of its float's quotient fits a word.
 const SHIFTED_MAX: f64 = (1_u128 << 110) as f64;
@@ -65,8 +65,9 @@ impl Compiler<'_> {
     fn whole_quotient(&mut self, a: FloatColumn, b: FloatColumn, near: Number) -> Option<Number> {
         let (places, emitter) = (near.places?, &mut self.emitter);
         let most = places.bounded.max as i32;
-        let scale = most.min((DIGITS_MAX - near.digits.bounded.magnitude().max(1.0).log10()) as i32 + near.scale);
-        let shift = u32::try_from(scale - near.scale).ok().filter(|_| scale >= most.min(PLACES_MIN))?;
+        let room = |digits: f64| (digits - near.digits.bounded.magnitude().max(1.0).log10()) as i32 + near.scale;
+        let scale = most.min((room(*DIGITS.start()) / 4 * 4).max(PLACES_MIN));
+        let shift = u32::try_from(scale - near.scale).ok().filter(|_| scale <= room(*DIGITS.end()))?;
         let places = emitter.within(places, near.scale.into()..=scale.into())?;
         let exponent = emitter.plus(places, FloatColumn::integer((-near.scale).into()));
         let exponent = emitter.step_of(exponent);

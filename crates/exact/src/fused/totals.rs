@@ -249,13 +249,17 @@ impl Totals {
         self.words.len()
     }
 
+    /// The slots of a tile's rows, which it does not add. That of a doubtful row may be wrong.
+    pub fn slots(&mut self, rows: usize, feed: Feed) -> &[u64] {
+        self.program.run(rows, feed);
+        words(self.program.output(0))
+    }
+
     /// Adds a tile's rows, except for those that are doubtful, which it returns. `number` finds the groups of some slots,
     /// and tells how many there now are.
     pub fn add(&mut self, rows: usize, feed: Feed, number: &mut dyn FnMut(&[u64], &mut Vec<u32>) -> usize) -> Mask {
         self.program.run(rows, feed);
-        // SAFETY: the two types have the same size and alignment, and any bits are a value of both.
-        let (_, slots, _) = unsafe { self.program.output(0).align_to() };
-        let count = number(slots, &mut self.groups);
+        let count = number(words(self.program.output(0)), &mut self.groups);
         let mut sums = None;
         for (index, (is_sum, by_group)) in self.words.iter_mut().enumerate() {
             by_group.resize(count.max(by_group.len()), 0);
@@ -344,6 +348,11 @@ impl Totals {
         };
         number.into_vector(unchecked, present.len(), nulls).cast(*ty)
     }
+}
+
+fn words(tile: &[f64]) -> &[u64] {
+    // SAFETY: the two types have the same size and alignment, and any bits are a value of both.
+    unsafe { tile.align_to().1 }
 }
 
 fn add(sum: &mut i64, word: i64) {

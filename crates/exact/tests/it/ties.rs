@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use exact::{
-    Aggregate, Column, Definition, Digit, Expr, Floats, Fold, Function, Grain, Kernel, Numeric, Operand, Outline, Type,
-    Value, Vector,
+    Aggregate, Column, Definition, Digit, Expr, Floats, Fold, Function, Grain, Kernel, Numeric, Operand, Outline, Ties,
+    Type, Value, Vector,
 };
 use proptest::prelude::{ProptestConfig, any, proptest};
 use rand::prelude::*;
@@ -137,12 +137,13 @@ fn check(expr: &Expr, table: &[Vec<Value>], rng: &mut StdRng) {
         assert!(value.is_null() || range.as_ref().is_none_or(is_inside), "{expr}");
     }
     for fold in [Fold::Count, Fold::Sum, Fold::Min, Fold::Max] {
-        Aggregate::new(fold, expr.clone(), false).iter().for_each(|own| check_kernel(own, &vectors, &codes));
+        let ties = if rng.random() { Ties::Settled } else { Ties::Doubtful };
+        Aggregate::new(fold, expr.clone(), false).iter().for_each(|own| check_kernel(own, &vectors, &codes, ties));
     }
 }
 
 /// Has a kernel aggregate these rows of the table, each as a group of its own, with the values looked up once a cell.
-fn check_kernel(aggregate: &Aggregate, table: &[Vector], codes: &[u32]) {
+fn check_kernel(aggregate: &Aggregate, table: &[Vector], codes: &[u32], ties: Ties) {
     let [code, row] = [100, 101].map(|id| Column { id, ty: Type::Int8 });
     let mut define = |column: Column| match table.get(column.id as usize) {
         Some(vector) => Some(Definition::LookedUp(Arc::new(Floats::of(vector)?), code)),
@@ -150,7 +151,7 @@ fn check_kernel(aggregate: &Aggregate, table: &[Vector], codes: &[u32]) {
         None => Some(Definition::Read(Outline::fixed((0, codes.len() as i64), 0), Grain::Row)),
     };
     let slot = Digit { value: row.into(), least: 0, count: codes.len() as u64 };
-    let mut totals = Kernel::new(&mut define).into_totals(&[slot], &[aggregate], codes.len()).unwrap();
+    let mut totals = Kernel::new(&mut define, ties).into_totals(&[slot], &[aggregate], codes.len()).unwrap();
     for (codes, start) in codes.chunks(333).zip((0..).step_by(333)) {
         let mut feed = |column, _, out: &mut [f64]| {
             (0..codes.len()).for_each(|at| out[at] = if column == code { codes[at] } else { start + at as u32 }.into());

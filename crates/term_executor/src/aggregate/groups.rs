@@ -52,13 +52,20 @@ impl Groups {
         factors.sort_by_key(|factor| factor.digit.count);
         let homes = keys.iter().filter_map(|key| frame.dimension_of(*key)).unique();
         let homes = homes.map(|home| (frame.dimensions[home].0.changes(), home)).sorted_by(|a, b| b.0.total_cmp(&a.0));
-        factors.extend(homes.map(|(_, home)| frame.dimension_factor(home, keys, context)));
+        let homes = Vec::from_iter(homes.map(|(_, home)| home));
+        factors.extend(homes.iter().map(|home| frame.dimension_factor(*home, keys, context)));
+        // If each run is a class of its own, the classes ascend.
+        let is_sorted = homes
+            .last()
+            .and_then(|home| frame.runs(*home))
+            .zip(factors.last())
+            .is_some_and(|(runs, leading)| runs.count() as u64 == leading.digit.count);
 
         let counts = || factors.iter().map(|factor| factor.digit.count);
         let span = counts().try_fold(1, u64::checked_mul).filter(|span| *span <= SLOTS_MAX)?;
         let slots = match span <= frame.live_rows().max(context.thresholds().shrink(SLOTS_ALWAYS_ALLOWED)) as u64 {
             true => Slots::all(span as usize),
-            false => Slots::numbered(span, span / counts().next_back()?, frame.live_rows()),
+            false => Slots::numbered(span, is_sorted.then_some(span / counts().next_back()?), frame.live_rows()),
         };
         Some(Groups { factors, slots, constants })
     }

@@ -61,8 +61,11 @@ impl<'a> Aggregation<'a> {
     }
 
     /// The frame's key ranges, if it has so many groups that they are best [streamed](Partitioned::stream).
-    pub fn key_ranges(&self, frame: &mut Frame) -> Option<KeyRanges> {
+    pub fn key_ranges(&self, frame: &mut Frame, additive: bool, context: &Context) -> Option<KeyRanges> {
         let rows = frame.live_rows();
+        if additive && self.suits_kernel(frame, context) {
+            return None;
+        }
         let is_one_dimension = frame.dimensions.iter().any(|(_, table)| table.has_all(&self.keys));
         let are_few =
             |slots: usize| slots.saturating_mul(ROWS_A_SLOT_MIN) <= rows && frame.cycle_rows(&self.keys).is_none();
@@ -72,10 +75,24 @@ impl<'a> Aggregation<'a> {
         frame.key_ranges(&self.keys).filter(|key_ranges| key_ranges.count() * STREAMED_KEY_RANGE_ROWS_MAX >= rows)
     }
 
+    /// A kernel is far quicker than a step, but writes all its groups to memory.
+    fn suits_kernel(&self, frame: &Frame, context: &Context) -> bool {
+        frame.has_plain_steps()
+            && !frame.is_product()
+            && self.has_digits(frame)
+            && context.has_room(frame.live_rows(), self.keys.len() + self.aggregates.len())
+    }
+
+    fn has_digits(&self, frame: &Frame) -> bool {
+        let plain = self.part_keys.iter().copied().filter(|key| frame.dimension_of(*key).is_none()).collect();
+        frame.combinations_max(&plain).is_some_and(|slots| slots as u64 <= groups::SLOTS_MAX)
+    }
+
     /// As [`Partitioned::stream`], for an aggregate that may leave a group in several parts. If hardly two rows are of one
     /// group, each is left as a part.
     pub fn stream_parts(&self, mut frame: Frame, key_ranges: &KeyRanges, context: &mut Context) -> Result<Frame> {
-        let grouped = self.stream(frame.clone(), key_ranges, context);
+        let mut grouped = frame.clone();
+        grouped.group(Some(key_ranges), &self.keys, &self.ordinary, context);
         if frame.live_rows() < context.thresholds().shrink(CHUNKED_ROWS_MIN)
             || sampled_gain(&frame, &grouped, context)? >= STREAMED_GAIN_MIN
         {
@@ -103,16 +120,18 @@ impl<'a> Aggregation<'a> {
 }
 
 impl Partitioned for Aggregation<'_> {
-    fn stream(&self, mut frame: Frame, key_ranges: &KeyRanges, context: &mut Context) -> Frame {
+    fn stream(&self, mut frame: Frame, key_ranges: &KeyRanges, context: &mut Context) -> Result<Frame> {
+        if frame.live_rows() >= context.thresholds().shrink(CHUNKED_ROWS_MIN) && self.suits_kernel(&frame, context) {
+            return fold(frame, &self.keys, &self.ordinary, context).map(Frame::from);
+        }
         frame.group(Some(key_ranges), &self.keys, &self.ordinary, context);
-        frame
+        Ok(frame)
     }
 
     fn part(&self, mut frame: Frame, context: &mut Context) -> Result<Table> {
         self.distinct.iter().for_each(|((_, aggregate), value)| frame.extend(*value, &aggregate.argument, context));
-        if frame.live_rows() < context.thresholds().shrink(CHUNKED_ROWS_MIN)
-            || frame.combinations_max(&self.part_keys).is_some_and(|slots| slots as u64 <= groups::SLOTS_MAX)
-        {
+        frame.factor_keys(&self.part_keys, context)?;
+        if frame.live_rows() < context.thresholds().shrink(CHUNKED_ROWS_MIN) || self.has_digits(&frame) {
             return fold(frame, &self.part_keys, &self.ordinary, context);
         }
         // With keys that are computed for each row, all rows would be written to memory to be numbered.

@@ -3,7 +3,7 @@
 //! A kernel does all that floats can. The rows that it finds doubtful, and all rows of an aggregate that it cannot
 //! compute, go through the frame's steps a chunk at a time, in exact arithmetic. Only those can raise an error.
 
-use exact::{Accumulator, Aggregate, Result, Totals, Vector, lanes};
+use exact::{Accumulator, Aggregate, Result, Ties, Totals, Vector, lanes};
 
 use super::groups::Groups;
 use crate::context::Context;
@@ -13,6 +13,9 @@ use crate::strips::{self, RowSet};
 
 /// With fewer rows, compiling costs more than it saves.
 const COMPILED_ROWS_MIN: usize = 256;
+/// A kernel starts again, and settles ties itself, once so many rows and one in that many have been doubtful.
+const DOUBTS_MIN: usize = 128;
+const ROWS_A_DOUBT: usize = 100;
 /// Accumulators take runs of one group that are at least this long on average.
 const RUN_ROWS_MIN: usize = 16;
 
@@ -23,7 +26,7 @@ pub fn add_up(
     aggregates: &[&Aggregate],
     context: &mut Context,
 ) -> Result<(Vec<u32>, Vec<Vector>)> {
-    context.claim(groups.slots.count(), 1 + aggregates.len() / 2)?;
+    context.claim(groups.slots.count(), 1)?;
     let mut exact = Exact { aggregates, accumulators: aggregates.iter().map(|_| None).collect(), reached: vec![] };
     let mut totals = None;
     if let Some((own, doubtful)) = add_by_kernel(&frame, groups, aggregates, context)? {
@@ -72,19 +75,36 @@ fn add_by_kernel(
     aggregates: &[&Aggregate],
     context: &mut Context,
 ) -> Result<Option<(Totals, RowSet)>> {
-    let (digits, rows) = (groups.digits(), frame.live_rows());
-    let compile = || frame.compile(&digits, |kernel| kernel.into_totals(&digits, aggregates, rows));
-    let is_worth_it = rows >= context.thresholds().shrink(COMPILED_ROWS_MIN);
-    let Some((mut totals, mut sources)) = is_worth_it.then(compile).flatten() else { return Ok(None) };
-    let mut doubtful = vec![];
-    for (tile, rows) in strips::tiles(&frame.live().strips) {
-        let before = groups.slots.count();
-        let doubts = totals.add(rows, &mut sources.feed(tile), &mut |slots, ids| groups.slots.number(slots, ids));
-        strips::select(tile, &doubts, &mut doubtful);
-        context.claim(groups.slots.count() - before, 1 + totals.width())?;
+    if frame.live_rows() < context.thresholds().shrink(COMPILED_ROWS_MIN) {
+        return Ok(None);
     }
-    context.trace.terms_added_by_cell += if totals.is_by_cell() { rows as u64 } else { 0 };
-    Ok(Some((totals, doubtful.into())))
+    let (digits, live) = (groups.digits(), frame.live());
+    let compile =
+        |aggregates, ties| frame.compile(&digits, ties, |kernel| kernel.into_totals(&digits, aggregates, live.count));
+    if let Some(mut census) = groups.slots.census() {
+        let Some((mut slots, mut sources)) = compile(&[], Ties::Doubtful) else { return Ok(None) };
+        context.claim(live.count, 2)?;
+        strips::tiles(&live.strips).for_each(|(tile, rows)| census.add(slots.slots(rows, &mut sources.feed(tile))));
+        groups.slots = census.finish();
+    }
+    'attempt: for ties in [Ties::Doubtful, Ties::Settled] {
+        let Some((mut totals, mut sources)) = compile(aggregates, ties) else { break };
+        let (mut doubtful, mut doubts, mut seen, mut claimed) = (vec![], 0, 0, 0);
+        for (tile, rows) in strips::tiles(&live.strips) {
+            let own = totals.add(rows, &mut sources.feed(tile), &mut |slots, ids| groups.slots.number(slots, ids));
+            let before = doubtful.len();
+            strips::select(tile, &own, &mut doubtful);
+            (doubts, seen) = (doubts + strips::count(&doubtful[before..]), seen + rows);
+            if ties == Ties::Doubtful && doubts >= context.thresholds().shrink(DOUBTS_MIN).max(seen / ROWS_A_DOUBT) {
+                continue 'attempt;
+            }
+            context
+                .claim(groups.slots.count() - std::mem::replace(&mut claimed, groups.slots.count()), totals.width())?;
+        }
+        context.trace.terms_added_by_cell += if totals.is_by_cell() { live.count as u64 } else { 0 };
+        return Ok(Some((totals, doubtful.into())));
+    }
+    Ok(None)
 }
 
 /// Aggregates in exact arithmetic.

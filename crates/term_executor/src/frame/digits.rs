@@ -8,18 +8,22 @@
 use std::collections::BTreeMap;
 
 use arrow::buffer::NullBuffer;
-use exact::{Bounds, Column, Digit, Expr, Function, Type, Vector, lanes};
+use exact::{Bounds, Column, Digit, Expr, Type, Vector, lanes};
 use itertools::Itertools;
 
-use super::{ByRow, Codes, Frame, FrameOperator, Plain};
+use super::{Codes, Frame, Plain};
 use crate::context::Context;
 use crate::integers::{self, Integers};
+use crate::numbering::{Keys, Numbered};
 use crate::table::{Columns, Dimension, Table};
 
 /// A new dimension must have this many times fewer rows than the frame.
 const CROSS_SAVING: usize = 8;
 /// A larger table would be slower to look up in than the expression is to compute.
 const CROSS_ROWS_MAX: usize = 1 << 17;
+
+/// That one key does not decide another mostly shows within so many rows.
+const COMPARED_ROWS: usize = 4096;
 
 /// A digit, and what its numbers stand for.
 pub struct Factor {
@@ -66,76 +70,12 @@ impl Factor {
 }
 
 impl Frame {
-    /// What is known of an expression's values in the rows that get through the steps.
-    pub(super) fn bounds(&self, value: &Expr) -> Bounds {
-        let (mut read, mut computed) = (value.columns(), vec![]);
-        for step in self.steps.iter().rev() {
-            if let FrameOperator::Extend(column, value) = step
-                && read.remove(column)
-            {
-                read.extend(value.columns());
-                computed.push((*column, value));
-            }
-        }
-        let stored = |column: Column| match self.plain(column) {
-            _ if column.ty != Type::Numeric && integers::limit(column.ty).is_none() => None,
-            Some(Plain::Stored(stored)) => stored.bounds(),
-            Some(Plain::LoadOrdered(load_ordered)) => load_ordered.column.bounds(),
-            Some(Plain::Memory(vector)) => Some(vector.bounds()),
-            None => Some(self.dimensions[self.dimension_of(column)?].1.source(column)?.bounds()),
-        };
-        let mut known = BTreeMap::from_iter(read.into_iter().map(|own| (own, stored(own).unwrap_or(Bounds::ANY))));
-        for (column, value) in computed.into_iter().rev() {
-            known.insert(column, Bounds { can_fail: false, ..value.bounds(&|column| known[&column].clone()) });
-        }
-        value.bounds(&|column| known[&column].clone())
-    }
-
-    /// If a value is the `scale` of a sum of products, the most that it can be.
-    fn scale_max(&self, value: &Expr) -> Option<u16> {
-        match value {
-            Expr::Column(column) => self.scale_max(self.computed(*column)?),
-            Expr::Call { function: Function::Scale, args, .. } => self.places_max(&args[0], &mut BTreeMap::new()),
-            _ => None,
-        }
-    }
-
-    fn places_max(&self, value: &Expr, known: &mut BTreeMap<Column, u16>) -> Option<u16> {
-        use Function::*;
-        match value {
-            _ if value.ty() != Type::Numeric => {
-                (value.ty().is_number() || value.ty() == Type::Bool).then(|| value.ty().scale())
-            }
-            Expr::Literal(value, ty) => Vector::constant(value.clone(), *ty, 1).digits_scale(),
-            Expr::Column(column) if let Some(places) = known.get(column) => Some(*places),
-            &Expr::Column(column) => {
-                let places = match (self.by_row(column), self.dimension_of(column)) {
-                    (Some(ByRow::Stored(stored)), _) => stored.places.as_ref()?.0,
-                    (Some(ByRow::Memory(vector)), _) => vector.digits_scale()?,
-                    (None, Some(dimension)) => self.dimensions[dimension].1.source(column)?.digits_scale()?,
-                    (None, None) => self.places_max(self.computed(column)?, known)?,
-                };
-                Some(*known.entry(column).or_insert(places))
-            }
-            Expr::Call { function: Multiply, args, .. } => {
-                args.iter().try_fold(0, |sum, arg| self.places_max(arg, known)?.checked_add(sum))
-            }
-            Expr::Call {
-                function: Add | Subtract | Negate | Abs | Cast | Case | Coalesce | NullIf | Greatest | Least,
-                args,
-                ..
-            } => args.iter().try_fold(0, |most, arg| Some(self.places_max(arg, known)?.max(most))),
-            _ => None,
-        }
-    }
-
     /// A value as a digit that stands for this column. None unless it is made of integers and raises no error.
     pub fn value_factor(&self, value: &Expr, name: Column) -> Option<Factor> {
         integers::limit(value.ty())?;
         let Bounds { range, nullable, can_fail: false } = self.bounds(value) else { return None };
         let (least, most) = match range {
             _ if value.ty() == Type::Bool => (0, 1),
-            _ if let Some(places) = self.scale_max(value) => (0, places.into()),
             Some((min, max)) => (integers::of_value(&min, name.ty)?, integers::of_value(&max, name.ty)?),
             None => return None,
         };
@@ -153,6 +93,45 @@ impl Frame {
         Factor::of_rows(numbers, classes.keys)
     }
 
+    /// Makes dimensions of those keys that are plain and in memory, as the rows of another stage are, unless they are small
+    /// digits already. Keys that another decides join its dimension, so that they add nothing to the slots.
+    pub fn factor_keys(&mut self, keys: &Columns, context: &mut Context) -> exact::Result<()> {
+        let mut loose = vec![];
+        for &key in keys.iter().filter(|key| self.constant(**key).is_none() && self.live_rows() * 2 > self.rows) {
+            if let Some(Plain::Memory(values)) = self.plain(key) {
+                loose.push((
+                    self.value_factor(&key.into(), key).map_or(u64::MAX, |own| own.digit.count),
+                    key,
+                    values.clone(),
+                ));
+            }
+        }
+        if loose.iter().map(|(count, ..)| *count).fold(1, u64::saturating_mul) <= self.rows.max(1) as u64 {
+            return Ok(());
+        }
+        context.claim(self.rows, 1)?;
+        let number = |(_, key, values): (u64, Column, Vector)| {
+            let mut own = Keys::new(values.len);
+            own.push_vector(&values);
+            (own.number(), key, values)
+        };
+        let mut loose = Vec::from_iter(loose.into_iter().map(number).sorted_by_key(|(own, ..)| own.firsts.len()));
+        while let Some((Numbered { ids, firsts }, key, values)) = loose.pop() {
+            let is_decided = |(other, ..): &mut (Numbered, _, _)| {
+                let by_id = lanes::take(&other.ids, &firsts, 0);
+                ids.chunks(COMPARED_ROWS)
+                    .zip(other.ids.chunks(COMPARED_ROWS))
+                    .all(|(ids, own)| lanes::take(&by_id, ids, 0) == *own)
+            };
+            let decided = loose.extract_if(.., is_decided).map(|(_, key, values)| (key, values));
+            let columns = decided.chain([(key, values)]).map(|(key, values)| (key, values.take(&firsts)));
+            let table = Table { distinct: true, ..Table::flat(firsts.len(), columns) };
+            self.plain.retain(|(column, _)| !table.has(*column));
+            self.add_dimension(Codes::Memory(ids.into()), table);
+        }
+        Ok(())
+    }
+
     /// The most rows that a new dimension may have.
     fn crossed_rows_max(&self, context: &Context) -> usize {
         CROSS_ROWS_MAX.min(self.live_rows() / context.thresholds().shrink(CROSS_SAVING))
@@ -160,9 +139,7 @@ impl Frame {
 
     /// At most how many combinations of values these columns have. None if one is no digit.
     pub fn combinations_max(&self, columns: &Columns) -> Option<usize> {
-        // Counting values must cost much less than the work that it may save.
-        let classes =
-            self.dimensions.iter().map(|(_, own)| own.combinations_max(columns, self.live_rows() / CROSS_SAVING));
+        let classes = self.dimensions.iter().map(|(_, own)| own.combinations_max(columns, self.live_rows()));
         let mut plain =
             columns.iter().filter(|own| self.dimension_of(**own).is_none() && self.constant(**own).is_none());
         plain.try_fold(classes.fold(1, usize::saturating_mul), |product, &column| {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use exact::{Column, Data, Definition, Digit, Floats, Grain, Kernel, Outline, Part, Type, Vector};
+use exact::{Column, Data, Definition, Digit, Floats, Grain, Kernel, Outline, Part, Ties, Type, Vector};
 
 use super::codes::{self, Cursor};
 use super::{ByRow, Codes, Frame, FrameOperator};
@@ -30,11 +30,16 @@ fn codes_of(dimension: usize) -> Column {
 
 impl Frame {
     /// What `finish` makes of a kernel for all the steps, if floats can do them. `slot` has the digits of the groups.
-    pub fn compile<T>(&self, slot: &[Digit], finish: impl FnOnce(Kernel) -> Option<T>) -> Option<(T, Sources<'_>)> {
+    pub fn compile<T>(
+        &self,
+        slot: &[Digit],
+        ties: Ties,
+        finish: impl FnOnce(Kernel) -> Option<T>,
+    ) -> Option<(T, Sources<'_>)> {
         self.has_plain_steps().then_some(())?;
         let mut sources = Sources::default();
         let mut define = |column| self.define(column, slot, &mut sources);
-        let mut kernel = Kernel::new(&mut define);
+        let mut kernel = Kernel::new(&mut define, ties);
         for step in &self.steps {
             match step {
                 FrameOperator::Filter(condition) => kernel.filter(condition)?,

@@ -4,6 +4,7 @@
 //! `Extend`s and `Filter`s that could not be hoisted into a dimension. Steps run only when an operator reads the frame,
 //! in a kernel or else a chunk at a time, so their results never leave the cache.
 
+mod bounds;
 mod chunk;
 mod codes;
 mod digits;

@@ -186,9 +186,12 @@ fn cut(strips: &[Strip], cuts: Option<&[u32]>, chunk_rows: usize) -> Vec<Vec<Str
 }
 
 impl Frame {
+    pub fn is_product(&self) -> bool {
+        self.dimensions.iter().any(|(codes, _)| matches!(codes, Codes::Cycle(_)))
+    }
+
     fn chunk_rows(&self) -> usize {
-        let is_product = self.dimensions.iter().any(|(codes, _)| matches!(codes, Codes::Cycle(_)));
-        match is_product {
+        match self.is_product() {
             true => PRODUCT_CHUNK_ROWS,
             false if self.steps.iter().any(FrameOperator::reads_neighbours) => PARTITIONED_CHUNK_ROWS,
             false => CHUNK_ROWS,

@@ -10,6 +10,8 @@ use crate::strips::{self, STRIP_ROWS, Strip};
 
 /// Bits are asked for this far ahead of those that are unpacked, which is a tile or two.
 const BYTES_AHEAD: usize = 2048;
+/// Strips are scattered if they begin so many rows apart.
+const SCATTERED_ROWS: usize = 4 * STRIP_ROWS;
 
 /// The last block that had to be unpacked whole.
 #[derive(Default)]
@@ -56,10 +58,22 @@ impl Packed {
         convert: impl Fn(i64) -> T,
         write: impl Fn(Bits, u32, Strip, &mut [T; LANES]),
     ) {
+        // Each of some scattered strips is a cache miss, and those can all be on their way at once.
+        if let [first, .., last] = strips
+            && (last.start - first.start) as usize > strips.len() * SCATTERED_ROWS
+        {
+            for strip in strips.iter().take(TILE_ROWS) {
+                let Some(bits) = self.bits(strip.start as usize / BLOCK_ROWS) else { continue };
+                let (low, high, _) = bits.stripes_of(strip.start as usize % BLOCK_ROWS / LANES);
+                [low, high]
+                    .iter()
+                    .for_each(|stripe| lanes::prefetch(*stripe, 4 * strip.mask.trailing_zeros() as usize));
+            }
+        }
         while let Some(index) = strips.first().map(|strip| strip.start as usize / BLOCK_ROWS) {
             let (block, bits) = (&self.blocks()[index], self.bits(index));
             let span = u32::try_from(block.max.abs_diff(block.min)).unwrap_or(u32::MAX);
-            if bits.is_none() && unpacked.block.replace(index) != Some(index) {
+            if block.ascends() && unpacked.block.replace(index) != Some(index) {
                 self.read_block(index, &mut unpacked.values);
             }
             let end = ((index + 1) * BLOCK_ROWS) as u32;
@@ -74,9 +88,12 @@ impl Packed {
                 }
             } else {
                 for strip in own {
-                    let values =
-                        unpacked.values[strip.start as usize % BLOCK_ROWS..].first_chunk().expect("it is padded");
-                    write_chosen(out.first_chunk_mut().expect(room), *values, strip.mask, &convert);
+                    let row = strip.start as usize % BLOCK_ROWS;
+                    let values = match block.ascends() {
+                        true => *unpacked.values[row..].first_chunk().expect("it is padded"),
+                        false => self.wide_strip(index, row / LANES),
+                    };
+                    write_chosen(out.first_chunk_mut().expect(room), values, strip.mask, &convert);
                     out = &mut out[strip.mask.count_ones() as usize..];
                 }
             }
@@ -100,8 +117,9 @@ fn write_chosen<T: Copy, U>(out: &mut [U; LANES], values: [T; LANES], mut mask: 
 #[inline(always)]
 fn stripes_of(bits: Bits<'_>, strip: Strip) -> (&[u8; STRIPE_BYTES], &[u8; STRIPE_BYTES], u32) {
     let (low, high, shift) = bits.stripes_of(strip.start as usize % BLOCK_ROWS / LANES);
-    lanes::prefetch(low, BYTES_AHEAD);
-    lanes::prefetch(low, BYTES_AHEAD + CACHE_LINE_BYTES);
+    let ahead = BYTES_AHEAD * usize::from(!strip.mask.is_power_of_two());
+    lanes::prefetch(low, ahead);
+    lanes::prefetch(low, ahead + CACHE_LINE_BYTES);
     (low, high, shift)
 }
 
@@ -171,8 +189,10 @@ mod avx512 {
         const { assert!(size_of::<T>() == size_of::<u64>()) };
         let ((low, high, shift), all) = (stripes_of(bits, strip), |value: u32| _mm512_set1_epi32(value as i32));
         for (half, first) in [0, (strip.mask as u16).count_ones() as usize].into_iter().enumerate() {
+            // A half with no chosen row is not worth a cache miss.
+            let read = half ^ usize::from((strip.mask >> (16 * half)) as u16 == 0);
             // SAFETY: a stripe is two vectors.
-            let load = |stripe: &[u8; 128]| unsafe { _mm512_loadu_si512(stripe.as_ptr().cast::<__m512i>().add(half)) };
+            let load = |stripe: &[u8; 128]| unsafe { _mm512_loadu_si512(stripe.as_ptr().cast::<__m512i>().add(read)) };
             let both = _mm512_or_si512(
                 _mm512_srlv_epi32(load(low), all(shift)),
                 _mm512_sllv_epi32(load(high), all(32 - shift)),
