@@ -22,7 +22,7 @@ const ALONE: i64 = -1;
 /// An operator that needs whole partitions.
 pub trait Partitioned {
     /// Its rows for a frame whose key ranges hold whole partitions.
-    fn stream(&self, frame: Frame, key_ranges: &KeyRanges, context: &mut Context) -> Result<Frame>;
+    fn stream(&self, frame: Frame, key_ranges: &KeyRanges, context: &mut Context) -> Frame;
 
     /// What it needs of a frame that may hold only parts of partitions. That includes the keys.
     fn part(&self, frame: Frame, context: &mut Context) -> Result<Table>;
@@ -55,7 +55,7 @@ impl Gathered {
         }
         self.parts.retain(|part| part.rows > 0);
         if let ([(frame, key_ranges)], []) = (&self.frames[..], &self.parts[..]) {
-            return sink(operator.stream(frame.clone(), key_ranges, context)?, context);
+            return sink(operator.stream(frame.clone(), key_ranges, context), context);
         }
 
         let column = context.fresh.column(Type::Int8);
@@ -63,14 +63,14 @@ impl Gathered {
         if slices == 0 && !are_any_alone.contains(&true) {
             // There is no row, and yet there has to be a frame.
             let (frame, key_ranges) = &self.frames[0];
-            return sink(operator.stream(frame.clone(), key_ranges, context)?, context);
+            return sink(operator.stream(frame.clone(), key_ranges, context), context);
         }
         for (frame, _) in self.frames.iter().zip(are_any_alone).filter(|(_, any)| *any).map(|(frame, _)| frame) {
             context.for_segment(|context| {
                 let mut alone = frame.part_where(&is_slice(column, ALONE)?, context);
                 // Filtering may have rearranged the frame.
                 let rows = match alone.key_ranges(&keys).filter(|key_ranges| key_ranges.keys == keys) {
-                    Some(key_ranges) => operator.stream(alone, &key_ranges, context)?,
+                    Some(key_ranges) => operator.stream(alone, &key_ranges, context),
                     None => operator.merge(vec![operator.part(alone, context)?], context)?.into(),
                 };
                 sink(rows, context)

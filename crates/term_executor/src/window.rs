@@ -24,9 +24,9 @@ impl WindowOperator<'_> {
 }
 
 impl Partitioned for WindowOperator<'_> {
-    fn stream(&self, mut frame: Frame, key_ranges: &KeyRanges, context: &mut Context) -> Result<Frame> {
+    fn stream(&self, mut frame: Frame, key_ranges: &KeyRanges, context: &mut Context) -> Frame {
         frame.window(key_ranges, self.window, context);
-        Ok(frame)
+        frame
     }
 
     fn part(&self, frame: Frame, context: &mut Context) -> Result<Table> {

@@ -120,12 +120,9 @@ impl<'a> Aggregation<'a> {
 }
 
 impl Partitioned for Aggregation<'_> {
-    fn stream(&self, mut frame: Frame, key_ranges: &KeyRanges, context: &mut Context) -> Result<Frame> {
-        if frame.live_rows() >= context.thresholds().shrink(CHUNKED_ROWS_MIN) && self.suits_kernel(&frame, context) {
-            return fold(frame, &self.keys, &self.ordinary, context).map(Frame::from);
-        }
+    fn stream(&self, mut frame: Frame, key_ranges: &KeyRanges, context: &mut Context) -> Frame {
         frame.group(Some(key_ranges), &self.keys, &self.ordinary, context);
-        Ok(frame)
+        frame
     }
 
     fn part(&self, mut frame: Frame, context: &mut Context) -> Result<Table> {
