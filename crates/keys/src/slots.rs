@@ -211,11 +211,12 @@ mod tests {
         let scattered = Vec::from_iter((0..9000).map(|row| row * row % 2003));
         for (lag, is_counted) in [(Some(8), false), (None, false), (None, true)] {
             let (mut slots, mut numbers) = (Slots::numbered(2003, lag, 9000), vec![]);
+            let mut seen = std::collections::BTreeSet::new();
             if let Some(mut census) = slots.census().filter(|_| is_counted) {
                 census.add(&ordered);
+                seen.extend(ordered.iter().copied());
                 slots = census.finish();
             }
-            let mut seen = std::collections::BTreeSet::new();
             for keys in [&ordered[..], &scattered, &ordered].concat().chunks(700) {
                 seen.extend(keys.iter().copied());
                 assert_eq!(slots.number(keys, &mut numbers), seen.len());

@@ -13,7 +13,7 @@ use crate::strips::{self, RowSet};
 
 /// With fewer rows, compiling costs more than it saves.
 const COMPILED_ROWS_MIN: usize = 256;
-/// A kernel starts again, and settles ties itself, once so many rows and one in that many have been doubtful.
+/// A kernel starts again, and settles ties itself, once over so many rows, and one in that many, are doubtful.
 const DOUBTS_MIN: usize = 128;
 const ROWS_A_DOUBT: usize = 100;
 /// Accumulators take runs of one group that are at least this long on average.
@@ -95,7 +95,7 @@ fn add_by_kernel(
             let before = doubtful.len();
             strips::select(tile, &own, &mut doubtful);
             (doubts, seen) = (doubts + strips::count(&doubtful[before..]), seen + rows);
-            if ties == Ties::Doubtful && doubts >= context.thresholds().shrink(DOUBTS_MIN).max(seen / ROWS_A_DOUBT) {
+            if ties == Ties::Doubtful && doubts > context.thresholds().shrink(DOUBTS_MIN).max(seen / ROWS_A_DOUBT) {
                 continue 'attempt;
             }
             context

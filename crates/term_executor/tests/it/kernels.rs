@@ -98,7 +98,14 @@ impl Maker {
             return if self.rng.random_bool(0.8) { self.column(Type::is_number).into() } else { self.literal() };
         }
         let (a, b) = (self.number(depth - 1), self.number(depth - 1));
-        match self.rng.random_range(0..17) {
+        match self.rng.random_range(0..19) {
+            // Often at a tie. A kernel can settle that after one division, and not after two.
+            17.. => {
+                let units = call(Divide, [self.column(|ty| ty == Type::Int4).into(), Expr::number("60.0").unwrap()]);
+                let units = if self.rng.random() { call(Divide, [units, self.literal()]) } else { units };
+                let rounding = [Round, Round, Floor, Ceil, Truncate].choose(&mut self.rng).unwrap().clone();
+                call(rounding, [call(Multiply, [units, self.literal()])])
+            }
             16 => call(Scale, [a]),
             0..3 => call(Multiply, [a, b]),
             3..5 => call(Divide, [a, self.literal()]),
@@ -227,7 +234,7 @@ fn check(seed: u64) -> Option<Trace> {
 
 #[test]
 fn bills_take_every_path() {
-    let traces = Vec::from_iter((0..400).map(check));
+    let traces = Vec::from_iter((0..600).map(check));
     let taken = |count: fn(&Trace) -> u64| traces.iter().flatten().filter(|trace| count(trace) > 0).count();
     let paths = [
         taken(|trace| trace.compiled_aggregates),
