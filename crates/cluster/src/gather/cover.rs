@@ -235,9 +235,15 @@ impl Gather<'_> {
         let likely =
             |nodes: Vec<NodeId>| nodes.into_iter().find(untried).filter(|&node| self.peers.suspicion(map, node) == 0);
         let may_ask = |role| self.asks <= role && history.given_up_by.is_none_or(|relay| relay < role);
+        // Even one shard goes along the tree, where a link to its holder would be new.
+        let is_far =
+            |shards: &Vec<Shard>| shards.iter().any(|&shard| self.peers.is_far(&self.view, map.holders(shard)[0]));
         if may_ask(Role::BranchRelay) {
+            let home = self.view.me.map(|me| map.members[&me].group);
             for branch in &self.branches {
-                let is_spanned = branch.iter().filter(|group| groups.contains_key(group)).count() > DIRECT_NODES_MAX;
+                let mut asked = branch.iter().filter_map(|group| groups.get(group));
+                let is_home = home.is_some_and(|home| branch.contains(&home));
+                let is_spanned = asked.clone().count() > DIRECT_NODES_MAX || (!is_home && asked.any(is_far));
                 if let Some(branch_relay) =
                     is_spanned.then(|| likely(self.peers.branch_relays(&self.view, branch))).flatten()
                 {
@@ -247,7 +253,7 @@ impl Gather<'_> {
             }
         }
         for (group, shards) in groups {
-            let is_spanned = may_ask(Role::Relay) && shards.len() > DIRECT_NODES_MAX;
+            let is_spanned = may_ask(Role::Relay) && (shards.len() > DIRECT_NODES_MAX || is_far(&shards));
             let relay = is_spanned.then(|| likely(self.peers.relays(&self.view, group))).flatten();
             // If so many are silent, the trouble is this node's, and links to all the others would add to it.
             let are_relays_silent = is_spanned && (relay.is_none() || history.silent.len() > 2 * CANDIDATES_MAX);

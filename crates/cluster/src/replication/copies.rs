@@ -15,7 +15,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use store::SegmentId;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::fetch::Fetcher;
 use super::given_up::GivenUp;
@@ -24,7 +24,7 @@ use super::surplus::Surplus;
 use crate::catalog::lease::CatalogClient;
 use crate::catalog::record::Revision;
 use crate::catalog::view::View;
-use crate::context::{Context, RETRY_AFTER};
+use crate::context::Context;
 use crate::disk::{CHUNK_BYTES, Disk};
 use crate::placement::Member;
 use crate::transport::latency::PingTimeout;
@@ -131,7 +131,7 @@ impl Replicator {
     /// Each look asks anew which segments are `due`.
     pub async fn secure_at_once<F: Future<Output = Result<Vec<Segment>>>>(&self, due: impl Fn() -> F) -> Result<()> {
         let deadline = Instant::now() + self.context.unreachable_timeout();
-        let mut looks = 0;
+        let (mut looks, mut backoff) = (0, self.context.settings.backoff());
         while !self.secure(&due().await?).await? {
             looks += 1;
             if looks < LOOKS_MIN {
@@ -141,7 +141,7 @@ impl Replicator {
                 return Err(Error::Unreachable("the nodes that hold its copies keep failing".into()));
             }
             // A node that has just come back takes copies, but they count only once the map has it as up.
-            sleep(RETRY_AFTER).await;
+            backoff.pause_until(deadline).await;
             drop(timeout_at(deadline, self.catalog.refresh()).await);
         }
         Ok(())
@@ -190,7 +190,7 @@ impl Replicator {
     ) -> Result<Vec<NodeId>> {
         let request = Request::Keep { segment, sources, content };
         let overdue_after = OVERDUE_AFTER + Duration::from_secs_f64(segment.bytes() as f64 / OVERDUE_BYTES_A_SECOND);
-        let mut deadline = None;
+        let (mut deadline, mut backoff) = (None, self.context.settings.backoff());
         loop {
             let map = self.catalog.view().map;
             let home = segment.home(map.shard_count());
@@ -250,7 +250,7 @@ impl Replicator {
                 };
                 return Err(refusal.unwrap_or(Error::Unreachable(format!("{segment}: {unreachable}"))));
             }
-            sleep(RETRY_AFTER).await;
+            backoff.pause_until(deadline.unwrap_or_else(Instant::now)).await;
         }
     }
 

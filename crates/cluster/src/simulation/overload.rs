@@ -65,6 +65,12 @@ async fn a_node_among_many_keeps_to_few_links_even_when_all_seem_silent() {
         let asking = node.peers.ask(view.map.address(other), Request::ScratchWrites, PingTimeout::Short.duration());
         assert!(asking.await.is_ok());
     }
+    let usual = CALLS.with_borrow(|calls| calls.links.clone());
+    for shard in all_shards(&node) {
+        let work = Arc::new(Work { node: node.clone(), job: Job::Consult(Vec::new()) });
+        assert!(node.gatherer.gather(work, &[shard], LatencyClass::Interactive).await.is_ok());
+    }
+    assert!(CALLS.with_borrow(|calls| calls.links.difference(&usual).count()) < 4);
     world.cuts.lock().extend((1..400).map(|other| (other, 0)));
     assert_eq!(tokio::join!(ask_all(), scan(&node, |_| 0)), (1, false));
     let links = CALLS.take().links.len();

@@ -51,7 +51,7 @@ pub(crate) fn branches(map: &Map, latency: LatencyClass) -> Vec<Vec<GroupId>> {
 
 impl Peers {
     /// Whether to call the node would take a new link, where links are to be few.
-    pub(super) fn is_far(&self, view: &View, node: NodeId) -> bool {
+    pub fn is_far(&self, view: &View, node: NodeId) -> bool {
         let (map, member) = (&view.map, &view.map.members[&node]);
         is_large(map)
             && view.me.is_none_or(|me| map.members[&me].group != member.group)
