@@ -10,25 +10,33 @@
 //! - its wait would be within its patience, or only a few are ahead of it, however long they take;
 //! - or the line has only just formed, since a burst ends by itself.
 //!
+//! A crowd that comes to all nodes in one instant would be in before any had heard of it. So a coordinator lets only a few in at
+//! once, and then two for each answer.
+//!
 //! A user's patience is stretched by as much as the greediest has lately had more of the cluster. So one who floods it is refused
 //! first, through whichever nodes.
 
 use std::collections::BTreeMap;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
-use tokio::time::Instant;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, timeout};
 
 use super::backlog::{Gauge, Report};
 use crate::catalog::ledger::checksum;
+use crate::transport::latency::listen_for;
 use crate::transport::message::Turnout;
 use crate::{Error, Result};
 
 const FEW_AHEAD: u32 = 8;
 /// For so long after the line has become too long, it may grow to a multiple of that.
 const BURST_LASTS: Duration = Duration::from_secs(1);
-const BURST_TIMES: u32 = 8;
+const BURST_TIMES: u32 = 4;
+/// While no answer comes, a statement that is held back goes on this often, and after the longer time at the latest.
+const STEP_EVERY: Duration = Duration::from_millis(250);
+const HELD_BACK_MAX: Duration = Duration::from_millis(1500);
 /// A line that has been short for so long may have a burst again.
 const CALM_AFTER: Duration = Duration::from_secs(3);
 /// Users' shares are those of about so many gathers.
@@ -80,6 +88,18 @@ struct Line {
     /// Since when it has been too long, and when it last was not short.
     rush: Option<(Instant, Instant)>,
     shares: BTreeMap<u64, f64>,
+    turnstile: Arc<Turnstile>,
+}
+
+struct Turnstile {
+    first: tokio::sync::Mutex<()>,
+    steps: Semaphore,
+}
+
+impl Default for Turnstile {
+    fn default() -> Turnstile {
+        Turnstile { first: Default::default(), steps: Semaphore::new(FEW_AHEAD as usize) }
+    }
 }
 
 impl Door {
@@ -90,6 +110,24 @@ impl Door {
     /// Measures this node's own line.
     pub fn gauge(&self, lane: Lane) -> Gauge {
         self.line(lane).here.clone()
+    }
+
+    /// Holds back a new statement while the effect of those before it is unknown, unless it would be refused even now.
+    pub(super) async fn approach(&self, lane: Lane, ticket: &Ticket) {
+        if ticket.verdicts[usize::from(lane > 0)..].iter().any(|verdict| verdict.get().is_some()) {
+            return;
+        }
+        let turnstile = self.line(lane).turnstile.clone();
+        let passing = async {
+            let _first = turnstile.first.lock().await;
+            if self.line(lane).excess(ticket).is_none()
+                && let Ok(Ok(step)) = timeout(STEP_EVERY, turnstile.steps.acquire()).await
+            {
+                step.forget();
+            }
+        };
+        // Not by the clock, since a node that is late has yet to read what the others have sent.
+        listen_for(HELD_BACK_MAX, passing).await;
     }
 
     /// Lets a gather in or not, and gives what its requests tell the other nodes.
@@ -118,9 +156,11 @@ impl Door {
     }
 
     /// A gather has ended. Only one that has heard all nodes can tell that no line is longer.
-    pub(super) fn learn(&self, lane: Lane, report: Report, is_of_all: bool) {
+    pub(super) fn learn(&self, lane: Lane, report: Option<Report>, is_of_all: bool) {
         let mut line = self.line(lane);
-        line.busiest = Report::longer(Some(report.renewed()), line.busiest.filter(|_| !is_of_all));
+        let steps = &line.turnstile.steps;
+        steps.add_permits((FEW_AHEAD as usize).saturating_sub(steps.available_permits()).min(2));
+        line.busiest = Report::longer(report.map(Report::renewed), line.busiest.filter(|_| !is_of_all));
     }
 }
 
@@ -129,16 +169,18 @@ impl Line {
         Report::longer(self.busiest, self.here.report())
     }
 
-    fn judge(&mut self, ticket: &Ticket) -> Result<()> {
-        let Some(longest) = self.longest() else { return Ok(()) };
+    /// The statement's wait, if that is too long.
+    fn excess(&mut self, ticket: &Ticket) -> Option<Duration> {
+        let longest = self.longest()?;
         let is_burst = self.note_rush(longest, ticket.patience);
         let greediest = self.shares.values().copied().fold(0.0, f64::max);
         let lead = (greediest + SMALL_SHARE) / (self.shares.get(&ticket.user).unwrap_or(&0.0) + SMALL_SHARE);
         let stretch = lead.max(if is_burst { BURST_TIMES.into() } else { 1.0 });
-        let wait = longest.wait();
-        if wait <= too_long(longest, ticket.patience).mul_f64(stretch) {
-            return Ok(());
-        }
+        Some(longest.wait()).filter(|wait| *wait > too_long(longest, ticket.patience).mul_f64(stretch))
+    }
+
+    fn judge(&mut self, ticket: &Ticket) -> Result<()> {
+        let Some(wait) = self.excess(ticket) else { return Ok(()) };
         metrics::counter!("whatif_shed_total").increment(1);
         Err(Error::Overloaded(format!(
             "the cluster is overloaded: this statement would wait {:.1} s for others",

@@ -73,6 +73,9 @@ impl Gatherer {
         shards: &[Shard],
         latency: LatencyClass,
     ) -> Result<Complete<T::Output>> {
+        if let Some(lane) = task.lane() {
+            self.door.approach(lane, ticket).boxed().await;
+        }
         let turnout = task.lane().map(|lane| self.door.enter(lane, ticket)).transpose()?;
         if latency == LatencyClass::Batch {
             ticket.let_in();
@@ -118,8 +121,8 @@ impl Gatherer {
             part = gather.all(shards) => part?,
             error = gather.is_stuck.wait().then(|_| self.peers.cut_off()), if turnout.is_some() => return Err(error),
         };
-        if let Some((lane, busiest)) = lane.zip(part.busiest) {
-            self.door.learn(lane, busiest, is_of_all && !part.is_hedged);
+        if let Some(lane) = lane {
+            self.door.learn(lane, part.busiest, is_of_all && !part.is_hedged);
         }
         Complete::check(shards, &part.receipts, part.outputs.into_iter().map(typed::<T>).collect())
     }

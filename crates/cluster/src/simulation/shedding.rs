@@ -87,6 +87,14 @@ async fn bursts_are_not_refused() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_crowd_that_comes_to_all_nodes_at_once_is_not_all_let_in() {
+    let world = start().await;
+    let crowd = (0..360).map(|analyst| ask(world.serving(analyst % 6).unwrap(), "ada"));
+    let longest = futures::future::join_all(crowd).await.into_iter().flatten().max().unwrap();
+    assert!(longest < 3 * IN_TIME, "{longest:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn one_users_flood_refuses_no_other() {
     let world = start().await;
     let (flood, modest) =
