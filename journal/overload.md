@@ -1,47 +1,67 @@
-# Sharing one core, and staying within memory
+# No fault or overload feeds on itself
 
-Figures are for a lone node pinned to one core of a busy shared machine, with 15 million calls.
+[collapse.md](collapse.md) has the problem: retries without a budget, handshakes that were given up and begun again, busy nodes taken for dead, and searches of
+every node. This page has what was chosen. Each figure is one run on 32 cores shared with builds, at the load average given, so they show shapes.
+The changes were measured together: what each gains alone is known only where a line says so.
 
-## Priorities
+## Retries and links
 
-Long work runs on threads of its own at a lower priority (now the `scheduler` crate; [governor.md](governor.md) tells what changed). To see what the priority adds to the
-separate threads, it was switched off by hand, while pgbench sent an everyday scenario flat out for 4 s beside two
-clients that reran the plain query. Two runs each, in turn:
+One `Backoff` and one `Budget` (`cluster/src/retry.rs`). The jitter is seeded by the node's incarnation, so the simulation still replays.
+A first try earns a fifth of a repeat, which is one hedge for each gather on five nodes. Half of the savings are kept from hedges: when a node pauses, every gather under way
+needs a race at once. A race without funds waits a second and then goes ahead if the node is still silent, since it then doubles no work.
 
-| | Scenarios a second | p50 | p99 |
-|---|---|---|---|
-| Lower priority | 1,719; 1,653 | 0.52; 0.53 ms | 3.0; 4.0 ms |
-| Equal priority | 977; 921 | 0.56; 0.57 ms | 6.6; 6.8 ms |
+A link is dropped when the peer's *kernel* has acknowledged nothing for 8 s, and no longer when its process is late. So a paused voter wakes to the connections that it had.
+The price is that a call to a paused process hangs for 90 s unless its caller pings or has a timeout. A refused connection begins no pause, so a node that restarts is reached at once.
 
-With a scenario only every 20 ms the difference was within the noise. The price of priorities is that other programs on
-a machine also come before a load or a capture.
+## Busy is not dead
 
-## What overload found
+| Option | |
+|---|---|
+| Pings over UDP, or over a link of their own | Not built. They would say nothing of the link that carries the work, and the second doubles the links. |
+| Timeouts that grow with false suspicions | Not built. Two silences in a row would then pass 2 s. |
+| Statements' threads four steps nicer than the network's | Chosen. Their ratios to each other stay. |
+| Time in which a node's own timers were late counts an eighth | Chosen. |
+| `WI002` only for a node not heard of in the whole timeout | Chosen. Before, the first hiccup after the deadline ended the wait for a node that had answered all along. |
 
-Each kind of hog was sent many times at once, with a timeout or by clients that never read and then left, while the
-node's anonymous memory and a small query were sampled.
+## Nobody asks everyone
 
-| Hog | What happened | Fix |
-|---|---|---|
-| A product of five 200-row tables | The client got its 57014, but the core stayed busy for minutes, and six captures timed out behind it. A join yields only where its input does, and not at all while its condition rejects every pair. | Joins pause after each batch, and their conditions look at a flag (90c9755). |
-| Eight `IN` lists of 1 MB | 2,273 MiB. A statement takes 280 times its text, not the hundred that its limit assumed. | Statements share 2 MiB (046b326), and only so many prepared trees are kept (f2ea50c). |
-| Forty unread products | 989 MiB, of batches that no pool counts. | At most 16 open streams in a lane (6e3ae91). |
+By reading, this is how a healthy node came to have thousands of sockets. A new holder asked *itself* first, took its own "I lack it" for a holder's, and so searched all nodes, once for
+each segment. That made it late, so all relays seemed silent, and it went round them. Now a search needs every holder that is up to have declined, one node makes it for its group
+and for all segments wanted meanwhile, and nobody goes round the relays. In the simulation, 100 stray segments wanted by a group cost a bystander at most three messages.
 
-Afterwards eight kinds at once (long statements and inserts, unread scans, sorts and products, 15 million groups, 300
-plain queries, three captures) peaked at 1,442 MiB resident, and the core was idle within a second of the last leaving.
-No everyday scenario failed. Their p99 was up to 61 ms while the long statements were parsed and checked, which is not
-done on a lane.
+Above 72 nodes, small requests and gathers of few shards take the tree too: two more hops on warm links, in place of a first packet that can take seconds.
+Large segments and shuffles still make links of their own.
 
-## Merging levels on a cluster
+## The door
 
-On twelve machines a capture failed with 53200 while merging a level of under 250,000 terms. Reading the code gave three
-causes. The plan that combines partial results was marked additive, which lets the fast executor leave each batch's
-groups apart, so it merged nothing. A text column was counted as the whole message that it came in. And a coordinator
-held every node's result until the last had come. Such merges also ran on the scenarios' lanes (all 6338273).
+| Option | |
+|---|---|
+| Holders refuse | Not built. Each refuses other statements, and the rest of their work is wasted. |
+| A limit for each coordinator | Not built. A thousand limits of one are a thousand scans. |
+| The busiest node's line travels with answers and requests | Chosen (`gather/door.rs`). |
 
-The first attempt at combining results as they arrive deadlocked: the gather awaited the merge, which waited for a turn
-that the node's own shard held, in a future that the gather was no longer polling. The hang was at first put down to
-starvation on a loaded machine, wrongly. The merge now runs beside the orders.
+Four things were wrong at first. The simulation offers 80 scans a second for a minute to nodes that can do 20:
 
-The same commit warms captures. On those machines an everyday scenario had a p50 of 5 ms and a p99 of 132 ms, and on a
-large cluster nearly every scenario is its node's first on that capture. What warming gains there is not yet measured.
+- **Pace as a request's time over the mean length of the line:** 455 answers in time, of 1,200. It reads low while the line grows and high while it drains. Over the requests *finished* meanwhile: 663.
+- **A gather whose hedge had won** reported only the quick nodes, and opened the door. Now it can only lengthen the estimate: over 1,080.
+- **Users' shares over 32 gathers.** While the flooder was shut out, the modest user became the greediest and was refused. Now 256.
+- **A crowd at all doors in one instant.** On 26 nodes all of 1,040 analysts got in, and waited 30 to 40 s. Now a coordinator lets in eight, and then two for each answer.
+
+| Processes on one machine | b3086fd | Now | Load average |
+|---|--:|--:|--:|
+| Scans in time at 4 times the capacity, against the best rate: 6 million calls | 0 (20 million) | 0.92 | 125 |
+| … 20 million, while a burst could still reach 8 s and not 4 | 0 | 0.26 | up to 600 |
+| Processor time for an answer, 1,040 analysts against 4, before the crowd was held back | 84× | 1.8× | up to 600 |
+| The same with 720 on twelve nodes, three runs | 28× | 1.0×, 1.1×, 0.9× | 125 to 600 |
+| … their `WI002`, now all for the catalog | 696 | 22, 0, 567 | |
+| The longest wait for `WI002` of ten scans, against the timeout | 10× | 1.08× | 125 |
+| Of 24 sweeps in `FROM` that each fit alone, refused (before: version 0.4.0) | 14 | 0 | 125 |
+
+A node that is cut off answers `53000`, since `WI002` promises that the timeout has passed.
+
+## Left
+
+- Everyday scenarios that need no gather are not shed. At four times one node's capacity they waited 2 to 3 s, bounded by its connections.
+- Captures keep their share against scans, but not against a flood of gathers that are each light: one took 30 s beside 26 such analysts.
+- Nodes that share a starved core take themselves for limping, and step aside.
+- A shuffle that lacks a shard makes five attempts, of one timeout each.

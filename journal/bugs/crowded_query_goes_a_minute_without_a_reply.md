@@ -11,6 +11,8 @@ Found by: not recorded
 **Fix.** None can keep both promises. Those forty need 200 s, one after another, so at most twelve have their answers within a minute. Each of the others
 is either refused or late.
 
+Only such a burst is left. A query that is sent when the line's first has waited 15 s gets `53000` at once, so lasting overload makes the line no longer.
+
 Refusing was tried: a query without a `statement_timeout` made its last attempt after 50 s, and then got `53200`. Six of twelve sweeps that each fit alone
 were refused so, and it was undone. Refusal is the worse, since a client that wants a bound can set `statement_timeout`, and an administrator can set it for a user.
 
