@@ -40,17 +40,18 @@ Large segments and shuffles still make links of their own.
 | A limit for each coordinator | Not built. A thousand limits of one are a thousand scans. |
 | The busiest node's line travels with answers and requests | Chosen (`gather/door.rs`). |
 
-Four things were wrong at first. The simulation offers 80 scans a second for a minute to nodes that can do 20:
+Five things were wrong at first. The simulation offers 80 scans a second for a minute to nodes that can do 20:
 
 - **Pace as a request's time over the mean length of the line:** 455 answers in time, of 1,200. It reads low while the line grows and high while it drains. Over the requests *finished* meanwhile: 663.
 - **A gather whose hedge had won** reported only the quick nodes, and opened the door. Now it can only lengthen the estimate: over 1,080.
 - **Users' shares over 32 gathers.** While the flooder was shut out, the modest user became the greediest and was refused. Now 256.
 - **A crowd at all doors in one instant.** On 26 nodes all of 1,040 analysts got in, and waited 30 to 40 s. Now a coordinator lets in eight, and then two for each answer.
+- **A lone client was refused** on a very busy machine. By reading, its own earlier gathers and their background work counted as a line. Neither does now.
 
 | Processes on one machine | b3086fd | Now | Load average |
 |---|--:|--:|--:|
 | Scans in time at 4 times the capacity, against the best rate: 6 million calls | 0 (20 million) | 0.92 | 125 |
-| … 20 million, while a burst could still reach 8 s and not 4 | 0 | 0.26 | up to 600 |
+| … 20 million, while a burst could still reach 8 s and not 6 | 0 | 0.26 | up to 600 |
 | Processor time for an answer, 1,040 analysts against 4, before the crowd was held back | 84× | 1.8× | up to 600 |
 | The same with 720 on twelve nodes, three runs | 28× | 1.0×, 1.1×, 0.9× | 125 to 600 |
 | … their `WI002`, now all for the catalog | 696 | 22, 0, 567 | |

@@ -96,6 +96,11 @@ impl Cluster {
         Cluster { ticket: Some(Arc::new(ticket)), ..self.clone() }
     }
 
+    /// The same cluster, for work that a statement leaves behind. That is never refused, and in no line.
+    pub fn without_ticket(&self) -> Cluster {
+        Cluster { ticket: None, ..self.clone() }
+    }
+
     /// Refuses the statement if a gather in this lane would be refused. If not, nothing refuses it later.
     pub fn admit(&self, lane: Lane) -> Result<()> {
         self.ticket.as_ref().map_or(Ok(()), |ticket| self.node.gatherer.door.admit(lane, ticket))
@@ -108,7 +113,7 @@ impl Cluster {
 
     /// Counts work that is no gather's in this node's line.
     pub async fn in_lane<T, E>(&self, lane: Lane, work: impl Future<Output = Result<T, E>>) -> Result<T, E> {
-        self.node.gatherer.door.gauge(lane).measure(work).await
+        self.ticket.as_ref().map(|_| self.node.gatherer.door.gauge(lane)).unwrap_or_default().measure(work).await
     }
 
     /// How long a statement waits for what it cannot reach.

@@ -148,6 +148,11 @@ impl PriorityPool {
 }
 
 impl Dataflow {
+    /// For work that goes on in the background, and so is no part of its statement's load.
+    pub fn detached(&self) -> Dataflow {
+        Dataflow { cluster: self.cluster.without_ticket(), is_part_of_attempt: false, ..self.clone() }
+    }
+
     /// Runs a stage on this node alone. A scan waits in the same line as other nodes' requests, and may be refused like those.
     pub(crate) async fn past_door<T>(
         &self,

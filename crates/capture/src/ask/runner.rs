@@ -180,7 +180,7 @@ fn rows_of(held: &Held, types: impl Iterator<Item = Type>) -> Rows {
 
 /// Begins on the baselines of a capture that has just been committed, so that its first scenarios need not wait for them.
 pub(crate) fn prepare_later(call: &Call, name: &str) {
-    let (dataflow, context, name) = (call.dataflow.clone(), cost_context(call), name.to_owned());
+    let (dataflow, context, name) = (call.dataflow.detached(), cost_context(call), name.to_owned());
     tokio::spawn(crate::levels::in_background(async move {
         let Some(snapshot) = dataflow.cluster.lookup(&name).await.map_err(from_cluster)? else { return Ok(()) };
         // The work ends when this leaves the cache, so it keeps no version of a capture alive.

@@ -96,7 +96,7 @@ pub(crate) async fn for_scenario<'a>(
     let mut own = cache.get::<CachedLevel>(&key);
     if own.is_none() && !is_refused() {
         let order = Order {
-            dataflow: call.dataflow.clone(),
+            dataflow: call.dataflow.detached(),
             found: found.clone(),
             manifest,
             key,

@@ -502,7 +502,8 @@ impl Gather<'_> {
         if Some(node) == self.view.me && self.retained_for.is_none() {
             let declined = || Miss::Here(Reply::Declined.into_error(address));
             let _turn = self.admission.accept(role, shards).await.ok_or_else(declined)?;
-            return self.run_here(shards).await.map_err(blame);
+            // The door sees this node's own line as it is.
+            return self.run_here(shards).await.map(|part| Partial { busiest: None, ..part }).map_err(blame);
         }
         let whole = || self.encoded.get_or_init(|| self.task.encode_any()).clone();
         let task = self.task.encode_any_for(shards).unwrap_or_else(whole).map_err(Miss::Anywhere)?;
@@ -532,7 +533,7 @@ impl Gather<'_> {
 
     pub(super) async fn run_here(&self, shards: &[Shard]) -> Result<Partial> {
         fail::fail_point!("gather::task", |_| std::process::abort());
-        let gauge = self.task.any_lane().map(|lane| self.door.gauge(lane)).unwrap_or_default();
+        let gauge = self.turnout.map(|turnout| self.door.gauge(turnout.lane)).unwrap_or_default();
         let outputs = gauge.measure(self.task.run_any(shards)).await?;
         let node = self.view.me.unwrap_or_default();
         let receipts = shards.iter().map(|&shard| Receipt { shard, node }).collect();

@@ -2,7 +2,7 @@
 //!
 //! A gather takes as long as the line at its busiest node. Each node measures its own line (`backlog`), the longest comes up
 //! the tree with the answer, and the next requests take it down to every node. Between two reports a node counts for itself:
-//! the line shortens as time passes, and grows by one with each request that the node sees. So a thousand coordinators keep one
+//! the line shortens as time passes, and grows by one with each gather of all shards. So a thousand coordinators keep one
 //! line short, without a message of their own.
 //!
 //! A statement shows its [`Ticket`] once, before its first stage that would join the line, and nothing refuses it later. It is let in if
@@ -33,7 +33,7 @@ use crate::{Error, Result};
 const FEW_AHEAD: u32 = 8;
 /// For so long after the line has become too long, it may grow to a multiple of that.
 const BURST_LASTS: Duration = Duration::from_secs(1);
-const BURST_TIMES: u32 = 4;
+const BURST_TIMES: u32 = 6;
 /// While no answer comes, a statement that is held back goes on this often, and after the longer time at the latest.
 const STEP_EVERY: Duration = Duration::from_millis(250);
 const HELD_BACK_MAX: Duration = Duration::from_millis(1500);
@@ -131,11 +131,16 @@ impl Door {
     }
 
     /// Lets a gather in or not, and gives what its requests tell the other nodes.
-    pub(super) fn enter(&self, lane: Lane, ticket: &Ticket) -> Result<Turnout> {
+    pub(super) fn enter(&self, lane: Lane, ticket: &Ticket, is_of_all: bool) -> Result<Turnout> {
         let mut line = self.line(lane);
         ticket.verdict(lane, || line.judge(ticket))?;
-        let turnout =
-            Turnout { lane, user: ticket.user, patience: ticket.patience, busiest: line.busiest.map(Report::to_send) };
+        let turnout = Turnout {
+            lane,
+            user: ticket.user,
+            patience: ticket.patience,
+            is_of_all,
+            busiest: line.longest().map(Report::to_send),
+        };
         line.count(&turnout);
         Ok(turnout)
     }
@@ -203,7 +208,9 @@ impl Line {
 
     fn count(&mut self, turnout: &Turnout) {
         self.add_share(turnout.user);
-        self.busiest = self.busiest.map(Report::with_one_more);
+        if turnout.is_of_all {
+            self.busiest = self.busiest.map(Report::with_one_more);
+        }
         if let Some(longest) = self.longest().filter(|_| !turnout.patience.is_zero()) {
             self.note_rush(longest, turnout.patience);
         }

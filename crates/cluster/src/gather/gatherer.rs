@@ -76,7 +76,8 @@ impl Gatherer {
         if let Some(lane) = task.lane() {
             self.door.approach(lane, ticket).boxed().await;
         }
-        let turnout = task.lane().map(|lane| self.door.enter(lane, ticket)).transpose()?;
+        let is_of_all = shards.len() == self.catalog.view().map.shard_count() as usize;
+        let turnout = task.lane().map(|lane| self.door.enter(lane, ticket, is_of_all)).transpose()?;
         if latency == LatencyClass::Batch {
             ticket.let_in();
         }

@@ -75,7 +75,6 @@ pub(crate) type AnyOutput = Box<dyn Any + Send>;
 pub trait AnyTask: Send + Sync {
     fn encode_any(&self) -> Result<Bytes>;
     fn encode_any_for(&self, shards: &[Shard]) -> Option<Result<Bytes>>;
-    fn any_lane(&self) -> Option<Lane>;
     async fn run_any(&self, shards: &[Shard]) -> Result<Vec<AnyOutput>>;
     async fn combine_any(&self, outputs: Vec<AnyOutput>) -> Result<Vec<AnyOutput>>;
     fn encode_any_output(&self, output: AnyOutput) -> Result<Bytes>;
@@ -98,10 +97,6 @@ impl<T: Task> AnyTask for T {
 
     fn encode_any_for(&self, shards: &[Shard]) -> Option<Result<Bytes>> {
         self.encode_for(shards)
-    }
-
-    fn any_lane(&self) -> Option<Lane> {
-        self.lane()
     }
 
     async fn run_any(&self, shards: &[Shard]) -> Result<Vec<AnyOutput>> {

@@ -199,6 +199,8 @@ pub(crate) struct Turnout {
     /// A digest of the name.
     pub user: u64,
     pub patience: Duration,
+    /// Whether it is of all shards, and so sure to join the longest line.
+    pub is_of_all: bool,
     /// The longest line that its coordinator knew of, without it.
     pub busiest: Option<Backlog>,
 }
