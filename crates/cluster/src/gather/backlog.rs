@@ -3,13 +3,14 @@
 //! A request that took 2 s, in which 20 were done, shows a pace of 100 ms, whatever the cores and the order of service. The median
 //! of the latest counts. A request that all of those have overtaken is not in the line, so statements that run for ever shut no door.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use crate::StatementId;
 use crate::transport::message::Backlog;
 
 const PACES_KEPT: usize = 9;
@@ -26,8 +27,8 @@ pub(crate) struct Gauge(Arc<Mutex<State>>);
 
 #[derive(Default)]
 struct State {
-    /// Those that are here, by their numbers.
-    requests: BTreeSet<u64>,
+    /// Those that are here, by their numbers, each with its statement's.
+    requests: BTreeMap<u64, u64>,
     begun: u64,
     done: u64,
     latest: VecDeque<Sample>,
@@ -47,7 +48,7 @@ impl Gauge {
         let (began, number, done_before) = {
             let state = &mut *self.0.lock();
             state.begun += 1;
-            state.requests.insert(state.begun);
+            state.requests.insert(state.begun, StatementId::current().map_or(state.begun, |statement| statement.0));
             (Instant::now(), state.begun, state.done)
         };
         let _stay = Stay(self, number);
@@ -67,8 +68,10 @@ impl Gauge {
         let mut paces = Vec::from_iter(recent().map(|sample| sample.pace));
         paces.sort_unstable();
         let pace = *paces.get(paces.len() / 2).filter(|_| paces.len() >= PACES_MIN)?;
-        let in_line = state.requests.range(recent().map(|sample| sample.number).min()?..).count();
-        Some(Report { ends: now + pace * in_line as u32, pace, made: now })
+        let in_line = state.requests.range(recent().map(|sample| sample.number).min()?..);
+        let wait = pace * in_line.clone().count() as u32;
+        let statements = BTreeSet::from_iter(in_line.map(|(_, statement)| statement)).len() as u32;
+        Some(Report { ends: now + wait, pace: wait.checked_div(statements).unwrap_or(pace), made: now })
     }
 }
 
@@ -82,6 +85,7 @@ impl Drop for Stay<'_> {
 #[derive(Clone, Copy)]
 pub(crate) struct Report {
     ends: Instant,
+    /// For each statement, which may have several requests.
     pub pace: Duration,
     made: Instant,
 }
@@ -103,6 +107,11 @@ impl Report {
     /// For a request that joins the line now.
     pub fn wait(&self) -> Duration {
         if self.made.elapsed() < BELIEVED_FOR { self.ends - Instant::now() } else { Duration::ZERO }
+    }
+
+    /// Whether the line is known to be over, and not merely no longer believed in.
+    pub fn has_ended(&self) -> bool {
+        self.ends <= Instant::now()
     }
 
     pub fn with_one_more(self) -> Report {

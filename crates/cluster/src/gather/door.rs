@@ -37,7 +37,7 @@ const BURST_TIMES: u32 = 6;
 /// While no answer comes, a statement that is held back goes on this often, and after the longer time at the latest.
 const STEP_EVERY: Duration = Duration::from_millis(250);
 const HELD_BACK_MAX: Duration = Duration::from_millis(1500);
-/// A line that has been short for so long may have a burst again.
+/// A line that is empty, or has been short for so long, may have a burst again.
 const CALM_AFTER: Duration = Duration::from_secs(3);
 /// Users' shares are those of about so many gathers.
 const GATHERS_REMEMBERED: f64 = 256.0;
@@ -113,32 +113,35 @@ impl Door {
     }
 
     /// Holds back a new statement while the effect of those before it is unknown, unless it would be refused even now.
-    pub(super) async fn approach(&self, lane: Lane, ticket: &Ticket) {
+    /// Tells whether it is new.
+    pub(super) async fn approach(&self, lane: Lane, ticket: &Ticket) -> bool {
         if ticket.verdicts[usize::from(lane > 0)..].iter().any(|verdict| verdict.get().is_some()) {
-            return;
+            return false;
         }
         let turnstile = self.line(lane).turnstile.clone();
         let passing = async {
             let _first = turnstile.first.lock().await;
-            if self.line(lane).excess(ticket).is_none()
-                && let Ok(Ok(step)) = timeout(STEP_EVERY, turnstile.steps.acquire()).await
-            {
-                step.forget();
+            if self.line(lane).excess(ticket, ticket.made).is_none() {
+                if let Ok(Ok(step)) = timeout(STEP_EVERY, turnstile.steps.acquire()).await {
+                    step.forget();
+                }
+                let _ = ticket.verdict(lane, || Ok(()));
             }
         };
         // Not by the clock, since a node that is late has yet to read what the others have sent.
         listen_for(HELD_BACK_MAX, passing).await;
+        true
     }
 
     /// Lets a gather in or not, and gives what its requests tell the other nodes.
-    pub(super) fn enter(&self, lane: Lane, ticket: &Ticket, is_of_all: bool) -> Result<Turnout> {
+    pub(super) fn enter(&self, lane: Lane, ticket: &Ticket, adds_to_line: bool) -> Result<Turnout> {
         let mut line = self.line(lane);
         ticket.verdict(lane, || line.judge(ticket))?;
         let turnout = Turnout {
             lane,
             user: ticket.user,
             patience: ticket.patience,
-            is_of_all,
+            adds_to_line,
             busiest: line.longest().map(Report::to_send),
         };
         line.count(&turnout);
@@ -174,10 +177,11 @@ impl Line {
         Report::longer(self.busiest, self.here.report())
     }
 
-    /// The statement's wait, if that is too long.
-    fn excess(&mut self, ticket: &Ticket) -> Option<Duration> {
+    /// The statement's wait, if that is too long for one that `came` then.
+    fn excess(&mut self, ticket: &Ticket, came: Instant) -> Option<Duration> {
         let longest = self.longest()?;
-        let is_burst = self.note_rush(longest, ticket.patience);
+        self.note_rush(longest, ticket.patience);
+        let is_burst = self.rush.is_some_and(|(since, _)| came < since + BURST_LASTS);
         let greediest = self.shares.values().copied().fold(0.0, f64::max);
         let lead = (greediest + SMALL_SHARE) / (self.shares.get(&ticket.user).unwrap_or(&0.0) + SMALL_SHARE);
         let stretch = lead.max(if is_burst { BURST_TIMES.into() } else { 1.0 });
@@ -185,7 +189,7 @@ impl Line {
     }
 
     fn judge(&mut self, ticket: &Ticket) -> Result<()> {
-        let Some(wait) = self.excess(ticket) else { return Ok(()) };
+        let Some(wait) = self.excess(ticket, Instant::now()) else { return Ok(()) };
         metrics::counter!("whatif_shed_total").increment(1);
         Err(Error::Overloaded(format!(
             "the cluster is overloaded: this statement would wait {:.1} s for others",
@@ -193,22 +197,21 @@ impl Line {
         )))
     }
 
-    /// Tells whether the line has only just become too long.
-    fn note_rush(&mut self, longest: Report, patience: Duration) -> bool {
+    fn note_rush(&mut self, longest: Report, patience: Duration) {
         let (now, too_long) = (Instant::now(), too_long(longest, patience));
-        self.rush.take_if(|(_, last)| now > *last + CALM_AFTER);
+        let is_empty = longest.has_ended() && self.busiest.is_none_or(|busiest| busiest.has_ended());
+        self.rush.take_if(|(_, last)| is_empty || now > *last + CALM_AFTER);
         let short_at = now + longest.wait().saturating_sub(too_long / 2);
         match &mut self.rush {
             Some((_, last)) if short_at > now => *last = short_at,
             None if longest.wait() > too_long => self.rush = Some((now, short_at)),
             _ => {}
         }
-        self.rush.is_some_and(|(since, _)| now < since + BURST_LASTS)
     }
 
     fn count(&mut self, turnout: &Turnout) {
         self.add_share(turnout.user);
-        if turnout.is_of_all {
+        if turnout.adds_to_line {
             self.busiest = self.busiest.map(Report::with_one_more);
         }
         if let Some(longest) = self.longest().filter(|_| !turnout.patience.is_zero()) {

@@ -73,11 +73,12 @@ impl Gatherer {
         shards: &[Shard],
         latency: LatencyClass,
     ) -> Result<Complete<T::Output>> {
+        let mut turnout = None;
         if let Some(lane) = task.lane() {
-            self.door.approach(lane, ticket).boxed().await;
+            let is_new = self.door.approach(lane, ticket).boxed().await;
+            let is_of_all = shards.len() == self.catalog.view().map.shard_count() as usize;
+            turnout = Some(self.door.enter(lane, ticket, is_new && is_of_all)?);
         }
-        let is_of_all = shards.len() == self.catalog.view().map.shard_count() as usize;
-        let turnout = task.lane().map(|lane| self.door.enter(lane, ticket, is_of_all)).transpose()?;
         if latency == LatencyClass::Batch {
             ticket.let_in();
         }

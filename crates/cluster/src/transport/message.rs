@@ -199,8 +199,8 @@ pub(crate) struct Turnout {
     /// A digest of the name.
     pub user: u64,
     pub patience: Duration,
-    /// Whether it is of all shards, and so sure to join the longest line.
-    pub is_of_all: bool,
+    /// Whether it is its statement's first, and of all shards, and so sure to lengthen the longest line.
+    pub adds_to_line: bool,
     /// The longest line that its coordinator knew of, without it.
     pub busiest: Option<Backlog>,
 }
@@ -209,7 +209,7 @@ pub(crate) struct Turnout {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Backlog {
     pub wait: Duration,
-    /// What each request adds to that.
+    /// What each statement adds to that.
     pub pace: Duration,
     /// Of the measurement that this goes back to.
     pub age: Duration,
