@@ -40,7 +40,7 @@ Large segments and shuffles still make links of their own.
 | A limit for each coordinator | Not built. A thousand limits of one are a thousand scans. |
 | The busiest node's line travels with answers and requests | Chosen (`gather/door.rs`). |
 
-Six things were wrong at first. The simulation offers 80 scans a second for a minute to nodes that can do 20:
+These things were wrong at first. The simulation offers 80 scans a second for a minute to nodes that can do 20:
 
 - **Pace as a request's time over the mean length of the line:** 455 answers in time, of 1,200. It reads low while the line grows and high while it drains. Over the requests *finished* meanwhile: 663.
 - **A gather whose hedge had won** reported only the quick nodes, and opened the door. Now it can only lengthen the estimate: over 1,080.
@@ -48,6 +48,7 @@ Six things were wrong at first. The simulation offers 80 scans a second for a mi
 - **A crowd at all doors in one instant.** On 26 nodes all of 1,040 analysts got in, and waited 30 to 40 s. Now a coordinator lets in eight, and then two for each answer.
 - **A lone client was refused** on a very busy machine. By reading, its own earlier gathers and their background work counted as a line. Neither does now.
 - **Ten of twelve sweeps were refused by an idle node.** Each point counted as a statement, and the burst before had not been forgotten. Now an empty line forgets it.
+- **Four analysts were refused** on a noisy machine, by reading because a slow node's pace was extrapolated. Now only a line in which eight were counted is.
 
 | Processes on one machine | b3086fd | Now | Load average |
 |---|--:|--:|--:|

@@ -13,6 +13,8 @@ use tokio::time::Instant;
 use crate::StatementId;
 use crate::transport::message::Backlog;
 
+/// Nobody is refused behind so few statements.
+pub(super) const FEW_AHEAD: u32 = 8;
 const PACES_KEPT: usize = 9;
 const PACES_MIN: usize = 3;
 const PACE_KEPT_FOR: Duration = Duration::from_secs(60);
@@ -71,7 +73,12 @@ impl Gauge {
         let in_line = state.requests.range(recent().map(|sample| sample.number).min()?..);
         let wait = pace * in_line.clone().count() as u32;
         let statements = BTreeSet::from_iter(in_line.map(|(_, statement)| statement)).len() as u32;
-        Some(Report { ends: now + wait, pace: wait.checked_div(statements).unwrap_or(pace), made: now })
+        Some(Report {
+            ends: now + wait,
+            pace: wait.checked_div(statements).unwrap_or(pace),
+            is_long: statements >= FEW_AHEAD,
+            made: now,
+        })
     }
 }
 
@@ -87,17 +94,18 @@ pub(crate) struct Report {
     ends: Instant,
     /// For each statement, which may have several requests.
     pub pace: Duration,
+    is_long: bool,
     made: Instant,
 }
 
 impl Report {
-    pub fn received(Backlog { wait, pace, age }: Backlog) -> Report {
+    pub fn received(Backlog { wait, pace, is_long, age }: Backlog) -> Report {
         let now = Instant::now();
-        Report { ends: now + wait, pace, made: now.checked_sub(age).unwrap_or(now) }
+        Report { ends: now + wait, pace, is_long, made: now.checked_sub(age).unwrap_or(now) }
     }
 
     pub fn to_send(self) -> Backlog {
-        Backlog { wait: self.wait(), pace: self.pace, age: self.made.elapsed() }
+        Backlog { wait: self.wait(), pace: self.pace, is_long: self.is_long, age: self.made.elapsed() }
     }
 
     pub fn longer(one: Option<Report>, other: Option<Report>) -> Option<Report> {
@@ -114,8 +122,9 @@ impl Report {
         self.ends <= Instant::now()
     }
 
+    /// A short line's pace says little, and no guess may make it a long one.
     pub fn with_one_more(self) -> Report {
-        Report { ends: self.ends.max(Instant::now()) + self.pace, ..self }
+        if self.is_long { Report { ends: self.ends.max(Instant::now()) + self.pace, ..self } } else { self }
     }
 
     pub fn renewed(self) -> Report {

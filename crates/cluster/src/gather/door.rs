@@ -24,13 +24,12 @@ use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
-use super::backlog::{Gauge, Report};
+use super::backlog::{FEW_AHEAD, Gauge, Report};
 use crate::catalog::ledger::checksum;
 use crate::transport::latency::listen_for;
 use crate::transport::message::Turnout;
 use crate::{Error, Result};
 
-const FEW_AHEAD: u32 = 8;
 /// For so long after the line has become too long, it may grow to a multiple of that.
 const BURST_LASTS: Duration = Duration::from_secs(1);
 const BURST_TIMES: u32 = 6;

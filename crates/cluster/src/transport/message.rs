@@ -211,6 +211,8 @@ pub(crate) struct Backlog {
     pub wait: Duration,
     /// What each statement adds to that.
     pub pace: Duration,
+    /// Whether more than a few statements were counted in it.
+    pub is_long: bool,
     /// Of the measurement that this goes back to.
     pub age: Duration,
 }
