@@ -1,6 +1,6 @@
 # Where a scenario's nanoseconds go
 
-This was measured in [version 0.3](version-0.3.md). The kernels were carried over; its corrections and its budget for levels were not.
+This was measured in [version 0.3](version-0.3.md). The kernels were carried over; its corrections and its budget for levels were not. [cells.md](cells.md) tells what has replaced its sums.
 
 **The problem.** Version 0.2 missed 18 of the 25 scenario targets of the `tariffs` workload. We guessed that the arithmetic was to blame, and
 that kernels for narrow integers or fused loops would mend it. We timed the loops alone before building either.
