@@ -16,7 +16,7 @@ use crate::{Agreement, Connection, Failure, Outcome, Service};
 /// Cases are small, so a node that takes this long is stuck.
 const TIMEOUT: Duration = Duration::from_secs(60);
 /// What `EXPLAIN WHAT IF` says of the ways to an answer. They are counted, to show that each is tested.
-pub const WAYS: [&str; 15] = [
+pub const WAYS: [&str; 16] = [
     "Read directly",
     "Factorised",
     "Patched",
@@ -27,6 +27,7 @@ pub const WAYS: [&str; 15] = [
     "lost an extreme",
     "Found the changed partitions",
     "rows of a ranking",
+    "Computed once",
     "cannot be kept",
     "rerun",
     "term executor",

@@ -2,6 +2,7 @@
 //!
 //! All turns on how many terms a filter leaves, and values are seldom even: one plan in 200 may have a third of the calls.
 //! So a filter on a scan is not estimated. It is run on a sample of the table, which is all of a small one.
+//! The sample also shows how the terms that are left lie. A twentieth of them costs as much as all, if every strip has one.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, HashMap};
@@ -10,6 +11,7 @@ use std::sync::Arc;
 use algebra::{Distribution, JoinKind, Plan, Source, Statistics, join_keys};
 use exact::{Aggregate, Column, Expr, Function, Result, Type};
 use itertools::Itertools;
+use keys::numbering::Keys;
 
 use super::change::Bounds;
 use super::graph::Node;
@@ -20,8 +22,10 @@ use crate::estimate::Estimates;
 use crate::registry::{Registry, terms_in};
 use crate::sink::CostContext;
 
-/// It tells a share to within a fiftieth.
-const SAMPLE_ROWS: u64 = 2048;
+/// The executor computes with so many neighbouring terms at once, however few of them a filter has left.
+const STRIP_ROWS: usize = 32;
+/// Even where neighbours are alike, it tells a share of a tenth to within a fortieth.
+const SAMPLE_ROWS: u64 = 160 * STRIP_ROWS as u64;
 /// For a term: to pass over it, to pick it out, and to read it.
 const SEARCH_WORK: f64 = 0.1;
 const PICK_WORK: f64 = 2.0;
@@ -31,6 +35,8 @@ const SORT_WORK: f64 = 15.0;
 const GROUP_WORK: f64 = 25.0;
 /// For a row that is compared, and whose keys are written into a plan.
 const LIST_WORK: f64 = 100.0;
+/// For a changed group, which is merged across shards, found among the kept ones, and merged again.
+pub(super) const CHANGED_GROUP_WORK: f64 = 150.0;
 /// A patch must cost no more than this share of a scan, whose kernels are the quicker.
 const PATCH_SHARE_MAX: f64 = 0.7;
 /// So large a share of a scan is spent on finding out what has changed.
@@ -45,6 +51,8 @@ pub(super) struct Size {
     pub work: f64,
     /// Of the rows that it would have without the filters on its scans.
     pub share: f64,
+    /// Further rows that are computed in vain, since they lie among its own.
+    idle: f64,
     /// Whether some operator needs all of its input, so that a selective join above cannot spare any.
     is_blocked: bool,
 }
@@ -55,15 +63,19 @@ impl Size {
     }
 }
 
+/// A table, and conditions on its positions.
+type FilteredTable = (u32, Vec<Expr>);
+
 pub(super) struct Meter {
     context: CostContext,
     estimates: Estimates,
     /// For each column of the residual, the rows and the number of the largest table that it is computed from.
     homes: HashMap<Column, (u64, u32)>,
+    /// For each column that is a stored one, its table and its position there.
+    stored: HashMap<Column, (u32, usize)>,
     sources: BTreeMap<u32, Statistics>,
     samples: BTreeMap<u32, Arc<Rows>>,
-    /// By table, and conditions on its positions.
-    shares: RefCell<HashMap<(u32, Vec<Expr>), f64>>,
+    shares: RefCell<HashMap<FilteredTable, [f64; 2]>>,
 }
 
 /// So few rows that no way around them can pay.
@@ -77,6 +89,7 @@ impl Meter {
             context,
             estimates: Estimates::of(residual, registry),
             homes: HashMap::new(),
+            stored: HashMap::new(),
             sources: terms_in(residual).map(|id| (id, registry.statistics(id).clone())).collect(),
             samples: BTreeMap::new(),
             shares: RefCell::default(),
@@ -87,6 +100,15 @@ impl Meter {
 
     fn find_homes(&mut self, plan: &Plan) {
         plan.inputs().into_iter().for_each(|input| self.find_homes(input));
+        match plan {
+            Plan::Scan { source: Source::Terms(id), columns } => {
+                self.stored.extend(columns.iter().map(|(position, column)| (*column, (*id, *position))));
+            }
+            Plan::Extend { column, value: Expr::Column(same), .. } => {
+                self.stored.extend(self.stored.get(same).map(|place| (*column, *place)));
+            }
+            _ => {}
+        }
         let home = match plan {
             Plan::Scan { source: Source::Terms(id), .. } => Some((self.sources[id].rows, *id)),
             _ => plan.reads().iter().filter_map(|column| self.homes.get(column)).max().copied(),
@@ -116,7 +138,7 @@ impl Meter {
 
     /// Whether so much work is simply done.
     pub fn is_light(&self, work: f64) -> bool {
-        work < 8.0 * self.round()
+        work < 16.0 * self.round()
     }
 
     /// Whether a plan is over so soon that it need not wait for scans.
@@ -126,17 +148,24 @@ impl Meter {
 
     /// Whether rows of this size, removed and added together, leave too little of a plan's for any patch.
     pub fn is_nearly_all(&self, changed: Size, plan: &Plan) -> bool {
-        self.discounted(changed.rows) > 2.0 * PATCH_SHARE_MAX * self.size(plan).rows
+        self.discounted(changed.rows + changed.idle) > 2.0 * PATCH_SHARE_MAX * self.size(plan).rows
     }
 
     /// Those of some keys of which these changed rows leave most values alone, and how many combinations they have.
     pub fn telling_keys(&self, keys: &[Column], changed: Size, bounds: &Bounds) -> Option<(Vec<Column>, f64)> {
         // A condition on a customer's plan picks customers, and one on a call's kind picks calls, of which each has many.
-        let picked_from =
-            |condition: &Expr| self.estimates.expr(condition).origin.map_or(f64::INFINITY, |origin| origin.rows as f64);
-        let coarsest = |list: &Vec<Expr>| list.iter().map(picked_from).fold(f64::INFINITY, f64::min);
-        let picked = changed.rows.min(changed.share * bounds.lists().iter().map(coarsest).fold(1.0, f64::max));
+        let picked_from = |condition: &Expr, key: Column| {
+            let is_finer = condition.columns().into_iter().any(|read| self.varies_within(key, read));
+            self.estimates
+                .expr(condition)
+                .origin
+                .filter(|_| !is_finer)
+                .map_or(f64::INFINITY, |origin| origin.rows as f64)
+        };
         let with_values = |key: &Column| {
+            let coarsest =
+                |list: &Vec<Expr>| list.iter().map(|own| picked_from(own, *key)).fold(f64::INFINITY, f64::min);
+            let picked = changed.rows.min(changed.share * bounds.lists().iter().map(coarsest).fold(1.0, f64::max));
             let all = self.groups(&[*key]);
             let values = picked.max(changed.share * all).min(changed.rows);
             (self.discounted(values) <= all * PATCH_SHARE_MAX / 2.0 && !key.ty.has_synonyms())
@@ -150,6 +179,22 @@ impl Meter {
         })
     }
 
+    /// Whether a sample shows that rows with one value of the key can differ in the other column.
+    fn varies_within(&self, key: Column, other: Column) -> bool {
+        let (Some((id, key)), Some((same_id, other))) = (self.stored.get(&key), self.stored.get(&other)) else {
+            return false;
+        };
+        let Some(sample) = self.samples.get(id).filter(|sample| id == same_id && sample.count > 0) else {
+            return false;
+        };
+        let mut keys = Keys::new(sample.count);
+        let [alone, together] = [key, other].map(|position| {
+            keys.push_vector(&sample.columns[*position]);
+            keys.number().firsts.len()
+        });
+        alone < together
+    }
+
     pub fn is_tiny(&self, size: Size) -> bool {
         size.rows < few_rows(self.context) && size.work < self.round()
     }
@@ -161,7 +206,7 @@ impl Meter {
 
     /// Whether a patch is worth making in place of the `whole`. As thresholds shrink, any is.
     pub fn is_cheaper(&self, patch: f64, whole: f64) -> bool {
-        self.discounted(patch + self.round()) <= whole * PATCH_SHARE_MAX
+        self.discounted(patch + 6.0 * self.round()) <= whole * PATCH_SHARE_MAX
     }
 
     pub fn is_small_part(&self, part: f64, whole: f64) -> bool {
@@ -243,12 +288,13 @@ impl Meter {
             rows: all.rows + own.rows,
             work: all.work + own.work,
             share: if own.rows >= all.rows { own.share } else { all.share },
+            idle: all.idle + own.idle,
             is_blocked: all.is_blocked || own.is_blocked,
         })
     }
 
     pub fn size(&self, plan: &Plan) -> Size {
-        let whole = |rows: f64| Size { rows, work: rows * READ_WORK, share: 1.0, is_blocked: false };
+        let whole = |rows: f64| Size { rows, work: rows * READ_WORK, share: 1.0, idle: 0.0, is_blocked: false };
         let input = match plan {
             Plan::Scan { source: Source::Terms(id), .. } if let Some(table) = self.sources.get(id) => {
                 return whole(table.rows as f64);
@@ -259,26 +305,35 @@ impl Meter {
             Plan::Join { kind, left, right, on } => return self.join(*kind, left, right, on),
             _ => self.size(plan.inputs()[0]),
         };
-        let with = |work_a_row: f64| Size { work: input.work + input.rows * work_a_row, ..input };
+        let with = |work_a_row: f64| Size { work: input.work + (input.rows + input.idle) * work_a_row, ..input };
         let computing = || plan.exprs().into_iter().map(weight).sum::<f64>();
         match plan {
             Plan::Filter { input: scan, conditions }
                 if let Plan::Scan { source: Source::Terms(id), columns } = &**scan
                     && let Some(table) = self.sources.get(id) =>
             {
-                let share = self.share(*id, columns, conditions);
+                let [share, touched] = self.shares(*id, columns, conditions);
                 let work_a_row =
-                    SEARCH_WORK * (1.0 + computing()) + share * READ_WORK + share.min(1.0 - share) * PICK_WORK;
+                    SEARCH_WORK * (1.0 + computing()) + touched * READ_WORK + (touched - share) * PICK_WORK;
+                let idle = input.rows * (touched - share);
                 let opening = if table.distribution == Distribution::Replicated { 0.0 } else { self.round() };
-                Size { rows: input.rows * share, work: opening + input.rows * work_a_row, share, ..input }
+                Size { rows: input.rows * share, work: opening + input.rows * work_a_row, share, idle, ..input }
             }
             Plan::Aggregate { keys, aggregates, .. } => {
                 let rows = if keys.is_empty() { 1.0 } else { self.groups(keys).min(input.rows) };
                 // More groups than can be kept come in order, and need no table.
                 let grouping = rows * if self.may_be_few(rows / input.share) { GROUP_WORK } else { GROUP_WORK / 4.0 };
-                Size { rows, work: with(weight_of_all(aggregates)).work + grouping, is_blocked: true, ..input }
+                Size {
+                    rows,
+                    work: with(weight_of_all(aggregates)).work + grouping,
+                    idle: 0.0,
+                    is_blocked: true,
+                    ..input
+                }
             }
-            Plan::Window { .. } | Plan::Sort { .. } => Size { is_blocked: true, ..with(SORT_WORK + computing()) },
+            Plan::Window { .. } | Plan::Sort { .. } => {
+                Size { work: input.work + input.rows * (SORT_WORK + computing()), idle: 0.0, is_blocked: true, ..input }
+            }
             _ => with(computing()),
         }
     }
@@ -304,8 +359,11 @@ impl Meter {
         };
         let reading = ours.work * if ours.is_blocked { 1.0 } else { (passing + SMALL_SHARE).min(1.0) };
         let building = theirs.work + theirs.rows * PICK_WORK * 2.0;
-        let work = reading + building + pairs * (READ_WORK + rest.iter().map(weight).sum::<f64>());
-        Size { rows, work, share: ours.share * passing, is_blocked: ours.is_blocked }
+        // Most of the other partners are ruled out for many terms at once.
+        let tested = (ours.rows + ours.idle) * passing * partners.powf(if rest.is_empty() { 1.0 } else { 0.75 });
+        let work = reading + building + tested * (READ_WORK + rest.iter().map(weight).sum::<f64>());
+        let idle = ours.idle * rows / ours.rows.max(1.0);
+        Size { rows, work, idle, share: ours.share * passing, is_blocked: ours.is_blocked }
     }
 
     /// How many different keys a side of a join has.
@@ -322,8 +380,8 @@ impl Meter {
         }
     }
 
-    /// The share of a table's rows that meet the conditions on these columns.
-    fn share(&self, id: u32, columns: &[(usize, Column)], conditions: &[Expr]) -> f64 {
+    /// The share of a table's rows that meet the conditions on these columns, and that of its strips which have one.
+    fn shares(&self, id: u32, columns: &[(usize, Column)], conditions: &[Expr]) -> [f64; 2] {
         let by_position = |part: &Expr| {
             let (position, column) = columns.iter().find(|(_, column)| *part == (*column).into())?;
             Some(Column { id: *position as u32, ..*column }.into())
@@ -341,14 +399,18 @@ impl Meter {
             _ => 1.0,
         };
         let if_even = conditions.iter().map(if_even).fold(1.0, f64::min);
-        let Some(sample) = self.samples.get(&id).filter(|sample| sample.count > 0) else { return if_even };
+        let Some(sample) = self.samples.get(&id).filter(|sample| sample.count > 0) else { return [if_even; 2] };
         *self.shares.borrow_mut().entry((id, conditions)).or_insert_with_key(|(_, conditions)| {
             let truths =
                 Expr::all(conditions.clone()).evaluate(sample.count, &|own| sample.columns[own.id as usize].clone());
-            match truths.map_or(sample.count, |truths| truths.truths().count_set_bits()) {
+            let Ok(truths) = truths.map(|truths| truths.truths()) else { return [1.0; 2] };
+            let strips = truths.set_indices().map(|row| row / STRIP_ROWS).dedup().count();
+            match truths.count_set_bits() {
                 // Too few for the sample to have one.
-                0 => if_even.min(0.5 / sample.count as f64),
-                passing => passing as f64 / sample.count as f64,
+                0 => [if_even.min(2.0 / sample.count as f64); 2],
+                passing => {
+                    [passing, sample.count.min(strips * STRIP_ROWS)].map(|rows| rows as f64 / sample.count as f64)
+                }
             }
         })
     }

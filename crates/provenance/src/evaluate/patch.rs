@@ -13,9 +13,10 @@ use itertools::Itertools;
 
 use super::change::{Change, Delta};
 use super::graph::Node;
+use super::meter::CHANGED_GROUP_WORK;
 use super::restrict::{outside, restricted};
 use super::runner::AtHand;
-use super::totals::{Totals, is_positive};
+use super::totals::{Totals, is_positive, merge};
 use super::{Evaluator, Purpose};
 use crate::build::{choose, is_true, name, not, only_if, same};
 
@@ -33,11 +34,21 @@ impl Evaluator<'_> {
     /// Gives the aggregate's `node` its rows from kept totals, if that takes less than this `work`. Tells whether it did.
     pub(super) async fn patch(&mut self, operator: &Plan, input: &Node, node: &mut Node, work: f64) -> Result<bool> {
         let Plan::Aggregate { keys, aggregates, .. } = operator else { return Ok(false) };
-        let Some(totals) = Totals::of(keys, aggregates, &mut self.fresh)? else { return Ok(false) };
-        let Some(reading) = self.meter.work_of_keeping(&totals, &input.before) else { return Ok(false) };
+        let mut keepable = None;
+        for hides_distinct in [true, false] {
+            if keepable.is_none() && (hides_distinct || aggregates.iter().any(|(_, aggregate)| aggregate.distinct)) {
+                let totals = Totals::of(keys, aggregates, hides_distinct, &mut self.fresh)?;
+                keepable =
+                    totals.and_then(|totals| Some((self.meter.work_of_keeping(&totals, &input.before)?, totals)));
+            }
+        }
+        let Some((reading, totals)) = keepable else { return Ok(false) };
         let patch = self.cheapest(&totals, input);
         let is_whole = |patch: &Patch| patch.replaces == Some(vec![]) && !patch.computes.contains(&false);
-        if patch.as_ref().is_some_and(|(patch, _)| is_whole(patch))
+        let is_beyond = |patch: &Patch| {
+            totals.measures.iter().zip(&patch.computes).any(|((_, own), computes)| own.distinct && *computes)
+        };
+        if patch.as_ref().is_some_and(|(patch, _)| is_whole(patch) || is_beyond(patch))
             || !self.meter.is_cheaper(reading + patch.as_ref().map_or(0.0, |(_, work)| *work), work)
         {
             return Ok(false);
@@ -50,7 +61,13 @@ impl Evaluator<'_> {
                 node.now = node.before.clone();
                 node.set_unchanged();
             }
-            Some((patch, _)) => {
+            Some((patch, summing)) => {
+                // Only now is it known how many groups there are.
+                let size = self.meter.total(patch.parts.iter().map(|(part, _)| part));
+                let groups = kept.rows as f64 * if patch.replaces.is_some() { size.share } else { 2.0 };
+                if !self.meter.is_cheaper(summing + groups.min(size.rows) * CHANGED_GROUP_WORK, work) {
+                    return Ok(false);
+                }
                 let altered = node.altered.as_ref().map_or(aggregates.len(), |altered| altered.len());
                 let purpose = if patch.replaces.is_some() { Purpose::Replace } else { Purpose::Subtract };
                 let plan = self.changes(&totals, &patch)?;
@@ -226,7 +243,7 @@ impl Evaluator<'_> {
             let partial = self.fresh.column(column.ty);
             partials.push(partial);
             match measure.fold {
-                _ if !(computes && subtracts) => merges.push((*column, measure.merge(partial.into()))),
+                _ if !(computes && subtracts) => merges.push((*column, merge(measure, partial))),
                 Fold::Count | Fold::Sum => {
                     let negated = Expr::call(Function::Negate, vec![partial.into()])?.cast(column.ty)?;
                     let signed = choose(is_removed.clone(), negated, partial.into());

@@ -31,7 +31,8 @@ pub trait Runner: Send {
     /// all statements. None if they are more than so many, or fail.
     async fn keep(&mut self, id: u32, plan: Plan, rows_max: u64) -> Result<Option<Statistics>>;
 
-    /// About so many of a table's terms, from all over it, or all that it has. It is taken once for all statements.
+    /// About so many of a table's terms, in strips of neighbours from all over it, or all that it has.
+    /// It is taken once for all statements.
     async fn sample(&mut self, id: u32, rows: u64) -> Result<Arc<Rows>>;
 
     /// The statement's own plan with this one in the capture's place, unless that reads all of it.

@@ -29,14 +29,23 @@ pub(super) struct Totals {
 }
 
 impl Totals {
-    /// None if a sum cannot be undone exactly.
-    pub fn of(keys: &[Column], aggregates: &[(Column, Aggregate)], fresh: &mut Fresh) -> Result<Option<Totals>> {
+    /// None if a sum cannot be undone exactly. Unless it `hides_distinct` values among its keys, a `DISTINCT` aggregate is kept
+    /// as it is, and serves only scenarios that leave it so.
+    pub fn of(
+        keys: &[Column],
+        aggregates: &[(Column, Aggregate)],
+        hides_distinct: bool,
+        fresh: &mut Fresh,
+    ) -> Result<Option<Totals>> {
         let keys = keys.iter().copied().unique().collect();
         let mut totals = Totals { keys, hidden: vec![], measures: vec![], results: vec![] };
         totals.measure(Aggregate::count_rows(), fresh);
         for (column, aggregate) in aggregates {
             let result = match aggregate.fold {
                 Fold::Sum if !aggregate.ty.is_number() => return Ok(None),
+                _ if aggregate.distinct && !hides_distinct => {
+                    merge(aggregate, totals.measure(aggregate.clone(), fresh))
+                }
                 _ if aggregate.distinct => {
                     Aggregate { argument: totals.hide(aggregate.argument.clone(), fresh).into(), ..aggregate.clone() }
                 }
@@ -52,7 +61,8 @@ impl Totals {
             };
             totals.results.push((*column, result));
         }
-        Ok(Some(totals))
+        let is_divisible = totals.measures.iter().all(|(_, measure)| !measure.distinct);
+        Ok((is_divisible || totals.hidden.is_empty()).then_some(totals))
     }
 
     fn measure(&mut self, aggregate: Aggregate, fresh: &mut Fresh) -> Column {
@@ -96,6 +106,14 @@ impl Totals {
         }
         let merged = totals.aggregate(self.keys.clone(), results);
         Ok(counts.into_iter().fold(merged, |plan, (column, count)| plan.extend(column, count)).keep(columns))
+    }
+}
+
+/// The measure over its own results. Of a `DISTINCT` one, a group must have just one.
+pub(super) fn merge(measure: &Aggregate, partial: Column) -> Aggregate {
+    match measure.distinct {
+        true => Aggregate { fold: Fold::Max, argument: partial.into(), distinct: false, ty: measure.ty },
+        false => measure.merge(partial.into()),
     }
 }
 

@@ -32,7 +32,7 @@ pub use reading::Unpacked;
 use crate::Batch;
 use crate::frame::{Codes, Frame, Scan};
 use crate::runs::Runs;
-use crate::strips::RowSet;
+use crate::strips::{RowSet, STRIP_ROWS};
 use crate::table::{Dimension, Table};
 
 /// One segment, open for reading. Cheap to clone.
@@ -113,15 +113,18 @@ impl Terms {
         failure.into_iter().chain(batches.into_iter().flatten())
     }
 
-    /// The first `width` columns of about one term in so many. They are scattered, so that no period in the terms is missed.
+    /// The first `width` columns of about one term in so many, in whole strips. Those are scattered, so that no period in the
+    /// terms is missed.
     pub fn sample(&self, width: usize, one_in: usize) -> Result<Batch> {
         let columns = self.named(0..width);
         let scattered = |start: usize| start + (exact::Value::Int(start as i64).stable_hash() % one_in as u64) as usize;
         let frame = self.frame(&columns)?;
-        let rows = (0..frame.rows).step_by(one_in).map(scattered).filter(|row| *row < frame.rows);
+        let strips = if one_in == 1 { frame.rows.div_ceil(STRIP_ROWS) } else { frame.rows / STRIP_ROWS };
+        let strips = (0..strips).step_by(one_in).map(scattered).filter(|strip| *strip < strips);
+        let rows = strips.map(|strip| strip * STRIP_ROWS..frame.rows.min((strip + 1) * STRIP_ROWS));
         let limits = crate::Limits { memory_bytes: usize::MAX, thresholds: algebra::Thresholds::FULL };
         let context = &mut crate::context::Context::new(&algebra::Plan::unit(), limits);
-        let frame = frame.only(RowSet::of_ranges(rows.map(|row| row..row + 1)));
+        let frame = frame.only(RowSet::of_ranges(rows));
         let table = frame.settle(&columns.iter().map(|(_, column)| *column).collect(), context)?;
         Ok(Batch { rows: table.rows, columns: columns.iter().map(|(_, column)| table.vector(*column)).collect() })
     }

@@ -85,6 +85,25 @@ fn a_parameter_that_is_left_alone_has_its_default_in_a_joins_keys() -> Result<()
 }
 
 #[test]
+fn a_distinct_count_of_many_values_is_kept_while_only_a_sum_beside_it_changes() -> Result<()> {
+    let mut star = Star::on(1)?;
+    let query = "SELECT h, sum(x), count(DISTINCT a) FROM f GROUP BY 1";
+    star.capture(query, "UPDATE f SET x; DELETE FROM f")?;
+    assert!(star.is_patched(query, "UPDATE f SET x = x + id")?);
+    star.ask(query, "DELETE FROM f WHERE id < 50").map(drop)
+}
+
+#[test]
+fn a_with_query_is_computed_once() -> Result<()> {
+    let mut star = Star::on(1)?;
+    let query = "WITH t AS (SELECT b, sum(x) AS total FROM f GROUP BY 1) SELECT b FROM t WHERE total > (SELECT avg(total) FROM t)";
+    star.capture(query, "UPDATE f SET x")?;
+    assert!(star.ask(query, "UPDATE f SET x = x + id")?.contains("Computed once"));
+    assert_eq!(star.ask(query, "UPDATE f SET x = 99999 WHERE id = 7")?.matches("Summed the changed terms").count(), 1);
+    Ok(())
+}
+
+#[test]
 fn a_scenario_that_names_a_key_goes_to_its_shard_alone() -> Result<()> {
     let mut star = Star::on(3)?;
     star.capture(CHARGES, "UPDATE a SET k; UPDATE f SET x")?;

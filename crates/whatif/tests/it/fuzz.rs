@@ -18,9 +18,9 @@ fn agrees_with_postgresql(nodes: usize, threads: usize, seeds: Range<u64>, shape
     assert_eq!(report.differences(), 0, "{report}");
     let changes = report.count(|step, verdict| step == Step::Change && *verdict == Verdict::SameRows);
     assert!(!shapes.with_changes || changes >= report.cases, "too few changes were made:\n{report}");
-    // One scenario in 400 loses an extreme, so only a long run is sure to have one.
-    let expected = WAYS.iter().filter(|way| report.cases >= 600 || !way.contains("extreme"));
-    let mut expected = expected.filter(|way| !shapes.bills || !way.contains("ranking"));
+    // One scenario in 400 loses an extreme, and only a few cases repeat an aggregate. `evaluator` has a test of that.
+    let is_rare = |way: &str| way.contains("once") || (way.contains("extreme") && report.cases < 600);
+    let mut expected = WAYS.iter().filter(|way| !is_rare(way)).filter(|way| !shapes.bills || !way.contains("ranking"));
     assert!(expected.all(|way| report.ways.contains_key(way)), "a way was never taken:\n{report}");
 }
 
