@@ -76,6 +76,19 @@ had only its executor fully optimised. Two runs of it are given.
 
 A scenario that changes most terms gains nothing here, and more than half of the slow ones do.
 
+Three alternating runs of b3086fd and 818e1967, which also has the level cache and the new kernels, on the 43 scenarios of Larkspur and `tariffs`:
+13 are quicker by over a fifth, and these 7 slower. The first four are scans, which the evaluator leaves as they were.
+
+| | b3086fd | 818e1967 |
+|---|--:|--:|
+| `everything` | 10, 15, 10 | 27, 28, 23 |
+| `touch_every_term`: Larkspur | 15, 24, 13 | 42, 40, 34 |
+| … `tariffs` | 26, 44, 26 | 43, 37, 38 |
+| `reprice_every_plan` | 49, 60, 62 | 97, 73, 102 |
+| `move_listed_customers` | 4.2, 5.1, 3.4 | 4.7, 5.9, 6.2 |
+| `itemised.refund_listed_calls` | 5.9, 8.3, 5.4 | 8.9, 9.3, 11 |
+| `lose_listed_customers` | 26, 22, 28 | 45, 38, 46 |
+
 ## What failed
 
 - Comparing every edited table cost 0.8 ms where a statement plainly changes all its rows. Such columns are now known from the text.
@@ -90,5 +103,6 @@ A scenario that changes most terms gains nothing here, and more than half of the
 
 - A patch has a floor of about 4 ms, of which 1 is planning and 1.5 is the request. Plans by shape would lower it.
 - Removed and added terms are searched for apart. Totals by the condition's own columns would spare the removed ones altogether.
+- Each coordinator takes its own samples, from the same eight shards. One node should take them for all, as it does a baseline.
 - A parameter in a join's condition, and a `FULL JOIN`, mean a scan.
 - `SWEEP` in one plan and `WHY NOT` still scan.

@@ -11,6 +11,7 @@ query's own `HAVING`.
 Conditions were moved below that filter, and dropped the group first.
 
 **Fix.** The test is part of each corrected value too, so nothing can read a stale one, wherever it is moved.
+[The evaluator](../evaluator.md) has since replaced corrections, and leaves no group in doubt.
 
 **Test.** `crates/whatif/tests/golden/doubtful_correction_under_a_select.slt`.
 

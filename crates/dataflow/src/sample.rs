@@ -23,7 +23,8 @@ impl Dataflow {
     pub async fn sample(&self, table: &Input, rows: u64) -> Result<Held> {
         let relation = table.relation().ok_or_else(|| Error::internal("only stored terms are sampled"))?;
         let scan = Plan::Scan { source: Source::Terms(0), columns: vec![] };
-        let step = Step::new(self.clone(), scan, &Inputs::from([(Source::Terms(0), table.clone())]), Executor::Terms);
+        let light = Dataflow { is_light: true, ..self.clone() };
+        let step = Step::new(light, scan, &Inputs::from([(Source::Terms(0), table.clone())]), Executor::Terms);
         let sample = |of_rows: u64| {
             let (width, one_in) = (relation.statistics.columns.len(), of_rows.div_ceil(rows).max(1) as usize);
             Sample { step, width, one_in }

@@ -193,8 +193,8 @@ pub(crate) fn prepare_later(call: &Call, name: &str) {
         let found = Found::new(snapshot)?;
         let Some(capture) = Capture::of(&found.entry)? else { return Ok(()) };
         let tables = |id| capture.polynomials.input(&found, id);
+        // Scenarios may come to wait for this work, so it has their priority, and does not queue behind captures.
         let mut runner = Runner::new(&dataflow, &found, &tables);
-        runner.dataflow.is_awaited = false;
         let baseline = Valuation::baseline(&capture.declaration);
         let preparing = capture.polynomials.content.prepare(&baseline, context, &mut runner);
         is_outdated.run_until_cancelled(preparing).await.unwrap_or(Ok(()))
