@@ -7,7 +7,7 @@ stops its scans. Before the control plane is rebuilt, each needs a test that cos
 |---|---|---|
 | Forming | `nodes_that_start_at_once_never_form.py` | 80 nodes, about 70 s |
 | A storm | `retries_keep_paused_voters_down.py` | 40 nodes, about 100 s |
-| Overload | `overload_takes_busy_nodes_for_dead.py` | 12 nodes, about 125 s |
+| Overload | `overload_takes_busy_nodes_for_dead.py`, [now](overload.md) in `bugs/timed` | 12 nodes, about 125 s |
 
 Each uses one or two cores. Every figure below is one run of dd4d2758 unless it names b3086fd, on six shared cores of 32 at load averages of 50 to 270,
 often beside other runs. So they show shapes, and no threshold is exact. All three scripts also show on b3086fd, where the first one's control has three voters after 27 s.

@@ -54,9 +54,11 @@ These things were wrong at first. The simulation offers 80 scans a second for a 
 |---|--:|--:|--:|
 | Scans in time at 4 times the capacity, against the best rate: 6 million calls | 0 (20 million) | 0.92 | 125 |
 | … 20 million, while a burst could still reach 8 s and not 6 | 0 | 0.26 | up to 600 |
+| … while the door opened wide whenever it counted fewer than eight | 0 | 0.18 | up to 540 |
 | Processor time for an answer, 1,040 analysts against 4, before the crowd was held back | 84× | 1.8× | up to 600 |
 | The same with 720 on twelve nodes, three runs | 28× | 1.0×, 1.1×, 0.9× | 125 to 600 |
 | … their `WI002`, now all for the catalog | 696 | 22, 0, 567 | |
+| The same once a crowd was held back, one run: time; `WI002` | | 1.0×; 0 | up to 650 |
 | The longest wait for `WI002` of ten scans, against the timeout | 10× | 1.08× | 125 |
 | Of 24 sweeps in `FROM` that each fit alone, refused (before: version 0.4.0) | 14 | 0 | 125 |
 

@@ -1,6 +1,6 @@
 # Overload alone takes the answers a second to near nothing
 
-State: open
+State: mended
 Class: faults
 Found by: stress on one machine
 
@@ -10,8 +10,8 @@ An answer costs 13 times the processor time or more. None was wrong.
 **Cause.** By reading: a peer that takes 300 ms over a ping counts as silent. Its shards are then asked of the other holders and of neighbours too, while the first request
 stays out, and again every 100 ms (`gather/cover.rs`). Nothing bounds that across statements, and nothing is shed before 4,096 jobs wait.
 
-**Fix.** None yet. [collapse.md](../collapse.md) says what must change.
+**Fix.** Repeats have a budget, a node that is late suspects nobody, and a crowd is refused at the door. See [overload.md](../overload.md).
 
-**Test.** `bugs/open/faults/overload_takes_busy_nodes_for_dead.py`.
+**Test.** `simulation::overload` and `simulation::shedding`. `bugs/timed/overload_takes_busy_nodes_for_dead.py` needs cores enough for its voters.
 
-**Cost.** None.
+**Cost.** Under overload, reads get `53000`.

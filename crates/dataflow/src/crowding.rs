@@ -146,7 +146,8 @@ pub(crate) async fn with_first_batch(batches: Batches) -> Result<Batches> {
 
 #[cfg(test)]
 mod tests {
-    use std::cell::Cell;
+    use std::cell::{Cell, RefCell};
+    use std::collections::BTreeSet;
 
     use futures::future::join_all;
     use tokio::time::sleep;
@@ -185,15 +186,21 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn under_lasting_overload_every_query_has_a_reply_within_a_minute() {
         let (line, room) = (Line::default(), Mutex::new(()));
-        let attempt = || async {
-            let _room = room.try_lock().map_err(|_| Error::crowded_out())?;
+        // As on a node, none gets the room before one that was crowded out earlier.
+        let crowded_out = RefCell::new(BTreeSet::new());
+        let attempt = async |number| {
+            crowded_out.borrow_mut().insert(number);
+            let is_first = crowded_out.borrow().first() == Some(&number);
+            let _room = room.try_lock().ok().filter(|_| is_first).ok_or_else(Error::crowded_out)?;
+            crowded_out.borrow_mut().remove(&number);
             sleep(Duration::from_secs(5)).await;
             Ok(())
         };
         let ask = async |number: u64| {
             sleep(Duration::from_secs(3 * number)).await;
             let sent = Instant::now();
-            let outcome = in_turn(&line, || false, || line.unless_long(Some(sent), attempt())).await;
+            let outcome = in_turn(&line, || false, || line.unless_long(Some(sent), attempt(number))).await;
+            crowded_out.borrow_mut().remove(&number);
             assert!(sent.elapsed() < Duration::from_secs(if outcome.is_ok() { 60 } else { 1 }));
             outcome
         };

@@ -94,7 +94,7 @@ pub(crate) struct Report {
     ends: Instant,
     /// For each statement, which may have several requests.
     pub pace: Duration,
-    is_long: bool,
+    pub is_long: bool,
     made: Instant,
 }
 
@@ -122,9 +122,8 @@ impl Report {
         self.ends <= Instant::now()
     }
 
-    /// A short line's pace says little, and no guess may make it a long one.
     pub fn with_one_more(self) -> Report {
-        if self.is_long { Report { ends: self.ends.max(Instant::now()) + self.pace, ..self } } else { self }
+        Report { ends: self.ends.max(Instant::now()) + self.pace, ..self }
     }
 
     pub fn renewed(self) -> Report {

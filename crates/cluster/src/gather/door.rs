@@ -86,6 +86,7 @@ struct Line {
     busiest: Option<Report>,
     /// Since when it has been too long, and when it last was not short.
     rush: Option<(Instant, Instant)>,
+    refused: Option<Instant>,
     shares: BTreeMap<u64, f64>,
     turnstile: Arc<Turnstile>,
 }
@@ -114,28 +115,33 @@ impl Door {
     /// Holds back a new statement while the effect of those before it is unknown, unless it would be refused even now.
     /// Tells whether it is new.
     pub(super) async fn approach(&self, lane: Lane, ticket: &Ticket) -> bool {
-        if ticket.verdicts[usize::from(lane > 0)..].iter().any(|verdict| verdict.get().is_some()) {
+        let is_judged = || ticket.verdicts[usize::from(lane > 0)..].iter().any(|verdict| verdict.get().is_some());
+        if is_judged() {
             return false;
         }
         let turnstile = self.line(lane).turnstile.clone();
         let passing = async {
             let _first = turnstile.first.lock().await;
+            // Another of the statement's gathers may have come first.
+            if is_judged() {
+                return false;
+            }
             if self.line(lane).excess(ticket, ticket.made).is_none() {
                 if let Ok(Ok(step)) = timeout(STEP_EVERY, turnstile.steps.acquire()).await {
                     step.forget();
                 }
                 let _ = ticket.verdict(lane, || Ok(()));
             }
+            true
         };
         // Not by the clock, since a node that is late has yet to read what the others have sent.
-        listen_for(HELD_BACK_MAX, passing).await;
-        true
+        listen_for(HELD_BACK_MAX, passing).await.unwrap_or(true)
     }
 
     /// Lets a gather in or not, and gives what its requests tell the other nodes.
     pub(super) fn enter(&self, lane: Lane, ticket: &Ticket, adds_to_line: bool) -> Result<Turnout> {
         let mut line = self.line(lane);
-        ticket.verdict(lane, || line.judge(ticket))?;
+        ticket.verdict(lane, || line.judge(ticket, Instant::now()))?;
         let turnout = Turnout {
             lane,
             user: ticket.user,
@@ -150,7 +156,7 @@ impl Door {
     /// The same for work that is no gather.
     pub fn admit(&self, lane: Lane, ticket: &Ticket) -> Result<()> {
         let mut line = self.line(lane);
-        ticket.verdict(lane, || line.judge(ticket)).inspect(|()| line.add_share(ticket.user))
+        ticket.verdict(lane, || line.judge(ticket, ticket.made)).inspect(|()| line.add_share(ticket.user))
     }
 
     /// Another node has let a gather in.
@@ -187,8 +193,9 @@ impl Line {
         Some(longest.wait()).filter(|wait| *wait > too_long(longest, ticket.patience).mul_f64(stretch))
     }
 
-    fn judge(&mut self, ticket: &Ticket) -> Result<()> {
-        let Some(wait) = self.excess(ticket, Instant::now()) else { return Ok(()) };
+    fn judge(&mut self, ticket: &Ticket, came: Instant) -> Result<()> {
+        let Some(wait) = self.excess(ticket, came) else { return Ok(()) };
+        self.refused = Some(Instant::now());
         metrics::counter!("whatif_shed_total").increment(1);
         Err(Error::Overloaded(format!(
             "the cluster is overloaded: this statement would wait {:.1} s for others",
@@ -199,7 +206,9 @@ impl Line {
     fn note_rush(&mut self, longest: Report, patience: Duration) {
         let (now, too_long) = (Instant::now(), too_long(longest, patience));
         let is_empty = longest.has_ended() && self.busiest.is_none_or(|busiest| busiest.has_ended());
-        self.rush.take_if(|(_, last)| is_empty || now > *last + CALM_AFTER);
+        self.rush.take_if(|(_, last)| {
+            (is_empty && self.refused.is_none_or(|at| now > at + BURST_LASTS)) || now > *last + CALM_AFTER
+        });
         let short_at = now + longest.wait().saturating_sub(too_long / 2);
         match &mut self.rush {
             Some((_, last)) if short_at > now => *last = short_at,
@@ -210,7 +219,8 @@ impl Line {
 
     fn count(&mut self, turnout: &Turnout) {
         self.add_share(turnout.user);
-        if turnout.adds_to_line {
+        // A short line's pace says little, and no guess may begin a rush.
+        if turnout.adds_to_line && (self.rush.is_some() || self.busiest.is_some_and(|busiest| busiest.is_long)) {
             self.busiest = self.busiest.map(Report::with_one_more);
         }
         if let Some(longest) = self.longest().filter(|_| !turnout.patience.is_zero()) {
