@@ -39,6 +39,8 @@ pub struct Dataflow {
     pub thresholds: Thresholds,
     /// Whether an analyst waits for the statement, however dear its stages are.
     pub is_awaited: bool,
+    /// Whether it fills the cache. An analyst may then come to wait for it at any time.
+    pub fills_cache: bool,
     /// Whether its plans are known to read few terms, however large their tables are.
     pub is_light: bool,
     /// Whether something larger starts again if this is crowded out.

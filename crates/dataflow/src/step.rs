@@ -84,9 +84,12 @@ impl Step {
         Step { priority: Priority::Bulk, ..self }
     }
 
+    pub fn is_awaited(&self) -> bool {
+        self.dataflow.is_awaited || self.priority != Priority::Bulk
+    }
+
     pub fn latency(&self) -> LatencyClass {
-        let is_awaited = self.dataflow.is_awaited || self.priority != Priority::Bulk;
-        if is_awaited { LatencyClass::Interactive } else { LatencyClass::Batch }
+        if self.is_awaited() || self.dataflow.fills_cache { LatencyClass::Interactive } else { LatencyClass::Batch }
     }
 
     pub fn pool(&self) -> &PriorityPool {

@@ -80,6 +80,7 @@ impl Engine {
             gather_limit_rows: Settings::default().gather_limit_rows(),
             thresholds: Default::default(),
             is_awaited: false,
+            fills_cache: false,
             is_light: false,
             is_part_of_attempt: false,
         };

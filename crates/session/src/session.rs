@@ -572,6 +572,7 @@ impl Session {
             gather_limit_rows: settings.gather_limit_rows(),
             thresholds: settings.thresholds(),
             is_awaited: false,
+            fills_cache: false,
             is_light: false,
             is_part_of_attempt: false,
         }

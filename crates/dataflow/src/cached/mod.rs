@@ -89,7 +89,7 @@ impl Dataflow {
         let Output { mut plan, layout, replicated, rows_max, .. } = output.clone();
         add_up_fully(&mut plan, true);
         let executor = executor_for(&plan, inputs);
-        let step = Step::new(self.clone(), plan, inputs, executor);
+        let step = Step::new(Dataflow { fills_cache: true, ..self.clone() }, plan, inputs, executor);
         let step = if self.is_awaited { step } else { step.in_background() };
         let names: Option<Vec<_>> = step.inputs.values().map(Input::identity).collect();
         let names =
@@ -207,6 +207,7 @@ impl Recipe<StepRequest> {
     async fn resolve(self, dataflow: &Dataflow) -> Result<Recipe> {
         let mut recipe = self.with_step(()).with_step(self.step.resolve(dataflow).await?);
         recipe.step.dataflow.is_awaited = recipe.step.priority != Priority::Bulk;
+        recipe.step.dataflow.fills_cache = true;
         Ok(recipe)
     }
 }
