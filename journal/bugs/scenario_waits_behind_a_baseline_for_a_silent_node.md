@@ -9,8 +9,8 @@ could do the same, and a script then did: 4.6 s just after a commit, where the p
 
 **Cause.** Only one caller makes a cached value, and the others wait for it. Work in the background gives a silent node 3 s and more, since nobody was thought to wait for it.
 
-**Fix.** Whatever fills the cache tries another copy as soon as a scenario would (`Dataflow::fills_cache`). It keeps the lowest priority, so a scenario can still wait behind it on a node that is busy with captures.
-Giving it a scenario's priority would mend that too, but then every commit would put a scan in the analysts' way.
+**Fix.** Whatever fills the cache tries another copy as soon as a scenario would (`Dataflow::fills_cache`). By itself that gave 0.3 to 0.7 s, at a load of 650.
+A baseline also has a scenario's priority, or it would wait behind captures. A level keeps the lowest.
 
 **Test.** `bugs/timed/scenario_waits_behind_a_baseline_for_a_silent_node.py`. `make test` has none.
 

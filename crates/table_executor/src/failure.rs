@@ -37,7 +37,10 @@ fn recognise(cause: &(dyn std::error::Error + 'static)) -> Option<Error> {
             let message = "what queries spill on this node would take more room on its disk than it leaves";
             return Some(Error::new(Code::DISK_FULL, message).with_hint("Retry when less is running, or make room."));
         }
-        let full = matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded);
+        // The writer of spills wraps the system's error in one of no kind.
+        let full = std::iter::successors(Some(cause), |cause| cause.source())
+            .filter_map(|cause| cause.downcast_ref::<std::io::Error>())
+            .any(|cause| matches!(cause.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded));
         return Some(Error::new(if full { Code::DISK_FULL } else { Code::IO }, error.to_string()));
     }
     match cause.downcast_ref()? {
@@ -48,5 +51,16 @@ fn recognise(cause: &(dyn std::error::Error + 'static)) -> Option<Error> {
                 .with_hint("Retry when less is running, or join on the columns that the tables are distributed by."),
         ),
         _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_spill_tells_a_full_disk_from_a_broken_one() {
+        let code = |kind: ErrorKind| ours(std::io::Error::from(DataFusionError::IoError(kind.into()))).code;
+        assert_eq!([ErrorKind::StorageFull, ErrorKind::BrokenPipe].map(code), [Code::DISK_FULL, Code::IO]);
     }
 }
