@@ -99,12 +99,12 @@ From the code, with paths in `cluster/src`. *P* is the polling interval, 10 ms f
 | `etcd/clients.rs`, `transport/grpc.rs`, `transport/credentials.rs` | Connects when a call needs it. A node has two sets of etcd clients, and two of peers' channels. | Gives up after 5 s, and the next call begins anew. Drops a busy link after 12 s of silence (etcd) or 8 (peers). | never |
 | `etcd/catalog.rs`, `send_in_turn` | Sends a transaction to the next voter, and leaves the earlier ones out. Each copy is a write to Raft. | max(0.4 s, *P*/8), slower after every four; an eighth of that on an error | *T* |
 | `etcd/catalog.rs`, `etcd/election.rs` | Each overdue transaction asks all voters who leads. | max(0.1 s, *P*/2) | 5 searches of 40 looks |
-| `etcd/catalog.rs`, `etcd/margin.rs` | Each commit reads from all voters, two calls each. | 100 ms | *T* and up to 40 s |
+| `etcd/catalog.rs`, `voters/margin.rs` | Each commit reads from all voters, two calls each. | 100 ms | *T* and up to 40 s |
 | `etcd/supervise.rs`, `run` | A node without a map, or whose call was overdue, asks a voter; failing that all, the seeds and 8 nodes. | max(0.1 s, *P*) | never |
 | `etcd/leader.rs` | The leader looks at every member. | 100 ms until there is a map, or in trouble; else 1 s | never |
 | `etcd/discovery.rs`, `announce` | Tells the seeds and 32 down nodes. Without a leader, every node does. | 1 s; others max(1 s, *P*) | never |
 | `etcd/upkeep.rs` | Every voter compacts, and compares databases. | 1 s; 5 s | never |
-| `machine.rs`, `etcd/strangers.rs` | A starting node asks its seeds. | 2 s; 1 s | on an answer |
+| `machine.rs`, `voters/strangers.rs` | A starting node asks its seeds. | 2 s; 1 s | on an answer |
 | `catalog/lease.rs`, `keep_lease` | A heartbeat of up to three transactions. After 20 s without one it reads the whole state and map. | max(1.5 s, *P*); but max(0.1 s, *P*) when failing or not up, which is *faster* below 150 nodes | never |
 | `catalog/trust.rs`, `ask` | Examines a catalog that is not believed. | 100 ms | *T* |
 | `catalog/notice.rs` | Tells the unaware again, and reads their heartbeats. | 100 ms; half a heartbeat | a lease |
@@ -130,7 +130,7 @@ From the code, with paths in `cluster/src`. *P* is the polling interval, 10 ms f
 | `context.rs` | `RETRY_AFTER` gives way to one policy: backoff, jitter, and a budget as a share of first tries. |
 | `etcd/clients.rs`, `transport/grpc.rs`, `transport/credentials.rs` | One link for each voter. A handshake that has begun may finish, and one that failed is followed by a growing pause. Lateness alone drops no link. |
 | `transport/lobby.rs` | It bounds sockets, at 1,024. It must bound the handshakes at work. etcd has no such door, so its clients must be few. |
-| `etcd/catalog.rs`, `etcd/election.rs`, `etcd/margin.rs` | Only delegates call. One search for the leader serves all transactions, and copies come out of the budget. Today slowness by itself multiplies `Status`. |
+| `etcd/catalog.rs`, `etcd/election.rs`, `voters/margin.rs` | Only delegates call. One search for the leader serves all transactions, and copies come out of the budget. Today slowness by itself multiplies `Status`. |
 | `etcd/supervise.rs`, `etcd/discovery.rs`, `etcd/leader.rs` | No other node calls etcd until five vote. A slow catalog neither has everyone survey, nor has a voter replaced. |
 | `catalog/lease.rs`, `placement/mod.rs` | Heartbeats go in batches, never faster after a failure, and read changes. Their pace does not come from `--nodes`. |
 | `control/controller.rs`, `node.rs` | Nodes join group by group. Their polls of 10 ms become notifications. |

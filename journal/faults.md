@@ -373,7 +373,7 @@ stay, at least three shards have all their holders among the other seven.
 | Change to a test | Verdict |
 |---|---|
 | Two assertions in `etcd/election.rs` | Stricter: the same member and term, and now also whether it has taken over. Their bounds on time and calls are as they were. |
-| `call_with_seed` in `etcd/strangers.rs` | As strict: it makes the very question that the test spelt out, for the same three seeds. |
+| `call_with_seed` in `voters/strangers.rs` | As strict: it makes the very question that the test spelt out, for the same three seeds. |
 | `voters_all_outgrow_a_log_file_at_once.py`, moved to `bugs/timed` | Stricter: one voter that exits fails it, where it took two, and it goes on past a second file. Its nodes are paused, so no voter is started again between the two counts. `make test` does not run it, and holds only the fix's two parts. |
 
 **The room ahead cannot change a log.** The node never writes, truncates or renames there: it makes empty `.tmp` files and allocates blocks beyond a file's length. etcd takes over

@@ -9,7 +9,7 @@ cluster's tables before that seed had started. The seed then followed it, so tha
 
 **Cause.** The node ignored what callers with other seeds told it, but reported that it could take a vote. Their leader then asked it to.
 
-**Fix.** It tells a caller that it cannot, unless they share a seed or its own seeds have told it of that catalog (`etcd/strangers.rs`).
+**Fix.** It tells a caller that it cannot, unless they share a seed or its own seeds have told it of that catalog (`voters/strangers.rs`).
 Clusters that share both credentials and a seed still cannot be told apart by an empty node.
 
 **Test.** `an_empty_node_takes_a_vote_only_in_a_catalog_that_its_seeds_lead_to`, there.

@@ -15,7 +15,7 @@ took a lease from it, refused it 60 ms later, and went on answering from that le
 **Fix.** A refusal ends the lease, and a removed voter stops as soon as any node tells it of the later members
 (`bugs/mended/removed_voter_goes_on_voting.py`). That left a race between this word and the old quorum's election. So each voter now
 remembers the voters that its log has, its *electorate*. A log that lacks the latest mark neither resumes nor returns beside a leader if such logs
-and former voters would then be a quorum of one (`etcd/resume.rs`). Former voters count whether they run or not, so nothing rests on timing.
+and former voters would then be a quorum of one (`voters/resume.rs`). Former voters count whether they run or not, so nothing rests on timing.
 
 To bar every log from before the last change of members would be simpler, but two losses just after a change could then stop the catalog.
 

@@ -9,7 +9,7 @@ two then exited at each start, and said that their folders were another cluster'
 
 **Cause.** One stranger counted for all the voters of its catalog, so that a node on the wrong folder need not meet them all.
 
-**Fix.** It does so only if strangers have most of the node's other seeds (`etcd/strangers.rs`). Those that were met count as before, and
+**Fix.** It does so only if strangers have most of the node's other seeds (`voters/strangers.rs`). Those that were met count as before, and
 running voters call on all their seeds, so one that has founded a cluster of its own still gives way.
 
 **Test.** `a_larger_cluster_displaces_none_until_it_has_most_of_its_seeds`, there.

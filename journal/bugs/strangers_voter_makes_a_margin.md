@@ -10,7 +10,7 @@ acknowledged a write, which then would not have outlived two losses.
 **Cause.** A writer asked whichever etcd listens at a voter's address whether it is caught up. From reading, it could also become a witness
 of that catalog's mark, which its own history lacks, and so stop all its voters.
 
-**Fix.** An etcd counts only if it bears the catalog's own number (`etcd/margin.rs`).
+**Fix.** An etcd counts only if it bears the catalog's own number (`voters/margin.rs`).
 
 **Test.** `another_clusters_voter_at_a_voters_address_makes_no_margin`, there.
 

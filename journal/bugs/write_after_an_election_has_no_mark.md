@@ -10,7 +10,7 @@ was moved, and a row was inserted at once. When the cut healed there was no disp
 **Cause.** A mark names a reign, which the new leader's node notes up to a second after the election. Until then a margin was
 found without a mark, so no node was a witness of the write.
 
-**Fix.** There is no margin until the reign is noted (`etcd/margin.rs`). A writer goes on without a mark only under a leader of version 0.2,
+**Fix.** There is no margin until the reign is noted (`voters/margin.rs`). A writer goes on without a mark only under a leader of version 0.2,
 which notes none, or after 10 s, as when the history's record is damaged. The same case now ends in a dispute.
 The 10 s begin again with any other term, since a recovery may lower it.
 
