@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 554 are mended, 23 are open, and 3 were closed by narrowing a promise. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 566 are mended, 24 are open, and 3 were closed by narrowing a promise. Each page says who found it, where that was recorded.
 
 ## Open
 
@@ -13,13 +13,12 @@ Each has a page: how it showed, its cause, its fix and its test. 554 are mended,
 | [After a power cut that two of five machines do not survive, a name that was being committed cannot be read](name_unreadable_after_power_cut.md) | faults |
 | [Once every seed has been retired, a new node with the same `--seeds` never joins](no_node_joins_once_the_seeds_are_retired.md) | faults |
 | [Whole folders at new addresses can neither start nor be recovered](no_restore_at_new_addresses.md) | faults |
-| [Many nodes that start at once keep the first voter from adding a second](nodes_that_start_at_once_never_form.md) | faults |
-| [Overload alone takes the answers a second to near nothing](overload_takes_busy_nodes_for_dead.md) | faults |
 | [Reads are refused while something else keeps every disk full, the ballast's room too](reads_stop_while_every_disk_stays_full.md) | faults |
-| [After all voters were paused, the nodes' retries keep them down](retries_keep_paused_voters_down.md) | faults |
+| [After two losses under load, scans go unanswered while copies are repaired](scans_back_up_during_repair.md) | faults |
 | [A scenario on a capture that is being changed waits over 2 s if the catalog needs two elections](scenario_waits_out_the_catalogs_elections.md) | faults |
 | [Sixty nodes that share 32 cores with their clients do not pass the promise check](sixty_starved_nodes_fail_the_check.md) | faults |
 | [Voters that hold no room ahead all exit, if their disks fill just as a file of their logs ends](voters_without_room_ahead_outgrow_a_log_file.md) | faults |
+| [On a node with little memory, a lone statement can be refused for what caches hold](caches_do_not_give_way.md) | refused |
 | [A capture can fail on a row that a `WITH` query has left out, if another such query uses it](captured_query_used_twice_lacks_a_fence.md) | refused |
 | [Trailing spaces beside a `character` are refused where they change nothing](character_refuses_spaces_that_do_not_matter.md) | refused |
 | [More rare requests fail where PostgreSQL answers](more_small_differences_from_postgresql.md) | refused |
@@ -28,7 +27,9 @@ Each has a page: how it showed, its cause, its fix and its test. 554 are mended,
 | [A few rare requests have another outcome than in PostgreSQL](small_differences_from_postgresql.md) | refused |
 | [A constant fails in the unread column of a subquery that limits or picks its rows](unread_constant_fails_under_a_limit.md) | refused |
 | [Some captures cost over ten times their query, and some scenarios are slower than their rerun](costs_pass_their_bounds.md) | slow |
-| [Writes wait a second or two when a voter stops cleanly](writes_wait_for_a_stopped_voter.md) | slow |
+| [Long linear sums take over twice as long as in 0.2.3](long_linear_scans_are_slower.md) | slow |
+| [Writes wait a second or two when a voter limps](writes_wait_for_a_limping_voter.md) | slow |
+| [A write waits 12 to 19 s when voters are paused](writes_wait_for_successors_of_paused_voters.md) | slow |
 
 ## Closed, and not mended
 
@@ -45,6 +46,7 @@ The [promise](../../docs/sql.md#how-exact-an-answer-is) now allows these.
 | [An UPDATE stored wrong values if only a subquery's aggregate read one of its columns](aggregate_in_a_change_hides_columns.md) |  |
 | [One `ALTER TABLE` that changes two types stores wrong values](alter_using_reads_altered_columns.md) | As in PostgreSQL, a statement cannot retype or drop a column that it adds. |
 | [A capture was committed though the table files that it needs had only two copies](capture_committed_on_two_copies.md) | Every commit asks twice for all the files that its new manifests list. After the loss of a node, a write to a table waits until that table has its three copies again, and one to a table with a file that is lost for good is refused. |
+| [A capture was acknowledged with two good copies of a file that it pins](capture_counts_an_unread_copy.md) |  |
 | [A small compressed file was skipped as a header](compressed_file_is_taken_for_a_header.md) |  |
 | [Backups that are started with the original's seeds join it, and its rows go when they are thrown away](copies_with_the_originals_seeds_take_its_rows.md) | A move takes a flag, and a lease's wait. |
 | [`COPY` of a folder left out data files without a word](copy_skips_files_in_silence.md) | A folder with such files gets a notice. |
@@ -73,6 +75,7 @@ The [promise](../../docs/sql.md#how-exact-an-answer-is) now allows these.
 | [An etcd or a `catalog.redb` that was restored from an old backup took the nodes back with it, and they deleted later files](old_etcd_snapshot_takes_nodes_back.md) | Alone or with `--etcd`, two more syncs for each commit. Each node syncs a small file after changes, in the background and before it collects. A restored catalog needs `whatif cluster recover`. |
 | [The backup of a node without a vote still joined the original, if an older version had last run it](older_copy_without_a_vote_joins_the_original.md) | At its first start on this version, a node without a vote waits if no seed answers and every voter that it knows has been replaced. The new voters once found it by calling. Its log says to add a living node to `--seeds`. |
 | [One file that could not be removed, or a deleted quarantine, stopped a node's repair for good](one_bad_file_stops_a_nodes_repair.md) |  |
+| [A cluster that was stopped node by node lost everything with one zone](one_zone_gets_every_vote.md) | While one zone alone is up, it has four voters of five. Retiring the other zones' nodes ends that. |
 | [The only seed, emptied while all other nodes are off, answers from an empty cluster and acknowledges writes that are then gone](only_seed_founds_anew_while_all_are_off.md) | One command, once, for a cluster of one or two founders. |
 | [A Parquet file whose total is 0 gave no rows](parquet_without_a_total_loads_no_rows.md) |  |
 | [The present voters throw the true catalog away for one that three former voters have resumed](present_voters_yield_to_three_former_ones.md) | One write to etcd for each election. Up to two logs that were set aside stay in a node's folder. |
@@ -439,6 +442,7 @@ The [promise](../../docs/sql.md#how-exact-an-answer-is) now allows these.
 | [An erased value stays in the catalog, in a failed capture's reason](purge_leaves_value_in_failed_capture.md) | The stored reason says less. |
 | [The files of a temporary table that was rolled back outlived a `PURGE`](purge_misses_a_rolled_back_temporary_copy.md) |  |
 | [After a catalog was restored from a backup, `PURGE` left the erased rows on the disks](purge_misses_files_after_a_restore.md) | A new key, `renounced`, which older versions pass over. A node with such files reads the catalog once more in each pass of repair. |
+| [`PURGE` succeeded and left the erased rows, while another table had lost a list](purge_overlooks_a_lost_list.md) |  |
 | [A damaged copy kept purged rows on the disk for ever](purge_skips_quarantine.md) |  |
 | [`PURGE` succeeded and erased nothing while another table's manifest was lost](purge_succeeds_beside_a_lost_manifest.md) | No purge succeeds until what is unreadable has been restored or dropped. |
 | [While one node repaired its disk, no node removed purged or dropped files](purge_waits_for_a_repair.md) |  |
@@ -478,11 +482,14 @@ The [promise](../../docs/sql.md#how-exact-an-answer-is) now allows these.
 | [A load from several files waited for another node's stalled disk, if others committed meanwhile](load_from_files_waits_for_a_stalled_disk.md) | A few more pings. |
 | [A lone node's sound catalog was refused for good after a spell under version 0.2](lone_catalog_is_refused_after_going_back_to_0_2.md) |  |
 | [A shuffling read was refused when two disks were emptied in turn and a third node was killed](long_read_is_refused_across_successive_losses.md) | A node asks the holders about such segments in each audit, and in each pass of repair but the first that finds them. After a loss it copies some that are garbage a moment later. An audit just after a drop or a replacement takes a heartbeat. |
+| [Two long statements kept every statement over 8 KiB off a node](long_statements_keep_out_a_scenario.md) | Two statements of 1.5 MiB no longer run on one node at once. |
 | [An idle session that had lost its temporary tables kept health above 0](lost_temporary_table_keeps_health_above_0.md) |  |
 | [When many nodes retired together, the last exited while they were still listed](many_retired_nodes_exit_while_still_listed.md) |  |
 | [A node that was upgraded and moved never joined while its seeds ran version 0.2](moved_node_never_joins_beside_0_2.md) | None. If every voter has been replaced since the folder last ran, it still waits until a seed is upgraded. |
 | [A scenario waited 0.4 s past an election if its node took the new leader for the old one](new_leader_is_taken_for_the_old_one.md) | An old leader whose first answer fails is taken for new too. It is sent the overdue transaction once more, which then waits for the voters in turn. |
+| [Many nodes that start at once keep the first voter from adding a second](nodes_that_start_at_once_never_form.md) | One more hop on each call to the catalog. |
 | [One stalled disk hung every other node's writes](one_stalled_disk_hangs_every_write.md) | A write can wait about 17 s when a disk first stalls. |
+| [Overload alone takes the answers a second to near nothing](overload_takes_busy_nodes_for_dead.md) | Under overload, reads get `53000`. |
 | [A node that did not trust its etcd's certificate said only that the catalog was unreachable](own_etcds_refusal_is_called_unreachable.md) |  |
 | [A machine that had frozen and been power-cycled was never reached again](power_cycled_node_is_never_reached_again.md) |  |
 | [A query that shuffles was refused because two other nodes could not reach each other](query_refused_for_one_cut_link.md) | The answer comes only after the first attempt has timed out, in about 12 s. |
@@ -493,12 +500,15 @@ The [promise](../../docs/sql.md#how-exact-an-answer-is) now allows these.
 | [A recovery said that no node knew of a lost change, though two had noted one](recover_overlooks_what_nodes_have_seen.md) | A new call, which older nodes do not answer, and one more read of the recovered catalog. A change that was enacted but never acknowledged is reported too. |
 | [`whatif cluster recover` says that the nodes accept a catalog which they go on refusing](recovery_claims_what_the_nodes_still_refuse.md) |  |
 | [A node in dispute says to recover again, and the command says that nothing is to be done](recovery_overlooks_a_dispute_beside_a_leader.md) |  |
+| [With a shard lost, ten scans were refused one after another](refusals_stand_in_line.md) | A scan that joins a read late shares its failure early, unless another holder answers. |
 | [A scenario waited 13 s, or was refused, when two nodes were cut off from their own placement group](relay_waits_for_its_own_group.md) | A shard that takes much longer than its siblings, and over a second, may be run on all three holders and not two. Where no node can reach a segment, `WI002` comes later by one search on each of the other two holders: a second if nobody has it, and some seconds if its holders are silent. In a cluster of one group the coordinator, if it is one of those two, waits for its whole `unreachable_timeout`. With three silent holders on 26 nodes, the simulation refuses after 14 s for a scenario and 34 s for long work. Work that is not hedged still waits for `unreachable_timeout` if a stranded holder lacks a segment that only its own group has. |
 | [After all nodes' addresses are spelt anew, the catalog never starts](respelt_voters_never_resume.md) |  |
 | [A portal between two fetches computed on past its timeout and a cancel](resting_portal_computes_past_timeout_and_cancel.md) | The next fetch of such a portal gets `57014`. Only the session's own node is watched: see [what is open](more_small_differences_from_postgresql.md). |
 | [After a cluster's catalog was restored from a backup, no table could be dropped, listed or purged](restored_etcd_blocks_every_drop.md) | A node that has searched for a manifest for half a second also asks its three holders, twice a second. A statement waits that long for each lost one that it needs. |
+| [After all voters were paused, the nodes' retries keep them down](retries_keep_paused_voters_down.md) | A node that alone can reach the voters, while its three delegates answer it and cannot, loses its lease. |
 | [Every user but `whatif` got `WI002` after the node's timeout, whatever the session's was](rights_are_renewed_with_the_nodes_timeout.md) |  |
 | [A clean restart of one of three nodes gave writes `40003` at once](rolling_restart_puts_writes_in_doubt.md) | A write whose copies never come to count gets its `40003` later, and its node sends up to ten heartbeats a second meanwhile. |
+| [A scenario waits over 4 s for a silent node, behind the making of its baseline](scenario_waits_behind_a_baseline_for_a_silent_node.md) | A shard whose holder lags may be computed twice. |
 | [A scenario on a capture that was being changed waited up to 4.4 s when the catalog's leader was lost](scenario_waits_for_the_catalogs_new_leader.md) | One call to each voter for each 0.4 s that a transaction takes, up to five. While no leader answers, up to 40 in a search, which large clusters spread over more time. |
 | [A declared scenario with a subquery waited 8 s for two silent nodes](scenario_with_subquery_waits_for_a_silent_node.md) | A rerun's lagging shards are now hedged too, and on a very busy cluster its shuffle can be begun again up to three times. |
 | [Each scrape of `/metrics` made every node list its segments](scrapes_make_every_node_list_its_segments.md) | Three metrics may be 5 s old. One new request, without which a node asks as before. |
@@ -508,6 +518,7 @@ The [promise](../../docs/sql.md#how-exact-an-answer-is) now allows these.
 | [A voter that needs over 20 s to catch up is begun again for ever](slow_learner_never_votes.md) |  |
 | [A cluster on small disks that it has filled itself never starts again](small_full_disks_never_start_again.md) |  |
 | [A sound node took itself for cut off when half of a small cluster's disks stalled, and gave the catalog's lead away](sound_node_hands_the_lead_to_a_stalled_one.md) | A leader that is really cut off from just one or two nodes, which are most of its group, keeps the lead. |
+| [A spill on a full disk gives 58030](spill_on_a_full_disk_has_the_wrong_code.md) |  |
 | [On a starved machine, a write just after the loss of two voters was refused](starved_cluster_refuses_a_write_after_two_losses.md) | While learners fail one after another, a write is refused after 50 s and not 28. |
 | [An empty node took notice of another cluster's write, and then stopped all of its own](strangers_notice_stops_a_sound_cluster.md) |  |
 | [A node that had been struck off gave `WI002` at once, for a shuffle](struck_off_node_refuses_a_shuffle_at_once.md) |  |
@@ -539,6 +550,7 @@ The [promise](../../docs/sql.md#how-exact-an-answer-is) now allows these.
 | [A materialised query failed on an unread column, though a contradiction inside an OR leaves it unread](contradiction_inside_an_or_fails_on_an_unread_column.md) | Under such a condition that is no contradiction, an unread column raises no error, as in 0.2.2. |
 | [A materialised query failed on an unread column, though a contradiction with `NOT` leaves it unread](contradiction_with_denials_fails_on_an_unread_column.md) | Under such a condition that is no contradiction, an unread column raises its error only if some row passes. |
 | [On small nodes under far too many scenarios, a few were refused for memory and not delayed](crowded_scenarios_are_still_refused.md) | Under such a load a query may [wait for minutes with no reply](crowded_query_goes_a_minute_without_a_reply.md), where it was refused within one. The operators' pool and the budget for rows in transit can be overdrawn by that one statement, so the node's own limit is reached more often. |
+| [Sweeps in `FROM` that each fit alone got `53200`](crowded_statement_in_from_is_refused.md) | Its finished points are computed again. A sweep that has sent rows to its client can still be refused. |
 | [An expression over `current_date` alone failed though there was no row](current_date_fails_without_rows.md) | A statement that has a stable value and a constant that fails is bound twice. |
 | [Once its tables were dropped, a capture refused declared scenarios with a subquery, and all under count_changes](declared_scenario_fails_once_its_table_is_dropped.md) |  |
 | [A `DISTINCT` aggregate of long values was refused for memory, and did not spill](distinct_of_long_values_does_not_spill.md) | The work for a wave that did not fit is lost. A query of which even one shard's rows do not fit is refused later than it was, and may have sent rows by then. One that cannot spill also gets further, and is stopped by the node's limit: a window over long values took 234 of 256 MiB, where it had taken 191, and 513 of 512. The node survived. |
@@ -626,3 +638,4 @@ The [promise](../../docs/sql.md#how-exact-an-answer-is) now allows these.
 | [A query with very many subqueries that can fail ran for a long time on a few rows](gated_plan_of_many_subqueries_is_slow.md) |  |
 | [A query with nested subqueries that could fail never ended](gates_of_nested_subqueries_multiply.md) | Such a subquery may fail though no row asks for it. |
 | [Loads from S3 fetched too much, and gave up within seconds](s3_loads_waste_requests_and_give_up_early.md) |  |
+| [Writes wait a second or two when a voter stops cleanly](writes_wait_for_a_stopped_voter.md) | A voter's node takes 2 to 3 s to stop, where another takes 1.2. |
