@@ -51,5 +51,5 @@ fn totals_over_bills_on_one_node() {
 
 #[test]
 fn wide_changes_on_one_node() {
-    agrees_with_postgresql(1, 2, 3150..3200, Shapes { wide: true, with_changes: true, ..Shapes::default() });
+    agrees_with_postgresql(1, 5, 3150..3270, Shapes { wide: true, with_changes: true, ..Shapes::default() });
 }
