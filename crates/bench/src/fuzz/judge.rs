@@ -76,7 +76,7 @@ pub fn judge(reference: &mut Reference, case: &Case, request: &Request, got: &Ou
             Agreement::Different if ours.names != theirs.names => difference("other column names"),
             Agreement::Different if !ours.has_types_of(theirs) => difference("other column types"),
             Agreement::Different => {
-                let reruns = reference.with_other_plans(case, request)?;
+                let reruns = reference.with_other_plans(case, request, 0)?;
                 if reruns.iter().any(|rerun| gives(rerun, ours, case.is_ordered(request))) {
                     Verdict::PlanDependent("another plan, or another order of the rows, gives our rows")
                 } else {
@@ -116,16 +116,17 @@ fn other_trailing_zeros(
         return Ok(Verdict::SameRows);
     }
     let mut unexplained = ours.columns_spelled_otherwise(theirs);
-    for rerun in reference.with_other_plans(case, request)? {
-        if let Ok(other) = &rerun {
+    // A spelling that only one row of a large group has comes first in few orders.
+    const ROUNDS: usize = 12;
+    for round in 0..ROUNDS {
+        for other in reference.with_other_plans(case, request, round)?.iter().flatten() {
             unexplained = &unexplained - &other.columns_spelled_otherwise(theirs);
         }
+        if unexplained.is_empty() {
+            return Ok(Verdict::PlanDependent("we kept another of several equal numbers"));
+        }
     }
-    Ok(if unexplained.is_empty() {
-        Verdict::PlanDependent("we kept another of several equal numbers")
-    } else {
-        Verdict::Difference("other trailing zeros".into())
-    })
+    Ok(Verdict::Difference("other trailing zeros".into()))
 }
 
 fn only_we_failed(reference: &mut Reference, case: &Case, request: &Request, ours: &Failure) -> Result<Verdict> {

@@ -68,7 +68,12 @@ CREATE FUNCTION pg_temp.error_of(sql text) RETURNS text LANGUAGE plpgsql AS $$
 
 /// SQL that makes PostgreSQL choose another plan, or meet the rows in another order, for the rest of a transaction.
 pub fn other_plans(tables: &[Table]) -> impl Iterator<Item = String> {
-    let shuffles = (0..SHUFFLES).map(|salt| format!("md5(row_number || '/{salt}')"));
+    other_plans_of_round(tables, 0)
+}
+
+/// The same, with other shuffles in each round.
+pub fn other_plans_of_round(tables: &[Table], round: usize) -> impl Iterator<Item = String> {
+    let shuffles = (round * SHUFFLES..(round + 1) * SHUFFLES).map(|salt| format!("md5(row_number || '/{salt}')"));
     let orders = shuffles.chain(["row_number".to_owned()]).cartesian_product(["ASC", "DESC"]);
     let reorderings = orders.map(move |(key, direction)| {
         let reordered = |Table { name, .. }: &Table| {

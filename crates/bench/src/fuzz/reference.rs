@@ -148,12 +148,13 @@ impl Reference {
     }
 
     /// What the request gives when the planner is made to choose otherwise, or the rows lie in another order.
-    pub fn with_other_plans(&mut self, case: &Case, request: &Request) -> Result<Vec<Outcome>> {
+    pub fn with_other_plans(&mut self, case: &Case, request: &Request, round: usize) -> Result<Vec<Outcome>> {
         let mut query = case.rerun(request);
         case.capture.fill_parameters(&mut query, request.statements());
         let reversed = (String::new(), plans::with_unions_reversed(query.clone()));
         let mut reruns = vec![];
-        let preparations = plans::other_plans(&case.tables).chain(plans::other_hash_tables(&case.tables));
+        let preparations =
+            plans::other_plans_of_round(&case.tables, round).chain(plans::other_hash_tables(&case.tables));
         for (preparation, query) in preparations.map(|sql| (sql, query.clone())).chain([reversed]) {
             self.begin_after(request.statements())?;
             self.connection.execute(&preparation)?;
