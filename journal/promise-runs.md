@@ -2,6 +2,30 @@
 
 [docs/promises.md](../docs/promises.md) says what the check does, and what holds now. These are its runs, the latest first, failed ones too.
 
+## Delegates, zones, lists and caches
+
+By a tester who wrote none of them, but then the two small fixes below. The load on 32 cores was 130 to 680. "Draft" is an unoptimised build with only some of the changes.
+
+| Program | Seed (nodes) | Episodes | Outcome |
+|---|---|---|---|
+| Draft, with shedding | 1 (7) | `make promises` | Passed |
+| Draft, with delegates | 39001 (9) | The 5 on delegates | Passed |
+| Draft, with the caches | 40001 (9) | The 5 on zones | **Failed**: no scenario read a kept baseline, so the clients now set `long_scan_terms`. Every promise held. |
+| The same | 40001 (7) | `bugs/history.py` | **Failed** for the same reason, and as its captures had no lists. 3 statements took over 60 s, the first under `shrink_thresholds = 1000`. |
+| 818e1967 | 1 (7) | `make promises`, of which two episodes fitted | Passed |
+| 818e1967 | 40002 (30) | The 6 on delegates | **Failed**: 4 captures had no reply in 60 s, and a refresh got `WI002`. All came while hundreds of other nodes starved these into limping. |
+| 818e1967 | 40003 (9) | 4 on zones | **Failed**: writes resumed 42 s after a zone's loss |
+| 818e1967 | 40004 (7) | `bugs/history.py`: zones given, and one wiped | **Failed**: 2 inserts took 100 s under `shrink_thresholds = 1000` |
+| 818e1967 | 40005 (7) | The deck's first 5. It was stopped for want of cores, and judged without PostgreSQL. | **Failed**, on two bugs: [a wait for a silent node](bugs/scenario_waits_behind_a_baseline_for_a_silent_node.md), and [a wrong code](bugs/spill_on_a_full_disk_has_the_wrong_code.md) |
+| Draft, with the first fix | 40006 (5) | Suspended, silent and lost nodes | Passed |
+
+Nothing was lost, stale or wrong in any. Three more were killed unjudged for want of cores or memory: 39002 on 30 nodes, and the first tries of 40003 and 40004. On 818e1967 all 48 of `bugs/mended` pass.
+
+**The 30 s after a zone's loss have little slack.** In 40003 it took 9 s to choose a successor, which took 21 s to catch up on its starved core, where 8 s is usual here.
+Then each write waited its full 10 s for a fifth voter. The usual figures add up to about 24 s. This is not mended.
+
+**A stale read would be seen.** With all of a member's clocks set back by the length of its pause, `member_wakes_to_its_delegates_old_answer` drew 30 complaints (39003).
+
 ## A whole deck on the new cold start
 
 By a tester who wrote none of the product. The program was optimised: 8ac1ab53 with two fixes of names that had not yet landed. Up to seven runs went side by side, next to the
