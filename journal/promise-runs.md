@@ -18,11 +18,18 @@ By a tester who wrote none of them, but then the two small fixes below. The load
 | 818e1967 | 40004 (7) | `bugs/history.py`: zones given, and one wiped | **Failed**: 2 inserts took 100 s under `shrink_thresholds = 1000` |
 | 818e1967 | 40005 (7) | The deck's first 5. It was stopped for want of cores, and judged without PostgreSQL. | **Failed**, on two bugs: [a wait for a silent node](bugs/scenario_waits_behind_a_baseline_for_a_silent_node.md), and [a wrong code](bugs/spill_on_a_full_disk_has_the_wrong_code.md) |
 | Draft, with the first fix | 40006 (5) | Suspended, silent and lost nodes | Passed |
+| 90938c1c | 40007 (9) | The 5 on delegates; a zone lost for good, cut off, and lossy | Passed. Writes resumed 13 and 12 s after the losses. |
+| 90938c1c | 40008 (7) | `bugs/history.py`: zones given, one cut off, and a pause | Passed |
+| 90938c1c | 1 (7) | `make promises` | Passed |
+| 90938c1c | 40009 (9) | Zones given, and one that has five nodes lost for good; every disk full | Passed |
 
 Nothing was lost, stale or wrong in any. Three more were killed unjudged for want of cores or memory: 39002 on 30 nodes, and the first tries of 40003 and 40004. On 818e1967 all 48 of `bugs/mended` pass.
+Not run: 60 nodes, a whole deck, the planted bugs, and several placement groups on 90938c1c.
+
+**A zone that drops half its packets stops writes.** In all three such episodes, no load or capture that was sent meanwhile was acknowledged for 25 s or more of the 30. Reads went on. Writes may be refused in any fault, so the check allows it.
 
 **The 30 s after a zone's loss have little slack.** In 40003 it took 9 s to choose a successor, which took 21 s to catch up on its starved core, where 8 s is usual here.
-Then each write waited its full 10 s for a fifth voter. The usual figures add up to about 24 s. This is not mended.
+Then each write waited its full 10 s for a fifth voter. Nothing was changed for that.
 
 **A stale read would be seen.** With all of a member's clocks set back by the length of its pause, `member_wakes_to_its_delegates_old_answer` drew 30 complaints (39003).
 
