@@ -106,3 +106,16 @@ Three alternating runs of b3086fd and 818e1967, which also has the level cache a
 - Each coordinator takes its own samples, from the same eight shards. One node should take them for all, as it does a baseline.
 - A parameter in a join's condition, and a `FULL JOIN`, mean a scan.
 - `SWEEP` in one plan and `WHY NOT` still scan.
+
+## On two other businesses
+
+A grocer and a cloud provider, with ten captures and 39 scenarios, were written before the evaluator and kept back until 818e1967. Each line is one run at 5 million rows
+on one core of a busy machine, as gains over a DuckDB rerun. They were not repeated in turn, so trust them to a factor of about 1.5.
+
+| | Median | First request | Slowest tenth | Slower than the rerun | A capture, in plain queries |
+|---|--:|--:|--:|--:|--:|
+| b3086fd | 42× | 41× | 3.2× | 3 | 2.8× |
+| 818e1967, which had not seen them | 57× | 41× | 3.2× | 3, one of them timed out | 3.3× |
+| 90938c1c, which had | 57× | 55× | 6.0× | 1 | 3.2× |
+
+**That is far from 200×.** A rerun here takes 0.2 to 0.4 s for most, so 200× leaves 1 to 2 ms, which is below a patch's floor. The slowest are broad changes to rounded prices, which scan.

@@ -97,6 +97,9 @@ These were added after the product had been seen to refuse. Another model than t
 
 ## After the fixes
 
-Seeds 500000 to 509999, on one node of 95298879's code: 29 of 10,000 histories failed, and 73% of 348,937 questions were answered. Two gave a wrong answer, and are open:
+Seeds 500000 to 509999, on one node of 95298879's code: 29 of 10,000 histories failed, and 73% of 348,937 questions were answered. Two gave a wrong answer, and are now refused:
 [501353](bugs/views_question_turns_to_a_swapped_column.md) and [509700](bugs/added_column_in_a_subquery_reads_the_outer_one.md).
 The other 27 got an error where the model has an answer. Their scripts were not read.
+
+Seeds 700000 to 709999, on one node of 9d7d3da7: 29 failed, and 74% of 350,673 questions were answered. 28 got an error where the model has an answer; three of those were read, and are needless refusals.
+Seed 707404 counts as wrong, but its shrunk script is the model's mistake: a subquery's own table has both names, so PostgreSQL's rules give our answer.

@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 566 are mended, 24 are open, and 3 were closed by narrowing a promise. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 566 are mended, 25 are open, and 3 were closed by narrowing a promise. Each page says who found it, where that was recorded.
 
 ## Open
 
@@ -18,6 +18,7 @@ Each has a page: how it showed, its cause, its fix and its test. 566 are mended,
 | [A scenario on a capture that is being changed waits over 2 s if the catalog needs two elections](scenario_waits_out_the_catalogs_elections.md) | faults |
 | [Sixty nodes that share 32 cores with their clients do not pass the promise check](sixty_starved_nodes_fail_the_check.md) | faults |
 | [Voters that hold no room ahead all exit, if their disks fill just as a file of their logs ends](voters_without_room_ahead_outgrow_a_log_file.md) | faults |
+| [Writes stall while a zone drops half its packets](writes_stall_beside_a_lossy_zone.md) | faults |
 | [On a node with little memory, a lone statement can be refused for what caches hold](caches_do_not_give_way.md) | refused |
 | [A capture can fail on a row that a `WITH` query has left out, if another such query uses it](captured_query_used_twice_lacks_a_fence.md) | refused |
 | [Trailing spaces beside a `character` are refused where they change nothing](character_refuses_spaces_that_do_not_matter.md) | refused |
