@@ -107,6 +107,25 @@ Three alternating runs of b3086fd and 818e1967, which also has the level cache a
 - A parameter in a join's condition, and a `FULL JOIN`, mean a scan.
 - `SWEEP` in one plan and `WHY NOT` still scan.
 
+## All the changes together
+
+90938c1c has this evaluator, the [kernels](cells.md), the [cache of levels](level-cache.md) and the [folding rules](folding.md). It ran in turn with b3086fd, three times each,
+on a machine with nothing else on it, at 5 million rows with one core for each capture. The figures are gains over a DuckDB rerun. The work was tuned on these workloads.
+
+| | b3086fd | 90938c1c |
+|---|--:|--:|
+| All 67 scenarios, the median | 18.3, 18.8, 18.4 | 65, 52, 58 |
+| … on the first request | 17, 19, 19 | 43, 43, 37 |
+| … the slowest tenth | 1.6, 2.1, 1.7 | 6.0, 6.3, 5.5 |
+| Slower than the rerun | 4, 5, 4 | 0, 0, 0 |
+| A parcel carrier's 24 | 2.7, 2.6, 2.5 | 35, 27, 32 |
+| The tariffs' 25 | 39, 38, 40 | 48, 41, 34 |
+| Larkspur's 18 | 129, 127, 147 | 128, 114, 118 |
+| `revenue.everything` | 25 to 34 | **7 to 11** |
+| `revenue_fine.touch_every_term` | 15 to 18 | **5 to 7** |
+
+Nearly all the gain is the parcel carrier's. Broad scans lost: `the_yearly_rise` fell from 18 to 8, and `chute_loads` from 2.1 to about 1.3.
+
 ## On two other businesses
 
 A grocer and a cloud provider, with ten captures and 39 scenarios, were written before the evaluator and kept back until 818e1967. Each line is one run at 5 million rows

@@ -28,7 +28,7 @@ Each has a page: how it showed, its cause, its fix and its test. 566 are mended,
 | [A few rare requests have another outcome than in PostgreSQL](small_differences_from_postgresql.md) | refused |
 | [A constant fails in the unread column of a subquery that limits or picks its rows](unread_constant_fails_under_a_limit.md) | refused |
 | [Some captures cost over ten times their query, and some scenarios are slower than their rerun](costs_pass_their_bounds.md) | slow |
-| [Long linear sums take over twice as long as in 0.2.3](long_linear_scans_are_slower.md) | slow |
+| [Long linear sums take about three times as long as in 0.2.3](long_linear_scans_are_slower.md) | slow |
 | [Writes wait a second or two when a voter limps](writes_wait_for_a_limping_voter.md) | slow |
 | [A write waits 12 to 19 s when voters are paused](writes_wait_for_successors_of_paused_voters.md) | slow |
 
