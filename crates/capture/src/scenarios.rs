@@ -7,7 +7,7 @@
 use exact::{Code, Error, Result};
 use language::{Command, CreateScenario, Mention, Name, Statement, WhatIf};
 use statement::Call;
-use tables::{Binding, Body, Entry, Found, Kind, NamedScenario, Transaction, unknown};
+use tables::{Binding, Body, Entry, Found, Kind, NamedScenario, Publication, Transaction, unknown};
 
 use crate::build::{in_definition, is_still};
 use crate::stored::Capture;
@@ -29,12 +29,12 @@ pub async fn create(call: &Call, create: &CreateScenario, text: String) -> Resul
 
     let mut entry = Entry::new(call.user.name.clone(), language::Table::of_fields(name, &[]), vec![], body);
     entry.id = entries.iter().find(|old| old.table.name == *name).map_or(entry.id, |old| old.id);
-    let may_replace = |current: Option<&Found>| match current {
+    let may_replace = |_, current: Option<&Found>| match current {
         Some(found) if !create.or_replace => Err(found.entry.already_exists()),
         Some(found) => call.user.check_may_remove(&found.entry, Kind::Scenario),
         None => Ok(()),
     };
-    call.publish(call.begin(Kind::Scenario, name).await?, &entry, vec![], &[], may_replace).await
+    call.publish(call.begin(Kind::Scenario, name).await?, vec![Publication::of(entry)], may_replace).await
 }
 
 /// `REFRESH SCENARIO`, which takes each of its names for what it means today.
@@ -51,7 +51,7 @@ pub async fn refresh(call: &Call, name: &Name) -> Result<()> {
     let mut entry = Entry::clone(&old.entry);
     entry.body = rebinding.await.map_err(in_definition)?;
     let write = call.begin(Kind::Scenario, &name.text).await?;
-    call.publish(write, &entry, vec![], &[], |current| is_still(&old, current)).await
+    call.publish(write, vec![Publication::of(entry)], |_, current| is_still(&old, current)).await
 }
 
 /// The statements `what_if`, which have this text, with what their names mean now. One that nothing has keeps what it

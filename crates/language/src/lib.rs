@@ -41,9 +41,9 @@ pub use query::{FEEDS_NOTHING, Field, Query, Recipient};
 pub use relaxable::{Operator, OperatorKind, Relaxable, Wording, string_literal};
 pub use scenario::{BoundChange, Change, Edit, Effect, JoinedChange, Scenario};
 pub use statement::{
-    AlterCapture, Command, CopyFrom, CopyOptions, CopyTo, CreateCapture, CreateScenario, CreateTable, CreateView,
-    CursorCommand, DropNames, Explain, Exploration, ForcedColumns, Format, Header, Kind, Layout, Reload, Statement,
-    Transaction, TransactionMode, UserAction, UserChange,
+    AlterCapture, CloneCapture, Command, CopyFrom, CopyOptions, CopyTo, CreateCapture, CreateScenario, CreateTable,
+    CreateView, CursorCommand, DropNames, Explain, Exploration, ForcedColumns, Format, Header, Kind, Layout, Reload,
+    Statement, Transaction, TransactionMode, UserAction, UserChange,
 };
 pub use syntax::{
     Condition, Insert, Name, Select, Step, TEMPORARY_SCHEMA, WhatIf, in_schema, is_temporary, quote, quote_relation,

@@ -47,7 +47,8 @@ pub enum Command {
     /// `PURGE TABLE name, …`
     Purge(Vec<Name>),
     CreateCapture(CreateCapture),
-    RefreshCapture(Name),
+    CloneCapture(CloneCapture),
+    RefreshCapture(Vec<Name>),
     AlterCapture(AlterCapture),
     CreateScenario(CreateScenario),
     RefreshScenario(Name),
@@ -363,6 +364,14 @@ pub struct CreateCapture {
     pub(crate) allow: std::sync::Arc<Allow>,
 }
 
+/// `CREATE [OR REPLACE] CAPTURE name CLONE source`
+#[derive(Clone, Debug)]
+pub struct CloneCapture {
+    pub name: Name,
+    pub or_replace: bool,
+    pub source: Name,
+}
+
 /// `ALTER CAPTURE name ALLOW (…)`, or `ALTER CAPTURE name ACCEPT`
 #[derive(Clone, Debug)]
 pub struct AlterCapture {
@@ -407,11 +416,13 @@ impl Statement {
             | Command::CreateTableAs(CreateTableAs { select, .. }) => select.relations(),
             Command::Change(step) => step.relations().into_iter().chain([step.target.text.clone()]).collect(),
             Command::CreateCapture(create) => create.relations(),
-            Command::Truncate(names) | Command::Purge(names) => names.iter().map(|name| name.text.clone()).collect(),
+            Command::Truncate(names) | Command::Purge(names) | Command::RefreshCapture(names) => {
+                names.iter().map(|name| name.text.clone()).collect()
+            }
             Command::CopyFrom(CopyFrom { table: name, .. })
             | Command::Insert(Insert { table: name, .. })
             | Command::DescribeCapture(name)
-            | Command::RefreshCapture(name)
+            | Command::CloneCapture(CloneCapture { source: name, .. })
             | Command::AlterCapture(AlterCapture { name, .. })
             | Command::WhyNot { capture: name, .. }
             | Command::ShowPolynomial { capture: name, .. } => BTreeSet::from([name.text.clone()]),

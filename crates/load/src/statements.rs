@@ -62,7 +62,7 @@ pub async fn copy(call: &Call, loader: &Loader, scope: &Scope, copy: &CopyFrom) 
         fills_missing: options.fills_missing,
     };
     if call.is_autocommit {
-        call.transaction.narrow_to(&copy.table.text);
+        call.transaction.narrow_to(&[&copy.table.text]);
     }
     let permit = loader.loads.statements.permit().await?;
     let load = Load::begin(call, &found.entry, positions).await?.under(rules);

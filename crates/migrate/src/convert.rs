@@ -17,7 +17,15 @@ pub(crate) fn entry(old: &v1::Entry, identities: &Identities) -> Result<Entry> {
         v1::Body::Capture(v1::Origin { definition, over_tables, arguments, captured_at, .. }, encoded) => {
             let tables = identities.pinned_tables(old)?;
             let superseded = identities.superseded(&tables);
-            let origin = Origin { definition, over_tables, arguments, captured_at, tables, superseded };
+            let origin = Origin {
+                definition,
+                over_tables,
+                arguments,
+                captured_at,
+                tables,
+                superseded,
+                upkeep: Default::default(),
+            };
             Body::Capture(origin, Encoded::new(&capture(*encoded)?))
         }
         v1::Body::Scenario(text) => Body::Scenario(NamedScenario { text, names: identities.asked(old) }),

@@ -29,6 +29,7 @@ impl Writes {
             | Command::Truncate(_) => Writes::Tables,
             Command::CreateCapture(create) if create.explain => Writes::Nothing,
             Command::CreateCapture(_)
+            | Command::CloneCapture(_)
             | Command::RefreshCapture(_)
             | Command::Purge(_)
             | Command::AlterCapture(_)
@@ -84,6 +85,7 @@ pub(crate) fn check_rights(user: &User, command: &Command) -> Result<()> {
                 .with_hint("Use COPY … TO STDOUT, or psql's \\copy."));
         }
         Command::CreateCapture(create) if !create.explain => return check_may_capture_as(user, &create.name),
+        Command::CloneCapture(clone) => return check_may_capture_as(user, &clone.name),
         _ if Writes::of(command) != Writes::Tables => true,
         Command::CreateTable(create) => is_temporary(&create.table.name),
         Command::CreateTableAs(CreateTableAs { name, .. })

@@ -258,7 +258,10 @@ async fn carry_out(
         Command::Drop(drop) => drop::drop(call, drop).await,
         Command::Purge(names) => purge::purge(call, loader, scope, names).boxed().await,
         Command::Truncate(names) => definition::truncate(call, scope, names),
-        Command::RefreshCapture(name) => build::refresh(call, scope, name, build::Occasion::Asked)
+        Command::CloneCapture(clone) => {
+            build::clone(call, scope, clone).boxed().await.map(|()| Outcome::Done("CREATE CAPTURE".into()))
+        }
+        Command::RefreshCapture(names) => build::refresh(call, scope, names, build::Occasion::Asked)
             .boxed()
             .await
             .map(|()| Outcome::Done("REFRESH CAPTURE".into())),

@@ -3,14 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cluster::{Staged, Write};
+use cluster::Write;
 use dataflow::Dataflow;
 use exact::{Code, Error, Result};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use language::{Argument, Binder, Coordinate, Dates, Relations};
 use scheduler::{Account, Canceller};
-use tables::{Entry, Found, Kind, Transaction};
+use tables::{Found, Kind, Publication, Transaction};
 
 use crate::reruns::Reruns;
 use crate::rows::Notices;
@@ -67,21 +67,19 @@ impl Call {
         tables::begin(&self.dataflow.cluster, kind, name, &self.user.name).await
     }
 
-    /// As [`tables::publish`]. Nothing interrupts the statement once it has been let through.
+    /// As [`tables::publish`], but that `may_replace` is asked about each name, with its place among `all`. Nothing
+    /// interrupts the statement once it has been let through.
     pub async fn publish(
         &self,
         write: Write,
-        entry: &Entry,
-        staged: Vec<Staged>,
-        tables: &[Found],
-        may_replace: impl Fn(Option<&Found>) -> Result<()> + Send + Sync,
+        all: Vec<Publication>,
+        may_replace: impl Fn(usize, Option<&Found>) -> Result<()> + Send + Sync,
     ) -> Result<()> {
-        let let_through = |current: Option<&Found>| {
-            may_replace(current)?;
+        let let_through = |current: &[Option<Found>]| {
+            current.iter().enumerate().try_for_each(|(place, current)| may_replace(place, current.as_ref()))?;
             self.interrupt.pass_point_of_no_return()
         };
-        tables::publish(&self.dataflow.cluster, write, entry, staged, tables, || self.check_rights_again(), let_through)
-            .await
+        tables::publish(&self.dataflow.cluster, write, all, || self.check_rights_again(), let_through).await
     }
 }
 

@@ -17,11 +17,13 @@ use std::sync::Arc;
 
 use cluster::{Change, Cluster, Decision, Names, Staged, Write};
 use exact::{Code, Error, Result};
+use futures::future::try_join_all;
 
 use crate::definitions::check_room;
 use crate::dependencies::room_for;
 use crate::entry::{Entry, Found};
 use crate::errors::{CONFLICT, UNREADABLE, from_cluster, to_cluster};
+use crate::listing::Listing;
 use crate::matching::name_apart;
 use crate::records::{Id, Origin, PinnedTable};
 use crate::transaction::Transaction;
@@ -125,39 +127,35 @@ impl Transaction {
     }
 }
 
-/// Commits a capture or a scenario, and pins the versions of `tables`. Its files are those that were staged, and any of
-/// `tables` or of what it replaces.
-///
-/// `may_replace` sees what the name stands for now, just before each attempt to commit. `check_rights` is as
-/// [`Committing::check_rights`](crate::Committing::check_rights).
-pub async fn publish<Checking: Future<Output = Result<Option<String>>> + Send>(
-    cluster: &Cluster,
-    write: Write,
-    entry: &Entry,
-    staged: Vec<Staged>,
-    tables: &[Found],
-    check_rights: impl Fn() -> Checking + Send + Sync,
-    may_replace: impl Fn(Option<&Found>) -> Result<()> + Send + Sync,
-) -> Result<()> {
-    let name = &entry.table.name;
-    let listing = match Box::pin(entry.clone().listing(cluster, write.id())).await {
-        Ok(listing) => listing,
-        Err(error) => {
-            write.fail(error.without_values()).await;
-            return Err(error);
-        }
-    };
-    let decide = async |names: Names| {
-        let current = Found::among(&names, name).await?;
-        let mut decision = Decision::of(name, listing.manifest(tables.iter().chain(&current))?);
-        check_room(&names, [entry]).await?;
-        decision.changes.extend(pins_of_capture(&names, name).map(|pin| (pin, Change::Remove)));
+/// A capture or a scenario that is ready to be committed.
+pub struct Publication {
+    pub entry: Entry,
+    /// The files that it is the first to list. Its others are those of `tables`, of `source`, or of what it replaces.
+    pub staged: Vec<Staged>,
+    /// The versions that it pins.
+    pub tables: Vec<Found>,
+    pub source: Option<Found>,
+}
+
+impl Publication {
+    /// One that has no files of its own, and pins nothing.
+    pub fn of(entry: Entry) -> Publication {
+        Publication { entry, staged: vec![], tables: vec![], source: None }
+    }
+
+    /// Adds its name and its pins to a decision. Gives what the name stands for now.
+    async fn decide(&self, listing: &Listing, names: &Names, decision: &mut Decision) -> Result<Option<Found>> {
+        let Publication { entry, tables, source, .. } = self;
+        let (name, changes) = (&entry.table.name, &mut decision.changes);
+        let current = Found::among(names, name).await?;
+        changes.insert(name.clone(), listing.manifest(tables.iter().chain(source).chain(&current))?);
+        changes.extend(pins_of_capture(names, name).map(|pin| (pin, Change::Remove)));
         if current.is_none() {
-            decision.changes.extend(room_for(entry, &names, |_| false).await?.map(|other| (other, Change::Keep)));
+            changes.extend(room_for(entry, names, |_| false).await?.map(|other| (other, Change::Keep)));
         }
         for table in tables {
             let id = table.entry.id;
-            if let Some(now) = Found::with_id_among(&names, id, &table.entry.table.name).await? {
+            if let Some(now) = Found::with_id_among(names, id, &table.entry.table.name).await? {
                 if now.entry.table_version().purged_in > table.entry.table_version().number {
                     let message = format!("\"{}\" was purged while it was captured", now.entry.table.name);
                     return Err(
@@ -165,12 +163,42 @@ pub async fn publish<Checking: Future<Output = Result<Option<String>>> + Send>(
                     );
                 }
                 let version = table.snapshot.clone().expect("a capture reads only what is committed");
-                decision.changes.insert(now.entry.table.name.clone(), Change::Keep);
-                decision.changes.insert(pin_name(id, name), Change::Alias(version));
+                changes.insert(now.entry.table.name.clone(), Change::Keep);
+                changes.insert(pin_name(id, name), Change::Alias(version));
             }
         }
+        Ok(current)
+    }
+}
+
+/// Commits captures or scenarios, all or none.
+///
+/// `may_replace` sees what their names stand for now, just before each attempt to commit. `check_rights` is as
+/// [`Committing::check_rights`](crate::Committing::check_rights).
+pub async fn publish<Checking: Future<Output = Result<Option<String>>> + Send>(
+    cluster: &Cluster,
+    write: Write,
+    mut all: Vec<Publication>,
+    check_rights: impl Fn() -> Checking + Send + Sync,
+    may_replace: impl Fn(&[Option<Found>]) -> Result<()> + Send + Sync,
+) -> Result<()> {
+    let listing = try_join_all(all.iter().map(|each| Box::pin(each.entry.clone().listing(cluster, write.id()))));
+    let listings = match listing.await {
+        Ok(listings) => listings,
+        Err(error) => {
+            write.fail(error.without_values()).await;
+            return Err(error);
+        }
+    };
+    let staged = all.iter_mut().flat_map(|each| std::mem::take(&mut each.staged)).collect();
+    let decide = async |names: Names| {
+        let (mut decision, mut current) = (Decision::default(), vec![]);
+        for (each, listing) in all.iter().zip(&listings) {
+            current.push(each.decide(listing, &names, &mut decision).await?);
+        }
+        check_room(&names, Vec::from_iter(all.iter().map(|each| &each.entry))).await?;
         decision.relied_on = check_rights().await?;
-        may_replace(current.as_ref()).map(|()| decision)
+        may_replace(&current).map(|()| decision)
     };
     write.commit(staged, async |names| decide(names).await.map_err(to_cluster)).await.map_err(from_cluster)
 }

@@ -58,6 +58,27 @@ pub struct Origin {
     /// The tables and columns that its names meant before it was refreshed or replaced, as far as stored scenarios have
     /// them. Such a scenario goes along with the capture.
     pub superseded: Vec<(String, Id)>,
+    #[serde(default)]
+    pub upkeep: Upkeep,
+}
+
+/// What refreshes a capture.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub enum Upkeep {
+    /// `REFRESH CAPTURE` and `PURGE`.
+    #[default]
+    ByHand,
+    /// Only `REFRESH CAPTURE`, since it was cloned to keep its figures.
+    Clone,
+}
+
+impl Upkeep {
+    /// That of the capture once it has been refreshed.
+    pub fn refreshed(&self) -> Upkeep {
+        match self {
+            Upkeep::ByHand | Upkeep::Clone => Upkeep::ByHand,
+        }
+    }
 }
 
 /// The version of a table that a capture stands for.

@@ -225,12 +225,12 @@ impl Transaction {
         Ok(snapshot.map_err(from_cluster)?.lock().clone())
     }
 
-    /// For a long statement that is the transaction's last, and will look up no other name than this. Without it, nothing
+    /// For a long statement that is the transaction's last, and will look up no other names than these. Without it, nothing
     /// that is dropped while the statement runs would give its space back.
-    pub fn narrow_to(&self, name: &str) {
+    pub fn narrow_to(&self, names: &[&str]) {
         if let Some(snapshot) = self.snapshot.get() {
             let mut snapshot = snapshot.lock();
-            *snapshot = snapshot.only(name);
+            *snapshot = snapshot.only(names);
         }
     }
 

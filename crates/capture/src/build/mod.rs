@@ -6,6 +6,7 @@
 
 mod accept;
 mod artefacts;
+mod clone;
 mod explain;
 mod refresh;
 mod share;
@@ -14,14 +15,16 @@ mod why_not;
 
 use dataflow::statistics;
 use exact::{Error, Result, Value, ZoneRules};
+use futures::future::{OptionFuture, join};
 use language::{CreateCapture, Definition, Table};
 use statement::{Call, Rows, Scope};
-use tables::{Body, Encoded, Entry, Format, Found, Kind, Origin, PinnedTable, Relation};
+use tables::{Body, Encoded, Entry, Format, Found, Kind, Origin, PinnedTable, Publication, Relation, Upkeep};
 
 use self::artefacts::Artefacts;
 use crate::doubts::Doubts;
 use crate::stored::Capture;
 pub use accept::accept;
+pub use clone::clone;
 pub use explain::size_fields;
 pub use refresh::{Occasion, alter, refresh};
 pub(crate) use refresh::{cost_of_allowing, in_definition, is_still};
@@ -40,13 +43,18 @@ pub async fn create(
         return explain::sizes(call, &bind(call, scope, create, &now(call))?, &statistics(&scope.inputs())).map(Some);
     }
     call.transaction.check_schema_of(Kind::Capture, &create.name.text).await?;
-    let may_replace = |current: Option<&Found>| match current {
-        Some(found) if create.or_replace => call.user.check_may_remove(&found.entry, Kind::Capture),
+    let made =
+        Made { by: call.user.name.clone(), at: now(call), definition: written.definition(), upkeep: Upkeep::ByHand };
+    let bound = prepare(call.clone(), scope.clone(), create.clone(), made).await?;
+    make(call, vec![bound], |_, current| check_may_create(call, create.or_replace, current)).await.map(|()| None)
+}
+
+fn check_may_create(call: &Call, or_replace: bool, current: Option<&Found>) -> Result<()> {
+    match current {
+        Some(found) if or_replace => call.user.check_may_remove(&found.entry, Kind::Capture),
         Some(found) => Err(found.entry.already_exists().with_hint("CREATE OR REPLACE CAPTURE replaces a capture.")),
         None => Ok(()),
-    };
-    let made = Made { by: call.user.name.clone(), at: now(call), definition: written.definition() };
-    make(call, scope, create, made, may_replace).await.map(|()| None)
+    }
 }
 
 /// Whose a capture is, the time that it stands for, and how to make it again.
@@ -54,6 +62,7 @@ struct Made {
     by: String,
     at: Value,
     definition: String,
+    upkeep: Upkeep,
 }
 
 fn now(call: &Call) -> Value {
@@ -96,40 +105,50 @@ async fn build_or_gate(
     Ok(built)
 }
 
-/// Captures the tables of `scope`, and commits. `may_replace` is asked about what the name stands for: once before the
-/// work, and again at the commit.
-async fn make(
-    call: &Call,
-    scope: &Scope,
-    create: &CreateCapture,
-    made: Made,
-    may_replace: impl Fn(Option<&Found>) -> Result<()> + Send + Sync,
-) -> Result<()> {
-    let (definition, consulted) = ZoneRules::consulted_by(|| bind(call, scope, create, &made.at));
-    let mut definition = definition?;
+/// A capture that is bound, and has looked up all the names that it needs.
+struct Bound {
+    /// With the capture's own arguments.
+    call: Call,
+    scope: Scope,
+    create: CreateCapture,
+    definition: Definition,
+    zones: ZoneRules,
+    owner: String,
+    origin: Origin,
+    /// What its name stands for.
+    current: Option<Found>,
+}
+
+/// Prepares to capture the tables of `scope`.
+async fn prepare(call: Call, scope: Scope, create: CreateCapture, made: Made) -> Result<Bound> {
+    let (definition, consulted) = ZoneRules::consulted_by(|| bind(&call, &scope, &create, &made.at));
+    let definition = definition?;
     let zones = definition.query.plan.zone_rules(consulted);
-    let tables = statistics(&scope.inputs());
-    let name = &create.name.text;
-    let current = call.transaction.find(name).await?;
-    may_replace(current.as_ref())?;
+    let current = call.transaction.find(&create.name.text).await?;
     let pinned: Vec<_> = scope.stored.values().filter_map(|found| PinnedTable::of(&found.entry)).collect();
     let superseded = match current.as_ref().and_then(|found| found.entry.origin()) {
         Some(old) => call.transaction.superseded(old, &pinned).await?,
         None => vec![],
     };
-    let id = current.map(|found| found.entry.id);
-    // No other name is looked up from here on, so what is dropped during a long capture can give its space back.
-    call.transaction.narrow_to(name);
+    let origin = Origin {
+        definition: made.definition,
+        over_tables: create.definition(),
+        arguments: call.arguments.clone(),
+        captured_at: made.at,
+        tables: pinned,
+        superseded,
+        upkeep: made.upkeep,
+    };
+    Ok(Bound { call, scope, create, definition, zones, owner: made.by, origin, current })
+}
 
-    let write = call.begin(Kind::Capture, name).await?;
+/// Stages a capture's terms under the write, and gives its entry. It can look up no name but its own.
+async fn build(bound: Bound, write: &cluster::Write) -> Result<Publication> {
+    let Bound { ref call, ref scope, create, mut definition, zones, owner, origin, current } = bound;
+    let tables = statistics(&scope.inputs());
+    let name = &create.name.text;
     let Artefacts { polynomials, variables, why_not, stored } =
-        match build_or_gate(call, scope, &write, name, &mut definition, &tables).await {
-            Ok(made) => made,
-            Err(error) => {
-                write.fail(error.without_values()).await;
-                return Err(error);
-            }
-        };
+        build_or_gate(call, scope, write, name, &mut definition, &tables).await?;
     for (live, terms) in polynomials.content.levels() {
         call.notice(format!("{terms} terms for {}", live.text(&definition.declaration)));
     }
@@ -156,23 +175,61 @@ async fn make(
     let (relations, staged): (Vec<_>, Vec<_>) =
         stored.into_iter().map(|stored| (stored.relation, stored.staged)).unzip();
     let table = Table::of_fields(name, &capture.fields);
-    let versions: Vec<_> = scope.stored.values().cloned().collect();
-    let origin = Origin {
-        definition: made.definition,
-        over_tables: create.definition(),
-        arguments: call.arguments.clone(),
-        captured_at: made.at,
-        tables: pinned,
-        superseded,
-    };
-    let mut entry = Entry::new(made.by, table, relations, Body::Capture(origin, Encoded::new(&capture)));
-    entry.id = id.unwrap_or(entry.id);
-    call.publish(write, &entry, staged.concat(), &versions, may_replace).await?;
-    crate::ask::prepare_later(call, name);
+    let mut entry = Entry::new(owner, table, relations, Body::Capture(origin, Encoded::new(&capture)));
+    entry.id = current.map_or(entry.id, |found| found.entry.id);
+    Ok(Publication {
+        staged: staged.concat(),
+        tables: scope.stored.values().cloned().collect(),
+        ..Publication::of(entry)
+    })
+}
+
+/// Builds the captures in turn, and commits them together. `may_replace` is asked about what each one's name stands for:
+/// once before the work, and again at the commit.
+async fn make(
+    call: &Call,
+    all: Vec<Bound>,
+    may_replace: impl Fn(usize, Option<&Found>) -> Result<()> + Send + Sync,
+) -> Result<()> {
+    all.iter().enumerate().try_for_each(|(place, bound)| may_replace(place, bound.current.as_ref()))?;
+    let names = Vec::from_iter(all.iter().map(|bound| bound.create.name.text.clone()));
+    // No other name is looked up from here on, so what is dropped during a long capture can give its space back.
+    call.transaction.narrow_to(&Vec::from_iter(names.iter().map(String::as_str)));
+
+    // All is staged under the first one's write. Those of the others only list them as running, or as failed.
+    let write = call.begin(Kind::Capture, &names[0]).await?;
+    let mut built = vec![];
+    for (bound, name) in all.into_iter().zip(&names) {
+        let own_write = if built.is_empty() { None } else { Some(call.begin(Kind::Capture, name).await?) };
+        if names.len() > 1 {
+            call.notice(format!("refreshing capture \"{name}\""));
+        }
+        match (Box::pin(build(bound, &write)).await, own_write) {
+            (Ok(publication), own_write) => {
+                built.push(publication);
+                OptionFuture::from(own_write.map(cluster::Write::discard)).await;
+            }
+            (Err(error), None) => {
+                write.fail(error.without_values()).await;
+                return Err(error);
+            }
+            (Err(error), Some(own_write)) => {
+                join(own_write.fail(error.without_values()), write.discard()).await;
+                return Err(error);
+            }
+        }
+    }
+    call.publish(write, built, may_replace).await?;
+    announce(call, &names);
+    Ok(())
+}
+
+/// For captures that have just been committed.
+fn announce(call: &Call, names: &[String]) {
+    names.iter().for_each(|name| crate::ask::prepare_later(call, name));
     call.notice(match call.dataflow.cluster.losses_survived() {
         0 => "committed and synced; with so few nodes it does not survive the loss of one".to_owned(),
         1 => "committed; with so few nodes it survives the loss of one, not of two".to_owned(),
         _ => "committed in three copies; it survives the loss of any two nodes".to_owned(),
     });
-    Ok(())
 }

@@ -7,10 +7,10 @@ use exact::{Code, Error, Result};
 use language::{AlterCapture, CreateCapture, Declaration, Mention, Name, Rewritten, identifiers, quote_with_schema};
 use provenance::Size;
 use statement::{Call, Scope};
-use tables::{Binding, CONFLICT, Found, Kind, Origin, with_columns};
+use tables::{Binding, CONFLICT, Found, Kind, Origin, Upkeep, with_columns};
 
 use super::artefacts::subject;
-use super::{Made, bind, make, now};
+use super::{Made, bind, make, now, prepare};
 use crate::stored::Capture;
 
 /// Why a capture is refreshed.
@@ -22,17 +22,28 @@ pub enum Occasion {
     Purge,
 }
 
-pub async fn refresh(call: &Call, scope: &Scope, name: &Name, occasion: Occasion) -> Result<()> {
-    let (old, origin) = own_capture(call, scope, name)?;
-    let (create, tables) = match occasion {
-        Occasion::Asked => by_names(call, origin).await,
-        Occasion::Purge => by_ids(call, origin).await,
+/// Refreshes all the captures from one snapshot, in one commit.
+pub async fn refresh(call: &Call, scope: &Scope, names: &[Name], occasion: Occasion) -> Result<()> {
+    let (mut olds, mut all) = (Vec::<&Found>::new(), vec![]);
+    for name in names {
+        let (old, origin) = own_capture(call, scope, name)?;
+        if olds.iter().any(|earlier| earlier.is(old)) {
+            continue;
+        }
+        let (create, tables) = match occasion {
+            Occasion::Asked => by_names(call, origin).await,
+            Occasion::Purge if origin.upkeep == Upkeep::Clone => {
+                Err(Error::new(Code::new(b"55000"), "it is a clone, which only REFRESH CAPTURE may change"))
+            }
+            Occasion::Purge => by_ids(call, origin).await,
+        }
+        .map_err(in_definition)?;
+        let (definition, upkeep) = (origin.definition.clone(), origin.upkeep.refreshed());
+        let made = Made { by: old.entry.owner.clone(), at: now(call), definition, upkeep };
+        all.push(prepare(with_arguments(call, origin), tables, create, made).await.map_err(in_definition)?);
+        olds.push(old);
     }
-    .map_err(in_definition)?;
-    let made = Made { by: old.entry.owner.clone(), at: now(call), definition: origin.definition.clone() };
-    make(&with_arguments(call, origin), &tables, &create, made, |current| is_still(old, current))
-        .await
-        .map_err(in_definition)
+    make(call, all, |place, current| is_still(olds[place], current)).await.map_err(in_definition)
 }
 
 /// The capture's definition over the views and tables that have its names today, and those tables.
@@ -121,10 +132,10 @@ pub async fn alter(call: &Call, scope: &Scope, alter: &AlterCapture) -> Result<(
     check_names_are_as_captured(call, origin, alter).await?;
     let altered = bind(&with_arguments(call, origin), &tables, &create, &origin.captured_at).map_err(in_definition)?;
     check_only_domains_change(&Capture::named(scope, &alter.name)?.1.declaration, &altered.declaration)?;
-    let made = Made { by: old.entry.owner.clone(), at: origin.captured_at.clone(), definition };
-    make(&with_arguments(call, origin), &tables, &create, made, |current| is_still(old, current))
-        .await
-        .map_err(in_definition)
+    let made =
+        Made { by: old.entry.owner.clone(), at: origin.captured_at.clone(), definition, upkeep: origin.upkeep.clone() };
+    let bound = prepare(with_arguments(call, origin), tables, create, made).await.map_err(in_definition)?;
+    make(call, vec![bound], |_, current| is_still(old, current)).await.map_err(in_definition)
 }
 
 /// The new lines are read with the old ones, in which a table has the name that it was captured by.

@@ -18,7 +18,7 @@ pub struct Names {
     keys: Consistent,
     pub(crate) timeout: Timeout,
     /// See [`Names::only`].
-    narrowed_to: Option<String>,
+    narrowed_to: Option<Vec<String>>,
 }
 
 impl Manifests {
@@ -52,7 +52,7 @@ impl Names {
     /// waits for that to be settled. A change that turns out to be made counts as made before this instant: others may
     /// have seen it by then, and no later change can have depended on what it replaces.
     pub async fn get(&self, name: &str) -> Result<Option<Snapshot>> {
-        if self.narrowed_to.as_ref().is_some_and(|only| only != name) {
+        if self.narrowed_to.as_ref().is_some_and(|only| only.iter().all(|kept| kept != name)) {
             return Err(Error::Invalid(format!("\"{name}\" was looked up after it had been let go")));
         }
         let key = record::name_key(name);
@@ -123,13 +123,14 @@ impl Names {
         Ok(snapshots)
     }
 
-    /// Lets go of all names but this one, so that what they list can be collected. To get another is then an error.
-    pub fn only(&self, name: &str) -> Names {
-        let kept = self.keys.bindings.get_key_value(&record::name_key(name));
-        let bindings = Arc::new(kept.into_iter().map(|(key, binding)| (key.clone(), binding.clone())).collect());
+    /// Lets go of all names but these, so that what they list can be collected. To get another is then an error.
+    pub fn only(&self, names: &[&str]) -> Names {
+        let wanted = Vec::from_iter(names.iter().map(|name| record::name_key(name)));
+        let kept = wanted.iter().filter_map(|key| self.keys.bindings.get_key_value(key));
+        let bindings = Arc::new(kept.map(|(key, binding)| (key.clone(), binding.clone())).collect());
         let mut keys = Consistent { bindings, ..self.keys.clone() };
-        keys.proposed.retain(|proposed| proposed.bindings.contains_key(&record::name_key(name)));
-        Names { keys, narrowed_to: Some(name.to_owned()), ..self.clone() }
+        keys.proposed.retain(|proposed| wanted.iter().any(|key| proposed.bindings.contains_key(key)));
+        Names { keys, narrowed_to: Some(names.iter().map(|name| (*name).to_owned()).collect()), ..self.clone() }
     }
 
     /// Whether the name stood for anything.

@@ -12,11 +12,14 @@ use super::Reader;
 use super::tokens::ALLOW;
 use crate::bind::naming::{operands_of, unparenthesized};
 use crate::syntax::{ActionLine, Allow, ClassLine, DomainLine, ParameterLine};
-use crate::{AlterCapture, CreateCapture, Name, Role};
+use crate::{AlterCapture, CloneCapture, Command, CreateCapture, Name, Role};
 
 impl Reader<'_> {
-    pub(super) fn create_capture(&mut self, explain: bool, or_replace: bool) -> Result<CreateCapture> {
+    pub(super) fn create_capture(&mut self, explain: bool, or_replace: bool) -> Result<Command> {
         let name = self.new_whole_name(Role::Captured)?;
+        if !explain && self.word("clone") {
+            return Ok(Command::CloneCapture(CloneCapture { name, or_replace, source: self.relation()? }));
+        }
         self.expect_word("as")?;
         let position = self.position();
         let select = self.select()?;
@@ -27,7 +30,8 @@ impl Reader<'_> {
         } else if !self.at_end() {
             return Err(self.unexpected("ALLOW (…)"));
         }
-        Ok(CreateCapture { name, explain, or_replace, query_text, select, allow: Arc::new(allow) })
+        let allow = Arc::new(allow);
+        Ok(Command::CreateCapture(CreateCapture { name, explain, or_replace, query_text, select, allow }))
     }
 
     pub(super) fn alter_capture(&mut self) -> Result<AlterCapture> {

@@ -172,7 +172,7 @@ impl<'a> Reader<'a> {
         if self.word("create") {
             let or_replace = self.words(&["or", "replace"]);
             if self.word("capture") {
-                return self.create_capture(explain, or_replace).map(Command::CreateCapture);
+                return self.create_capture(explain, or_replace);
             } else if explain {
                 return Err(self.unexpected("CAPTURE"));
             }
@@ -210,7 +210,7 @@ impl<'a> Reader<'a> {
         } else if self.word("truncate") {
             self.truncate()
         } else if self.words(&["refresh", "capture"]) {
-            self.relation().map(Command::RefreshCapture)
+            self.list(Self::relation).map(Command::RefreshCapture)
         } else if self.words(&["refresh", "scenario"]) {
             self.name().map(Command::RefreshScenario)
         } else if self.words(&["alter", "capture"]) {

@@ -157,7 +157,8 @@ async fn refresh(call: &Call, capture: &str, purged: &[PinnedTable]) -> Result<(
     if !scope.is_capture(capture) {
         return Ok(());
     }
-    match build::refresh(call, &scope, &Name { text: capture.to_owned(), position: 1 }, build::Occasion::Purge).await {
+    match build::refresh(call, &scope, &[Name { text: capture.to_owned(), position: 1 }], build::Occasion::Purge).await
+    {
         // Whoever came between may have refreshed it, as the rest of an earlier purge does.
         Err(error) if error.code == CONFLICT => match afresh(call).transaction.find(capture).await? {
             Some(now) if is_from_before(&now.entry, purged) => Err(error),

@@ -1,0 +1,53 @@
+//! `CREATE CAPTURE … CLONE`: a second capture with the same files and the same versions pinned. It copies no terms.
+
+use exact::{Code, Error, Result};
+use language::{CloneCapture, CreateCapture};
+use statement::{Call, Scope};
+use tables::{Body, Entry, Format, Kind, Origin, Publication, Relation, Upkeep};
+
+use super::{announce, check_may_create, share};
+
+pub async fn clone(call: &Call, scope: &Scope, clone: &CloneCapture) -> Result<()> {
+    let name = &clone.name.text;
+    let source = scope.get(Kind::Capture, &clone.source)?;
+    let Body::Capture(origin, polynomials) = &source.entry.body else { unreachable!("it is a capture") };
+    call.transaction.check_schema_of(Kind::Capture, name).await?;
+    let current = call.transaction.find(name).await?;
+    check_may_create(call, clone.or_replace, current.as_ref())?;
+    // A purge that has listed its captures would miss this one, and report success.
+    if call.transaction.is_unpurged(origin).await? {
+        let message = format!("capture \"{}\" may hold rows that were purged", clone.source.text);
+        return Err(Error::new(Code::new(b"55000"), message).with_hint("Refresh it first."));
+    }
+    let mut tables = vec![];
+    for table in &origin.tables {
+        match call.transaction.pinned(&source.entry, &table.name).await {
+            Err(gone) if gone.code == Code::UNDECLARED => {}
+            version => tables.push(version?),
+        }
+    }
+    // It keeps the terms on the disks when its source moves on.
+    let terms = source.entry.relations.iter().filter(|relation| relation.format == Format::Terms);
+    let bytes = Relation::bytes_of(terms);
+    Box::pin(share::check(call, name, bytes)).await?;
+
+    let renamed = |definition: &str| {
+        let mut create = CreateCapture::parse(definition)?;
+        create.name = clone.name.clone();
+        Result::<_>::Ok(create.definition())
+    };
+    let origin = Origin {
+        definition: renamed(&origin.definition)?,
+        over_tables: renamed(&origin.over_tables)?,
+        upkeep: Upkeep::Clone,
+        ..origin.clone()
+    };
+    let Entry { table, relations, .. } = Entry::clone(&source.entry).renamed(name);
+    let mut entry = Entry::new(call.user.name.clone(), table, relations, Body::Capture(origin, polynomials.clone()));
+    entry.id = current.map_or(entry.id, |found| found.entry.id);
+    let publication = Publication { tables, source: Some(source.clone()), ..Publication::of(entry) };
+    let write = call.begin(Kind::Capture, name).await?;
+    call.publish(write, vec![publication], |_, current| check_may_create(call, clone.or_replace, current)).await?;
+    announce(call, std::slice::from_ref(name));
+    Ok(())
+}
