@@ -53,11 +53,13 @@ impl Answer {
 
     /// The positions of the columns in which rows of the same values are printed otherwise than in the other answer.
     pub fn columns_spelled_otherwise(&self, other: &Answer) -> BTreeSet<usize> {
-        let cells = |answer: &Answer, position: usize| {
-            let rows = answer.comparable(true, true).into_iter().zip(&answer.rows);
-            rows.map(|(values, row)| format!("{values:?} {:?}", row[position])).counts()
-        };
-        (0..self.names.len()).filter(|position| cells(self, *position) != cells(other, *position)).collect()
+        (0..self.names.len()).filter(|position| self.spellings(*position) != other.spellings(*position)).collect()
+    }
+
+    /// How a column is printed, beside the values of each row.
+    pub fn spellings(&self, position: usize) -> Vec<String> {
+        let rows = self.comparable(true, true).into_iter().zip(&self.rows);
+        rows.map(|(values, row)| format!("{values:?} {:?}", row[position])).sorted().collect()
     }
 
     /// whatif has one type for text, and calls a `varchar` by its name. Clients read the two alike.

@@ -115,14 +115,20 @@ fn other_trailing_zeros(
         // Rows that are equal in every column tie in any order.
         return Ok(Verdict::SameRows);
     }
-    let mut unexplained = ours.columns_spelled_otherwise(theirs);
-    // A spelling that only one row of a large group has comes first in few orders.
+    let columns = ours.columns_spelled_otherwise(theirs).into_iter();
+    let mut unexplained = Vec::from_iter(columns.map(|column| (column, ours.spellings(column))));
+    // A spelling that only one row of a large group has comes first in few orders. So more are tried, but those count
+    // only where they give our very digits.
     const ROUNDS: usize = 12;
     for round in 0..ROUNDS {
         for other in reference.with_other_plans(case, request, round)?.iter().flatten() {
-            unexplained = &unexplained - &other.columns_spelled_otherwise(theirs);
+            let varied = other.columns_spelled_otherwise(theirs);
+            for (column, cells) in unexplained.iter_mut().filter(|(column, _)| varied.contains(column)) {
+                let given = [other.spellings(*column), theirs.spellings(*column)].concat();
+                cells.retain(|cell| round > 0 && !given.contains(cell));
+            }
         }
-        if unexplained.is_empty() {
+        if unexplained.iter().all(|(_, cells)| cells.is_empty()) {
             return Ok(Verdict::PlanDependent("we kept another of several equal numbers"));
         }
     }

@@ -90,6 +90,17 @@ async fn a_thousand_senders_that_are_not_listed_yet_are_checked_in_a_few_calls()
 }
 
 #[tokio::test(start_paused = true)]
+async fn unlisted_senders_that_call_one_after_another_are_looked_for_once_each_at_most() {
+    let world = loaded(5).await;
+    let (senders, before) = (newcomers(&world, 100).await, catalog_calls(&world));
+    for sender in senders.iter().cycle().take(1000) {
+        let reply = ask(&node(&world, 4), sender, Request::Notice(vec![Notice::default()])).await;
+        assert!(matches!(reply, Some(Reply::Confirmed(_))), "{reply:?}");
+    }
+    assert!(catalog_calls(&world) - before < 100 + 40);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_member_that_calls_for_the_first_time_is_checked_without_the_catalog() {
     let world = World::found_with(SeedableRng::seed_from_u64(0), 100, false).await;
     world.kill(77);

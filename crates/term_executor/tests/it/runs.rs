@@ -116,6 +116,16 @@ fn sums_over_short_runs_are_the_twins() {
 }
 
 #[test]
+fn sums_over_runs_too_short_for_cells_are_the_twins() {
+    let rng = &mut StdRng::seed_from_u64(5);
+    let mut purchases = Purchases::new(rng, 150_001, 36_000);
+    for _ in 0..30 {
+        let plan = purchases.random_sums(rng);
+        purchases.check(&plan);
+    }
+}
+
+#[test]
 fn a_filter_on_the_id_leaves_the_cells_whole() {
     let mut purchases = Purchases::new(&mut StdRng::seed_from_u64(7), 20_001, 2000);
     let columns = vec![(0, purchases.id), (1, purchases.owner), (2, purchases.size)];

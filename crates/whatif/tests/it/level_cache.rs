@@ -31,7 +31,13 @@ fn one_column_of_a_wide_class_has_a_small_level() -> Result<()> {
     let query = "SELECT tag, sum(x * w) FROM f JOIN tags USING (b) WHERE x >= least AND tag = 0 GROUP BY 1";
     star.capture(query, "UPDATE tags SET w, least")?;
     assert!(star.ask(query, "UPDATE tags SET w = w * 2")?.contains("for UPDATE tags SET w BY ()"));
-    star.ask(query, "UPDATE tags SET least = 3").map(drop)
+    assert!(star.ask(query, "UPDATE tags SET least = 3")?.contains("level 0"));
+
+    let query = "SELECT sum(x) FROM f";
+    star.capture(query, "DELETE FROM f")?;
+    assert!(star.ask(query, "DELETE FROM f WHERE h < 12")?.contains("for DELETE FROM f BY (h)"));
+    assert!(star.ask(query, "DELETE FROM f WHERE h < 12; DELETE FROM f WHERE x < 500")?.contains("level 0"));
+    Ok(())
 }
 
 #[test]

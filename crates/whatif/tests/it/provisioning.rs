@@ -114,6 +114,9 @@ fn a_distinct_aggregate_adds_terms_and_does_not_multiply_them() -> Result<()> {
     )?;
     let together = together.lines().find_map(|line| line.trim().parse::<u64>().ok()).context("no count")?;
     assert!(finest * 3 < together, "{finest} of {together} terms");
+    let explained = larkspur.text(&format!("EXPLAIN {scenario}"))?;
+    let terms = explained.split_once(" terms, for ").and_then(|(head, _)| head.rsplit(' ').next());
+    assert!(terms.context("no level")?.parse::<u64>()? * 3 < together, "{explained}");
     let rerun = larkspur.client.execute(&query.replace("p.rate", "p.rate * 2"))?;
     assert!(larkspur.client.execute(scenario)?.equals(&rerun, true));
     Ok(())
