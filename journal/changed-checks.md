@@ -35,3 +35,28 @@ Another reader (a model too) read these, and did not run them. **None lets a wro
 | The lab: `shown_by_three_voters_after_a_restart` | A sleep of 30 s took the place of `await_catalog`. | **Looser, by the rule, and it covers less.** The restarted node cannot serve, so it shows nothing that could later be lost. Recovering would drop the two voters that the story needs. `two_voters_lost_in_commits_then_a_restart` still reads through such a node, but puts no old disk back afterwards. |
 | `only_seed_founds_anew_while_all_are_off`, `seed_founds_while_its_cluster_is_off` | `cluster recover` | Looser, by the rule: the wiped seed had a vote. It is run unasked, and its time is added to the wait. The same rows are demanded. |
 | `interrupted_recovery_resumes_as_an_old_member` | A second `cluster recover` | Looser, by the rule. That could have hidden the bug, so the logs are first searched for a voter that has stopped. The row is still demanded. |
+
+## From 7cafeedf to 1f0d1c4d
+
+Earlier readers had found these weakened. A tester (a model) who wrote none of them read each again, and restored what could be. **None lets a lost write or a wrong value pass.
+One excused more trailing zeros, and no longer does. Four ask for less service than before:** the senders, the pin, the renames and E42.
+
+| Check | What changed | Verdict | Restored |
+|---|---|---|---|
+| `simulation/senders.rs` | 1,000 newcomers in turn were checked in under 40 calls of the catalog. Now only if they call at once. | **Looser, as the product is.** One look used to read all heartbeats, and now reads one. Listed members cost none, which a new test holds. | Callers in turn cost one look each at most, however often they call. The old bound cannot hold. |
+| `one_column_of_a_wide_class…` | It moved to the cache of levels, without the level for `SET least`, and without two `DELETE`s on different columns. | Weaker for no reason. The second is the case in which a level for one column would answer wrongly. | Both |
+| `factorised.rs`: an extreme that is taken out, and a sum that loses its longest scale | "Is not corrected" became "is patched". | As strict. The old assertions only said that the mechanism gave up. Each answer is still held to a rerun, the sum as text, and now on the harder path. | |
+| `a_distinct_aggregate_adds_terms…` | It counted the terms of the level that is read, and now those of the finest. | As strict by the numbers, since the finest is now the split one. But nothing looked at what the scenario reads. | That |
+| `crowding`: lasting overload | The model of memory gives room only to the first who was crowded out. | Justified: nodes do that (`scheduler::first_in_line`), and the bounds are the same. It covers less, for the model is told who is first and so passes without `note_crowded_out`. | |
+| `sums_over_short_runs…` | 7.5 terms a run in place of 4.2 | Justified for the path, as cells need 6. But the answers over shorter runs were no longer compared. | The old data, held to the twin by whatever path |
+| Three golden plans of corrections | Deleted with that code | Justified. Their successors demand a patch and a rerun's answer. **Only for sums does a test bound the terms read** (`evaluator.rs`). A ranking that read every run would pass. | |
+| `…reread_its_disk_holds_up_no_commit` | It times an append, and no longer a pin. | **Looser, as the product is.** The old test demanded a bug: a file that was damaged while its node was down passed for a copy. A new test holds that. A capture, refresh or clone now waits until a restarted holder has read what it pins, and nothing bounds that wait. | |
+| `histories` (ea4086a3) | A read of a reloaded table may be refused if a captured column's name has passed to another. | **Looser,** by the last sentence of [renames and reloads](../docs/sql.md#renames-and-reloads). It excuses only refusals. It is wider than the product, which refuses only if the text uses that column. | |
+| The fuzzer's judge (ab659719) | Twelve times as many orders of rows, before trailing zeros are a difference | Weaker than it claimed. Any variation of PostgreSQL's in a column excused any spelling of ours there. | The further orders count only where they give our very digits, cell by cell. Seed 616 passes on one, three and five nodes, and so do seeds 0 to 299. |
+| E42 of the list | Overload may refuse a read with `53000`. | **Looser, by design,** and stricter in that nodes may no longer take each other for down. Neither judge uses it: `53000` from a healthy node still breaks P42. | |
+| P77 of the list | It promised that any query is shed. | It said more than [the manual](../docs/operating.md#overload). No check rested on it. | It has the manual's exceptions (E47). |
+
+## One lab for both recorders
+
+`bugs/history.py` now starts and breaks its nodes by `promises/lab`. Its clients, judge, limits and the faults that a seed draws are the same. Three things differ:
+each node has an ext4 of 2 GiB, an old disk is an image and not a copy of a folder, and a lossy zone loses half its packets both ways, where it lost only requests. This has had no second reader.

@@ -35,7 +35,7 @@ class Node:
         self._log, self._process = logs / f"node-{index}.log", None
         self._clock = disk.folder.with_suffix(".clock")
         self.set_clock(0)
-        self.usual_cores, self.usual_failpoints = (), ""
+        self.usual_cores, self.usual_failpoints, self.usual_flags = (), "", []
         self.zone: str | None = None
 
     def start(self, failpoints="", cores=(), flags=(), environment=None):
@@ -54,7 +54,7 @@ class Node:
         with self._log.open("ab") as log:
             self._log_start = log.tell()
             self._process = subprocess.Popen(
-                [*confinement, *self._command, *["--zone", self.zone] * bool(self.zone), *flags],
+                [*confinement, *self._command, *["--zone", self.zone] * bool(self.zone), *self.usual_flags, *flags],
                 env=environment,
                 stdout=log,
                 stderr=log,
@@ -201,7 +201,11 @@ class Cluster:
             node.usual_failpoints = LISTS * lists
             node.zone = f"zone-{node.index % 3}" if zones else None
             node.disk.back_up()
+            self.prepare(node)
             node.start()
+
+    def prepare(self, node: Node) -> None:
+        """For a recorder that wants more of its nodes, before their first start."""
 
     def _found(self, size, data):
         flags = ["--port", PORT, "--", "--import-folder", self.import_folder]

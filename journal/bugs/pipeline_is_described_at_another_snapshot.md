@@ -1,0 +1,14 @@
+# A pipeline's first statement is described at one snapshot, and run at another
+
+State: open
+Class: refused
+Found by: `bugs/history.py`, seed 40010
+
+**How it showed.** A client got "cached plan must not change result type" (`0A000`), prepared its statement again as drivers do, and got the same error.
+A second `ALTER TABLE` had committed between its `Describe` and its `Execute`, with no `Sync` between them. No answer was wrong.
+
+**Cause.** The implicit block begins at `Execute`. Before that, `Session::transaction` makes a new transaction for each message.
+
+**A fix** would keep the snapshot of a `Describe` until the `Sync`. But a lone write must still be tried again after a conflict, which no statement of a block is.
+
+**Test.** `bugs/open/refused/pipeline_is_described_at_another_snapshot.py`.
