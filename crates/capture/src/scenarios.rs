@@ -5,7 +5,8 @@
 //! out before a statement is bound; nothing after that knows of names.
 
 use exact::{Code, Error, Result};
-use language::{Command, CreateScenario, Mention, Name, Statement, WhatIf};
+use itertools::Itertools;
+use language::{Class, Command, CreateScenario, Mention, Name, Statement, WhatIf};
 use statement::Call;
 use tables::{Binding, Body, Entry, Found, Kind, NamedScenario, Publication, Transaction, unknown};
 
@@ -73,6 +74,34 @@ async fn bind(transaction: &Transaction, what_if: &WhatIf, text: String, before:
         }
     }
     Ok(Body::Scenario(NamedScenario { text, names }))
+}
+
+/// The lines of `ALLOW` that these named scenarios need on the tables that a capture `reads`. The client is told them.
+pub(crate) async fn lines_needed(call: &Call, names: &[Name], reads: impl Fn(&Entry) -> bool) -> Result<Vec<String>> {
+    let (transaction, mut all) = (&call.transaction, vec![]);
+    for name in names {
+        let mut lines = vec![];
+        for step in written_out(transaction, WhatIf::default().after(name.clone())).await?.steps() {
+            let Some(target) = step.table() else { continue };
+            let (now, as_written) = match transaction.reference(&target.text).await? {
+                Some(reference) if reference.namesake.as_deref().is_some_and(&reads) => {
+                    return Err(reference.mismatch().at(name.position));
+                }
+                Some(reference) => (reference.table, Some(reference.as_stored)),
+                None => (transaction.find(&target.text).await?.map(|found| found.entry), None),
+            };
+            let Some(now) = now.filter(|now| reads(now)) else { continue };
+            let as_written = as_written.transpose().map_err(|error| error.at(name.position))?;
+            let change = step.outline(as_written.as_ref().unwrap_or(&now.table)).expect("it changes a table");
+            lines.push(Class::of(&now.table, change.edit.action(), Some(&change.reads.into_iter().collect())).text);
+        }
+        call.notice(match lines.iter().unique().join("; ") {
+            none if none.is_empty() => format!("scenario \"{}\" changes no table that the capture reads", name.text),
+            lines => format!("scenario \"{}\" needs {lines}", name.text),
+        });
+        all.extend(lines);
+    }
+    Ok(all)
 }
 
 /// The statements, with the named scenarios among them written out.

@@ -1,11 +1,12 @@
 //! What `ALLOW (…)` declares. Columns are positions in their table, and expressions use [`Table::column`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use exact::{Expr, Type, Value};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::{Declared, Query, Relaxable, Table};
+use crate::{Declared, Query, Relaxable, Table, quote, quote_relation};
 
 /// `CREATE CAPTURE`, checked.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -36,6 +37,9 @@ pub struct Class {
     /// The columns that a statement may read besides those that it may set: all of them, if there was no `BY`.
     pub by: Vec<usize>,
     pub scope: Option<Expr>,
+    /// Whether it is no line, but what several allow [together](Declaration::combine_lines).
+    #[serde(default)]
+    pub is_combination: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -64,6 +68,13 @@ pub enum Domain {
     Between(Value, Value),
 }
 
+impl Action {
+    /// Gives these columns any values.
+    pub fn setting(positions: impl IntoIterator<Item = usize>) -> Action {
+        Action::Update(positions.into_iter().map(|position| (position, Domain::Any)).collect())
+    }
+}
+
 impl Domain {
     pub fn contains(&self, value: &Value) -> bool {
         match self {
@@ -75,6 +86,44 @@ impl Domain {
 }
 
 impl Class {
+    /// The class without a scope whose statements `read` these columns, or any. Its text leaves out the domains.
+    pub fn of(table: &Table, action: Action, read: Option<&BTreeSet<usize>>) -> Class {
+        let by = read.map_or_else(|| (0..table.columns.len()).collect(), |read| read.iter().copied().collect());
+        let class =
+            Class { text: String::new(), table: table.name.clone(), action, by, scope: None, is_combination: false };
+        let (name, set) = (quote_relation(&table.name), class.settable());
+        let column = |position: &usize| quote(&table.columns[*position].name);
+        let others = class.by.iter().filter(|position| !set.contains(position)).map(column).join(", ");
+        let by = read.map(|_| format!(" BY ({others})")).unwrap_or_default();
+        let text = match class.action {
+            Action::Update(_) if read.is_none() && set.len() == table.columns.len() && set.len() > 1 => {
+                format!("UPDATE {name} SET *")
+            }
+            Action::Update(_) => format!("UPDATE {name} SET {}{by}", set.iter().map(column).join(", ")),
+            Action::Delete => format!("DELETE FROM {name}{by}"),
+            Action::Insert => format!("INSERT INTO {name}"),
+        };
+        Class { text, ..class }
+    }
+
+    /// The columns that it may set, each with the values that it may be given.
+    pub fn set(&self) -> &[(usize, Domain)] {
+        if let Action::Update(set) = &self.action { set } else { &[] }
+    }
+
+    /// The positions of those columns.
+    pub fn settable(&self) -> Vec<usize> {
+        self.set().iter().map(|(position, _)| *position).collect()
+    }
+
+    /// The positions of the columns that make up its variables.
+    pub fn readable(&self) -> BTreeSet<usize> {
+        match self.action {
+            Action::Insert => BTreeSet::new(),
+            _ => self.by.iter().copied().chain(self.settable()).collect(),
+        }
+    }
+
     pub fn scope_text(&self) -> Option<String> {
         crate::parse::scope_text(&self.text)
     }

@@ -8,6 +8,7 @@ mod answer;
 mod axis;
 mod bind;
 mod build;
+mod combination;
 mod declaration;
 mod limits;
 mod mention;

@@ -6,6 +6,8 @@
 use algebra::Plan;
 use exact::{Column, Expr, Value};
 
+use crate::Action;
+
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Scenario {
     /// In the order written. Changes to tables that the capture does not know are left out.
@@ -38,6 +40,17 @@ pub enum Edit {
     Insert {
         rows: Vec<Vec<Value>>,
     },
+}
+
+impl Edit {
+    /// What a class has to allow for it.
+    pub fn action(&self) -> Action {
+        match self {
+            Edit::Update { set, .. } => Action::setting(set.iter().map(|(position, _)| *position)),
+            Edit::Delete { .. } => Action::Delete,
+            Edit::Insert { .. } => Action::Insert,
+        }
+    }
 }
 
 /// An `UPDATE`, a `DELETE` or an `INSERT`, checked.

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::fmt;
 
 use exact::{Error, Expr, Result};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::syntax::{Allow, quote_relation};
@@ -378,6 +379,8 @@ pub struct AlterCapture {
     pub name: Name,
     /// As written.
     pub lines: Vec<String>,
+    /// The names in its `SCENARIO` lines, which are not among those.
+    pub scenarios: Vec<Name>,
     pub accepts: bool,
 }
 
@@ -492,14 +495,19 @@ impl CreateCapture {
     /// place of the old one.
     pub fn allowing(&self, lines: &[String]) -> Result<CreateCapture> {
         let mut all = self.allow.lines.clone();
-        for line in lines.iter().filter(|line| !self.allow.lines.contains(line)) {
+        for line in lines.iter().unique().filter(|line| !self.allow.lines.contains(line)) {
             let parameter = crate::parse::parameter_declared(line);
             match all.iter_mut().find(|old| parameter.is_some() && crate::parse::parameter_declared(old) == parameter) {
                 Some(old) => old.clone_from(line),
                 None => all.push(line.clone()),
             }
         }
-        CreateCapture::parse(&self.definition_with(&all))
+        Ok(CreateCapture { allow: CreateCapture::parse(&self.definition_with(&all))?.allow, ..self.clone() })
+    }
+
+    /// The names in its `SCENARIO` lines, which have to give way to the lines that they need before it is bound.
+    pub fn scenarios(&self) -> &[Name] {
+        &self.allow.scenarios
     }
 
     fn definition_with(&self, lines: &[String]) -> String {

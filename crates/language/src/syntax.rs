@@ -143,8 +143,11 @@ impl Verb {
 /// The lines of `ALLOW (…)`.
 #[derive(Debug, Default)]
 pub(crate) struct Allow {
-    /// As written.
+    /// As written, but for the `SCENARIO` lines, which are not kept.
     pub lines: Vec<String>,
+    /// Whether it has the line `ALL`.
+    pub all: bool,
+    pub scenarios: Vec<Name>,
     pub classes: Vec<ClassLine>,
     pub parameters: Vec<ParameterLine>,
     /// The operators in `EXCEPT`, each in its standard spelling, if `WHY NOT` is declared.
@@ -163,6 +166,8 @@ pub(crate) struct ClassLine {
 #[derive(Debug)]
 pub(crate) enum ActionLine {
     Update(Vec<(Name, DomainLine)>),
+    /// `SET *`
+    UpdateAll,
     Delete,
     Insert,
 }

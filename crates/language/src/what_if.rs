@@ -242,19 +242,18 @@ impl Step {
         reads_input(&self.verb, input)
     }
 
-    fn outline(&self, table: &Table) -> Option<Change> {
-        let (edit, written): (_, Vec<_>) = match &self.verb {
-            Verb::Update { set, condition, .. } => {
+    /// The columns of this table that it sets, and those that it may read, going by their names alone.
+    pub fn outline(&self, table: &Table) -> Option<Change> {
+        let (edit, reads) = match &self.verb {
+            Verb::Update { set, .. } => {
                 let positions = set.iter().filter_map(|(column, _)| table.position(column).ok());
                 let nulls = positions.map(|at| (at, Expr::null(table.columns[at].ty))).collect();
-                let values = set.iter().flat_map(|(_, value)| value);
-                (Edit::Update { set: nulls, condition: false.into() }, values.chain(condition).collect())
+                (Edit::Update { set: nulls, condition: false.into() }, columns_named(&self.verb, table))
             }
-            Verb::Delete { condition, .. } => (Edit::Delete { condition: false.into() }, condition.iter().collect()),
-            Verb::Insert(_) => (Edit::Insert { rows: Vec::new() }, Vec::new()),
+            Verb::Delete { .. } => (Edit::Delete { condition: false.into() }, columns_named(&self.verb, table)),
+            Verb::Insert(_) => (Edit::Insert { rows: Vec::new() }, BTreeSet::new()),
             Verb::Set(_) | Verb::Scenario => return None,
         };
-        let reads: BTreeSet<_> = written.into_iter().flat_map(|expr| columns_named(expr, table)).collect();
         Some(Change { table: table.name.clone(), edit, reads: reads.into_iter().collect(), position: self.position })
     }
 
@@ -290,10 +289,10 @@ impl Step {
     }
 }
 
-/// The positions of the table's columns that an expression names.
-fn columns_named(expr: &ast::Expr, table: &Table) -> Vec<usize> {
-    let mut positions = Vec::new();
-    let ControlFlow::<Infallible>::Continue(()) = ast::visit_expressions(expr, |part| {
+/// The positions of the table's columns that a statement's expressions name.
+fn columns_named(verb: &Verb, table: &Table) -> BTreeSet<usize> {
+    let mut positions = BTreeSet::new();
+    let ControlFlow::<Infallible>::Continue(()) = ast::visit_expressions(verb, |part| {
         let name = match part {
             ast::Expr::Identifier(name) => Some(name),
             ast::Expr::CompoundIdentifier(path) => path.last(),

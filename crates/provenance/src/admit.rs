@@ -8,10 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use algebra::{ColumnStatistics, Fresh, Plan};
 use exact::{Aggregate, Bounds, Code, Column, Error, Expr, Fold, Function, Result, Type, Value};
-use language::{Action, Change, Class, Declaration, Domain, Edit, Scenario, Table, quote, quote_relation};
+use language::{Action, Change, Class, Declaration, Domain, Edit, Scenario, Table};
 
 use crate::build::{is_null, is_true, name, not, same};
-use crate::classes::{on_table, readable, settable};
+use crate::classes::on_table;
 use crate::implied::Picked;
 use crate::valuation::{Edited, Valuation};
 use crate::variables::{Holds, Variables};
@@ -325,7 +325,7 @@ fn candidates(change: &Change, declaration: &Declaration) -> Result<Vec<usize>> 
     let fits = |class: &Class| match (&class.action, &change.edit) {
         (Action::Insert, Edit::Insert { .. }) => true,
         (Action::Update(_), Edit::Update { .. }) | (Action::Delete, Edit::Delete { .. }) => {
-            let (settable, readable) = (settable(class), readable(class));
+            let (settable, readable) = (class.settable(), class.readable());
             assigned(&change.edit).iter().all(|at| settable.contains(at))
                 && change.reads.iter().all(|at| readable.contains(at))
         }
@@ -336,25 +336,20 @@ fn candidates(change: &Change, declaration: &Declaration) -> Result<Vec<usize>> 
         let message = format!("no declared class admits this change to \"{}\"", change.table);
         return Err(undeclared(change, message, declaration));
     }
-    fitting.sort_by_key(|(_, class)| readable(class).len());
-    Ok(fitting.into_iter().map(|(index, _)| index).collect())
+    fitting.sort_by_key(|(_, class)| (class.is_combination, class.readable().len()));
+    // A class that sets the same limits as a narrower one would only make the validation read more.
+    let are_alike = |a: &Class, b: &Class| {
+        a.scope == b.scope && assigned(&change.edit).into_iter().all(|at| domain_of(a, at) == domain_of(b, at))
+    };
+    let is_first = |place: &usize| !fitting[..*place].iter().any(|(_, earlier)| are_alike(earlier, fitting[*place].1));
+    Ok((0..fitting.len()).filter(is_first).map(|place| fitting[place].0).collect())
 }
 
 fn undeclared(change: &Change, message: String, declaration: &Declaration) -> Error {
-    let table = &declaration.tables[&change.table];
-    let list = |positions: Vec<usize>| {
-        positions.iter().map(|at| quote(&table.columns[*at].name)).collect::<Vec<_>>().join(", ")
-    };
     let set = assigned(&change.edit);
     let by: BTreeSet<usize> = change.reads.iter().copied().filter(|at| !set.contains(at)).collect();
-    let by = if by.is_empty() { String::new() } else { format!(" BY ({})", list(by.into_iter().collect())) };
-    let name = quote_relation(&table.name);
-    let line = match change.edit {
-        Edit::Update { .. } => format!("UPDATE {name} SET {}{by}", list(set)),
-        Edit::Delete { .. } => format!("DELETE FROM {name}{by}"),
-        Edit::Insert { .. } => format!("INSERT INTO {name}"),
-    };
-    Error::new(Code::UNDECLARED, message).with_hint(advice(&line)).at(change.position)
+    let class = Class::of(&declaration.tables[&change.table], change.edit.action(), (!by.is_empty()).then_some(&by));
+    Error::new(Code::UNDECLARED, message).with_hint(advice(&class.text)).at(change.position)
 }
 
 fn advice(line: &str) -> String {

@@ -17,6 +17,11 @@ pub enum Line {
 pub type Classes = BTreeSet<Line>;
 
 impl Line {
+    /// Whether nobody wrote it. It gets no level and no estimate of its own.
+    pub(crate) fn is_combination(self, declaration: &Declaration) -> bool {
+        matches!(self, Line::Edit(class) if declaration.classes[class].is_combination)
+    }
+
     /// The line, for a person to read.
     pub fn text(self, declaration: &Declaration) -> String {
         match self {
@@ -60,20 +65,4 @@ pub fn on_table<'a>(declaration: &'a Declaration, table: &'a str) -> impl Iterat
 /// The class that lets rows be inserted into a table. If there are several, they all mean the same.
 pub fn inserting(declaration: &Declaration, table: &str) -> Option<usize> {
     on_table(declaration, table).find(|(_, class)| class.action == Action::Insert).map(|(index, _)| index)
-}
-
-/// The positions of the columns that a class may set.
-pub fn settable(class: &Class) -> Vec<usize> {
-    match &class.action {
-        Action::Update(set) => set.iter().map(|(position, _)| *position).collect(),
-        Action::Delete | Action::Insert => vec![],
-    }
-}
-
-/// The positions of the columns that make up a class's variables.
-pub fn readable(class: &Class) -> BTreeSet<usize> {
-    match class.action {
-        Action::Insert => BTreeSet::new(),
-        _ => class.by.iter().copied().chain(settable(class)).collect(),
-    }
 }

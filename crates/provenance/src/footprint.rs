@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use language::{Action, Declaration};
 use serde::{Deserialize, Serialize};
 
-use crate::classes::{Classes, Line, readable, settable};
+use crate::classes::{Classes, Line, on_table};
 
 /// A use of a column, given by its position in its table, by the statements of one class.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -41,7 +41,7 @@ impl Footprint {
             match line {
                 Line::Edit(index) => {
                     let class = &declaration.classes[index];
-                    footprint.add_edit(index, settable(class), readable(class));
+                    footprint.add_edit(index, class.settable(), class.readable());
                 }
                 Line::Parameter(_) => _ = footprint.classes.insert(line),
             }
@@ -83,8 +83,17 @@ impl Footprint {
 
     /// For a person: the lines of `ALLOW` that would declare just this.
     pub fn text(&self, declaration: &Declaration) -> String {
-        let lines: Vec<String> = self.classes.iter().map(|line| self.line_text(*line, declaration)).collect();
+        let told = self.classes.iter().filter(|line| !self.is_implied(**line, declaration));
+        let lines: Vec<String> = told.map(|line| self.line_text(*line, declaration)).collect();
         if lines.is_empty() { "the baseline".into() } else { lines.join("; ") }
+    }
+
+    /// Whether the class is a combination of lines that are here themselves.
+    fn is_implied(&self, line: Line, declaration: &Declaration) -> bool {
+        let (Line::Edit(class), true) = (line, line.is_combination(declaration)) else { return false };
+        let mut lines = on_table(declaration, &declaration.classes[class].table).filter(|(_, it)| !it.is_combination);
+        self.covers(&Footprint::of_classes(Classes::from([line]), declaration))
+            && lines.any(|(index, _)| self.classes.contains(&Line::Edit(index)))
     }
 
     fn line_text(&self, line: Line, declaration: &Declaration) -> String {

@@ -15,7 +15,7 @@ use language::{Action, Class, Declaration, Domain, Table};
 use serde::{Deserialize, Serialize};
 
 use crate::build::{is_true, name};
-use crate::classes::{on_table, readable};
+use crate::classes::on_table;
 use crate::levels::{Draft, Subject, is_aggregate};
 use crate::registry::Registry;
 use crate::sink::{TermQuery, TermSink};
@@ -66,7 +66,7 @@ pub(crate) struct Scanned<'a> {
 }
 
 pub(crate) fn held_for(index: usize, class: &Class) -> BTreeSet<Holds> {
-    readable(class).into_iter().map(Holds::Value).chain(class.scope.as_ref().map(|_| Holds::Scope(index))).collect()
+    class.readable().into_iter().map(Holds::Value).chain(class.scope.as_ref().map(|_| Holds::Scope(index))).collect()
 }
 
 /// The classes that change a table's captured rows.
@@ -211,8 +211,8 @@ impl<'a> VariablesDraft<'a> {
         let mut variables = self.variables;
         for (all, (name, has)) in (0..).zip(variables.tables.clone()) {
             // A pass over a whole table pays only for a class whose statements have to be tried every time.
-            let classes =
-                editing(declaration, &name).filter(|(_, class)| !self.borrowed.contains(&all) || is_limited(class));
+            let classes = editing(declaration, &name)
+                .filter(|(_, class)| !class.is_combination && (!self.borrowed.contains(&all) || is_limited(class)));
             for needed in classes.map(|(index, class)| held_for(index, class)).collect::<BTreeSet<_>>() {
                 let id = variables.add(&declaration.tables[&name], Source::Terms(all), &has, needed, declaration)?;
                 let count_max = context.merge_limit_terms.min(variables.registry.statistics(all).rows / FOLDING_GAIN);

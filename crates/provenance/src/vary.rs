@@ -1,13 +1,14 @@
 //! Marking the places in a plan where scenarios act.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use algebra::{Fresh, Plan, Source, Vary};
 use exact::{Column, Expr, Result, Type};
+use itertools::Itertools;
 use language::{Action, Class, Declaration, Table};
 
 use crate::build::{is_true, name, only_if};
-use crate::classes::{Classes, Line, inserting, on_table, readable, settable};
+use crate::classes::{Classes, Line, inserting, on_table};
 use crate::footprint::{Access, Footprint};
 use crate::lift::PRESENT;
 
@@ -52,7 +53,7 @@ pub fn introduce(plan: Plan, declaration: &Declaration) -> Result<Plan> {
 fn varied(table: &Table, wanted: &[(usize, Column)], declaration: &Declaration, fresh: &mut Fresh) -> Plan {
     let used: BTreeSet<usize> = wanted.iter().map(|(position, _)| *position).collect();
     let classes = affecting(&used, on_table(declaration, &table.name).collect());
-    let variable: BTreeSet<usize> = classes.iter().flat_map(|(_, class)| readable(class)).collect();
+    let variable: BTreeSet<usize> = classes.iter().flat_map(|(_, class)| class.readable()).collect();
     let scoped = classes.iter().filter_map(|(_, class)| class.scope.as_ref()).flat_map(positions);
     let row = fresh_row(table, &used.iter().chain(&variable).copied().chain(scoped).collect(), fresh);
 
@@ -61,23 +62,27 @@ fn varied(table: &Table, wanted: &[(usize, Column)], declaration: &Declaration, 
         None => (scan(Source::Named(table.name.clone()), &row), None),
     };
     // Inserted rows arrive with all later statements applied, so they are in no class's scope here.
+    let mut named = HashMap::new();
     let mut scope_of = |class: &Class| {
         let scope = class.scope.as_ref().map(|scope| is_true(over(scope, &row)));
         let conditions: Vec<Expr> = captured.map(Expr::from).into_iter().chain(scope).collect();
-        (!conditions.is_empty()).then(|| name(&mut plan, Expr::all(conditions), fresh))
+        let condition = (!conditions.is_empty()).then(|| Expr::all(conditions))?;
+        Some(*named.entry(condition.clone()).or_insert_with(|| name(&mut plan, condition, fresh)))
     };
     let scopes: Vec<_> = classes.iter().map(|(index, class)| (*index, scope_of(class))).collect();
 
-    let changes = |position: &usize| classes.iter().any(|(_, class)| settable(class).contains(position));
+    let changes = |position: &usize| classes.iter().any(|(_, class)| class.settable().contains(position));
     let after = fresh_row(table, &used.iter().copied().filter(changes).collect(), fresh);
     let mut before = vec![];
     for position in variable {
         // Rows that no class can touch need not be told apart, so what only the statements read is blanked in them.
-        let readers = classes.iter().zip(&scopes).filter(|((_, class), _)| readable(class).contains(&position));
+        let readers = classes.iter().zip(&scopes).filter(|((_, class), _)| class.readable().contains(&position));
         let in_scope: Option<Vec<Expr>> =
             readers.map(|((_, class), (_, scope))| class.scope.as_ref().and(*scope).map(Expr::from)).collect();
         let value = match in_scope {
-            Some(scopes) if !after.contains_key(&position) => only_if(Expr::any(scopes), row[&position].into()),
+            Some(scopes) if !after.contains_key(&position) => {
+                only_if(Expr::any(scopes.into_iter().unique()), row[&position].into())
+            }
             _ => row[&position].into(),
         };
         before.push((position, name(&mut plan, value, fresh)));
@@ -99,10 +104,10 @@ fn varied(table: &Table, wanted: &[(usize, Column)], declaration: &Declaration, 
 fn affecting<'a>(used: &BTreeSet<usize>, classes: Vec<(usize, &'a Class)>) -> Vec<(usize, &'a Class)> {
     let mut seen = used.clone();
     loop {
-        let shows = |class: &Class| class.action == Action::Delete || settable(class).iter().any(|p| seen.contains(p));
+        let shows = |class: &Class| class.action == Action::Delete || class.settable().iter().any(|p| seen.contains(p));
         let found: Vec<_> = classes.iter().copied().filter(|(_, class)| shows(class)).collect();
         let known = seen.len();
-        seen.extend(found.iter().flat_map(|(_, class)| readable(class)));
+        seen.extend(found.iter().flat_map(|(_, class)| class.readable()));
         if seen.len() == known {
             return found;
         }

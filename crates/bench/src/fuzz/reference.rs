@@ -208,6 +208,7 @@ impl Reference {
         for (place, statement) in statements.iter().enumerate() {
             let applied = if failed.is_none() { Some(self.apply(case, statement)?) } else { None };
             admission = admission.max(match applied {
+                _ if case.capture.allows_all && statement.table().is_some() => Admission::Admitted,
                 Some(Ok(admission)) => admission,
                 _ => admission_of_unfinished(case, statement),
             });
@@ -226,7 +227,7 @@ impl Reference {
 
     /// Runs one statement. Each class that its text fits gives a column of the reply, with its verdict.
     fn apply(&mut self, case: &Case, statement: &Statement) -> Result<Result<Admission, Failure>> {
-        let verdicts = fitting(case, statement).map(|(number, class)| verdict(statement, number, class));
+        let verdicts = fitting(case, statement).map(|(number, class)| verdict(statement, number, &class));
         let verdicts = std::iter::once("count(*)".to_owned()).chain(verdicts).join(", ");
         let sql = match statement {
             Statement::Set { parameter, value } => {
@@ -256,8 +257,10 @@ impl Reference {
 }
 
 /// The classes that a statement's text fits, with their numbers.
-fn fitting<'a>(case: &'a Case, statement: &'a Statement) -> impl Iterator<Item = (usize, &'a Class)> {
-    case.capture.classes.iter().enumerate().filter(move |(_, class)| {
+fn fitting<'a>(case: &'a Case, statement: &'a Statement) -> impl Iterator<Item = (usize, Class)> {
+    let lines = case.capture.classes.iter().enumerate();
+    let combined = lines.clone().map(|(number, class)| (number, case.capture.combined(class)));
+    lines.map(|(number, class)| (number, class.clone())).chain(combined).filter(move |(_, class)| {
         let settable = match (&class.action, statement) {
             (Action::Update(columns), Statement::Update { .. }) => columns.iter().map(|(name, _)| name).collect(),
             (Action::Delete, Statement::Delete { .. }) | (Action::Insert, Statement::Insert { .. }) => Vec::new(),
@@ -303,8 +306,8 @@ fn admission_of_unfinished(case: &Case, statement: &Statement) -> Admission {
     let limited = |class: &Class| {
         class.scope.is_some() || statement.assignments().iter().any(|(name, _)| domain(class, name).is_some())
     };
-    let verdicts =
-        fitting(case, statement).map(|(_, class)| if limited(class) { Admission::Either } else { Admission::Admitted });
+    let verdicts = fitting(case, statement)
+        .map(|(_, class)| if limited(&class) { Admission::Either } else { Admission::Admitted });
     verdicts.min().unwrap_or(if statement.table().is_some() { Admission::Refused } else { Admission::Either })
 }
 

@@ -201,7 +201,8 @@ fn over_zero_and_three(expr: Expr, filter: Vec<Expr>) -> Case {
     let from = vec![Relation::new(Source::Named("t".into()), "r1".into())];
     let query =
         Query::of(Select { items: vec![Item { expr, alias: Some("c".into()) }], from, filter, ..Select::default() });
-    let capture = Capture { name: "capture".into(), query, classes: Vec::new(), parameters: Vec::new() };
+    let capture =
+        Capture { name: "capture".into(), query, classes: Vec::new(), allows_all: false, parameters: Vec::new() };
     Case {
         changes: vec![],
         has_views: false,

@@ -105,7 +105,8 @@ impl Random {
         self.bills = false;
         let read: Vec<_> = tables.iter().filter(|table| query.reads(&table.name)).collect();
         let parameters = self.parameters.take().unwrap_or_default();
-        Capture { name: format!("capture_{}", self.seed), classes: self.classes(&read, &query), query, parameters }
+        let (classes, allows_all) = (self.classes(&read, &query), self.seed % 11 == 10);
+        Capture { name: format!("capture_{}", self.seed), classes, allows_all, query, parameters }
     }
 
     pub fn chance(&mut self, percent: u32) -> bool {

@@ -12,6 +12,8 @@ pub struct Capture {
     pub name: String,
     pub query: Query,
     pub classes: Vec<Class>,
+    /// Whether it says `ALL` in the place of its classes, which then only steer the scenarios.
+    pub allows_all: bool,
     pub parameters: Vec<Parameter>,
 }
 
@@ -73,7 +75,32 @@ pub enum Statement {
 impl Capture {
     /// The lines of `ALLOW`.
     pub fn allow(&self) -> Vec<String> {
-        self.classes.iter().map(Class::to_string).chain(self.parameters.iter().map(Parameter::to_string)).collect()
+        let lines =
+            if self.allows_all { vec!["ALL".into()] } else { self.classes.iter().map(Class::to_string).collect() };
+        lines.into_iter().chain(self.parameters.iter().map(Parameter::to_string)).collect()
+    }
+
+    /// What a class allows together with the others of its table and its scope.
+    pub fn combined(&self, class: &Class) -> Class {
+        let scope = |class: &Class| class.scope.as_ref().map(Expr::to_string);
+        let (mut set, mut by) = (Vec::<(String, Option<Vec<String>>)>::new(), Some(vec![]));
+        for other in self.classes.iter().filter(|other| other.table == class.table && scope(other) == scope(class)) {
+            let columns = match &other.action {
+                Action::Update(columns) => &columns[..],
+                Action::Delete => &[],
+                Action::Insert => continue,
+            };
+            for (name, domain) in columns {
+                match set.iter_mut().find(|(known, _)| known == name) {
+                    Some((_, known)) => *known = known.take().zip(domain.clone()).map(|(a, b)| [a, b].concat()),
+                    None => set.push((name.clone(), domain.clone())),
+                }
+            }
+            let names = columns.iter().map(|(name, _)| name.clone()).collect();
+            by = by.zip(other.by.clone()).map(|(known, own)| [known, own, names].concat());
+        }
+        let action = if let Action::Update(_) = class.action { Action::Update(set) } else { class.action.clone() };
+        Class { action, by, ..class.clone() }
     }
 
     pub fn create(&self) -> String {

@@ -23,7 +23,7 @@ pub fn fields() -> Vec<Field> {
 pub async fn capture(call: &Call, scope: &Scope, name: &Name) -> Result<Rows> {
     let (found, capture) = Capture::named(scope, name)?;
     let mut rows = vec![];
-    for class in &capture.declaration.classes {
+    for class in capture.declaration.classes.iter().filter(|class| !class.is_combination) {
         let columns = &capture.declaration.tables[&class.table].columns;
         let (action, set) = match &class.action {
             Action::Update(set) => ("update", set.clone()),

@@ -39,7 +39,13 @@ pub async fn create(
     create: &CreateCapture,
     written: &CreateCapture,
 ) -> Result<Option<Rows>> {
-    if create.explain {
+    if !create.scenarios().is_empty() {
+        // As it was sent, for the positions of its errors.
+        bind(call, scope, create, &now(call))?;
+        let reads = |table: &Entry| scope.stored.contains_key(&table.table.name);
+        let lines = crate::scenarios::lines_needed(call, create.scenarios(), reads).await?;
+        return Box::pin(self::create(call, scope, &create.allowing(&lines)?, &written.allowing(&lines)?)).await;
+    } else if create.explain {
         return explain::sizes(call, &bind(call, scope, create, &now(call))?, &statistics(&scope.inputs())).map(Some);
     }
     call.transaction.check_schema_of(Kind::Capture, &create.name.text).await?;

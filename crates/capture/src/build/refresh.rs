@@ -7,7 +7,7 @@ use exact::{Code, Error, Result};
 use language::{AlterCapture, CreateCapture, Declaration, Mention, Name, Rewritten, identifiers, quote_with_schema};
 use provenance::Size;
 use statement::{Call, Scope};
-use tables::{Binding, CONFLICT, Found, Kind, Origin, Upkeep, with_columns};
+use tables::{Binding, CONFLICT, Entry, Found, Kind, Origin, Upkeep, with_columns};
 
 use super::artefacts::subject;
 use super::{Made, bind, make, now, prepare};
@@ -126,6 +126,9 @@ async fn check_views_still_fit(call: &Call, origin: &Origin, tables: &Scope) -> 
 /// `ALTER CAPTURE … ALLOW`
 pub async fn alter(call: &Call, scope: &Scope, alter: &AlterCapture) -> Result<()> {
     let (old, origin) = own_capture(call, scope, &alter.name)?;
+    let reads = |table: &Entry| origin.tables.iter().any(|own| own.id == table.id || own.name == table.table.name);
+    let needed = crate::scenarios::lines_needed(call, &alter.scenarios, reads).await?;
+    let alter = &AlterCapture { lines: [&alter.lines[..], &needed].concat(), ..alter.clone() };
     let create = CreateCapture::parse(&origin.over_tables)?.allowing(&alter.lines)?;
     let definition = CreateCapture::parse(&origin.definition)?.allowing(&alter.lines)?.definition();
     let tables = pinned_tables(call, old, origin, &create).await?;

@@ -37,6 +37,12 @@ impl Binder<'_> {
                 self.relations.relation(&name).ok_or_else(|| Error::internal(format!("{name} was not bound")))?;
             declaration.tables.insert(name, table.clone());
         }
+        for name in create.select.relations().iter().filter(|_| create.allow.all) {
+            let table = &declaration.tables[name];
+            let actions = [Action::setting(0..table.columns.len()), Action::Delete, Action::Insert];
+            declaration.classes.extend(actions.map(|action| Class::of(table, action, None)));
+        }
+        declaration.combine_lines();
         Ok(Definition { query, declared, declaration, why_not })
     }
 
@@ -71,6 +77,7 @@ impl Binder<'_> {
                 }
                 Action::Update(set)
             }
+            ActionLine::UpdateAll => Action::setting(0..table.columns.len()),
             ActionLine::Delete => Action::Delete,
             ActionLine::Insert => Action::Insert,
         };
@@ -85,7 +92,8 @@ impl Binder<'_> {
                 self.within(row, Clause::Plain("a class's scope"), |binder| binder.predicate(scope, "WHERE"))?;
             self.typing.estimated(scope)
         });
-        Ok(Class { text: line.text.clone(), table: line.table.text.clone(), action, by, scope: scope.transpose()? })
+        let (text, table) = (line.text.clone(), line.table.text.clone());
+        Ok(Class { text, table, action, by, scope: scope.transpose()?, is_combination: false })
     }
 }
 

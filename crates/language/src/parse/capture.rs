@@ -37,7 +37,7 @@ impl Reader<'_> {
     pub(super) fn alter_capture(&mut self) -> Result<AlterCapture> {
         let name = self.relation()?;
         if self.word("accept") {
-            return Ok(AlterCapture { name, lines: vec![], accepts: true });
+            return Ok(AlterCapture { name, lines: vec![], scenarios: vec![], accepts: true });
         } else if !self.take(ALLOW) {
             return Err(self.unexpected("ALLOW (…) or ACCEPT"));
         }
@@ -47,7 +47,7 @@ impl Reader<'_> {
         if self.placeholders_since(first_token)? > 0 {
             return Err(Error::unsupported("a bound parameter in ALTER CAPTURE").with_hint("Write the value out."));
         }
-        Ok(AlterCapture { name, lines: allow.lines, accepts: false })
+        Ok(AlterCapture { name, lines: allow.lines, scenarios: allow.scenarios, accepts: false })
     }
 
     fn allow_line(&mut self, allow: &mut Allow) -> Result<()> {
@@ -55,6 +55,11 @@ impl Reader<'_> {
         if self.words(&["why", "not"]) {
             let pinned = if self.word("except") { self.lines(Self::pins)? } else { Vec::new() };
             allow.why_not.get_or_insert_default().extend(pinned.into_iter().flatten());
+        } else if self.word("all") {
+            allow.all = true;
+        } else if self.word("scenario") {
+            allow.scenarios.push(self.name()?);
+            return Ok(());
         } else if self.word("set") {
             allow.parameters.push(self.parameter_line()?);
         } else {
@@ -85,13 +90,16 @@ impl Reader<'_> {
         let (table, action) = if self.word("update") {
             let table = self.relation()?;
             self.expect_word("set")?;
-            (table, ActionLine::Update(self.list(|reader| Ok((reader.name()?, reader.domain()?)))?))
+            match self.take(Token::Mul) {
+                true => (table, ActionLine::UpdateAll),
+                false => (table, ActionLine::Update(self.list(|reader| Ok((reader.name()?, reader.domain()?)))?)),
+            }
         } else if self.words(&["delete", "from"]) {
             (self.relation()?, ActionLine::Delete)
         } else if self.words(&["insert", "into"]) {
             (self.relation()?, ActionLine::Insert)
         } else {
-            return Err(self.unexpected("UPDATE, DELETE FROM, INSERT INTO, SET or WHY NOT"));
+            return Err(self.unexpected("ALL, UPDATE, DELETE FROM, INSERT INTO, SET, SCENARIO or WHY NOT"));
         };
         let by = self.word("by").then(|| self.by_columns()).transpose()?;
         let scope_position = self.position();

@@ -95,7 +95,7 @@ impl<'a, Sink: TermSink> RollUp<'a, Sink> {
     fn single_classes(&mut self, classes: Classes, mut other_work: u64) -> Result<Vec<Candidate>> {
         let Subject { declaration, context, always, .. } = self.subject;
         let mut singles = vec![];
-        for line in classes.into_iter().filter(|_| always.is_empty()) {
+        for line in classes.into_iter().filter(|line| always.is_empty() && !line.is_combination(declaration)) {
             let live = Footprint::of_classes(Classes::from([line]), declaration);
             // Even a level that has just this class may shrink if it is cut again, now that its terms are counted.
             if self.polynomials.terms_serving(&live) <= context.thresholds.shrink(NEGLIGIBLE_TERMS) {

@@ -11,7 +11,7 @@ use language::{Action, Declaration};
 
 use super::committed::RollUp;
 use super::{Level, Polynomials};
-use crate::classes::{Classes, Line, acting_in, settable};
+use crate::classes::{Classes, Line, acting_in};
 use crate::clustering::{Clustering, homes};
 use crate::footprint::Footprint;
 use crate::lift::lift;
@@ -112,7 +112,7 @@ impl<'a> Subject<'a> {
         for class in &self.declaration.classes {
             let columns = tables.get_mut(&Source::Named(class.table.clone())).map(|statistics| &mut statistics.columns);
             for (position, column) in columns.into_iter().flatten().enumerate() {
-                column.nullable |= class.action == Action::Insert || settable(class).contains(&position);
+                column.nullable |= class.action == Action::Insert || class.settable().contains(&position);
             }
         }
         let plan = prune(optimize(self.plan.clone(), &tables)?);
@@ -198,7 +198,7 @@ impl<'a> Draft<'a> {
             )?;
             Ok((*line, Size::of(&level, &registry)))
         };
-        self.uncut.live.classes.difference(always).map(alone).collect()
+        self.uncut.live.classes.difference(always).filter(|line| !line.is_combination(declaration)).map(alone).collect()
     }
 
     /// An estimate of how many of a table's rows pass the conditions that no scenario changes.
