@@ -43,6 +43,11 @@ pub enum Edit {
 }
 
 impl Edit {
+    /// What picks its rows, unless it brings them.
+    pub fn condition(&self) -> Option<&Expr> {
+        if let Edit::Update { condition, .. } | Edit::Delete { condition } = self { Some(condition) } else { None }
+    }
+
     /// What a class has to allow for it.
     pub fn action(&self) -> Action {
         match self {

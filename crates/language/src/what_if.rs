@@ -199,7 +199,12 @@ impl Step {
 
     /// Whether a `SCENARIO` line brought it.
     pub fn is_from_named_scenario(&self) -> bool {
-        matches!(self.origin, Origin::Scenario(_))
+        self.named_scenario().is_some()
+    }
+
+    /// The named scenario in which it is written.
+    pub fn named_scenario(&self) -> Option<&str> {
+        if let Origin::Scenario(name) = &self.origin { Some(name) } else { None }
     }
 
     /// Whether both were sent by the client, or written in one named scenario.

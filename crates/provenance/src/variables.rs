@@ -319,6 +319,16 @@ impl Variables {
         Some(id as u32)
     }
 
+    /// The shortest table of variables that has these columns of a table, and their places in it.
+    pub fn locate(&self, table: &str, positions: &[usize]) -> Option<(u32, Vec<usize>)> {
+        let own = self.tables.iter().zip(0..).filter(|((name, _), _)| name == table);
+        let located = own.filter_map(|((_, has), id)| {
+            let place = |position: &usize| has.iter().position(|holds| *holds == Holds::Value(*position));
+            Some((id, positions.iter().map(place).collect::<Option<_>>()?))
+        });
+        located.min_by_key(|(id, _)| self.registry.statistics(*id).rows)
+    }
+
     /// What is known of a column's captured values, if some class reads it.
     pub(crate) fn statistics(&self, table: &str, position: usize) -> Option<&ColumnStatistics> {
         let mut own = self.tables.iter().zip(0..).filter(|((name, _), _)| name == table);

@@ -32,6 +32,9 @@ async function post(path, type, body, signal) {
   return { tag: "", columns: [], rows: [], elapsed_us: 0, ...results.at(-1), user, notices };
 }
 
+/** A notice that a statement of a scenario changes nothing, most likely by mistake. */
+export const NO_IMPACT = /^(.* (?:changes no row|has no effect).*)$/s;
+
 /** The last statement's result. Throws the API's error. The server cancels the statement if `signal` aborts. */
 export const run = (sql, signal) => post("api/sql", "application/json", JSON.stringify({ sql }), signal);
 

@@ -63,6 +63,25 @@ async fn describe_resolved(
     })
 }
 
+/// Fails if a statement of a scenario that is to be named is wrong for today's tables. It may read what is yet to be
+/// made, and the inputs of a sweep.
+async fn check_statements(resolver: Resolver<'_>, what_if: &WhatIf) -> Result<()> {
+    const HEAD: &str = "WHAT IF (";
+    const MAY_COME: [Code; 4] =
+        [Code::UNKNOWN_RELATION, Code::UNKNOWN_OBJECT, Code::UNKNOWN_PARAMETER, Code::NOT_PERMITTED];
+    for step in what_if.steps().iter().filter(|step| step.table().is_some()) {
+        let alone = Statement::parse(&format!("{HEAD}{}\n) SELECT 1", step.text))?;
+        if let Err(error) = describe(Resolver { scenario: None, ..resolver }, &alone, 1).await
+            && error.code.as_str().starts_with("42")
+            && !MAY_COME.contains(&error.code)
+        {
+            let within = error.position.map_or(0, |position| position.saturating_sub(HEAD.len() as u32 + 1));
+            return Err(Error { position: Some(step.position + within), ..error });
+        }
+    }
+    Ok(())
+}
+
 /// The grain of the statement's rows, if it is a `SELECT`.
 pub(crate) async fn grain(resolver: Resolver<'_>, statement: &Statement) -> Result<Option<Grain>> {
     let (resolved, Names { mut scope, inner, .. }) = resolver.resolve(statement, 0).await?;
@@ -218,6 +237,9 @@ async fn run_resolved(
     for (name, inner) in inner {
         let view = run_inner(call, loader, &name, &inner, depth).await?;
         scope.views.insert(name, view);
+    }
+    if let Command::CreateScenario(create) = &statement.command {
+        check_statements(resolver, &create.what_if).boxed().await?;
     }
     scope.is_in_from = depth > 0;
     let scope = Arc::new(scope);

@@ -19,7 +19,7 @@ use provenance::{Admission, Evaluation, Form, Valuation};
 use statement::Call;
 
 use super::compose::{CapturePlan, compose};
-use super::database::{Database, changed_rows};
+use super::database::Database;
 use super::question::Asked;
 use super::rerun;
 use super::runner::{Done, Runner};
@@ -158,14 +158,9 @@ async fn presume<'a>(call: &Call, asked: &'a Asked<'_>) -> Result<Verdict<'a>> {
                     counted => counted?,
                 }
             } else {
-                let changing_no_row = asked
-                    .database
-                    .scenario
-                    .changes
-                    .iter()
-                    .zip(admission.changing_nothing(&asked.capture.variables.content))
-                    .filter(|(_, changes_no_row)| *changes_no_row);
-                changing_no_row.for_each(|(change, _)| call.notice(changed_rows(&change.table, &change.edit, 0)));
+                let by_ranges = admission.changing_nothing(&asked.capture.variables.content);
+                let counts = Vec::from_iter(by_ranges.map(|changes_nothing| changes_nothing.then_some(0)));
+                asked.database.tell_changed_rows(&asked.database.scenario.changes, counts).await;
             }
             let needs_validation = admission.validations().next().is_some();
             Ok(if needs_validation {

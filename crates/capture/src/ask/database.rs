@@ -11,12 +11,13 @@ use std::collections::BTreeSet;
 use algebra::{Plan, SortKey, Source};
 use dataflow::{Executor, Input, Inputs};
 use edits::Edits;
-use exact::{Code, Error, Result, Value};
+use exact::{Code, Column, Error, Result, Value};
 use futures::{FutureExt, TryStreamExt};
 use language::{BoundChange, Change, Declaration, Declared, Edit, Relations, Scenario, Step, Table, WhatIf};
 use statement::{Call, Renamed, Scope};
 use tables::{Found, Kind};
 
+use super::changed_rows::Stored;
 use super::naming::{is_for, with_hint_at_renames};
 use crate::stored::Capture;
 
@@ -32,8 +33,8 @@ pub(crate) trait Subqueries: Sync {
 }
 
 pub(crate) struct Database<'a> {
-    call: &'a Call,
-    scope: &'a Scope,
+    pub(super) call: &'a Call,
+    pub(super) scope: &'a Scope,
     /// Absent for the database of the tables as they are now.
     captured: Option<(&'a Found, &'a Capture)>,
     /// How the capture's tables are named in statements and in their plans, if not as in its own.
@@ -68,6 +69,7 @@ impl<'a> Database<'a> {
         places: &BTreeSet<usize>,
         subqueries: &impl Subqueries,
     ) -> Result<()> {
+        let mut counts = vec![];
         for &place in places {
             let step = &*what_if.steps()[place];
             let earlier = Earlier { database: self, what_if, count: place, subqueries };
@@ -89,8 +91,12 @@ impl<'a> Database<'a> {
             } else {
                 self.other_changes.push(Change { table: self.scope.name_now(&change.table).to_owned(), ..change });
                 let edits = self.edits(&step.target.text);
-                self.run_change(&edits, edits.edits.len() - 1).boxed().await.map_err(|error| step.blame(error))?;
+                let count = self.run_change(&edits, edits.edits.len() - 1).boxed().await;
+                counts.push(count.map_err(|error| step.blame(error))?);
             }
+        }
+        if !counts.is_empty() {
+            self.tell_changed_rows(&self.other_changes, counts).boxed().await;
         }
         Ok(())
     }
@@ -126,7 +132,7 @@ impl<'a> Database<'a> {
         }
     }
 
-    fn edits_to(&self, name: &str) -> Vec<&Edit> {
+    pub(super) fn edits_to(&self, name: &str) -> Vec<&Edit> {
         let (changes, name) = match self.captured_name(name) {
             Some(captured) => (&self.scenario.changes, captured),
             None => (&self.other_changes, self.scope.name_now(name)),
@@ -187,26 +193,38 @@ impl<'a> Database<'a> {
         }
     }
 
+    /// Where some columns of a table are cheapest to read, if it does not matter how often a row repeats.
+    pub(super) async fn stored(&self, table: &str, columns: &BTreeSet<Column>) -> Result<Option<Stored>> {
+        let positions = Vec::from_iter(columns.iter().map(|column| column.id as usize));
+        let placed = |places: Vec<usize>| columns.iter().copied().zip(places).collect();
+        if let Some(((found, capture), name)) = self.captured.zip(self.captured_name(table))
+            && let Some((id, places)) = capture.variables.content.locate(name, &positions)
+        {
+            let (input, manifest) = (capture.variables.input(found, id), found.snapshot.as_ref().map(|it| it.id()));
+            return Ok(Some(Stored { source: Source::Terms(id), input, places: placed(places), manifest }));
+        }
+        let (source, places) = (Source::Named(table.into()), placed(positions));
+        Ok(self.input(table).await?.map(|input| Stored { source, input, places, manifest: None }))
+    }
+
     /// Runs the changes to the capture's own tables on all their rows, for the sake of their errors.
     pub async fn run_changes(&self) -> Result<()> {
+        let mut counts = vec![];
         for (place, change) in self.scenario.changes.iter().enumerate() {
             let earlier = self.scenario.changes[..place].iter().filter(|earlier| earlier.table == change.table);
-            self.run_change(&self.edits(&change.table), earlier.count())
-                .await
-                .map_err(|error| error.at(change.position))?;
+            let count = self.run_change(&self.edits(&change.table), earlier.count()).await;
+            counts.push(count.map_err(|error| error.at(change.position))?);
         }
+        self.tell_changed_rows(&self.scenario.changes, counts).await;
         Ok(())
     }
 
-    async fn run_change(&self, edits: &Edits<'_>, place: usize) -> Result<()> {
+    /// Gives how many rows it changes, if it had to be run.
+    async fn run_change(&self, edits: &Edits<'_>, place: usize) -> Result<Option<i64>> {
         if !self.call.settings.counts_changes() && !can_fail(edits.edits[place]) {
-            return Ok(());
+            return Ok(None);
         }
-        let count = self.count_changed(edits, place).await?;
-        if count == 0 || self.call.settings.counts_changes() {
-            self.call.notice(changed_rows(self.scope.name_now(&edits.table.name), edits.edits[place], count));
-        }
-        Ok(())
+        self.count_changed(edits, place).await.map(Some)
     }
 
     async fn count_changed(&self, edits: &Edits<'_>, place: usize) -> Result<i64> {
@@ -315,20 +333,6 @@ fn can_fail(edit: &Edit) -> bool {
         Edit::Update { set, condition } => condition.can_fail() || set.iter().any(|(_, value)| value.can_fail()),
         Edit::Delete { condition } => condition.can_fail(),
         Edit::Insert { .. } => false,
-    }
-}
-
-/// The notice of how many rows a statement changes.
-pub(super) fn changed_rows(table: &str, edit: &Edit, count: i64) -> String {
-    let verb = match edit {
-        Edit::Update { .. } => "UPDATE",
-        Edit::Delete { .. } => "DELETE FROM",
-        Edit::Insert { .. } => "INSERT INTO",
-    };
-    match count {
-        0 => format!("{verb} {table} changes no row"),
-        1 => format!("{verb} {table} changes 1 row"),
-        _ => format!("{verb} {table} changes {count} rows"),
     }
 }
 

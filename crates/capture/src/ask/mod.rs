@@ -11,6 +11,7 @@
 //! The whole is then one plan, which goes to the dataflow.
 
 mod attempts;
+mod changed_rows;
 mod compose;
 mod database;
 pub mod describe;

@@ -9,9 +9,10 @@ use dataflow::Batches;
 use exact::{Code, Error, Expr, Result};
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use itertools::Itertools;
 use language::{Answer, Step, Table, WhatIf};
 use statement::{Call, Scope};
-use tables::Found;
+use tables::{Found, Reference};
 
 use super::attempts;
 use super::database::{Database, Subqueries, needed_statements};
@@ -66,19 +67,31 @@ impl<'a> Asker<'a> {
         let asks = |step: &Arc<Step>| step.relations().iter().any(|name| Answer::is_question(name));
         let given =
             if has_question { what_if.steps().len() } else { what_if.steps().iter().rposition(asks).unwrap_or(0) };
-        for index in indexes.range(given..).filter(|index| !for_tables.contains(index) && !for_captures.contains(index))
-        {
-            let table = self.scope.name_now(&what_if.steps()[*index].target.text);
-            self.call.notice(match self.scope.is_in_from {
-                true => format!(
-                    "a question in FROM does not read \"{table}\", so changing it has no effect on that question"
-                ),
-                false => format!("nothing that is asked reads \"{table}\", so changing it has no effect"),
-            });
+        let unread = (given..what_if.steps().len()).filter(|at| !for_tables.contains(at) && !for_captures.contains(at));
+        for notice in unread.map(|at| self.no_effect(&what_if.steps()[at], names)).unique() {
+            self.call.notice(notice);
         }
         let mut database = Database::new(self.call, self.scope, None);
         database.apply(what_if, &indexes, self).await?;
         Ok((asked, database))
+    }
+
+    /// The notice that a statement changes nothing among these names.
+    fn no_effect(&self, step: &Step, names: &BTreeSet<String>) -> String {
+        let target = match step.table() {
+            Some(table) => Reference::plainly_in(format!("\"{}\"", self.scope.name_now(&table.text))),
+            None => format!("${}", step.target.text),
+        };
+        let by = step.named_scenario().map(|name| format!(" in scenario \"{name}\"")).unwrap_or_default();
+        // Each answer and each question in `FROM` is prepared by itself, and another may well read the table.
+        let (reader, it) = match names.iter().exactly_one() {
+            _ if self.scope.is_in_from => ("a question in FROM".into(), "question"),
+            Ok(name) if self.scope.is_capture(name) && !self.scope.answers.is_empty() => {
+                (format!("\"{name}\""), "capture")
+            }
+            _ => return format!("nothing that is asked reads {target}, so changing it{by} has no effect"),
+        };
+        format!("{reader} does not read {target}, so changing it{by} has no effect on that {it}")
     }
 
     /// Also gives the indexes of the statements that apply to some capture.

@@ -1,5 +1,5 @@
 // The data: its schema, files to load, an editor for any SQL, and making a capture of the editor's query.
-import { runCompared, useAction, useKept } from "../api.js";
+import { NO_IMPACT, runCompared, useAction, useKept } from "../api.js";
 import { grouped } from "../decimal.js";
 import { Editor } from "../editor.js";
 import { Busy, Empty, Export, Problem, elapsed, size } from "../parts.js";
@@ -101,7 +101,8 @@ function Schema({ title, relations, onPreview }) {
 }
 
 function Result({ result }) {
-  const notices = result.notices.map((notice) => html`<p class="quiet" role="status">${notice}</p>`);
+  const tone = (notice) => (NO_IMPACT.test(notice) ? "caution" : "quiet");
+  const notices = result.notices.map((notice) => html`<p class=${tone(notice)} role="status">${notice}</p>`);
   if (result.baseline) return html`<${Compared} result=${result}>${notices}<//>`;
   return html`<section class="card" aria-label="Result">
     <header>

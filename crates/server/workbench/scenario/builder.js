@@ -1,5 +1,5 @@
 // The scenario's steps, each with what the server says of it: the rows that it touches, its error, or that it is rerun.
-import { run, useAction, useSettled } from "../api.js";
+import { NO_IMPACT, run, useAction, useSettled } from "../api.js";
 import { grouped } from "../decimal.js";
 import { Editor } from "../editor.js";
 import { Busy, Copy, Problem, Select, named } from "../parts.js";
@@ -25,7 +25,7 @@ function useReports(statements, capture, round) {
   async function ask(signal) {
     const [asked] = JSON.parse(settled);
     const reports = [];
-    let before = { counts: [], lines: [] };
+    let before = { counts: [], lines: [], doubts: [] };
     for (let length = 1; length <= asked.length && !reports.at(-1)?.error; length++) {
       const sql = `SET count_changes = on; ${whatIf(asked.slice(0, length))} SELECT FROM ${capture.relation} LIMIT 0`;
       const { notices = [], error } = await run(sql, signal).catch((failure) => ({ error: failure }));
@@ -34,8 +34,10 @@ function useReports(statements, capture, round) {
       const counts = found(/ changes (\d+|no) rows?/).map((count) => count.replace("no", "0"));
       const lines = found(/ in ALLOW: (.*)$/s);
       const missing = lines.filter((line) => !before.lines.includes(line));
-      reports.push({ error, counts: counts.slice(before.counts.length), missing });
-      before = { counts, lines };
+      const doubts = found(NO_IMPACT);
+      const cautions = doubts.filter((doubt) => !before.doubts.includes(doubt));
+      reports.push({ error, counts: counts.slice(before.counts.length), missing, cautions });
+      before = { counts, lines, doubts };
     }
     setKnown({ reports, asked: settled });
   }
@@ -123,7 +125,7 @@ function Step({ step, number, report, edit, onRaise, onRemove, inserted, capture
       html`<code class="quiet">${catalog.scenarios.find(({ name }) => name === step.name)?.statements}</code>`,
     ],
   }[step.kind]();
-  const { counts = [], missing = [], error, isStale } = report;
+  const { counts = [], missing = [], cautions = [], error, isStale } = report;
   const touched = `${counts.map(grouped).join(" + ")} ${String(counts) === "1" ? "row" : "rows"}`;
   return html`<section
     class="step ${statementOf(step, capture) && "on"} ${step.isOff && "off"}"
@@ -144,6 +146,7 @@ function Step({ step, number, report, edit, onRaise, onRemove, inserted, capture
     </header>
     ${body}
     <${Problem} error=${error} />
+    ${!isStale && cautions.map((caution) => html`<p class="caution" role="status">${caution}</p>`)}
     ${missing.length > 0 && html`<${Rerun} lines=${missing} capture=${capture} reload=${reload} />`}
   </section>`;
 }

@@ -71,7 +71,8 @@ class Psycopg(TestCase):
         self.assertIn("ALLOW: DELETE FROM plans BY (plan_id)", notices.pop())
         self.db.execute("WHAT IF (UPDATE plans SET rate = 0 WHERE plan_id = -1) SELECT * FROM revenue")
         self.db.execute("SET count_changes = on; WHAT IF (UPDATE plans SET rate = 0 WHERE plan_id < 3) SELECT * FROM revenue")
-        self.assertEqual(notices, ["UPDATE plans changes no row", "UPDATE plans changes 2 rows"])
+        no_row = "UPDATE plans changes no row; the nearest plan_id to -1 is 1"
+        self.assertEqual(notices, [no_row, "UPDATE plans changes 2 rows"])
 
     def test_a_scenario_is_bounded(self):
         def ask(count, column, relation):

@@ -218,6 +218,13 @@ class Levers(Workbench):
         expect(self.tile("Difference")).to_have_text("+1,000.00")
         expect(self.page.get_by_text("No row of")).to_have_count(0)
 
+    def test_a_statement_that_changes_no_row_is_pointed_out_with_the_nearest_value(self):
+        self.offers()
+        self.click("Any SQL")
+        self.field("Statement").fill("UPDATE clients SET offer = 1 WHERE age = 1200")
+        self.click("Apply")
+        self.expect_text("UPDATE clients changes no row; the nearest age to 1200 is 1000")
+
     def test_slow_typing_is_kept(self):
         self.offers()
         self.click("Add to offers")

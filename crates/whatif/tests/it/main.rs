@@ -31,6 +31,7 @@ mod load_text;
 mod loading;
 mod migration;
 mod nested;
+mod notices;
 mod operations;
 mod panics;
 mod pg_catalog;
