@@ -101,6 +101,9 @@ struct FuzzFlags {
     // plans are cut. See journal/folding.md.
     #[arg(long)]
     bills: bool,
+    /// Draw captures that allow ALL, and statements that fit only several lines together.
+    #[arg(long)]
+    generous: bool,
     /// How many findings of one kind are shrunk. The rest are only counted.
     #[arg(long, default_value_t = 5)]
     max_alike: usize,
@@ -271,8 +274,8 @@ fn main() -> Result<()> {
 }
 
 fn run_fuzzer(flags: FuzzFlags) -> Result<()> {
-    let FuzzFlags { campaign: flags, picky, max_alike, with_changes, outer_percent, wide, bills } = flags;
-    let shapes = fuzz::Shapes { outer_percent, with_changes, wide, bills };
+    let FuzzFlags { campaign: flags, picky, max_alike, with_changes, outer_percent, wide, bills, generous } = flags;
+    let shapes = fuzz::Shapes { outer_percent, with_changes, wide, bills, generous };
     let options = fuzz::Options { campaign: flags.campaign(), picky, max_alike, shapes };
     let report = fuzz::run(&options, |finding| {
         let path = flags.keep(&format!("{}.sql", finding.seed), &finding.psql_script)?;

@@ -63,17 +63,16 @@ async fn describe_resolved(
     })
 }
 
-/// Fails if a statement of a scenario that is to be named is wrong for today's tables. It may read what is yet to be
+/// Fails if a statement of a scenario that is to be named has a wrong column or type. It may read what is yet to be
 /// made, and the inputs of a sweep.
 async fn check_statements(resolver: Resolver<'_>, what_if: &WhatIf) -> Result<()> {
     const HEAD: &str = "WHAT IF (";
-    const MAY_COME: [Code; 4] =
-        [Code::UNKNOWN_RELATION, Code::UNKNOWN_OBJECT, Code::UNKNOWN_PARAMETER, Code::NOT_PERMITTED];
+    const FAULTS: [Code; 4] =
+        [Code::UNKNOWN_COLUMN, Code::AMBIGUOUS_COLUMN, Code::UNKNOWN_FUNCTION, Code::TYPE_MISMATCH];
     for step in what_if.steps().iter().filter(|step| step.table().is_some()) {
         let alone = Statement::parse(&format!("{HEAD}{}\n) SELECT 1", step.text))?;
-        if let Err(error) = describe(Resolver { scenario: None, ..resolver }, &alone, 1).await
-            && error.code.as_str().starts_with("42")
-            && !MAY_COME.contains(&error.code)
+        if let Err(error) = describe(Resolver { scenario: None, ..resolver }, &alone, 0).await
+            && FAULTS.contains(&error.code)
         {
             let within = error.position.map_or(0, |position| position.saturating_sub(HEAD.len() as u32 + 1));
             return Err(Error { position: Some(step.position + within), ..error });

@@ -41,11 +41,13 @@ pub struct Shapes {
     pub wide: bool,
     /// Whether every query is a total over bills.
     pub bills: bool,
+    /// Whether captures may allow `ALL`, and statements may fit only several lines together.
+    pub generous: bool,
 }
 
 impl Default for Shapes {
     fn default() -> Shapes {
-        Shapes { outer_percent: OUTER_QUERY_PERCENT, with_changes: false, wide: false, bills: false }
+        Shapes { outer_percent: OUTER_QUERY_PERCENT, with_changes: false, wide: false, bills: false, generous: false }
     }
 }
 
@@ -95,6 +97,7 @@ impl Case {
 
     pub fn of(shapes: Shapes, seed: u64) -> Case {
         let random = Random::new(seed).with_rarer_sql();
+        let random = if shapes.generous { random.generous() } else { random };
         let random = if shapes.bills { random.with_bills() } else { random };
         let mut random = if shapes.wide { random.widened() } else { random };
         let tables = random.tables();

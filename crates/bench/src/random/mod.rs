@@ -39,6 +39,7 @@ pub struct Random {
     tariff: bool,
     rarer_sql: bool,
     wide: bool,
+    generous: bool,
     /// Whether the query being written is a total over bills.
     bills: bool,
     /// Whether the case is a tariff whose joins are left joins, with a class on every table.
@@ -68,6 +69,7 @@ impl Random {
             tariff,
             rarer_sql: false,
             wide: false,
+            generous: false,
             bills: false,
             chain: false,
             outer: Vec::new(),
@@ -92,6 +94,11 @@ impl Random {
         self
     }
 
+    /// Lets the capture say `ALL`, and its statements use several lines at once.
+    pub fn generous(self) -> Random {
+        Random { generous: true, ..self }
+    }
+
     /// Makes the case a total over bills.
     pub fn with_bills(self) -> Random {
         Random { bills: true, tariff: true, ..self }
@@ -105,7 +112,7 @@ impl Random {
         self.bills = false;
         let read: Vec<_> = tables.iter().filter(|table| query.reads(&table.name)).collect();
         let parameters = self.parameters.take().unwrap_or_default();
-        let (classes, allows_all) = (self.classes(&read, &query), self.seed % 11 == 10);
+        let (classes, allows_all) = (self.classes(&read, &query), self.generous && self.chance(35));
         Capture { name: format!("capture_{}", self.seed), classes, allows_all, query, parameters }
     }
 

@@ -42,7 +42,7 @@ impl Random {
                 return Statement::Set { parameter: parameter.name.clone(), value };
             }
             let class = this.pick(&capture.classes);
-            let class = &if this.seed % 5 == 4 { capture.combined(class) } else { class.clone() };
+            let class = &if this.generous { capture.combined(class) } else { class.clone() };
             let table = tables.iter().find(|table| table.name == class.table).expect("a class names a table");
             let class = if this.chance(UNDECLARED_PERCENT) { this.loosened(class, table) } else { class.clone() };
             let mut statement = this.statement(&class, table);

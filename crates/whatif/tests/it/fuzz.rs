@@ -53,3 +53,8 @@ fn totals_over_bills_on_one_node() {
 fn wide_changes_on_one_node() {
     agrees_with_postgresql(1, 5, 3150..3270, Shapes { wide: true, with_changes: true, ..Shapes::default() });
 }
+
+#[test]
+fn all_and_lines_that_combine_on_a_cluster() {
+    agrees_with_postgresql(3, 2, 5000..5120, Shapes { generous: true, ..Shapes::default() });
+}
