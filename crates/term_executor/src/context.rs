@@ -3,7 +3,7 @@
 use std::fmt;
 
 use algebra::{Fresh, Plan, Thresholds};
-use exact::{Code, Error, Result};
+use exact::{Code, Engine, Error, Result};
 use serde::{Deserialize, Serialize};
 
 use crate::decline::Decline;
@@ -12,6 +12,8 @@ use crate::table::{Columns, Table};
 
 /// What a value is taken to cost. Most are 8 bytes, a text's view is 16, and buffers are copied as they grow.
 const VALUE_BYTES: usize = 16;
+/// Fewer rows are interpreted sooner than their code is assembled.
+const MACHINE_CODE_ROWS_MIN: usize = 4096;
 
 #[derive(Clone, Copy)]
 pub struct Limits {
@@ -43,6 +45,8 @@ pub struct Trace {
     pub sieves: u64,
     /// Aggregates that a kernel computed.
     pub compiled_aggregates: u64,
+    /// Terms that a kernel added in machine code.
+    pub terms_by_machine_code: u64,
     /// Terms that went to their groups a cell at a time.
     pub terms_added_by_cell: u64,
     /// Terms that a kernel left to exact arithmetic.
@@ -73,6 +77,7 @@ impl Trace {
         self.index_searches += other.index_searches;
         self.sieves += other.sieves;
         self.compiled_aggregates += other.compiled_aggregates;
+        self.terms_by_machine_code += other.terms_by_machine_code;
         self.terms_added_by_cell += other.terms_added_by_cell;
         self.doubtful_terms += other.doubtful_terms;
         self.terms_streamed += other.terms_streamed;
@@ -99,6 +104,7 @@ impl fmt::Display for Trace {
             (self.index_searches, "index searches"),
             (self.sieves, "sieves"),
             (self.compiled_aggregates, "compiled aggregates"),
+            (self.terms_by_machine_code, "terms by machine code"),
             (self.terms_added_by_cell, "terms added by cell"),
             (self.doubtful_terms, "doubtful terms"),
             (self.terms_streamed, "terms streamed"),
@@ -175,6 +181,11 @@ impl Context {
     /// How the sizes are scaled at which operators change their ways.
     pub fn thresholds(&self) -> Thresholds {
         self.limits.thresholds
+    }
+
+    /// What is quickest for a kernel over so many rows.
+    pub fn engine(&self, rows: usize) -> Engine {
+        if rows < self.thresholds().shrink(MACHINE_CODE_ROWS_MIN) { Engine::Interpreter } else { Engine::MachineCode }
     }
 
     /// The rows of all the tables, with these columns.

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use super::bounded::{Bounded, MAGNITUDES};
 use super::operation::Operation;
-use super::program::Steps;
+use super::steps::Steps;
 use crate::kernel::FLOAT_EXACT;
 use crate::{Function, Rounding};
 
@@ -309,11 +309,11 @@ impl Emitter {
                 .unwrap_or_else(|| self.emit(operation, &[difference], difference.bounded));
             b = FloatColumn::integer(0);
         }
-        let bounded = Bounded::truth(a.bounded.nullable || b.bounded.nullable);
+        let bounded @ Bounded { nullable, .. } = Bounded::truth(a.bounded.nullable || b.bounded.nullable);
         let holds = match function {
-            Function::Less | Function::GreaterOrEqual => self.emit(Operation::Less, &[a, b], bounded),
-            Function::Greater | Function::LessOrEqual => self.emit(Operation::Less, &[b, a], bounded),
-            _ => self.emit(Operation::Equal, &[a, b], bounded),
+            Function::Less | Function::GreaterOrEqual => self.emit(Operation::Less { nullable }, &[a, b], bounded),
+            Function::Greater | Function::LessOrEqual => self.emit(Operation::Less { nullable }, &[b, a], bounded),
+            _ => self.emit(Operation::Equal { nullable }, &[a, b], bounded),
         };
         let is_opposite = matches!(function, Function::GreaterOrEqual | Function::LessOrEqual | Function::NotEqual);
         if is_opposite { self.not(holds) } else { holds }
@@ -324,14 +324,16 @@ impl Emitter {
     }
 
     /// `OR` or `AND` of one truth or more.
-    pub fn connect(&mut self, is_or: bool, mut truths: impl Iterator<Item = FloatColumn>) -> Option<FloatColumn> {
+    pub fn connect(&mut self, is_or: bool, truths: impl Iterator<Item = FloatColumn>) -> Option<FloatColumn> {
         let flipped = |emitter: &mut Emitter, lane| if is_or { emitter.not(lane) } else { lane };
-        let mut all = flipped(self, truths.next()?);
-        for truth in truths {
-            let truth = flipped(self, truth);
-            all = self.emit(Operation::And, &[all, truth], Bounded::truth(all.bounded.or(truth.bounded).nullable));
-        }
-        Some(flipped(self, all))
+        truths.reduce(|a, b| {
+            if !a.bounded.nullable && !b.bounded.nullable {
+                return self.extreme(is_or, a, b);
+            }
+            let args = [flipped(self, a), flipped(self, b)];
+            let both = self.emit(Operation::And, &args, Bounded::truth(true));
+            flipped(self, both)
+        })
     }
 
     pub fn is_null(&mut self, a: FloatColumn) -> FloatColumn {

@@ -10,17 +10,19 @@
 //! rate        3           5   2          worked out once a cell, and then spread over its rows
 //! ```
 //!
-//! Each move takes a few instructions for eight rows and has no branch, however short the cells are. Where a tile has
-//! only a few, it goes stretch by stretch instead.
-
-use std::ops::Range;
+//! A cell's sum comes from *running* sums, in which each row has been added to the one eight before it. The eight that
+//! end at a row come to all words up to it. So a row costs an eighth of an addition, and a cell one load.
 
 use crate::kernel::lanes::WORD;
 
 /// Enough rows to dwarf the choosing of a step, and few enough for a program's tiles to fit the first-level cache.
-pub const TILE_ROWS: usize = 512;
+pub const TILE_ROWS: usize = 1024;
 /// How many values may be written past the last row.
 pub const SLACK_ROWS: usize = 32;
+/// A tile of [`ranks`] has a word for each of so many vectors, and then another for each.
+pub(super) const RANKED_VECTORS: usize = TILE_ROWS / 8;
+/// For a running maximum to forget the earlier stretches, each word has the number of its own from this bit on.
+pub(super) const STRETCH_SHIFT: u32 = 52;
 
 /// From the coarsest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -48,11 +50,6 @@ pub fn is_empty(mask: &Mask) -> bool {
     mask.iter().fold(0, |any, word| any | word) == 0
 }
 
-#[inline(always)]
-fn bit(mask: &Mask, row: usize) -> usize {
-    (mask[row / WORD] >> (row % WORD)) as usize & 1
-}
-
 /// Which of the `fine` stretches begin a `coarse` one.
 #[inline(always)]
 pub(super) fn starts_among(coarse: &Mask, fine: &Mask) -> Mask {
@@ -68,19 +65,6 @@ pub(super) fn starts_among(coarse: &Mask, fine: &Mask) -> Mask {
     starts
 }
 
-/// The rows of those that are `chosen` among so many stretches.
-pub(super) fn rows_of(chosen: &Mask, stretches: usize, starts: &Mask, len: usize) -> Mask {
-    let (mut rows, mut seen) = (Mask::default(), 0);
-    if chosen.iter().zip(all_of(stretches)).all(|(chosen, all)| chosen & all == 0) {
-        return rows;
-    }
-    for row in 0..len {
-        seen += bit(starts, row);
-        rows[row / WORD] |= (bit(chosen, seen - 1) as u64) << (row % WORD);
-    }
-    rows
-}
-
 /// Calls a function of `avx512` if the machine can, and its namesake in `portable` if not.
 macro_rules! quickest {
     ($function:ident$(::<$flag:ident>)?($($arg:expr),*)) => {{
@@ -93,114 +77,169 @@ macro_rules! quickest {
     }};
 }
 
-/// Writes the values whose bits are set, and tells how many they are. They have eight bytes each, come in eights, and
-/// are no more than a tile's. `out` needs room for eight more.
+/// A tile that holds numbers of 32 bits.
+#[inline(always)]
+pub(super) fn narrow(tile: &[f64]) -> &[u32] {
+    // SAFETY: any bits are a value of both types, and a float is aligned for both.
+    unsafe { std::slice::from_raw_parts(tile.as_ptr().cast(), 2 * tile.len()) }
+}
+
+/// Likewise, to write them.
+#[inline(always)]
+pub fn narrow_mut(tile: &mut [f64]) -> &mut [u32] {
+    // SAFETY: as above.
+    unsafe { std::slice::from_raw_parts_mut(tile.as_mut_ptr().cast(), 2 * tile.len()) }
+}
+
+/// Writes the values whose bits are set, and tells how many they are. They have four or eight bytes each, come in
+/// sixteens, and are no more than a tile's. `out` needs room for sixteen more.
 pub fn keep<T: Copy>(out: &mut [T], values: &[T], mask: &Mask) -> usize {
-    const { assert!(size_of::<T>() == size_of::<u64>()) };
+    const { assert!(matches!(size_of::<T>(), 4 | 8)) };
     quickest!(keep(out, values, mask))
 }
 
-/// The rows whose value differs from the one before. There must be a value past the tile's last row.
-pub(super) fn changes(values: &[f64]) -> Mask {
-    let ends = differences(values, &values[1..]);
-    std::array::from_fn(|word| ends[word] << 1 | word.checked_sub(1).map_or(0, |before| ends[before] >> (WORD - 1)))
+/// The rows whose value differs from the one before, and perhaps the first.
+pub(super) fn changes(values: &[u32]) -> Mask {
+    quickest!(changes(values.first_chunk().expect("it is a tile")))
 }
 
-/// The rows in which two tiles have different bits.
-pub(super) fn differences(a: &[f64], b: &[f64]) -> Mask {
-    quickest!(differences(&a[..TILE_ROWS], &b[..TILE_ROWS]))
-}
-
-/// Visits the rows of each stretch, of which the last ends at `len`.
+/// Writes the first row of each stretch, and then `len` several times.
 #[inline(always)]
-pub(super) fn for_each_stretch(starts: &Mask, len: usize, mut visit: impl FnMut(usize, Range<usize>)) {
-    let (mut stretch, mut start) = (0, 0);
-    for (index, &word) in starts.iter().enumerate() {
-        let mut word = word & !u64::from(index == 0);
-        while word != 0 {
-            let end = index * WORD + word.trailing_zeros() as usize;
-            visit(stretch, start..end);
-            (stretch, start, word) = (stretch + 1, end, word & (word - 1));
-        }
+pub(super) fn boundaries(out: &mut [u32], starts: &Mask, len: usize) {
+    let many = |out: &mut [u32]| quickest!(places(out, starts));
+    let count = if count(starts) > 2 * starts.len() { many(out) } else { portable::places(out, starts) };
+    out[count..][..16].fill(len as u32);
+}
+
+/// The values of some rows, which come in eights. Plain loads are quicker than the instructions that gather, so this is
+/// never compiled for those.
+#[inline(never)]
+pub(super) fn firsts(out: &mut [u32], values: &[u32], rows: &[u32]) {
+    let values: &[u32; TILE_ROWS] = values.first_chunk().expect("it is a tile");
+    for (out, rows) in out.as_chunks_mut::<8>().0.iter_mut().zip(rows.as_chunks::<8>().0) {
+        out.iter_mut().zip(rows).for_each(|(out, row)| *out = values[*row as usize % TILE_ROWS]);
     }
-    visit(stretch, start..len);
 }
 
-/// Gives each row the value of its stretch. The rows come in eights, and the first starts a stretch.
-pub(super) fn spread(out: &mut [f64], values: &[f64], starts: &Mask) {
-    quickest!(spread(out, values, starts))
-}
-
-/// The wrapping sum, or the greatest, of the words in each stretch of `len` rows. For the greatest, none is negative.
-pub(super) fn reduce<const SUM: bool>(out: &mut [f64], words: &[f64], starts: &Mask, len: usize) {
-    let next = |word: usize| starts.get(word + 1).map_or(0, |next| next << (WORD - 1));
-    let mut ends: Mask = std::array::from_fn(|word| starts[word] >> 1 | next(word));
-    ends[(len - 1) / WORD] |= 1 << ((len - 1) % WORD);
-    quickest!(reduce::<SUM>(out, &words[..len.next_multiple_of(8)], starts, &ends))
-}
-
-/// The table's values at some places, which are words and come in eights.
+/// Likewise a table's values at some places, which are words.
+#[inline(never)]
 pub(super) fn look_up(out: &mut [f64], places: &[f64], table: &[f64]) {
-    quickest!(look_up(out, places, table))
+    for (out, places) in out.as_chunks_mut::<8>().0.iter_mut().zip(places.as_chunks::<8>().0) {
+        out.iter_mut().zip(places).for_each(|(out, place)| *out = table[place.to_bits() as usize]);
+    }
+}
+
+/// For each byte and each of its bits, how many are set from the second up to that one.
+static RANKS: [u64; 256] = {
+    let (mut ranks, mut at) = ([0; 256], 0_usize);
+    while at < 256 * 8 {
+        let (byte, bit) = (at / 8, at % 8);
+        ranks[byte] |= ((byte & ((2 << bit) - 2)).count_ones() as u64) << (8 * bit);
+        at += 1;
+    }
+    ranks
+};
+
+/// Writes what it takes to [`spread`] values. For each eight rows, that is a byte each for how many stretches after the
+/// first of them it lies, and further on the stretch of that first. Row zero starts a stretch.
+#[inline(always)]
+pub(super) fn ranks(out: &mut [f64], starts: &Mask, len: usize) {
+    const BYTES: u64 = u64::MAX / 255;
+    let (ranks, firsts) = out.split_at_mut(RANKED_VECTORS);
+    let outs = ranks.as_chunks_mut::<8>().0.iter_mut().zip(firsts.as_chunks_mut::<8>().0);
+    let mut before = 0;
+    for (index, (ranks, firsts)) in outs.take(len.div_ceil(WORD)).enumerate() {
+        let word = starts[index] & !u64::from(index == 0);
+        let pairs = word - ((word >> 1) & (0x55 * BYTES));
+        let nibbles = (pairs & (0x33 * BYTES)) + ((pairs >> 2) & (0x33 * BYTES));
+        let so_far = ((nibbles + (nibbles >> 4)) & (0x0F * BYTES)).wrapping_mul(BYTES);
+        let own = (so_far << 8) + (word & BYTES);
+        for byte in 0..8 {
+            ranks[byte] = f64::from_bits(RANKS[(word >> (8 * byte)) as usize % 256]);
+            firsts[byte] = f64::from_bits(before + (own >> (8 * byte) & 255));
+        }
+        before += so_far >> 56;
+    }
+}
+
+/// Gives each row the value of its stretch. The rows come in eights.
+#[inline(never)]
+pub(super) fn spread(out: &mut [f64], values: &[f64], ranks: &[f64]) {
+    for ((out, ranks), first) in out.as_chunks_mut::<8>().0.iter_mut().zip(ranks).zip(&ranks[RANKED_VECTORS..]) {
+        let values: &[f64; 8] = values[first.to_bits() as usize..].first_chunk().expect("a tile has slack");
+        *out = match ranks.to_bits() {
+            0 => [values[0]; 8],
+            ranks => ranks.to_le_bytes().map(|rank| values[usize::from(rank % 8)]),
+        };
+    }
+}
+
+/// Writes eight zeros, and then the running sums or maxima of some words, which come in eights.
+#[inline(always)]
+pub(super) fn running(out: &mut [f64], words: &[f64], is_sum: bool) {
+    let mut so_far = [0_u64; 8];
+    out[..8].fill(0.0);
+    for (out, words) in out[8..].as_chunks_mut::<8>().0.iter_mut().zip(words.as_chunks::<8>().0) {
+        for (own, word) in so_far.iter_mut().zip(words) {
+            *own = if is_sum { own.wrapping_add(word.to_bits()) } else { word.to_bits().max(*own) };
+        }
+        *out = so_far.map(f64::from_bits);
+    }
+}
+
+/// From those, the wrapping sum or the greatest of each stretch. The stretches' ends come in eights.
+pub(super) fn reduce(out: &mut [f64], running: &[f64], ends: &[u32], is_sum: bool) {
+    fn reduce<const SUM: bool>(out: &mut [f64], running: &[f64], ends: &[u32]) {
+        quickest!(reduce::<SUM>(out, running, ends))
+    }
+    if is_sum { reduce::<true>(out, running, ends) } else { reduce::<false>(out, running, ends) }
 }
 
 mod portable {
-    use super::{Mask, bit};
+    use super::{Mask, STRETCH_SHIFT, TILE_ROWS};
     use crate::kernel::lanes::{self, WORD};
 
     lanes::vectorised! {
-        pub fn differences(a: &[f64], b: &[f64]) -> Mask {
-            let mut mask = Mask::default();
-            for (word, (a, b)) in mask.iter_mut().zip(a.as_chunks::<WORD>().0.iter().zip(b.as_chunks::<WORD>().0)) {
-                *word = lanes::pack(WORD, |row| a[row].to_bits() != b[row].to_bits());
+        pub fn changes(values: &[u32; TILE_ROWS + 1]) -> Mask {
+            let (mut mask, mut carried) = (Mask::default(), 0);
+            let pairs = values.as_chunks::<WORD>().0.iter().zip(values[1..].as_chunks::<WORD>().0);
+            for (word, (own, next)) in mask.iter_mut().zip(pairs) {
+                let ends = lanes::pack(WORD, |row| own[row] != next[row]);
+                *word = ends << 1 | std::mem::replace(&mut carried, ends >> (WORD - 1));
             }
             mask
         }
     }
 
     pub fn keep<T: Copy>(out: &mut [T], values: &[T], mask: &Mask) -> usize {
-        let mut kept = 0;
-        for (mut word, values) in mask.iter().copied().zip(values.chunks(WORD)) {
+        write_set(out, &mask[..values.len().div_ceil(WORD)], |row| values[row])
+    }
+
+    #[inline(always)]
+    pub fn places(out: &mut [u32], mask: &Mask) -> usize {
+        write_set(out, mask, |row| row as u32)
+    }
+
+    #[inline(always)]
+    fn write_set<T>(out: &mut [T], mask: &[u64], value: impl Fn(usize) -> T) -> usize {
+        let mut written = 0;
+        for (index, mut word) in mask.iter().copied().enumerate() {
             while word != 0 {
-                out[kept] = values[word.trailing_zeros() as usize];
-                kept += 1;
-                word &= word - 1;
+                out[written] = value(index * WORD + word.trailing_zeros() as usize);
+                (written, word) = (written + 1, word & (word - 1));
             }
         }
-        kept
+        written
     }
 
-    pub fn spread(out: &mut [f64], values: &[f64], starts: &Mask) {
-        let mut seen = 0;
-        for (out, bits) in out.as_chunks_mut::<8>().0.iter_mut().zip(starts.iter().flat_map(|word| word.to_le_bytes()))
-        {
-            if bits == 0 {
-                *out = [values[seen - 1]; 8];
-                continue;
-            }
-            for (row, out) in out.iter_mut().enumerate() {
-                seen += usize::from(bits >> row & 1);
-                *out = values[seen - 1];
-            }
-        }
-    }
-
-    pub fn reduce<const SUM: bool>(out: &mut [f64], words: &[f64], starts: &Mask, ends: &Mask) {
-        let (mut done, mut so_far) = (0, 0_u64);
-        for (row, word) in words.iter().enumerate() {
-            so_far &= (bit(starts, row) as u64).wrapping_sub(1);
-            so_far = if SUM { so_far.wrapping_add(word.to_bits()) } else { so_far.max(word.to_bits()) };
-            out[done] = f64::from_bits(so_far);
-            done += bit(ends, row);
-        }
-    }
-
-    /// Plain loads are quicker than the instructions that gather, so this is never compiled for those.
-    #[inline(never)]
-    pub fn look_up(out: &mut [f64], places: &[f64], table: &[f64]) {
-        for (out, places) in out.as_chunks_mut::<8>().0.iter_mut().zip(places.as_chunks::<8>().0) {
-            for (out, place) in out.iter_mut().zip(places) {
-                *out = table[place.to_bits() as usize];
+    lanes::vectorised! {
+        pub fn reduce<const SUM: bool>(out: &mut [f64], running: &[f64], ends: &[u32]) {
+            let mut before = 0;
+            for (out, end) in out.iter_mut().zip(ends) {
+                let words = running[*end as usize..][..8].iter().map(|word| word.to_bits());
+                let so_far = words.fold(0, if SUM { u64::wrapping_add } else { u64::max });
+                let earlier = if SUM { std::mem::replace(&mut before, so_far) } else { so_far >> STRETCH_SHIFT << STRETCH_SHIFT };
+                *out = f64::from_bits(so_far.wrapping_sub(earlier));
             }
         }
     }
@@ -210,116 +249,84 @@ mod portable {
 mod avx512 {
     use std::arch::x86_64::*;
 
-    use super::Mask;
-
-    /// For each byte and each of its bits, how many are set from the second up to that one.
-    const RANKS: [u64; 256] = {
-        let (mut ranks, mut at) = ([0; 256], 0_usize);
-        while at < 256 * 8 {
-            let (byte, bit) = (at / 8, at % 8);
-            ranks[byte] |= ((byte & ((2 << bit) - 2)).count_ones() as u64) << (8 * bit);
-            at += 1;
-        }
-        ranks
-    };
+    use super::{Mask, STRETCH_SHIFT, TILE_ROWS};
 
     pub fn is_present() -> bool {
         is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("popcnt")
     }
 
-    fn bytes(mask: &Mask) -> &[u8; size_of::<Mask>()] {
-        // SAFETY: the sizes are the same, and any bytes are bytes.
-        unsafe { &*mask.as_ptr().cast() }
-    }
-
+    #[inline]
     #[target_feature(enable = "avx512f")]
     fn load<T: Copy>(values: &[T]) -> __m512i {
-        // SAFETY: eight values of eight bytes are a vector.
-        unsafe { _mm512_loadu_si512(values[..8].as_ptr().cast()) }
+        // SAFETY: so many values are a vector.
+        unsafe { _mm512_loadu_si512(values[..64 / size_of::<T>()].as_ptr().cast()) }
     }
 
+    #[inline]
     #[target_feature(enable = "avx512f")]
     fn store<T: Copy>(out: &mut [T], vector: __m512i) {
         // SAFETY: likewise, and it holds only numbers.
-        unsafe { _mm512_storeu_si512(out[..8].as_mut_ptr().cast(), vector) }
+        unsafe { _mm512_storeu_si512(out[..64 / size_of::<T>()].as_mut_ptr().cast(), vector) }
     }
 
     #[target_feature(enable = "avx512f,popcnt")]
     pub fn keep<T: Copy>(out: &mut [T], values: &[T], mask: &Mask) -> usize {
-        let mut kept = 0;
-        for (values, &bits) in values.as_chunks::<8>().0.iter().zip(bytes(mask)) {
-            let values = load(values);
-            store(&mut out[kept..], _mm512_mask_compress_epi64(values, bits, values));
+        let (mut kept, lanes) = (0, 64 / size_of::<T>());
+        for (values, first) in values.chunks_exact(lanes).zip((0..).step_by(lanes)) {
+            let (values, bits) = (load(values), (mask[first / 64] >> (first % 64)) % (1 << lanes));
+            let chosen = match lanes {
+                8 => _mm512_mask_compress_epi64(values, bits as u8, values),
+                _ => _mm512_mask_compress_epi32(values, bits as u16, values),
+            };
+            store(&mut out[kept..], chosen);
             kept += bits.count_ones() as usize;
         }
         kept
     }
 
     #[target_feature(enable = "avx512f,popcnt")]
-    pub fn spread(out: &mut [f64], values: &[f64], starts: &Mask) {
-        let mut seen = 0;
-        for (out, &bits) in out.as_chunks_mut::<8>().0.iter_mut().zip(bytes(starts)) {
-            let ranks = _mm512_cvtepu8_epi64(_mm_cvtsi64_si128(RANKS[usize::from(bits)] as i64));
-            store(out, _mm512_permutexvar_epi64(ranks, load(&values[seen + usize::from(bits & 1) - 1..])));
-            seen += bits.count_ones() as usize;
+    pub fn places(out: &mut [u32], mask: &Mask) -> usize {
+        let (mut kept, mut rows) = (0, _mm512_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15));
+        for word in mask {
+            for bits in [0, 16, 32, 48].map(|first| (word >> first) as u16) {
+                store(&mut out[kept..kept + 16], _mm512_mask_compress_epi32(rows, bits, rows));
+                (kept, rows) = (kept + bits.count_ones() as usize, _mm512_add_epi32(rows, _mm512_set1_epi32(16)));
+            }
         }
+        kept
     }
 
     #[target_feature(enable = "avx512f,popcnt")]
-    pub fn differences(a: &[f64], b: &[f64]) -> Mask {
-        let mut bytes = [[0; 8]; _];
-        for (byte, first) in bytes.as_flattened_mut().iter_mut().zip((0..).step_by(8)) {
-            *byte = _mm512_cmpneq_epi64_mask(load(&a[first..]), load(&b[first..]));
+    pub fn changes(values: &[u32; TILE_ROWS + 1]) -> Mask {
+        let (mut bytes, mut before) = ([[0; 8]; _], _mm512_setzero_si512());
+        for (bits, values) in bytes.as_flattened_mut().as_chunks_mut().0.iter_mut().zip(values.as_chunks::<16>().0) {
+            let own = load(values);
+            *bits = _mm512_cmpneq_epi32_mask(own, _mm512_alignr_epi32::<15>(own, before)).to_le_bytes();
+            before = own;
         }
         bytes.map(u64::from_le_bytes)
     }
 
-    /// Three shifts give each row the result of its stretch so far, and those of the last rows are kept.
+    /// Eight vectors are folded at once, each into one lane of the result.
     #[target_feature(enable = "avx512f,popcnt")]
-    pub fn reduce<const SUM: bool>(out: &mut [f64], words: &[f64], starts: &Mask, ends: &Mask) {
-        let with =
-            |a, rows, b| if SUM { _mm512_mask_add_epi64(a, rows, a, b) } else { _mm512_mask_max_epu64(a, rows, a, b) };
-        let zero = _mm512_setzero_si512();
-        let (mut done, mut carried) = (0, zero);
-        for ((words, &starts), &ends) in words.as_chunks::<8>().0.iter().zip(bytes(starts)).zip(bytes(ends)) {
-            let (mut own, second) = (load(words), !starts);
-            let third = second & second << 1;
-            own = with(own, second, _mm512_alignr_epi64::<7>(own, zero));
-            own = with(own, third, _mm512_alignr_epi64::<6>(own, zero));
-            own = with(own, third & third << 2, _mm512_alignr_epi64::<4>(own, zero));
-            let whole = with(own, starts.wrapping_sub(1) & !starts, carried);
-            let last = _mm512_permutexvar_epi64(_mm512_set1_epi64(7), own);
-            carried = with(last, (u32::from(starts).wrapping_sub(1) >> 8) as u8, carried);
-            store(&mut out[done..], _mm512_mask_compress_epi64(whole, ends, whole));
-            done += ends.count_ones() as usize;
-        }
-    }
-
-    /// A table of up to 64 values lies in registers.
-    #[target_feature(enable = "avx512f,popcnt")]
-    pub fn look_up(out: &mut [f64], places: &[f64], table: &[f64]) {
-        match table.len() {
-            ..=16 => look_up_in::<1>(out, places, table),
-            17..=32 => look_up_in::<2>(out, places, table),
-            33..=64 => look_up_in::<4>(out, places, table),
-            _ => super::portable::look_up(out, places, table),
-        }
-    }
-
-    #[target_feature(enable = "avx512f,popcnt")]
-    fn look_up_in<const PAIRS: usize>(out: &mut [f64], places: &[f64], table: &[f64]) {
-        let mut pairs = [[_mm512_setzero_si512(); 2]; PAIRS];
-        for (register, values) in pairs.as_flattened_mut().iter_mut().zip(table.chunks(8)) {
-            // SAFETY: only the values that there are are read.
-            *register = unsafe { _mm512_maskz_loadu_epi64(u8::MAX >> (8 - values.len()), values.as_ptr().cast()) };
-        }
-        for (out, places) in out.as_chunks_mut::<8>().0.iter_mut().zip(places.as_chunks::<8>().0) {
-            let (places, mut values) = (load(places), _mm512_setzero_si512());
-            for (pair, [low, high]) in pairs.into_iter().enumerate() {
-                let reaching = _mm512_cmpge_epu64_mask(places, _mm512_set1_epi64(16 * pair as i64));
-                values = _mm512_mask_blend_epi64(reaching, values, _mm512_permutex2var_epi64(low, places, high));
-            }
-            store(out, values);
+    pub fn reduce<const SUM: bool>(out: &mut [f64], running: &[f64], ends: &[u32]) {
+        let running = &running[..TILE_ROWS + 8];
+        let with = |a, b| if SUM { _mm512_add_epi64(a, b) } else { _mm512_max_epu64(a, b) };
+        let halves = |a, b| with(_mm512_shuffle_i64x2::<0x88>(a, b), _mm512_shuffle_i64x2::<0xDD>(a, b));
+        let mut before = _mm512_setzero_si512();
+        for (out, ends) in out.as_chunks_mut::<8>().0.iter_mut().zip(ends.as_chunks::<8>().0) {
+            let pair = |first: usize| {
+                let at = |at: usize| load(&running[(ends[at] as usize).min(TILE_ROWS)..]);
+                let (a, b) = (at(first), at(first + 1));
+                with(_mm512_unpacklo_epi64(a, b), _mm512_unpackhi_epi64(a, b))
+            };
+            let so_far = halves(halves(pair(0), pair(2)), halves(pair(4), pair(6)));
+            let own = match SUM {
+                true => _mm512_sub_epi64(so_far, _mm512_alignr_epi64::<7>(so_far, before)),
+                false => _mm512_and_si512(so_far, _mm512_set1_epi64((1 << STRETCH_SHIFT) - 1)),
+            };
+            store(out, own);
+            before = so_far;
         }
     }
 }
@@ -330,57 +337,54 @@ mod tests {
 
     use super::*;
 
-    type Write<'a> = &'a dyn Fn(&mut [f64]);
-
     /// On a machine with AVX-512 this holds both versions to the definitions.
     #[test]
     fn moves_between_grains_are_as_defined() {
+        const SIZE: usize = TILE_ROWS + SLACK_ROWS;
         let rng = &mut StdRng::seed_from_u64(1);
         for _ in 0..2000 {
             let (len, share) = (rng.random_range(1..=TILE_ROWS), *[0.0, 0.02, 0.3, 1.0].choose(rng).unwrap());
-            let (padded, mut starts, mut ends) = (len.next_multiple_of(8), Mask::default(), Mask::default());
-            let firsts = Vec::from_iter((0..len).filter(|row| *row == 0 || rng.random_bool(share)));
-            let stretches = Vec::from_iter(firsts.iter().zip(firsts[1..].iter().chain([&len])).map(|(a, b)| *a..*b));
-            for rows in &stretches {
-                starts[rows.start / WORD] |= 1 << (rows.start % WORD);
-                ends[(rows.end - 1) / WORD] |= 1 << ((rows.end - 1) % WORD);
+            let mut edges = Vec::from_iter((0..len as u32).filter(|row| *row == 0 || rng.random_bool(share)));
+            let (count, padded, mut starts) = (edges.len(), len.next_multiple_of(SLACK_ROWS), Mask::default());
+            edges.iter().for_each(|row| starts[*row as usize / WORD] |= 1 << (*row as usize % WORD));
+            let numbers: [u32; SIZE] =
+                std::array::from_fn(|row| edges.partition_point(|own| *own <= row as u32) as u32 - 1);
+            for mut found in [changes(&numbers), portable::changes(numbers.first_chunk().unwrap())] {
+                found[0] |= 1;
+                assert_eq!(found, starts);
             }
-            let size = rng.random_range(1..80);
-            let words = Vec::from_iter((0..TILE_ROWS + 8).map(|_| rng.random_range(0..size)));
-            let values = Vec::from_iter(words.iter().copied().map(f64::from_bits));
-            let check = |expected: Vec<u64>, both: [Write; 2]| {
-                for write in both {
-                    let mut out = vec![0.0; TILE_ROWS + 8];
-                    write(&mut out);
-                    assert!(out.iter().zip(&expected).all(|(got, expected)| got.to_bits() == *expected));
+
+            let words: [u64; SIZE] = std::array::from_fn(|_| rng.random_range(0..1 << 51));
+            let (halves, mut wide, mut short) = (words.map(|word| word as u32), [[0; SIZE]; 2], [[0; SIZE]; 3]);
+            keep(&mut wide[0], &words[..padded], &starts);
+            portable::keep(&mut wide[1], &words[..padded], &starts);
+            let [ends, kept, picked] = &mut short;
+            keep(kept, &halves[..padded], &starts);
+            boundaries(ends, &starts, len);
+            firsts(picked, &halves, &ends[..count.next_multiple_of(8)]);
+            for (at, word) in edges.iter().map(|row| words[*row as usize]).enumerate() {
+                assert_eq!(([wide[0][at], wide[1][at]], [kept[at], picked[at]]), ([word; 2], [word as u32; 2]));
+            }
+
+            let [mut helper, mut out, mut twin] = [[0.0; SIZE]; 3];
+            ranks(&mut helper, &starts, len);
+            spread(&mut out[..padded], &words.map(f64::from_bits), &helper);
+            assert!((0..len).all(|row| out[row].to_bits() == words[numbers[row] as usize]));
+
+            edges.push(len as u32);
+            for is_sum in [true, false] {
+                let number = |row: usize| if is_sum { 0 } else { u64::from(numbers[row]) << STRETCH_SHIFT };
+                let marked = Vec::from_iter((0..padded).map(|row| f64::from_bits(words[row] + number(row))));
+                let ends = &ends[1..=count.next_multiple_of(8)];
+                running(&mut helper, &marked, is_sum);
+                reduce(&mut out, &helper, ends, is_sum);
+                (if is_sum { portable::reduce::<true> } else { portable::reduce::<false> })(&mut twin, &helper, ends);
+                for (at, rows) in edges.windows(2).enumerate() {
+                    let own = words[rows[0] as usize..rows[1] as usize].iter().copied();
+                    let expected = if is_sum { own.sum() } else { own.max().unwrap() };
+                    assert_eq!([out[at].to_bits(), twin[at].to_bits()], [expected; 2]);
                 }
-            };
-            let each = || stretches.iter().map(|rows| words[rows.clone()].iter().copied());
-            check(
-                firsts.iter().map(|row| words[*row]).collect(),
-                [&|out| _ = keep(out, &values[..padded], &starts), &|out| _ = portable::keep(out, &values, &starts)],
-            );
-            check(
-                stretches.iter().zip(&words).flat_map(|(rows, word)| vec![*word; rows.len()]).collect(),
-                [&|out| spread(&mut out[..padded], &values, &starts), &|out| portable::spread(out, &values, &starts)],
-            );
-            check(
-                each().map(Iterator::sum).collect(),
-                [&|out| reduce::<true>(out, &values, &starts, len), &|out| {
-                    portable::reduce::<true>(out, &values[..padded], &starts, &ends)
-                }],
-            );
-            check(
-                each().flat_map(Iterator::max).collect(),
-                [&|out| reduce::<false>(out, &values, &starts, len), &|out| {
-                    portable::reduce::<false>(out, &values[..padded], &starts, &ends)
-                }],
-            );
-            let table = &values[..size as usize];
-            check(
-                words.iter().map(|word| words[*word as usize]).collect(),
-                [&|out| look_up(out, &values, table), &|out| portable::look_up(out, &values, table)],
-            );
+            }
         }
     }
 }

@@ -15,7 +15,10 @@ use crate::{Column, Expr, Type, Vector};
 /// What a column is, to a program.
 pub enum Definition {
     /// It is fed.
-    Read(Outline, Grain),
+    Read(Outline),
+    /// Likewise, but its digits are fed in [32 bits](super::narrow_mut), as their distances from [`Outline::base`]. All
+    /// ones stand for NULL. It changes about as often as the grain says.
+    Narrow(Outline, Grain),
     /// Some values, at the places that another column gives.
     LookedUp(Arc<Floats>, Column),
     Computed(Expr),
@@ -65,6 +68,13 @@ pub struct Floats {
 }
 
 impl Outline {
+    /// What the digits are counted from if they are [narrow](Definition::Narrow). None if they cannot be.
+    pub fn base(&self) -> Option<i64> {
+        let (min, max) = self.digits;
+        let fits = |base: &i128| *base <= min && max - base < u32::MAX.into();
+        Bounded::of_integers(self.digits).is_exact().then(|| [0, min].into_iter().find(fits))?.map(|base| base as i64)
+    }
+
     /// Of a type that fixes the places.
     pub fn fixed((min, max): (i64, i64), scale: u16) -> Outline {
         Outline { digits: (min.into(), max.into()), scale, places: (scale.into(), scale.into()), nullable: false }
@@ -153,11 +163,18 @@ impl Compiler<'_> {
         let number = match (self.define)(column)? {
             Definition::Computed(value) => self.number(&value)?,
             Definition::Mixed(digits) => Number::fixed(self.mixed(&digits)?, 0),
-            Definition::Read(outline, grain) => outlined(outline, |part| {
-                let steps = &mut self.emitter.steps;
-                let rows = steps.add_at(Grain::Row, Operation::Load(column, part, grain), &[]);
-                if grain == Grain::Row { rows } else { steps.add_at(grain, Operation::Firsts, &[rows]) }
-            }),
+            Definition::Read(outline) => outlined(outline, |part| self.load(column, part, Grain::Row)),
+            Definition::Narrow(outline, grain) => {
+                let widen = Operation::Widen { base: outline.base()? as f64, nullable: outline.nullable };
+                outlined(outline, |part| {
+                    if part != Part::Digits {
+                        return self.load(column, part, Grain::Row);
+                    }
+                    let (rows, steps) = (self.load(column, part, grain), &mut self.emitter.steps);
+                    let own = if grain == Grain::Row { rows } else { steps.add_at(grain, Operation::Firsts, &[rows]) };
+                    steps.add(widen, &[own])
+                })
+            }
             Definition::LookedUp(floats, places) => {
                 let places = self.number(&places.into()).filter(|_| !floats.parts[0].is_empty())?.digits;
                 let places = self.emitter.step_of(places);
@@ -172,6 +189,10 @@ impl Compiler<'_> {
         };
         self.columns.insert(column, number);
         Some(number)
+    }
+
+    fn load(&mut self, column: Column, part: Part, grain: Grain) -> usize {
+        self.emitter.steps.add_at(Grain::Row, Operation::Load(column, part, grain), &[])
     }
 
     pub fn mixed(&mut self, digits: &[Digit]) -> Option<FloatColumn> {

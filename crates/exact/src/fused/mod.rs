@@ -18,26 +18,30 @@
 //! Nothing here raises an error. A row that would, by a zero divisor or a value out of its type's range, is doubtful.
 //!
 //! A program gives one expression's values (`operand`), or it is a [`Kernel`]: all of a plan's filters, look-ups and
-//! aggregates in one pass.
+//! aggregates in one pass. Where the processor allows, its steps are fused into machine code (`native`).
 
 mod bounded;
 mod compile;
 mod emit;
 mod grain;
 mod input;
+mod native;
 mod operand;
 mod operation;
 mod pass;
 mod program;
 mod quotient;
+mod schedule;
 mod set;
+mod steps;
 mod totals;
 
-pub use self::grain::{Grain, Mask, SLACK_ROWS, TILE_ROWS, is_empty, keep};
+pub use self::grain::{Grain, Mask, SLACK_ROWS, TILE_ROWS, is_empty, keep, narrow_mut};
 pub use self::input::{Definition, Digit, Feed, Floats, Outline, Part, wide_float};
 pub use self::operand::Operand;
 pub(crate) use self::operand::evaluate;
 pub use self::pass::{Kernel, Sieve, Ties};
+pub use self::schedule::Engine;
 pub use self::totals::Totals;
 use crate::{Expr, Function, Type};
 

@@ -8,11 +8,15 @@ use arrow::buffer::{NullBuffer, ScalarBuffer};
 
 use super::bounded::Bounded;
 use super::compile::Compiler;
-use super::grain::{Grain, TILE_ROWS};
+use super::grain::TILE_ROWS;
 use super::input::{Definition, Floats, Outline, Part};
+use super::schedule::Engine;
 use crate::kernel::lanes::WORD;
 use crate::kernel::{Digits, Number, float, lanes, whole};
 use crate::{Column, Data, Expr, Result, Type, Vector};
+
+/// For fewer rows, one expression is interpreted sooner than it is assembled.
+const MACHINE_CODE_ROWS_MIN: usize = 12 * TILE_ROWS;
 
 /// A column of some rows. It need not have a value of its own for each.
 #[derive(Clone)]
@@ -58,7 +62,7 @@ pub(crate) fn evaluate<'a>(
     let mut define = |column| {
         let (loader, outline) = Loader::new(input(column))?;
         loaders.push((column, loader));
-        Some(Definition::Read(outline, Grain::Row))
+        Some(Definition::Read(outline))
     };
     let mut compiler = Compiler::new(&mut define);
     let number = compiler.number(expr).filter(|number| number.digits.bounded.is_exact())?;
@@ -66,7 +70,9 @@ pub(crate) fn evaluate<'a>(
     let places = Some(places).filter(|places| places.bounded.constant() != Some(number.scale.into()));
     let parts = || [number.digits].into_iter().chain(places);
     let steps = Vec::from_iter(parts().map(|part| compiler.emitter.step_of(part)));
-    let mut program = compiler.emitter.steps.finish(&steps);
+    let verdicts = compiler.emitter.steps.verdicts(&steps);
+    let engine = if rows < MACHINE_CODE_ROWS_MIN { Engine::Interpreter } else { Engine::MachineCode };
+    let mut program = compiler.emitter.steps.finish(&steps, &verdicts, engine);
 
     let mut outputs = Vec::from_iter(parts().map(|part| Output::new(part.bounded, rows)));
     let mut doubtful = vec![];

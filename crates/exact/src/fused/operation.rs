@@ -2,7 +2,7 @@
 //!
 //! A tile holds floats, in which a truth is 0 or 1 and NULL is NaN. Or its bits are *words*: integers that wrap.
 
-use super::grain::Grain;
+use super::grain::{Grain, narrow};
 use super::input::Part;
 use super::quotient::{leading, word_quotient};
 use crate::kernel::lanes::{self, WORD};
@@ -16,11 +16,24 @@ pub(super) enum Operation {
     Load(Column, Part, Grain),
     /// These bits in every row.
     Constant(u64),
-    /// The first of each stretch of rows.
+    /// The words 0, 1, 2 and so on.
+    Numbers,
+    /// The first of each stretch of rows, whose values have 32 bits.
     Firsts,
-    /// From this coarser grain.
-    Spread(Grain),
-    /// The sum of the words of each stretch of rows, or the greatest.
+    /// Such values, added to the base. The greatest may stand for NULL.
+    Widen {
+        base: f64,
+        nullable: bool,
+    },
+    /// What it takes to spread values from this coarser grain.
+    Ranks(Grain),
+    /// a, by the ranks b.
+    Spread,
+    /// The running sums of the words a, or their running maxima.
+    Running {
+        is_sum: bool,
+    },
+    /// From those, the sum or the greatest of each stretch of rows.
     Reduce {
         is_sum: bool,
     },
@@ -28,10 +41,10 @@ pub(super) enum Operation {
     LookUp(usize),
     /// Whether one of the program's sets has a.
     Member(usize),
-    /// Rejects the rows in which a is not true.
+    /// Whether a is true, which is never NULL. The other rows are rejected.
     Filter,
-    /// The word a, or zero in the rows that are rejected or doubtful.
-    Kept,
+    /// A bit for each row, which is set if a is true.
+    Bits,
     /// a as a word.
     Word,
     /// Likewise, but brought between zero and this.
@@ -51,6 +64,17 @@ pub(super) enum Operation {
     Float,
     /// Makes the rows doubtful in which a lies outside this range.
     Within(f64, f64),
+    /// This and the next two are [guards](Operation::guard). They are true for NULL.
+    IsWithin(f64, f64),
+    IsAwayFromZero {
+        tolerance: f64,
+    },
+    /// Whether `a × factor` is so far from any whole number, or from any half.
+    IsAwayFromTie {
+        factor: f64,
+        is_half: bool,
+        tolerance: f64,
+    },
     /// `a × factor + addend`.
     Affine {
         factor: f64,
@@ -91,8 +115,12 @@ pub(super) enum Operation {
     },
     /// The rounding of a value that lies on b's side of a, or for the nearest, of a and a half.
     Beside(Rounding),
-    Less,
-    Equal,
+    Less {
+        nullable: bool,
+    },
+    Equal {
+        nullable: bool,
+    },
     And,
     IsNull,
     Coalesce,
@@ -111,32 +139,6 @@ fn map(out: &mut [f64], a: &[f64], f: impl Fn(f64) -> f64) {
 fn zip(out: &mut [f64], a: &[f64], b: &[f64], f: impl Fn(f64, f64) -> f64) {
     for ((out, a), b) in out.iter_mut().zip(a).zip(b) {
         *out = f(*a, *b);
-    }
-}
-
-/// As [`map`], and sets the bits of the rows that are doubtful.
-#[inline(always)]
-fn map_doubting(
-    out: &mut [f64],
-    a: &[f64],
-    doubts: &mut [u64],
-    f: impl Fn(f64) -> f64,
-    is_doubtful: impl Fn(f64) -> bool,
-) {
-    let ((outs, last_out), (words, last)) = (out.as_chunks_mut::<WORD>(), a.as_chunks::<WORD>());
-    for ((out, a), doubts) in outs.iter_mut().zip(words).zip(&mut *doubts) {
-        let mut any = false;
-        for (out, a) in out.iter_mut().zip(a) {
-            *out = f(*a);
-            any |= is_doubtful(*a);
-        }
-        if any {
-            *doubts |= lanes::pack(WORD, |bit| is_doubtful(a[bit]));
-        }
-    }
-    if !last.is_empty() {
-        map(last_out, last, f);
-        doubts[words.len()] |= lanes::pack(last.len(), |bit| is_doubtful(last[bit]));
     }
 }
 
@@ -168,13 +170,40 @@ fn is_near_whole(value: f64, tolerance: f64) -> bool {
 }
 
 impl Operation {
-    /// It also sets the bits of the rows that it finds doubtful.
-    #[inline(always)]
-    pub fn apply(self, out: &mut [f64], [a, b, c]: [&[f64]; 3], doubts: &mut [u64]) {
+    /// Whether its result is the same for every tile.
+    pub fn is_fixed(self) -> bool {
+        matches!(self, Operation::Constant(_) | Operation::Numbers)
+    }
+
+    /// The operation on the same argument that is false in the rows which this one makes doubtful.
+    pub fn guard(self) -> Option<Operation> {
         use Operation::*;
         match self {
-            Load(..) | Constant(_) | Firsts | Spread(_) | Reduce { .. } | LookUp(_) | Member(_) | Filter | Kept => {
-                unreachable!("they need more than their arguments")
+            Within(min, max) => Some(IsWithin(min, max)),
+            AwayFromZero { tolerance } => Some(IsAwayFromZero { tolerance }),
+            Round { factor, rounding, tolerance } if tolerance != 0.0 => {
+                Some(IsAwayFromTie { factor, is_half: rounding == Rounding::Nearest, tolerance })
+            }
+            _ => None,
+        }
+    }
+
+    #[inline(always)]
+    pub fn apply(self, out: &mut [f64], [a, b, c]: [&[f64]; 3]) {
+        use Operation::*;
+        match self {
+            Load(..) | Constant(_) | Numbers | Firsts | Ranks(_) | Spread => unreachable!("it is no function of rows"),
+            Running { .. } | Reduce { .. } | LookUp(_) | Member(_) => unreachable!("it needs more than its arguments"),
+            Widen { base, nullable } => {
+                for (out, &distance) in out.iter_mut().zip(narrow(a)) {
+                    *out = select(nullable & (distance == u32::MAX), f64::NAN, f64::from(distance) + base);
+                }
+            }
+            Filter => map(out, a, |a| truth(a == 1.0)),
+            Bits => {
+                for (out, a) in out.iter_mut().zip(a.chunks(WORD)) {
+                    *out = f64::from_bits(lanes::pack(a.len(), |row| a[row] == 1.0));
+                }
             }
             Word => map(out, a, word),
             // NULL becomes zero.
@@ -188,7 +217,13 @@ impl Operation {
             }
             Leading { scale } => map(out, a, leading(scale)),
             Float => map(out, a, |a| a.to_bits() as i64 as f64),
-            Within(min, max) => map_doubting(out, a, doubts, |a| a, |a| (a < min) | (a > max)),
+            Within(..) | AwayFromZero { .. } => out.copy_from_slice(a),
+            IsWithin(min, max) => map(out, a, |a| 1.0 - truth((a < min) | (a > max))),
+            IsAwayFromZero { tolerance } => map(out, a, |a| 1.0 - truth(a.abs() <= tolerance)),
+            IsAwayFromTie { factor, is_half, tolerance } => match is_half {
+                true => map(out, a, |a| truth(!is_near_half(a * factor, tolerance))),
+                false => map(out, a, |a| truth(!is_near_whole(a * factor, tolerance))),
+            },
             Affine { factor, addend } => map(out, a, |a| a * factor + addend),
             Sum { factors } => zip(out, a, b, |a, b| a * factors[0] + b * factors[1]),
             Multiply => zip(out, a, b, |a, b| a * b),
@@ -204,30 +239,22 @@ impl Operation {
             Floor { factor, nudge, inverse, .. } => {
                 map(out, a, |a| ((a * factor + nudge.copysign(a * factor)) * inverse).trunc())
             }
-            Round { factor, rounding, tolerance: 0.0 } => match rounding {
-                Rounding::Nearest => map(out, a, |a| (a * factor).round()),
+            Round { factor, rounding, tolerance } => match rounding {
+                Rounding::Nearest if tolerance == 0.0 => map(out, a, |a| (a * factor).round()),
+                Rounding::Nearest => map(out, a, |a| (a * factor).round_ties_even()),
                 Rounding::Truncate => map(out, a, |a| (a * factor).trunc()),
                 Rounding::Floor => map(out, a, |a| (a * factor).floor()),
                 Rounding::Ceil => map(out, a, |a| (a * factor).ceil()),
             },
-            Round { factor, rounding, tolerance } => {
-                let near_half = |a: f64| is_near_half(a * factor, tolerance);
-                let near_whole = |a: f64| is_near_whole(a * factor, tolerance);
-                match rounding {
-                    Rounding::Nearest => map_doubting(out, a, doubts, |a| (a * factor).round_ties_even(), near_half),
-                    Rounding::Truncate => map_doubting(out, a, doubts, |a| (a * factor).trunc(), near_whole),
-                    Rounding::Floor => map_doubting(out, a, doubts, |a| (a * factor).floor(), near_whole),
-                    Rounding::Ceil => map_doubting(out, a, doubts, |a| (a * factor).ceil(), near_whole),
-                }
-            }
-            AwayFromZero { tolerance } => map_doubting(out, a, doubts, |a| a, |a| a.abs() <= tolerance),
             Settled { tolerance } => zip(out, a, b, |a, b| select(a.abs() <= tolerance, b.to_bits() as i64 as f64, a)),
             Beside(Rounding::Nearest) => zip(out, a, b, |a, b| a + truth((b > 0.0) | ((b == 0.0) & (a >= 0.0)))),
             Beside(Rounding::Floor) => zip(out, a, b, |a, b| a - truth(b < 0.0)),
             Beside(Rounding::Ceil) => zip(out, a, b, |a, b| a + truth(b > 0.0)),
             Beside(Rounding::Truncate) => zip(out, a, b, |a, b| a - truth(a * b < 0.0).copysign(a)),
-            Less => zip(out, a, b, |a, b| if a.is_nan() | b.is_nan() { f64::NAN } else { truth(a < b) }),
-            Equal => zip(out, a, b, |a, b| if a.is_nan() | b.is_nan() { f64::NAN } else { truth(a == b) }),
+            Less { nullable: false } => zip(out, a, b, |a, b| truth(a < b)),
+            Equal { nullable: false } => zip(out, a, b, |a, b| truth(a == b)),
+            Less { .. } => zip(out, a, b, |a, b| if a.is_nan() | b.is_nan() { f64::NAN } else { truth(a < b) }),
+            Equal { .. } => zip(out, a, b, |a, b| if a.is_nan() | b.is_nan() { f64::NAN } else { truth(a == b) }),
             And => zip(out, a, b, |a, b| if (a == 0.0) | (b == 0.0) { 0.0 } else { a * b }),
             IsNull => map(out, a, |a| truth(a.is_nan())),
             Coalesce => zip(out, a, b, |a, b| select(a.is_nan(), b, a)),

@@ -5,6 +5,7 @@ use super::grain::{self, Mask};
 use super::input::{Definition, Feed};
 use super::operation::Operation;
 use super::program::Program;
+use super::schedule::Engine;
 use crate::{Column, Expr};
 
 /// A pass in the making. It is told the work on each row in order, and ends as a [`Sieve`] or as
@@ -40,14 +41,16 @@ impl<'a> Kernel<'a> {
         let (truths, emitter) = (self.0.number(condition)?.digits, &mut self.0.emitter);
         if truths.bounded.constant() != Some(1.0) {
             let truths = emitter.step_of(truths);
-            let filter = emitter.steps.add_by_row(Operation::Filter, truths);
+            let filter = emitter.steps.add(Operation::Filter, &[truths]);
             emitter.steps.required.push(filter);
         }
         Some(())
     }
 
-    pub fn into_sieve(self) -> Sieve {
-        Sieve(self.0.emitter.steps.finish(&[]))
+    pub fn into_sieve(self, engine: Engine) -> Sieve {
+        let mut steps = self.0.emitter.steps;
+        let verdicts = steps.verdicts(&[]);
+        Sieve(steps.finish(&[], &verdicts, engine))
     }
 }
 

@@ -23,6 +23,7 @@ use super::input::{Digit, Feed};
 use super::operation::Operation;
 use super::pass::Kernel;
 use super::program::Program;
+use super::schedule::Engine;
 use crate::kernel::{Digits, Number, lanes};
 use crate::{Aggregate, Fold, Numeric, Result, Rounding, Type, Value, Vector};
 
@@ -93,7 +94,7 @@ struct Lanes {
 impl Kernel<'_> {
     /// For at most so many rows, whose groups are told by a slot with these digits. It computes those of the aggregates
     /// that it [can](Totals::has). None is `DISTINCT`.
-    pub fn into_totals(self, slot: &[Digit], aggregates: &[&Aggregate], rows: usize) -> Option<Totals> {
+    pub fn into_totals(self, slot: &[Digit], aggregates: &[&Aggregate], rows: usize, engine: Engine) -> Option<Totals> {
         let Kernel(mut compiler) = self;
         let slots: u64 = slot.iter().map(|digit| digit.count).product();
         let slot = compiler.mixed(slot)?;
@@ -106,15 +107,15 @@ impl Kernel<'_> {
 
         let mut steps = compiler.emitter.steps;
         let (grain, mut outputs) = (steps.grain(slot), vec![slot]);
+        let mut verdicts = steps.verdicts(&Vec::from_iter(lanes.words.iter().map(|own| own.0).chain([slot])));
         for &(step, is_sum, _) in &lanes.words {
-            let kept = steps.add_by_row(Operation::Kept, step);
-            outputs.push(match grain {
-                Grain::Row => kept,
-                _ => steps.add_at(grain, Operation::Reduce { is_sum }, &[kept]),
-            });
+            let kept = steps.kept(step, &verdicts);
+            outputs.push(steps.reduce(kept, is_sum, grain));
         }
+        // Only the doubtful rows are reported, and a filter matters to that only before some doubt.
+        while verdicts.pop_if(|verdict| verdict.rejects).is_some() {}
         let words = lanes.words.iter().map(|(_, is_sum, _)| (*is_sum, vec![])).collect();
-        let (program, is_by_cell) = (steps.finish(&outputs), grain != Grain::Row);
+        let (program, is_by_cell) = (steps.finish(&outputs, &verdicts, engine), grain != Grain::Row);
         Some(Totals { program, words, rows, aggregates, is_by_cell, groups: vec![] })
     }
 }
@@ -242,6 +243,10 @@ impl Totals {
     /// Whether a cell's rows go to their group together.
     pub fn is_by_cell(&self) -> bool {
         self.is_by_cell
+    }
+
+    pub fn has_machine_code(&self) -> bool {
+        self.program.has_machine_code()
     }
 
     /// How many values it holds for each group.

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use exact::{
-    Aggregate, Column, Definition, Digit, Expr, Floats, Fold, Function, Grain, Kernel, Numeric, Operand, Outline, Ties,
-    Type, Value, Vector,
+    Aggregate, Column, Definition, Digit, Engine, Expr, Floats, Fold, Function, Grain, Kernel, Numeric, Operand,
+    Outline, Ties, Type, Value, Vector,
 };
 use proptest::prelude::{ProptestConfig, any, proptest};
 use rand::prelude::*;
@@ -138,23 +138,27 @@ fn check(expr: &Expr, table: &[Vec<Value>], rng: &mut StdRng) {
     }
     for fold in [Fold::Count, Fold::Sum, Fold::Min, Fold::Max] {
         let ties = if rng.random() { Ties::Settled } else { Ties::Doubtful };
-        Aggregate::new(fold, expr.clone(), false).iter().for_each(|own| check_kernel(own, &vectors, &codes, ties));
+        let Ok(aggregate) = Aggregate::new(fold, expr.clone(), false) else { continue };
+        for engine in [Engine::Interpreter, Engine::MachineCode] {
+            check_kernel(&aggregate, &vectors, &codes, ties, engine);
+        }
     }
 }
 
 /// Has a kernel aggregate these rows of the table, each as a group of its own, with the values looked up once a cell.
-fn check_kernel(aggregate: &Aggregate, table: &[Vector], codes: &[u32], ties: Ties) {
+fn check_kernel(aggregate: &Aggregate, table: &[Vector], codes: &[u32], ties: Ties, engine: Engine) {
     let [code, row] = [100, 101].map(|id| Column { id, ty: Type::Int8 });
     let mut define = |column: Column| match table.get(column.id as usize) {
         Some(vector) => Some(Definition::LookedUp(Arc::new(Floats::of(vector)?), code)),
-        None if column == code => Some(Definition::Read(Outline::fixed((0, table[0].len as i64), 0), Grain::Cell)),
-        None => Some(Definition::Read(Outline::fixed((0, codes.len() as i64), 0), Grain::Row)),
+        None if column == code => Some(Definition::Narrow(Outline::fixed((0, table[0].len as i64), 0), Grain::Cell)),
+        None => Some(Definition::Narrow(Outline::fixed((0, codes.len() as i64), 0), Grain::Row)),
     };
     let slot = Digit { value: row.into(), least: 0, count: codes.len() as u64 };
-    let mut totals = Kernel::new(&mut define, ties).into_totals(&[slot], &[aggregate], codes.len()).unwrap();
+    let mut totals = Kernel::new(&mut define, ties).into_totals(&[slot], &[aggregate], codes.len(), engine).unwrap();
     for (codes, start) in codes.chunks(333).zip((0..).step_by(333)) {
         let mut feed = |column, _, out: &mut [f64]| {
-            (0..codes.len()).for_each(|at| out[at] = if column == code { codes[at] } else { start + at as u32 }.into());
+            let out = exact::narrow_mut(out);
+            (0..codes.len()).for_each(|at| out[at] = if column == code { codes[at] } else { start + at as u32 });
         };
         totals.add(codes.len(), &mut feed, &mut |slots, groups| {
             *groups = slots.iter().map(|slot| *slot as u32).collect();

@@ -78,9 +78,10 @@ fn add_by_kernel(
     if frame.live_rows() < context.thresholds().shrink(COMPILED_ROWS_MIN) {
         return Ok(None);
     }
-    let (digits, live) = (groups.digits(), frame.live());
-    let compile =
-        |aggregates, ties| frame.compile(&digits, ties, |kernel| kernel.into_totals(&digits, aggregates, live.count));
+    let (digits, live, engine) = (groups.digits(), frame.live(), context.engine(frame.live_rows()));
+    let compile = |aggregates, ties| {
+        frame.compile(&digits, ties, |kernel| kernel.into_totals(&digits, aggregates, live.count, engine))
+    };
     if let Some(mut census) = groups.slots.census() {
         let Some((mut slots, mut sources)) = compile(&[], Ties::Doubtful) else { return Ok(None) };
         context.claim(live.count, 2)?;
@@ -101,6 +102,7 @@ fn add_by_kernel(
             context
                 .claim(groups.slots.count() - std::mem::replace(&mut claimed, groups.slots.count()), totals.width())?;
         }
+        context.trace.terms_by_machine_code += if totals.has_machine_code() { live.count as u64 } else { 0 };
         context.trace.terms_added_by_cell += if totals.is_by_cell() { live.count as u64 } else { 0 };
         return Ok(Some((totals, doubtful.into())));
     }

@@ -76,17 +76,17 @@ impl Codes {
     }
 
     /// Writes the codes of some rows, as [`strips::read`] does. Not for those that are computed.
-    pub(super) fn read(&self, strips: &[Strip], out: &mut [f64], cursor: &mut Cursor) {
+    pub(super) fn read(&self, strips: &[Strip], out: &mut [u32], cursor: &mut Cursor) {
         if let Codes::Stored(codes) = self {
-            return codes.read_floats(strips, out, &mut cursor.unpacked);
+            return codes.read_narrow(0, strips, out, &mut cursor.unpacked);
         }
         strips::read(strips, out, |strips, out| match self {
-            Codes::Memory(codes) => convert(codes, strips, out),
+            Codes::Memory(codes) => copy(codes, strips, out),
             Codes::Runs(runs) => repeat(runs, strips, out, &mut cursor.run),
             Codes::Cycle(count) => {
                 for (strip, out) in strips.iter().zip(out.chunks_mut(STRIP_ROWS)) {
                     let codes = (strip.start % count..*count).chain((0..*count).cycle());
-                    out.iter_mut().zip(codes).for_each(|(out, code)| *out = code.into());
+                    out.iter_mut().zip(codes).for_each(|(out, code)| *out = code);
                 }
             }
             Codes::Stored(_) | Codes::Mixed(_) => unreachable!("those are unpacked or computed"),
@@ -95,19 +95,37 @@ impl Codes {
 }
 
 vectorised! {
-    fn convert(codes: &[u32], strips: &[Strip], out: &mut [f64]) {
-        strips::copy(codes, strips, out, |code| f64::from(code as i32));
+    fn copy(codes: &[u32], strips: &[Strip], out: &mut [u32]) {
+        strips::copy(codes, strips, out, |same| same);
     }
 }
 
 vectorised! {
     /// A whole strip of copies is written for each run, and the next run overwrites those that were too many.
-    fn repeat(runs: &Runs, strips: &[Strip], out: &mut [f64], last_run: &mut usize) {
+    fn repeat(runs: &Runs, strips: &[Strip], out: &mut [u32], last_run: &mut usize) {
         let (codes, ends, mut run) = (&runs.codes[..], &runs.ends[..], *last_run);
+        let (start, len) = (strips[0].start, strips.len() * STRIP_ROWS);
+        if (strips[strips.len() - 1].start - start) as usize + STRIP_ROWS == len {
+            run = runs.run_at(start as usize, run);
+            let mut row = 0;
+            for (&code, end) in codes[run..].iter().zip(&ends[run..]) {
+                let end = len.min((end - start) as usize);
+                out[row..row + STRIP_ROWS].fill(code);
+                if end > row + STRIP_ROWS {
+                    out.as_chunks_mut().0[row / STRIP_ROWS + 1..end.div_ceil(STRIP_ROWS)].fill([code; STRIP_ROWS]);
+                }
+                if end == len {
+                    break;
+                }
+                (row, run) = (end, run + 1);
+            }
+            *last_run = run.min(ends.len() - 1);
+            return;
+        }
         for (at, strip) in strips.iter().enumerate() {
             let first = at * STRIP_ROWS;
             if ends[run] > strip.start + STRIP_ROWS as u32 {
-                out.as_chunks_mut().0[at] = [codes[run].into(); STRIP_ROWS];
+                out.as_chunks_mut().0[at] = [codes[run]; STRIP_ROWS];
                 continue;
             }
             if ends[run] <= strip.start {
@@ -115,7 +133,7 @@ vectorised! {
             }
             let mut row = 0;
             loop {
-                out[first + row..][..STRIP_ROWS].fill(codes[run].into());
+                out[first + row..][..STRIP_ROWS].fill(codes[run]);
                 row = (ends[run] - strip.start) as usize;
                 if row > STRIP_ROWS || run + 1 == ends.len() {
                     break;

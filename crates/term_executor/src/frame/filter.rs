@@ -127,7 +127,9 @@ impl Frame {
     /// Applies the filters among the steps, if they drop enough. They stay steps if some row is in doubt, and so does that row.
     fn sieve(&mut self, context: &mut Context) -> Option<()> {
         (self.live_rows() > 0).then_some(())?;
-        let (mut sieve, mut sources) = self.compile(&[], exact::Ties::Doubtful, |kernel| Some(kernel.into_sieve()))?;
+        let engine = context.engine(self.live_rows());
+        let (mut sieve, mut sources) =
+            self.compile(&[], exact::Ties::Doubtful, |kernel| Some(kernel.into_sieve(engine)))?;
         let mut is_sure = true;
         let mut sift = |strips: &[Strip]| {
             let mut passing = vec![];

@@ -18,8 +18,9 @@ pub struct Sources<'a>(Vec<(Column, Source<'a>)>);
 
 enum Source<'a> {
     Codes(&'a Codes, Cursor),
-    Stored(&'a StoredColumn, [Unpacked; 4]),
-    Narrow(&'a [i64]),
+    /// These two have the [base](Outline::base) of their digits, if those are narrow.
+    Stored(&'a StoredColumn, Option<i64>, [Unpacked; 4]),
+    Integers(&'a [i64], Option<i64>),
     Floats(Floats),
 }
 
@@ -79,12 +80,14 @@ impl Frame {
                         .flat_map(|(codes, _)| if let Codes::Mixed(digits) = codes { &digits[..] } else { &[] });
                     let is_key = mixed.chain(slot).any(|digit| digit.value == column.into());
                     let grain = if is_key { codes::grain(stored.values.changes()) } else { Grain::Row };
-                    (Source::Stored(stored, Default::default()), stored.outline()?, grain)
+                    let outline = stored.outline()?;
+                    (Source::Stored(stored, outline.base(), Default::default()), outline, grain)
                 }
                 Some(ByRow::Memory(Vector { data: Data::Narrow { values, min, max }, nulls: None, .. }))
                     if min.unsigned_abs().max(max.unsigned_abs()) <= NARROW_MAX =>
                 {
-                    (Source::Narrow(values), Outline::fixed((*min, *max), column.ty.scale()), Grain::Row)
+                    let outline = Outline::fixed((*min, *max), column.ty.scale());
+                    (Source::Integers(values, outline.base()), outline, Grain::Row)
                 }
                 Some(ByRow::Memory(vector)) => {
                     let floats @ Floats { outline, .. } = Floats::of(vector)?;
@@ -92,8 +95,10 @@ impl Frame {
                 }
             },
         };
+        let is_narrow =
+            matches!(source, Source::Codes(..) | Source::Stored(_, Some(_), _) | Source::Integers(_, Some(_)));
         sources.0.push((column, source));
-        Some(Definition::Read(outline, grain))
+        Some(if is_narrow { Definition::Narrow(outline, grain) } else { Definition::Read(outline) })
     }
 }
 
@@ -101,9 +106,15 @@ impl Sources<'_> {
     /// What feeds a kernel the rows of one tile.
     pub fn feed(&mut self, tile: &[Strip]) -> impl FnMut(Column, Part, &mut [f64]) {
         move |column, part, out| match &mut self.0.iter_mut().find(|own| own.0 == column).expect("it was defined").1 {
-            Source::Codes(codes, cursor) => codes.read(tile, out, cursor),
-            Source::Stored(stored, unpacked) => stored.read_part(part, tile, out, unpacked),
-            Source::Narrow(digits) => strips::read(tile, out, |strips, out| convert(digits, strips, out)),
+            Source::Codes(codes, cursor) => codes.read(tile, exact::narrow_mut(out), cursor),
+            Source::Stored(stored, Some(base), unpacked) if part == Part::Digits => {
+                stored.read_narrow(*base, tile, exact::narrow_mut(out), unpacked)
+            }
+            Source::Stored(stored, _, unpacked) => stored.read_part(part, tile, out, unpacked),
+            Source::Integers(digits, Some(base)) => {
+                strips::read(tile, exact::narrow_mut(out), |strips, out| subtract(digits, *base, strips, out))
+            }
+            Source::Integers(digits, None) => strips::read(tile, out, |strips, out| convert(digits, strips, out)),
             Source::Floats(floats) => {
                 strips::read(tile, out, |strips, out| strips::copy(floats.part(part), strips, out, |same| same));
             }
@@ -123,5 +134,11 @@ impl Sources<'_> {
 vectorised! {
     fn convert(digits: &[i64], strips: &[Strip], out: &mut [f64]) {
         strips::copy(digits, strips, out, |digits| digits as f64);
+    }
+}
+
+vectorised! {
+    fn subtract(digits: &[i64], base: i64, strips: &[Strip], out: &mut [u32]) {
+        strips::copy(digits, strips, out, |digits| digits.wrapping_sub(base) as u32);
     }
 }

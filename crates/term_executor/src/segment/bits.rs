@@ -9,7 +9,7 @@ pub struct Bits<'a> {
     pub min: i64,
     /// Never empty.
     plane: &'a Plane,
-    width: usize,
+    pub width: usize,
 }
 
 impl<'a> Bits<'a> {

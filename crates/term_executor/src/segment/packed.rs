@@ -235,16 +235,12 @@ impl Packed {
         rows.start.min(len)..rows.end.min(len)
     }
 
-    /// Thirty-two neighbours in a block of distances, however wide.
+    /// The low and the high bits of a block of distances.
     #[inline(always)]
-    pub(super) fn wide_strip(&self, index: usize, strip: usize) -> [i64; LANES] {
-        let (block, mut values) = (self.blocks()[index], [0; LANES]);
-        let (low, high) = planes(self.stripes(&block));
-        let (low, high) = (unpack_row(low, strip), unpack_row(high, strip));
-        for (lane, value) in values.iter_mut().enumerate() {
-            *value = block.at(u64::from(low(lane)) | u64::from(high(lane)) << 32);
-        }
-        values
+    pub(super) fn planes(&self, index: usize) -> (Bits<'_>, Bits<'_>) {
+        let block = &self.blocks()[index];
+        let (low, high) = planes(self.stripes(block));
+        (Bits::new(block.min, low), Bits::new(0, high))
     }
 
     /// None unless the block is one plane of distances.

@@ -8,8 +8,8 @@ use super::packed::{BLOCK_ROWS, LANES, Packed, STRIPE_BYTES, word};
 use super::prefetch::CACHE_LINE_BYTES;
 use crate::strips::{self, STRIP_ROWS, Strip};
 
-/// Bits are asked for this far ahead of those that are unpacked, which is a tile or two.
-const BYTES_AHEAD: usize = 2048;
+/// Bits are asked for so many blocks before they are unpacked.
+const BLOCKS_AHEAD: usize = 2;
 /// Strips are scattered if they begin so many rows apart.
 const SCATTERED_ROWS: usize = 4 * STRIP_ROWS;
 
@@ -18,6 +18,8 @@ const SCATTERED_ROWS: usize = 4 * STRIP_ROWS;
 pub struct Unpacked {
     block: Option<usize>,
     values: Vec<i64>,
+    /// Room for the low and the high bits of any other.
+    halves: Vec<u32>,
 }
 
 impl Packed {
@@ -31,79 +33,114 @@ impl Packed {
     }
 
     fn read_integers(&self, strips: &[Strip], out: &mut [i64], unpacked: &mut Unpacked) {
-        #[cfg(target_arch = "x86_64")]
-        if avx512::is_present() {
-            // SAFETY: the machine has the instructions.
-            return unsafe { avx512::unpack_integers(self, strips, out, unpacked) };
+        vectorised! {
+            fn read(packed: &Packed, strips: &[Strip], out: &mut [i64], unpacked: &mut Unpacked) {
+                packed.read_wide(strips, out, unpacked, |same| same);
+            }
         }
-        unpack_integers(self, strips, out, unpacked);
+        read(self, strips, out, unpacked);
     }
 
     /// The same as floats, where there is room for a strip more.
-    pub fn read_floats(&self, strips: &[Strip], out: &mut [f64], unpacked: &mut Unpacked) {
-        #[cfg(target_arch = "x86_64")]
-        if avx512::is_present() {
-            // SAFETY: the machine has the instructions.
-            return unsafe { avx512::unpack_floats(self, strips, out, unpacked) };
+    fn read_floats(&self, strips: &[Strip], out: &mut [f64], unpacked: &mut Unpacked) {
+        vectorised! {
+            fn read(packed: &Packed, strips: &[Strip], out: &mut [f64], unpacked: &mut Unpacked) {
+                packed.read_wide(strips, out, unpacked, |value| value as f64);
+            }
         }
-        unpack_floats(self, strips, out, unpacked);
+        read(self, strips, out, unpacked);
     }
 
-    /// `write` unpacks the chosen rows of one strip of a block, whose distances are no more than the number given.
+    /// Likewise their distances from a base, which must fit 32 bits.
+    pub fn read_narrow(&self, base: i64, strips: &[Strip], mut out: &mut [u32], unpacked: &mut Unpacked) {
+        for (index, strips) in self.by_block(strips) {
+            let block = &self.blocks()[index];
+            let written = match block.ascends() {
+                true => self.read_ascending(index, strips, out, unpacked, |value| value.wrapping_sub(base) as u32),
+                false => {
+                    let range = (block.min.wrapping_sub(base) as u32, block.max.abs_diff(block.min) as u32);
+                    unpack(self.planes(index).0, range, strips, out)
+                }
+            };
+            out = &mut out[written..];
+        }
+    }
+
     #[inline(always)]
-    fn unpack<T>(
+    fn read_wide<T>(&self, strips: &[Strip], mut out: &mut [T], unpacked: &mut Unpacked, convert: impl Fn(i64) -> T) {
+        for (index, strips) in self.by_block(strips) {
+            let block = &self.blocks()[index];
+            if block.ascends() {
+                let written = self.read_ascending(index, strips, out, unpacked, &convert);
+                out = &mut out[written..];
+                continue;
+            }
+            let ((low, high), min, span) = (self.planes(index), block.min, block.max.abs_diff(block.min));
+            let value = |distance: u64| convert(min.wrapping_add_unsigned(distance.min(span)));
+            let room = (strips.len() + 1) * STRIP_ROWS;
+            unpacked.halves.resize(unpacked.halves.len().max(2 * room), 0);
+            let (lows, highs) = unpacked.halves.split_at_mut(room);
+            let own = out.split_off_mut(..unpack(low, (0, u32::MAX), strips, lows)).expect("there is room");
+            if high.width == 0 {
+                for (out, low) in own.iter_mut().zip(lows) {
+                    *out = value((*low).into());
+                }
+            } else {
+                unpack(high, (0, u32::MAX), strips, highs);
+                for ((out, low), high) in own.iter_mut().zip(lows).zip(highs) {
+                    *out = value(u64::from(*low) | u64::from(*high) << 32);
+                }
+            }
+        }
+    }
+
+    /// Tells how many rows it has written.
+    #[inline(always)]
+    fn read_ascending<T>(
         &self,
-        mut strips: &[Strip],
-        (mut out, unpacked): (&mut [T], &mut Unpacked),
+        index: usize,
+        strips: &[Strip],
+        out: &mut [T],
+        unpacked: &mut Unpacked,
         convert: impl Fn(i64) -> T,
-        write: impl Fn(Bits, u32, Strip, &mut [T; LANES]),
-    ) {
+    ) -> usize {
+        if unpacked.block.replace(index) != Some(index) {
+            self.read_block(index, &mut unpacked.values);
+        }
+        let mut written = 0;
+        for strip in strips {
+            let values = *unpacked.values[strip.start as usize % BLOCK_ROWS..].first_chunk().expect("it is padded");
+            write_chosen(&mut out[written..], values, strip.mask, &convert);
+            written += strip.count();
+        }
+        written
+    }
+
+    /// The strips of each block that has some.
+    #[inline(always)]
+    fn by_block<'a>(&self, mut strips: &'a [Strip]) -> impl Iterator<Item = (usize, &'a [Strip])> + use<'a> {
         // Each of some scattered strips is a cache miss, and those can all be on their way at once.
         if let [first, .., last] = strips
             && (last.start - first.start) as usize > strips.len() * SCATTERED_ROWS
         {
             for strip in strips.iter().take(TILE_ROWS) {
-                let Some(bits) = self.bits(strip.start as usize / BLOCK_ROWS) else { continue };
-                let (low, high, _) = bits.stripes_of(strip.start as usize % BLOCK_ROWS / LANES);
-                [low, high]
-                    .iter()
-                    .for_each(|stripe| lanes::prefetch(*stripe, 4 * strip.mask.trailing_zeros() as usize));
+                let (low, high, _) = stripes_of(self.planes(strip.start as usize / BLOCK_ROWS).0, *strip);
+                [low, high].iter().for_each(|own| lanes::prefetch(*own, 4 * strip.mask.trailing_zeros() as usize));
             }
         }
-        while let Some(index) = strips.first().map(|strip| strip.start as usize / BLOCK_ROWS) {
-            let (block, bits) = (&self.blocks()[index], self.bits(index));
-            let span = u32::try_from(block.max.abs_diff(block.min)).unwrap_or(u32::MAX);
-            if block.ascends() && unpacked.block.replace(index) != Some(index) {
-                self.read_block(index, &mut unpacked.values);
-            }
-            let end = ((index + 1) * BLOCK_ROWS) as u32;
-            let is_all = strips[strips.len() - 1].start < end;
-            let (own, later) =
-                strips.split_at(if is_all { strips.len() } else { strips.partition_point(|own| own.start < end) });
-            let room = "there is room for a strip more";
-            if let Some(bits) = bits {
-                for &strip in own {
-                    write(bits, span, strip, out.first_chunk_mut().expect(room));
-                    out = &mut out[strip.mask.count_ones() as usize..];
-                }
-            } else {
-                for strip in own {
-                    let row = strip.start as usize % BLOCK_ROWS;
-                    let values = match block.ascends() {
-                        true => *unpacked.values[row..].first_chunk().expect("it is padded"),
-                        false => self.wide_strip(index, row / LANES),
-                    };
-                    write_chosen(out.first_chunk_mut().expect(room), values, strip.mask, &convert);
-                    out = &mut out[strip.mask.count_ones() as usize..];
-                }
-            }
-            strips = later;
-        }
+        std::iter::from_fn(move || {
+            let index = strips.first()?.start as usize / BLOCK_ROWS;
+            let is_own = |strip: &Strip| strip.start as usize / BLOCK_ROWS == index;
+            let is_all = strips.last().is_some_and(is_own);
+            let count = if is_all { strips.len() } else { strips.iter().take_while(|strip| is_own(strip)).count() };
+            Some((index, strips.split_off(..count)?))
+        })
     }
 }
 
 #[inline(always)]
-fn write_chosen<T: Copy, U>(out: &mut [U; LANES], values: [T; LANES], mut mask: u32, convert: impl Fn(T) -> U) {
+fn write_chosen<T: Copy, U>(out: &mut [U], values: [T; LANES], mut mask: u32, convert: impl Fn(T) -> U) {
+    let out: &mut [U; LANES] = out.first_chunk_mut().expect("there is room for a strip more");
     if mask == u32::MAX {
         return (0..LANES).for_each(|lane| out[lane] = convert(values[lane]));
     }
@@ -113,102 +150,92 @@ fn write_chosen<T: Copy, U>(out: &mut [U; LANES], values: [T; LANES], mut mask: 
     }
 }
 
-/// As [`Bits::stripes_of`], and asks for later ones.
 #[inline(always)]
 fn stripes_of(bits: Bits<'_>, strip: Strip) -> (&[u8; STRIPE_BYTES], &[u8; STRIPE_BYTES], u32) {
-    let (low, high, shift) = bits.stripes_of(strip.start as usize % BLOCK_ROWS / LANES);
-    let ahead = BYTES_AHEAD * usize::from(!strip.mask.is_power_of_two());
-    lanes::prefetch(low, ahead);
-    lanes::prefetch(low, ahead + CACHE_LINE_BYTES);
-    (low, high, shift)
+    bits.stripes_of(strip.start as usize % BLOCK_ROWS / LANES)
 }
 
+/// Asks for about the same stripe of a later block.
 #[inline(always)]
-fn distances(bits: Bits, span: u32, strip: Strip) -> [u32; LANES] {
-    let ((low, high, shift), mut distances) = (stripes_of(bits, strip), [0; LANES]);
-    for (lane, distance) in distances.iter_mut().enumerate() {
-        *distance = span.min((word(low, lane) >> shift | word(high, lane) << 1 << (31 - shift)) & bits.mask());
+fn prefetch_after(stripe: &[u8; STRIPE_BYTES], bits: Bits) {
+    let ahead = BLOCKS_AHEAD * bits.width * STRIPE_BYTES;
+    lanes::prefetch(stripe, ahead);
+    lanes::prefetch(stripe, ahead + CACHE_LINE_BYTES);
+}
+
+/// Writes the chosen rows of a plane, each brought down to `span` and added to `least`. Tells how many they are.
+#[inline]
+fn unpack(bits: Bits, (least, span): (u32, u32), strips: &[Strip], out: &mut [u32]) -> usize {
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("popcnt") {
+        // SAFETY: the machine has the instructions.
+        return unsafe { unpack_in_registers(bits, least, span, strips, out) };
     }
-    distances
+    unpack_portably(bits, least, span, strips, out)
 }
 
 vectorised! {
-    fn unpack_integers(packed: &Packed, strips: &[Strip], out: &mut [i64], unpacked: &mut Unpacked) {
-        packed.unpack(strips, (out, unpacked), |same| same, |bits, span, strip, out| {
-            write_chosen(out, distances(bits, span, strip), strip.mask, |distance| bits.min + i64::from(distance));
-        });
+    fn unpack_portably(bits: Bits<'_>, least: u32, span: u32, strips: &[Strip], out: &mut [u32]) -> usize {
+        let mut written = 0;
+        for &strip in strips {
+            let ((low, high, shift), mut distances) = (stripes_of(bits, strip), [0; LANES]);
+            prefetch_after(low, bits);
+            for (lane, distance) in distances.iter_mut().enumerate() {
+                *distance = span.min((word(low, lane) >> shift | word(high, lane) << 1 << (31 - shift)) & bits.mask());
+            }
+            write_chosen(&mut out[written..], distances, strip.mask, |distance| least.wrapping_add(distance));
+            written += strip.mask.count_ones() as usize;
+        }
+        written
     }
 }
 
-vectorised! {
-    fn unpack_floats(packed: &Packed, strips: &[Strip], out: &mut [f64], unpacked: &mut Unpacked) {
-        packed.unpack(strips, (out, unpacked), |value| value as f64, |bits, span, strip, out| {
-            write_chosen(out, distances(bits, span, strip), strip.mask, |distance| bits.min as f64 + f64::from(distance));
-        });
-    }
-}
-
-/// The same in registers, with the instruction that picks out the chosen rows.
+/// With the instruction that picks out the chosen rows.
 #[cfg(target_arch = "x86_64")]
-mod avx512 {
+#[target_feature(enable = "avx512f,popcnt")]
+fn unpack_in_registers(bits: Bits, least: u32, span: u32, strips: &[Strip], out: &mut [u32]) -> usize {
     use std::arch::x86_64::*;
-
-    use super::{Bits, LANES, Packed, Strip, Unpacked, stripes_of};
-
-    pub fn is_present() -> bool {
-        is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("popcnt")
+    let all = |value: u32| _mm512_set1_epi32(value as i32);
+    // SAFETY: 64 bytes are a vector.
+    let load = |stripe: &[u8; STRIPE_BYTES], half: usize| unsafe {
+        _mm512_loadu_si512(stripe[64 * half..][..64].as_ptr().cast())
+    };
+    // SAFETY: so are sixteen values.
+    let store = |out: &mut [u32], values| unsafe { _mm512_storeu_si512(out[..16].as_mut_ptr().cast(), values) };
+    let (mask, least, span) = (all(bits.mask()), all(least), all(span));
+    let values = |low, high, shift| {
+        let both =
+            _mm512_or_si512(_mm512_srlv_epi32(low, shift), _mm512_sllv_epi32(high, _mm512_sub_epi32(all(32), shift)));
+        _mm512_add_epi32(_mm512_min_epu32(_mm512_and_si512(both, mask), span), least)
+    };
+    if let Some(strips) = strips.first_chunk::<{ BLOCK_ROWS / LANES }>()
+        && strips.iter().fold(u32::MAX, |all, strip| all & strip.mask) == u32::MAX
+    {
+        let mut shift = all(0);
+        for (row, out) in out[..BLOCK_ROWS].as_chunks_mut::<LANES>().0.iter_mut().enumerate() {
+            let (low, high, _) = bits.stripes_of(row);
+            prefetch_after(low, bits);
+            store(out, values(load(low, 0), load(high, 0), shift));
+            store(&mut out[16..], values(load(low, 1), load(high, 1), shift));
+            shift = _mm512_and_si512(_mm512_add_epi32(shift, all(bits.width as u32)), all(31));
+        }
+        return BLOCK_ROWS;
     }
-
-    #[target_feature(enable = "avx512f,popcnt")]
-    pub fn unpack_integers(packed: &Packed, strips: &[Strip], out: &mut [i64], unpacked: &mut Unpacked) {
-        let widen = |least, eight| _mm512_add_epi64(_mm512_set1_epi64(least), _mm512_cvtepu32_epi64(eight));
-        packed.unpack(
-            strips,
-            (out, unpacked),
-            |same| same,
-            |bits, span, strip, out| write(bits, span, strip, out, widen),
-        );
-    }
-
-    #[target_feature(enable = "avx512f,popcnt")]
-    pub fn unpack_floats(packed: &Packed, strips: &[Strip], out: &mut [f64], unpacked: &mut Unpacked) {
-        let widen = |least: i64, eight| {
-            _mm512_castpd_si512(_mm512_add_pd(_mm512_set1_pd(least as f64), _mm512_cvtepu32_pd(eight)))
-        };
-        packed.unpack(
-            strips,
-            (out, unpacked),
-            |value| value as f64,
-            |bits, span, strip, out| write(bits, span, strip, out, widen),
-        );
-    }
-
-    #[inline]
-    #[target_feature(enable = "avx512f,popcnt")]
-    fn write<T>(bits: Bits, span: u32, strip: Strip, out: &mut [T; LANES], widen: impl Fn(i64, __m256i) -> __m512i) {
-        const { assert!(size_of::<T>() == size_of::<u64>()) };
-        let ((low, high, shift), all) = (stripes_of(bits, strip), |value: u32| _mm512_set1_epi32(value as i32));
-        for (half, first) in [0, (strip.mask as u16).count_ones() as usize].into_iter().enumerate() {
+    let mut written = 0;
+    for &strip in strips {
+        let (low, high, shift) = stripes_of(bits, strip);
+        if !strip.mask.is_power_of_two() {
+            prefetch_after(low, bits);
+        }
+        for (half, chosen) in [strip.mask as u16, (strip.mask >> 16) as u16].into_iter().enumerate() {
             // A half with no chosen row is not worth a cache miss.
-            let read = half ^ usize::from((strip.mask >> (16 * half)) as u16 == 0);
-            // SAFETY: a stripe is two vectors.
-            let load = |stripe: &[u8; 128]| unsafe { _mm512_loadu_si512(stripe.as_ptr().cast::<__m512i>().add(read)) };
-            let both = _mm512_or_si512(
-                _mm512_srlv_epi32(load(low), all(shift)),
-                _mm512_sllv_epi32(load(high), all(32 - shift)),
-            );
-            let mut distances = _mm512_min_epu32(_mm512_and_si512(both, all(bits.mask())), all(span));
-            if strip.mask != u32::MAX {
-                distances = _mm512_mask_compress_epi32(distances, (strip.mask >> (16 * half)) as u16, distances);
-            }
-            // SAFETY: sixteen values from one of the first seventeen lie within the thirty-two.
-            unsafe {
-                let out = out.as_mut_ptr().add(first).cast::<__m512i>();
-                _mm512_storeu_si512(out, widen(bits.min, _mm512_castsi512_si256(distances)));
-                _mm512_storeu_si512(out.add(1), widen(bits.min, _mm512_extracti64x4_epi64::<1>(distances)));
-            }
+            let half = half ^ usize::from(chosen == 0);
+            let values = values(load(low, half), load(high, half), all(shift));
+            store(&mut out[written..written + 16], _mm512_mask_compress_epi32(values, chosen, values));
+            written += chosen.count_ones() as usize;
         }
     }
+    written
 }
 
 impl StoredColumn {
@@ -237,6 +264,22 @@ impl StoredColumn {
             (outline.scale, outline.places) = (*scale, wide(places.range()));
         }
         Some(outline)
+    }
+
+    /// Writes the digits of a tile's rows for a kernel, as [`exact::Definition::Narrow`] has them.
+    pub fn read_narrow(
+        &self,
+        base: i64,
+        tile: &[Strip],
+        out: &mut [u32],
+        [values, spare, valid, _]: &mut [Unpacked; 4],
+    ) {
+        self.values.read_narrow(base, tile, out, values);
+        if let Some(packed) = &self.valid {
+            spare.halves.resize(TILE_ROWS + SLACK_ROWS, 0);
+            packed.read_narrow(0, tile, &mut spare.halves, valid);
+            mark_nulls(out, &spare.halves);
+        }
     }
 
     /// Writes a part of a tile's rows for a kernel.
@@ -276,6 +319,14 @@ vectorised! {
     }
 }
 
+vectorised! {
+    fn mark_nulls(distances: &mut [u32], valid: &[u32]) {
+        for (distance, valid) in distances.iter_mut().zip(valid) {
+            *distance = if *valid == 0 { u32::MAX } else { *distance };
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use rand::prelude::*;
@@ -297,13 +348,18 @@ mod tests {
             packer.extend(&values);
             let rows = Vec::from_iter((0..values.len()).filter(|_| rng.random_bool(share)));
             let (packed, strips) = (packer.finish(), RowSet::of_ranges(rows.iter().map(|row| *row..row + 1)).strips);
-            let (mut integers, mut floats) = ([packed.read_strips(&strips), vec![0; 2600]], [[0.0; 2600]; 2]);
-            unpack_integers(&packed, &strips, &mut integers[1], &mut Unpacked::default());
-            packed.read_floats(&strips, &mut floats[0], &mut Unpacked::default());
-            unpack_floats(&packed, &strips, &mut floats[1], &mut Unpacked::default());
+            let (integers, mut floats, mut narrow) = (packed.read_strips(&strips), [0.0; 2600], [0; 2600]);
+            packed.read_floats(&strips, &mut floats, &mut Unpacked::default());
+            packed.read_narrow(-77, &strips, &mut narrow, &mut Unpacked::default());
             for (place, row) in rows.into_iter().enumerate() {
-                assert_eq!([integers[0][place], integers[1][place]], [values[row]; 2]);
-                assert_eq!([floats[0][place], floats[1][place]], [values[row] as f64; 2]);
+                assert_eq!((integers[place], floats[place]), (values[row], values[row] as f64));
+                assert!(width > 32 || i64::from(narrow[place]) - 77 == values[row]);
+            }
+            for (index, strips) in packed.by_block(&strips) {
+                let (bits, mut twin) = (packed.planes(index).0, [0; 2600]);
+                let count = unpack_portably(bits, 5, 1 << 20, strips, &mut twin);
+                assert_eq!(unpack(bits, (5, 1 << 20), strips, &mut narrow), count);
+                assert_eq!(narrow[..count], twin[..count]);
             }
         }
     }

@@ -1,0 +1,208 @@
+//! From nodes to instructions: each value gets its registers.
+//!
+//! A turn of the loop takes several vectors, the *ways*, whose instructions alternate so that none waits for the one
+//! before. When registers run out, the value that is needed last moves to the pool.
+
+use super::Pool;
+use super::encode::*;
+use crate::fused::grain::{RANKED_VECTORS, SLACK_ROWS};
+use crate::fused::program::Tile;
+
+const WAYS: u8 = 2;
+/// The first registers hold a node's constant arguments. Each *seat* after them has a register for each way.
+const ARGS_MAX: usize = 4;
+const SEATS: usize = (32 - ARGS_MAX) / WAYS as usize;
+/// Free in any node with fewer arguments.
+const SPARE: u8 = ARGS_MAX as u8 - 1;
+const VECTOR_BYTES: u32 = 64;
+
+/// A node's place among all.
+pub type Id = u16;
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Node {
+    pub kind: Kind,
+    pub args: [Option<Id>; ARGS_MAX],
+}
+
+/// What a node makes of its arguments a, b, c and d. A number is a tile's, unless it is said to be in the pool.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Kind {
+    Constant(u64),
+    Load(u32),
+    /// Of 32 bits each, as floats.
+    LoadNarrow(u32),
+    LoadRanks(u32),
+    /// By the ranks a, which come from that tile.
+    Spread {
+        values: u32,
+        ranks: u32,
+    },
+    Unary(Opcode),
+    Binary(Opcode),
+    /// c where a and b pass this test, and otherwise d.
+    Select(Opcode),
+    /// At the places a, sixteen values that lie here in the pool.
+    Permute(u32),
+    /// Likewise a table whose address lies there.
+    Gather(u32),
+    Store(u32),
+    /// Stores a, combined with the vector that was stored before it.
+    StoreRunning(u32, Opcode),
+    /// Stores whether a and b pass this test.
+    StoreBits(u32, Opcode),
+}
+
+struct Assembler<'a> {
+    nodes: &'a [Node],
+    code: Code,
+    pool: &'a mut Pool,
+    seats: [Option<Id>; SEATS],
+    /// By node: the last that reads it, and where it lies in the pool.
+    last_readers: Vec<Option<usize>>,
+    pooled: Vec<Option<u32>>,
+}
+
+pub fn assemble(nodes: &[Node], pool: &mut Pool) -> Vec<u8> {
+    const { assert!(SLACK_ROWS.is_multiple_of(8 * WAYS as usize)) };
+    let mut last_readers = vec![None; nodes.len()];
+    for (id, node) in nodes.iter().enumerate().rev() {
+        let stores = matches!(node.kind, Kind::Store(_) | Kind::StoreRunning(..) | Kind::StoreBits(..));
+        if stores || last_readers[id].is_some() {
+            let read = node.args.into_iter().flatten().map(usize::from);
+            read.chain([id]).for_each(|arg| _ = last_readers[arg].get_or_insert(id));
+        }
+    }
+    let pooled = vec![None; nodes.len()];
+    let mut assembler = Assembler { nodes, code: Code::new(), pool, seats: [None; _], last_readers, pooled };
+    (0..nodes.len()).for_each(|id| assembler.node(id));
+    assembler.code.finish(WAYS)
+}
+
+fn register(seat: usize, way: u8) -> u8 {
+    ARGS_MAX as u8 + seat as u8 * WAYS + way
+}
+
+fn in_pool(offset: u32) -> Address {
+    Address { base: Register::Pool, index: Register::None, scale: 1, offset }
+}
+
+/// In a tile that has so many bytes for each unit of the index, some units further on.
+fn in_tile(tile: u32, index: Register, scale: u8, units: u32) -> Address {
+    Address { base: Register::Tiles, index, scale, offset: tile * size_of::<Tile>() as u32 + units * u32::from(scale) }
+}
+
+impl Assembler<'_> {
+    fn node(&mut self, id: usize) {
+        let Node { kind, args } = self.nodes[id];
+        let Some(last_reader) = self.last_readers[id].filter(|_| !matches!(kind, Kind::Constant(_))) else { return };
+        let seats: [_; ARGS_MAX] = std::array::from_fn(|at| self.fetch(args[at]?, at as u8, id));
+        // These write their result before they have read their argument.
+        if !matches!(kind, Kind::Permute(_)) {
+            self.release(id);
+        }
+        let has_result = last_reader > id || matches!(kind, Kind::StoreRunning(..));
+        let own = if has_result { self.take_seat(id as Id, id) } else { 0 };
+        for way in 0..WAYS {
+            let args = std::array::from_fn(|at| seats[at].map_or(at as u8, |seat| register(seat, way)));
+            self.instructions(kind, way, register(own, way), args);
+        }
+        self.release(id);
+    }
+
+    /// Brings an argument into its seat, or a constant into this register.
+    fn fetch(&mut self, arg: Id, for_constant: u8, reader: usize) -> Option<usize> {
+        let id = usize::from(arg);
+        if let Kind::Constant(bits) = self.nodes[id].kind {
+            let offset = *self.pooled[id].get_or_insert_with(|| self.pool.add(&[bits]));
+            self.code.emit(VBROADCASTSD, for_constant, 0, in_pool(offset));
+            return None;
+        }
+        self.seats.iter().position(|own| *own == Some(arg)).or_else(|| {
+            let seat = self.take_seat(arg, reader);
+            self.transfer(VMOVUPD_LOAD, seat, self.pooled[id].expect("it was moved there"));
+            Some(seat)
+        })
+    }
+
+    fn take_seat(&mut self, id: Id, now: usize) -> usize {
+        let wait = |own: Option<Id>| self.nodes[now..].iter().position(|node| node.args.contains(&own));
+        let free = self.seats.iter().position(Option::is_none);
+        let seat = free.or_else(|| (0..SEATS).max_by_key(|seat| wait(self.seats[*seat]))).expect("there are seats");
+        if let Some(former) = self.seats[seat].replace(id).map(usize::from)
+            && self.pooled[former].is_none()
+        {
+            let offset = self.pool.add(&[0; 8 * WAYS as usize]);
+            self.pooled[former] = Some(offset);
+            self.transfer(VMOVUPD_STORE, seat, offset);
+        }
+        seat
+    }
+
+    fn transfer(&mut self, opcode: Opcode, seat: usize, offset: u32) {
+        for way in 0..WAYS {
+            self.code.emit(opcode, register(seat, way), 0, in_pool(offset + u32::from(way) * VECTOR_BYTES));
+        }
+    }
+
+    /// Frees the seats of the values that no later node reads.
+    fn release(&mut self, now: usize) {
+        for seat in &mut self.seats {
+            seat.take_if(|id| self.last_readers[usize::from(*id)] == Some(now));
+        }
+    }
+
+    fn instructions(&mut self, kind: Kind, way: u8, out: u8, [a, b, c, d]: [u8; ARGS_MAX]) {
+        use Register::{Row, Scratch, Table, Vector};
+        let (code, mask, vector) = (&mut self.code, 1 + way, u32::from(way));
+        match kind {
+            Kind::Constant(_) => unreachable!("its readers load it"),
+            Kind::Load(tile) => code.emit(VMOVUPD_LOAD, out, 0, in_tile(tile, Row, 8, 8 * vector)),
+            Kind::LoadNarrow(tile) => code.emit(VCVTUDQ2PD, out, 0, in_tile(tile, Row, 4, 8 * vector)),
+            Kind::LoadRanks(tile) => code.emit(VPMOVZXBQ, out, 0, in_tile(tile, Vector, 8, vector)),
+            Kind::Spread { values, ranks } => {
+                code.load_word(Scratch, in_tile(ranks, Vector, 8, RANKED_VECTORS as u32 + vector));
+                code.emit(VPERMPD, out, a, in_tile(values, Scratch, 8, 0));
+            }
+            Kind::Unary(opcode) => code.emit(opcode, out, 0, a),
+            Kind::Binary(opcode) => code.emit(opcode, out, a, b),
+            Kind::Select(test) => {
+                code.emit(test, mask, a, b);
+                code.masked(VBLENDMPD, mask, out, d, c.into());
+            }
+            Kind::Permute(offset) => {
+                code.emit(VMOVUPD_LOAD, out, 0, in_pool(offset));
+                code.emit(VPERMT2PD, out, a, in_pool(offset + VECTOR_BYTES));
+            }
+            // Plain loads are quicker than the instruction that gathers.
+            Kind::Gather(offset) => {
+                let (places, value) =
+                    (self.pool.add(&[0]), Address { base: Table, index: Scratch, scale: 8, offset: 0 });
+                code.emit(VMOVUPD_STORE, a, 0, in_pool(places));
+                code.load_word(Table, in_pool(offset));
+                for pair in 0..4 {
+                    let both = if pair == 0 { out } else { SPARE };
+                    code.load_word(Scratch, in_pool(places + 16 * pair));
+                    code.emit(VMOVSD, both, 0, value);
+                    code.load_word(Scratch, in_pool(places + 16 * pair + 8));
+                    code.emit(VMOVHPD, both, both, value);
+                    if pair > 0 {
+                        code.emit(VINSERTF64X2.with(pair as u8), out, out, both);
+                    }
+                }
+            }
+            Kind::Store(tile) => code.emit(VMOVUPD_STORE, a, 0, in_tile(tile, Row, 8, 8 * vector)),
+            Kind::StoreRunning(tile, opcode) => {
+                match way {
+                    0 => code.emit(opcode, out, a, in_tile(tile, Row, 8, 0)),
+                    _ => code.emit(opcode, out, a, out - 1),
+                }
+                code.emit(VMOVUPD_STORE, out, 0, in_tile(tile, Row, 8, 8 * vector + 8));
+            }
+            Kind::StoreBits(tile, test) => {
+                code.emit(test, mask, a, b);
+                code.store_mask(mask, in_tile(tile, Vector, 1, vector));
+            }
+        }
+    }
+}

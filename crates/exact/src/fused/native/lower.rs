@@ -1,0 +1,309 @@
+//! From steps to nodes. Each operation is written out as [`Operation::apply`] has it.
+
+use std::collections::HashMap;
+
+use arrow::buffer::ScalarBuffer;
+
+use super::assemble::{Id, Kind, Node, assemble};
+use super::encode::*;
+use super::{Loop, Pool, executable};
+use crate::Rounding;
+use crate::fused::operation::Operation;
+
+/// Two vectors of a table are looked up in by one instruction. Up to so many values, that beats loading each.
+const PERMUTED: usize = 16;
+const PERMUTED_MAX: usize = 64;
+const SIGN: u64 = 1 << 63;
+
+/// A test, and its two operands.
+type Condition = (Opcode, Id, Id);
+
+/// A loop in the making.
+#[derive(Default)]
+pub(in crate::fused) struct Lowering {
+    nodes: Vec<Node>,
+    ids: HashMap<Node, Id, foldhash::fast::RandomState>,
+    pool: Pool,
+    tiles: usize,
+    tables: Vec<ScalarBuffer<f64>>,
+}
+
+/// Whether a loop can do it.
+pub(in crate::fused) fn knows(operation: Operation) -> bool {
+    use Operation::*;
+    !matches!(operation, Load(..) | Firsts | Ranks(_) | Reduce { .. } | Member(_) | WordQuotient | Leading { .. })
+        && !operation.is_fixed()
+}
+
+impl Lowering {
+    pub fn finish(mut self) -> Option<Loop> {
+        Id::try_from(self.nodes.len()).ok()?;
+        let code = executable(assemble(&self.nodes, &mut self.pool))?;
+        Some(Loop { code, pool: self.pool, tiles: self.tiles, _tables: self.tables })
+    }
+
+    pub fn bits(&mut self, bits: u64) -> Id {
+        self.node(Kind::Constant(bits), &[])
+    }
+
+    pub fn load(&mut self, tile: usize) -> Id {
+        let tile = self.tile(tile);
+        self.node(Kind::Load(tile), &[])
+    }
+
+    /// A step, whose arguments are these nodes. Those that are made elsewhere lie in `tiles`, and so does its result if
+    /// it has a tile of its `own`.
+    pub fn step(
+        &mut self,
+        operation: Operation,
+        args @ [a, ..]: [Id; 3],
+        (tiles, own): ([usize; 3], Option<usize>),
+        tables: &[ScalarBuffer<f64>],
+    ) -> Id {
+        let (tiles, own) = (tiles.map(|tile| self.tile(tile)), own.map(|tile| self.tile(tile)));
+        let value = match (operation, own) {
+            (Operation::Running { is_sum }, Some(own)) => {
+                return self.node(Kind::StoreRunning(own, if is_sum { VPADDQ } else { VPMAXUQ }), &[a]);
+            }
+            (Operation::Bits, Some(own)) => {
+                let (test, a, b) = self.is_true(a);
+                return self.node(Kind::StoreBits(own, test), &[a, b]);
+            }
+            (Operation::Widen { base, nullable }, _) => {
+                let (distance, null) = (self.node(Kind::LoadNarrow(tiles[0]), &[]), self.float(u32::MAX.into()));
+                let value = self.plus(distance, base);
+                if nullable { self.null_where((EQUAL, distance, null), value) } else { value }
+            }
+            (Operation::Spread, _) => {
+                let ranks = self.node(Kind::LoadRanks(tiles[1]), &[]);
+                self.node(Kind::Spread { values: tiles[0], ranks: tiles[1] }, &[ranks])
+            }
+            (Operation::LookUp(table), _) => self.look_up(&tables[table], a),
+            _ => self.compute(operation, args),
+        };
+        own.into_iter().for_each(|own| _ = self.node(Kind::Store(own), &[value]));
+        value
+    }
+
+    fn compute(&mut self, operation: Operation, [a, b, c]: [Id; 3]) -> Id {
+        use Operation::*;
+        let zero = self.float(0.0);
+        match operation {
+            Within(..) | AwayFromZero { .. } => a,
+            IsWithin(min, max) => {
+                let (min, max) = (self.float(min), self.float(max));
+                let is_low_enough = self.untruth((LESS, max, a));
+                self.select((LESS, a, min), zero, is_low_enough)
+            }
+            IsAwayFromZero { tolerance } => self.is_beyond(a, tolerance),
+            IsAwayFromTie { factor, is_half, tolerance } => {
+                let value = self.times(a, factor);
+                let whole = self.unary(ROUND_TO_EVEN, value);
+                let rest = self.binary(VSUBPD, value, whole);
+                let (size, limit) = (self.abs(rest), self.float(0.5 - tolerance));
+                if is_half { self.untruth((AT_MOST, limit, size)) } else { self.is_beyond(rest, tolerance) }
+            }
+            Filter => {
+                let condition = self.is_true(a);
+                self.truth(condition)
+            }
+            Word => self.unary(VCVTPD2QQ, a),
+            Place(last) => {
+                let (raised, last) = (self.binary(VMAXPD, a, zero), self.float(last));
+                let place = self.binary(VMINPD, raised, last);
+                self.unary(VCVTPD2QQ, place)
+            }
+            WordSum { shift: 0 } => self.binary(VPADDQ, a, b),
+            WordSum { shift } => {
+                let shift = self.bits(shift.into());
+                let shifted = self.binary(VPSLLVQ, b, shift);
+                self.binary(VPADDQ, a, shifted)
+            }
+            WordProduct => self.binary(VPMULLQ, a, b),
+            Float => self.unary(VCVTQQ2PD, a),
+            Affine { factor: -1.0, addend: 1.0 } if let Some(condition) = self.condition(a) => self.untruth(condition),
+            Affine { factor, addend } => {
+                let product = self.times(a, factor);
+                self.plus(product, addend)
+            }
+            Sum { factors } => {
+                let (a, b) = (self.times(a, factors[0]), self.times(b, factors[1].abs()));
+                self.binary(if factors[1] < 0.0 { VSUBPD } else { VADDPD }, a, b)
+            }
+            Multiply => self.binary(VMULPD, a, b),
+            Divide => self.binary(VDIVPD, a, b),
+            Abs => self.abs(a),
+            Extreme { greatest, nullable } => {
+                let extreme = self.binary(if greatest { VMAXPD } else { VMINPD }, a, b);
+                if nullable { self.select((UNORDERED, b, b), a, extreme) } else { extreme }
+            }
+            Floor { factor, nudge, inverse, symmetric } => {
+                let value = self.times(a, factor);
+                let nudged = if symmetric { self.outwards(value, nudge) } else { self.plus(value, nudge) };
+                let quotient = self.times(nudged, inverse);
+                self.unary(if symmetric { ROUND_TO_ZERO } else { ROUND_DOWN }, quotient)
+            }
+            Round { factor, rounding, tolerance } => {
+                let value = self.times(a, factor);
+                let (opcode, value) = match rounding {
+                    Rounding::Nearest if tolerance == 0.0 => (ROUND_TO_ZERO, self.outwards(value, 0.5_f64.next_down())),
+                    Rounding::Nearest => (ROUND_TO_EVEN, value),
+                    Rounding::Truncate => (ROUND_TO_ZERO, value),
+                    Rounding::Floor => (ROUND_DOWN, value),
+                    Rounding::Ceil => (ROUND_UP, value),
+                };
+                self.unary(opcode, value)
+            }
+            Settled { tolerance } => {
+                let (size, tolerance, exact) = (self.abs(a), self.float(tolerance), self.unary(VCVTQQ2PD, b));
+                self.select((AT_MOST, size, tolerance), exact, a)
+            }
+            Beside(rounding) => self.beside(rounding, a, b),
+            Less { nullable } | Equal { nullable } => {
+                let holds = self.truth((if matches!(operation, Less { .. }) { LESS } else { EQUAL }, a, b));
+                if nullable { self.null_where((UNORDERED, a, b), holds) } else { holds }
+            }
+            And => {
+                let both = self.binary(VMULPD, a, b);
+                [a, b].into_iter().fold(both, |rest, own| self.select((EQUAL, own, zero), zero, rest))
+            }
+            IsNull => self.truth((UNORDERED, a, a)),
+            Coalesce => self.select((UNORDERED, a, a), b, a),
+            Choose => {
+                let condition = self.is_true(a);
+                self.select(condition, b, c)
+            }
+            _ => unreachable!("{operation:?} needs more than its arguments"),
+        }
+    }
+
+    fn beside(&mut self, rounding: Rounding, a: Id, b: Id) -> Id {
+        let zero = self.float(0.0);
+        let is_above = self.truth((LESS, zero, b));
+        let (opcode, step) = match rounding {
+            Rounding::Nearest => {
+                let is_outwards = self.truth((AT_MOST, zero, a));
+                (VADDPD, self.select((EQUAL, b, zero), is_outwards, is_above))
+            }
+            Rounding::Floor => (VSUBPD, self.truth((LESS, b, zero))),
+            Rounding::Ceil => (VADDPD, is_above),
+            Rounding::Truncate => {
+                let product = self.binary(VMULPD, a, b);
+                let is_inwards = self.truth((LESS, product, zero));
+                (VSUBPD, self.with_sign(is_inwards, a))
+            }
+        };
+        self.binary(opcode, a, step)
+    }
+
+    fn look_up(&mut self, table: &ScalarBuffer<f64>, places: Id) -> Id {
+        if table.len() <= PERMUTED_MAX {
+            return self.permute(table, places);
+        }
+        // The places are in range already, but the safety of memory should not rest on another step.
+        let last = self.bits(table.len() as u64 - 1);
+        let (places, offset) = (self.binary(VPMINUQ, places, last), self.pool.add(&[table.as_ptr() as u64]));
+        self.tables.push(table.clone());
+        self.node(Kind::Gather(offset), &[places])
+    }
+
+    fn permute(&mut self, table: &[f64], places: Id) -> Id {
+        if table.len() <= PERMUTED {
+            let words: [u64; PERMUTED] = std::array::from_fn(|at| table.get(at).map_or(0, |own| own.to_bits()));
+            let offset = self.pool.add(&words);
+            return self.node(Kind::Permute(offset), &[places]);
+        }
+        let half = table.len().next_power_of_two() / 2;
+        let (low, high) = (self.permute(&table[..half], places), self.permute(&table[half..], places));
+        let bit = self.bits(half as u64);
+        self.select((VPTESTMQ, places, bit), high, low)
+    }
+
+    fn node(&mut self, kind: Kind, args: &[Id]) -> Id {
+        let node = Node { kind, args: std::array::from_fn(|at| args.get(at).copied()) };
+        *self.ids.entry(node).or_insert_with(|| {
+            self.nodes.push(node);
+            (self.nodes.len() - 1) as Id
+        })
+    }
+
+    fn tile(&mut self, tile: usize) -> u32 {
+        self.tiles = self.tiles.max(tile + 1);
+        tile as u32
+    }
+
+    fn float(&mut self, value: f64) -> Id {
+        self.bits(value.to_bits())
+    }
+
+    fn unary(&mut self, opcode: Opcode, a: Id) -> Id {
+        self.node(Kind::Unary(opcode), &[a])
+    }
+
+    fn binary(&mut self, opcode: Opcode, a: Id, b: Id) -> Id {
+        self.node(Kind::Binary(opcode), &[a, b])
+    }
+
+    fn times(&mut self, a: Id, factor: f64) -> Id {
+        let constant = self.float(factor);
+        if factor == 1.0 { a } else { self.binary(VMULPD, a, constant) }
+    }
+
+    fn plus(&mut self, a: Id, addend: f64) -> Id {
+        let constant = self.float(addend);
+        if addend == 0.0 { a } else { self.binary(VADDPD, a, constant) }
+    }
+
+    /// So much further from zero.
+    fn outwards(&mut self, a: Id, distance: f64) -> Id {
+        let distance = self.float(distance);
+        let step = self.with_sign(distance, a);
+        self.binary(VADDPD, a, step)
+    }
+
+    fn abs(&mut self, a: Id) -> Id {
+        let mask = self.bits(!SIGN);
+        self.binary(VPANDQ, a, mask)
+    }
+
+    fn with_sign(&mut self, size: Id, of: Id) -> Id {
+        let mask = self.bits(SIGN);
+        let sign = self.binary(VPANDQ, of, mask);
+        self.binary(VPORQ, size, sign)
+    }
+
+    fn select(&mut self, (test, a, b): Condition, yes: Id, no: Id) -> Id {
+        self.node(Kind::Select(test), &[a, b, yes, no])
+    }
+
+    fn null_where(&mut self, condition: Condition, value: Id) -> Id {
+        let null = self.float(f64::NAN);
+        self.select(condition, null, value)
+    }
+
+    fn truth(&mut self, condition: Condition) -> Id {
+        let (yes, no) = (self.float(1.0), self.float(0.0));
+        self.select(condition, yes, no)
+    }
+
+    fn untruth(&mut self, (test, a, b): Condition) -> Id {
+        self.truth((test.opposite().expect("it compares floats"), a, b))
+    }
+
+    fn is_beyond(&mut self, a: Id, tolerance: f64) -> Id {
+        let (size, tolerance) = (self.abs(a), self.float(tolerance));
+        self.untruth((AT_MOST, size, tolerance))
+    }
+
+    /// The one that a [truth](Lowering::truth) was made of, which then need not be computed.
+    fn condition(&mut self, truth: Id) -> Option<Condition> {
+        let Node { kind: Kind::Select(test), args: [a, b, yes, no] } = self.nodes[usize::from(truth)] else {
+            return None;
+        };
+        (yes? == self.float(1.0) && no? == self.float(0.0)).then_some((test, a?, b?))
+    }
+
+    fn is_true(&mut self, truth: Id) -> Condition {
+        self.condition(truth).unwrap_or_else(|| (EQUAL, truth, self.float(1.0)))
+    }
+}
