@@ -185,7 +185,11 @@ impl Context {
 
     /// What is quickest for a kernel over so many rows.
     pub fn engine(&self, rows: usize) -> Engine {
-        if rows < self.thresholds().shrink(MACHINE_CODE_ROWS_MIN) { Engine::Interpreter } else { Engine::MachineCode }
+        if rows < self.thresholds().shrink(MACHINE_CODE_ROWS_MIN) {
+            Engine::Interpreter
+        } else {
+            Engine::MachineCode { rows }
+        }
     }
 
     /// The rows of all the tables, with these columns.

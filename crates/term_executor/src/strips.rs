@@ -3,6 +3,7 @@
 //! A *strip* is 32 neighbouring rows, which a few vector instructions unpack together. A set of rows lists the strips
 //! that it touches, each with a bit for each row. So reading costs nothing for the strips that a filter has emptied.
 
+use std::mem::transmute;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -11,6 +12,7 @@ use exact::{Mask, TILE_ROWS};
 pub const STRIP_ROWS: usize = u32::BITS as usize;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
+#[repr(C, align(8))]
 pub struct Strip {
     /// A multiple of [`STRIP_ROWS`].
     pub start: u32,
@@ -75,6 +77,15 @@ vectorised! {
     }
 }
 
+/// Whether no row of theirs is left out.
+#[inline(always)]
+pub fn are_full(strips: &[Strip]) -> bool {
+    // Whole strips are combined, since the compiler would fetch the masks alone by gathering.
+    // SAFETY: a strip is two halves of a word, and any bits are a value of both.
+    let all: Strip = unsafe { transmute(strips.iter().fold(u64::MAX, |all, own| all & transmute::<Strip, u64>(*own))) };
+    all.mask == u32::MAX
+}
+
 /// Their rows, in ranges that are as long as they can be.
 pub fn ranges(strips: &[Strip]) -> Vec<Range<usize>> {
     let mut ranges: Vec<Range<usize>> = vec![];
@@ -114,7 +125,7 @@ pub fn tiles(mut strips: &[Strip]) -> impl Iterator<Item = (&[Strip], usize)> {
     vectorised! {
         fn fitting(strips: &[Strip]) -> (usize, usize) {
             let full = strips.first_chunk::<{ TILE_ROWS / STRIP_ROWS }>();
-            if let Some(full) = full.filter(|full| full.iter().fold(u32::MAX, |all, own| all & own.mask) == u32::MAX) {
+            if let Some(full) = full.filter(|full| are_full(*full)) {
                 return (full.len(), TILE_ROWS);
             }
             let (mut taken, mut rows) = (0, 0);
@@ -167,7 +178,7 @@ fn deposit(mut bits: u32, mut mask: u32) -> u32 {
 pub fn read<T: Copy + Default>(strips: &[Strip], mut out: &mut [T], mut whole: impl FnMut(&[Strip], &mut [T])) {
     for strips in strips.chunks(TILE_ROWS / STRIP_ROWS) {
         let mut written = strips.len() * STRIP_ROWS;
-        if strips.iter().fold(u32::MAX, |all, strip| all & strip.mask) == u32::MAX {
+        if are_full(strips) {
             whole(strips, out);
         } else {
             let (mut all, mut mask) = ([T::default(); TILE_ROWS + STRIP_ROWS], Mask::default());

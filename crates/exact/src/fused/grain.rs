@@ -36,7 +36,11 @@ pub enum Grain {
 pub type Mask = [u64; TILE_ROWS / WORD];
 
 /// The first so many rows.
+#[inline(always)]
 pub(super) fn all_of(len: usize) -> Mask {
+    if len == TILE_ROWS {
+        return [u64::MAX; _];
+    }
     std::array::from_fn(|word| ((1_u128 << len.saturating_sub(word * WORD).min(WORD)) - 1) as u64)
 }
 
@@ -129,37 +133,11 @@ pub(super) fn look_up(out: &mut [f64], places: &[f64], table: &[f64]) {
     }
 }
 
-/// For each byte and each of its bits, how many are set from the second up to that one.
-static RANKS: [u64; 256] = {
-    let (mut ranks, mut at) = ([0; 256], 0_usize);
-    while at < 256 * 8 {
-        let (byte, bit) = (at / 8, at % 8);
-        ranks[byte] |= ((byte & ((2 << bit) - 2)).count_ones() as u64) << (8 * bit);
-        at += 1;
-    }
-    ranks
-};
-
 /// Writes what it takes to [`spread`] values. For each eight rows, that is a byte each for how many stretches after the
 /// first of them it lies, and further on the stretch of that first. Row zero starts a stretch.
-#[inline(always)]
 pub(super) fn ranks(out: &mut [f64], starts: &Mask, len: usize) {
-    const BYTES: u64 = u64::MAX / 255;
     let (ranks, firsts) = out.split_at_mut(RANKED_VECTORS);
-    let outs = ranks.as_chunks_mut::<8>().0.iter_mut().zip(firsts.as_chunks_mut::<8>().0);
-    let mut before = 0;
-    for (index, (ranks, firsts)) in outs.take(len.div_ceil(WORD)).enumerate() {
-        let word = starts[index] & !u64::from(index == 0);
-        let pairs = word - ((word >> 1) & (0x55 * BYTES));
-        let nibbles = (pairs & (0x33 * BYTES)) + ((pairs >> 2) & (0x33 * BYTES));
-        let so_far = ((nibbles + (nibbles >> 4)) & (0x0F * BYTES)).wrapping_mul(BYTES);
-        let own = (so_far << 8) + (word & BYTES);
-        for byte in 0..8 {
-            ranks[byte] = f64::from_bits(RANKS[(word >> (8 * byte)) as usize % 256]);
-            firsts[byte] = f64::from_bits(before + (own >> (8 * byte) & 255));
-        }
-        before += so_far >> 56;
-    }
+    quickest!(ranks(&mut ranks[..8 * len.div_ceil(WORD)], firsts, starts))
 }
 
 /// Gives each row the value of its stretch. The rows come in eights.
@@ -211,6 +189,27 @@ mod portable {
         }
     }
 
+    /// For each byte and each of its bits, how many are set from the second up to that one.
+    static RANKS: [u64; 256] = {
+        let (mut ranks, mut at) = ([0; 256], 0_usize);
+        while at < 256 * 8 {
+            let (byte, bit) = (at / 8, at % 8);
+            ranks[byte] |= ((byte & ((2 << bit) - 2)).count_ones() as u64) << (8 * bit);
+            at += 1;
+        }
+        ranks
+    };
+
+    pub fn ranks(ranks: &mut [f64], firsts: &mut [f64], starts: &Mask) {
+        let mut seen = 0;
+        for ((ranks, first), bits) in ranks.iter_mut().zip(firsts).zip(starts.map(u64::to_le_bytes).as_flattened()) {
+            let own = RANKS[usize::from(*bits)];
+            seen += u64::from(bits & 1);
+            (*ranks, *first) = (f64::from_bits(own), f64::from_bits(seen.saturating_sub(1)));
+            seen += own >> 56;
+        }
+    }
+
     pub fn keep<T: Copy>(out: &mut [T], values: &[T], mask: &Mask) -> usize {
         write_set(out, &mask[..values.len().div_ceil(WORD)], |row| values[row])
     }
@@ -252,7 +251,9 @@ mod avx512 {
     use super::{Mask, STRETCH_SHIFT, TILE_ROWS};
 
     pub fn is_present() -> bool {
-        is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("popcnt")
+        is_x86_feature_detected!("avx512bw")
+            && is_x86_feature_detected!("avx512dq")
+            && is_x86_feature_detected!("popcnt")
     }
 
     #[inline]
@@ -305,6 +306,24 @@ mod avx512 {
             before = own;
         }
         bytes.map(u64::from_le_bytes)
+    }
+
+    /// A product with ones sums up the bytes of a word.
+    #[target_feature(enable = "avx512bw,avx512dq,popcnt")]
+    pub fn ranks(ranks: &mut [f64], firsts: &mut [f64], starts: &Mask) {
+        const ONES: u64 = u64::MAX / 255;
+        let (mut before, mut counted) = (0, !1);
+        for ((ranks, firsts), word) in
+            ranks.as_chunks_mut::<8>().0.iter_mut().zip(firsts.as_chunks_mut::<8>().0).zip(starts)
+        {
+            let word = word & std::mem::replace(&mut counted, u64::MAX);
+            let own = _mm512_mullo_epi64(_mm512_maskz_set1_epi8(word & !ONES, 1), _mm512_set1_epi8(1));
+            let later = _mm_cvtsi128_si64(_mm512_cvtepi64_epi8(_mm512_srli_epi64::<56>(own))) as u64;
+            let begun = _mm_cvtsi64_si128(((later << 8) + (word & ONES)).wrapping_mul(ONES) as i64);
+            store(ranks, own);
+            store(firsts, _mm512_add_epi64(_mm512_cvtepu8_epi64(begun), _mm512_set1_epi64(before)));
+            before += i64::from(word.count_ones());
+        }
     }
 
     /// Eight vectors are folded at once, each into one lane of the result.
@@ -368,6 +387,13 @@ mod tests {
 
             let [mut helper, mut out, mut twin] = [[0.0; SIZE]; 3];
             ranks(&mut helper, &starts, len);
+            let (ranks, firsts) = twin.split_at_mut(RANKED_VECTORS);
+            portable::ranks(ranks, firsts, &starts);
+            assert!(
+                (0..len.div_ceil(8))
+                    .flat_map(|at| [at, at + RANKED_VECTORS])
+                    .all(|at| twin[at].to_bits() == helper[at].to_bits())
+            );
             spread(&mut out[..padded], &words.map(f64::from_bits), &helper);
             assert!((0..len).all(|row| out[row].to_bits() == words[numbers[row] as usize]));
 

@@ -57,7 +57,8 @@ pub enum Part {
     Low,
 }
 
-/// Writes a part of a column for the rows at hand. There is room for [`SLACK_ROWS`](super::SLACK_ROWS) more.
+/// Writes a part of a column for the rows at hand. There is room for [`SLACK_ROWS`](super::SLACK_ROWS) more, and
+/// what it wrote for the last rows is still there.
 pub type Feed<'a> = &'a mut dyn FnMut(Column, Part, &mut [f64]);
 
 /// A vector's values as floats.

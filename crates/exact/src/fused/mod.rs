@@ -20,6 +20,7 @@
 //! A program gives one expression's values (`operand`), or it is a [`Kernel`]: all of a plan's filters, look-ups and
 //! aggregates in one pass. Where the processor allows, its steps are fused into machine code (`native`).
 
+mod bands;
 mod bounded;
 mod compile;
 mod emit;

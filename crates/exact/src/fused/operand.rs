@@ -39,8 +39,7 @@ enum Loader<'a> {
     Coded(Arc<Floats>, &'a [u32]),
     /// By run.
     Runs(Floats, &'a [u32]),
-    /// So many values, repeated so that a tile's lie side by side wherever it begins, and the rows gone by.
-    Cycle(Floats, usize, usize),
+    Cycle(Arc<Floats>, usize),
 }
 
 /// A result's digits or places.
@@ -71,16 +70,19 @@ pub(crate) fn evaluate<'a>(
     let parts = || [number.digits].into_iter().chain(places);
     let steps = Vec::from_iter(parts().map(|part| compiler.emitter.step_of(part)));
     let verdicts = compiler.emitter.steps.verdicts(&steps);
-    let engine = if rows < MACHINE_CODE_ROWS_MIN { Engine::Interpreter } else { Engine::MachineCode };
+    let engine = if rows < MACHINE_CODE_ROWS_MIN { Engine::Interpreter } else { Engine::MachineCode { rows } };
     let mut program = compiler.emitter.steps.finish(&steps, &verdicts, engine);
 
     let mut outputs = Vec::from_iter(parts().map(|part| Output::new(part.bounded, rows)));
     let mut doubtful = vec![];
-    for start in (0..rows).step_by(TILE_ROWS) {
-        let len = TILE_ROWS.min(rows - start);
+    // With whole turns of a cycle in each tile, its values need be written only once.
+    let period = loaders.iter().map(|(_, loader)| loader.period()).filter(|own| *own <= TILE_ROWS).fold(1, usize::max);
+    let step = TILE_ROWS / period * period;
+    for start in (0..rows).step_by(step) {
+        let len = step.min(rows - start);
         program.run(len, &mut |column, part, tile| {
             let (_, loader) = loaders.iter().find(|(own, _)| *own == column).expect("all were defined");
-            loader.read(part, start, &mut tile[..len]);
+            loader.read(part, (start, step), &mut tile[..len]);
         });
         for (index, output) in outputs.iter_mut().enumerate() {
             match program.output(index) {
@@ -116,16 +118,16 @@ impl<'a> Loader<'a> {
             }
             Operand::Coded(floats, codes) => (Loader::Coded(floats.clone(), codes), floats.outline),
             Operand::Runs(floats, codes, ends) => (Loader::Runs(floats.take(codes), ends), floats.outline),
-            Operand::Cycle(floats, skipped) => {
-                let width = floats.part(Part::Digits).len();
-                let places = Vec::from_iter((0..width as u32).cycle().take(width + TILE_ROWS));
-                (Loader::Cycle(floats.take(&places), width, skipped), floats.outline)
-            }
+            Operand::Cycle(floats, skipped) => (Loader::Cycle(floats.clone(), skipped), floats.outline),
         })
     }
 
-    /// Fills a tile with the rows from `start`.
-    fn read(&self, part: Part, start: usize, tile: &mut [f64]) {
+    fn period(&self) -> usize {
+        if let Loader::Cycle(floats, _) = self { floats.part(Part::Digits).len() } else { 1 }
+    }
+
+    /// Fills a tile with the rows from `start`, which is `step` after the last.
+    fn read(&self, part: Part, (start, step): (usize, usize), tile: &mut [f64]) {
         match self {
             Loader::Narrow(digits) => convert(tile, &digits[start..]),
             Loader::Each(floats) => tile.copy_from_slice(&floats.part(part)[start..][..tile.len()]),
@@ -134,8 +136,12 @@ impl<'a> Loader<'a> {
                 let first = ends.partition_point(|end| *end as usize <= start);
                 lanes::repeat(&floats.part(part)[first..], &ends[first..], start, tile);
             }
-            Loader::Cycle(floats, width, skipped) => {
-                tile.copy_from_slice(&floats.part(part)[(skipped + start) % width..][..tile.len()]);
+            Loader::Cycle(..) if start > 0 && step.is_multiple_of(self.period()) => {}
+            Loader::Cycle(floats, skipped) => {
+                let (values, first) = (floats.part(part), (skipped + start) % self.period());
+                let (head, rest) = tile.split_at_mut(tile.len().min(values.len() - first));
+                head.copy_from_slice(&values[first..][..head.len()]);
+                rest.chunks_mut(values.len()).for_each(|turn| turn.copy_from_slice(&values[..turn.len()]));
             }
         }
     }

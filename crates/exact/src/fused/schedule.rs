@@ -11,7 +11,10 @@ use super::steps::{Step, Steps, Verdict};
 pub enum Engine {
     Interpreter,
     /// Several times as quick, after some microseconds. The interpreter stands in on machines that do not allow it.
-    MachineCode,
+    MachineCode {
+        /// About how many it will run on.
+        rows: usize,
+    },
 }
 
 /// Passes in the making.
@@ -30,9 +33,11 @@ impl Steps {
     pub fn finish(mut self, outputs: &[usize], verdicts: &[Verdict], engine: Engine) -> Program {
         let bits = Vec::from_iter(verdicts.iter().map(|verdict| self.add_by_row(Operation::Bits, verdict.truths)));
         let roots = [outputs, &bits].concat();
-        let fused = (engine == Engine::MachineCode && native::is_possible()).then(|| self.schedule(&roots, true));
-        let (passes, Schedule { tile_of, tiles, .. }) =
-            fused.flatten().or_else(|| self.schedule(&roots, false)).expect("any steps can be interpreted");
+        let fused = native::is_possible().then(|| self.schedule(&roots, engine));
+        let (passes, Schedule { tile_of, tiles, .. }) = fused
+            .flatten()
+            .or_else(|| self.schedule(&roots, Engine::Interpreter))
+            .expect("any steps can be interpreted");
         let tile = |step: usize| tile_of[step].expect("a root has a tile");
         // A constant fills its tile, and so serves for any grain.
         let grain = |step: usize| self.grain(if self.all[step].operation.is_fixed() { outputs[0] } else { step });
@@ -42,8 +47,8 @@ impl Steps {
     }
 
     /// None if a loop cannot be made.
-    fn schedule(&self, roots: &[usize], fuses: bool) -> Option<(Vec<Pass>, Schedule<'_>)> {
-        let is_fused = |step: usize| fuses && native::knows(self.all[step].operation);
+    fn schedule(&self, roots: &[usize], engine: Engine) -> Option<(Vec<Pass>, Schedule<'_>)> {
+        let is_fused = |step: usize| engine != Engine::Interpreter && native::knows(self.all[step].operation);
         let order = self.order(roots, is_fused);
         let passes = || order.chunk_by(|a, b| is_fused(*a) && is_fused(*b) && self.grain(*a) == self.grain(*b));
         let (mut pass_of, mut last_readers) = (vec![0; self.len()], vec![None; self.len()]);
@@ -61,8 +66,10 @@ impl Steps {
         let mut all = vec![];
         for (pass, steps) in passes().enumerate() {
             steps.iter().for_each(|step| schedule.give_tile(*step));
-            if is_fused(steps[0]) {
-                all.push(schedule.fuse(steps)?);
+            if let Engine::MachineCode { rows } = engine
+                && is_fused(steps[0])
+            {
+                all.push(schedule.fuse(steps, rows)?);
             } else if !self.all[steps[0]].operation.is_fixed() {
                 all.push(schedule.interpret(steps[0]));
             }
@@ -89,12 +96,16 @@ impl Steps {
     }
 }
 
+fn keeps_its_tile(operation: Operation) -> bool {
+    operation.is_fixed() || matches!(operation, Operation::Load(..))
+}
+
 impl Schedule<'_> {
     fn give_tile(&mut self, step: usize) {
-        let fixed = Some(self.steps.all[step].operation).filter(|operation| operation.is_fixed());
+        let operation = self.steps.all[step].operation;
         self.tile_of[step] = self.last_readers[step].map(|_| {
-            self.free.pop_if(|_| fixed.is_none()).unwrap_or_else(|| {
-                self.tiles.push(fixed);
+            self.free.pop_if(|_| !keeps_its_tile(operation)).unwrap_or_else(|| {
+                self.tiles.push(operation.is_fixed().then_some(operation));
                 self.tiles.len() - 1
             })
         });
@@ -103,7 +114,8 @@ impl Schedule<'_> {
     /// A tile is used again once its last reader has run.
     fn release(&mut self, steps: &[usize], pass: usize) {
         for arg in steps.iter().flat_map(|step| self.steps.all[*step].args()) {
-            if !self.steps.all[arg].operation.is_fixed() && self.last_readers[arg].take_if(|own| *own == pass).is_some()
+            if !keeps_its_tile(self.steps.all[arg].operation)
+                && self.last_readers[arg].take_if(|own| *own == pass).is_some()
             {
                 self.free.extend(self.tile_of[arg]);
             }
@@ -115,8 +127,9 @@ impl Schedule<'_> {
         Pass::Step(Step { args: step.args.map(|arg| Some(tile(arg? as usize) as u32)), ..step }, tile(index))
     }
 
-    fn fuse(&self, steps: &[usize]) -> Option<Pass> {
+    fn fuse(&self, steps: &[usize], rows: usize) -> Option<Pass> {
         let (mut lowering, mut nodes, all) = (Lowering::default(), vec![None; self.steps.len()], &self.steps.all);
+        let mut found = vec![None; all.len()];
         for &step in steps {
             let (mut args, mut tiles) = ([0; 3], [0; 3]);
             for (at, arg) in all[step].args().enumerate() {
@@ -126,8 +139,15 @@ impl Schedule<'_> {
                     _ => lowering.load(tiles[at]),
                 });
             }
-            nodes[step] =
-                Some(lowering.step(all[step].operation, args, (tiles, self.tile_of[step]), &self.steps.tables));
+            if self.steps.table(step).is_some() && found[step].is_none() {
+                let alike = steps.iter().filter(|own| all[**own].args == all[step].args);
+                let (alike, tables): (Vec<usize>, Vec<_>) =
+                    alike.filter_map(|own| Some((*own, self.steps.table(*own)?))).unzip();
+                let values = lowering.look_up(&tables, args[0], if all[step].grain == Grain::Row { rows } else { 0 });
+                alike.into_iter().zip(values).for_each(|(own, value)| found[own] = Some(value));
+            }
+            args[0] = found[step].unwrap_or(args[0]);
+            nodes[step] = Some(lowering.step(all[step].operation, args, (tiles, self.tile_of[step])));
         }
         let running = steps.iter().filter(|step| matches!(all[**step].operation, Operation::Running { .. }));
         let code = lowering.finish()?;

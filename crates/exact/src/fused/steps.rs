@@ -48,6 +48,11 @@ impl Steps {
         self.all[step].grain
     }
 
+    /// The one that a step looks up in, if any.
+    pub fn table(&self, step: usize) -> Option<&ScalarBuffer<f64>> {
+        if let Operation::LookUp(table) = self.all[step].operation { Some(&self.tables[table]) } else { None }
+    }
+
     /// A step that goes row by row, or an earlier one that is the same.
     pub fn add(&mut self, operation: Operation, args: &[usize]) -> usize {
         let grain = args.iter().map(|arg| self.grain(*arg)).max().unwrap_or(Grain::Run);

@@ -15,6 +15,7 @@
 
 use arrow::buffer::{NullBuffer, ScalarBuffer};
 
+use super::bands::Bands;
 use super::bounded::Bounded;
 use super::compile::Compiler;
 use super::emit::{Emitter, FloatColumn, Low};
@@ -31,8 +32,6 @@ use crate::{Aggregate, Fold, Numeric, Result, Rounding, Type, Value, Vector};
 const SUM_MAX: f64 = (1_u64 << 62) as f64;
 /// The errors of a wide sum's floats come to no more than this, and neither do their roundings to coarse units.
 const DRIFT_BITS: u32 = 60;
-/// Among so few groups, a row is so seldom a new extreme that a branch beats a store.
-const FEW_GROUPS: usize = 1024;
 /// An extreme's places lie below its digits, as a digit of this radix.
 const PLACES_RADIX: i64 = 64;
 
@@ -40,8 +39,9 @@ const PLACES_RADIX: i64 = 64;
 pub struct Totals {
     /// Its outputs are the slot, and then the words.
     program: Program,
-    /// Whether each is a sum, and its value by group.
-    words: Vec<(bool, Vec<i64>)>,
+    bands: Bands,
+    /// Once all rows are added: each word's value by group.
+    words: Vec<Vec<i64>>,
     rows: Lane,
     aggregates: Vec<Option<(Form, Type)>>,
     is_by_cell: bool,
@@ -114,9 +114,9 @@ impl Kernel<'_> {
         }
         // Only the doubtful rows are reported, and a filter matters to that only before some doubt.
         while verdicts.pop_if(|verdict| verdict.rejects).is_some() {}
-        let words = lanes.words.iter().map(|(_, is_sum, _)| (*is_sum, vec![])).collect();
+        let bands = Bands::new(lanes.words.iter().map(|(_, is_sum, _)| *is_sum).collect());
         let (program, is_by_cell) = (steps.finish(&outputs, &verdicts, engine), grain != Grain::Row);
-        Some(Totals { program, words, rows, aggregates, is_by_cell, groups: vec![] })
+        Some(Totals { program, bands, words: vec![], rows, aggregates, is_by_cell, groups: vec![] })
     }
 }
 
@@ -251,7 +251,7 @@ impl Totals {
 
     /// How many values it holds for each group.
     pub fn width(&self) -> usize {
-        self.words.len()
+        self.bands.width()
     }
 
     /// The slots of a tile's rows, which it does not add. That of a doubtful row may be wrong.
@@ -265,30 +265,20 @@ impl Totals {
     pub fn add(&mut self, rows: usize, feed: Feed, number: &mut dyn FnMut(&[u64], &mut Vec<u32>) -> usize) -> Mask {
         self.program.run(rows, feed);
         let count = number(words(self.program.output(0)), &mut self.groups);
-        let mut sums = None;
-        for (index, (is_sum, by_group)) in self.words.iter_mut().enumerate() {
-            by_group.resize(count.max(by_group.len()), 0);
-            let own = (&mut by_group[..count], self.program.output(1 + index));
-            match sums.take_if(|_| *is_sum) {
-                Some(other) => scatter([other, own], &self.groups, add),
-                None if *is_sum => sums = Some(own),
-                None if count <= FEW_GROUPS => scatter([own], &self.groups, raise),
-                None => scatter([own], &self.groups, |greatest, word| *greatest = word.max(*greatest)),
-            }
-        }
-        sums.into_iter().for_each(|own| scatter([own], &self.groups, add));
+        self.bands.add(&self.groups, count, |word| self.program.output(1 + word));
         self.program.doubtful
     }
 
-    /// How many rows each of so many groups has had.
+    /// How many rows each of so many groups has had. No more can be added then.
     pub fn rows(&mut self, groups: usize) -> ScalarBuffer<i64> {
-        self.words.iter_mut().for_each(|(_, by_group)| by_group.resize(groups, 0));
+        self.words.extend(self.bands.take());
+        self.words.iter_mut().for_each(|by_group| by_group.resize(groups, 0));
         self.values(self.rows)
     }
 
     /// Forgets all groups but these, which ascend.
     pub fn retain(&mut self, groups: &[u32]) {
-        for (_, by_group) in self.words.iter_mut().filter(|(_, by_group)| by_group.len() > groups.len()) {
+        for by_group in self.words.iter_mut().filter(|by_group| by_group.len() > groups.len()) {
             groups.iter().enumerate().for_each(|(place, group)| by_group[place] = by_group[*group as usize]);
             by_group.truncate(groups.len());
         }
@@ -297,7 +287,7 @@ impl Totals {
     fn values(&self, Lane { word, shift, bits }: Lane) -> ScalarBuffer<i64> {
         // All lanes below come to less than half a unit of this one, so rounding returns what they borrowed.
         let (half, above) = (((1_u64 << shift) >> 1) as i64, i64::BITS - shift - bits);
-        lanes::map(&self.words[word].1, move |word| word.wrapping_add(half) << above >> (i64::BITS - bits))
+        lanes::map(&self.words[word], move |word| word.wrapping_add(half) << above >> (i64::BITS - bits))
     }
 
     /// By group, an aggregate that it [has](Totals::has).
@@ -358,33 +348,4 @@ impl Totals {
 fn words(tile: &[f64]) -> &[u64] {
     // SAFETY: the two types have the same size and alignment, and any bits are a value of both.
     unsafe { tile.align_to().1 }
-}
-
-fn add(sum: &mut i64, word: i64) {
-    *sum = sum.wrapping_add(word);
-}
-
-fn raise(greatest: &mut i64, word: i64) {
-    if word > *greatest {
-        std::hint::cold_path();
-        *greatest = word;
-    }
-}
-
-/// Each addition to a group must wait for the last, and neighbours are often of one group. So it takes its rows from
-/// several parts of the tile in turn.
-#[inline(never)]
-fn scatter<const N: usize>(words: [(&mut [i64], &[f64]); N], groups: &[u32], combine: impl Fn(&mut i64, i64)) {
-    const PARTS: usize = 4;
-    let (count, part) = (words[0].0.len(), groups.len() / PARTS);
-    let mut words = words.map(|(by_group, by_row)| (&mut by_group[..count], &by_row[..groups.len()]));
-    let mut one = |row: usize| {
-        for (by_group, by_row) in &mut words {
-            // SAFETY: every row below is less than the length of both.
-            let (group, word) = unsafe { (*groups.get_unchecked(row), by_row.get_unchecked(row).to_bits()) };
-            combine(&mut by_group[group as usize], word as i64);
-        }
-    };
-    (0..part).for_each(|row| (0..PARTS).for_each(|at| one(at * part + row)));
-    (part * PARTS..groups.len()).for_each(one);
 }

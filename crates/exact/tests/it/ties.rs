@@ -139,7 +139,7 @@ fn check(expr: &Expr, table: &[Vec<Value>], rng: &mut StdRng) {
     for fold in [Fold::Count, Fold::Sum, Fold::Min, Fold::Max] {
         let ties = if rng.random() { Ties::Settled } else { Ties::Doubtful };
         let Ok(aggregate) = Aggregate::new(fold, expr.clone(), false) else { continue };
-        for engine in [Engine::Interpreter, Engine::MachineCode] {
+        for engine in [Engine::Interpreter, Engine::MachineCode { rows: codes.len() }] {
             check_kernel(&aggregate, &vectors, &codes, ties, engine);
         }
     }

@@ -147,7 +147,8 @@ impl Frame {
         let passing = sift(&all);
         self.steps.retain(|step| !(is_sure && matches!(step, FrameOperator::Filter(_))));
         context.trace.sieves += 1;
-        self.keep(passing, context);
+        self.leave(passing, context);
+        self.cut_dimensions(context);
         Some(())
     }
 
@@ -196,6 +197,11 @@ impl Frame {
 
     fn skip_others(&mut self, rows: RowSet, context: &mut Context) {
         let rows = self.kept.as_ref().map_or_else(|| rows.clone(), |kept| rows.and(kept));
+        self.leave(rows, context);
+    }
+
+    /// These are some of the rows that were left.
+    fn leave(&mut self, rows: RowSet, context: &mut Context) {
         if self.is_stored {
             let skipped = (self.live_rows() - rows.count) as u64;
             context.trace.terms_skipped += skipped;

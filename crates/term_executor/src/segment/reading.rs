@@ -118,7 +118,7 @@ impl Packed {
 
     /// The strips of each block that has some.
     #[inline(always)]
-    fn by_block<'a>(&self, mut strips: &'a [Strip]) -> impl Iterator<Item = (usize, &'a [Strip])> + use<'a> {
+    fn by_block<'a>(&'a self, mut strips: &'a [Strip]) -> impl Iterator<Item = (usize, &'a [Strip])> {
         // Each of some scattered strips is a cache miss, and those can all be on their way at once.
         if let [first, .., last] = strips
             && (last.start - first.start) as usize > strips.len() * SCATTERED_ROWS
@@ -130,6 +130,7 @@ impl Packed {
         }
         std::iter::from_fn(move || {
             let index = strips.first()?.start as usize / BLOCK_ROWS;
+            lanes::prefetch(self.blocks(), index + 2 * BLOCKS_AHEAD);
             let is_own = |strip: &Strip| strip.start as usize / BLOCK_ROWS == index;
             let is_all = strips.last().is_some_and(is_own);
             let count = if is_all { strips.len() } else { strips.iter().take_while(|strip| is_own(strip)).count() };
@@ -208,9 +209,7 @@ fn unpack_in_registers(bits: Bits, least: u32, span: u32, strips: &[Strip], out:
             _mm512_or_si512(_mm512_srlv_epi32(low, shift), _mm512_sllv_epi32(high, _mm512_sub_epi32(all(32), shift)));
         _mm512_add_epi32(_mm512_min_epu32(_mm512_and_si512(both, mask), span), least)
     };
-    if let Some(strips) = strips.first_chunk::<{ BLOCK_ROWS / LANES }>()
-        && strips.iter().fold(u32::MAX, |all, strip| all & strip.mask) == u32::MAX
-    {
+    if strips.len() == BLOCK_ROWS / LANES && strips::are_full(strips) {
         let mut shift = all(0);
         for (row, out) in out[..BLOCK_ROWS].as_chunks_mut::<LANES>().0.iter_mut().enumerate() {
             let (low, high, _) = bits.stripes_of(row);

@@ -248,6 +248,8 @@ fn bills_take_every_path() {
         traces.iter().filter(|trace| trace.is_none()).count(),
     ];
     assert!(paths.iter().all(|count| *count >= 10), "{paths:?}");
+    #[cfg(target_arch = "x86_64")]
+    assert!(!is_x86_feature_detected!("avx512vl") || taken(|trace| trace.terms_by_machine_code) >= 100);
 }
 
 proptest! {

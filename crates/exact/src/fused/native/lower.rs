@@ -10,9 +10,6 @@ use super::{Loop, Pool, executable};
 use crate::Rounding;
 use crate::fused::operation::Operation;
 
-/// Two vectors of a table are looked up in by one instruction. Up to so many values, that beats loading each.
-const PERMUTED: usize = 16;
-const PERMUTED_MAX: usize = 64;
 const SIGN: u64 = 1 << 63;
 
 /// A test, and its two operands.
@@ -23,9 +20,9 @@ type Condition = (Opcode, Id, Id);
 pub(in crate::fused) struct Lowering {
     nodes: Vec<Node>,
     ids: HashMap<Node, Id, foldhash::fast::RandomState>,
-    pool: Pool,
+    pub(super) pool: Pool,
     tiles: usize,
-    tables: Vec<ScalarBuffer<f64>>,
+    pub(super) tables: Vec<ScalarBuffer<f64>>,
 }
 
 /// Whether a loop can do it.
@@ -52,13 +49,12 @@ impl Lowering {
     }
 
     /// A step, whose arguments are these nodes. Those that are made elsewhere lie in `tiles`, and so does its result if
-    /// it has a tile of its `own`.
+    /// it has a tile of its `own`. A look-up is given what [was found](Lowering::look_up) for it.
     pub fn step(
         &mut self,
         operation: Operation,
         args @ [a, ..]: [Id; 3],
         (tiles, own): ([usize; 3], Option<usize>),
-        tables: &[ScalarBuffer<f64>],
     ) -> Id {
         let (tiles, own) = (tiles.map(|tile| self.tile(tile)), own.map(|tile| self.tile(tile)));
         let value = match (operation, own) {
@@ -78,7 +74,7 @@ impl Lowering {
                 let ranks = self.node(Kind::LoadRanks(tiles[1]), &[]);
                 self.node(Kind::Spread { values: tiles[0], ranks: tiles[1] }, &[ranks])
             }
-            (Operation::LookUp(table), _) => self.look_up(&tables[table], a),
+            (Operation::LookUp(_), _) => a,
             _ => self.compute(operation, args),
         };
         own.into_iter().for_each(|own| _ = self.node(Kind::Store(own), &[value]));
@@ -115,8 +111,7 @@ impl Lowering {
             }
             WordSum { shift: 0 } => self.binary(VPADDQ, a, b),
             WordSum { shift } => {
-                let shift = self.bits(shift.into());
-                let shifted = self.binary(VPSLLVQ, b, shift);
+                let shifted = self.with_bits(VPSLLVQ, b, shift.into());
                 self.binary(VPADDQ, a, shifted)
             }
             WordProduct => self.binary(VPMULLQ, a, b),
@@ -196,30 +191,7 @@ impl Lowering {
         self.binary(opcode, a, step)
     }
 
-    fn look_up(&mut self, table: &ScalarBuffer<f64>, places: Id) -> Id {
-        if table.len() <= PERMUTED_MAX {
-            return self.permute(table, places);
-        }
-        // The places are in range already, but the safety of memory should not rest on another step.
-        let last = self.bits(table.len() as u64 - 1);
-        let (places, offset) = (self.binary(VPMINUQ, places, last), self.pool.add(&[table.as_ptr() as u64]));
-        self.tables.push(table.clone());
-        self.node(Kind::Gather(offset), &[places])
-    }
-
-    fn permute(&mut self, table: &[f64], places: Id) -> Id {
-        if table.len() <= PERMUTED {
-            let words: [u64; PERMUTED] = std::array::from_fn(|at| table.get(at).map_or(0, |own| own.to_bits()));
-            let offset = self.pool.add(&words);
-            return self.node(Kind::Permute(offset), &[places]);
-        }
-        let half = table.len().next_power_of_two() / 2;
-        let (low, high) = (self.permute(&table[..half], places), self.permute(&table[half..], places));
-        let bit = self.bits(half as u64);
-        self.select((VPTESTMQ, places, bit), high, low)
-    }
-
-    fn node(&mut self, kind: Kind, args: &[Id]) -> Id {
+    pub(super) fn node(&mut self, kind: Kind, args: &[Id]) -> Id {
         let node = Node { kind, args: std::array::from_fn(|at| args.get(at).copied()) };
         *self.ids.entry(node).or_insert_with(|| {
             self.nodes.push(node);
@@ -236,22 +208,25 @@ impl Lowering {
         self.bits(value.to_bits())
     }
 
-    fn unary(&mut self, opcode: Opcode, a: Id) -> Id {
+    pub(super) fn unary(&mut self, opcode: Opcode, a: Id) -> Id {
         self.node(Kind::Unary(opcode), &[a])
     }
 
-    fn binary(&mut self, opcode: Opcode, a: Id, b: Id) -> Id {
+    pub(super) fn binary(&mut self, opcode: Opcode, a: Id, b: Id) -> Id {
         self.node(Kind::Binary(opcode), &[a, b])
     }
 
-    fn times(&mut self, a: Id, factor: f64) -> Id {
-        let constant = self.float(factor);
-        if factor == 1.0 { a } else { self.binary(VMULPD, a, constant) }
+    pub(super) fn with_bits(&mut self, opcode: Opcode, a: Id, bits: u64) -> Id {
+        let bits = self.bits(bits);
+        self.binary(opcode, a, bits)
     }
 
-    fn plus(&mut self, a: Id, addend: f64) -> Id {
-        let constant = self.float(addend);
-        if addend == 0.0 { a } else { self.binary(VADDPD, a, constant) }
+    fn times(&mut self, a: Id, factor: f64) -> Id {
+        if factor == 1.0 { a } else { self.with_bits(VMULPD, a, factor.to_bits()) }
+    }
+
+    pub(super) fn plus(&mut self, a: Id, addend: f64) -> Id {
+        if addend == 0.0 { a } else { self.with_bits(VADDPD, a, addend.to_bits()) }
     }
 
     /// So much further from zero.
@@ -262,21 +237,19 @@ impl Lowering {
     }
 
     fn abs(&mut self, a: Id) -> Id {
-        let mask = self.bits(!SIGN);
-        self.binary(VPANDQ, a, mask)
+        self.with_bits(VPANDQ, a, !SIGN)
     }
 
     fn with_sign(&mut self, size: Id, of: Id) -> Id {
-        let mask = self.bits(SIGN);
-        let sign = self.binary(VPANDQ, of, mask);
+        let sign = self.with_bits(VPANDQ, of, SIGN);
         self.binary(VPORQ, size, sign)
     }
 
-    fn select(&mut self, (test, a, b): Condition, yes: Id, no: Id) -> Id {
+    pub(super) fn select(&mut self, (test, a, b): Condition, yes: Id, no: Id) -> Id {
         self.node(Kind::Select(test), &[a, b, yes, no])
     }
 
-    fn null_where(&mut self, condition: Condition, value: Id) -> Id {
+    pub(super) fn null_where(&mut self, condition: Condition, value: Id) -> Id {
         let null = self.float(f64::NAN);
         self.select(condition, null, value)
     }

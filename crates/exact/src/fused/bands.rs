@@ -1,0 +1,115 @@
+//! Adding rows to their groups.
+//!
+//! A group's words lie side by side, in *bands* of up to four. One vector instruction then does a whole band, for about
+//! what a single word costs, and with one cache miss.
+
+use crate::kernel::lanes;
+
+const WIDTH_MAX: usize = 4;
+/// Each addition to a group must wait for the last, and neighbours are often of one group. So rows are taken from so many
+/// parts of a tile in turn.
+const PARTS: usize = 8;
+
+/// Some words of each group, all of which begin at zero.
+pub(super) struct Bands {
+    /// By word: whether rows add to it, or else raise it.
+    are_sums: Vec<bool>,
+    by_group: Vec<Vec<i64>>,
+    by_row: Vec<i64>,
+}
+
+impl Bands {
+    pub fn new(are_sums: Vec<bool>) -> Bands {
+        Bands { by_group: vec![vec![]; are_sums.len().div_ceil(WIDTH_MAX)], are_sums, by_row: vec![] }
+    }
+
+    pub fn width(&self) -> usize {
+        self.are_sums.len()
+    }
+
+    /// Takes in some rows, whose groups are below `count`.
+    pub fn add<'a>(&mut self, groups: &[u32], count: usize, word: impl Fn(usize) -> &'a [f64]) {
+        for (band, (are_sums, by_group)) in self.are_sums.chunks(WIDTH_MAX).zip(&mut self.by_group).enumerate() {
+            let width = are_sums.len().next_power_of_two();
+            by_group.resize(by_group.len().max(count * width), 0);
+            self.by_row.resize(self.by_row.len().max(groups.len() * width), 0);
+            let own = |at: usize| at.min(are_sums.len() - 1);
+            let words = std::array::from_fn(|at| (word(band * WIDTH_MAX + own(at)), are_sums[own(at)]));
+            let add = match (width, are_sums.contains(&false)) {
+                (1, false) => add::<1, false>,
+                (2, false) => add::<2, false>,
+                (_, false) => add::<4, false>,
+                (1, true) => add::<1, true>,
+                (2, true) => add::<2, true>,
+                (_, true) => add::<4, true>,
+            };
+            add(by_group, &mut self.by_row, &words, groups);
+        }
+    }
+
+    /// Each word's value by group, for the groups that it has known. It forgets them.
+    pub fn take(&mut self) -> impl Iterator<Item = Vec<i64>> {
+        self.are_sums.chunks(WIDTH_MAX).zip(self.by_group.drain(..)).flat_map(|(own, band)| match own.len() {
+            1 => vec![band],
+            2 => split::<2>(&band, 2),
+            words => split::<4>(&band, words),
+        })
+    }
+}
+
+fn split<const N: usize>(band: &[i64], words: usize) -> Vec<Vec<i64>> {
+    (0..words).map(|word| band.as_chunks::<N>().0.iter().map(|group| group[word % N]).collect()).collect()
+}
+
+fn add<const N: usize, const RAISES: bool>(
+    by_group: &mut [i64],
+    by_row: &mut [i64],
+    words: &[(&[f64], bool); WIDTH_MAX],
+    groups: &[u32],
+) {
+    let by_row = &mut by_row.as_chunks_mut::<N>().0[..groups.len()];
+    interleave(by_row, words[0].0, words[1].0, words[2].0, words[3].0);
+    let raised = std::array::from_fn(|at| i64::from(words[at].1) - 1);
+    scatter::<N, RAISES>(by_group.as_chunks_mut().0, by_row, groups, raised);
+}
+
+lanes::vectorised! {
+    fn interleave<const N: usize>(out: &mut [[i64; N]], a: &[f64], b: &[f64], c: &[f64], d: &[f64]) {
+        for ((((out, a), b), c), d) in out.iter_mut().zip(a).zip(b).zip(c).zip(d) {
+            let words = [*a, *b, *c, *d];
+            for at in 0..N {
+                out[at] = words[at].to_bits() as i64;
+            }
+        }
+    }
+
+    fn scatter<const N: usize, const RAISES: bool>(
+        by_group: &mut [[i64; N]],
+        by_row: &[[i64; N]],
+        groups: &[u32],
+        raised: [i64; N],
+    ) {
+        let (by_row, part) = (&by_row[..groups.len()], groups.len() / PARTS);
+        for first in 0..part {
+            for at in 0..PARTS {
+                // SAFETY: the parts are no longer than both.
+                let (group, words) = unsafe { (groups.get_unchecked(at * part + first), by_row.get_unchecked(at * part + first)) };
+                combine::<N, RAISES>(&mut by_group[*group as usize], *words, raised);
+            }
+        }
+        for (group, words) in groups.iter().zip(by_row).skip(part * PARTS) {
+            combine::<N, RAISES>(&mut by_group[*group as usize], *words, raised);
+        }
+    }
+}
+
+/// A word that is raised is never negative, so the greater of two is their sum less the lesser.
+#[inline(always)]
+fn combine<const N: usize, const RAISES: bool>(group: &mut [i64; N], words: [i64; N], raised: [i64; N]) {
+    let mut own = *group;
+    for at in 0..N {
+        let lesser = if RAISES { (own[at] as u64).min((words[at] & raised[at]) as u64) } else { 0 };
+        own[at] = own[at].wrapping_add(words[at]).wrapping_sub_unsigned(lesser);
+    }
+    *group = own;
+}
