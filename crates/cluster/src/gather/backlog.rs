@@ -2,6 +2,8 @@
 //!
 //! A request that took 2 s, in which 20 were done, shows a pace of 100 ms, whatever the cores and the order of service. The median
 //! of the latest counts. A request that all of those have overtaken is not in the line, so statements that run for ever shut no door.
+//!
+//! A line's *lateness* is how long it has stood, or how long it will, whichever is less. A burst has none as it begins or ends.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -29,8 +31,8 @@ pub(crate) struct Gauge(Arc<Mutex<State>>);
 
 #[derive(Default)]
 struct State {
-    /// Those that are here, by their numbers, each with its statement's.
-    requests: BTreeMap<u64, u64>,
+    /// Those that are here, by their numbers, each with its statement's and when it came.
+    requests: BTreeMap<u64, (u64, Instant)>,
     begun: u64,
     done: u64,
     latest: VecDeque<Sample>,
@@ -50,7 +52,8 @@ impl Gauge {
         let (began, number, done_before) = {
             let state = &mut *self.0.lock();
             state.begun += 1;
-            state.requests.insert(state.begun, StatementId::current().map_or(state.begun, |statement| statement.0));
+            let statement = StatementId::current().map_or(state.begun, |statement| statement.0);
+            state.requests.insert(state.begun, (statement, Instant::now()));
             (Instant::now(), state.begun, state.done)
         };
         let _stay = Stay(self, number);
@@ -65,6 +68,14 @@ impl Gauge {
 
     /// `None` until the pace is known.
     pub fn report(&self) -> Option<Report> {
+        self.read().map(|(report, _)| report)
+    }
+
+    pub fn lateness(&self) -> Duration {
+        self.read().map_or(Duration::ZERO, |(_, lateness)| lateness)
+    }
+
+    fn read(&self) -> Option<(Report, Duration)> {
         let (state, now) = (self.0.lock(), Instant::now());
         let recent = || state.latest.iter().filter(|sample| now < sample.ended + PACE_KEPT_FOR);
         let mut paces = Vec::from_iter(recent().map(|sample| sample.pace));
@@ -72,13 +83,15 @@ impl Gauge {
         let pace = *paces.get(paces.len() / 2).filter(|_| paces.len() >= PACES_MIN)?;
         let in_line = state.requests.range(recent().map(|sample| sample.number).min()?..);
         let wait = pace * in_line.clone().count() as u32;
-        let statements = BTreeSet::from_iter(in_line.map(|(_, statement)| statement)).len() as u32;
-        Some(Report {
+        let stood_for = in_line.clone().next().map_or(Duration::ZERO, |(_, (_, came))| now - *came);
+        let statements = BTreeSet::from_iter(in_line.map(|(_, (statement, _))| statement)).len() as u32;
+        let report = Report {
             ends: now + wait,
             pace: wait.checked_div(statements).unwrap_or(pace),
             is_long: statements >= FEW_AHEAD,
             made: now,
-        })
+        };
+        Some((report, wait.min(stood_for)))
     }
 }
 

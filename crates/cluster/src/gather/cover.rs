@@ -94,6 +94,8 @@ struct History {
     passed_over: Vec<NodeId>,
     /// Those of them that fell silent, each with a handle that lives while its request is out.
     silent: Vec<(NodeId, Weak<()>)>,
+    /// The holders that have given them back, with their lateness. Asked again, they may not.
+    late: BTreeMap<NodeId, Duration>,
     /// How many races they are inside of.
     races: usize,
     /// When to give up, set at the first sign of trouble.
@@ -118,6 +120,16 @@ impl History {
     fn forgive_silence(&mut self, is_heard: impl Fn(NodeId) -> bool) {
         for (node, _) in self.silent.extract_if(.., |(node, request)| request.strong_count() == 0 && is_heard(*node)) {
             self.tried.retain(|&tried| tried != node);
+        }
+    }
+
+    /// What a request to this node tells its door.
+    fn turnout(&self, turnout: Turnout, node: NodeId, role: Role) -> Turnout {
+        Turnout {
+            adds_to_line: turnout.adds_to_line && self.late.is_empty(),
+            refusable_after: turnout.refusable_after.filter(|_| self.tried.is_empty() && !self.desperate),
+            usual_lateness: turnout.usual_lateness.filter(|_| role != Role::Anyhow && !self.late.contains_key(&node)),
+            ..turnout
         }
     }
 
@@ -163,6 +175,7 @@ enum Miss {
     /// The task has waited in vain for something unreachable. The trouble may be in that node's own links.
     Stranded(Error),
     Anywhere(Error),
+    Late(Duration),
 }
 
 impl Gather<'_> {
@@ -184,7 +197,8 @@ impl Gather<'_> {
             let began = Instant::now();
             let lag = Lag::default();
             let requests = self.route(shards, &history)?;
-            self.peers.budget.earn(if history.tried.is_empty() && !history.desperate { requests.len() } else { 0 });
+            let are_first_tries = history.tried.is_empty() && history.late.is_empty() && !history.desperate;
+            self.peers.budget.earn(if are_first_tries { requests.len() } else { 0 });
             let attempt = |((node, role), shards)| {
                 self.attempt(node, role, shards, History { lag: lag.clone(), ..history.clone() })
             };
@@ -274,12 +288,20 @@ impl Gather<'_> {
                 };
                 let neighbour =
                     neighbours.into_iter().filter(untried).filter(|&node| self.peers.suspicion(map, node) == 0).take(1);
+                // A third holder would have to read its terms from the disk, which takes longer than most lines.
+                let is_warm = |node| {
+                    holders
+                        .iter()
+                        .filter(|&&holder| self.peers.suspicion(map, holder) == 0)
+                        .take(2)
+                        .any(|it| *it == node)
+                };
                 let holder = holders
                     .iter()
                     .copied()
                     .filter(untried)
                     .chain(neighbour)
-                    .min_by_key(|&node| self.peers.suspicion(map, node))
+                    .min_by_key(|&node| (self.peers.suspicion(map, node), !is_warm(node), history.late.get(&node)))
                     .filter(|&node| !self.is_relay || self.peers.suspicion(map, node) == 0);
                 // With the other holders silent, one that has yet to fetch its copies must not decline.
                 let is_silent = |node: &NodeId| self.peers.suspicion(map, *node) > 0;
@@ -303,8 +325,9 @@ impl Gather<'_> {
         let suspects = history.tried.iter().filter(|&&tried| self.peers.suspicion(&self.view.map, tried) > 0);
         let suspects =
             suspects.map(|&suspect| self.view.map.address(suspect).into()).chain(self.suspects.clone()).collect();
+        let turnout = self.turnout.map(|turnout| history.turnout(turnout, node, role));
         let mut request =
-            pin!(UNREACHABLE_TIMEOUT.scope(self.timeout(&history), self.send(node, role, &shards, suspects)));
+            pin!(UNREACHABLE_TIMEOUT.scope(self.timeout(&history), self.send(node, role, &shards, suspects, turnout)));
         let hedged = async {
             history.lag.wait().await;
             if !self.peers.budget.allows_hedge() {
@@ -337,6 +360,8 @@ impl Gather<'_> {
                 self.replace(node, &shards, History { given_up_by: Some(role), ..history }, error).await
             }
             Some(Miss::Stranded(error)) => self.ask_other_holders(node, &shards, &history, error).await,
+            Some(Miss::Late(_)) if history.hedged => Err(self.unreachable(shards[0])),
+            Some(Miss::Late(lateness)) => self.divert(node, lateness, &shards, history).await,
             None => self.race(node, request, &shards, self.without(node, &history)).await,
         }
     }
@@ -385,6 +410,21 @@ impl Gather<'_> {
     fn without(&self, node: NodeId, history: &History) -> History {
         let deadline = history.deadline.or(Some(Instant::now() + self.patience()));
         History { tried: [&history.tried[..], &[node]].concat(), deadline, ..history.clone() }
+    }
+
+    /// Covers the shards that a node has given back. Each goes to the less late of its first two holders.
+    async fn divert(
+        &self,
+        node: NodeId,
+        lateness: Duration,
+        shards: &[Shard],
+        mut history: History,
+    ) -> Result<Partial> {
+        history.late.insert(node, lateness);
+        if !self.peers.budget.allows_diversion() {
+            return Box::pin(self.attempt(node, Role::IfReady, shards.to_vec(), history)).await;
+        }
+        self.cover(shards, history).await
     }
 
     /// Covers the shards of a node that has failed them.
@@ -468,7 +508,7 @@ impl Gather<'_> {
         tokio::select! {
             biased;
             answer = request => answer.map_err(|miss| match miss {
-                Miss::Here(_) | Miss::Beyond(_) => error,
+                Miss::Here(_) | Miss::Beyond(_) | Miss::Late(_) => error,
                 Miss::Stranded(error) | Miss::Anywhere(error) => error,
             }),
             () = self.lasting_silence(node) => Err(error),
@@ -492,16 +532,31 @@ impl Gather<'_> {
         Err(error)
     }
 
-    async fn send(&self, node: NodeId, role: Role, shards: &[Shard], suspects: Vec<String>) -> Result<Partial, Miss> {
+    async fn send(
+        &self,
+        node: NodeId,
+        role: Role,
+        shards: &[Shard],
+        suspects: Vec<String>,
+        turnout: Option<Turnout>,
+    ) -> Result<Partial, Miss> {
         let address = self.view.map.address(node);
         let blame = |error| match error {
             Error::Io(_) | Error::DiskFull(_) => Miss::Here(error),
             Error::Unreachable(_) => Miss::Stranded(error),
             _ => Miss::Anywhere(error),
         };
+        let miss = |reply| match reply {
+            Reply::Failed(error) => blame(error),
+            Reply::Late(lateness) => Miss::Late(lateness),
+            Reply::Declined if role.gathers() => Miss::Beyond(Reply::Declined.into_error(address)),
+            other => Miss::Here(other.into_error(address)),
+        };
         if Some(node) == self.view.me && self.retained_for.is_none() {
-            let declined = || Miss::Here(Reply::Declined.into_error(address));
-            let _turn = self.admission.accept(role, shards).await.ok_or_else(declined)?;
+            if let Some(objection) = turnout.and_then(|turnout| self.door.objection(&turnout)) {
+                return Err(miss(objection));
+            }
+            let _turn = self.admission.accept(role, shards).await.ok_or_else(|| miss(Reply::Declined))?;
             // The door sees this node's own line as it is.
             return self.run_here(shards).await.map(|part| Partial { busiest: None, ..part }).map_err(blame);
         }
@@ -517,7 +572,7 @@ impl Gather<'_> {
             statement: StatementId::current(),
             suspects,
             caller: self.peers.context.settings.address.clone(),
-            turnout: self.turnout,
+            turnout,
         };
         match self.peers.call(address, Request::Run(request)).await.map_err(Miss::Here)? {
             Reply::Ran(TaskResult { receipts, outputs, busiest, is_hedged }) => {
@@ -525,9 +580,7 @@ impl Gather<'_> {
                 let outputs = outputs.collect::<Result<_>>().map_err(Miss::Anywhere)?;
                 Ok(Partial { receipts, outputs, busiest: busiest.map(Report::received), is_hedged })
             }
-            Reply::Failed(error) => Err(blame(error)),
-            Reply::Declined if role.gathers() => Err(Miss::Beyond(Reply::Declined.into_error(address))),
-            other => Err(Miss::Here(other.into_error(address))),
+            other => Err(miss(other)),
         }
     }
 

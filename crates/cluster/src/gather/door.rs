@@ -5,7 +5,7 @@
 //! the line shortens as time passes, and grows by one with each gather of all shards. So a thousand coordinators keep one
 //! line short, without a message of their own.
 //!
-//! A statement shows its [`Ticket`] once, before its first stage that would join the line, and nothing refuses it later. It is let in if
+//! A statement shows its [`Ticket`] once, at its first stage that would join the line, and nothing refuses it later. It is let in if
 //!
 //! - its wait would be within its patience, or only a few are ahead of it, however long they take;
 //! - or the line has only just formed, since a burst ends by itself.
@@ -15,6 +15,10 @@
 //!
 //! A user's patience is stretched by as much as the greediest has lately had more of the cluster. So one who floods it is refused
 //! first, through whichever nodes.
+//!
+//! A coordinator that knows of a long line sends nothing, and so tells nobody. Where each is seldom asked, most never hear. So a holder
+//! whose own line is half as long again as is allowed refuses that first stage itself. Before it comes to that, one that is far later than
+//! others gives its requests back, for the shards' second holders.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
@@ -27,7 +31,7 @@ use tokio::time::{Instant, timeout};
 use super::backlog::{FEW_AHEAD, Gauge, Report};
 use crate::catalog::ledger::checksum;
 use crate::transport::latency::listen_for;
-use crate::transport::message::Turnout;
+use crate::transport::message::{Reply, Turnout};
 use crate::{Error, Result};
 
 /// For so long after the line has become too long, it may grow to a multiple of that.
@@ -42,6 +46,8 @@ const CALM_AFTER: Duration = Duration::from_secs(3);
 const GATHERS_REMEMBERED: f64 = 256.0;
 /// Shares that are smaller count as much the same.
 const SMALL_SHARE: f64 = 0.05;
+/// A holder is late if its lateness is twice the usual, and this much more.
+const LATE_BY: Duration = Duration::from_millis(100);
 
 /// Tasks of one lane wait for each other on a node, and pass those of the others. Those of lane 0 are so light that their
 /// statement may still be refused at another.
@@ -139,15 +145,17 @@ impl Door {
     }
 
     /// Lets a gather in or not, and gives what its requests tell the other nodes.
-    pub(super) fn enter(&self, lane: Lane, ticket: &Ticket, adds_to_line: bool) -> Result<Turnout> {
+    pub(super) fn enter(&self, lane: Lane, ticket: &Ticket, is_new: bool, is_of_all: bool) -> Result<Turnout> {
         let mut line = self.line(lane);
         ticket.verdict(lane, || line.judge(ticket, Instant::now()))?;
         let turnout = Turnout {
             lane,
             user: ticket.user,
             patience: ticket.patience,
-            adds_to_line,
+            adds_to_line: is_new && is_of_all,
             busiest: line.longest().map(Report::to_send),
+            refusable_after: ticket.refusable_since().filter(|_| is_new).map(|since| since.elapsed()),
+            usual_lateness: Some(line.here.lateness()),
         };
         line.count(&turnout);
         Ok(turnout)
@@ -168,6 +176,25 @@ impl Door {
         line.count(turnout);
     }
 
+    /// What a relay tells those that it asks.
+    pub(super) fn pass_on(&self, turnout: Turnout) -> Turnout {
+        let usual_lateness = turnout.usual_lateness.map(|usual| usual.min(self.gauge(turnout.lane).lateness()));
+        Turnout { usual_lateness, ..turnout }
+    }
+
+    /// A holder's reply to a request that it does not take.
+    pub(super) fn objection(&self, turnout: &Turnout) -> Option<Reply> {
+        let line = self.line(turnout.lane);
+        let (here, lateness) = (line.here.report()?, line.here.lateness());
+        if turnout.usual_lateness.is_some_and(|usual| lateness > usual * 2 + LATE_BY) {
+            metrics::counter!("whatif_given_back_total").increment(1);
+            return Some(Reply::Late(lateness));
+        }
+        let came = Instant::now().checked_sub(turnout.refusable_after?)?;
+        let wait_max = line.wait_max(here, turnout.user, turnout.patience, came);
+        (here.wait() > wait_max * 3 / 2).then(|| Reply::Failed(refusal(here.wait())))
+    }
+
     /// A gather has ended. Only one that has heard all nodes can tell that no line is longer.
     pub(super) fn learn(&self, lane: Lane, report: Option<Report>, is_of_all: bool) {
         let mut line = self.line(lane);
@@ -186,21 +213,20 @@ impl Line {
     fn excess(&mut self, ticket: &Ticket, came: Instant) -> Option<Duration> {
         let longest = self.longest()?;
         self.note_rush(longest, ticket.patience);
+        Some(longest.wait()).filter(|wait| *wait > self.wait_max(longest, ticket.user, ticket.patience, came))
+    }
+
+    fn wait_max(&self, line: Report, user: u64, patience: Duration, came: Instant) -> Duration {
         let is_burst = self.rush.is_some_and(|(since, _)| came < since + BURST_LASTS);
         let greediest = self.shares.values().copied().fold(0.0, f64::max);
-        let lead = (greediest + SMALL_SHARE) / (self.shares.get(&ticket.user).unwrap_or(&0.0) + SMALL_SHARE);
-        let stretch = lead.max(if is_burst { BURST_TIMES.into() } else { 1.0 });
-        Some(longest.wait()).filter(|wait| *wait > too_long(longest, ticket.patience).mul_f64(stretch))
+        let lead = (greediest + SMALL_SHARE) / (self.shares.get(&user).unwrap_or(&0.0) + SMALL_SHARE);
+        too_long(line, patience).mul_f64(lead.max(if is_burst { BURST_TIMES.into() } else { 1.0 }))
     }
 
     fn judge(&mut self, ticket: &Ticket, came: Instant) -> Result<()> {
         let Some(wait) = self.excess(ticket, came) else { return Ok(()) };
         self.refused = Some(Instant::now());
-        metrics::counter!("whatif_shed_total").increment(1);
-        Err(Error::Overloaded(format!(
-            "the cluster is overloaded: this statement would wait {:.1} s for others",
-            wait.as_secs_f64()
-        )))
+        Err(refusal(wait))
     }
 
     fn note_rush(&mut self, longest: Report, patience: Duration) {
@@ -235,6 +261,12 @@ impl Line {
         });
         *self.shares.entry(user).or_default() += 1.0 / GATHERS_REMEMBERED;
     }
+}
+
+fn refusal(wait: Duration) -> Error {
+    metrics::counter!("whatif_shed_total").increment(1);
+    let wait_s = wait.as_secs_f64();
+    Error::Overloaded(format!("the cluster is overloaded: this statement would wait {wait_s:.1} s for others"))
 }
 
 fn too_long(line: Report, patience: Duration) -> Duration {

@@ -77,7 +77,7 @@ impl Gatherer {
         if let Some(lane) = task.lane() {
             let is_new = self.door.approach(lane, ticket).boxed().await;
             let is_of_all = shards.len() == self.catalog.view().map.shard_count() as usize;
-            turnout = Some(self.door.enter(lane, ticket, is_new && is_of_all)?);
+            turnout = Some(self.door.enter(lane, ticket, is_new, is_of_all)?);
         }
         if latency == LatencyClass::Batch {
             ticket.let_in();
@@ -145,7 +145,7 @@ impl Gatherer {
         let elapsed_us = began.elapsed().as_micros() as u64;
         match &reply {
             // A task's own errors are the client's to hear, and may quote its data.
-            Ok(_) | Err(Error::Task { .. }) => {
+            Ok(_) | Err(Error::Task { .. } | Error::Overloaded(_)) => {
                 tracing::debug!(parent: span, shards, ?role, ?latency, elapsed_us, "served a request");
             }
             Err(error) => tracing::warn!(parent: span, shards, elapsed_us, %error, "a request failed"),
@@ -159,8 +159,11 @@ impl Gatherer {
             self.peers.suspect(address);
         }
         let Some(handler) = self.handler.get() else { return Ok(Reply::Declined) };
-        let Some(_turn) = self.admission.accept(role, &request.shards).await else { return Ok(Reply::Declined) };
         request.turnout.iter().filter(|_| role == Role::IfReady).for_each(|turnout| self.door.hear(turnout));
+        if let Some(objection) = request.turnout.filter(|_| !role.gathers()).and_then(|it| self.door.objection(&it)) {
+            return Ok(objection);
+        }
+        let Some(_turn) = self.admission.accept(role, &request.shards).await else { return Ok(Reply::Declined) };
         let retained_for = request.retained_for.filter(|_| !role.gathers()).map(|id| (id, request.shards.clone()));
         let work = self.clone().run_hosted(handler.clone(), request);
         Ok(Reply::Ran(match retained_for {
@@ -188,7 +191,7 @@ impl Gatherer {
             peers: &self.peers,
             admission: &self.admission,
             door: &self.door,
-            turnout,
+            turnout: turnout.map(|turnout| self.door.pass_on(turnout)),
             view: self.catalog.view(),
             task,
             encoded,

@@ -16,6 +16,8 @@ use crate::{Error, LatencyClass, Result, Ticket};
 
 thread_local! {
     static CORES: RefCell<BTreeMap<String, Arc<tokio::sync::Mutex<()>>>> = RefCell::default();
+    /// The machines that are four times slower than the slower half.
+    static SLOW: RefCell<Vec<String>> = RefCell::default();
 }
 
 /// Each of six nodes has one shard, and the slower half can do so many a second.
@@ -29,11 +31,17 @@ async fn take_core(address: &str) -> impl Drop + use<> {
 pub async fn scan(node: &Node) {
     let address = &node.context.settings.address;
     let _core = take_core(address).await;
-    sleep(Duration::from_millis(if address.as_str() < "3" { 500 } else { 1000 } / CAPACITY)).await;
+    let usual_ms = if address.as_str() < "3" { 500 } else { 1000 };
+    let ms = if SLOW.with_borrow(|slow| slow.contains(address)) { 4000 } else { usual_ms };
+    sleep(Duration::from_millis(ms / CAPACITY)).await;
 }
 
 async fn start() -> Arc<World> {
-    let world = World::found_with(SeedableRng::seed_from_u64(0), 6, false).await;
+    start_with(6).await
+}
+
+async fn start_with(nodes: usize) -> Arc<World> {
+    let world = World::found_with(SeedableRng::seed_from_u64(0), nodes, false).await;
     sleep(Duration::from_secs(5)).await;
     assert!(traffic(&world, "ada", 0..6, 5, 2).await.iter().all(Result::is_ok));
     world
@@ -75,6 +83,34 @@ async fn four_times_the_capacity_is_answered_in_time_or_refused_at_once() {
         );
         assert!(waits.iter().all(|wait| matches!(wait, Ok(_) | Err(Error::Overloaded(_)))));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_machines_leave_to_others_what_they_cannot_do() {
+    let world = start_with(16).await;
+    let map = world.serving(0).unwrap().catalog.view().map;
+    // As many as can be, while the second holders of their shards stay quick.
+    let (mut slow, mut quick) = (vec![], vec![map.find("0").unwrap()]);
+    for holders in (0..map.shard_count()).map(|shard| map.holders(shard)) {
+        if !quick.contains(&holders[0]) && !slow.contains(&holders[1]) {
+            slow.push(holders[0]);
+            quick.push(holders[1]);
+        }
+    }
+    SLOW.set(slow.into_iter().map(|node| map.address(node).into()).collect());
+    let waits = traffic(&world, "ada", 0..1, CAPACITY / 3, 60).await;
+    let missed = waits.iter().filter(|wait| !wait.as_ref().is_ok_and(|wait| *wait < IN_TIME));
+    assert_eq!(missed.count(), 0, "{:?}", Vec::from_iter(waits.iter().step_by(10)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn overload_is_refused_though_each_coordinator_is_seldom_asked() {
+    let world = start_with(96).await;
+    SLOW.set((0..96).map(|node| node.to_string()).collect());
+    let waits = traffic(&world, "ada", 0..96, CAPACITY / 2, 60).await;
+    let answered = Vec::from_iter(waits.iter().skip(waits.len() / 3).flatten().copied());
+    assert!(answered.len() as u64 > CAPACITY / 4 * 40 * 8 / 10, "{}", answered.len());
+    assert!(answered.iter().all(|wait| *wait < 2 * IN_TIME), "{:?}", answered.iter().max());
 }
 
 #[tokio::test(start_paused = true)]

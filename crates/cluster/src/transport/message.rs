@@ -162,6 +162,8 @@ pub(crate) enum Reply {
     Answer(Bytes),
     ScratchWrites(BTreeSet<WriteId>),
     Faults(BTreeSet<Fault>),
+    /// The node's line is so much later than others' that another holder should run the task.
+    Late(Duration),
 }
 
 impl Reply {
@@ -203,6 +205,10 @@ pub(crate) struct Turnout {
     pub adds_to_line: bool,
     /// The longest line that its coordinator knew of, without it.
     pub busiest: Option<Backlog>,
+    /// How long its statement has waited, if a holder may still refuse it.
+    pub refusable_after: Option<Duration>,
+    /// The least lateness among the nodes that have passed it on, if a holder that is far later may give it back.
+    pub usual_lateness: Option<Duration>,
 }
 
 /// The line of requests at some node.
