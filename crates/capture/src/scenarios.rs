@@ -4,6 +4,8 @@
 //! A scenario's own name is looked up each time it is used, so replacing a scenario changes those that are stacked on it. It is written
 //! out before a statement is bound; nothing after that knows of names.
 
+use std::sync::Arc;
+
 use exact::{Code, Error, Result};
 use itertools::Itertools;
 use language::{Class, Command, CreateScenario, Mention, Name, Statement, WhatIf};
@@ -26,9 +28,9 @@ pub async fn create(call: &Call, create: &CreateScenario, text: String) -> Resul
         entries.iter().filter_map(|entry| Some(&Capture::of(entry).ok()??.declaration)).collect();
     create.what_if.check_parameters(&declarations)?;
     let body = bind(&call.transaction, &create.what_if, text, &[]).await?;
-    write_out(&call.transaction, create.what_if.clone(), Some(create)).await?;
+    write_out(&call.transaction, create.what_if.clone(), Some(create), &mut vec![]).await?;
 
-    let mut entry = Entry::new(call.user.name.clone(), language::Table::of_fields(name, &[]), vec![], body);
+    let mut entry = Entry::new(call.owner_of_new(name).await?, language::Table::of_fields(name, &[]), vec![], body);
     entry.id = entries.iter().find(|old| old.table.name == *name).map_or(entry.id, |old| old.id);
     let may_replace = |_, current: Option<&Found>| match current {
         Some(found) if !create.or_replace => Err(found.entry.already_exists()),
@@ -80,8 +82,10 @@ async fn bind(transaction: &Transaction, what_if: &WhatIf, text: String, before:
 pub(crate) async fn lines_needed(call: &Call, names: &[Name], reads: impl Fn(&Entry) -> bool) -> Result<Vec<String>> {
     let (transaction, mut all) = (&call.transaction, vec![]);
     for name in names {
-        let mut lines = vec![];
-        for step in written_out(transaction, WhatIf::default().after(name.clone())).await?.steps() {
+        let (mut lines, mut used) = (vec![], vec![]);
+        let what_if = written_out(transaction, WhatIf::default().after(name.clone()), &mut used).await?;
+        used.iter().try_for_each(|scenario| call.user.check(Some(language::Privilege::Usage), scenario))?;
+        for step in what_if.steps() {
             let Some(target) = step.table() else { continue };
             let (now, as_written) = match transaction.reference(&target.text).await? {
                 Some(reference) if reference.namesake.as_deref().is_some_and(&reads) => {
@@ -104,15 +108,16 @@ pub(crate) async fn lines_needed(call: &Call, names: &[Name], reads: impl Fn(&En
     Ok(all)
 }
 
-/// The statements, with the named scenarios among them written out.
-pub async fn written_out(transaction: &Transaction, what_if: WhatIf) -> Result<WhatIf> {
-    write_out(transaction, what_if, None).await
+/// The statements, with the named scenarios among them written out. Those are added to the `used`.
+pub async fn written_out(transaction: &Transaction, what_if: WhatIf, used: &mut Vec<Arc<Entry>>) -> Result<WhatIf> {
+    write_out(transaction, what_if, None, used).await
 }
 
 async fn write_out(
     transaction: &Transaction,
     mut what_if: WhatIf,
     creating: Option<&CreateScenario>,
+    used: &mut Vec<Arc<Entry>>,
 ) -> Result<WhatIf> {
     let (mut uses, mut bytes) = (0, creating.map_or(0, |create| create.text.len()));
     loop {
@@ -128,6 +133,7 @@ async fn write_out(
         let found = transaction.find(&name.text).await?.ok_or_else(|| unknown(Kind::Scenario, name))?;
         found.entry.expect(Kind::Scenario).map_err(|error| error.at(name.position))?;
         transaction.note_read(&name.text);
+        used.push(found.entry.clone());
         let text = found.entry.scenario_text().expect("it is a scenario");
         (uses, bytes) = (uses + 1, bytes + text.len());
         let mut written = what_if.with_first_use_written_out(text, text)?;

@@ -123,8 +123,24 @@ impl Capture {
         definition.map_err(|error| Error { position: None, ..error })
     }
 
+    /// As [`Capture::fit`], if the user may ask the scenario of this capture, whose entry it is.
+    pub(crate) async fn admission<'a>(
+        &'a self,
+        call: &Call,
+        entry: &Entry,
+        scenario: &'a Scenario,
+    ) -> Result<Admission<'a>> {
+        crate::exposure::check(call, entry, &self.declaration, &scenario.changes).await?;
+        self.fit(scenario)
+    }
+
+    /// Why the scenario's text fits no class, if it does not.
+    pub(crate) fn refusal(&self, scenario: &Scenario) -> Option<Error> {
+        self.fit(scenario).err()
+    }
+
     /// The classes that the scenario's text fits, or `WI001`, which is also what terms that are in doubt give.
-    pub(crate) fn admission<'a>(&'a self, scenario: &'a Scenario) -> Result<Admission<'a>> {
+    fn fit<'a>(&'a self, scenario: &'a Scenario) -> Result<Admission<'a>> {
         let admission = Admission::new(scenario, &self.declaration, &self.variables.content)?;
         self.doubts.check(scenario).map(|()| admission)
     }

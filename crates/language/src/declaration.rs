@@ -124,6 +124,11 @@ impl Class {
         }
     }
 
+    /// Whether a `BY` was written for it that names the column. Without one a statement may read every column.
+    pub fn is_by(&self, column: &str) -> bool {
+        !self.is_combination && crate::parse::by_names(&self.text, column)
+    }
+
     pub fn scope_text(&self) -> Option<String> {
         crate::parse::scope_text(&self.text)
     }

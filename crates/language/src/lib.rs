@@ -16,6 +16,7 @@ mod name_list;
 mod parse;
 mod query;
 mod relaxable;
+mod rights;
 mod scenario;
 mod statement;
 mod syntax;
@@ -40,6 +41,7 @@ pub use parse::{
 };
 pub use query::{FEEDS_NOTHING, Field, Query, Recipient};
 pub use relaxable::{Operator, OperatorKind, Relaxable, Wording, string_literal};
+pub use rights::{Annotate, Granted, MembershipChange, Object, PUBLIC, Privilege, PrivilegeChange};
 pub use scenario::{BoundChange, Change, Edit, Effect, JoinedChange, Scenario};
 pub use statement::{
     AlterCapture, CloneCapture, Command, CopyFrom, CopyOptions, CopyTo, CreateCapture, CreateScenario, CreateTable,

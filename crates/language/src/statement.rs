@@ -33,6 +33,8 @@ pub enum Command {
     CreateSchema {
         name: Name,
         if_not_exists: bool,
+        /// `AUTHORIZATION role`
+        owner: Option<Name>,
     },
     Drop(DropNames),
     /// `CREATE INDEX`, `ANALYZE`, `VACUUM` or `UNLISTEN`, for which there is nothing to do. It has its command tag.
@@ -79,6 +81,8 @@ pub enum Command {
     },
     DescribeCapture(Name),
     User(UserChange),
+    Membership(crate::MembershipChange),
+    Annotate(crate::Annotate),
     Cursor(CursorCommand),
     Transaction(Transaction),
     /// The name is in lower case, and a list of values is joined by commas. No value means `DEFAULT`.
@@ -194,6 +198,10 @@ pub struct UserChange {
     pub name: Name,
     pub password: Option<String>,
     pub is_administrator: Option<bool>,
+    /// `LOGIN` or `NOLOGIN`
+    pub can_sign_in: Option<bool>,
+    /// `IN ROLE role, …`
+    pub in_roles: Vec<Name>,
     /// `SET name = value`, or without a value `RESET name`: the most that the user may have of a setting.
     pub quota: Option<(String, Option<String>)>,
 }

@@ -165,6 +165,15 @@ impl Step {
         matches!(self.verb, Verb::Set(_))
     }
 
+    /// What it takes to make its change in earnest.
+    pub fn privilege(&self) -> crate::Privilege {
+        match self.verb {
+            Verb::Insert(_) => crate::Privilege::Insert,
+            Verb::Delete { .. } => crate::Privilege::Delete,
+            _ => crate::Privilege::Update,
+        }
+    }
+
     /// Whether it only adds rows.
     pub fn is_insert(&self) -> bool {
         matches!(self.verb, Verb::Insert(_))

@@ -4,6 +4,7 @@ use async_trait::async_trait;
 use cluster::WriteId;
 use dataflow::Priority;
 use exact::Result;
+use futures::FutureExt;
 use statement::{Call, Role};
 use tables::{Committing, Entry, NewFiles, Tail};
 use term_executor::Batch;
@@ -16,7 +17,7 @@ use crate::writer::{FileContent, FileWriter};
 /// Commits the call's transaction.
 pub async fn commit(call: &Call, loader: &Loader) -> Result<()> {
     let commit = Commit { call, loader, turn: Default::default() };
-    let written = call.transaction.commit(&commit).await;
+    let written = call.transaction.commit(&commit).boxed().await;
     commit.turn.into_inner().end(loader);
     for (name, shards) in written? {
         compact::start(loader, &name, shards);
@@ -54,7 +55,7 @@ impl Committing for Commit<'_> {
         self.turn.lock().await.take(self.loader, write, names, may_reserve).await;
     }
 
-    async fn check_rights(&self) -> Result<Option<String>> {
+    async fn check_rights(&self) -> Result<tables::Grounds> {
         self.call.check_rights_again().await
     }
 

@@ -68,7 +68,7 @@ async fn compact(loader: &Loader, name: &str, written: BTreeSet<Shard>) -> Resul
     if runs.is_empty() {
         return Ok(());
     }
-    let write = tables::begin(cluster, Kind::Table, name, &table.owner).await?;
+    let write = tables::begin(cluster, Kind::Table, name, &table.owner.name).await?;
     let mut shards: Vec<_> = runs.iter().map(|run| home(run)).collect();
     shards.dedup();
     let job = Compaction { write: write.id(), types: table.relations[0].types.clone(), runs: runs.clone() };

@@ -35,7 +35,7 @@ pub(crate) fn entry(old: &v1::Entry, identities: &Identities) -> Result<Entry> {
         }
         v1::Body::Schema => Body::Schema,
     };
-    Ok(Entry { id, owner, table, relations, body })
+    Ok(Entry { id, owner: tables::RoleRef::first(&owner), annotations: Default::default(), table, relations, body })
 }
 
 /// The note of a write that was running or had failed. That of an unfinished purge lets another node finish it.

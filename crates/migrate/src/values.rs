@@ -1,7 +1,11 @@
 //! The catalog's values, which are the users' accounts.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use cluster::{Cluster, Result};
+use serde::{Deserialize, Serialize};
+use tables::RoleRef;
 
 use crate::stop_here;
 
@@ -13,10 +17,42 @@ pub(crate) async fn migrate(cluster: &Cluster) -> Result<()> {
     Ok(())
 }
 
-/// An account has the same fields in both formats.
+/// What format 1 lacks is not read.
+#[derive(Serialize, Deserialize)]
+struct Account {
+    id: u64,
+    is_administrator: bool,
+    verifier: Verifier,
+    quotas: BTreeMap<String, String>,
+    #[serde(skip_deserializing)]
+    can_sign_in: bool,
+    #[serde(skip_deserializing)]
+    member_of: Vec<Membership>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Verifier {
+    salt: Vec<u8>,
+    iterations: usize,
+    stored_key: Vec<u8>,
+    server_key: Vec<u8>,
+}
+
+#[derive(Serialize)]
+struct Membership {
+    role: RoleRef,
+    has_admin_option: bool,
+}
+
+/// Every user could read everything, and still can. Entries knew their owners by name, so each account becomes the
+/// [first](RoleRef::first) of its name, as those do. One that cannot be read stays as it is.
 fn converted(value: &Bytes) -> Bytes {
-    match &value[..] {
-        [mark, format::PREVIOUS, fields @ ..] => [&[*mark, format::VERSION], fields].concat().into(),
-        _ => value.clone(),
-    }
+    let Ok(old) = format::decode_as::<Account>(format::PREVIOUS, value) else { return value.clone() };
+    let role = RoleRef::first("pg_read_all_data");
+    format::encode(&Account {
+        id: role.id,
+        can_sign_in: true,
+        member_of: vec![Membership { role, has_admin_option: false }],
+        ..old
+    })
 }

@@ -3,15 +3,18 @@
 
 -- What there is. The module `given` makes the rows.
 
-CREATE TABLE given.session (user_name name, pid int4, began_at timestamptz, version text);
+CREATE TABLE given.session (user_name name, signed_in name, pid int4, began_at timestamptz, version text);
 CREATE TABLE given.path (named name[], searched name[]);
 CREATE TABLE given.settings (name text, setting text, unit text);
-CREATE TABLE given.roles (id oid, name name, is_administrator bool, is_user bool, is_pending bool);
-CREATE TABLE given.schemas (id oid, name name, owner oid, comment text);
+CREATE TABLE given.roles (id oid, name name, is_administrator bool, is_listed bool, can_sign_in bool, is_pending bool);
+CREATE TABLE given.members (member oid, role oid, has_admin_option bool);
+CREATE TABLE given.schemas (id oid, name name, owner oid, comment text, acl aclitem[], is_permitted bool);
 CREATE TABLE given.relations (
   id oid, namespace oid, schema_name name, name name, kind "char", owner oid, width int2, tuples int8, bytes int8,
-  is_visible bool, comment text, definition text);
-CREATE TABLE given.columns (relation oid, number int2, name name, type oid, modifier int4, is_not_null bool, default_value text);
+  is_visible bool, comment text, definition text, acl aclitem[]);
+CREATE TABLE given.columns (
+  relation oid, number int2, name name, type oid, modifier int4, is_not_null bool, default_value text, comment text);
+CREATE TABLE given.grants (relation oid, grantor name, grantee name, privilege text, is_grantable bool);
 CREATE TABLE given.inputs (reader oid, input oid);
 CREATE TABLE given.types (
   id oid, name name, sql_name text, member oid, array_type oid, category "char", kind "char", length int2, is_by_value bool,
@@ -23,12 +26,13 @@ CREATE TABLE given.activity (
 
 -- pg_catalog
 
-CREATE VIEW pg_catalog.pg_namespace AS SELECT id AS oid, name AS nspname, owner AS nspowner FROM given.schemas;
+CREATE VIEW pg_catalog.pg_namespace AS
+SELECT id AS oid, name AS nspname, owner AS nspowner, acl AS nspacl FROM given.schemas WHERE is_permitted;
 
 -- No relation has pages, or DuckDB would read it by ranges of them.
 CREATE VIEW pg_catalog.pg_class AS
 SELECT id AS oid, name AS relname, namespace AS relnamespace, owner AS relowner, kind AS relkind, width AS relnatts,
-       tuples AS reltuples, 0 AS relpages, 0 AS relallvisible, 0 AS relchecks, true AS relispopulated,
+       tuples AS reltuples, acl AS relacl, 0 AS relpages, 0 AS relallvisible, 0 AS relchecks, true AS relispopulated,
        'd' AS relreplident, CASE schema_name WHEN 'pg_temp' THEN 't' ELSE 'p' END AS relpersistence
 FROM given.relations;
 
@@ -45,7 +49,8 @@ FROM given.columns WHERE default_value IS NOT NULL;
 
 CREATE VIEW pg_catalog.pg_description AS
 SELECT id AS objoid, 1259 AS classoid, 0 AS objsubid, comment AS description FROM given.relations WHERE comment IS NOT NULL
-UNION ALL SELECT id, 2615, 0, comment FROM given.schemas WHERE comment IS NOT NULL;
+UNION ALL SELECT relation, 1259, number, comment FROM given.columns WHERE comment IS NOT NULL
+UNION ALL SELECT id, 2615, 0, comment FROM given.schemas WHERE comment IS NOT NULL AND is_permitted;
 
 -- In PostgreSQL it is a view's rule that depends on its inputs. Here the rule has the view's own id.
 CREATE VIEW pg_catalog.pg_rewrite AS
@@ -66,10 +71,12 @@ FROM given.types;
 -- The column pending is ours.
 CREATE VIEW pg_catalog.pg_roles AS
 SELECT id AS oid, name AS rolname, is_administrator AS rolsuper, true AS rolinherit, is_administrator AS rolcreaterole,
-       true AS rolcanlogin, -1 AS rolconnlimit, '********' AS rolpassword, is_pending AS pending
-FROM given.roles WHERE is_user;
+       can_sign_in AS rolcanlogin, -1 AS rolconnlimit, '********' AS rolpassword, is_pending AS pending
+FROM given.roles WHERE is_listed;
+CREATE VIEW pg_catalog.pg_auth_members AS
+SELECT role AS roleid, member, 10 AS grantor, has_admin_option AS admin_option FROM given.members;
 CREATE VIEW pg_catalog.pg_user AS
-SELECT name AS usename, id AS usesysid, is_administrator AS usesuper, '********' AS passwd FROM given.roles WHERE is_user;
+SELECT name AS usename, id AS usesysid, is_administrator AS usesuper, '********' AS passwd FROM given.roles WHERE can_sign_in;
 
 CREATE VIEW pg_catalog.pg_database AS
 SELECT 5 AS oid, current_database() AS datname, 10 AS datdba, 6 AS encoding, 'c' AS datlocprovider, true AS datallowconn,
@@ -113,7 +120,7 @@ CREATE VIEW information_schema.information_schema_catalog_name AS SELECT current
 
 CREATE VIEW information_schema.schemata AS
 SELECT current_database() AS catalog_name, name AS schema_name, pg_get_userbyid(owner) AS schema_owner
-FROM given.schemas;
+FROM given.schemas WHERE is_permitted;
 
 CREATE VIEW information_schema.tables AS
 SELECT current_database() AS table_catalog, schema_name AS table_schema, name AS table_name,
@@ -144,9 +151,10 @@ SELECT current_database() AS table_catalog, schema_name AS table_schema, r.name 
 FROM given.relations r JOIN given.columns c ON relation = r.id JOIN given.types t ON t.id = type;
 
 CREATE VIEW information_schema.table_privileges AS
-SELECT pg_get_userbyid(owner) AS grantor, 'PUBLIC' AS grantee, current_database() AS table_catalog, schema_name AS table_schema,
-       name AS table_name, 'SELECT' AS privilege_type, 'NO' AS is_grantable, 'YES' AS with_hierarchy
-FROM given.relations;
+SELECT grantor, grantee, current_database() AS table_catalog, schema_name AS table_schema,
+       name AS table_name, privilege AS privilege_type, CASE WHEN is_grantable THEN 'YES' ELSE 'NO' END AS is_grantable,
+       CASE privilege WHEN 'SELECT' THEN 'YES' ELSE 'NO' END AS with_hierarchy
+FROM given.grants JOIN given.relations ON id = relation;
 CREATE VIEW information_schema.role_table_grants AS SELECT * FROM information_schema.table_privileges;
 
 -- The session
@@ -156,7 +164,7 @@ CREATE FUNCTION current_catalog() RETURNS name RETURN current_database();
 CREATE FUNCTION current_user() RETURNS name RETURN (SELECT user_name FROM given.session);
 CREATE FUNCTION current_role() RETURNS name RETURN current_user;
 CREATE FUNCTION user() RETURNS name RETURN current_user;
-CREATE FUNCTION session_user() RETURNS name RETURN current_user;
+CREATE FUNCTION session_user() RETURNS name RETURN (SELECT signed_in FROM given.session);
 CREATE FUNCTION current_schemas(with_implicit bool) RETURNS name[] RETURN (
   SELECT CASE WHEN with_implicit THEN searched ELSE named END FROM given.path);
 CREATE FUNCTION current_schema() RETURNS name RETURN (current_schemas(false))[1];
@@ -244,14 +252,11 @@ CREATE FUNCTION pg_size_pretty(bytes numeric) RETURNS text RETURN CASE
   WHEN bytes < 10736893952 THEN round(bytes / 1048576) || ' MB'
   ELSE round(bytes / 1073741824) || ' GB' END;
 
--- Privileges. Everybody has the common one. An administrator has all, and so has each user on what is temporary.
+-- Privileges
 
-CREATE FUNCTION has_privilege(who oid, in_schema name, privileges text, common text) RETURNS bool RETURN (
-  SELECT is_administrator OR (in_schema = 'pg_temp' AND name = current_user) OR privileges ~* ('(^|,) *(' || common || ') *(,|$)')
-  FROM given.roles WHERE id = who AND in_schema IS NOT NULL);
 CREATE FUNCTION current_role_id() RETURNS oid RETURN (SELECT id FROM given.roles WHERE name = current_user);
 CREATE FUNCTION has_table_privilege(who regrole, wanted regclass, privileges text) RETURNS bool RETURN
-  has_privilege(who, (SELECT schema_name FROM given.relations WHERE id = wanted), privileges, 'select');
+  has_privilege(who, wanted, privileges);
 CREATE FUNCTION has_table_privilege(wanted regclass, privileges text) RETURNS bool RETURN
   has_table_privilege(current_role_id(), wanted, privileges);
 CREATE FUNCTION has_any_column_privilege(who regrole, wanted regclass, privileges text) RETURNS bool RETURN
@@ -262,15 +267,13 @@ CREATE FUNCTION has_column_privilege(who regrole, wanted regclass, column_name t
   has_table_privilege(who, wanted, privileges);
 CREATE FUNCTION has_column_privilege(wanted regclass, column_name text, privileges text) RETURNS bool RETURN
   has_table_privilege(wanted, privileges);
-CREATE FUNCTION has_schema_privilege(who regrole, wanted text, privileges text) RETURNS bool RETURN has_privilege(
-  who, CASE wanted WHEN 'pg_temp' THEN wanted ELSE (SELECT name FROM given.schemas WHERE wanted IN (name, id::text)) END,
-  privileges, 'usage');
+CREATE FUNCTION has_schema_privilege(who regrole, wanted text, privileges text) RETURNS bool RETURN
+  wanted = 'pg_temp' OR (SELECT name = 'pg_temp' OR has_privilege(who, id, privileges) FROM given.schemas WHERE wanted IN (name, id::text));
 CREATE FUNCTION has_schema_privilege(wanted text, privileges text) RETURNS bool RETURN
   has_schema_privilege(current_role_id(), wanted, privileges);
-CREATE FUNCTION has_database_privilege(who regrole, wanted text, privileges text) RETURNS bool RETURN
-  has_privilege(who, '', privileges, 'connect|temp|temporary');
+CREATE FUNCTION has_database_privilege(who regrole, wanted text, privileges text) RETURNS bool RETURN (
+  SELECT is_administrator OR privileges ~* '(^|,) *(connect|temp|temporary) *(,|$)' FROM given.roles WHERE id = who);
 CREATE FUNCTION has_database_privilege(wanted text, privileges text) RETURNS bool RETURN
   has_database_privilege(current_role_id(), wanted, privileges);
-CREATE FUNCTION pg_has_role(who regrole, wanted regrole, privileges text) RETURNS bool RETURN (
-  SELECT is_administrator OR who = wanted FROM given.roles WHERE id = who);
+CREATE FUNCTION pg_has_role(who regrole, wanted regrole, privileges text) RETURNS bool RETURN has_privilege(who, wanted, privileges);
 CREATE FUNCTION pg_has_role(wanted regrole, privileges text) RETURNS bool RETURN pg_has_role(current_role_id(), wanted, privileges);

@@ -38,8 +38,9 @@ const STACK_BYTES: usize = 256 << 20;
 
 /// All that a query may ask about.
 pub struct Surroundings {
-    /// Who asks.
+    /// Who asks, after any `SET ROLE`.
     pub user: User,
+    pub signed_in: String,
     /// The process id of the session that asks.
     pub pid: i32,
     /// As `SHOW` gives them.
@@ -49,11 +50,19 @@ pub struct Surroundings {
     pub search_path: Vec<String>,
     pub entries: Vec<Arc<Entry>>,
     /// The first is the administrator that every cluster has.
-    pub users: Vec<User>,
+    pub users: Vec<ListedRole>,
     /// Empty unless the query [needs them](needs_pending_users).
     pub pending_users: Vec<String>,
     /// Empty unless the query [needs them](needs_sessions).
     pub sessions: Vec<ListedSession>,
+}
+
+/// A user or a group.
+pub struct ListedRole {
+    pub user: User,
+    pub can_sign_in: bool,
+    /// The roles that it is a direct member of, each with whether it has the admin option.
+    pub member_of: Vec<(String, bool)>,
 }
 
 /// A row of `pg_stat_activity`.

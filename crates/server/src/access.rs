@@ -87,7 +87,7 @@ impl Access {
     /// What a user must prove. For a name that has no account, it is something that nobody can.
     pub(crate) async fn account(&self, cluster: &Cluster, name: &str) -> Result<Account> {
         let first = self.first_password.clone().filter(|_| name == ADMINISTRATOR);
-        Ok(users::find(cluster, name).await?.unwrap_or_else(|| match first {
+        Ok(users::find(cluster, name).await?.filter(|account| account.can_sign_in).unwrap_or_else(|| match first {
             Some(verifier) => Account::new(true, verifier),
             None => Account::new(false, Verifier::decoy(&self.decoy_key, name)),
         }))

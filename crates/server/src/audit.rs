@@ -237,7 +237,13 @@ fn loggable(statement: &Statement) -> String {
                 Some((setting, None)) => format!(" RESET {setting}"),
                 None => String::new(),
             };
-            format!("{} {}{role}{password}{quota}", users::tag(change.action), change.name.text)
+            let login = match (change.can_sign_in, change.action) {
+                (Some(false), _) => " NOLOGIN",
+                (Some(true), language::UserAction::Alter) => " LOGIN",
+                _ => "",
+            };
+            let groups = String::from_iter(change.in_roles.iter().map(|group| format!(" IN ROLE {}", group.text)));
+            format!("{} {}{role}{login}{password}{groups}{quota}", users::tag(change.action), change.name.text)
         }
         Command::CopyFrom(copy) if copy.path.as_ref().is_some_and(|path| could_hold_secret(path)) => {
             format!("COPY {} FROM (withheld)", copy.table.text)

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use cluster::Cluster;
 use exact::{Code, Error, Result, Type};
+use futures::FutureExt;
 use language::{Argument, Command, Statement};
 use pg_catalog::{Mention, PgType};
 use scheduler::Account;
@@ -19,8 +20,8 @@ use crate::backend::{self, Backend};
 use crate::introspection::Inquiry;
 use crate::limits::PARSED_BYTES_SMALL;
 use crate::quota::Reservation;
-use crate::users::{self, Accounts, Identity};
-use crate::{Log, Server};
+use crate::users::{self, Accounts, Actor, Identity};
+use crate::{Log, Server, memberships};
 
 /// Tells whether a client has closed its socket. Once we have closed it too, the answer means nothing.
 #[derive(Clone, Copy)]
@@ -81,8 +82,8 @@ impl Conversation {
         let place = server.admit_client(identity.user.role)?;
         metrics::gauge!("whatif_connections").increment(1);
         let mut session = server.engine.session(identity.user.clone());
-        session.set_rights(identity.user.role, identity.quotas.clone());
-        session.set_authority(Arc::new(Accounts { cluster: server.engine.cluster().clone(), own: identity.clone() }));
+        session.set_rights(identity.user.clone(), identity.quotas.clone());
+        session.set_authority(Arc::new(Accounts(server.engine.cluster().clone())));
         let backend = server.backends.register(identity, client, session.canceller(), place);
         let server = server.clone();
         Ok(Conversation { session, backend, hang_up_test, server, client, next_label: None, has_changed_a_user: false })
@@ -246,12 +247,15 @@ impl Conversation {
 
     async fn dispatch(&mut self, statement: &Statement, arguments: &[Argument], notices: &Notices) -> Result<Outcome> {
         if let Command::User(change) = &statement.command {
-            self.session.admit(&statement.command)?;
-            self.session.end_implicit_block().await?;
-            let identity = self.backend.identity.lock().clone();
-            users::change(&self.cluster(), &identity, change).await?;
+            let actor = self.begin_to_change_a_user(statement).await?;
+            users::change(&self.cluster(), &actor, change).boxed().await?;
             self.has_changed_a_user = true;
             Ok(Outcome::Done(users::tag(change.action).to_owned()))
+        } else if let Command::Membership(change) = &statement.command {
+            let actor = self.begin_to_change_a_user(statement).await?;
+            memberships::change(&self.cluster(), &actor, change).boxed().await?;
+            self.has_changed_a_user = true;
+            Ok(Outcome::Done(if change.is_revoke { "REVOKE ROLE" } else { "GRANT ROLE" }.to_owned()))
         } else {
             match self.session.execute(statement, arguments, notices).await {
                 // The node may have learnt of the loss only in the course of the statement.
@@ -259,6 +263,14 @@ impl Conversation {
                 outcome => outcome,
             }
         }
+    }
+
+    async fn begin_to_change_a_user(&mut self, statement: &Statement) -> Result<Actor> {
+        self.session.admit(&statement.command)?;
+        self.session.assume_role().await?;
+        self.session.end_implicit_block().await?;
+        let may_administer = self.session.current_user().is_administrator();
+        Ok(Actor { signed_in: self.session.user().reference(), may_administer })
     }
 
     /// The cluster, with the session's bound on the wait for its catalog.
@@ -287,7 +299,7 @@ impl Conversation {
     async fn renew_rights(&mut self) -> Result<()> {
         let before = self.backend.identity.lock().clone();
         let cluster = self.cluster();
-        self.session.set_authority(Arc::new(Accounts { cluster: cluster.clone(), own: before.clone() }));
+        self.session.set_authority(Arc::new(Accounts(cluster.clone())));
         let timeout = self.session.statement_timeout().unwrap_or(Duration::MAX);
         let too_late = |_| Error::new(Code::CANCELED, "canceling statement due to statement timeout");
         let renewing = async {
@@ -300,7 +312,7 @@ impl Conversation {
         match tokio::time::timeout(timeout, renewing).await.map_err(too_late)?? {
             None => self.backend.terminate(),
             Some(now) if now != before => {
-                self.session.set_rights(now.user.role, now.quotas.clone());
+                self.session.set_rights(now.user.clone(), now.quotas.clone());
                 *self.backend.identity.lock() = now;
             }
             Some(_) => {}

@@ -43,6 +43,7 @@ impl Inquiry<'_> {
     /// Also gives the types of its columns.
     pub async fn run(&self, session: &mut Session, notices: &Notices) -> Result<(Outcome, Vec<PgType>)> {
         let Inquiry { statement, cluster, .. } = self;
+        session.assume_role().await?;
         let mut around = self.surroundings(session).await?;
         if statement.may_have_long_names {
             language::long_names(&statement.text).iter().for_each(|name| notices(language::notice_of_truncation(name)));
@@ -116,7 +117,8 @@ impl Inquiry<'_> {
         let pending_users =
             if pg_catalog::needs_pending_users(statement) { users::pending(cluster).await? } else { vec![] };
         Ok(Surroundings {
-            user: session.user().clone(),
+            user: session.current_user().clone(),
+            signed_in: session.user().name.clone(),
             pid: self.pid,
             settings: session.settings(),
             settings_in_units: session.settings_in_units(),

@@ -22,6 +22,7 @@ mod introspection;
 mod limits;
 mod lobby;
 mod log;
+mod memberships;
 mod quota;
 mod server;
 mod throttle;

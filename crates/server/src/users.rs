@@ -5,26 +5,32 @@ use cluster::Cluster;
 use exact::{Code, Error, Result};
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use language::{UserAction, UserChange};
+use language::{PUBLIC, UserAction, UserChange};
+use pg_catalog::ListedRole;
 use serde::{Deserialize, Serialize};
-use session::{Authority, Quotas, Role, User, from_cluster, to_cluster};
+pub use session::ADMINISTRATOR;
+use session::{Authority, PREDEFINED_ROLES, Quotas, Role, RoleRef, User, from_cluster, to_cluster, unknown_role};
 
+use crate::limits;
+use crate::memberships::{self, Membership};
 use crate::verifier::Verifier;
-use crate::{backend, limits};
 
-/// The user that every cluster has.
-pub const ADMINISTRATOR: &str = "whatif";
 const KEY_PREFIX: &str = "user/";
 const NAME_BYTES_MAX: usize = 63;
+/// An account must stay a small value.
+const MEMBERSHIPS_MAX: usize = 100;
 
-/// What the catalog has on a user.
+/// What the catalog has on a user or a group.
 #[derive(Serialize, Deserialize)]
 pub struct Account {
     /// Tells it from an earlier account of the same name.
     id: u64,
     is_administrator: bool,
+    pub can_sign_in: bool,
     pub verifier: Verifier,
     quotas: Quotas,
+    /// Some may be of roles that have been dropped.
+    pub member_of: Vec<Membership>,
 }
 
 /// Who has signed in, and what they may do.
@@ -32,68 +38,93 @@ pub struct Account {
 pub struct Identity {
     pub user: User,
     pub quotas: Quotas,
-    account_id: u64,
 }
 
 impl Account {
     /// One that has never existed before.
     pub fn new(is_administrator: bool, verifier: Verifier) -> Account {
-        Account { id: rand::random(), is_administrator, verifier, quotas: Quotas::default() }
+        let id = rand::random_range(1..=u64::MAX);
+        Account { id, is_administrator, can_sign_in: true, verifier, quotas: Quotas::default(), member_of: vec![] }
     }
 
-    /// What signing in to it under this name gives.
+    /// What signing in to it under this name gives. The groups come when it is [renewed](Identity::renewed).
     pub fn identity(&self, name: &str) -> Identity {
         let role = if self.is_administrator { Role::Administrator } else { Role::Analyst };
-        Identity { user: User { name: name.to_owned(), role }, quotas: self.quotas.clone(), account_id: self.id }
+        let user = built_in(name).unwrap_or_else(|| User { id: self.id, ..User::new(name, role) });
+        Identity { user, quotas: self.quotas.clone() }
+    }
+
+    /// Its user, with all groups.
+    async fn user(&self, cluster: &Cluster, name: &str) -> Result<User> {
+        let mut user = self.identity(name).user;
+        let mut pending = Vec::from_iter(self.member_of.iter().map(|membership| membership.role.clone()));
+        while let Some(role) = pending.pop() {
+            if user.has(&role) {
+                continue;
+            } else if built_in(&role.name).is_none() {
+                // A member of an administrator could read everything through a view of that one's.
+                let is_it = |group: &Account| group.id == role.id && !group.is_administrator;
+                let Some(group) = find(cluster, &role.name).boxed().await?.filter(is_it) else { continue };
+                pending.extend(group.member_of.into_iter().map(|membership| membership.role));
+            }
+            user.groups.push(role);
+        }
+        Ok(user)
     }
 }
 
 impl Identity {
     /// That of the user that every cluster has.
     pub fn administrator() -> Identity {
-        Identity { user: administrator(), quotas: Quotas::default(), account_id: 0 }
+        Identity { user: administrator(), quotas: Quotas::default() }
     }
 
-    /// The same user's, as the catalog has it now; or nothing if the user has been dropped. Usually no I/O.
+    /// The same user's, as the catalog has it now; or nothing if the user may no longer sign in. Usually no I/O.
     pub async fn renewed(&self, cluster: &Cluster) -> Result<Option<Identity>> {
         let name = &self.user.name;
         if name == ADMINISTRATOR {
             return Ok(Some(self.clone()));
         }
-        let account = find(cluster, name).await?.filter(|account| account.id == self.account_id);
-        Ok(account.map(|account| account.identity(name)))
-    }
-
-    /// Where the catalog has the user's rights, unless those cannot change.
-    fn key(&self) -> Option<String> {
-        (self.user.name != ADMINISTRATOR).then(|| format!("{KEY_PREFIX}{}", self.user.name))
+        let account = find(cluster, name).await?.filter(|account| account.id == self.user.id && account.can_sign_in);
+        let Some(account) = account else { return Ok(None) };
+        Ok(Some(Identity { user: account.user(cluster, name).await?, quotas: account.quotas }))
     }
 }
 
 /// The catalog's accounts, as a session asks them.
-pub struct Accounts {
-    pub cluster: Cluster,
-    pub own: Identity,
-}
+pub struct Accounts(pub Cluster);
 
 impl Authority for Accounts {
-    fn own_role(&self) -> BoxFuture<'_, Result<Role>> {
-        async { Ok(self.own.renewed(&self.cluster).await?.ok_or_else(backend::terminated)?.user.role) }.boxed()
+    fn find<'a>(&'a self, name: &'a str) -> BoxFuture<'a, Result<Option<User>>> {
+        let finding = async move {
+            if let Some(user) = built_in(name) {
+                return Ok(Some(user));
+            }
+            let Some(account) = find(&self.0, name).await? else { return Ok(None) };
+            account.user(&self.0, name).await.map(Some)
+        };
+        finding.boxed()
     }
 
-    fn own_key(&self) -> Option<String> {
-        self.own.key()
+    fn key_of(&self, name: &str) -> Option<String> {
+        key_of(name)
     }
+}
 
-    fn is_administrator<'a>(&'a self, user: &'a str) -> BoxFuture<'a, Result<bool>> {
-        let is_so = |account: Account| account.is_administrator;
-        async move { Ok(user == ADMINISTRATOR || find(&self.cluster, user).await?.is_some_and(is_so)) }.boxed()
-    }
+/// Where the catalog has a role's rights, unless those cannot change.
+fn key_of(name: &str) -> Option<String> {
+    built_in(name).is_none().then(|| format!("{KEY_PREFIX}{name}"))
 }
 
 /// The user that every cluster has, who can be neither dropped nor limited.
 pub fn administrator() -> User {
-    User { name: ADMINISTRATOR.to_owned(), role: Role::Administrator }
+    User::new(ADMINISTRATOR, Role::Administrator)
+}
+
+/// The role of this name, if every cluster has it.
+pub fn built_in(name: &str) -> Option<User> {
+    let predefined = || PREDEFINED_ROLES.contains(&name).then(|| User::new(name, Role::Analyst));
+    (name == ADMINISTRATOR).then(administrator).or_else(predefined)
 }
 
 /// The account of this name.
@@ -102,17 +133,23 @@ pub async fn find(cluster: &Cluster, name: &str) -> Result<Option<Account>> {
     stored.map(|bytes| format::decode(&bytes).map_err(Error::internal)).transpose()
 }
 
-/// Every user.
-pub async fn list(cluster: &Cluster) -> Result<Vec<User>> {
-    let mut users = vec![administrator()];
+/// Every role but the predefined ones.
+pub async fn list(cluster: &Cluster) -> Result<Vec<ListedRole>> {
+    let mut roles = vec![ListedRole { user: administrator(), can_sign_in: true, member_of: vec![] }];
     for (key, bytes) in cluster.values(KEY_PREFIX).await.map_err(from_cluster)? {
         let name = key.strip_prefix(KEY_PREFIX).unwrap_or(&key);
         match format::decode::<Account>(&bytes) {
-            Ok(account) => users.extend((name != ADMINISTRATOR).then(|| account.identity(name).user)),
+            Ok(_) if name == ADMINISTRATOR => {}
+            Ok(account) => {
+                let user = account.user(cluster, name).await?;
+                let lasting = account.member_of.into_iter().filter(|membership| user.has(&membership.role));
+                let member_of = lasting.map(|membership| (membership.role.name, membership.has_admin_option)).collect();
+                roles.push(ListedRole { user, can_sign_in: account.can_sign_in, member_of });
+            }
             Err(error) => tracing::warn!(user = name, %error, "an account cannot be read"),
         }
     }
-    Ok(users)
+    Ok(roles)
 }
 
 /// The names of the users to whom a change may yet take effect. It asks the catalog.
@@ -130,53 +167,98 @@ pub fn tag(action: UserAction) -> &'static str {
     }
 }
 
-/// Carries out `CREATE USER`, `ALTER USER` or `DROP USER`.
-pub async fn change(cluster: &Cluster, by: &Identity, change: &UserChange) -> Result<()> {
-    permit(&by.user, change)?;
-    // A dropped user's name stays on what they made. That must not pass to whoever is given the name next, nor to an
-    // administrator, whose captures others' bare names would trust.
-    let name = &change.name.text;
-    if change.action == UserAction::Create && name != ADMINISTRATOR && matches!(find(cluster, name).await, Ok(None)) {
-        session::reassign(cluster, name, &format!("{name} (dropped)")).await?;
-    }
-    scheduler::Account::current().begin_commit()?;
-    let decide = |stored: Option<&Bytes>, own: Option<&Bytes>| decide(stored, own, by, change).map_err(to_cluster);
-    cluster.update_value(&format!("{KEY_PREFIX}{name}"), by.key().as_deref(), decide).await.map_err(from_cluster)
+/// Whoever changes an account.
+pub struct Actor {
+    pub signed_in: RoleRef,
+    /// False if `SET ROLE` has put an administrator's rights aside.
+    pub may_administer: bool,
 }
 
-/// What is to be stored in the place of `stored`. `own` is the account of whoever asks. It is asked again if a change to
-/// either comes between.
-fn decide(stored: Option<&Bytes>, own: Option<&Bytes>, by: &Identity, change: &UserChange) -> Result<Option<Bytes>> {
+/// An actor's rights, by the account that the change relies on.
+pub struct Standing {
+    pub user: User,
+    pub member_of: Vec<Membership>,
+}
+
+impl Actor {
+    /// Or a statement that was under way could undo its own user's demotion, or make her another account.
+    fn standing(&self, own: Option<&Bytes>) -> Result<Standing> {
+        let name = &self.signed_in.name;
+        let own = own.and_then(|bytes| format::decode::<Account>(bytes).ok()).filter(|own| own.id == self.signed_in.id);
+        let (user, member_of) = match own {
+            _ if name == ADMINISTRATOR => (administrator(), vec![]),
+            Some(own) if own.can_sign_in => (own.identity(name).user, own.member_of),
+            _ => return Err(Error::new(Code::NOT_PERMITTED, format!("user \"{name}\" has been dropped"))),
+        };
+        Ok(Standing { user: if self.may_administer { user } else { User { role: Role::Analyst, ..user } }, member_of })
+    }
+
+    /// Stores what `decide` makes of an account. It is asked again if a change to that or to the actor's comes between.
+    pub async fn update(
+        &self,
+        cluster: &Cluster,
+        name: &str,
+        decide: impl Fn(Option<&Bytes>, &Standing) -> Result<Option<Account>> + Send + Sync,
+    ) -> Result<()> {
+        scheduler::Account::current().begin_commit()?;
+        let decide = |stored: Option<&Bytes>, own: Option<&Bytes>| match decide(stored, &self.standing(own)?)? {
+            Some(account) if account.member_of.len() > MEMBERSHIPS_MAX => {
+                Err(limits::exceeded(format!("a role can be a direct member of {MEMBERSHIPS_MAX} others")))
+            }
+            account => Ok(account.map(|account| format::encode(&account))),
+        };
+        let (key, own_key) = (format!("{KEY_PREFIX}{name}"), key_of(&self.signed_in.name));
+        let decide = |stored: Option<&Bytes>, own: Option<&Bytes>| decide(stored, own).map_err(to_cluster);
+        cluster.update_value(&key, own_key.as_deref(), decide).await.map_err(from_cluster)
+    }
+}
+
+/// Carries out `CREATE USER`, `ALTER USER` or `DROP USER`.
+pub async fn change(cluster: &Cluster, by: &Actor, change: &UserChange) -> Result<()> {
+    let member_of = memberships::of_roles(cluster, &change.in_roles, false).await?;
+    by.update(cluster, &change.name.text, |stored, by| decide(stored, by, change, &member_of)).await
+}
+
+/// What is to be stored in the place of `stored`.
+fn decide(
+    stored: Option<&Bytes>,
+    by: &Standing,
+    change: &UserChange,
+    member_of: &[Membership],
+) -> Result<Option<Account>> {
     let name = &change.name.text;
+    permit(&by.user, change)?;
     // An account that cannot be read can still be dropped, or given a new password.
     let current: Option<Account> = stored.and_then(|bytes| format::decode(bytes).ok());
-    let own_name = &by.user.name;
-    if own_name != ADMINISTRATOR {
-        // Or a statement that was under way could undo its own user's demotion, or make her another account.
-        let own = own.and_then(|bytes| format::decode::<Account>(bytes).ok()).filter(|own| own.id == by.account_id);
-        let dropped = || Error::new(Code::NOT_PERMITTED, format!("user \"{own_name}\" has been dropped"));
-        permit(&own.ok_or_else(dropped)?.identity(own_name).user, change)?;
-    }
     match (change.action, stored.is_some() || name == ADMINISTRATOR) {
-        (UserAction::Create, true) => Err(Error::new(Code::new(b"42710"), format!("user \"{name}\" already exists"))),
-        (UserAction::Create, false) | (UserAction::Alter, true) => Ok(Some(format::encode(&changed(current, change)?))),
+        (UserAction::Create, true) => Err(Error::new(Code::new(b"42710"), format!("role \"{name}\" already exists"))),
+        (UserAction::Create, false) | (UserAction::Alter, true) => {
+            let mut account = changed(current, change)?;
+            account.member_of.extend_from_slice(member_of);
+            Ok(Some(account))
+        }
         (UserAction::Drop { .. }, true) | (UserAction::Drop { if_exists: true }, false) => Ok(None),
-        (_, false) => Err(Error::new(Code::UNKNOWN_OBJECT, format!("user \"{name}\" does not exist"))),
+        (_, false) => Err(unknown_role(name)),
     }
 }
 
 fn permit(by: &User, change: &UserChange) -> Result<()> {
     let name = &change.name.text;
-    let keeps_rights = change.is_administrator.is_none() && change.quota.is_none();
+    let keeps_rights = change.is_administrator.is_none() && change.can_sign_in.is_none() && change.quota.is_none();
     let is_own_password = change.action == UserAction::Alter && *name == by.name && keeps_rights;
     let removes_rights = matches!(change.action, UserAction::Drop { .. })
         || change.is_administrator == Some(false)
+        || (change.action == UserAction::Alter && change.can_sign_in == Some(false))
         || change.quota.is_some();
+    let is_reserved =
+        name.starts_with("pg_") || [PUBLIC, "none", "current_user", "current_role"].contains(&name.as_str());
     if by.role != Role::Administrator && !is_own_password {
         Err(Error::new(Code::NOT_PERMITTED, "only an administrator can create, change or drop a user")
             .with_hint("Anyone can change their own password."))
     } else if name == ADMINISTRATOR && removes_rights {
         Err(Error::new(Code::NOT_PERMITTED, format!("\"{ADMINISTRATOR}\" is always an administrator, without quotas")))
+    } else if change.action == UserAction::Create && is_reserved {
+        Err(Error::new(Code::new(b"42939"), format!("role name \"{name}\" is reserved")))
     } else if name.len() > NAME_BYTES_MAX {
         Err(limits::exceeded(format!("a user's name can have at most {NAME_BYTES_MAX} bytes")))
     } else {
@@ -186,6 +268,9 @@ fn permit(by: &User, change: &UserChange) -> Result<()> {
 
 fn changed(current: Option<Account>, change: &UserChange) -> Result<Account> {
     let mut account = match (current, change.password.as_deref()) {
+        (None, None) if change.can_sign_in == Some(false) => {
+            Account::new(false, Verifier::decoy(&rand::random(), &change.name.text))
+        }
         (_, Some("")) | (None, None) => {
             return Err(Error::new(Code::BAD_ARGUMENT, "a user needs a password").with_hint("Add PASSWORD '…'."));
         }
@@ -194,6 +279,7 @@ fn changed(current: Option<Account>, change: &UserChange) -> Result<Account> {
         (Some(current), None) => current,
     };
     account.is_administrator = change.is_administrator.unwrap_or(account.is_administrator);
+    account.can_sign_in = change.can_sign_in.unwrap_or(account.can_sign_in);
     if let Some((setting, value)) = &change.quota {
         account.quotas.set(setting, value.as_deref())?;
     }
@@ -211,9 +297,12 @@ mod tests {
         let statement = Statement::parse("CREATE USER spare PASSWORD 'x' ADMINISTRATOR").unwrap();
         let Command::User(change) = &statement.command else { unreachable!() };
         let mut account = Account::new(true, Verifier::new("x"));
-        let eve = account.identity("eve");
+        let eve = Actor { signed_in: account.identity("eve").user.reference(), may_administer: true };
         let refusal = |own: Option<&Account>| {
-            decide(None, own.map(format::encode).as_ref(), &eve, change).err().map(|error| error.code)
+            eve.standing(own.map(format::encode).as_ref())
+                .and_then(|by| decide(None, &by, change, &[]))
+                .err()
+                .map(|error| error.code)
         };
         assert_eq!(refusal(Some(&account)), None);
         account.is_administrator = false;

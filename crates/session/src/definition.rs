@@ -4,41 +4,41 @@ use algebra::Distribution;
 use exact::{Code, Error, Result};
 use language::{CreateTable, CreateView, Field, Layout, Name, Table, is_temporary};
 use statement::{Call, Scope};
-use tables::{Body, Entry, Kind};
+use tables::{Annotations, Body, Entry, Kind};
 
 use crate::outcome::Outcome;
 
 /// Gives the new table, unless `IF NOT EXISTS` found its name taken.
 pub(crate) async fn create_table(call: &Call, create: &CreateTable) -> Result<Option<Entry>> {
     let table = &create.table;
-    if !claim_name(call, Kind::Table, &table.name, create.if_not_exists).await? {
+    let Some(annotations) = claim_name(call, Kind::Table, &table.name, create.if_not_exists).await? else {
         return Ok(None);
-    }
+    };
     let distribution = distribution(table, create.layout)?;
-    let entry = Entry::new_table(call.user.name.clone(), table.clone(), distribution, create.partition_by.clone());
+    let entry = Entry::new_table(call.user.reference(), table.clone(), distribution, create.partition_by.clone());
+    let entry = Entry { annotations, ..entry };
     call.transaction.put(entry.clone(), vec![]);
     create.unenforced.iter().for_each(|constraint| notice_unenforced(call, constraint));
     Ok(Some(entry))
 }
 
-/// Whether something can be given this name. That it is taken is an error, or else a notice.
-async fn claim_name(call: &Call, kind: Kind, name: &str, if_not_exists: bool) -> Result<bool> {
-    call.transaction.check_schema_of(kind, name).await?;
-    let Some(found) = call.transaction.find(name).await? else { return Ok(true) };
+/// What something new of this name starts with, if it can have the name. That it is taken is an error, or else a notice.
+async fn claim_name(call: &Call, kind: Kind, name: &str, if_not_exists: bool) -> Result<Option<Annotations>> {
+    let annotations = Box::pin(call.admit_new(kind, name)).await?;
+    let Some(found) = call.transaction.find(name).await? else { return Ok(Some(annotations)) };
     if !if_not_exists {
         return Err(found.entry.already_exists());
     }
     // Or the statements that follow would read an analyst's rows in the place of this table's.
     let owner = &found.entry.owner;
     if matches!(found.entry.kind(), Kind::Capture | Kind::Scenario)
-        && *owner != call.user.name
-        && !call.authority.is_administrator(owner).await?
+        && !call.authority.is_trusted_by(&call.user, owner).await?
     {
         let hint = format!("It belongs to {owner}, who is no administrator. Drop it, or choose another name.");
         return Err(found.entry.already_exists().with_hint(hint));
     }
     call.notice(format!("{}, skipping", found.entry.already_exists().message));
-    Ok(false)
+    Ok(None)
 }
 
 pub(crate) fn notice_unenforced(call: &Call, constraint: &str) {
@@ -79,7 +79,7 @@ pub(crate) fn truncate(call: &Call, scope: &Scope, names: &[Name]) -> Result<Out
 pub(crate) async fn create_view(call: &Call, fields: &[Field], create: &CreateView, query: String) -> Result<Outcome> {
     let name = &create.name.text;
     let table = Table::of_renamed_fields(name, fields, &create.columns)?;
-    let mut replaced = None;
+    let (mut replaced, mut annotations) = (None, None);
     match call.transaction.find(name).await? {
         Some(old) if create.or_replace => {
             call.user.check_may_remove(&old.entry, Kind::View)?;
@@ -89,7 +89,7 @@ pub(crate) async fn create_view(call: &Call, fields: &[Field], create: &CreateVi
             }
             replaced = Some(old.entry);
         }
-        _ => _ = claim_name(call, Kind::View, name, false).await?,
+        _ => annotations = claim_name(call, Kind::View, name, false).await?,
     }
     let columns: Vec<_> = create.columns.iter().map(|column| language::quote(&column.text)).collect();
     let query = match columns.is_empty() {
@@ -100,20 +100,30 @@ pub(crate) async fn create_view(call: &Call, fields: &[Field], create: &CreateVi
     if !is_temporary(name) && view.inputs.iter().chain(&view.asked).any(|input| is_temporary(&input.name)) {
         return Err(Error::unsupported("a lasting view over a temporary table").with_hint("Use CREATE TEMPORARY VIEW."));
     }
-    let mut entry = Entry::new(call.user.name.clone(), table, vec![], Body::View(view));
+    let mut entry = Entry::new(call.user.reference(), table, vec![], Body::View(view));
+    entry.annotations = annotations.unwrap_or_default();
     if let Some(old) = replaced {
-        (entry.id, entry.owner) = (old.id, old.owner.clone());
+        entry = entry.succeeding(&old);
     }
     call.transaction.put(entry, vec![]);
     Ok(Outcome::Done("CREATE VIEW".into()))
 }
 
-pub(crate) async fn create_schema(call: &Call, name: &Name, if_not_exists: bool) -> Result<Outcome> {
+pub(crate) async fn create_schema(
+    call: &Call,
+    name: &Name,
+    if_not_exists: bool,
+    owner: Option<&Name>,
+) -> Result<Outcome> {
+    let owner = match owner {
+        Some(owner) => crate::access::role_to_act_as(call, owner).await?,
+        None => call.user.reference(),
+    };
     if let Some(found) = call.transaction.find(&name.text).await?.filter(|found| found.entry.kind() == Kind::Scenario) {
         return Err(found.entry.already_exists().with_hint("A named scenario shows as a schema."));
     }
     match call.transaction.check_no_schema(&name.text).await {
-        Ok(()) => call.transaction.put(Entry::new_schema(call.user.name.clone(), &name.text), vec![]),
+        Ok(()) => call.transaction.put(Entry::new_schema(owner, &name.text), vec![]),
         Err(error) if if_not_exists && error.code.as_str() == "42P06" => {
             call.notice(format!("{}, skipping", error.message))
         }

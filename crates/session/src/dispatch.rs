@@ -186,6 +186,7 @@ pub(crate) fn run<'a>(
         let resolver = Resolver {
             cluster: &call.dataflow.cluster,
             transaction: &call.transaction,
+            user: &call.user,
             authority: &*call.authority,
             arguments: &call.arguments,
             date_order: call.settings.date_order(),
@@ -194,6 +195,11 @@ pub(crate) fn run<'a>(
             scenario: selected,
         };
         let (resolved, mut names) = resolver.resolve(statement, depth).await?;
+        let command = &resolved.statement().command;
+        if call.settings.is_read_only() {
+            access::check_read_only(command)?;
+        }
+        let guard = access::clear(call, command, &names, depth).await.map_err(|error| resolved.blame(error))?;
         let dates = if depth == 0 { date_style::dates(&resolver, statement, &resolved, &names)? } else { call.dates };
         let with_dates = dates.refuses_casts.then(|| Box::new(Call { dates, ..call.clone() }));
         let call = with_dates.as_deref().unwrap_or(call);
@@ -202,7 +208,17 @@ pub(crate) fn run<'a>(
         }
         let repeated = repeated_questions(resolved.statement(), &names);
         describe_inner(resolver, &mut names.scope, repeated, depth).await?;
-        run_resolved(call, loader, resolver, &resolved, names, depth).await.map_err(|error| resolved.blame(error))
+        let outcome = run_resolved(call, loader, resolver, &resolved, names, depth).await;
+        match (outcome.map_err(|error| resolved.blame(error)), guard) {
+            (outcome, None) => outcome,
+            (Ok(outcome), Some(guard)) => Ok(guard.over(outcome)),
+            (Err(error), Some(guard)) => {
+                let Some(censored) = guard.censored(&error).boxed().await else { return Err(error) };
+                // What fails without reading a row is the statement's own mistake, and is told in full.
+                let mistake = describe(resolver, statement, depth).await.err();
+                Err(mistake.filter(|mistake| mistake.code == error.code).unwrap_or(censored))
+            }
+        }
     };
     running.boxed()
 }
@@ -217,10 +233,6 @@ async fn run_resolved(
 ) -> Result<Outcome> {
     let statement = resolved.statement();
     fail::fail_point!("statement::bind");
-    if call.settings.is_read_only() {
-        access::check_read_only(&statement.command)?;
-    }
-    access::check_rights(&call.user, &statement.command)?;
     let Names { mut scope, what_if, inner, repeated, .. } = names;
     if call.settings.is_serializable() {
         let read = scope.stored.keys().filter(|name| !access::only_appends_to(&statement.command, name));
@@ -275,7 +287,10 @@ async fn carry_out(
             };
             definition::create_view(call, &fields, written, query).await
         }
-        Command::CreateSchema { name, if_not_exists } => definition::create_schema(call, name, *if_not_exists).await,
+        Command::CreateSchema { name, if_not_exists, owner } => {
+            definition::create_schema(call, name, *if_not_exists, owner.as_ref()).await
+        }
+        Command::Annotate(annotate) => access::annotate(call, annotate).boxed().await,
         Command::Drop(drop) => drop::drop(call, drop).await,
         Command::Purge(names) => purge::purge(call, loader, scope, names).boxed().await,
         Command::Truncate(names) => definition::truncate(call, scope, names),

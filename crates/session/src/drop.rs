@@ -15,12 +15,12 @@ pub(crate) async fn drop(call: &Call, drop: &DropNames) -> Result<Outcome> {
     let mut dropped = vec![];
     for name in &drop.names {
         match call.transaction.find(&key(name)).await {
+            _ if kind == Kind::Schema && name.text == "public" => {
+                return Err(Error::unsupported("dropping the schema public"));
+            }
             Ok(Some(found)) => {
                 call.user.check_may_remove(&found.entry, kind).map_err(|error| error.at(name.position))?;
                 dropped.push((key(name), Some(found.entry.id)));
-            }
-            Ok(None) if kind == Kind::Schema && name.text == "public" => {
-                return Err(Error::unsupported("dropping the schema public"));
             }
             Ok(None) if drop.if_exists => call.notice(format!("{kind} \"{}\" does not exist, skipping", name.text)),
             Ok(None) => return Err(unknown(kind, name)),

@@ -4,13 +4,14 @@
 //! subqueries name tables. All are looked up before anything is bound.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use capture::{ask, scenarios};
 use cluster::Cluster;
 use exact::{Error, Result};
 use language::{Answer, Argument, Command, Name, Qualifier, Statement, WhatIf, truncated};
-use statement::{Authority, Scope};
-use tables::{Kind, Transaction};
+use statement::{Authority, Scope, User};
+use tables::{Entry, Kind, Transaction};
 
 use crate::resolve::without_position;
 use crate::views::Views;
@@ -20,6 +21,7 @@ use crate::views::Views;
 pub(crate) struct Resolver<'a> {
     pub cluster: &'a Cluster,
     pub transaction: &'a Transaction,
+    pub user: &'a User,
     pub authority: &'a dyn Authority,
     pub arguments: &'a [Argument],
     pub date_order: exact::DateOrder,
@@ -41,14 +43,20 @@ pub(crate) struct Names {
     pub inner: Vec<(String, Statement)>,
     /// Those that `COMPARE`, `SWEEP` or `SEEK` has to ask under each of its scenarios. They are not yet under any.
     pub repeated: BTreeMap<String, Statement>,
+    /// Its own scenario, and those of its calls in `FROM`.
+    pub scenarios: Vec<WhatIf>,
+    /// The named scenarios that it uses, and the views in its questions.
+    pub written_out: Vec<Arc<Entry>>,
+    /// What its own text names, if views have been written out since.
+    pub before_views: Option<Box<Scope>>,
 }
 
 impl Names {
     /// `qualifier` is for the names inside strings.
     pub async fn of(resolver: &Resolver<'_>, statement: &Statement, qualifier: Option<Qualifier<'_>>) -> Result<Names> {
-        let Resolver { cluster, transaction, arguments, scenario: selected, .. } = *resolver;
+        let Resolver { transaction, scenario: selected, .. } = *resolver;
         let mentioned = statement.relations();
-        let mut lookup = Lookup::new(cluster, transaction, arguments, qualifier);
+        let mut lookup = Lookup::new(*resolver, qualifier);
         let mut what_if = statement.command.what_if().cloned().flatten().unwrap_or_default();
         lookup.open(&mentioned).await?;
         lookup.add(mentioned.clone()).await?;
@@ -71,7 +79,8 @@ impl Names {
         for name in &mentioned {
             lookup.note_question(name, what_if.clone())?;
         }
-        let Lookup { scope, mut inner, around, .. } = lookup;
+        lookup.forget_idle_tables(&mentioned);
+        let Lookup { scope, mut inner, around, scenarios, written_out, .. } = lookup;
         let is_explored = matches!(statement.command, Command::Explore { .. });
         let repeated =
             inner.extract_if(.., |(name, _)| is_explored && Answer::is_question(name) && mentioned.contains(name));
@@ -79,7 +88,7 @@ impl Names {
         for (name, inner) in &mut inner {
             around.get(name).into_iter().for_each(|around| inner.command.put_under(around));
         }
-        Ok(Names { scope, mentioned, what_if, inner, repeated })
+        Ok(Names { scope, mentioned, what_if, inner, repeated, scenarios, written_out, before_views: None })
     }
 
     /// Whether the name is that of a table which one of the captures was made from, and which is not itself read.
@@ -90,7 +99,7 @@ impl Names {
 }
 
 struct Lookup<'a> {
-    cluster: &'a Cluster,
+    resolver: Resolver<'a>,
     transaction: &'a Transaction,
     arguments: &'a [Argument],
     qualifier: Option<Qualifier<'a>>,
@@ -101,26 +110,37 @@ struct Lookup<'a> {
     around: BTreeMap<String, WhatIf>,
     /// Those that are not empty.
     scenarios: Vec<WhatIf>,
+    written_out: Vec<Arc<Entry>>,
 }
 
 impl<'a> Lookup<'a> {
-    fn new(
-        cluster: &'a Cluster,
-        transaction: &'a Transaction,
-        arguments: &'a [Argument],
-        qualifier: Option<Qualifier<'a>>,
-    ) -> Lookup<'a> {
+    fn new(resolver: Resolver<'a>, qualifier: Option<Qualifier<'a>>) -> Lookup<'a> {
         Lookup {
-            cluster,
-            transaction,
-            arguments,
+            resolver,
+            transaction: resolver.transaction,
+            arguments: resolver.arguments,
             qualifier,
             scope: Scope::default(),
             seen: BTreeSet::new(),
             inner: vec![],
             around: BTreeMap::new(),
             scenarios: vec![],
+            written_out: vec![],
         }
+    }
+
+    /// A named scenario's statement is passed over if nothing reads its table, which then needs no right. It leaves the
+    /// scope, so that nothing can read it.
+    fn forget_idle_tables(&mut self, mentioned: &BTreeSet<String>) {
+        if self.written_out.is_empty() || self.resolver.user.reads_all() {
+            return;
+        }
+        let steps = self.scenarios.iter().flat_map(|what_if| what_if.steps());
+        let read = steps.flat_map(|step| if step.is_from_named_scenario() { step.relations() } else { step.names() });
+        let read = BTreeSet::from_iter(read.map(|name| self.scope.name_now(&name).to_owned()));
+        self.scope
+            .stored
+            .retain(|name, found| found.entry.kind() != Kind::Table || mentioned.contains(name) || read.contains(name));
     }
 
     /// Takes the snapshot, for the stored names that these are or stand for. It asks the catalog if one is unknown.
@@ -133,7 +153,9 @@ impl<'a> Lookup<'a> {
                 }
                 (Some(Answer::Statement(statement)), _) => wanted.extend(statement.relations()),
                 (None, Some(("whatif" | "pg_catalog", _))) => {}
-                (None, Some((schema, capture))) if is_scenario(&Transaction::reading(self.cluster), schema).await? => {
+                (None, Some((schema, capture)))
+                    if is_scenario(&Transaction::reading(self.resolver.cluster), schema).await? =>
+                {
                     wanted.extend([schema, capture].map(str::to_owned));
                 }
                 (None, _) => wanted.extend([name.clone()]),
@@ -144,7 +166,7 @@ impl<'a> Lookup<'a> {
 
     /// Looks up what the statement's own scenario brings, and gives it with named scenarios written out.
     async fn add_scenario(&mut self, mentioned: &BTreeSet<String>, what_if: WhatIf) -> Result<WhatIf> {
-        let what_if = scenarios::written_out(self.transaction, what_if).await?;
+        let what_if = scenarios::written_out(self.transaction, what_if, &mut self.written_out).await?;
         let further = self.scenario_names(mentioned, &what_if).await?;
         self.add(further).await.map(|()| what_if)
     }
@@ -175,14 +197,14 @@ impl<'a> Lookup<'a> {
                 continue;
             }
             // What a question reads is not in the scope of the statement around it.
-            let mut lookup = Lookup::new(self.cluster, self.transaction, self.arguments, self.qualifier);
+            let mut lookup = Lookup::new(self.resolver, self.qualifier);
             lookup.add(BTreeSet::from([name.clone()])).await?;
             if lookup.scope.is_capture(&name) {
                 return Ok(true);
             }
             if let Some((_, question)) = lookup.inner.first().filter(|_| Answer::is_question(&name)) {
                 let what_if = question.command.what_if().cloned().flatten().unwrap_or_default();
-                let what_if = scenarios::written_out(self.transaction, what_if).await?;
+                let what_if = scenarios::written_out(self.transaction, what_if, &mut vec![]).await?;
                 pending.extend(names_read(question.relations(), &what_if));
             }
         }
@@ -230,7 +252,7 @@ impl<'a> Lookup<'a> {
     /// Says whether there is a view, a table or a capture of this name.
     async fn add_stored(&mut self, name: &str) -> Result<bool> {
         if self.seen.insert(name.to_owned()) {
-            match (Views { cluster: self.cluster, transaction: self.transaction }).view(name).await? {
+            match Views::of(&self.resolver).view(name).await? {
                 Some(view) => _ = self.scope.views.insert(name.to_owned(), view),
                 None => self.scope.add(self.transaction, [name.to_owned()]).await?,
             }
@@ -247,9 +269,16 @@ impl<'a> Lookup<'a> {
     }
 
     /// A question with its views written out. That has to come before it is put under a scenario, which its text lacks.
-    async fn over_tables(&self, question: &Statement) -> Result<Statement> {
+    async fn over_tables(&mut self, question: &Statement) -> Result<Statement> {
         let rewritten = self.transaction.write_out_views(&question.text).await?;
-        if rewritten.is_changed() { Answer::question(&rewritten.text) } else { Ok(question.clone()) }
+        if !rewritten.is_changed() {
+            return Ok(question.clone());
+        }
+        for mention in language::Mention::all_in(&question.text)? {
+            let found = self.transaction.find(&mention.name).await?;
+            self.written_out.extend(found.map(|found| found.entry).filter(|entry| entry.kind() == Kind::View));
+        }
+        Answer::question(&rewritten.text)
     }
 
     /// Gives the further names that its scenario brings.
@@ -275,7 +304,9 @@ impl<'a> Lookup<'a> {
             None => self.scope.get(Kind::Capture, capture).map(|found| &found.entry.table),
         };
         let table = table.map_err(without_position)?.clone();
-        *what_if = scenarios::written_out(self.transaction, what_if.clone()).await.map_err(without_position)?;
+        *what_if = scenarios::written_out(self.transaction, what_if.clone(), &mut self.written_out)
+            .await
+            .map_err(without_position)?;
         self.note_questions_in(what_if)?;
         let further = self.scenario_names(&BTreeSet::from([capture.text.clone()]), what_if).await?;
         let shape = self.scope.results.get(&capture.text).filter(|_| traced.is_none()).cloned();

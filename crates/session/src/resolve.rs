@@ -5,8 +5,7 @@ use std::collections::BTreeSet;
 
 use exact::{Code, Error, Result};
 use language::{Command, CreateScenario, CreateView, Mention, Qualifier, Rewritten, Statement, is_temporary};
-use tables::SearchPath;
-use tables::Transaction;
+use tables::{RoleRef, SearchPath, Transaction};
 
 use crate::long_names::not_stored;
 use crate::names::{Names, Resolver};
@@ -128,8 +127,8 @@ impl Resolver<'_> {
     }
 
     /// Whether what this owner has made may decide what the user's bare names stand for.
-    pub async fn trusts(&self, owner: &str) -> Result<bool> {
-        Ok(owner == self.transaction.user || self.authority.is_administrator(owner).await?)
+    pub async fn trusts(&self, owner: &RoleRef) -> Result<bool> {
+        self.authority.is_trusted_by(self.user, owner).await
     }
 
     async fn resolve_once<'s>(&self, statement: &'s Statement, depth: usize) -> Result<(Resolved<'s>, Names)> {
@@ -137,7 +136,7 @@ impl Resolver<'_> {
             true => (None, None),
             false => (self.transaction.search_path(self.search_path).await?, PathScenario::of(self).await?),
         };
-        let is_trusted = |owner: String| async move { self.trusts(&owner).await };
+        let is_trusted = |owner: RoleRef| async move { self.trusts(&owner).await };
         loop {
             let resolved = self.resolve_by(statement, depth, path.as_ref(), scenario.as_ref()).await;
             if let Some(path) = &mut path
@@ -200,7 +199,9 @@ impl Resolver<'_> {
         }
         if !names.scope.to_write_out.is_empty() && depth == 0 {
             resolved.write_out_views(self.transaction).await?;
+            let before_views = Some(Box::new(names.scope));
             names = Names::of(self, resolved.statement(), qualifier).await.map_err(|error| resolved.blame(error))?;
+            names.before_views = before_views;
         }
         match names.scope.to_write_out.first() {
             None => Ok((resolved, names)),

@@ -14,7 +14,7 @@ use nix::time::{ClockId, clock_gettime};
 use parking_lot::Mutex;
 use scheduler::{Kept, SessionMemory};
 use statement::{Authority, Call, Canceller, Interrupt, Notices, Quotas, Reruns, Role, Rows, Settings, User};
-use tables::{Aspect, CONFLICT, Named, Temporary, Transaction};
+use tables::{Aspect, CONFLICT, Named, Need, Right, Temporary, Transaction};
 
 use crate::access::{Writes, check_read_only, may_be_tried_again, target_of_rows};
 use crate::dispatch::{describe, run};
@@ -35,6 +35,8 @@ pub struct Session {
     loads: Arc<Loads>,
     reruns: Arc<Reruns>,
     user: Arc<User>,
+    /// The same, or the role that `SET ROLE` has taken.
+    current_user: Arc<User>,
     authority: Arc<dyn Authority>,
     state: State,
     /// Set while a statement runs that was opened earlier.
@@ -82,7 +84,8 @@ impl Session {
             loads,
             reruns,
             authority: Arc::new(user.clone()),
-            user: Arc::new(user),
+            user: Arc::new(user.clone()),
+            current_user: Arc::new(user),
             moment: None,
             statements_run: 0,
             named: Named::default(),
@@ -94,8 +97,32 @@ impl Session {
         }
     }
 
+    /// Who has signed in.
     pub fn user(&self) -> &User {
         &self.user
+    }
+
+    /// Whose rights its statements have.
+    pub fn current_user(&self) -> &User {
+        &self.current_user
+    }
+
+    /// Takes the role that the setting `role` names. It is done for each statement, since the right to it can be revoked.
+    pub async fn assume_role(&mut self) -> Result<()> {
+        self.current_user = match self.state.settings().role() {
+            None => self.user.clone(),
+            Some(name) => Arc::new(self.role_to_assume(name).boxed().await?),
+        };
+        Ok(())
+    }
+
+    async fn role_to_assume(&self, name: &str) -> Result<User> {
+        let role = self.authority.find(name).await?.ok_or_else(|| statement::unknown_role(name))?;
+        if !self.user.can_act_as(&role.reference()) {
+            return Err(Error::new(Code::NOT_PERMITTED, format!("permission denied to set role \"{name}\""))
+                .with_hint("It takes a member or an administrator. RESET ROLE goes back to your own."));
+        }
+        Ok(role)
     }
 
     /// Where its protocol is to count what that keeps for it.
@@ -113,8 +140,8 @@ impl Session {
     }
 
     /// Gives the session the rights that its user has now.
-    pub fn set_rights(&mut self, role: Role, quotas: Quotas) {
-        Arc::make_mut(&mut self.user).role = role;
+    pub fn set_rights(&mut self, user: User, quotas: Quotas) {
+        self.user = Arc::new(user);
         self.state.set_quotas(&quotas);
     }
 
@@ -292,11 +319,12 @@ impl Session {
         let resolver = Resolver {
             cluster: &self.dataflow().cluster,
             transaction: &self.transaction(),
+            user: &self.current_user,
             authority: &*self.authority,
             arguments,
             date_order: settings.date_order(),
             search_path: &self.search_path(),
-            user_schema: self.state.settings().user_schema(&self.user.name),
+            user_schema: self.state.settings().user_schema(&self.current_user.name),
             scenario: settings.scenario(),
         };
         with_columns_of_now(resolver.transaction, || look(resolver, statement)).await
@@ -329,7 +357,12 @@ impl Session {
         let tag = match &statement.command {
             Command::Transaction(Control::Chain { commit }) => self.chain(*commit, notices).await?,
             Command::Transaction(control) => self.control(control, notices).await?,
-            Command::Set { name, value, local } => self.state.set(name, value.as_deref(), *local).map(|()| "SET")?,
+            Command::Set { name, value, local } => {
+                if let Some(role) = value.as_deref().filter(|value| name == "role" && *value != "none") {
+                    self.role_to_assume(role).boxed().await?;
+                }
+                self.state.set(name, value.as_deref(), *local).map(|()| "SET")?
+            }
             Command::SetTransaction { modes, for_session } => {
                 self.state.set_modes(modes, *for_session).map(|()| "SET")?
             }
@@ -365,6 +398,7 @@ impl Session {
             Command::Deallocate(None) => "DEALLOCATE ALL",
             Command::Show(name) => return self.show(name.as_deref()).map(Outcome::Rows),
             command => {
+                self.assume_role().await?;
                 // With what `SET LOCAL` did in a block that ends here.
                 let settings = self.statement_settings();
                 if Writes::of(command) == Writes::Alone {
@@ -373,7 +407,7 @@ impl Session {
                 let mut call = self.call(settings, arguments, notices);
                 // To refuse any other would waste what has been written.
                 if Writes::of(command) == Writes::Nothing && !self.state.has_changes() {
-                    let ticket = cluster::Ticket::new(&self.user.name, call.settings.queue_timeout());
+                    let ticket = cluster::Ticket::new(&self.current_user.name, call.settings.queue_timeout());
                     call.dataflow.cluster = call.dataflow.cluster.with_ticket(ticket);
                 }
                 // Whatever was committed just now, on this statement's account, was the work of earlier ones.
@@ -383,6 +417,8 @@ impl Session {
                 return outcome;
             }
         };
+        // For the names of a statement that is described next. One that runs gets the error.
+        _ = self.assume_role().await;
         Ok(Outcome::Done(tag.into()))
     }
 
@@ -436,6 +472,9 @@ impl Session {
     }
 
     async fn attempt(&self, call: &Call, loader: &Loader, statement: &Statement) -> Result<Outcome> {
+        if !Arc::ptr_eq(&call.user, &self.user) && Writes::of(&statement.command) != Writes::Nothing {
+            call.transaction.rest_on(Need { role: self.user.reference(), right: Right::ActAs(call.user.reference()) });
+        }
         let running = || run(call, loader, statement, call.settings.scenario(), 0);
         let outcome = with_columns_of_now(&call.transaction, running).await?;
         if Writes::of(&statement.command) == Writes::Tables
@@ -452,12 +491,12 @@ impl Session {
     async fn discard_temporary(&self) -> Result<()> {
         let call = self.silent_call();
         call.transaction.remove_temporary();
-        if call.is_autocommit { load::commit(&call, &self.loader()).await } else { Ok(()) }
+        if call.is_autocommit { load::commit(&call, &self.loader()).boxed().await } else { Ok(()) }
     }
 
     /// The schemas in which bare names are looked for. Some may not exist.
     pub fn search_path(&self) -> Vec<String> {
-        self.statement_settings().search_path(&self.user.name)
+        self.statement_settings().search_path(&self.current_user.name)
     }
 
     /// Those that a statement runs with. The quotas are always today's.
@@ -521,7 +560,7 @@ impl Session {
     /// The block's transaction, or else a new one.
     fn transaction(&self) -> Arc<Transaction> {
         self.block_timeout.set(self.unreachable_timeout());
-        let new = |cluster| Transaction::new(cluster, &self.user.name, self.temporary.clone());
+        let new = |cluster| Transaction::new(cluster, &self.current_user.name, self.temporary.clone());
         let of_block = || new(self.dataflow.cluster.with_shared_timeout(self.block_timeout.clone())).for_block();
         let frozen = match &self.moment {
             Some(Moment { seen: Seen::Everything(transaction), .. }) => Some(transaction),
@@ -541,7 +580,7 @@ impl Session {
             dataflow: self.dataflow(),
             transaction: self.transaction(),
             is_autocommit: self.block_status() == BlockStatus::Idle,
-            user: self.user.clone(),
+            user: self.current_user.clone(),
             authority: self.authority.clone(),
             interrupt: Interrupt::new(&self.canceller, settings.statement_timeout()),
             settings,

@@ -1,5 +1,6 @@
 //! The system views, in the schema `whatif`.
 
+use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
 use algebra::Distribution;
@@ -8,10 +9,11 @@ use cluster::Cluster;
 use dataflow::Input;
 use exact::{Numeric, Result, Type, Value};
 use language::{Table, TableColumn, is_temporary};
-use statement::{MissingLine, Reruns};
+use statement::{Authority, MissingLine, Reruns, User};
 use tables::{Aspect, Entry, Format, Kind, Note, Relation, Transaction, decode, from_cluster, is_pin};
 use tokio::time::timeout;
 
+use crate::names::Resolver;
 use crate::purge::orphaned_captures;
 
 /// For what `whatif.tables` needs of one table's lists.
@@ -92,15 +94,27 @@ const HEALTH: Columns = &[
 pub(crate) struct Views<'a> {
     pub cluster: &'a Cluster,
     pub transaction: &'a Transaction,
+    /// Who asks, and is shown only what they have a privilege on.
+    user: &'a User,
+    authority: &'a dyn Authority,
 }
 
-impl Views<'_> {
+impl<'a> Views<'a> {
+    pub(crate) fn of(&Resolver { cluster, transaction, user, authority, .. }: &Resolver<'a>) -> Views<'a> {
+        Views { cluster, transaction, user, authority }
+    }
+
+    fn visible(&self, mut entries: Vec<Arc<Entry>>) -> Vec<Arc<Entry>> {
+        entries.retain(|entry| self.user.may_see(entry));
+        entries
+    }
+
     /// A view's columns and its rows as of now, if there is one of this name.
     pub(crate) async fn view(&self, name: &str) -> Result<Option<(Table, Input)>> {
         let (columns, rows) = match name {
             "whatif.captures" => (CAPTURES, self.captures().await?),
             "whatif.reruns" => (RERUNS, self.reruns().await?),
-            "whatif.cached_levels" => (CACHED_LEVELS, self.cached_levels().await),
+            "whatif.cached_levels" => (CACHED_LEVELS, self.cached_levels().await?),
             "whatif.scenarios" => (SCENARIOS, self.scenarios().await?),
             "whatif.tables" => (TABLES, self.tables().await?),
             "whatif.pending" => (PENDING, self.pending().await?),
@@ -123,13 +137,13 @@ impl Views<'_> {
         let mut rows = vec![];
         // A copy, since the tables that it looks at are not named by the statement.
         let seen = self.transaction.frozen().await?;
-        for entry in seen.entries().await? {
+        for entry in self.visible(seen.entries().await?) {
             let Some(origin) = entry.origin() else { continue };
             // The files of a table that it keeps for its variables take no more room than they did.
             let own = || entry.relations.iter().filter(|relation| relation.format == Format::Terms);
+            let owner = self.authority.shown(&entry.owner).await?;
             let terms = own().map(|relation| relation.statistics.rows).sum();
-            let mut row =
-                vec![text(&entry.table.name), text("committed"), text(&entry.owner), Value::Null, fraction(1.0)];
+            let mut row = vec![text(&entry.table.name), text("committed"), text(&owner), Value::Null, fraction(1.0)];
             row.extend([terms, Relation::bytes_of(own())].map(count));
             row.extend([
                 text(&origin.definition),
@@ -140,16 +154,18 @@ impl Views<'_> {
             rows.push(row);
         }
         // For this snapshot, one that has committed since is still being made.
-        for entry in self.transaction.later_creations().await? {
+        for entry in self.visible(self.transaction.later_creations().await?) {
             let name = &entry.table.name;
             if entry.kind() == Kind::Capture && writes.iter().all(|it| it.name != *name || it.failure.is_some()) {
-                let mut row = vec![text(name), text("running"), text(&entry.owner), Value::Null, fraction(1.0)];
+                let mut row = vec![text(name), text("running"), text(&entry.owner.name), Value::Null, fraction(1.0)];
                 row.resize(CAPTURES.len(), Value::Null);
                 rows.push(row);
             }
         }
         for write in writes {
-            if let Ok(Note { kind: Kind::Capture, owner, .. }) = decode(&write.note) {
+            if let Ok(Note { kind: Kind::Capture, owner, .. }) = decode(&write.note)
+                && (self.user.reads_all() || owner == self.user.name)
+            {
                 let state = text(if write.failure.is_some() { "failed" } else { "running" });
                 let reason = write.failure.as_deref().map_or(Value::Null, text);
                 let progress = fraction(write.progress);
@@ -164,7 +180,7 @@ impl Views<'_> {
     async fn reruns(&self) -> Result<Vec<Vec<Value>>> {
         let mut rows = vec![];
         for (MissingLine { capture, definition, line }, demand) in Reruns::survey(self.cluster).await {
-            let found = self.transaction.find(&capture).await?;
+            let found = self.transaction.find(&capture).await?.filter(|found| self.user.may_see(&found.entry));
             if found.as_ref().and_then(|found| found.entry.origin()).is_none_or(|now| now.definition != definition) {
                 continue;
             }
@@ -178,18 +194,27 @@ impl Views<'_> {
         Ok(rows)
     }
 
-    async fn cached_levels(&self) -> Vec<Vec<Value>> {
+    async fn cached_levels(&self) -> Result<Vec<Vec<Value>>> {
         let row = |(level, usage): (Listed, Usage)| {
             let own = [text(&level.capture), text(&level.allows), count(level.terms), Value::Bool(level.is_merged)];
             own.into_iter().chain([usage.nodes, usage.scenarios].map(count)).collect()
         };
-        capture::levels::survey(self.cluster).await.into_iter().map(row).collect()
+        let mut levels = Vec::from_iter(capture::levels::survey(self.cluster).await);
+        if !self.user.reads_all() {
+            let visible = self.visible(self.transaction.entries().await?);
+            levels.retain(|(level, _)| visible.iter().any(|entry| entry.table.name == level.capture));
+        }
+        Ok(levels.into_iter().map(row).collect())
     }
 
     async fn scenarios(&self) -> Result<Vec<Vec<Value>>> {
         self.transaction.note_listing(Aspect::Definition).await?;
-        let row = |entry: &Entry| Some([&entry.table.name, &entry.owner, entry.scenario_text()?].map(text).to_vec());
-        Ok(self.transaction.entries().await?.iter().filter_map(|entry| row(entry)).collect())
+        let mut rows = vec![];
+        for entry in self.visible(self.transaction.entries().await?) {
+            let Some(statements) = entry.scenario_text() else { continue };
+            rows.push([&entry.table.name, &self.authority.shown(&entry.owner).await?, statements].map(text).to_vec());
+        }
+        Ok(rows)
     }
 
     async fn tables(&self) -> Result<Vec<Vec<Value>>> {
@@ -197,7 +222,7 @@ impl Views<'_> {
         self.transaction.open_for_pending().await?;
         self.transaction.note_listing(Aspect::Contents).await?;
         let listing = self.transaction.for_listing().await?;
-        for entry in listing.entries().await? {
+        for entry in self.visible(listing.entries().await?) {
             let Some(version) = entry.version() else { continue };
             let table = &entry.table;
             let relation = &entry.relations[0];
@@ -223,7 +248,8 @@ impl Views<'_> {
             row.push(Value::Bool(listing.is_pending(&table.name).await?));
             rows.push(row);
         }
-        for entry in listing.pending_creations().await?.iter().filter(|entry| entry.kind() == Kind::Table) {
+        for entry in self.visible(listing.pending_creations().await?).iter().filter(|entry| entry.kind() == Kind::Table)
+        {
             let mut row = vec![text(&entry.table.name)];
             if rows.iter().all(|listed| listed[0] != row[0]) {
                 row.resize(TABLES.len() - 1, Value::Null);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use cluster::Write;
 use dataflow::Dataflow;
-use exact::{Code, Error, Result};
+use exact::{Error, Result};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use language::{Argument, Binder, Coordinate, Dates, Relations};
@@ -15,7 +15,7 @@ use tables::{Found, Kind, Publication, Transaction};
 use crate::reruns::Reruns;
 use crate::rows::Notices;
 use crate::settings::Settings;
-use crate::user::{Authority, Role, User};
+use crate::user::{Authority, User};
 
 #[derive(Clone)]
 pub struct Call {
@@ -47,18 +47,6 @@ impl Call {
 
     pub fn notice(&self, message: impl Into<String>) {
         (self.notices)(message.into());
-    }
-
-    /// To be called in each attempt to commit: fails unless the user still has the rights that its changes were made
-    /// with. Gives the key of the account, which the swap must find unchanged.
-    pub async fn check_rights_again(&self) -> Result<Option<String>> {
-        // Only an administrator's block has anything to commit to the cluster, whatever the user is by its last statement.
-        let needs_administrator = self.user.role == Role::Administrator || !self.is_autocommit;
-        if self.authority.own_role().await? != Role::Administrator && needs_administrator {
-            let message = "the transaction wrote as an administrator, which its user no longer is";
-            return Err(Error::new(Code::NOT_PERMITTED, message).with_hint("Nothing was changed."));
-        }
-        Ok(self.authority.own_key())
     }
 
     /// Registers a write that is no part of the transaction. It fails if it is dropped.

@@ -99,6 +99,7 @@ const KNOWN: &[(&str, &str, Accepts)] = &[
     ("merge_limit_terms", "400000", Accepts::Count),
     ("password_encryption", "scram-sha-256", Accepts::Only(&["scram-sha-256"])),
     ("queue_timeout", "1s", Accepts::Milliseconds),
+    ("role", "none", Accepts::Anything),
     ("row_security", "on", Accepts::Switch),
     ("scenario", "", Accepts::Anything),
     ("search_path", "\"$user\", public", Accepts::SearchPath),
@@ -300,6 +301,11 @@ impl Settings {
         }
         self.changed.insert(name, shown);
         Ok(())
+    }
+
+    /// The role that `SET ROLE` has taken.
+    pub fn role(&self) -> Option<&str> {
+        self.changed.get("role").map(String::as_str).filter(|name| *name != "none")
     }
 
     /// The named scenario under which captures are asked.

@@ -68,8 +68,10 @@ impl Binding {
 impl Found {
     /// The entry with this id among these, which most likely still has this name.
     pub(crate) async fn with_id_among(names: &cluster::Names, id: Id, likely_name: &str) -> Result<Option<Found>> {
-        let others: Vec<_> = names.starting_with("").filter(|name| !is_pin(name)).collect();
-        for name in [likely_name].into_iter().chain(others) {
+        if let Some(found) = Found::readable_among(names, likely_name).await?.filter(|found| found.entry.id == id) {
+            return Ok(Some(found));
+        }
+        for name in Vec::from_iter(names.starting_with("").filter(|name| !is_pin(name))) {
             if let Some(found) = Found::readable_among(names, name).await?.filter(|found| found.entry.id == id) {
                 return Ok(Some(found));
             }

@@ -13,6 +13,8 @@
 //! the base to take its place. Any other name must still stand for what it stood for, and `dependencies` has what must
 //! hold between names. A serializable transaction also needs whatever it read to be unchanged (`reads`), so that it could as well
 //! have run at the instant of its commit.
+//!
+//! An entry's owner, grants and comments are merged apart from its content: they come from the side that changed them.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
@@ -25,8 +27,9 @@ use language::{Kind, is_temporary};
 use crate::definitions::check_room;
 use crate::dependencies::Dependencies;
 use crate::entry::{Entry, Found, begin};
-use crate::errors::{CONFLICT, from_cluster, to_cluster};
+use crate::errors::{CONFLICT, encode, from_cluster, to_cluster};
 use crate::file::File;
+use crate::needs::Grounds;
 use crate::pins::{pins_of_capture, pins_of_table};
 use crate::reads::Reads;
 use crate::records::Version;
@@ -55,9 +58,8 @@ pub trait Committing: Sync {
     /// Called first in each attempt. It may wait for others' turns.
     async fn begin_attempt(&self, write: WriteId, names: &[&str]);
 
-    /// Fails if the user has lost the right to make these changes. It is asked in each attempt to commit, and gives
-    /// what the attempt [relies on](Decision::relied_on).
-    async fn check_rights(&self) -> Result<Option<String>>;
+    /// Fails if the user has lost the right to make these changes. It is asked in each attempt to commit.
+    async fn check_rights(&self) -> Result<Grounds>;
 
     /// Stages a file with just the tail's rows. That is needed when they were merged with older ones.
     async fn cut(&self, write: WriteId, table: &Entry, tail: Tail) -> Result<NewFiles>;
@@ -157,15 +159,22 @@ struct Merge<'a> {
 impl Merge<'_> {
     async fn decide(mut self, read: &Reads) -> Result<Decision> {
         read.check(self.base, self.now).await?;
-        let relied_on = Dependencies { base: self.base, now: self.now, changes: self.changes }.check().await?;
-        self.decision.changes.extend(relied_on.into_iter().map(|name| (name, Change::Keep)));
+        let mut changes = Changes::new();
+        for (name, ours) in self.changes {
+            match Box::pin(self.only_annotated(name, ours.as_deref())).await? {
+                Some(change) => _ = self.decision.changes.insert(name.clone(), change),
+                None => _ = changes.insert(name.clone(), ours.clone()),
+            }
+        }
+        let relied_on = Dependencies { base: self.base, now: self.now, changes: &changes }.check().await?;
+        Grounds { names: Vec::from_iter(relied_on), values: vec![] }.add_to(&mut self.decision);
         // The tables that had the changed names. One may have moved to another of them.
         let mut tables = vec![];
-        for name in self.changes.keys() {
+        for name in changes.keys() {
             tables.extend(self.claim(name).await?);
             self.decision.changes.extend(pins_of_capture(self.now, name).map(|pin| (pin, Change::Remove)));
         }
-        for (name, ours) in self.changes {
+        for (name, ours) in &changes {
             let change = match ours {
                 None => Change::Remove,
                 Some(ours) => match tables.iter().position(|(base, _)| base.entry.id == ours.id) {
@@ -175,13 +184,14 @@ impl Merge<'_> {
                         if *name != base.entry.table.name {
                             self.check_unwritten(&base.entry, &theirs.entry)?;
                         }
-                        self.announce_renamed_columns(&base.entry, ours).await?;
+                        self.announce_to_captures(&base.entry, ours).await?;
                         if ours.table_version().purged_in > base.entry.table_version().number {
                             self.remove_pins_of(ours);
                             // So it concerns every node, and none keeps an old manifest with the bounds of erased rows.
                             self.decision.promises_only_new = false;
                         }
                         let merged = Box::pin(self.merge_table(&base.entry, ours, &theirs.entry)).await?;
+                        let merged = merged.succeeding(last_annotated(&base.entry, ours, &theirs.entry)?);
                         Box::pin(merged.listing(self.cluster, self.write)).await?.manifest([&theirs, &base])?
                     }
                 },
@@ -193,8 +203,20 @@ impl Merge<'_> {
             self.remove_pins_of(&dropped.entry);
         }
         check_room(self.now, Vec::from_iter(self.changes.values().flatten().map(Arc::as_ref))).await?;
-        self.decision.relied_on = self.statement.check_rights().await?;
+        self.statement.check_rights().await?.add_to(&mut self.decision);
         self.statement.pass_point_of_no_return().map(|()| self.decision)
+    }
+
+    /// The change to a name that is no table's, if the transaction has left its content alone. A capture keeps its pins.
+    async fn only_annotated(&self, name: &str, ours: Option<&Entry>) -> Result<Option<Change>> {
+        let Some(ours) = ours.filter(|ours| ours.kind() != Kind::Table) else { return Ok(None) };
+        let content = |entry: &Entry| encode(&(&entry.table, &entry.body));
+        let is_alike = |base: &Found| base.entry.id == ours.id && content(&base.entry) == content(ours);
+        let Some(base) = Found::readable_among(self.base, name).await?.filter(is_alike) else { return Ok(None) };
+        let theirs = Found::among(self.now, name).await?.filter(|theirs| theirs.entry.id == ours.id);
+        let theirs = theirs.ok_or_else(|| conflict(name, "renamed or dropped"))?;
+        let merged = Entry::clone(&theirs.entry).succeeding(last_annotated(&base.entry, ours, &theirs.entry)?);
+        merged.manifest([&theirs]).map(Some)
     }
 
     /// For a table that is to lose its name. A statement by itself could as well have come after the others' writes.
@@ -208,10 +230,11 @@ impl Merge<'_> {
     }
 
     /// A scenario does not wait for a commit that changes only a table behind its capture ([`Transaction::catch_up`]).
-    /// One that renames a column changes what the scenario means, so it renews the pins too.
-    async fn announce_renamed_columns(&mut self, base: &Entry, ours: &Entry) -> Result<()> {
+    /// One that renames a column changes what the scenario means, and a `REVOKE` what it may do, so it renews the pins too.
+    async fn announce_to_captures(&mut self, base: &Entry, ours: &Entry) -> Result<()> {
         let before: BTreeMap<_, _> = base.column_ids().map(|(name, id)| (id, name)).collect();
-        if ours.column_ids().all(|(name, id)| before.get(&id).is_none_or(|before| *before == name)) {
+        let keeps_names = ours.column_ids().all(|(name, id)| before.get(&id).is_none_or(|before| *before == name));
+        if keeps_names && ours.is_annotated_as(base) {
             return Ok(());
         }
         for pin in pins_of_table(self.now, ours.id) {
@@ -298,6 +321,15 @@ impl Merge<'_> {
         }
         let summary = table.table_version().summary.clone();
         Ok(NewFiles { files, staged: vec![], summary, split: table.split_keys().to_vec() })
+    }
+}
+
+/// The side whose owner and annotations hold.
+fn last_annotated<'a>(base: &Entry, ours: &'a Entry, theirs: &'a Entry) -> Result<&'a Entry> {
+    match (ours.is_annotated_as(base), theirs.is_annotated_as(base)) {
+        (true, _) => Ok(theirs),
+        (false, true) => Ok(ours),
+        (false, false) => Err(conflict(&base.table.name, "given other grants, comments or another owner")),
     }
 }
 

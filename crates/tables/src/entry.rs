@@ -8,6 +8,7 @@ use futures::future::join_all;
 use language::{Kind, Name, Table};
 use serde::{Deserialize, Serialize};
 
+use crate::annotations::{Annotations, RoleRef};
 use crate::encoded::Encoded;
 use crate::errors::{UNREADABLE, decode, encode, from_cluster};
 use crate::records::{Id, NamedScenario, Origin, Purge, Version, View};
@@ -22,7 +23,8 @@ const MANIFEST_BYTES_MAX: usize = 4 << 20;
 pub struct Entry {
     /// It stays through writes, renames and replacements, and until the entry is dropped.
     pub id: Id,
-    pub owner: String,
+    pub owner: RoleRef,
+    pub annotations: Annotations,
     /// Its name and columns, as a `SELECT` sees them.
     pub table: Table,
     /// A table has one. A capture's are its `Source::Terms`, by number.
@@ -60,8 +62,8 @@ pub struct Note {
 }
 
 impl Entry {
-    pub fn new(owner: String, table: Table, relations: Vec<Arc<Relation>>, body: Body) -> Entry {
-        Entry { id: Id::fresh(), owner, table, relations, body }
+    pub fn new(owner: RoleRef, table: Table, relations: Vec<Arc<Relation>>, body: Body) -> Entry {
+        Entry { id: Id::fresh(), owner, annotations: Annotations::default(), table, relations, body }
     }
 
     /// Decoded once for each manifest.
@@ -91,7 +93,7 @@ impl Entry {
     /// Its encoded size, without what grows with the rows that are stored.
     pub(crate) fn definition_bytes(&self) -> usize {
         if self.kind() == Kind::Table {
-            return encode(&self.table).len();
+            return encode(&(&self.table, &self.annotations)).len();
         }
         let files_bytes = self.relations.iter().map(|relation| encode(&relation.loose_files()).len()).sum();
         encode(self).len().saturating_sub(files_bytes)

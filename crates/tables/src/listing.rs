@@ -33,6 +33,15 @@ pub struct Listing {
 }
 
 impl Listing {
+    /// The same with the annotations of what it replaces, if that is the same owner's.
+    pub(crate) fn replacing(&self, current: Option<&Found>) -> Listing {
+        let entry = match current.filter(|current| current.entry.owner == self.entry.owner) {
+            Some(current) => Entry { annotations: current.entry.annotations.clone(), ..self.entry.clone() },
+            None => self.entry.clone(),
+        };
+        Listing { entry, draft: self.draft.clone() }
+    }
+
     /// As [`Entry::manifest`].
     pub fn manifest<'a>(&self, sources: impl IntoIterator<Item = &'a Found>) -> Result<Change> {
         self.entry.manifest_with(self.draft.as_ref(), sources)

@@ -70,7 +70,8 @@ impl PinnedTable {
 
 impl Transaction {
     /// The version of a table that a capture stands for, or `WI001` if that is gone. The table must be the capture's.
-    pub async fn pinned(&self, capture: &Entry, table: &str) -> Result<Found> {
+    /// Statements use `Call::pinned`, which checks that their user may read it.
+    pub async fn pinned_unchecked(&self, capture: &Entry, table: &str) -> Result<Found> {
         let mut tables = capture.origin().into_iter().flat_map(|origin| &origin.tables);
         let table =
             tables.find(|pinned| pinned.name == table).ok_or_else(|| Error::internal(format!("{table} has no pin")))?;
@@ -148,7 +149,10 @@ impl Publication {
         let Publication { entry, tables, source, .. } = self;
         let (name, changes) = (&entry.table.name, &mut decision.changes);
         let current = Found::among(names, name).await?;
-        changes.insert(name.clone(), listing.manifest(tables.iter().chain(source).chain(&current))?);
+        changes.insert(
+            name.clone(),
+            listing.replacing(current.as_ref()).manifest(tables.iter().chain(source).chain(&current))?,
+        );
         changes.extend(pins_of_capture(names, name).map(|pin| (pin, Change::Remove)));
         if current.is_none() {
             changes.extend(room_for(entry, names, |_| false).await?.map(|other| (other, Change::Keep)));
@@ -175,7 +179,7 @@ impl Publication {
 ///
 /// `may_replace` sees what their names stand for now, just before each attempt to commit. `check_rights` is as
 /// [`Committing::check_rights`](crate::Committing::check_rights).
-pub async fn publish<Checking: Future<Output = Result<Option<String>>> + Send>(
+pub async fn publish<Checking: Future<Output = Result<crate::Grounds>> + Send>(
     cluster: &Cluster,
     write: Write,
     mut all: Vec<Publication>,
@@ -197,7 +201,7 @@ pub async fn publish<Checking: Future<Output = Result<Option<String>>> + Send>(
             current.push(each.decide(listing, &names, &mut decision).await?);
         }
         check_room(&names, Vec::from_iter(all.iter().map(|each| &each.entry))).await?;
-        decision.relied_on = check_rights().await?;
+        check_rights().await?.add_to(&mut decision);
         may_replace(&current).map(|()| decision)
     };
     write.commit(staged, async |names| decide(names).await.map_err(to_cluster)).await.map_err(from_cluster)

@@ -4,19 +4,22 @@
 //! `sales.`, so a table can be called `sales` too.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use cluster::Names;
 use exact::{Code, Error, Result};
-use language::{Kind, Mention, Name, Role, TEMPORARY_SCHEMA, Table, in_schema, is_temporary};
+use language::{Kind, Mention, Name, Privilege, Role, TEMPORARY_SCHEMA, Table, in_schema, is_temporary};
 use parking_lot::Mutex;
 
+use crate::annotations::{ADMINISTRATOR, Grant, RoleRef};
 use crate::entry::{Body, Entry, Found, unknown};
 use crate::errors::from_cluster;
 use crate::reads::{Aspect, Reads};
+use crate::records::Id;
 use crate::transaction::Transaction;
 
 const PUBLIC: &str = "public";
+const PUBLIC_ENTRY: &str = "public.";
 
 /// The name of a schema's entry, with which the names of all its relations start.
 pub fn schema_entry(schema: &str) -> String {
@@ -28,14 +31,62 @@ fn is_reserved(schema: &str) -> bool {
     schema.starts_with("pg_") || matches!(schema, "whatif" | "information_schema")
 }
 
+/// That of the schema in which a relation is.
+pub fn schema_entry_of(relation: &str) -> &str {
+    relation.find('.').map_or(PUBLIC_ENTRY, |dot| &relation[..=dot])
+}
+
+/// The schema `public` is stored only once it differs from this.
+static FIRST_PUBLIC: LazyLock<Arc<Entry>> = LazyLock::new(|| {
+    let mut entry = Entry { id: Id(1), ..Entry::new_schema(RoleRef::first(ADMINISTRATOR), PUBLIC) };
+    entry.annotations.grants.add(Grant {
+        grantee: None,
+        privilege: Privilege::Usage,
+        grantor: None,
+        is_grantable: false,
+    });
+    Arc::new(entry)
+});
+
+fn or_first_public(found: Option<Found>, name: &str) -> Option<Arc<Entry>> {
+    found.map(|found| found.entry).or_else(|| (name == PUBLIC_ENTRY).then(Entry::first_public))
+}
+
+impl Found {
+    /// What has become among these of the entry that had this id and this name.
+    pub async fn successor(names: &Names, id: Id, name: &str) -> Result<Option<Arc<Entry>>> {
+        match name {
+            PUBLIC_ENTRY => Found::schema_among(names, name).await,
+            _ => Ok(Found::with_id_among(names, id, name).await?.map(|found| found.entry)),
+        }
+    }
+
+    /// As [`Transaction::schema_of`].
+    pub async fn schema_among(names: &Names, relation: &str) -> Result<Option<Arc<Entry>>> {
+        let name = schema_entry_of(relation);
+        Ok(or_first_public(Found::among(names, name).await?, name))
+    }
+}
+
 impl Entry {
+    /// That of the schema `public`, unless one is stored.
+    pub fn first_public() -> Arc<Entry> {
+        FIRST_PUBLIC.clone()
+    }
+
     /// A schema's entry.
-    pub fn new_schema(owner: String, schema: &str) -> Entry {
+    pub fn new_schema(owner: RoleRef, schema: &str) -> Entry {
         Entry::new(owner, Table::of_fields(&schema_entry(schema), &[]), vec![], Body::Schema)
     }
 }
 
 impl Transaction {
+    /// The schema that a relation's name has, or that a [`schema_entry`] stands for.
+    pub async fn schema_of(&self, relation: &str) -> Result<Option<Arc<Entry>>> {
+        let name = schema_entry_of(relation);
+        Ok(or_first_public(self.find(name).await?, name))
+    }
+
     /// Fails unless a relation of this kind can be in the schema that the name has.
     pub async fn check_schema_of(&self, kind: Kind, name: &str) -> Result<()> {
         let Some((schema, _)) = name.rsplit_once('.') else { return Ok(()) };
@@ -141,7 +192,7 @@ impl SearchPath {
     /// So what an owner who is not trusted has made comes after all else.
     pub async fn settle<Trust: Future<Output = Result<bool>>>(
         &mut self,
-        is_trusted: impl Fn(String) -> Trust,
+        is_trusted: impl Fn(RoleRef) -> Trust,
     ) -> Result<bool> {
         let mut is_changed = false;
         for bare in std::mem::take(self.contested.get_mut()) {
@@ -167,8 +218,8 @@ impl SearchPath {
         Ok(is_changed)
     }
 
-    /// Or of the scenario, if the name stands for one. These are all that an analyst can make for others to see.
-    async fn owner_of_capture(&self, name: &str) -> Result<Option<String>> {
+    /// Or of the scenario, if the name stands for one. These are all that an analyst can make for others to see, without a grant.
+    async fn owner_of_capture(&self, name: &str) -> Result<Option<RoleRef>> {
         if self.own.contains_key(name) {
             return Ok(None);
         }

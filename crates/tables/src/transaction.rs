@@ -41,6 +41,7 @@ pub struct Transaction {
     pub(crate) read: Arc<Mutex<Reads>>,
     /// See [`Transaction::names_at_stake`].
     pub(crate) at_stake: Mutex<Vec<String>>,
+    pub(crate) needs: Mutex<Vec<crate::Need>>,
     /// Those of the statement that is running.
     named: Mutex<Named>,
     /// What a search path was made from, before there was a snapshot.
@@ -83,6 +84,7 @@ impl Transaction {
             state: Mutex::default(),
             read: Arc::default(),
             at_stake: Mutex::default(),
+            needs: Mutex::default(),
             named: Mutex::default(),
             foreseen: Mutex::default(),
         }

@@ -59,7 +59,12 @@ impl NewFiles {
 /// Each of these makes a table's entry, and all but the first are called on one.
 impl Entry {
     /// A table without rows.
-    pub fn new_table(owner: String, table: Table, distribution: Distribution, partition_by: Option<Expr>) -> Entry {
+    pub fn new_table(
+        owner: crate::RoleRef,
+        table: Table,
+        distribution: Distribution,
+        partition_by: Option<Expr>,
+    ) -> Entry {
         let summary = Summary::default();
         let types = table.columns.iter().map(|column| column.ty).collect();
         let relation = Relation::new(types, Format::Parquet, distribution, vec![], &summary);
@@ -140,11 +145,8 @@ impl Entry {
         columns.resize_with(table.columns.len(), Id::fresh);
         let version =
             Version { columns, restructured_in: next.number, partition_by, summary: Summary::default(), ..next };
-        Entry {
-            id: self.id,
-            body: Body::Table(version),
-            ..Entry::new_table(self.owner.clone(), table, distribution, None)
-        }
+        Entry { body: Body::Table(version), ..Entry::new_table(self.owner.clone(), table, distribution, None) }
+            .succeeding(self)
     }
 
     /// The next version, which has the same rows and remembers no others. `files` are all its files, with their bounds made
@@ -221,7 +223,7 @@ impl Entry {
         version.summary.merge(&new.summary);
         version.summary.rows = kept.rows_in_files();
         let relations = vec![Arc::new(kept.summarized(&version.summary))];
-        Entry { id: self.id, ..Entry::new(self.owner.clone(), self.table.clone(), relations, Body::Table(version)) }
+        Entry::new(self.owner.clone(), self.table.clone(), relations, Body::Table(version)).succeeding(self)
     }
 }
 

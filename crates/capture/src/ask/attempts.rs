@@ -148,11 +148,11 @@ async fn presume<'a>(call: &Call, asked: &'a Asked<'_>) -> Result<Verdict<'a>> {
     if asked.traced.is_some() || is_better_rerun {
         return asked.database.run_changes().boxed().await.map(|()| Verdict::Rerun(None));
     }
-    match asked.capture.admission(&asked.database.scenario) {
+    match asked.capture.admission(call, &asked.found.entry, &asked.database.scenario).await {
         Ok(admission) => {
             if call.settings.counts_changes() {
                 match asked.database.run_changes().boxed().await {
-                    Err(gone) if gone.code == Code::UNDECLARED => {
+                    Err(gone) if [Code::UNDECLARED, Code::NOT_PERMITTED].contains(&gone.code) => {
                         call.notice(format!("{}, so the changed rows cannot be counted", gone.message))
                     }
                     counted => counted?,

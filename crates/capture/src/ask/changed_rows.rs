@@ -64,6 +64,9 @@ impl Database<'_> {
                 }
                 _ => continue,
             };
+            if self.hides_table_of(change).await {
+                continue;
+            }
             let verb = match change.edit {
                 Edit::Update { .. } => "UPDATE",
                 Edit::Delete { .. } => "DELETE FROM",

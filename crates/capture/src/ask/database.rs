@@ -32,6 +32,7 @@ pub(crate) trait Subqueries: Sync {
     ) -> futures::future::BoxFuture<'a, Result<dataflow::Batches>>;
 }
 
+#[derive(Clone)]
 pub(crate) struct Database<'a> {
     pub(super) call: &'a Call,
     pub(super) scope: &'a Scope,
@@ -43,13 +44,23 @@ pub(crate) struct Database<'a> {
     pub scenario: Scenario,
     /// The changes to other tables.
     other_changes: Vec<Change>,
+    /// The capture's table that a statement is joining to others, if it reads only columns that a `BY` names.
+    being_joined: Option<&'a str>,
 }
 
 impl<'a> Database<'a> {
     /// The tables as they are now, or as they were for this capture.
     pub fn new(call: &'a Call, scope: &'a Scope, captured: Option<(&'a Found, &'a Capture)>) -> Database<'a> {
         let renamed = captured.and_then(|(found, _)| scope.renamed.get(&found.entry.table.name));
-        Database { call, scope, captured, renamed, scenario: Scenario::default(), other_changes: vec![] }
+        Database {
+            call,
+            scope,
+            captured,
+            renamed,
+            scenario: Scenario::default(),
+            other_changes: vec![],
+            being_joined: None,
+        }
     }
 
     /// The same for the capture's own plans, which read its tables by the names that they had then.
@@ -186,11 +197,19 @@ impl<'a> Database<'a> {
 
     async fn input(&self, name: &str) -> Result<Option<Input>> {
         match self.captured.zip(self.captured_name(name)) {
-            Some(((found, _), name)) => {
-                Ok(Some(Input::Committed(self.call.transaction.pinned(&found.entry, name).await?, 0)))
+            Some(((found, _), name)) if self.being_joined == Some(name) => {
+                Ok(Some(Input::Committed(self.call.transaction.pinned_unchecked(&found.entry, name).await?, 0)))
             }
+            Some(((found, _), name)) => Ok(Some(Input::Committed(self.call.pinned(&found.entry, name).await?, 0))),
             None => Ok(self.scope.input(name)),
         }
+    }
+
+    /// Whether the user may not read the table of a change. Only a capture's own can be such a one.
+    pub(super) async fn hides_table_of(&self, change: &Change) -> bool {
+        let own = self.captured.filter(|(_, capture)| capture.declaration.tables.contains_key(&change.table));
+        let Some((found, _)) = own else { return false };
+        !self.call.may_show_rows(&found.entry, &change.table).await
     }
 
     /// Where some columns of a table are cheapest to read, if it does not matter how often a row repeats.
@@ -200,6 +219,7 @@ impl<'a> Database<'a> {
         if let Some(((found, capture), name)) = self.captured.zip(self.captured_name(table))
             && let Some((id, places)) = capture.variables.content.locate(name, &positions)
         {
+            self.call.check_shows_rows(&found.entry, name).await?;
             let (input, manifest) = (capture.variables.input(found, id), found.snapshot.as_ref().map(|it| it.id()));
             return Ok(Some(Stored { source: Source::Terms(id), input, places: placed(places), manifest }));
         }
@@ -316,8 +336,21 @@ impl<S: Subqueries> Earlier<'_, S> {
         let bound = call.binder(self.database).change(step, table)?;
         match bound {
             BoundChange::Plain(change) => Ok(change),
-            BoundChange::Joined(joined) => edits::inline(joined, self).boxed().await.map_err(|error| step.blame(error)),
+            BoundChange::Joined(joined) => {
+                let lending = self.lending_to(step, &joined);
+                let reader = Earlier { database: lending.as_ref().unwrap_or(self.database), ..*self };
+                edits::inline(joined, &reader).boxed().await.map_err(|error| step.blame(error))
+            }
         }
+    }
+
+    /// The database in which a statement's own scan of its table needs no right, if it only picks rows as anybody may.
+    fn lending_to(&self, step: &Step, joined: &language::JoinedChange) -> Option<Database<'_>> {
+        let database = Some(self.database).filter(|it| !it.call.user.reads_all() && !step.is_insert())?;
+        let (table, (_, capture)) = database.captured_name(&joined.table).zip(database.captured)?;
+        let is_read_again = step.relations().iter().any(|name| database.captured_name(name) == Some(table));
+        let is_finer = crate::exposure::first_without_by(&capture.declaration, table, joined.reads.clone()).is_some();
+        (!is_read_again && !is_finer).then(|| Database { being_joined: Some(table), ..database.clone() })
     }
 }
 

@@ -25,12 +25,14 @@ pub async fn capture(call: &Call, scope: &Scope, name: &Name) -> Result<Rows> {
     let mut rows = vec![];
     for class in capture.declaration.classes.iter().filter(|class| !class.is_combination) {
         let columns = &capture.declaration.tables[&class.table].columns;
+        let shows_rows = call.may_show_rows(&found.entry, &class.table).await;
         let (action, set) = match &class.action {
             Action::Update(set) => ("update", set.clone()),
             Action::Delete => ("delete", vec![]),
             Action::Insert => ("insert", (0..columns.len()).map(|position| (position, Domain::Any)).collect()),
         };
         let by = class.by.iter().filter(|position| set.iter().all(|(own, _)| own != *position));
+        let by = by.filter(|position| shows_rows || may_pick_by(capture, class, **position));
         let by: Vec<_> = by.map(|&position| ("by", position, Domain::Any)).collect();
         let scope = class.scope_text().as_deref().map_or(Value::Null, text);
         let head = [text(&class.text), text(action), text(&class.table), scope];
@@ -39,7 +41,7 @@ pub async fn capture(call: &Call, scope: &Scope, name: &Name) -> Result<Rows> {
         }
         for (usage, position, domain) in set.into_iter().map(|(position, domain)| ("set", position, domain)).chain(by) {
             let known = match domain {
-                Domain::Any if class.action != Action::Insert => {
+                Domain::Any if shows_rows && class.action != Action::Insert => {
                     captured(call, found, capture, class, position).await?
                 }
                 declared => Known::declared(&declared),
@@ -56,6 +58,10 @@ pub async fn capture(call: &Call, scope: &Scope, name: &Name) -> Result<Rows> {
         rows.push([&head[..], &middle, &Known::declared(&parameter.domain).shown(ty)].concat());
     }
     Ok(Rows::of_values(fields(), &rows))
+}
+
+fn may_pick_by(capture: &Capture, class: &Class, position: usize) -> bool {
+    crate::exposure::first_without_by(&capture.declaration, &class.table, vec![position]).is_none()
 }
 
 #[derive(Default)]

@@ -20,6 +20,15 @@ pub(super) async fn lines(
 ) -> Result<Vec<String>> {
     let Answered { flow, methods, plan, began: last_began } = answered;
     let rows: usize = flow.batches.try_fold(0, async |rows, batch| Ok(rows + batch.rows)).await?;
+    for each in asked {
+        // A plan has rows of small tables for constants, and a step counts rows.
+        if call.check_shows_all_rows(&each.found.entry).await.is_err() {
+            let lines = asked.iter().zip(&methods).flat_map(|(asked, method)| method_lines(asked, method));
+            return Ok(lines
+                .chain(["The plan is withheld, since it could show rows that you may not read".into()])
+                .collect());
+        }
+    }
     let (last_took, whole_took) = (last_began.elapsed(), began.map(|began| began.elapsed()));
     let timed = |took: Duration| if began.is_some() { format!(", in {}", milliseconds(took)) } else { String::new() };
 

@@ -76,7 +76,7 @@ async fn among_statements(
     let leading = what_if.first(faulty.min(what_if.steps().len()));
     let captures = Capture::among(scope, names).into_iter().flatten();
     let mut refusals =
-        captures.filter_map(|(_, found, capture)| capture.admission(&outline(scope, found, capture, &leading)).err());
+        captures.filter_map(|(_, found, capture)| capture.refusal(&outline(scope, found, capture, &leading)));
     refusals.find(|refusal| refusal.code == Code::UNDECLARED).unwrap_or(error)
 }
 

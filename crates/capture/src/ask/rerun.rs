@@ -19,6 +19,10 @@ pub(super) async fn begin(call: &Call, asked: &Asked<'_>, undeclared: &Error, ha
         Code::UNDECLARED => {
             Error { message: format!("{}, and {}", undeclared.message, gone.message), ..undeclared.clone() }
         }
+        Code::NOT_PERMITTED => {
+            let message = format!("{}, which a rerun would read: {}", gone.message, undeclared.message);
+            Error { code: gone.code, message, ..undeclared.clone() }
+        }
         _ => gone,
     };
     asked.capture.doubts.check_rerun()?;

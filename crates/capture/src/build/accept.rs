@@ -23,8 +23,8 @@ pub async fn accept(call: &Call, scope: &Scope, name: &Name) -> Result<()> {
     let name = &entry.table.name;
     let decide = async |names: Names| {
         is_still(old, Found::among(&names, name).await?.as_ref())?;
-        let relied_on = call.check_rights_again().await?;
-        let decision = Decision { relied_on, ..Decision::of(name, entry.manifest([old])?) };
+        let mut decision = Decision::of(name, entry.manifest([old])?);
+        call.check_rights_again().await?.add_to(&mut decision);
         call.interrupt.pass_point_of_no_return().map(|()| decision)
     };
     let write = call.begin(Kind::Capture, name).await?;

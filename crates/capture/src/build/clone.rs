@@ -11,7 +11,7 @@ pub async fn clone(call: &Call, scope: &Scope, clone: &CloneCapture) -> Result<(
     let name = &clone.name.text;
     let source = scope.get(Kind::Capture, &clone.source)?;
     let Body::Capture(origin, polynomials) = &source.entry.body else { unreachable!("it is a capture") };
-    call.transaction.check_schema_of(Kind::Capture, name).await?;
+    let annotations = call.admit_new(Kind::Capture, name).await?;
     let current = call.transaction.find(name).await?;
     check_may_create(call, clone.or_replace, current.as_ref())?;
     // A purge that has listed its captures would miss this one, and report success.
@@ -21,7 +21,7 @@ pub async fn clone(call: &Call, scope: &Scope, clone: &CloneCapture) -> Result<(
     }
     let mut tables = vec![];
     for table in &origin.tables {
-        match call.transaction.pinned(&source.entry, &table.name).await {
+        match call.pinned(&source.entry, &table.name).await {
             Err(gone) if gone.code == Code::UNDECLARED => {}
             version => tables.push(version?),
         }
@@ -43,7 +43,9 @@ pub async fn clone(call: &Call, scope: &Scope, clone: &CloneCapture) -> Result<(
         ..origin.clone()
     };
     let Entry { table, relations, .. } = Entry::clone(&source.entry).renamed(name);
-    let mut entry = Entry::new(call.user.name.clone(), table, relations, Body::Capture(origin, polynomials.clone()));
+    let mut entry =
+        Entry::new(call.owner_of_new(name).await?, table, relations, Body::Capture(origin, polynomials.clone()));
+    entry.annotations = annotations;
     entry.id = current.map_or(entry.id, |found| found.entry.id);
     let publication = Publication { tables, source: Some(source.clone()), ..Publication::of(entry) };
     let write = call.begin(Kind::Capture, name).await?;

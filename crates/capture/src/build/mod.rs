@@ -48,9 +48,9 @@ pub async fn create(
     } else if create.explain {
         return explain::sizes(call, &bind(call, scope, create, &now(call))?, &statistics(&scope.inputs())).map(Some);
     }
-    call.transaction.check_schema_of(Kind::Capture, &create.name.text).await?;
-    let made =
-        Made { by: call.user.name.clone(), at: now(call), definition: written.definition(), upkeep: Upkeep::ByHand };
+    let annotations = call.admit_new(Kind::Capture, &create.name.text).await?;
+    let by = call.owner_of_new(&create.name.text).await?;
+    let made = Made { by, annotations, at: now(call), definition: written.definition(), upkeep: Upkeep::ByHand };
     let bound = prepare(call.clone(), scope.clone(), create.clone(), made).await?;
     make(call, vec![bound], |_, current| check_may_create(call, create.or_replace, current)).await.map(|()| None)
 }
@@ -65,7 +65,9 @@ fn check_may_create(call: &Call, or_replace: bool, current: Option<&Found>) -> R
 
 /// Whose a capture is, the time that it stands for, and how to make it again.
 struct Made {
-    by: String,
+    by: tables::RoleRef,
+    /// Unless it replaces one of the same owner's.
+    annotations: tables::Annotations,
     at: Value,
     definition: String,
     upkeep: Upkeep,
@@ -119,7 +121,8 @@ struct Bound {
     create: CreateCapture,
     definition: Definition,
     zones: ZoneRules,
-    owner: String,
+    owner: tables::RoleRef,
+    annotations: tables::Annotations,
     origin: Origin,
     /// What its name stands for.
     current: Option<Found>,
@@ -127,6 +130,7 @@ struct Bound {
 
 /// Prepares to capture the tables of `scope`.
 async fn prepare(call: Call, scope: Scope, create: CreateCapture, made: Made) -> Result<Bound> {
+    Box::pin(call.check_owner_reads(&made.by, &scope)).await?;
     let (definition, consulted) = ZoneRules::consulted_by(|| bind(&call, &scope, &create, &made.at));
     let definition = definition?;
     let zones = definition.query.plan.zone_rules(consulted);
@@ -145,12 +149,12 @@ async fn prepare(call: Call, scope: Scope, create: CreateCapture, made: Made) ->
         superseded,
         upkeep: made.upkeep,
     };
-    Ok(Bound { call, scope, create, definition, zones, owner: made.by, origin, current })
+    Ok(Bound { call, scope, create, definition, zones, owner: made.by, annotations: made.annotations, origin, current })
 }
 
 /// Stages a capture's terms under the write, and gives its entry. It can look up no name but its own.
 async fn build(bound: Bound, write: &cluster::Write) -> Result<Publication> {
-    let Bound { ref call, ref scope, create, mut definition, zones, owner, origin, current } = bound;
+    let Bound { ref call, ref scope, create, mut definition, zones, owner, annotations, origin, current } = bound;
     let tables = statistics(&scope.inputs());
     let name = &create.name.text;
     let Artefacts { polynomials, variables, why_not, stored } =
@@ -182,6 +186,7 @@ async fn build(bound: Bound, write: &cluster::Write) -> Result<Publication> {
         stored.into_iter().map(|stored| (stored.relation, stored.staged)).unzip();
     let table = Table::of_fields(name, &capture.fields);
     let mut entry = Entry::new(owner, table, relations, Body::Capture(origin, Encoded::new(&capture)));
+    entry.annotations = annotations;
     entry.id = current.map_or(entry.id, |found| found.entry.id);
     Ok(Publication {
         staged: staged.concat(),

@@ -39,7 +39,8 @@ pub async fn refresh(call: &Call, scope: &Scope, names: &[Name], occasion: Occas
         }
         .map_err(in_definition)?;
         let (definition, upkeep) = (origin.definition.clone(), origin.upkeep.refreshed());
-        let made = Made { by: old.entry.owner.clone(), at: now(call), definition, upkeep };
+        let made =
+            Made { by: old.entry.owner.clone(), annotations: Default::default(), at: now(call), definition, upkeep };
         all.push(prepare(with_arguments(call, origin), tables, create, made).await.map_err(in_definition)?);
         olds.push(old);
     }
@@ -135,8 +136,13 @@ pub async fn alter(call: &Call, scope: &Scope, alter: &AlterCapture) -> Result<(
     check_names_are_as_captured(call, origin, alter).await?;
     let altered = bind(&with_arguments(call, origin), &tables, &create, &origin.captured_at).map_err(in_definition)?;
     check_only_domains_change(&Capture::named(scope, &alter.name)?.1.declaration, &altered.declaration)?;
-    let made =
-        Made { by: old.entry.owner.clone(), at: origin.captured_at.clone(), definition, upkeep: origin.upkeep.clone() };
+    let made = Made {
+        by: old.entry.owner.clone(),
+        annotations: Default::default(),
+        at: origin.captured_at.clone(),
+        definition,
+        upkeep: origin.upkeep.clone(),
+    };
     let bound = prepare(with_arguments(call, origin), tables, create, made).await.map_err(in_definition)?;
     make(call, vec![bound], |_, current| is_still(old, current)).await.map_err(in_definition)
 }
@@ -188,7 +194,7 @@ pub(crate) async fn cost_of_allowing(call: &Call, old: &Found, line: &str) -> Re
 async fn pinned_tables(call: &Call, old: &Found, origin: &Origin, create: &CreateCapture) -> Result<Scope> {
     let mut tables = Scope::default();
     for table in &origin.tables {
-        let version = call.transaction.pinned(&old.entry, &table.name).await?;
+        let version = call.pinned(&old.entry, &table.name).await?;
         tables.stored.insert(table.name.clone(), table.named_as_captured(version, &Default::default()));
     }
     // A new class may name a table that the capture has not read.

@@ -34,7 +34,7 @@ async fn share(call: &Call, name: &str, staged_bytes: u64) -> Result<Share> {
     }
     let cluster = &call.dataflow.cluster;
     let entries = Transaction::reading(cluster).for_listing().await?.entries().await?;
-    let own_bytes = |entry: &Entry| match entry.kind() == Kind::Capture && entry.owner == call.user.name {
+    let own_bytes = |entry: &Entry| match entry.kind() == Kind::Capture && call.user.is(&entry.owner) {
         true => Relation::bytes_of(entry.relations.iter().filter(|relation| relation.format == Format::Terms)),
         false => 0,
     };

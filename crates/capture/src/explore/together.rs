@@ -92,7 +92,7 @@ impl Together<'_> {
             };
             (query, scenario)
         };
-        let admission = capture.admission(&scenario)?;
+        let admission = capture.admission(call, &self.found.entry, &scenario).await?;
         if !fields.ends_with(&query.fields) || !self.is_admitted(&admission).await? {
             return Ok(None);
         }

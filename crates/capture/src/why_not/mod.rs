@@ -123,6 +123,11 @@ async fn explanations(call: &Call, scope: &Scope, name: &Name, what_if: &WhatIf,
     if rows.is_empty() {
         rows.push(report.no_source(unless_about_data(inquiry.parts_found(&question.parts).await)?.as_deref()));
     }
+    if call.check_shows_all_rows(&found.entry).await.is_err() {
+        // The row is one that the query leaves out, and the detail counts and quotes source rows.
+        let withheld = [Value::Null, Value::Text("Withheld, since you may not read the capture's tables.".into())];
+        rows.iter_mut().for_each(|row| row[3..].clone_from_slice(&withheld));
+    }
     Ok(Rows::of_values(whynot::fields(), &rows))
 }
 

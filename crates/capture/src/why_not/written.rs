@@ -114,7 +114,11 @@ impl Searched<'_> {
             Ok(least.map(|least| *row = least).is_some())
         };
         match has_row.await {
-            Err(error) if error.code == Code::UNDECLARED || error.code.may_depend_on_rows() => Ok(true),
+            Err(error)
+                if [Code::UNDECLARED, Code::NOT_PERMITTED].contains(&error.code) || error.code.may_depend_on_rows() =>
+            {
+                Ok(true)
+            }
             outcome => outcome,
         }
     }

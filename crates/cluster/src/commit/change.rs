@@ -47,8 +47,8 @@ pub struct Decision {
     pub staged: Vec<Staged>,
     /// Whether it depends on all other names too, and on there being no more. No other commit can then overlap this one.
     pub keeps_all: bool,
-    /// The key of a value that it depends on. If that has changed since the deciding began, it is decided again.
-    pub relied_on: Option<String>,
+    /// The keys of values that it depends on. If one has changed since the deciding began, it is decided again.
+    pub relied_on: Vec<String>,
     /// Whether it promises nothing new of the segments of earlier writes, as when each stays with the name that had it. The commit
     /// then asks nobody about those, and one that is lost does not stop it.
     pub promises_only_new: bool,

@@ -167,7 +167,7 @@ impl Write {
             let bindings = view.state.bindings.iter().map(|(key, binding)| (key, &binding.value));
             let names_digest = decision.keeps_all.then(|| names_digest(bindings));
             let mut transaction = Transaction { names_digest, ..self.leave_running(WriteState::Committed) };
-            if let Some(key) = decision.relied_on.map(|key| format!("{}{key}", record::VALUES)) {
+            for key in decision.relied_on.iter().map(|key| format!("{}{key}", record::VALUES)) {
                 transaction = transaction.expect(&key, view.state.bindings.get(&key).map_or(0, |value| value.stamp));
             }
             let mut swap = Swap {

@@ -66,7 +66,7 @@ async fn a_commit_is_decided_again_if_the_value_that_it_relies_on_changes_before
             }
             set(after).await?;
             let put = Change::Put { body: Bytes::new(), segments: vec![], trees: vec![], sources: vec![] };
-            Ok(Decision { relied_on: Some("users/eve".into()), ..Decision::of("name", put) })
+            Ok(Decision { relied_on: vec!["users/eve".into()], ..Decision::of("name", put) })
         };
         let write = cluster.begin("name", Bytes::new()).await.unwrap();
         assert_eq!(write.commit(Vec::new(), decide).await, Err(refusal.clone()));

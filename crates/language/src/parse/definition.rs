@@ -16,7 +16,10 @@ impl Reader<'_> {
             return self.create_scenario(or_replace);
         } else if !or_replace && self.word("schema") {
             let if_not_exists = self.words(&["if", "not", "exists"]);
-            return Ok(Command::CreateSchema { name: self.simple_name()?, if_not_exists });
+            let name = if self.at_word("authorization") { None } else { Some(self.simple_name()?) };
+            let owner = self.word("authorization").then(|| self.name()).transpose()?;
+            let name = name.or_else(|| owner.clone()).expect("one of them was read");
+            return check_simple(&name).map(|()| Command::CreateSchema { name, if_not_exists, owner });
         } else if !or_replace && self.word("index") {
             return Ok(self.needless("CREATE INDEX"));
         }

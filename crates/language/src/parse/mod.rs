@@ -16,6 +16,7 @@ mod parenthesis;
 mod printable;
 pub(crate) mod quoted;
 mod regroup;
+mod rights;
 mod session;
 mod table;
 pub(crate) mod tokens;
@@ -72,6 +73,14 @@ pub(crate) fn scope_text(line: &str) -> Option<String> {
     let tokens = tokenize(line).ok()?;
     let condition = tokens.iter().skip_while(|token| !is_word(&token.token, "where")).nth(1)?;
     Some(line.chars().skip(start(condition.span) as usize - 1).collect())
+}
+
+/// Whether a line of `ALLOW` has a `BY` that names this column.
+pub(crate) fn by_names(line: &str, column: &str) -> bool {
+    let tokens = tokenize(line).unwrap_or_default();
+    let head = tokens.iter().map(|it| &it.token).take_while(|token| !is_word(token, "where"));
+    let mut list = head.skip_while(|token| !is_word(token, "by")).skip(1).take_while(|token| **token != Token::RParen);
+    list.any(|token| matches!(token, Token::Word(word) if word.value == column))
 }
 
 /// The parameter that a line of `ALLOW` declares, if it is one of those.
@@ -166,6 +175,8 @@ impl<'a> Reader<'a> {
     fn command(&mut self) -> Result<Command> {
         let position = self.position();
         if let Some(command) = self.user_command()? {
+            return Ok(command);
+        } else if let Some(command) = self.rights_command()? {
             return Ok(command);
         }
         let explain = self.word("explain");
@@ -317,7 +328,10 @@ impl<'a> Reader<'a> {
     }
 
     fn string(&mut self) -> Result<String> {
-        let (Token::SingleQuotedString(text) | Token::EscapedStringLiteral(text)) = self.peek().clone() else {
+        let (Token::SingleQuotedString(text)
+        | Token::EscapedStringLiteral(text)
+        | Token::DollarQuotedString(ast::DollarQuotedString { value: text, .. })) = self.peek().clone()
+        else {
             return Err(self.unexpected("a string in single quotes"));
         };
         self.parser.advance_token();
@@ -486,8 +500,8 @@ impl<'a> Reader<'a> {
 }
 
 /// PostgreSQL's other statements.
-const UNSUPPORTED_VERBS: &str = "alter call checkpoint cluster comment do execute grant \
-    import listen load lock merge notify prepare reassign refresh reindex revoke";
+const UNSUPPORTED_VERBS: &str = "alter call checkpoint cluster do execute \
+    import listen load lock merge notify prepare refresh reindex";
 
 /// Whether a tree is shallow enough to be copied or compared, which `sqlparser` does by plain recursion.
 pub(crate) fn is_shallow(tree: &impl Visit) -> bool {

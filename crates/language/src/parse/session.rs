@@ -87,7 +87,7 @@ impl Reader<'_> {
             let hint = "A capture's parameter is set in a scenario: WHAT IF (SET $name = …) SELECT * FROM <capture>";
             return Err(self.unexpected("a setting").with_hint(hint));
         }
-        let worded = ["time", "names", "schema"].iter().any(|word| self.at_word(word));
+        let worded = ["time", "names", "schema", "role"].iter().any(|word| self.at_word(word));
         let name = self.setting()?;
         if !self.take(Token::Eq) && !self.word("to") && !worded {
             return Err(self.unexpected("= or TO"));

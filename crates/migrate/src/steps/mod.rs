@@ -107,7 +107,7 @@ mod tests {
         let kept: Unconverted = decode(&new["odd"]).unwrap();
         assert_eq!(kept.original, bodies()["odd"]);
         assert!(kept.refusal.message.contains("Unheard"));
-        assert_eq!(decode::<tables::Entry>(&new["spring"]).unwrap().owner, "ada");
+        assert_eq!(decode::<tables::Entry>(&new["spring"]).unwrap().owner.name, "ada");
         assert_eq!(new, convert_all(&bodies(), true), "a resumed migration would go on with other entries");
     }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use exact::{Code, Error, Result};
 use language::{Kind, TEMPORARY_SCHEMA, in_schema, split_names, truncated};
-use statement::Role;
+use statement::PREDEFINED_ROLES;
 use tables::Entry;
 
 use crate::Surroundings;
@@ -31,6 +31,8 @@ pub struct Listing {
     /// A named scenario is one too.
     pub schemas: BTreeMap<String, Schema>,
     pub relations: BTreeMap<String, Listed>,
+    /// Those on which the user has no privilege. They are in no list, but their names are found.
+    pub hidden: BTreeMap<String, Listed>,
     /// With the schemas that are searched without being named.
     pub path: Vec<String>,
     taken_ids: HashSet<i64>,
@@ -40,6 +42,7 @@ pub struct Schema {
     pub id: i64,
     pub owner: i64,
     pub is_scenario: bool,
+    pub entry: Option<Arc<Entry>>,
 }
 
 pub struct Listed {
@@ -63,43 +66,52 @@ impl Listed {
 }
 
 impl Listing {
-    pub fn of(Surroundings { user, users, entries, search_path, .. }: &Surroundings) -> Listing {
+    pub fn of(around: &Surroundings) -> Listing {
+        let Surroundings { user, entries, search_path, .. } = around;
+        let users = Vec::from_iter(around.users.iter().map(|role| &role.user));
         let implied = [TEMPORARY_SCHEMA, "pg_catalog"].map(str::to_owned);
         let implied = implied.into_iter().filter(|schema| !search_path.contains(schema));
         let mut listing = Listing { path: implied.chain(search_path.iter().cloned()).collect(), ..Listing::default() };
         listing.add_system();
         listing.roles.extend(users.first().map(|first| (first.name.clone(), ADMINISTRATOR_ID)));
-        users.iter().chain([user]).for_each(|user| _ = listing.role(&user.name));
-        let administrators = users.iter().filter(|other| other.role == Role::Administrator);
-        let trusted: HashSet<_> = administrators.chain([user]).map(|trusted| &trusted.name).collect();
-        for entry in entries {
-            let name = &entry.table.name;
+        users.iter().chain([&user]).map(|user| &*user.name).chain(PREDEFINED_ROLES).for_each(|it| _ = listing.role(it));
+        let administrators = Vec::from_iter(users.iter().filter(|other| other.is_administrator()));
+        let is_trusted = |owner| user.has(owner) || administrators.iter().any(|it| it.is(owner));
+        let public = Entry::first_public();
+        for entry in [&public].into_iter().chain(entries) {
+            let (name, owner) = (&entry.table.name, listing.role(&around.shown(&entry.owner)));
             if matches!(entry.kind(), Kind::Schema | Kind::Scenario) {
-                let owner = listing.role(&entry.owner);
                 let schema = listing.schema(name.trim_end_matches('.'));
                 (schema.owner, schema.is_scenario) = (owner, entry.kind() == Kind::Scenario);
+                schema.entry = Some(entry.clone());
             } else {
-                listing.add(name, entry, entry.kind() == Kind::Capture && !trusted.contains(&entry.owner));
+                listing.add(name, entry, owner, entry.kind() == Kind::Capture && !is_trusted(&entry.owner));
             }
         }
         listing.add_under_scenarios();
+        let is_hidden = |whole: &String, listed: &mut Listed| {
+            let schema = listing.schemas[schema_and_name(whole).0].entry.as_ref();
+            listed.entry().into_iter().chain(schema).any(|entry| !user.may_see(entry))
+        };
+        listing.hidden = listing.relations.extract_if(.., is_hidden).collect();
         listing
     }
 
     fn add_system(&mut self) {
         let owner = ADMINISTRATOR_ID;
-        self.schemas =
-            SYSTEM_SCHEMAS.map(|(name, id)| (name.to_owned(), Schema { id, owner, is_scenario: false })).into();
+        self.schemas = SYSTEM_SCHEMAS
+            .map(|(name, id)| (name.to_owned(), Schema { id, owner, is_scenario: false, entry: None }))
+            .into();
         for (name, shape) in &DEFINITIONS.shapes {
             let listed = |(id, _)| Listed { id, owner, definition: Definition::System(shape), is_doubted: false };
             self.relations.extend(shape.oid.map(|oid| (name.clone(), listed(oid))));
         }
     }
 
-    fn add(&mut self, whole: &str, entry: &Arc<Entry>, is_doubted: bool) {
+    fn add(&mut self, whole: &str, entry: &Arc<Entry>, owner: i64, is_doubted: bool) {
         self.schema(schema_and_name(whole).0);
         let identity = if whole == entry.table.name { entry.id.0.to_string() } else { whole.to_owned() };
-        let (id, owner) = (new_id(&mut self.taken_ids, "relation", &identity), self.role(&entry.owner));
+        let id = new_id(&mut self.taken_ids, "relation", &identity);
         let definition = Definition::Stored(entry.clone());
         self.relations.insert(whole.to_owned(), Listed { id, owner, definition, is_doubted });
     }
@@ -113,7 +125,8 @@ impl Listing {
         let scenarios = self.schemas.iter().filter(|(_, schema)| schema.is_scenario).map(|(name, _)| name.clone());
         for scenario in scenarios.take(SCENARIO_COLUMNS_MAX / columns.max(1)).collect::<Vec<_>>() {
             for capture in &captures {
-                self.add(&in_schema(&scenario, schema_and_name(&capture.table.name).1), capture, false);
+                let owner = self.relations[&capture.table.name].owner;
+                self.add(&in_schema(&scenario, schema_and_name(&capture.table.name).1), capture, owner, false);
             }
         }
     }
@@ -123,8 +136,12 @@ impl Listing {
     }
 
     fn schema(&mut self, name: &str) -> &mut Schema {
-        let new =
-            || Schema { id: new_id(&mut self.taken_ids, "schema", name), owner: ADMINISTRATOR_ID, is_scenario: false };
+        let new = || Schema {
+            id: new_id(&mut self.taken_ids, "schema", name),
+            owner: ADMINISTRATOR_ID,
+            is_scenario: false,
+            entry: None,
+        };
         self.schemas.entry(name.to_owned()).or_insert_with(new)
     }
 
@@ -133,9 +150,13 @@ impl Listing {
         self.find(schema_and_name(whole).1).is_some_and(|(found, _)| found == whole)
     }
 
+    fn named(&self, whole: &str) -> Option<(&String, &Listed)> {
+        self.relations.get_key_value(whole).or_else(|| self.hidden.get_key_value(whole))
+    }
+
     /// What a bare name stands for, after its whole name.
     fn find(&self, bare: &str) -> Option<(&String, &Listed)> {
-        let existing = self.path.iter().filter_map(|schema| self.relations.get_key_value(&in_schema(schema, bare)));
+        let existing = self.path.iter().filter_map(|schema| self.named(&in_schema(schema, bare)));
         existing.min_by_key(|(_, listed)| listed.is_doubted)
     }
 
@@ -144,7 +165,9 @@ impl Listing {
         let parts = split_names(written, '.').unwrap_or_default();
         let (schema, found) = match parts.iter().map(|part| truncated(part)).collect::<Vec<_>>()[..] {
             [name] => (None, self.find(name).map(|(_, listed)| listed)),
-            [schema, name] | ["whatif", schema, name] => (Some(schema), self.relations.get(&in_schema(schema, name))),
+            [schema, name] | ["whatif", schema, name] => {
+                (Some(schema), self.named(&in_schema(schema, name)).map(|it| it.1))
+            }
             _ => return Err(Error::new(Code::new(b"42602"), "invalid name syntax")),
         };
         let is_partly_listed = |name| name == "whatif" || self.schemas.get(name).is_some_and(|it| it.is_scenario);

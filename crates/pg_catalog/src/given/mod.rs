@@ -3,6 +3,7 @@
 
 mod listing;
 mod relations;
+mod rights;
 
 use std::cell::{OnceCell, RefCell};
 use std::collections::HashSet;
@@ -44,8 +45,10 @@ impl Given {
             "given.path" => vec![self.path()?],
             "given.settings" => self.around.settings_in_units.iter().map(setting).collect(),
             "given.roles" => self.listing().roles.iter().map(|(name, id)| self.role(name, *id)).collect(),
-            "given.schemas" => self.listing().schemas.iter().map(schema).collect(),
-            "given.relations" => relations::relations(self.listing()),
+            "given.schemas" => self.listing().schemas.iter().map(|it| self.schema(it)).collect::<Result<_>>()?,
+            "given.members" => self.members(),
+            "given.grants" => self.grants(),
+            "given.relations" => relations::relations(self)?,
             "given.columns" => relations::columns(self.listing())?,
             "given.inputs" => relations::inputs(self.listing()),
             "given.types" => {
@@ -64,6 +67,7 @@ impl Given {
         let version = format!("PostgreSQL {} (whatif {})", self.setting("server_version")?, env!("CARGO_PKG_VERSION"));
         Ok(vec![
             text(&self.around.user.name),
+            text(&self.around.signed_in),
             Value::Int(self.around.pid.into()),
             time(SystemTime::now()),
             text(version),
@@ -83,10 +87,25 @@ impl Given {
     }
 
     fn role(&self, name: &String, id: i64) -> Row {
-        let user = self.around.users.iter().find(|user| user.name == *name);
-        let is_administrator = user.is_some_and(|user| user.role == Role::Administrator);
-        let truths = [is_administrator, user.is_some(), self.around.pending_users.contains(name)];
+        let user = self.around.role_named(name);
+        let is_administrator = user.is_some_and(|role| role.user.is_administrator());
+        // A predefined role is listed once it has a member.
+        let exists = user.is_some() || self.around.users.iter().flat_map(|it| &it.member_of).any(|of| of.0 == *name);
+        let truths = [
+            is_administrator,
+            exists,
+            user.is_some_and(|role| role.can_sign_in),
+            self.around.pending_users.contains(name),
+        ];
         [Value::Int(id), text(name)].into_iter().chain(truths.map(Value::Bool)).collect()
+    }
+
+    fn schema(&self, (name, Schema { id, owner, is_scenario, entry }): (&String, &Schema)) -> Result<Row> {
+        let comment =
+            entry.as_ref().and_then(|it| it.annotations.comment.as_deref()).or(is_scenario.then_some("scenario"));
+        let is_permitted = Value::Bool(entry.as_ref().is_none_or(|entry| self.around.user.may_see(entry)));
+        let (acl, comment) = (self.acl(entry.as_deref())?, comment.map_or(Value::Null, text));
+        Ok(vec![Value::Int(*id), text(name), Value::Int(*owner), comment, acl, is_permitted])
     }
 
     /// As in PostgreSQL, others' sessions show little more than their users.
@@ -141,10 +160,6 @@ impl Given {
 fn setting((name, value, unit): &(&str, String, Option<&str>)) -> Row {
     let name = CAPITALISED.into_iter().find(|it| it.eq_ignore_ascii_case(name)).unwrap_or(name);
     vec![text(name), text(value), unit.map_or(Value::Null, text)]
-}
-
-fn schema((name, Schema { id, owner, is_scenario }): (&String, &Schema)) -> Row {
-    vec![Value::Int(*id), text(name), Value::Int(*owner), if *is_scenario { text("scenario") } else { Value::Null }]
 }
 
 fn time(time: SystemTime) -> Value {

@@ -17,7 +17,8 @@ const DEFAULTS_BYTES_MAX: usize = 1 << 20;
 const DEFAULT_BYTES_MIN: usize = 32;
 
 /// `given.relations`
-pub fn relations(listing: &Listing) -> Vec<Row> {
+pub fn relations(given: &super::Given) -> Result<Vec<Row>> {
+    let listing = given.listing();
     let by_id = by_id(listing);
     let row = |(whole, listed): (&String, &Listed)| {
         governor::checkpoint();
@@ -30,7 +31,8 @@ pub fn relations(listing: &Listing) -> Vec<Row> {
         };
         let of_kind = |kind| listed.entry().filter(|entry| entry.kind() == kind);
         let stored = listed.entry().into_iter().flat_map(|entry| &entry.relations);
-        vec![
+        let comment = listed.entry().and_then(|entry| entry.annotations.comment.as_deref());
+        Ok(vec![
             Value::Int(listed.id),
             Value::Int(listing.schemas[schema].id),
             text(schema),
@@ -43,12 +45,13 @@ pub fn relations(listing: &Listing) -> Vec<Row> {
             ),
             Value::Int(stored.map(|relation| relation.bytes() as i64).sum()),
             Value::Bool(listing.shows(whole)),
-            of_kind(Kind::Capture).map_or(Value::Null, |_| text("capture")),
+            comment.or(of_kind(Kind::Capture).map(|_| "capture")).map_or(Value::Null, text),
             listed
                 .entry()
                 .and_then(|entry| entry.view())
                 .map_or(Value::Null, |view| text(definition(view, &by_id) + ";")),
-        ]
+            given.acl(listed.entry().map(|entry| &**entry))?,
+        ])
     };
     listing.relations.iter().map(row).collect()
 }
@@ -91,21 +94,25 @@ pub fn columns(listing: &Listing) -> Result<Vec<Row>> {
     let mut room_bytes = DEFAULTS_BYTES_MAX;
     for Listed { id, definition, .. } in listing.relations.values() {
         let mut numbers = 1..;
-        let mut push = |name: &str, (ty, modifier): (PgType, i64), is_not_null, default: Option<String>| {
+        let mut push = |name: &str,
+                        (ty, modifier): (PgType, i64),
+                        is_not_null,
+                        default: Option<String>,
+                        comment: Option<&str>| {
             let [id, number, ty, modifier] =
                 [*id, numbers.next().unwrap_or(0), ty.oid().into(), modifier].map(Value::Int);
-            let default = default.map_or(Value::Null, text);
-            push_row(&mut rows, vec![id, number, text(name), ty, modifier, Value::Bool(is_not_null), default])
+            let (default, comment) = (default.map_or(Value::Null, text), comment.map_or(Value::Null, text));
+            push_row(&mut rows, vec![id, number, text(name), ty, modifier, Value::Bool(is_not_null), default, comment])
         };
         match definition {
             Definition::System(shape) => {
-                shape.columns.iter().try_for_each(|(name, ty)| push(name, (*ty, -1), false, None))
+                shape.columns.iter().try_for_each(|(name, ty)| push(name, (*ty, -1), false, None, None))
             }
-            Definition::Stored(entry) => entry.table.columns.iter().try_for_each(|column| {
+            Definition::Stored(entry) => entry.table.columns.iter().enumerate().try_for_each(|(position, column)| {
                 let default = shown_default(column, room_bytes.clamp(DEFAULT_BYTES_MIN, DEFAULT_BYTES_MAX));
                 let shown_bytes = default.as_ref().map_or(0, String::len);
                 room_bytes = room_bytes.saturating_sub(shown_bytes.saturating_sub(DEFAULT_BYTES_MIN));
-                push(&column.name, type_and_modifier(column), column.not_null, default)
+                push(&column.name, type_and_modifier(column), column.not_null, default, entry.column_comment(position))
             }),
         }?;
     }

@@ -145,6 +145,11 @@ impl Compiler {
             ("to_regclass", [_]) => Ok(Scalar::strict(PgType::named("regclass"), typed(&["text"])?, move |values| {
                 Ok(given.listing().id_of(as_str(&values[0])).ok().flatten().map_or(Value::Null, Value::Int))
             })),
+            ("has_privilege", [_, _, _]) => {
+                Ok(Scalar::strict(PgType::named("bool"), typed(&["oid", "oid", "text"])?, move |values| {
+                    Ok(given.has_privilege(as_integer(&values[0]), as_integer(&values[1]), as_str(&values[2])))
+                }))
+            }
             ("current_setting", [_] | [_, _]) => {
                 Ok(Scalar::strict(PgType::named("text"), typed(&["text", "bool"])?, move |values| {
                     let may_lack = values.get(1) == Some(&Value::Bool(true));

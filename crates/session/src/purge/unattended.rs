@@ -131,7 +131,7 @@ async fn take_over(engine: &Engine, Orphan { user, purge, writes }: Orphan) -> R
         tracing::error!(user, "a purge keeps being interrupted, so its captures stay unpurged");
         return forget().await;
     }
-    let mut session = engine.session(User { name: user, role: Role::Administrator });
+    let mut session = engine.session(User::new(&user, Role::Administrator));
     for (name, value) in &purge.settings {
         // Some are for a transaction only, and another version may know others.
         _ = session.configure(name, value);

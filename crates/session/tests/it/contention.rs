@@ -5,9 +5,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use cluster::Cluster;
 use futures::FutureExt;
-use futures::future::{BoxFuture, join_all, ok, try_join_all};
+use futures::future::{BoxFuture, join_all, try_join_all};
 use parking_lot::Mutex;
-use session::{Authority, Role};
+use session::{Authority, Role, User};
 
 use crate::node::{Client, Node};
 
@@ -140,20 +140,12 @@ async fn an_analyst_who_keeps_losing_claims_no_precedence() {
 struct Rival(tokio::sync::Mutex<Client>);
 
 impl Authority for Rival {
-    fn own_key(&self) -> Option<String> {
-        None
-    }
-
-    fn own_role(&self) -> BoxFuture<'_, exact::Result<Role>> {
+    fn find<'a>(&'a self, name: &'a str) -> BoxFuture<'a, exact::Result<Option<User>>> {
         let defeat = async {
             self.0.lock().await.run("INSERT INTO t SELECT 2 WHERE (SELECT count(*) FROM t) < 6").await;
-            Ok(Role::Analyst)
+            Ok(Some(User::new(name, Role::Analyst)))
         };
         defeat.boxed()
-    }
-
-    fn is_administrator<'a>(&'a self, _: &'a str) -> BoxFuture<'a, exact::Result<bool>> {
-        ok(false).boxed()
     }
 }
 
@@ -179,21 +171,13 @@ async fn an_analyst_whose_commit_keeps_losing_reserves_no_names() {
 struct Onlooker(Cluster, Mutex<Vec<Vec<String>>>);
 
 impl Authority for Onlooker {
-    fn own_role(&self) -> BoxFuture<'_, exact::Result<Role>> {
+    fn find<'a>(&'a self, name: &'a str) -> BoxFuture<'a, exact::Result<Option<User>>> {
         let look = async {
             let writes = self.0.writes().await.unwrap();
             self.1.lock().push(writes.into_iter().map(|write| write.name).collect());
-            Ok(Role::Administrator)
+            Ok(Some(User::new(name, Role::Administrator)))
         };
         look.boxed()
-    }
-
-    fn is_administrator<'a>(&'a self, _: &'a str) -> BoxFuture<'a, exact::Result<bool>> {
-        ok(true).boxed()
-    }
-
-    fn own_key(&self) -> Option<String> {
-        None
     }
 }
 

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use cluster::{Cluster, Config};
 use exact::{Error, Result};
 use futures::TryStreamExt;
-use session::{Engine, Options, Outcome, Role, Session, User};
+use session::{Engine, Options, Outcome, Role, RoleRef, Session, User};
 use tempfile::TempDir;
 
 pub struct Node {
@@ -59,7 +59,11 @@ impl Node {
     }
 
     pub fn client_as(&self, name: &str, role: Role) -> Client {
-        Client { session: self.engine.session(User { name: name.into(), role }) }
+        Client {
+            session: self
+                .engine
+                .session(User { groups: vec![RoleRef::first("pg_read_all_data")], ..User::new(name, role) }),
+        }
     }
 }
 

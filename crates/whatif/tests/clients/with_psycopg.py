@@ -93,7 +93,7 @@ class Psycopg(TestCase):
         self.assertEqual(value("current_setting('app.factor')"), "")
 
     def test_the_catalog_tells_settings_and_privileges(self):
-        self.db.execute("CREATE USER grace PASSWORD 'x'; SET statement_timeout = '2min'")
+        self.db.execute("CREATE USER grace PASSWORD 'x'; GRANT SELECT ON plans TO grace; SET statement_timeout = '2min'")
         settings = "SELECT setting, unit FROM pg_settings WHERE name IN ('TimeZone', 'statement_timeout') ORDER BY 1"
         self.assertEqual(self.db.execute(settings).fetchall(), [("120000", "ms"), ("UTC", None)])
         for arguments, has in ("'plans', 'INSERT'", True), ("'grace', 'plans', 'INSERT'", False), ("'grace', 'plans', 'SELECT'", True):

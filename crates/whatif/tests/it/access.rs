@@ -19,7 +19,7 @@ pub fn sign_in(service: &Service, user: &str, password: Option<&str>) -> Result<
     Connection::open(&service.addresses()[0], &login, TIMEOUT).map_err(|error| error.to_string())
 }
 
-fn refusal(connection: &mut Connection, sql: &str) -> String {
+pub fn refusal(connection: &mut Connection, sql: &str) -> String {
     connection.run(sql).unwrap().expect_err(sql).code
 }
 
@@ -40,7 +40,7 @@ fn on_loopback_only_the_administrator_needs_no_password() {
 fn an_analyst_can_ask_and_capture_but_not_load_or_drop_what_is_anothers() {
     let service = prepared_service();
     let mut administrator = service.connect(0).unwrap();
-    administrator.execute("CREATE USER ada WITH PASSWORD 'one' ANALYST").unwrap();
+    administrator.execute("CREATE USER ada WITH PASSWORD 'one' ANALYST IN ROLE pg_read_all_data").unwrap();
     let mut ada = sign_in(&service, "ada", Some("one")).unwrap();
     ada.execute("WHAT IF (UPDATE plans SET rate = 1) SELECT * FROM revenue").unwrap();
     ada.execute("CREATE CAPTURE own AS SELECT count(*) FROM calls ALLOW (DELETE FROM calls); DROP CAPTURE own")
@@ -97,7 +97,9 @@ fn a_dropped_or_demoted_user_loses_her_rights_on_open_connections() {
 fn a_demoted_administrators_writes_get_an_error_at_their_commit() {
     let service = Service::start(WHATIF, 1).unwrap();
     let mut administrator = service.connect(0).unwrap();
-    administrator.execute("CREATE USER eve PASSWORD 'x'; CREATE TABLE t AS SELECT 1 AS n").unwrap();
+    administrator
+        .execute("CREATE USER eve PASSWORD 'x' IN ROLE pg_read_all_data; CREATE TABLE t AS SELECT 1 AS n")
+        .unwrap();
     let mut eve = sign_in(&service, "eve", Some("x")).unwrap();
     for (before, after) in
         [("INSERT INTO t VALUES (2)", "COMMIT"), ("DROP TABLE t; SAVEPOINT s", "ROLLBACK TO s; COMMIT")]
@@ -114,7 +116,11 @@ fn a_demoted_administrators_writes_get_an_error_at_their_commit() {
 fn a_demotion_that_comes_just_before_the_swap_stops_the_commit() {
     const PAUSE: Duration = Duration::from_secs(2);
     let mut service = Service::start(WHATIF, 1).unwrap();
-    service.connect(0).unwrap().execute("CREATE USER eve PASSWORD 'x'; CREATE TABLE t AS SELECT 1 AS n").unwrap();
+    service
+        .connect(0)
+        .unwrap()
+        .execute("CREATE USER eve PASSWORD 'x' IN ROLE pg_read_all_data; CREATE TABLE t AS SELECT 1 AS n")
+        .unwrap();
     service.connect(0).unwrap().execute("CREATE SCENARIO s AS (DELETE FROM t)").unwrap();
     service.restart_with(0, &[("FAILPOINTS", &format!("commit::manifest=2*sleep({})", PAUSE.as_millis()))]).unwrap();
     let mut administrator = service.connect(0).unwrap();
@@ -148,7 +154,7 @@ fn a_statement_on_users_first_commits_what_came_before_it() {
 fn if_not_exists_does_not_settle_for_an_analysts_capture() {
     let service = prepared_service();
     let mut administrator = service.connect(0).unwrap();
-    administrator.execute("CREATE USER ada PASSWORD 'x'").unwrap();
+    administrator.execute("CREATE USER ada PASSWORD 'x' IN ROLE pg_read_all_data").unwrap();
     let mut ada = sign_in(&service, "ada", Some("x")).unwrap();
     ada.execute("CREATE CAPTURE prices AS SELECT count(*) AS n FROM calls").unwrap();
     for rest in ["(n integer)", "AS SELECT 1 AS n"] {
@@ -163,7 +169,7 @@ fn an_analysts_capture_cannot_take_the_place_of_anothers_table() {
     service
         .connect(0)
         .unwrap()
-        .execute("CREATE USER ada PASSWORD 'x'; CREATE SCHEMA ada; CREATE SCHEMA grace")
+        .execute("CREATE USER ada PASSWORD 'x' IN ROLE pg_read_all_data; CREATE SCHEMA ada; CREATE SCHEMA grace")
         .unwrap();
     let mut ada = sign_in(&service, "ada", Some("x")).unwrap();
     let capture = |name| format!("CREATE CAPTURE {name} AS SELECT count(*) FROM public.calls");
@@ -197,7 +203,9 @@ fn an_analysts_capture_cannot_take_the_place_of_anothers_table() {
 fn an_analysts_scenario_cannot_take_the_place_of_a_missing_schema_in_anothers_path() {
     let service = Service::start(WHATIF, 1).unwrap();
     let mut administrator = service.connect(0).unwrap();
-    administrator.execute("CREATE USER ada PASSWORD 'x'; CREATE TABLE t AS SELECT 1 AS n").unwrap();
+    administrator
+        .execute("CREATE USER ada PASSWORD 'x' IN ROLE pg_read_all_data; CREATE TABLE t AS SELECT 1 AS n")
+        .unwrap();
     administrator.execute("CREATE CAPTURE total AS SELECT sum(n) FROM t; SET search_path = reports, public").unwrap();
     let mut ada = sign_in(&service, "ada", Some("x")).unwrap();
     ada.execute("CREATE SCENARIO reports AS (UPDATE t SET n = 2); SET search_path = reports, public").unwrap();
@@ -214,12 +222,12 @@ fn an_analysts_scenario_cannot_take_the_place_of_a_missing_schema_in_anothers_pa
 fn a_new_user_does_not_own_what_a_dropped_one_of_that_name_made() {
     let service = prepared_service();
     let mut administrator = service.connect(0).unwrap();
-    administrator.execute("CREATE USER sam PASSWORD 'x'").unwrap();
+    administrator.execute("CREATE USER sam PASSWORD 'x' IN ROLE pg_read_all_data").unwrap();
     let own = "CREATE CAPTURE c AS SELECT count(*) FROM calls; CREATE SCENARIO s AS (DELETE FROM calls)";
     sign_in(&service, "sam", Some("x")).unwrap().execute(own).unwrap();
     assert_eq!(refusal(&mut administrator, "CREATE USER sam PASSWORD 'y'"), "42710");
     assert_eq!(administrator.execute("SELECT owner FROM whatif.scenarios").unwrap().scalar(), Some("sam"));
-    administrator.execute("DROP USER sam; CREATE USER sam PASSWORD 'y'").unwrap();
+    administrator.execute("DROP USER sam; CREATE USER sam PASSWORD 'y' IN ROLE pg_read_all_data").unwrap();
     let mut sam = sign_in(&service, "sam", Some("y")).unwrap();
     assert_eq!([refusal(&mut sam, "DROP CAPTURE c"), refusal(&mut sam, "DROP SCENARIO s")], ["42501"; 2]);
     assert_eq!(sam.execute("WHAT IF (SCENARIO s) SELECT * FROM c").unwrap().scalar(), Some("0"), "it keeps its pins");
@@ -377,7 +385,7 @@ fn a_user_cannot_undo_her_own_dropping_by_changing_herself_meanwhile() {
 fn a_user_cannot_raise_her_quotas() {
     let service = prepared_service();
     let mut administrator = service.connect(0).unwrap();
-    administrator.execute("CREATE USER ada PASSWORD 'x'").unwrap();
+    administrator.execute("CREATE USER ada PASSWORD 'x' IN ROLE pg_read_all_data").unwrap();
     let mut ada = sign_in(&service, "ada", Some("x")).unwrap();
     ada.execute("SET statement_timeout = '1h'; BEGIN").unwrap();
     administrator

@@ -55,6 +55,11 @@ fn the_reference() {
 }
 
 #[test]
+fn access() {
+    check("access.md", &Service::start(WHATIF, 1).unwrap());
+}
+
+#[test]
 fn loading() {
     check("loading.md", &Service::start(WHATIF, 1).unwrap());
 }

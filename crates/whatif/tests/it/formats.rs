@@ -50,7 +50,9 @@ fn a_data_folder_of_every_format_opens() -> Result<()> {
         tar("--extract", &archive(version), service.data(0))?;
         service.restart(0)?;
         let mut client = service.connect(0)?;
+        let mut ada = crate::access::sign_in(&service, "ada", Some("a long phrase")).map_err(anyhow::Error::msg)?;
         for (question, expected) in QUESTIONS {
+            assert_eq!(answer(&mut ada, question)?, expected, "format {version}, as an analyst: {question}");
             assert_eq!(answer(&mut client, question)?, expected, "format {version}: {question}");
         }
         client.execute("INSERT INTO calls VALUES (6, 1, '2026-03-01', 160, true); ALTER USER ada ADMINISTRATOR")?;

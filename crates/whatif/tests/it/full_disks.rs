@@ -109,7 +109,7 @@ fn an_analysts_captures_leave_room_for_others() -> Result<()> {
     let service = fill(Service::start_in(disk.0.path(), WHATIF, 1)?)?;
     let mut administrator = service.connect(0)?;
     administrator
-        .execute("CREATE USER ada PASSWORD 'x'; CREATE TABLE ids AS SELECT generate_series(1, 50000) AS id")?;
+        .execute("CREATE USER ada PASSWORD 'x' IN ROLE pg_read_all_data; CREATE TABLE ids AS SELECT generate_series(1, 50000) AS id")?;
     disk.resize((disk.used_bytes()? + 64 * MIB) * 4 / 3)?;
     let noise = |number: usize| format!("SELECT md5(id || 'a{number}') || md5(id || 'b{number}') AS m FROM ids");
     let mut ada = sign_in(&service, "ada", Some("x")).unwrap();
@@ -131,7 +131,7 @@ fn an_analysts_dropped_captures_count_while_her_transactions_keep_them() -> Resu
     let service = fill(Service::start_in(disk.0.path(), WHATIF, 1)?)?;
     let mut administrator = service.connect(0)?;
     administrator
-        .execute("CREATE USER ada PASSWORD 'x'; CREATE TABLE ids AS SELECT generate_series(1, 50000) AS id")?;
+        .execute("CREATE USER ada PASSWORD 'x' IN ROLE pg_read_all_data; CREATE TABLE ids AS SELECT generate_series(1, 50000) AS id")?;
     disk.resize((disk.used_bytes()? + 64 * MIB) * 4 / 3)?;
     let noise = |number: usize| format!("SELECT md5(id || 'a{number}') || md5(id || 'b{number}') AS m FROM ids");
     let connect = || sign_in(&service, "ada", Some("x")).unwrap();

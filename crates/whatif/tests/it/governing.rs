@@ -274,7 +274,7 @@ fn what_a_session_keeps_is_bounded_and_can_be_let_go() {
 fn one_users_sessions_leave_room_for_what_another_keeps() {
     let service = small_node();
     let mut administrator = connect(&service, 0);
-    administrator.execute("CREATE USER ada PASSWORD 'x'").unwrap();
+    administrator.execute("CREATE USER ada PASSWORD 'x' IN ROLE pg_read_all_data").unwrap();
     let table = |n, bytes| format!("CREATE TEMPORARY TABLE t{n}_{bytes} (a text DEFAULT repeat('x', {bytes}))");
     let mut hoarders = [(); 6].map(|()| crate::access::sign_in(&service, "ada", Some("x")).unwrap());
     for hoarder in &mut hoarders {

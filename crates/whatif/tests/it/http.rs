@@ -266,7 +266,11 @@ fn an_analyst_gets_from_files_to_answers_in_a_browser() {
 #[test]
 fn an_analyst_signs_in_to_the_workbench_over_https() {
     let mut service = prepared_service();
-    service.connect(0).unwrap().execute("CREATE USER ada PASSWORD 'lové:lace'").unwrap();
+    service
+        .connect(0)
+        .unwrap()
+        .execute("CREATE USER ada PASSWORD 'lové:lace'; GRANT SELECT ON revenue TO ada")
+        .unwrap();
     let (http, _) = Http::enable_off_loopback(&mut service);
     let certificate = service.folder().join("credentials/node.pem");
     output(client(&service, python()).arg("workbench_https.py").arg(certificate).arg(&http.address));

@@ -40,6 +40,7 @@ mod provisioning;
 mod pruning;
 mod raw;
 mod relaxed_sql;
+mod rights;
 mod shuffle;
 mod time_zones;
 mod tpch;

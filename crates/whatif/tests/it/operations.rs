@@ -178,7 +178,7 @@ fn no_statement_is_answered_before_a_pipe_has_taken_its_line() {
         let connect = |login: &Login| Connection::open(&address, login, TIMEOUT);
         crate::governing::eventually("it listens", || connect(&Login::default()).is_ok());
         let set_up = "CREATE TABLE pay AS SELECT 1 AS n; CREATE CAPTURE total AS SELECT sum(n) FROM pay;
-            CREATE USER ada PASSWORD 'one'";
+            CREATE USER ada PASSWORD 'one' IN ROLE pg_read_all_data";
         connect(&Login::default()).unwrap().execute(set_up).unwrap();
         let mut ada = Login::default();
         (ada.user, ada.password) = ("ada".into(), Some("one".into()));

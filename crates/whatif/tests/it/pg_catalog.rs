@@ -11,7 +11,7 @@ const SETUP: &str = "
     CREATE TABLE sales.\"Calls\" (plan bigint, at timestamp, is_free boolean DEFAULT false, weight double precision, note text,
       code varchar);
     CREATE VIEW cheap AS SELECT id, name FROM plans WHERE rate < 1;
-    CREATE USER ann PASSWORD 'x'";
+    CREATE USER ann PASSWORD 'x' IN ROLE pg_read_all_data";
 
 fn shown(outcome: Outcome) -> String {
     let shown = outcome.map_or_else(|error| format!("error {}", error.code), |answer| answer.to_string());

@@ -1,8 +1,7 @@
-//! What each command writes, which decides who may send it and when.
+//! What each command writes, which decides when it may be sent.
 
 use exact::{Code, Error, Result};
-use language::{AlterTable, Command, CopyFrom, CreateTableAs, CreateView, DropNames, Insert, Kind, Name, is_temporary};
-use statement::{Role, User};
+use language::{Command, CopyFrom, DropNames, Insert, Kind, Name, is_temporary};
 
 /// What a command changes of what is stored.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -26,6 +25,7 @@ impl Writes {
             | Command::Change(_)
             | Command::CreateTableAs(_)
             | Command::AlterTable(_)
+            | Command::Annotate(_)
             | Command::Truncate(_) => Writes::Tables,
             Command::CreateCapture(create) if create.explain => Writes::Nothing,
             Command::CreateCapture(_)
@@ -36,8 +36,23 @@ impl Writes {
             | Command::CreateScenario(_)
             | Command::RefreshScenario(_)
             | Command::Drop(_)
+            | Command::Membership(_)
             | Command::User(_) => Writes::Alone,
-            _ => Writes::Nothing,
+            Command::Select { .. }
+            | Command::Explore { .. }
+            | Command::WhyNot { .. }
+            | Command::ShowPolynomial { .. }
+            | Command::DescribeCapture(_)
+            | Command::CopyTo(_)
+            | Command::Needless(_)
+            | Command::Cursor(_)
+            | Command::Transaction(_)
+            | Command::Set { .. }
+            | Command::SetTransaction { .. }
+            | Command::Show(_)
+            | Command::Reset(_)
+            | Command::Deallocate(_)
+            | Command::Discard { .. } => Writes::Nothing,
         }
     }
 }
@@ -72,49 +87,4 @@ pub(crate) fn check_read_only(command: &Command) -> Result<()> {
         return Ok(());
     }
     Err(Error::new(Code::new(b"25006"), "cannot write in a read-only transaction"))
-}
-
-/// An analyst may write to no tables and views but the session's own, and may load no file of the server's.
-pub(crate) fn check_rights(user: &User, command: &Command) -> Result<()> {
-    let are_temporary = |names: &[Name]| names.iter().all(|name| is_temporary(&name.text));
-    let is_permitted = match command {
-        _ if user.role == Role::Administrator => true,
-        Command::Purge(_) => false,
-        Command::CopyTo(copy) if copy.path.is_some() => {
-            return Err(Error::new(Code::NOT_PERMITTED, "only an administrator can COPY to a file")
-                .with_hint("Use COPY … TO STDOUT, or psql's \\copy."));
-        }
-        Command::CreateCapture(create) if !create.explain => return check_may_capture_as(user, &create.name),
-        Command::CloneCapture(clone) => return check_may_capture_as(user, &clone.name),
-        _ if Writes::of(command) != Writes::Tables => true,
-        Command::CreateTable(create) => is_temporary(&create.table.name),
-        Command::CreateTableAs(CreateTableAs { name, .. })
-        | Command::CreateView(CreateView { name, .. })
-        | Command::AlterTable(AlterTable { name, .. })
-        | Command::CopyFrom(CopyFrom { table: name, path: None, .. })
-        | Command::Insert(Insert { table: name, .. }) => is_temporary(&name.text),
-        Command::Change(step) => is_temporary(&step.target.text),
-        Command::Truncate(names) | Command::Drop(DropNames { names, .. }) => are_temporary(names),
-        _ => false,
-    };
-    if is_permitted {
-        return Ok(());
-    }
-    let statement = if let Command::Change(step) = command { step.text.as_str() } else { "…" };
-    Err(Error::new(
-        Code::NOT_PERMITTED,
-        "only an administrator can create, change or drop a table that is not temporary",
-    )
-    .with_hint(format!("To see what a change would do, ask: WHAT IF ({statement}) SELECT * FROM <capture>")))
-}
-
-/// In any other schema, an analyst's capture could take the place of a table that comes later in somebody's search path.
-fn check_may_capture_as(analyst: &User, name: &Name) -> Result<()> {
-    match name.text.split_once('.') {
-        Some((schema, _)) if schema != analyst.name => {
-            Err(Error::new(Code::NOT_PERMITTED, format!("permission denied for schema {schema}"))
-                .with_hint("An analyst can capture in the schema public, and in the one that has their name."))
-        }
-        _ => Ok(()),
-    }
 }

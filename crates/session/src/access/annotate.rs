@@ -1,0 +1,255 @@
+//! `GRANT`, `REVOKE`, changes of owner, and `COMMENT ON`. Each puts entries into its transaction, like any other write.
+
+use std::sync::Arc;
+
+use exact::{Code, Error, Result};
+use language::{Annotate, Granted, Name, Object, PUBLIC, Privilege, PrivilegeChange, is_temporary};
+use statement::{Call, Clearance, PREDEFINED_ROLES, Role, User};
+use tables::{Entry, Grant, Grants, Kind, Need, Right, RoleRef, schema_entry, schema_entry_of, unknown};
+
+use crate::outcome::Outcome;
+
+/// In `REASSIGN OWNED`, it stands for all roles that have been dropped.
+const DROPPED_ROLES: &str = "pg_dropped";
+const COMMENT_BYTES_MAX: usize = 16 << 10;
+const BAD_GRANT: Code = Code::new(b"0LP01");
+
+pub(crate) async fn annotate(call: &Call, annotate: &Annotate) -> Result<Outcome> {
+    let tag = match annotate {
+        Annotate::Privileges(change) => {
+            change_privileges(call, change).await?;
+            match change.on {
+                Granted::FutureIn { .. } => "ALTER DEFAULT PRIVILEGES".to_owned(),
+                _ => if change.is_revoke { "REVOKE" } else { "GRANT" }.to_owned(),
+            }
+        }
+        Annotate::Owner { object, to } => {
+            let (entry, owner) = (owned(call, &find(call, object).await?).await?, role_to_act_as(call, to).await?);
+            call.transaction.put(Entry { owner, ..entry }, vec![]);
+            format!("ALTER {}", object.kind.to_string().to_uppercase())
+        }
+        Annotate::Reassign { from, to } => reassign(call, from, to).await.map(|()| "REASSIGN OWNED".to_owned())?,
+        Annotate::Comment { object, column, text } => {
+            let mut entry = owned(call, &find(call, object).await?).await?;
+            if text.as_ref().is_some_and(|text| text.len() > COMMENT_BYTES_MAX) {
+                let message = format!("a comment can have {} KiB", COMMENT_BYTES_MAX >> 10);
+                return Err(Error::new(Code::LIMIT_EXCEEDED, message));
+            }
+            match column {
+                Some(column) => entry.comment_on_column(entry.table.position(column)?, text.clone()),
+                None => entry.annotations.comment.clone_from(text),
+            }
+            call.transaction.put(entry, vec![]);
+            "COMMENT".to_owned()
+        }
+    };
+    Ok(Outcome::Done(tag))
+}
+
+async fn find(call: &Call, Object { kind, name }: &Object) -> Result<Arc<Entry>> {
+    if *kind == Kind::Schema
+        && !name.text.contains('.')
+        && let Some(schema) = call.transaction.schema_of(&schema_entry(&name.text)).await?
+    {
+        return Ok(schema);
+    }
+    match (*kind, call.transaction.find(&name.text).await?.map(|found| found.entry)) {
+        // A named scenario shows as a schema.
+        (Kind::Schema, Some(entry)) if entry.kind() == Kind::Scenario => Ok(entry),
+        (Kind::Schema, _) | (_, None) => Err(unknown(*kind, name)),
+        (Kind::Table, Some(entry)) if entry.kind() != Kind::Schema => Ok(entry),
+        (kind, Some(entry)) => entry.expect(kind).map(|()| entry).map_err(|error| error.at(name.position)),
+    }
+}
+
+/// A copy to change, if the user owns the entry.
+async fn owned(call: &Call, entry: &Arc<Entry>) -> Result<Entry> {
+    require(call, None, entry).await.map(|()| Entry::clone(entry))
+}
+
+async fn require(call: &Call, privilege: Option<Privilege>, entry: &Arc<Entry>) -> Result<()> {
+    let mut clearance = Clearance::new(call);
+    clearance.require(call, &call.user, privilege, entry).await.map(|()| clearance.hand_to_commit(call))
+}
+
+/// A role that exists.
+async fn role(call: &Call, name: &Name) -> Result<User> {
+    match name.text.as_str() {
+        "current_user" | "current_role" => Ok(User::clone(&call.user)),
+        _ => call.authority.get(name).await,
+    }
+}
+
+/// A view reads with its owner's rights, so nobody can give anything to a role whose rights they lack.
+pub(crate) async fn role_to_act_as(call: &Call, name: &Name) -> Result<RoleRef> {
+    let role = role(call, name).await?.reference();
+    if PREDEFINED_ROLES.contains(&role.name.as_str()) {
+        return Err(Error::unsupported("a predefined role as an owner").at(name.position));
+    } else if !call.user.can_act_as(&role) {
+        return Err(Error::new(Code::NOT_PERMITTED, format!("must be member of role \"{role}\"")).at(name.position));
+    }
+    Ok(acting_as(call, role))
+}
+
+fn acting_as(call: &Call, role: RoleRef) -> RoleRef {
+    call.transaction.rest_on(Need { role: call.user.reference(), right: Right::ActAs(role.clone()) });
+    role
+}
+
+async fn reassign(call: &Call, from: &[Name], to: &Name) -> Result<()> {
+    let (to, mut roles) = (role_to_act_as(call, to).await?, vec![]);
+    for name in from {
+        roles.push(if name.text == DROPPED_ROLES { None } else { Some(role_to_act_as(call, name).await?) });
+    }
+    for entry in call.transaction.entries().await? {
+        let owner = call.authority.now(&entry.owner).await?.map(|owner| owner.reference());
+        if roles.contains(&owner) && !is_temporary(&entry.table.name) {
+            call.transaction.put(Entry { owner: to.clone(), ..owned(call, &entry).await? }, vec![]);
+        }
+    }
+    Ok(())
+}
+
+async fn change_privileges(call: &Call, change: &PrivilegeChange) -> Result<()> {
+    let mut grantees = vec![];
+    for name in &change.grantees {
+        grantees.push(if name.text == PUBLIC { None } else { Some(role(call, name).await?) });
+    }
+    if change.grant_option && !change.is_revoke && grantees.contains(&None) {
+        return Err(Error::new(BAD_GRANT, "grant options can only be granted to roles"));
+    }
+    let granting = Granting { call, change, grantees };
+    let schema = |name: &Name| Object { kind: Kind::Schema, name: name.clone() };
+    match &change.on {
+        Granted::Objects(objects) => {
+            for object in objects {
+                granting.on(&find(call, object).await?).await?;
+            }
+        }
+        Granted::AllIn { kind, schemas } => {
+            for name in schemas {
+                let schema = find(call, &schema(name)).await?;
+                for entry in call.transaction.entries().await? {
+                    let is_meant = entry.kind() == *kind
+                        || (*kind == Kind::Table && matches!(entry.kind(), Kind::View | Kind::Capture));
+                    if is_meant && schema_entry_of(&entry.table.name) == schema.table.name {
+                        granting.on(&entry).await?;
+                    }
+                }
+            }
+        }
+        Granted::FutureIn { creator, schemas } => {
+            let creator = match creator {
+                Some(name) => role_to_act_as(call, name).await?,
+                None => call.user.reference(),
+            };
+            for name in schemas {
+                granting.on_future(&find(call, &schema(name)).await?, &creator).await?;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// One `GRANT` or `REVOKE`, whose roles have been found.
+struct Granting<'a> {
+    call: &'a Call,
+    change: &'a PrivilegeChange,
+    /// Absent for `PUBLIC`.
+    grantees: Vec<Option<User>>,
+}
+
+impl Granting<'_> {
+    async fn on(&self, old: &Arc<Entry>) -> Result<()> {
+        let privileges = self.privileges(old.kind())?;
+        if privileges.is_empty() {
+            return Ok(());
+        }
+        let mut entry = Entry::clone(old);
+        let grants = &mut entry.annotations.grants;
+        self.forget_dropped_roles(grants).await?;
+        for privilege in privileges {
+            self.apply(grants, privilege, self.grantor(old, privilege).await?);
+        }
+        if grants.remove_abandoned() && !self.change.cascade {
+            return Err(Error::new(Code::new(b"2BP01"), "dependent privileges exist")
+                .with_hint("Use CASCADE to revoke them too."));
+        }
+        // A statement by itself has read the newest grants. A block may have missed the one that it means to revoke.
+        if !entry.is_annotated_as(old) || !self.call.is_autocommit {
+            entry.annotations.revision += 1;
+            self.call.transaction.put(entry, vec![]);
+        }
+        self.warn_of_inserts(old).await
+    }
+
+    async fn forget_dropped_roles(&self, grants: &mut Grants) -> Result<()> {
+        for role in Vec::from_iter(grants.0.iter().filter_map(|grant| grant.grantee.clone())) {
+            if self.call.authority.now(&role).await?.is_none() {
+                grants.forget(&role);
+            }
+        }
+        Ok(())
+    }
+
+    /// Tells whoever grants a capture what that gives away of tables that the grantees may not read.
+    async fn warn_of_inserts(&self, entry: &Entry) -> Result<()> {
+        let lines = if self.change.is_revoke { vec![] } else { capture::exposure::lines_that_insert(entry)? };
+        let Some(line) = lines.first() else { return Ok(()) };
+        for grantee in &self.grantees {
+            let user = Arc::new(grantee.clone().unwrap_or_else(|| User::new(PUBLIC, Role::Analyst)));
+            if (Call { user: user.clone(), ..self.call.clone() }).check_shows_all_rows(entry).await.is_err() {
+                self.call.notice(format!(
+                    "{} may not read the tables of {}, but under \"{line}\" can add a row that joins just a few of theirs",
+                    user.name, entry.table.name
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    async fn on_future(&self, schema: &Arc<Entry>, creator: &RoleRef) -> Result<()> {
+        schema.expect(Kind::Schema)?;
+        require(self.call, Some(Privilege::Create), schema).await?;
+        let mut schema = Entry::clone(schema);
+        schema.annotations.revision += 1;
+        let defaults = &mut schema.annotations.default_grants;
+        let mut grants = defaults.extract_if(.., |(role, _)| role == creator).next().map(|it| it.1).unwrap_or_default();
+        self.forget_dropped_roles(&mut grants).await?;
+        self.privileges(Kind::Table)?.into_iter().for_each(|privilege| self.apply(&mut grants, privilege, None));
+        defaults.push((creator.clone(), grants));
+        self.call.transaction.put(schema, vec![]);
+        Ok(())
+    }
+
+    fn apply(&self, grants: &mut Grants, privilege: Privilege, grantor: Option<RoleRef>) {
+        for grantee in self.grantees.iter().map(|grantee| grantee.as_ref().map(User::reference)) {
+            let grant = Grant { grantee, privilege, grantor: grantor.clone(), is_grantable: self.change.grant_option };
+            if self.change.is_revoke { grants.revoke(&grant) } else { grants.add(grant) }
+        }
+    }
+
+    /// Those of the statement's that mean something for this kind of object.
+    fn privileges(&self, kind: Kind) -> Result<Vec<Privilege>> {
+        let meaningful = Privilege::all_on(kind);
+        let mut privileges = if self.change.privileges.is_empty() { meaningful.to_vec() } else { vec![] };
+        for privilege in &self.change.privileges {
+            match (kind, privilege) {
+                _ if meaningful.contains(privilege) => privileges.push(*privilege),
+                (Kind::Scenario, Privilege::Select) => privileges.push(Privilege::Usage),
+                // PostgreSQL takes these for any relation.
+                (Kind::View | Kind::Capture, _) if Privilege::all_on(Kind::Table).contains(privilege) => {}
+                _ => return Err(Error::new(BAD_GRANT, format!("invalid privilege type {privilege} for {kind}"))),
+            }
+        }
+        Ok(privileges)
+    }
+
+    /// The role whose grant option the user acts on. Absent if they act for the owner.
+    async fn grantor(&self, entry: &Arc<Entry>, privilege: Privilege) -> Result<Option<RoleRef>> {
+        let Err(not_owner) = require(self.call, None, entry).await else { return Ok(None) };
+        let options = entry.annotations.grants.0.iter().filter(|it| it.privilege == privilege && it.is_grantable);
+        let role = options.filter_map(|option| option.grantee.clone()).find(|role| self.call.user.has(role));
+        role.map(|role| Some(acting_as(self.call, role))).ok_or(not_owner)
+    }
+}

@@ -1,0 +1,233 @@
+//! The rights that a statement needs.
+//!
+//! The rule is closed: whatever a statement has looked up needs `SELECT`, unless it is only written to, or a view lends it.
+//! And no command can be added without saying what else it needs.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use exact::{Code, Error, Result};
+use language::{Answer, BoundChange, Command, CopyFrom, CopyTo, Insert, Name, Privilege, Step};
+use statement::{Call, Clearance, IfDropped};
+use tables::{Entry, Kind, schema_entry};
+
+use super::Writes;
+use super::guard::Guard;
+use crate::names::Names;
+
+/// Fails unless the user may run the command, whose names these are. An administrator needs no guard.
+pub(crate) async fn clear(call: &Call, command: &Command, names: &Names, depth: usize) -> Result<Option<Guard>> {
+    let writes = Writes::of(command) != Writes::Nothing;
+    if writes {
+        call.rest_on_user();
+    }
+    if call.user.is_administrator() {
+        return Ok(None);
+    }
+    let checking = async {
+        let mut check =
+            Check { call, names, clearance: Clearance::new(call), exempt: BTreeSet::new(), has_unseen_rows: false };
+        check.command(command).await?;
+        check.texts(command).await?;
+        check.the_rest().await?;
+        let Check { clearance, has_unseen_rows, .. } = check;
+        if !call.is_autocommit {
+            clearance.confirm(vec![call.user.clone()], IfDropped::Lapse).await?;
+        }
+        // A question in `FROM` may feed a write.
+        if writes || depth > 0 {
+            clearance.hand_to_commit(call);
+        }
+        Ok(Some(Guard::new(call, clearance, &names.scope, has_unseen_rows)))
+    };
+    Box::pin(checking).await
+}
+
+struct Check<'a> {
+    call: &'a Call,
+    names: &'a Names,
+    clearance: Clearance,
+    /// The names that need no `SELECT` of the user's.
+    exempt: BTreeSet<String>,
+    /// Whether the statement works on rows of such a name that the user may not read.
+    has_unseen_rows: bool,
+}
+
+impl Check<'_> {
+    #[deny(clippy::wildcard_enum_match_arm)]
+    async fn command(&mut self, command: &Command) -> Result<()> {
+        let refusal = |what: &str| Error::new(Code::NOT_PERMITTED, format!("only an administrator can {what}"));
+        match command {
+            Command::Purge(_) => Err(refusal("purge a table")),
+            Command::CopyTo(CopyTo { path: Some(_), .. }) => {
+                Err(refusal("COPY to a file").with_hint("Use COPY … TO STDOUT, or psql's \\copy."))
+            }
+            Command::CopyFrom(CopyFrom { path: Some(_), .. }) => {
+                Err(refusal("COPY from a file").with_hint("Use COPY … FROM STDIN, or psql's \\copy."))
+            }
+            Command::CopyFrom(CopyFrom { table, .. }) | Command::Insert(Insert { table, .. }) => {
+                self.write(Privilege::Insert, table, "…", true).await
+            }
+            Command::Change(step) => self.change(step).await,
+            Command::Truncate(tables) => {
+                for table in tables {
+                    self.write(Privilege::Truncate, table, "…", true).await?;
+                }
+                Ok(())
+            }
+            Command::AlterTable(alter) => self.own(&alter.name.text).await,
+            Command::AlterCapture(alter) => self.own(&alter.name.text).await,
+            Command::RefreshCapture(names) => {
+                for name in names {
+                    self.own(&name.text).await?;
+                }
+                Ok(())
+            }
+            Command::CloneCapture(clone) if clone.or_replace => self.own(&clone.name.text).await,
+            Command::RefreshScenario(name) => self.own(&name.text).await,
+            Command::CreateView(create) if create.or_replace => self.own(&create.name.text).await,
+            Command::CreateScenario(create) if create.or_replace => self.own(&create.name.text).await,
+            Command::CreateCapture(create) if create.or_replace && !create.explain => self.own(&create.name.text).await,
+            Command::Drop(drop) => {
+                for Name { text, position } in &drop.names {
+                    let name = if drop.kind == Kind::Schema { &schema_entry(text) } else { text };
+                    self.own(name).await.map_err(|error| error.at(*position))?;
+                }
+                Ok(())
+            }
+            Command::CreateSchema { .. } => {
+                Err(refusal("create a schema").with_hint("One can make it for you: CREATE SCHEMA … AUTHORIZATION …."))
+            }
+            // Whatever gives a relation a name asks `Call::admit_new`, and `annotate` checks each entry that it changes.
+            Command::CreateTable(_)
+            | Command::CreateTableAs(_)
+            | Command::CreateView(_)
+            | Command::CreateCapture(_)
+            | Command::CloneCapture(_)
+            | Command::CreateScenario(_)
+            | Command::Annotate(_) => Ok(()),
+            Command::Select { .. }
+            | Command::Explore { .. }
+            | Command::WhyNot { .. }
+            | Command::ShowPolynomial { .. }
+            | Command::DescribeCapture(_)
+            | Command::CopyTo(_) => Ok(()),
+            Command::User(_)
+            | Command::Membership(_)
+            | Command::Needless(_)
+            | Command::Cursor(_)
+            | Command::Transaction(_)
+            | Command::Set { .. }
+            | Command::SetTransaction { .. }
+            | Command::Show(_)
+            | Command::Reset(_)
+            | Command::Deallocate(_)
+            | Command::Discard { .. } => Err(Error::unsupported("this statement")),
+        }
+    }
+
+    /// That nothing has the name is for the command to report, here and in the next.
+    async fn own(&mut self, name: &str) -> Result<()> {
+        let Some(found) = self.call.transaction.find_readable(name).await? else { return Ok(()) };
+        self.clearance.require(self.call, &self.call.user, None, &found.entry).await
+    }
+
+    async fn write(&mut self, privilege: Privilege, table: &Name, statement: &str, is_blind: bool) -> Result<()> {
+        let Some(found) = self.names.scope.stored.get(&table.text) else { return Ok(()) };
+        let hint = || format!("To see what a change would do, ask: WHAT IF ({statement}) SELECT * FROM <capture>");
+        let allowed = self.clearance.require_named(self.call, Some(privilege), &found.entry).await;
+        allowed.map_err(|error| if error.code == Code::NOT_PERMITTED { error.with_hint(hint()) } else { error })?;
+        if is_blind && !self.read_indirectly().contains(&table.text) {
+            self.exempt.insert(table.text.clone());
+            return Ok(());
+        }
+        self.clearance.require_named(self.call, Some(Privilege::Select), &found.entry).await
+    }
+
+    async fn change(&mut self, step: &Step) -> Result<()> {
+        let scope = &self.names.scope;
+        let Some(found) = scope.stored.get(&step.target.text) else { return Ok(()) };
+        let may_read = self.call.user.may(Privilege::Select, &found.entry);
+        let reads_no_column = || match self.call.binder(scope).change(step, &found.entry.table) {
+            Ok(BoundChange::Plain(change)) => change.reads.is_empty(),
+            Ok(BoundChange::Joined(change)) => change.reads.is_empty(),
+            Err(_) => false,
+        };
+        let is_blind =
+            !may_read && !step.relations().contains(&step.target.text) && (step.is_insert() || reads_no_column());
+        self.has_unseen_rows |= !may_read && !step.is_insert();
+        self.write(step.privilege(), &step.target, &step.text, is_blind).await
+    }
+
+    /// The views and named scenarios that have been written out.
+    async fn texts(&mut self, command: &Command) -> Result<()> {
+        for text in &self.names.written_out {
+            let privilege = if text.kind() == Kind::Scenario { Privilege::Usage } else { Privilege::Select };
+            self.clearance.require_named(self.call, Some(privilege), text).await?;
+        }
+        let Some(own) = &self.names.before_views else { return Ok(()) };
+        let mut views = vec![];
+        for name in &own.to_write_out {
+            let Some(view) = self.call.transaction.find(name).await? else { continue };
+            self.clearance.require_named(self.call, Some(Privilege::Select), &view.entry).await?;
+            views.push(view.entry);
+        }
+        let mut unlent = self.read_indirectly();
+        unlent.extend(own.stored.keys().cloned().chain(self.varied(command)));
+        let lent = Box::pin(self.lent_by(views, &mut unlent)).await?;
+        self.exempt.extend(&lent - &unlent);
+        Ok(())
+    }
+
+    /// What these views read with their owners' rights, at any depth. What they ask under a scenario joins the `unlent`.
+    async fn lent_by(&mut self, mut views: Vec<Arc<Entry>>, unlent: &mut BTreeSet<String>) -> Result<BTreeSet<String>> {
+        let call = self.call;
+        let (mut lent, mut seen) = (BTreeSet::new(), BTreeSet::new());
+        while let Some(reader) = views.pop() {
+            let Some(view) = reader.view().filter(|_| seen.insert(reader.id)) else { continue };
+            unlent.extend(view.asked.iter().map(|binding| binding.name.clone()));
+            for binding in &view.inputs {
+                let Some(input) = call.transaction.find_by_id(binding.id, &binding.name).await? else { continue };
+                if let Err(denied) = self.clearance.require_named(call, Some(Privilege::Select), &input.entry).await {
+                    let owner = call.authority.now(&reader.owner).await?.ok_or(denied)?;
+                    self.clearance.require(call, &owner, Some(Privilege::Select), &input.entry).await?;
+                    self.has_unseen_rows = true;
+                    lent.insert(input.entry.table.name.clone());
+                }
+                views.push(input.entry);
+            }
+        }
+        Ok(lent)
+    }
+
+    /// What the statement's scenarios and calls in `FROM` read. No view can vouch for those.
+    fn read_indirectly(&self) -> BTreeSet<String> {
+        let Names { scope, scenarios, .. } = self.names;
+        let read = scenarios.iter().flat_map(|what_if| what_if.steps()).flat_map(|step| step.relations());
+        let asked = scope.answers.values().filter_map(|(_, answer)| match answer {
+            Answer::WhatIf { capture, .. } | Answer::Sources { capture, .. } => Some(capture.text.clone()),
+            Answer::Statement(_) => None,
+        });
+        read.map(|name| scope.name_now(&name).to_owned()).chain(asked).collect()
+    }
+
+    /// What the statement can suppose changed. It could move any row of that into a view's sight.
+    fn varied(&self, command: &Command) -> Vec<String> {
+        let Names { scope, what_if, .. } = self.names;
+        let is_varied = |name: &&String| match scope.is_capture(name) {
+            _ if matches!(command, Command::CreateCapture(_)) => true,
+            true => !what_if.is_empty() || matches!(command, Command::Explore { .. }),
+            false => what_if.steps().iter().filter_map(|step| step.table()).any(|it| scope.name_now(&it.text) == *name),
+        };
+        scope.stored.keys().filter(is_varied).cloned().collect()
+    }
+
+    async fn the_rest(&mut self) -> Result<()> {
+        for (name, found) in &self.names.scope.stored {
+            if !self.exempt.contains(name) {
+                self.clearance.require_named(self.call, Some(Privilege::Select), &found.entry).await?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,117 @@
+//! The rights that a statement's names do not tell: to the rows behind a capture, and to make something new.
+//!
+//! A capture can be granted without its tables. So whatever reads a version that it pins, or shows what it keeps of the
+//! rows, asks here first. A table goes by its id and its grants of now: a pinned version has those of its day, and its name
+//! may be another's.
+
+use std::sync::Arc;
+
+use exact::{Error, Result};
+use language::Privilege;
+use tables::{Annotations, Entry, Found, Kind, PinnedTable, RoleRef, from_cluster, schema_entry, schema_entry_of};
+
+use crate::call::Call;
+use crate::clearance::Clearance;
+use crate::scope::Scope;
+use crate::user::{CAPTURE_ANYWHERE, User};
+
+impl Call {
+    /// The version of a table that a capture stands for, if the user may read it. `WI001` if it is gone.
+    pub async fn pinned(&self, capture: &Entry, table: &str) -> Result<Found> {
+        self.transaction.note_named(table);
+        self.check_shows_rows(capture, table).await?;
+        self.transaction.pinned_unchecked(capture, table).await
+    }
+
+    /// Whether anything may be told of the rows of the table that the capture knows by this name.
+    pub async fn may_show_rows(&self, capture: &Entry, table: &str) -> bool {
+        self.check_shows_rows(capture, table).await.is_ok()
+    }
+
+    /// The same, with the reason why not.
+    pub async fn check_shows_rows(&self, capture: &Entry, table: &str) -> Result<()> {
+        if self.user.reads_all() {
+            return Ok(());
+        }
+        let source = sources(capture).iter().find(|source| source.name == table);
+        let source = source.ok_or_else(|| Error::internal(format!("{table} has no pin")))?;
+        match Box::pin(self.to_read(source)).await? {
+            Some(needed) => needed.iter().try_for_each(|(privilege, entry)| self.user.check(Some(*privilege), entry)),
+            // What the capture keeps of a table that has been dropped is for its owner.
+            None => self.user.check(None, capture),
+        }
+    }
+
+    /// The same for all of the capture's tables.
+    pub async fn check_shows_all_rows(&self, capture: &Entry) -> Result<()> {
+        for source in sources(capture) {
+            self.check_shows_rows(capture, &source.name).await?;
+        }
+        Ok(())
+    }
+
+    /// What it takes to read a table now. Absent if it has been dropped.
+    async fn to_read(&self, table: &PinnedTable) -> Result<Option<Vec<(Privilege, Arc<Entry>)>>> {
+        let names = self.dataflow.cluster.names(|_| false).await.map_err(from_cluster)?;
+        let Some(now) = Found::successor(&names, table.id, &table.name).await? else { return Ok(None) };
+        let schema = Found::schema_among(&names, &now.table.name).await?;
+        Ok(Some(schema.map(|it| (Privilege::Usage, it)).into_iter().chain([(Privilege::Select, now)]).collect()))
+    }
+
+    /// Fails unless a capture's owner may read the tables from which it is about to be made, whoever refreshes it. A role
+    /// that has been dropped learns nothing by it.
+    pub async fn check_owner_reads(&self, owner: &RoleRef, tables: &Scope) -> Result<()> {
+        let owner = match self.user.is(owner) {
+            true => Some(User::clone(&self.user)),
+            false => self.authority.now(owner).await?,
+        };
+        let Some(owner) = owner.filter(|owner| !owner.is_administrator()) else { return Ok(()) };
+        let mut clearance = Clearance::new(self);
+        for table in Vec::from_iter(tables.stored.values().filter_map(|found| PinnedTable::of(&found.entry))) {
+            for (privilege, entry) in self.to_read(&table).await?.unwrap_or_default() {
+                clearance.require(self, &owner, Some(privilege), &entry).await.map_err(|error| {
+                    let name = &owner.name;
+                    error.with_hint(format!(
+                        "A capture is made with the rights of its owner, {name}. Grant them, or change the owner."
+                    ))
+                })?;
+            }
+        }
+        clearance.hand_to_commit(self);
+        Ok(())
+    }
+
+    /// Fails unless the user may make a relation of this name. Gives the annotations that it starts with.
+    pub async fn admit_new(&self, kind: Kind, name: &str) -> Result<Annotations> {
+        self.transaction.check_schema_of(kind, name).await?;
+        let mut annotations = Annotations::default();
+        let Some(schema) = self.transaction.schema_of(name).await? else { return Ok(annotations) };
+        // Elsewhere a capture could take the place of a table that comes later in somebody's search path.
+        let is_open_to_captures =
+            ["public", &self.user.name].iter().any(|it| schema_entry(it) == schema_entry_of(name))
+                || self.user.has_predefined(CAPTURE_ANYWHERE);
+        let privilege = if kind == Kind::Capture && is_open_to_captures { Privilege::Usage } else { Privilege::Create };
+        let mut clearance = Clearance::new(self);
+        clearance.require(self, &self.user, Some(privilege), &schema).await?;
+        clearance.hand_to_commit(self);
+        let defaults = schema.annotations.default_grants.iter().filter(|(creator, _)| self.user.is(creator));
+        let grants = defaults.flat_map(|(_, grants)| &grants.0);
+        annotations.grants.0.extend(grants.filter(|grant| Privilege::all_on(kind).contains(&grant.privilege)).cloned());
+        Ok(annotations)
+    }
+
+    /// Whose a capture or a scenario is, once the user has made it. What it replaces hands on its owner and so its grants,
+    /// unless that is another analyst: anybody can take a free name, and must gain nothing when an administrator uses it.
+    pub async fn owner_of_new(&self, name: &str) -> Result<RoleRef> {
+        match self.transaction.find_readable(name).await? {
+            Some(old) if self.authority.is_trusted_by(&self.user, &old.entry.owner).await? => {
+                Ok(old.entry.owner.clone())
+            }
+            _ => Ok(self.user.reference()),
+        }
+    }
+}
+
+fn sources(capture: &Entry) -> &[PinnedTable] {
+    capture.origin().map_or(&[], |origin| &origin.tables)
+}

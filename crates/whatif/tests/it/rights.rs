@@ -1,0 +1,346 @@
+//! Roles and grants; and that whoever may only ask a capture is shown no row of its tables.
+
+use std::time::Duration;
+
+use bench::{Connection, Service};
+
+use crate::WHATIF;
+use crate::access::{refusal, sign_in};
+use crate::governing::eventually;
+
+/// Only `customers.name` has it.
+const SECRET: &str = "Zebulon";
+const SETUP: &str = "
+    CREATE TABLE customers (id integer, name text, region text, spent numeric(8,2));
+    INSERT INTO customers VALUES (1, 'Zebulon', 'north', 10), (2, 'Zebulon II', 'south', 20), (3, 'Zebulon III', 'west', 0);
+    CREATE CAPTURE sales AS SELECT region, sum(spent) AS spent FROM customers WHERE name <> 'x' AND spent > 0 GROUP BY 1
+      ALLOW (UPDATE customers SET spent, region; UPDATE customers SET spent BY (region); WHY NOT);
+    CREATE VIEW northern AS SELECT id, spent FROM customers WHERE region = 'north';
+    CREATE ROLE analysts;
+    CREATE USER ann PASSWORD 'x' IN ROLE analysts;
+    CREATE SCHEMA AUTHORIZATION ann;
+    CREATE USER bob PASSWORD 'x'";
+
+struct Company {
+    service: Service,
+    admin: Connection,
+    ann: Connection,
+    bob: Connection,
+}
+
+/// The administrator uses the last node, and the others the first.
+fn company(nodes: usize) -> Company {
+    let service = Service::start(WHATIF, nodes).unwrap();
+    let mut admin = service.connect(nodes - 1).unwrap();
+    admin.execute(SETUP).unwrap();
+    let [ann, bob] = ["ann", "bob"].map(|name| sign_in(&service, name, Some("x")).unwrap());
+    Company { service, admin, ann, bob }
+}
+
+fn value(connection: &mut Connection, sql: &str) -> String {
+    connection.execute(sql).unwrap().scalar().unwrap().to_owned()
+}
+
+fn assert_denied(connection: &mut Connection, statements: &[&str]) {
+    for sql in statements {
+        assert_eq!(refusal(connection, sql), "42501", "{sql}");
+    }
+}
+
+#[test]
+fn whoever_may_only_ask_a_capture_is_shown_no_source_row() {
+    let Company { mut admin, mut ann, service: _service, .. } = company(1);
+    assert_denied(&mut ann, &["TABLE sales", "DESCRIBE CAPTURE sales", "SELECT * FROM what_if('sales')"]);
+    admin.execute("GRANT SELECT ON sales, northern TO analysts").unwrap();
+    assert_eq!(
+        value(&mut ann, "WHAT IF (UPDATE customers SET spent = spent * 2) SELECT sum(spent) FROM sales"),
+        "60.00"
+    );
+    ann.execute("CREATE TABLE list AS VALUES ('north'); SET count_changes = on").unwrap();
+    let listed = "WHAT IF (UPDATE customers SET spent = 0 WHERE region IN (TABLE list)) SELECT sum(spent) FROM sales";
+    assert_eq!(value(&mut ann, &listed.replace("TABLE", "SELECT * FROM")), "20.00");
+    // A join that is not on equal keys reads the table.
+    let after =
+        "WHAT IF (UPDATE customers SET spent = 1 FROM list WHERE region > column1) SELECT sum(spent) FROM sales";
+    assert_eq!(value(&mut ann, after), "12.00");
+    ann.execute("CREATE SCENARIO peek AS (UPDATE customers SET region = (SELECT min(name) FROM customers))").unwrap();
+
+    assert_denied(
+        &mut ann,
+        &[
+            "TABLE customers",
+            "COPY customers TO STDOUT",
+            "CREATE TABLE mine AS SELECT * FROM customers",
+            "CREATE VIEW mine AS SELECT * FROM customers",
+            "CREATE CAPTURE mine AS SELECT name FROM customers",
+            "EXPLAIN CREATE CAPTURE mine AS SELECT name FROM customers",
+            "ALTER CAPTURE sales ALLOW (DELETE FROM customers)",
+            "SHOW POLYNOMIAL sales",
+            "SELECT * FROM sources('sales', 'customers', 'true')",
+            "SELECT * FROM answer('SELECT * FROM customers')",
+            "WHAT IF (DELETE FROM customers WHERE id = 1) SELECT * FROM sales",
+            "WHAT IF (UPDATE customers SET region = (SELECT min(name) FROM customers)) SELECT * FROM sales",
+            "SELECT * FROM peek.sales",
+            "WHAT IF (UPDATE customers SET region = name) SELECT * FROM sales",
+            "WHAT IF (UPDATE customers SET region = CASE WHEN id > 0 THEN id::text END) COMPARE SELECT * FROM sales",
+            "WHAT IF (UPDATE customers SET spent = ascii(name) * $n) SWEEP $n IN (1, 2) SELECT * FROM sales",
+            "CREATE CAPTURE mine CLONE sales",
+            // No BY names these columns.
+            "WHAT IF (UPDATE customers SET spent = 0 WHERE id <> 1) SELECT * FROM sales",
+            "WHAT IF (UPDATE customers SET spent = 0 WHERE spent > 15) SELECT * FROM sales",
+            "WHAT IF (UPDATE customers SET spent = CASE WHEN spent = 20 THEN 0 ELSE spent END) SELECT * FROM sales",
+            "WHAT IF (UPDATE customers SET spent = 0 FROM list WHERE name > column1) SELECT * FROM sales",
+            "WHAT IF (UPDATE customers SET spent = 0 FROM list WHERE name = column1) SELECT * FROM sales",
+            "WHAT IF (UPDATE customers SET spent = 0 WHERE id = $n) SWEEP $n IN (1, 2) SELECT * FROM sales",
+            "WHAT IF (UPDATE customers SET spent = 0 WHERE id = 1) WHY NOT sales WHERE region = 'north'",
+            // What a view has lent is for that view alone.
+            "SELECT * FROM northern, customers",
+            "SELECT * FROM northern, peek.sales",
+            "WHAT IF (SCENARIO peek) SELECT * FROM northern, sales",
+            "WHAT IF (UPDATE customers SET region = 'north') SELECT * FROM northern",
+            "CREATE CAPTURE mine AS SELECT * FROM northern ALLOW (WHY NOT)",
+        ],
+    );
+    for sql in [
+        "DESCRIBE CAPTURE sales",
+        "WHY NOT sales WHERE region = 'west'",
+        "EXPLAIN WHAT IF (UPDATE customers SET spent = 1 WHERE region = 'north') SELECT * FROM sales",
+        "WHAT IF (UPDATE customers SET spent = 1 WHERE region::numeric > 0) SELECT * FROM sales",
+        "WHAT IF (UPDATE customers SET spent = 1 WHERE region::numeric > 0) WHY NOT sales WHERE region = 'west'",
+        "WHAT IF (UPDATE customers SET spent = 1 WHERE (now() AT TIME ZONE region) IS NULL) SELECT * FROM sales",
+        "SELECT * FROM what_if('sales', 'UPDATE customers SET spent = 1 WHERE region::numeric > 0')",
+        "WHAT IF (UPDATE customers SET region = CASE region WHEN 'x' THEN 'y' ELSE region || '!' END) TABLE sales",
+        "SELECT * FROM whatif.captures",
+    ] {
+        let shown = format!("{:?}", ann.run(sql).unwrap());
+        assert!(shown.starts_with("Ok") || !shown.contains("north"), "{sql}: {shown}");
+        assert!(!shown.contains(SECRET) && !shown.contains("\\\"west") && !shown.contains("42501"), "{sql}: {shown}");
+    }
+    let own_mistake = ann.run("WHAT IF (UPDATE customers SET spent = 'ten') SELECT * FROM sales").unwrap().unwrap_err();
+    assert!(own_mistake.message.contains("ten"), "{own_mistake:?}");
+
+    admin.execute("GRANT SELECT ON customers TO ann").unwrap();
+    for sql in ["DESCRIBE CAPTURE sales", "SELECT * FROM sources('sales', 'customers', 'true')", "TABLE peek.sales"] {
+        assert!(format!("{:?}", ann.execute(sql).unwrap()).contains(SECRET), "{sql}");
+    }
+    admin.execute("ALTER TABLE customers RENAME TO hidden; REVOKE ALL ON hidden FROM ann").unwrap();
+    ann.execute("CREATE TEMP TABLE customers (name text)").unwrap();
+    assert_denied(&mut ann, &["SELECT * FROM sources('sales', 'public.customers', 'true')"]);
+}
+
+#[test]
+fn a_view_reads_with_its_owners_rights() {
+    let Company { mut admin, mut ann, mut bob, service } = company(1);
+    admin.execute("GRANT SELECT ON northern TO ann").unwrap();
+    ann.execute("CREATE VIEW total AS SELECT sum(spent) FROM northern").unwrap();
+    ann.execute("GRANT SELECT ON total TO bob").unwrap();
+    assert_denied(&mut bob, &["TABLE ann.total"]);
+    ann.execute("GRANT USAGE ON SCHEMA ann TO bob").unwrap();
+    assert_eq!(value(&mut bob, "SELECT * FROM ann.total"), "10.00");
+    assert_denied(&mut bob, &["SELECT * FROM northern"]);
+    assert!(service.log().contains(r#""relations":"\"ann.total\", customers, northern""#), "{}", service.log_tail());
+    assert_denied(&mut ann, &["ALTER VIEW total OWNER TO whatif", "GRANT SELECT ON northern TO bob"]);
+    admin.execute("REVOKE SELECT ON northern FROM ann").unwrap();
+    assert_denied(&mut bob, &["SELECT * FROM ann.total"]);
+}
+
+#[test]
+fn an_administrators_refresh_feeds_nobody_who_has_lost_the_right() {
+    let Company { mut admin, mut bob, service: _service, .. } = company(1);
+    admin.execute("GRANT SELECT ON customers TO bob").unwrap();
+    bob.execute("CREATE CAPTURE copy AS SELECT name FROM customers").unwrap();
+    admin.execute("REFRESH CAPTURE copy").unwrap();
+    admin.execute("REVOKE SELECT ON customers FROM bob").unwrap();
+    assert_denied(&mut admin, &["REFRESH CAPTURE copy"]);
+    assert_denied(&mut bob, &["REFRESH CAPTURE copy", "ALTER CAPTURE copy ALLOW (DELETE FROM customers)"]);
+    assert_eq!(refusal(&mut admin, "PURGE TABLE customers"), "WI004");
+    admin.execute("ALTER CAPTURE copy OWNER TO whatif").unwrap();
+    admin.execute("REFRESH CAPTURE copy").unwrap();
+}
+
+#[test]
+fn each_write_needs_its_privilege() {
+    let Company { mut admin, mut ann, service: _service, .. } = company(1);
+    for (privileges, sql) in [
+        ("INSERT ON customers", "INSERT INTO customers VALUES (4)"),
+        ("UPDATE ON customers", "UPDATE customers SET spent = 1"),
+        ("SELECT, UPDATE ON customers", "UPDATE customers SET spent = 1 WHERE id = 1"),
+        ("SELECT, DELETE ON customers", "DELETE FROM customers WHERE id = 1"),
+        ("TRUNCATE ON ALL TABLES IN SCHEMA public", "TRUNCATE customers"),
+        ("CREATE ON SCHEMA public", "CREATE TABLE public.t (a integer)"),
+    ] {
+        if let Some((_, all_but_select)) = privileges.split_once(", ") {
+            admin.execute(&format!("GRANT {all_but_select} TO analysts")).unwrap();
+        }
+        assert_denied(&mut ann, &[sql]);
+        admin.execute(&format!("GRANT {privileges} TO analysts")).unwrap();
+        ann.execute(sql).unwrap();
+        admin.execute(&format!("REVOKE {privileges} FROM analysts")).unwrap();
+    }
+    admin.execute("GRANT ALL ON customers TO ann").unwrap();
+    assert_denied(&mut ann, &["DROP TABLE customers", "ALTER TABLE customers ADD b int", "CREATE SCHEMA other"]);
+    admin.execute("ALTER TABLE customers OWNER TO analysts").unwrap();
+    ann.execute("ALTER TABLE customers ADD b int; COMMENT ON COLUMN customers.b IS 'new'").unwrap();
+}
+
+#[test]
+fn grants_are_passed_on_kept_and_forgotten_as_in_postgresql() {
+    let Company { mut admin, mut ann, mut bob, service } = company(1);
+    admin.execute("GRANT SELECT ON CAPTURE sales TO ann WITH GRANT OPTION").unwrap();
+    ann.execute("GRANT SELECT ON sales TO bob").unwrap();
+    admin.execute("REFRESH CAPTURE sales; CREATE SCENARIO free AS (UPDATE customers SET spent = 0)").unwrap();
+    assert_denied(&mut bob, &["TABLE free.sales", "WHAT IF (SCENARIO free) TABLE sales", "GRANT analysts TO bob"]);
+    assert_eq!(value(&mut bob, "SELECT count(*) FROM whatif.scenarios"), "0");
+    admin.execute("GRANT USAGE ON SCENARIO free TO PUBLIC").unwrap();
+    assert_eq!(value(&mut bob, "SELECT count(*) FROM free.sales"), "0");
+    // Its pins are still there.
+    assert_eq!(value(&mut admin, "SELECT count(*) FROM sources('sales', 'customers', 'true')"), "2");
+    assert_eq!(refusal(&mut admin, "REVOKE SELECT ON sales FROM ann"), "2BP01");
+    admin.execute("REVOKE GRANT OPTION FOR SELECT ON sales FROM ann CASCADE").unwrap();
+    assert_denied(&mut bob, &["TABLE sales", "SET ROLE ann"]);
+    admin.execute("SET ROLE ann; TABLE sales").unwrap();
+    assert_denied(&mut admin, &["TABLE customers", "CREATE ROLE other"]);
+
+    admin.execute("RESET ROLE; ALTER DEFAULT PRIVILEGES IN SCHEMA public GRANT SELECT ON TABLES TO bob").unwrap();
+    admin.execute("CREATE TABLE later (a integer)").unwrap();
+    admin.execute("BEGIN; REVOKE ALL ON later FROM bob; ROLLBACK").unwrap();
+    bob.execute("TABLE later").unwrap();
+    assert_eq!(refusal(&mut admin, "GRANT analysts TO bob; GRANT bob TO analysts"), "0LP01");
+
+    ann.execute("CREATE TABLE own (a integer)").unwrap();
+    admin.execute("DROP USER ann; CREATE USER ann PASSWORD 'x'").unwrap();
+    assert_denied(&mut sign_in(&service, "ann", Some("x")).unwrap(), &["TABLE sales", "TABLE ann.own"]);
+}
+
+#[test]
+fn revoking_reaches_open_transactions_and_running_statements() {
+    let Company { mut admin, mut ann, mut bob, service } = company(3);
+    admin.execute("GRANT SELECT ON customers TO analysts, bob").unwrap();
+    ann.execute("BEGIN; TABLE customers").unwrap();
+    admin.execute("REVOKE analysts FROM ann").unwrap();
+    assert_denied(&mut ann, &["TABLE customers"]);
+
+    admin.execute("BEGIN; INSERT INTO customers VALUES (4)").unwrap();
+    bob.execute("BEGIN; TABLE customers").unwrap();
+    let mut other = service.connect(1).unwrap();
+    other.execute("REVOKE SELECT ON customers FROM bob").unwrap();
+    admin.execute("COMMIT").unwrap();
+    assert_denied(&mut bob, &["TABLE customers", "ROLLBACK; TABLE customers"]);
+
+    admin.execute("GRANT SELECT ON customers TO bob").unwrap();
+    bob.send("SELECT repeat(name, 100) FROM customers, generate_series(1, 100000)").unwrap();
+    let running = "SELECT count(*) FROM pg_stat_activity WHERE usename = 'bob' AND state = 'active' AND cpu_ms > 0";
+    eventually("his statement runs", || value(&mut admin, running) == "1");
+    admin.execute("REVOKE SELECT ON customers FROM bob").unwrap();
+    std::thread::sleep(Duration::from_secs(1));
+    assert_eq!(bob.receive().unwrap().unwrap().unwrap_err().code, "42501");
+}
+
+#[test]
+fn no_transaction_outlasts_a_revocation_by_a_drop() {
+    let Company { mut admin, mut ann, service: _service, .. } = company(1);
+    admin.execute("GRANT SELECT ON ALL TABLES IN SCHEMA public TO ann").unwrap();
+    ann.execute("BEGIN; TABLE customers; SAVEPOINT s").unwrap();
+    admin.execute("REVOKE ALL ON ALL TABLES IN SCHEMA public FROM ann; DROP TABLE customers CASCADE").unwrap();
+    admin.execute("DROP CAPTURE sales; CREATE TABLE t (a integer); CREATE CAPTURE sales AS TABLE t").unwrap();
+    admin.execute("GRANT SELECT ON sales TO ann").unwrap();
+    for sql in ["TABLE customers", "TABLE northern", "TABLE sales"] {
+        assert_denied(&mut ann, &[&format!("ROLLBACK TO s; {sql}")]);
+    }
+}
+
+#[test]
+fn a_commit_needs_the_rights_that_its_writes_were_made_with() {
+    let Company { mut admin, mut ann, service: _service, .. } = company(3);
+    let insert = "INSERT INTO customers VALUES (9)";
+    for (grant, write, revocation) in [
+        ("GRANT INSERT ON customers TO ann", insert, "REVOKE INSERT ON customers FROM ann"),
+        ("GRANT pg_write_all_data TO analysts", insert, "REVOKE pg_write_all_data FROM analysts"),
+        (
+            "GRANT SELECT ON customers TO ann",
+            "CREATE TABLE copy AS TABLE customers",
+            "REVOKE ALL ON customers FROM ann",
+        ),
+        (
+            "GRANT CREATE ON SCHEMA public TO ann",
+            "CREATE TABLE public.t (a int)",
+            "REVOKE ALL ON SCHEMA public FROM ann",
+        ),
+        (
+            "ALTER VIEW northern OWNER TO ann",
+            "DROP VIEW northern",
+            "REVOKE analysts FROM ann; ALTER VIEW northern OWNER TO bob",
+        ),
+        ("ALTER TABLE customers OWNER TO ann", "TRUNCATE customers", "ALTER TABLE customers OWNER TO whatif"),
+        (
+            "GRANT analysts TO ann; GRANT INSERT ON customers TO analysts",
+            insert,
+            "DROP ROLE analysts; CREATE ROLE analysts",
+        ),
+    ] {
+        admin.execute(grant).unwrap();
+        ann.execute(&format!("BEGIN; {write}")).unwrap();
+        admin.execute(revocation).unwrap();
+        assert_eq!(refusal(&mut ann, "COMMIT"), if write.starts_with("DROP") { "40001" } else { "42501" }, "{write}");
+    }
+    // Others' grants are in nobody's way, and a load loses none.
+    admin.execute("GRANT INSERT ON customers TO ann").unwrap();
+    ann.execute(&format!("BEGIN; {insert}")).unwrap();
+    admin.execute("GRANT SELECT ON customers TO PUBLIC").unwrap();
+    assert_eq!(value(&mut ann, "COMMIT; SELECT count(*) FROM customers"), "4");
+}
+
+#[test]
+fn a_revocation_in_an_old_snapshot_does_not_pass_for_done() {
+    let Company { mut admin, service, .. } = company(1);
+    admin.execute("BEGIN; TABLE customers").unwrap();
+    service.connect(0).unwrap().execute("GRANT SELECT ON customers TO ann").unwrap();
+    assert_eq!(refusal(&mut admin, "REVOKE SELECT ON customers FROM ann; COMMIT"), "40001");
+}
+
+#[test]
+fn whoever_takes_a_free_name_gains_nothing_when_an_administrator_uses_it() {
+    let Company { mut admin, mut bob, service: _service, .. } = company(1);
+    bob.execute("CREATE CAPTURE report AS SELECT 'x' AS name").unwrap();
+    bob.execute("GRANT SELECT ON report TO PUBLIC").unwrap();
+    let replace = "CREATE OR REPLACE CAPTURE report AS SELECT name FROM customers";
+    admin.execute(replace).unwrap();
+    assert_denied(&mut bob, &["TABLE report", "CREATE TABLE t (a int)", "CREATE CAPTURE ann.c AS SELECT 1"]);
+    admin.execute(&format!("GRANT SELECT ON report TO bob; {replace}")).unwrap();
+    bob.execute("TABLE report").unwrap();
+}
+
+#[test]
+fn lists_show_what_a_user_may_see_with_its_grants_and_comments() {
+    let Company { mut admin, mut ann, service: _service, .. } = company(1);
+    admin
+        .execute(
+            "GRANT SELECT ON sales TO analysts; COMMENT ON CAPTURE sales IS 'by region'; COMMENT ON COLUMN sales.spent IS 'net';
+             COMMENT ON COLUMN customers.spent IS $$in euros$$; ALTER TABLE customers RENAME spent TO paid;
+             ALTER TABLE customers ADD spent integer; ALTER CAPTURE sales ALLOW (INSERT INTO customers)",
+        )
+        .unwrap();
+    for (sql, hers, his) in [
+        (
+            "SELECT string_agg(tablename, ' ' ORDER BY tablename) FROM pg_tables WHERE schemaname = 'public'",
+            "sales",
+            "customers sales",
+        ),
+        ("SELECT count(*) FROM information_schema.columns WHERE table_schema = 'public'", "2", "9"),
+        ("SELECT count(*) FROM whatif.tables", "0", "1"),
+        ("SELECT has_table_privilege('customers', 'select')", "f", "t"),
+        ("SELECT has_table_privilege('ann', 'sales', 'select') AND pg_has_role('ann', 'analysts', 'member')", "t", "t"),
+        (
+            "SELECT string_agg(description, ', ' ORDER BY description) FROM pg_description",
+            "by region, net",
+            "by region, in euros, net",
+        ),
+    ] {
+        assert_eq!([value(&mut ann, sql), value(&mut admin, sql)], [hers, his], "{sql}");
+    }
+    assert_eq!(value(&mut admin, "SELECT col_description('customers'::regclass, 4)"), "in euros");
+    assert_eq!(
+        value(&mut ann, "SELECT relacl FROM pg_class WHERE relname = 'sales'"),
+        "{whatif=r/whatif,analysts=r/whatif}"
+    );
+}
