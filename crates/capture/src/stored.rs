@@ -109,6 +109,13 @@ impl Capture {
         Ok(captures)
     }
 
+    /// A binder for the tables as they were captured, and for that time.
+    pub(crate) fn binder<'a>(&'a self, entry: &'a Entry) -> Binder<'a> {
+        let origin = entry.origin().expect("it is a capture");
+        let at = origin.captured_at.digits().expect("it is a timestamp") as i64;
+        Binder::new(&self.declaration.tables, &origin.arguments).at_time(at)
+    }
+
     /// Its definition, bound again over the tables as they were captured, by a binder that `adjust` has prepared.
     pub(crate) fn bound_again(
         &self,
@@ -116,8 +123,7 @@ impl Capture {
         adjust: for<'b> fn(Binder<'b>) -> Binder<'b>,
     ) -> Result<Definition> {
         let origin = entry.origin().expect("it is a capture");
-        let at = origin.captured_at.digits().expect("it is a timestamp") as i64;
-        let mut binder = adjust(Binder::new(&self.declaration.tables, &origin.arguments).at_time(at));
+        let mut binder = adjust(self.binder(entry));
         let definition = CreateCapture::parse(&origin.over_tables).and_then(|create| binder.capture(&create));
         // A position in the stored definition means nothing in the client's statement.
         definition.map_err(|error| Error { position: None, ..error })

@@ -16,7 +16,7 @@ pub enum Answer {
     WhatIf { capture: Name, what_if: WhatIf },
     /// `sources('capture', 'table', 'condition' [, 'statements'])`: the table's rows that fed the matching ones.
     Sources { capture: Name, table: Name, condition: Condition, what_if: WhatIf },
-    /// `answer('statement')`, and `why_not('capture', 'condition' [, 'statements'])`: that statement's rows.
+    /// `answer('statement')`, and `why_not` or `trace('capture', 'condition' [, 'statements'])`: that statement's rows.
     Statement(Box<Statement>),
 }
 
@@ -71,9 +71,14 @@ impl Answer {
                 condition: condition(row)?,
                 what_if: statements(rest)?,
             },
-            ("why_not", [capture, row, rest @ ..]) if rest.len() <= 1 => {
+            ("why_not" | "trace", [capture, row, rest @ ..]) if rest.len() <= 1 => {
                 let capture = quoted::relation(known(capture)?, qualifier)?;
-                let command = Command::WhyNot { what_if: Some(statements(rest)?), capture, condition: condition(row)? };
+                let command = Command::WhyNot {
+                    what_if: Some(statements(rest)?),
+                    capture,
+                    condition: condition(row)?,
+                    is_trace: function == "trace",
+                };
                 Answer::Statement(Box::new(Statement {
                     text: String::new(),
                     comments: Default::default(),
@@ -88,7 +93,8 @@ impl Answer {
                 let message = format!("no such function takes {} arguments", texts.len());
                 return Err(Error::new(Code::UNKNOWN_FUNCTION, message).with_hint(
                     "There are what_if(capture, statements), why_not(capture, condition [, statements]), \
-                     sources(capture, table, condition [, statements]) and answer(statement).",
+                     trace(capture, condition [, statements]), sources(capture, table, condition [, statements]) \
+                     and answer(statement).",
                 ));
             }
         })

@@ -29,7 +29,7 @@ pub use axis::{Axis, Coordinate, Ticks};
 pub use bind::naming::{operands_of, unparenthesized};
 pub use bind::types::declared as declared_type;
 pub use bind::{
-    Argument, Binder, Dates, Declared, Relations, array_member, array_members, column_name_of_type,
+    Argument, Binder, Dates, Declared, Mark, Relations, Traceable, array_member, array_members, column_name_of_type,
     fallback_column_name, own_column_name, refuses_a_misreading,
 };
 pub use declaration::{Action, Class, Declaration, Definition, Domain, Parameter};

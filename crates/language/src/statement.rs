@@ -72,6 +72,8 @@ pub enum Command {
         what_if: Option<WhatIf>,
         capture: Name,
         condition: Condition,
+        /// Whether it is a call of `trace()`, which asks about the same rows.
+        is_trace: bool,
     },
     /// `SHOW POLYNOMIAL capture [WHERE …] [LIMIT n]`
     ShowPolynomial {

@@ -391,7 +391,7 @@ impl Condition {
 }
 
 /// The functions that give an answer as a relation.
-pub(crate) const ANSWER_FUNCTIONS: [&str; 4] = ["what_if", "why_not", "sources", "answer"];
+pub(crate) const ANSWER_FUNCTIONS: [&str; 5] = ["what_if", "why_not", "trace", "sources", "answer"];
 
 /// If the item in `FROM` calls one of the [`ANSWER_FUNCTIONS`], the name by which it is looked up: the call itself, in
 /// a standard spelling that [`crate::Answer::named`] reads.

@@ -154,9 +154,9 @@ fn fields(binder: &mut Binder, scope: &Scope, what_if: &WhatIf, statement: &Stat
             ask::polynomial::condition(binder, scope, capture, condition.as_ref())?;
             Some(ask::polynomial::fields())
         }
-        Command::WhyNot { capture, condition, .. } => {
+        Command::WhyNot { capture, condition, is_trace, .. } => {
             why_not::Question::bind(binder, scope, capture, condition)?;
-            Some(whynot::fields())
+            Some(if *is_trace { whynot::trace::fields() } else { whynot::fields() })
         }
         Command::Explore { how, select, .. } => Some(explore::describe(binder, scope, what_if, how, select)?),
         Command::DescribeCapture(_) => Some(ask::describe::fields()),
@@ -343,9 +343,9 @@ async fn carry_out(
             let rows = ask::polynomial::show(call, scope, capture, condition.as_ref(), *limit).await?;
             Ok(Outcome::Rows(Rows { batches: call.interrupt.clone().guard_stream(rows.batches), ..rows }))
         }
-        Command::WhyNot { capture, condition, .. } => {
+        Command::WhyNot { capture, condition, is_trace, .. } => {
             let question = why_not::Question::bind(&mut call.binder(&**scope), scope, capture, condition)?;
-            why_not::answer(call, scope, capture, what_if, question).boxed().await.map(Outcome::Rows)
+            why_not::answer(call, scope, capture, what_if, question, *is_trace).boxed().await.map(Outcome::Rows)
         }
         Command::DescribeCapture(name) => ask::describe::capture(call, scope, name).boxed().await.map(Outcome::Rows),
         _ => Err(Error::unsupported("this statement")),

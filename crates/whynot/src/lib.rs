@@ -20,14 +20,18 @@
 //! | `envelope` | a bound on many relaxed queries at once, which shows the operators of which every explanation has one |
 //! | `evidence` | further columns that tell what each operator held back |
 //! | `outline` | whether relaxed SQL binds to the plan that was searched |
+//! | `safety` | whether the rows that are not in question can be left unread |
+//! | `trace` | how many rows each filter and join drops or adds, counted on the tables |
 //! | `report` | the answer's rows, for a person |
 
 mod envelope;
 mod evidence;
 mod outline;
 mod report;
+mod safety;
 mod search;
 mod switches;
+pub mod trace;
 
 use algebra::{Plan, Sources};
 use exact::{Column, Expr, Type, Value};
@@ -37,7 +41,7 @@ use serde::{Deserialize, Serialize};
 pub use evidence::Findings;
 use evidence::{Clue, Gathering};
 pub use outline::Outline;
-pub use report::{Report, fields};
+pub use report::{FurtherClues, Report, fields};
 pub use search::{Branch, Search, Set};
 
 /// Which questions a plan is to serve.
@@ -114,10 +118,10 @@ impl Relaxations {
         filter(unsorted(plan), question).extend(found, true.into()).aggregate(vec![found], Vec::new())
     }
 
-    /// The rows of a plan that meet a question.
-    pub fn asked_for(plan: Plan, question: &Expr) -> Plan {
+    /// The rows of a plan that meet a question, by the same kind of `filter`.
+    pub fn asked_for(plan: Plan, question: &Expr, filter: fn(Plan, Expr) -> Plan) -> Plan {
         let question = over(question, &plan.columns());
-        plan.filter(vec![question])
+        filter(plan, question)
     }
 
     /// All rows of the captured plan, each with a further column for each of these questions.

@@ -26,6 +26,14 @@ pub struct Report<'a> {
     pub values: &'a [Value],
 }
 
+/// The terms that serve scenarios have few clues. This is what the same set shows elsewhere.
+#[derive(Clone, Copy)]
+pub enum FurtherClues<'a> {
+    None,
+    WithoutScenario(&'a Relaxations, &'a Findings),
+    OnTables(&'a Relaxations, &'a Findings),
+}
+
 /// The least and the greatest of some values.
 struct Ends<'a> {
     least: &'a Value,
@@ -49,25 +57,22 @@ impl Report<'_> {
     }
 
     /// The row for a set whose relaxed query has a matching row. If the set is empty, the row was never missing.
-    ///
-    /// Under a scenario there are fewer clues, and what the same set shows `before` it fills in.
-    pub fn explanation(
-        &self,
-        set: Set,
-        sql: &str,
-        findings: &Findings,
-        before: Option<(&Relaxations, Findings)>,
-    ) -> Vec<Value> {
+    pub fn explanation(&self, set: Set, sql: &str, findings: &Findings, further: FurtherClues) -> Vec<Value> {
         let (row, rank) = findings.first.as_ref().expect("the query has a matching row");
         let relaxed = self.operators(set);
         let names: Vec<_> = relaxed.iter().map(|(_, operator)| json_string(&operator.name)).collect();
         let sentences = relaxed.iter().flat_map(|(at, operator)| match operator.kind {
             OperatorKind::Limit => vec![self.about_limit(operator, *rank)],
             _ => {
-                let own = clues_of(*at, self.relaxations, findings);
+                let own = match further {
+                    FurtherClues::OnTables(relaxations, findings) => clues_of(*at, relaxations, findings),
+                    _ => clues_of(*at, self.relaxations, findings),
+                };
                 let mut sentences = self.about_condition(operator, &own);
-                let earlier = before.as_ref().map(|(relaxations, findings)| clues_of(*at, relaxations, findings));
-                if let Some(earlier) = earlier.filter(|earlier| earlier.len() > own.len()) {
+                if let FurtherClues::WithoutScenario(relaxations, findings) = further
+                    && let earlier = clues_of(*at, relaxations, findings)
+                    && earlier.len() > own.len()
+                {
                     let mut more = self.about_condition(operator, &earlier);
                     more[0].insert_str(0, "  Without the scenario, ");
                     sentences.extend(more);
@@ -83,16 +88,29 @@ impl Report<'_> {
     }
 
     /// The row for a question that no set explains. For each of its conjuncts, `found` has the text, and whether some
-    /// row of the fully relaxed query meets it. It is None if that query fails.
-    pub fn no_source(&self, found: Option<&[(String, bool)]>) -> Vec<Value> {
+    /// row of the fully relaxed query meets it. It is None if that query fails. If only the rows `within` one conjunct
+    /// were looked at, that is its text. The `further` sentences come last.
+    pub fn no_source(
+        &self,
+        found: Option<&[(String, bool)]>,
+        within: Option<&str>,
+        further: Vec<String>,
+    ) -> Vec<Value> {
         let parts = found.unwrap_or_default();
         let list = |met: bool| parts.iter().filter(move |(_, found)| *found == met).map(|(part, _)| part.as_str());
         let (unmet, met) = (list(false).collect::<Vec<_>>(), list(true).collect::<Vec<_>>());
         let detail = match (found, &unmet[..]) {
             (None, _) => "No relaxed query that runs has such a row.".to_owned(),
             (_, []) => format!("There is data for each of {}, but no row has them together.", met.join(" and ")),
-            _ => format!("Even with everything relaxed, no row has {}.", unmet.join(", and none has ")),
+            _ => match within {
+                Some(part) if unmet.contains(&part) => format!("Even with everything relaxed, no row has {part}."),
+                _ => {
+                    let with = within.map(|part| format!(" with {part}")).unwrap_or_default();
+                    format!("Even with everything relaxed, no row{with} has {}.", unmet.join(", and none has "))
+                }
+            },
         };
+        let detail = [vec![detail], further].concat().join("\n");
         vec![text("no_source"), text("[]"), Value::Null, Value::Null, text(&detail)]
     }
 
@@ -181,19 +199,18 @@ impl Report<'_> {
         }
     }
 
-    /// As `jsonb` has it: shorter keys first, and the last value of a key that repeats.
     fn json(&self, row: &[Value]) -> String {
-        let members = self
-            .fields
-            .iter()
-            .zip(row)
-            .map(|(field, value)| ((field.name.len(), &field.name), value.to_json(field.ty)));
-        let members = members.collect::<BTreeMap<_, _>>().into_iter();
-        format!(
-            "{{{}}}",
-            members.map(|((_, key), value)| format!("{}: {value}", json_string(key))).collect::<Vec<_>>().join(", ")
-        )
+        json_object(self.fields.iter().zip(row).map(|(field, value)| (&*field.name, value.to_json(field.ty))))
     }
+}
+
+/// As `jsonb` has it: shorter keys first, and the last value of a key that repeats.
+pub(crate) fn json_object<'a>(members: impl Iterator<Item = (&'a str, String)>) -> String {
+    let members = BTreeMap::from_iter(members.map(|(key, value)| ((key.len(), key), value))).into_iter();
+    format!(
+        "{{{}}}",
+        Vec::from_iter(members.map(|((_, key), value)| format!("{}: {value}", json_string(key)))).join(", ")
+    )
 }
 
 /// An operator's clues that have a value.
@@ -213,7 +230,7 @@ fn literal(value: &Value, ty: Type) -> String {
     if ty.is_number() { shown } else { string_literal(&shown) }
 }
 
-fn text(text: &str) -> Value {
+pub(crate) fn text(text: &str) -> Value {
     Value::Text(text.into())
 }
 

@@ -177,6 +177,16 @@ impl<'a> Trial<'a> {
                 self.script.push(sql);
                 return Ok(Some(problem));
             }
+            // Its counts are held to PostgreSQL on simpler queries. Here it has to run on any.
+            let (name, statements) = (&brute.capture.name, brute.statements.iter().format("; "));
+            let sql = format!("SELECT * FROM trace('{name}', $row${question}$row$, $if${statements}$if$)");
+            if number == 0
+                && let Some(failure) = self.ours.run(&sql)?.err().filter(|failure| !failure.is_about_data())
+            {
+                self.count(Verdict::Difference, brute.statements);
+                self.script.push(sql);
+                return Ok(Some(failure.to_string()));
+            }
         }
         Ok(None)
     }

@@ -30,6 +30,12 @@ fn filtered(mut plan: Plan, mut conditions: Vec<Expr>) -> Plan {
             .filter(|condition| **condition == (*column).into())
             .for_each(|named| *named = value.clone());
     }
+    // A row that has found no partner has none of the values that are listed for the partner's key.
+    if let Plan::Join { kind: kind @ JoinKind::Left, right, on, .. } = &mut plan
+        && !across(&conditions, right, on).is_empty()
+    {
+        *kind = JoinKind::Inner;
+    }
     let mut taking = |available: &[Column]| -> Vec<Expr> {
         conditions
             .extract_if(.., |condition| condition.columns().iter().all(|column| available.contains(column)))

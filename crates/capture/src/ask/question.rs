@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use algebra::{Plan, Source};
 use dataflow::Batches;
-use exact::{Code, Error, Expr, Result};
+use exact::{Code, Error, Expr, Result, Value};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use itertools::Itertools;
@@ -43,6 +43,17 @@ pub(crate) struct Asked<'a> {
     pub database: Database<'a>,
     /// For `sources()`: the table whose rows are wanted in place of the capture's, and the condition on the latter.
     pub traced: Option<(&'a Table, Expr)>,
+}
+
+impl Asked<'_> {
+    /// The values of the capture's parameters under the scenario.
+    pub fn parameters(&self) -> Vec<Value> {
+        let mut values = Vec::from_iter(self.capture.declaration.parameters.iter().map(|it| it.default.clone()));
+        for (place, value) in &self.database.scenario.parameters {
+            values[*place] = value.clone();
+        }
+        values
+    }
 }
 
 impl<'a> Asker<'a> {

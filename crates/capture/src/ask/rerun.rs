@@ -74,11 +74,8 @@ pub(super) async fn plan(call: &Call, asked: &Asked<'_>, is_gated: bool) -> Resu
 }
 
 /// The capture's query, with the scenario's values in the place of its parameters.
-fn with_parameters(query: Plan, Asked { capture, database, .. }: &Asked<'_>) -> Result<Plan> {
-    let mut values: Vec<_> = capture.declaration.parameters.iter().map(|parameter| &parameter.default).collect();
-    for (place, value) in &database.scenario.parameters {
-        values[*place] = value;
-    }
+fn with_parameters(query: Plan, asked: &Asked<'_>) -> Result<Plan> {
+    let values = asked.parameters();
     query.rewrite(&mut |mut operator| {
         for expr in operator.exprs_mut() {
             expr.replace(&mut |part| match part {

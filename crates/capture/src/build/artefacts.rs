@@ -10,7 +10,6 @@ use language::Definition;
 use provenance::{Classes, Draft, Polynomials, Subject, TermQuery, Variables, VariablesDraft};
 use statement::{Call, Scope};
 use tables::from_cluster;
-use whynot::Purpose;
 
 use super::explain::{over_budget, refuse_if_hopeless};
 use super::sink::{ArtefactSink, Builder, FirstQueries};
@@ -89,7 +88,7 @@ pub(super) async fn build(
     refuse_if_hopeless(&query.draft, budget_bytes).map_err(blame(false))?;
     let mut variables_sink = builder.begin_artefact();
     let variables = VariablesDraft::new(&query.draft, &mut |id, table| variables_sink.borrow(id, table))?;
-    let relaxed = [Purpose::Scenarios, Purpose::Baseline].map(|purpose| Relaxed::of(definition, tables, purpose));
+    let relaxed = Relaxed::both(definition, subject)?;
     let mut why_not = [None, None];
     for (relaxed, pending) in relaxed.iter().zip(&mut why_not) {
         *pending =

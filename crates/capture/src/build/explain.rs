@@ -1,13 +1,14 @@
 //! What a capture would cost.
 
 use algebra::{Plan, Source, Sources};
+use dataflow::{Inputs, statistics};
 use exact::{Code, Error, Result, Type, Value};
 use language::{Definition, Field, OperatorKind};
-use provenance::{Draft, Size, Subject, VariablesDraft};
+use provenance::{Draft, Subject, VariablesDraft};
 use statement::{Call, Rows};
-use whynot::Purpose;
 
 use super::artefacts::subject;
+use super::sample;
 use super::why_not::Relaxed;
 
 /// A capture is refused before it begins if the terms that it is sure to have would pass its budget this many times.
@@ -21,20 +22,24 @@ pub fn size_fields() -> Vec<Field> {
 }
 
 /// Estimates for each class if it were the only one, and for all of them. `WHY NOT` comes on top of that.
-pub(super) fn sizes(call: &Call, definition: &Definition, tables: &Sources) -> Result<Rows> {
+pub(super) async fn sizes(call: &Call, definition: &Definition, inputs: &Inputs) -> Result<Rows> {
+    let tables = &statistics(inputs);
     let query = subject(call, definition, tables);
-    let draft = query.likely_draft()?;
-    let by_class = draft.sizes_by_class()?.into_iter().map(|(line, size)| (line.text(query.declaration), size));
-    let mut sizes = Vec::from_iter(by_class);
-    let mut together = draft.size();
+    let (draft, mut sizes) = (query.likely_draft()?, vec![]);
+    for (line, alone) in draft.by_class()? {
+        sizes.push((line.text(query.declaration), sample::size(call, inputs, alone).await?));
+    }
     let variables = VariablesDraft::new(&draft, &mut |_, table| tables.get(&Source::Named(table.into())).cloned())?;
+    let mut together = sample::size(call, inputs, draft).await?;
     together.bytes = together.bytes.saturating_add(variables.expected_bytes());
     sizes.push(("all together".into(), together));
 
-    let relaxed = |purpose| Relaxed::of(definition, tables, purpose);
-    if let Some(relaxed) = relaxed(Purpose::Scenarios).or_else(|| relaxed(Purpose::Baseline)) {
-        sizes.push(("WHY NOT".into(), relaxed.subject(query).likely_draft()?.size()));
-        sizes.extend(pins(call, definition, &relaxed, query)?);
+    if let Some(relaxed) = Relaxed::both(definition, query)?.into_iter().flatten().next() {
+        sizes.push(("WHY NOT".into(), sample::size(call, inputs, relaxed.subject(query).likely_draft()?).await?));
+        if let Some((line, plan)) = pins(call, definition, &relaxed, tables)? {
+            let draft = Subject { plan: &plan, ..relaxed.subject(query) }.likely_draft()?;
+            sizes.push((line, sample::size(call, inputs, draft).await?));
+        }
     }
     let count = |count: u64| Value::Int(count.min(i64::MAX as u64) as i64);
     let rows =
@@ -43,8 +48,7 @@ pub(super) fn sizes(call: &Call, definition: &Definition, tables: &Sources) -> R
 }
 
 /// Suggests pinning the filters that let far more rows into the capture when they may be relaxed.
-fn pins(call: &Call, definition: &Definition, relaxed: &Relaxed, query: Subject) -> Result<Option<(String, Size)>> {
-    let tables = query.tables;
+fn pins(call: &Call, definition: &Definition, relaxed: &Relaxed, tables: &Sources) -> Result<Option<(String, Plan)>> {
     let relaxations = &relaxed.relaxations;
     let work = |plan: &Plan| {
         let mut rows = 1.0;
@@ -72,7 +76,7 @@ fn pins(call: &Call, definition: &Definition, relaxed: &Relaxed, query: Subject)
     }
     let (line, share) = (format!("WHY NOT EXCEPT ({})", names.join("; ")), 1.0 - work(&bare)? / unpinned_work);
     call.notice(format!("{line} would spare the capture about {:.0}% of its rows", 100.0 * share));
-    Ok(Some((line, Subject { plan: &pinned, ..relaxed.subject(query) }.likely_draft()?.size())))
+    Ok(Some((line, pinned)))
 }
 
 /// Refuses a capture that would surely pass its budget, before any work is done.
@@ -85,8 +89,8 @@ pub(super) fn over_budget(query: Subject, error: Error, in_why_not: bool) -> Err
     if error.code != Code::OVER_BUDGET {
         return error;
     }
-    let sizes = query.likely_draft().and_then(|draft| draft.sizes_by_class()).unwrap_or_default();
-    let (cause, remedy) = match sizes.into_iter().max_by_key(|(_, size)| size.bytes) {
+    let sizes = query.likely_draft().and_then(|draft| draft.by_class()).unwrap_or_default();
+    let (cause, remedy) = match sizes.into_iter().max_by_key(|(_, alone)| alone.size().bytes) {
         _ if in_why_not => ("\"WHY NOT\"".into(), "Pin its widest conditions with EXCEPT"),
         Some((line, _)) => (format!("\"{}\"", line.text(query.declaration)), "Narrow that class with BY, WHERE or IN"),
         None => ("the query's own result".into(), "Narrow the query"),

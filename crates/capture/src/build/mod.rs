@@ -9,6 +9,7 @@ mod artefacts;
 mod clone;
 mod explain;
 mod refresh;
+mod sample;
 mod share;
 mod sink;
 mod why_not;
@@ -46,7 +47,9 @@ pub async fn create(
         let lines = crate::scenarios::lines_needed(call, create.scenarios(), reads).await?;
         return Box::pin(self::create(call, scope, &create.allowing(&lines)?, &written.allowing(&lines)?)).await;
     } else if create.explain {
-        return explain::sizes(call, &bind(call, scope, create, &now(call))?, &statistics(&scope.inputs())).map(Some);
+        return Box::pin(explain::sizes(call, &bind(call, scope, create, &now(call))?, &scope.inputs()))
+            .await
+            .map(Some);
     }
     let annotations = call.admit_new(Kind::Capture, &create.name.text).await?;
     let by = call.owner_of_new(&create.name.text).await?;

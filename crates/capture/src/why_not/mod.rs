@@ -2,35 +2,30 @@
 //!
 //! The capture has kept the polynomials of its relaxable query (see [`whynot`]). A question fills in the scenario,
 //! and leaves the switches open. Each set of operators that the `search` comes to gets a quick trial (`trials`), and
-//! one that passes is run in full, since it explains the row only if its whole query runs.
+//! one that passes is run (`inquiry`): in full, unless no other row can fail, since it explains the row only if its whole query runs.
 //!
 //! Where there are no such polynomials for the scenario, the same search reruns the relaxable query on the pinned tables.
 
+mod inquiry;
 mod search;
+mod trace;
 mod trials;
 mod written;
 
-use std::borrow::Cow;
-use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::AtomicUsize;
 
-use algebra::Plan;
-use dataflow::{Batches, Executor, Input, Inputs, statistics};
 use exact::{Code, Error, Expr, Result, Value};
-use futures::TryStreamExt;
-use itertools::Itertools;
-use language::{Binder, Condition, Declaration, Name, Relaxable, WhatIf};
-use provenance::{Evaluation, Polynomials, Valuation};
+use futures::FutureExt;
+use language::{Binder, Condition, Name, WhatIf};
 use statement::{Call, Rows, Scope};
-use tables::Found;
-use term_executor::Batch;
-use whynot::{Findings, Purpose, Relaxations, Report, Set};
+use whynot::{FurtherClues, Report, Set};
 
+use self::inquiry::{Inquiry, Reads};
 use self::search::Searcher;
 use self::written::Searched;
 use crate::ask::{self, Asked};
 use crate::data_error::unless_about_data;
-use crate::stored::{Artefact, Capture, Kept};
+use crate::stored::Capture;
 
 /// A question, checked.
 pub struct Question {
@@ -49,15 +44,26 @@ impl Question {
     }
 }
 
-/// The explanations of the question's row under the scenario.
-pub async fn answer(call: &Call, scope: &Scope, name: &Name, what_if: &WhatIf, question: Question) -> Result<Rows> {
-    match explanations(call, scope, name, what_if, question).await {
+/// The explanations of the question's row under the scenario, or what `trace()` tells of it.
+pub async fn answer(
+    call: &Call,
+    scope: &Scope,
+    name: &Name,
+    what_if: &WhatIf,
+    question: Question,
+    is_trace: bool,
+) -> Result<Rows> {
+    let answering = match is_trace {
+        true => trace::rows(call, scope, name, what_if, &question.whole).boxed(),
+        false => explanations(call, scope, name, what_if, &question).boxed(),
+    };
+    match answering.await {
         Err(error) => Err(ask::first_fault(call, scope, &[name.text.clone()].into(), what_if, error).await),
         rows => rows,
     }
 }
 
-async fn explanations(call: &Call, scope: &Scope, name: &Name, what_if: &WhatIf, question: Question) -> Result<Rows> {
+async fn explanations(call: &Call, scope: &Scope, name: &Name, what_if: &WhatIf, question: &Question) -> Result<Rows> {
     let (found, capture) = Capture::named(scope, name)?;
     let Some(relaxable) = capture.bound_again(&found.entry, |binder| binder)?.why_not else {
         return Err(Error::new(Code::UNDECLARED, format!("capture \"{}\" keeps nothing for WHY NOT", name.text))
@@ -102,7 +108,7 @@ async fn explanations(call: &Call, scope: &Scope, name: &Name, what_if: &WhatIf,
     if findings.has_row() {
         let sql = report.relaxed_sql(Set::EMPTY)?;
         searched.check(&sql, Set::EMPTY, findings.row_mut()).await?;
-        rows.push(report.explanation(Set::EMPTY, &sql, &findings, None));
+        rows.push(report.explanation(Set::EMPTY, &sql, &findings, FurtherClues::None));
     } else {
         let with_switches = relaxations.declare(&capture.declaration);
         let mut explanations = Searcher::new(&inquiry, &question.whole, &with_switches).await?.run().await?;
@@ -114,14 +120,28 @@ async fn explanations(call: &Call, scope: &Scope, name: &Name, what_if: &WhatIf,
             }
             let sql = report.relaxed_sql(*set)?;
             searched.check(&sql, *set, findings.row_mut()).await?;
-            rows.push(report.explanation(*set, &sql, findings, before));
+            // Terms with clues would have been too many to keep.
+            let mut on_tables = None;
+            if baseline.is_none() && !inquiry.has_clues && *set != relaxations.outermost_limit().into_iter().collect() {
+                let reading = async {
+                    let inquiry = Inquiry::over_tables(call, &asked, relaxable.clone(), &declaration).await?;
+                    Ok((inquiry.findings_among(*set, &question.whole, true).await?, inquiry.relaxations))
+                };
+                on_tables = from_tables(reading.boxed().await)?;
+            }
+            let clues = match (&before, &on_tables) {
+                (Some((relaxations, findings)), _) => FurtherClues::WithoutScenario(relaxations, findings),
+                (_, Some((findings, relaxations))) => FurtherClues::OnTables(relaxations, findings),
+                _ => FurtherClues::None,
+            };
+            rows.push(report.explanation(*set, &sql, findings, clues));
         }
         if let Some(size) = explanations.undecided_from {
             call.notice(report.cut_short(size, &mut rows)?);
         }
     }
     if rows.is_empty() {
-        rows.push(report.no_source(unless_about_data(inquiry.parts_found(&question.parts).await)?.as_deref()));
+        rows.push(no_source(&inquiry, &asked, &report, question).await?);
     }
     if call.check_shows_all_rows(&found.entry).await.is_err() {
         // The row is one that the query leaves out, and the detail counts and quotes source rows.
@@ -131,138 +151,33 @@ async fn explanations(call: &Call, scope: &Scope, name: &Name, what_if: &WhatIf,
     Ok(Rows::of_values(whynot::fields(), &rows))
 }
 
-/// A capture's relaxable query under one scenario.
-struct Inquiry<'a> {
-    call: &'a Call,
-    relaxations: Cow<'a, Relaxations>,
-    reads: Reads<'a>,
-    /// With the switches open.
-    plan: Plan,
-    has_failing_subquery: bool,
-    /// How many terms or rows that reads.
-    terms: u64,
-    /// The work of the search so far, in terms read.
-    spent: AtomicU64,
+/// The row for a question that no set explains.
+async fn no_source(
+    inquiry: &Inquiry<'_>,
+    asked: &Asked<'_>,
+    report: &Report<'_>,
+    question: &Question,
+) -> Result<Vec<Value>> {
+    let within = inquiry.narrowest(&question.parts)?;
+    let found = unless_about_data(inquiry.parts_found(&question.parts, within.map(|(_, part)| part)).await)?;
+    let unmet = question.parts.iter().zip(found.iter().flatten()).filter(|(_, (_, is_met))| !is_met);
+    // Outside the narrow part, the others may well be met.
+    let unmet = Vec::from_iter(unmet.map(|(part, _)| part).filter(|part| within.is_none_or(|within| within == *part)));
+    let mut further = vec![];
+    if !unmet.is_empty() {
+        let unmet = Expr::all(unmet.into_iter().map(|(_, part)| part.clone()));
+        further =
+            from_tables(trace::rows_without_partner(inquiry.call, asked, &unmet).boxed().await)?.unwrap_or_default();
+    }
+    Ok(report.no_source(found.as_deref(), within.map(|(text, _)| text.as_str()), further))
 }
 
-/// What an inquiry's plan is over.
-enum Reads<'a> {
-    Terms(&'a Found, &'a Artefact<Polynomials>),
-    /// The versions that the capture pinned, for a rerun.
-    Tables(Inputs),
-}
-
-impl<'a> Inquiry<'a> {
-    /// The inquiry under a declared scenario, and one at the baseline if that has further clues. Absent if the capture
-    /// has no terms for it.
-    fn over_terms(
-        call: &'a Call,
-        found: &'a Found,
-        capture: &'a Capture,
-        valuation: &Valuation,
-    ) -> Result<Option<(Inquiry<'a>, Option<Inquiry<'a>>)>> {
-        let under = |kept: &'a Option<Kept>, valuation: &Valuation| -> Result<Option<Inquiry<'a>>> {
-            let Some(kept) = kept.as_ref().filter(|kept| written::tells_limits_apart(&kept.relaxations)) else {
-                return Ok(None);
-            };
-            let Evaluation { plan, terms, .. } = kept.polynomials.content.plain(valuation)?;
-            let (relaxations, reads) = (Cow::Borrowed(&kept.relaxations), Reads::Terms(found, &kept.polynomials));
-            let has_failing_subquery = capture.query().has_failing_subquery();
-            Ok(Some(Inquiry { call, relaxations, reads, plan, has_failing_subquery, terms, spent: AtomicU64::new(0) }))
-        };
-        let Some(why_not) = capture.why_not.as_ref().filter(|_| !capture.doubts.concern_why_not()) else {
-            return Ok(None);
-        };
-        let unchanged = Valuation::baseline(&capture.declaration);
-        Ok(match under(&why_not.baseline, &unchanged)? {
-            Some(baseline) if *valuation == unchanged => Some((baseline, None)),
-            baseline => under(&why_not.scenarios, valuation)?.map(|inquiry| (inquiry, baseline)),
-        })
-    }
-
-    /// The inquiry by reruns. The declaration has the scenario's values for defaults.
-    async fn over_tables(
-        call: &'a Call,
-        asked: &Asked<'_>,
-        relaxable: Relaxable,
-        declaration: &Declaration,
-    ) -> Result<Inquiry<'a>> {
-        let inputs = asked.database.inputs(&relaxable.plan).await?;
-        let (relaxations, plan) = Relaxations::new(relaxable, declaration, &statistics(&inputs), Purpose::Baseline);
-        let (plan, terms) = (asked.database.edited(plan), inputs.values().map(Input::rows).sum());
-        let (relaxations, reads) = (Cow::Owned(relaxations), Reads::Tables(inputs));
-        let has_failing_subquery = asked.capture.query().has_failing_subquery();
-        Ok(Inquiry { call, relaxations, reads, plan, has_failing_subquery, terms, spent: AtomicU64::new(0) })
-    }
-
-    fn spend(&self, terms: u64) {
-        self.spent.fetch_add(terms, Ordering::Relaxed);
-    }
-
-    fn spent(&self) -> u64 {
-        self.spent.load(Ordering::Relaxed)
-    }
-
-    /// Runs a plan over the stored terms and those `at_hand`.
-    async fn run(&self, plan: Plan, at_hand: &Inputs) -> Result<Batches> {
-        let mut inputs = match &self.reads {
-            Reads::Terms(found, stored) => {
-                stored.inputs(found, plan.sources().into_iter().filter(|s| !at_hand.contains_key(s)))
-            }
-            Reads::Tables(tables) => {
-                let plan = algebra::optimize(plan, &statistics(tables))?;
-                return Ok(self.call.dataflow.run_or_gather(plan, tables.clone(), Executor::Tables).await?.batches);
-            }
-        };
-        inputs.extend(at_hand.clone());
-        let executor = if self.call.settings.fast_paths() { Executor::Terms } else { Executor::Tables };
-        Ok(self.call.dataflow.run_or_gather(plan, inputs, executor).await?.batches)
-    }
-
-    /// What `observe` makes of all rows of the query with `set` relaxed, each with its answers to the questions last.
-    async fn observed<T: Default>(
-        &self,
-        set: Set,
-        questions: &[Expr],
-        observe: impl Fn(&mut T, &Batch) + Sync,
-    ) -> Result<T> {
-        let observing = async |plan: Plan| {
-            let mut batches = self.run(self.relaxations.judged(plan, questions), &Inputs::new()).await?;
-            let mut seen = T::default();
-            while let Some(batch) = batches.try_next().await? {
-                observe(&mut seen, &batch);
-            }
-            Result::<T>::Ok(seen)
-        };
-        // A condition that has lost its switch can now keep rows from what might fail on them, as it does in the query.
-        let relaxed = ask::push_down(self.relaxations.relax(&self.plan, set)?);
-        match observing(relaxed.clone()).await {
-            // It may be the error of a subquery that no row asks for.
-            Err(error) if error.code.may_depend_on_rows() && self.has_failing_subquery => {
-                observing(provenance::gated(relaxed)?).await
-            }
-            outcome => outcome,
-        }
-    }
-
-    async fn findings(&self, set: Set, question: &Expr) -> Result<Findings> {
-        let observe = |findings: &mut Findings, batch: &Batch| {
-            (0..batch.rows)
-                .for_each(|row| findings.observe(&self.relaxations, |column| batch.columns[column].value(row)));
-        };
-        self.observed(set, std::slice::from_ref(question), observe).await
-    }
-
-    /// For each part of a question, whether any row meets it when everything is relaxed.
-    async fn parts_found(&self, parts: &[(String, Expr)]) -> Result<Vec<(String, bool)>> {
-        let questions: Vec<_> = parts.iter().map(|(_, part)| part.clone()).collect();
-        let observe = |found: &mut BTreeSet<usize>, batch: &Batch| {
-            let answers = batch.columns[batch.columns.len() - parts.len()..].iter();
-            found.extend(
-                answers.positions(|answers| (0..batch.rows).any(|row| answers.value(row) == Value::Bool(true))),
-            );
-        };
-        let found = self.observed(self.relaxations.all(), &questions, observe).await?;
-        Ok(parts.iter().enumerate().map(|(place, (text, _))| (text.clone(), found.contains(&place))).collect())
+/// None if the pinned tables cannot add to a `detail`: they are gone, out of reach or not the user's to read, or fail.
+fn from_tables<T>(outcome: Result<T>) -> Result<Option<T>> {
+    const SPARED: [Code; 4] = [Code::UNDECLARED, Code::UNREACHABLE, Code::NOT_PERMITTED, Code::UNSUPPORTED];
+    if outcome.as_ref().is_err_and(|error| SPARED.contains(&error.code)) {
+        Ok(None)
+    } else {
+        unless_about_data(outcome)
     }
 }

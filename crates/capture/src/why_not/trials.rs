@@ -43,10 +43,9 @@ impl Trials {
     ) -> Result<Trials> {
         let relaxations = &inquiry.relaxations;
         // A question such as `g * 2 = 2` can fail, and would stay above the groups, where it rules out no operator.
-        let early =
-            question.can_fail().then(|| (relaxations.matching(plan.clone(), question, ask::filtered_early), false));
+        let early = (relaxations.matching(plan.clone(), question, ask::filtered_early), false);
         let plan = relaxations.matching(plan, question, |rows, condition| rows.filter(vec![condition]));
-        for (plan, preserves_errors) in early.into_iter().chain([(plan.clone(), false), (plan.clone(), true)]) {
+        for (plan, preserves_errors) in [early, (plan.clone(), false), (plan.clone(), true)] {
             let Reads::Terms(found, polynomials) = inquiry.reads else { break };
             match Trials::focused(inquiry, (found, polynomials), plan, declaration, preserves_errors).await {
                 Err(error) if error.code.may_depend_on_rows() || error.code == Code::OUT_OF_MEMORY => {}

@@ -98,7 +98,7 @@ impl Searched<'_> {
         let database = &self.asked.database;
         let has_row = async {
             let inputs = database.inputs(&plan).await?;
-            let plan = Relaxations::asked_for(plan, self.question);
+            let plan = Relaxations::asked_for(plan, self.question, |rows, condition| rows.filter(vec![condition]));
             let plan = algebra::optimize(database.edited(plan), &statistics(&inputs))?;
             let mut batches = self.call.dataflow.run_or_gather(plan, inputs, Executor::Tables).await?.batches;
             let mut least = None;

@@ -8,10 +8,11 @@ use sqlparser::ast::{self, BinaryOperator, JoinConstraint, JoinOperator, TableFa
 use super::Binder;
 use super::character::{TextType, unpadded};
 use super::declared::Declarations;
+use super::marks::MarkedJoin;
 use super::naming::{operands_of, source_position};
 use super::order::Consumer;
 use super::query::rename;
-use super::relax::{Conjunct, InnerJoin, KeyEqualities, movable};
+use super::relax::{Conjunct, InnerJoin, KeyEqualities, key_equalities, movable};
 use super::scope::{Clause, Columns, JOIN_CONDITIONS, Scope, find};
 use super::series::GENERATE_SERIES;
 use super::typing::common_type;
@@ -59,13 +60,18 @@ impl Binder<'_> {
         let mut plan = items.next().unwrap_or_else(Plan::unit);
         for item in select.from.iter().skip(1) {
             let right = items.next().expect("each item has a plan");
+            let position = source_position(&item.relation);
+            if self.marking.is_some() {
+                let keys = key_equalities(&mut conjuncts, &plan, &right, items.as_slice(), &self.subqueries);
+                let (conditions, scope) = (KeyEqualities::Written(keys), &Scope::default());
+                let on = self.marked_conditions(MarkedJoin { sides: [&plan, &right], position, conditions, scope });
+                plan = self.whole_join(plan, Preserved::Neither, right, on)?;
+                continue;
+            }
             let keys = self.switches.take_keys(&mut conjuncts, &plan, &right, items.as_slice(), &self.subqueries);
-            (plan, _) = self.switches.inner_join(
-                &mut self.builder,
-                InnerJoin { left: plan, right, position: source_position(&item.relation), keys },
-            )?;
+            (plan, _) = self.switches.inner_join(&mut self.builder, InnerJoin { left: plan, right, position, keys })?;
         }
-        conditions.extend(self.switches.droppable(conjuncts, OperatorKind::Where));
+        conditions.extend(self.filters(conjuncts, OperatorKind::Where));
         let plan = self.subqueries.filter(&mut self.builder, plan, conditions)?;
         self.subqueries.recompute_for_kept_rows(&mut self.builder, plan)
     }
@@ -139,7 +145,7 @@ impl Binder<'_> {
             }
             TableFactor::Derived { lateral, subquery, alias, sample: None } => {
                 let bind = |binder: &mut Self| binder.rows(subquery, Consumer::Query);
-                let rows = if *lateral { bind(self)? } else { self.without_lateral(bind)? };
+                let rows = if *lateral { self.without_marks(bind)? } else { self.without_lateral(bind)? };
                 let columns = rows.columns();
                 self.subquery_outputs.extend(rows.outputs.iter().map(|output| output.column));
                 (rows.plan, None, columns, alias)
@@ -229,17 +235,20 @@ impl Binder<'_> {
                 (KeyEqualities::Using(names.into_iter().map(|name| name.text).collect(), on), Vec::new())
             }
         };
-        if kept != Preserved::Neither {
+        let position = source_position(&join.relation);
+        if self.marking.is_some() {
+            let conditions = if others.is_empty() { keys } else { KeyEqualities::Written(others) };
+            let sides = if kept == Preserved::Right { [&right, &left] } else { [&left, &right] };
+            let on = self.marked_conditions(MarkedJoin { sides, position, conditions, scope: &scope });
+            return Ok((self.whole_join(left, kept, right, on)?, scope));
+        } else if kept != Preserved::Neither {
             let on = match keys {
                 KeyEqualities::Written(keys) => keys.into_iter().chain(others).map(|conjunct| conjunct.bound).collect(),
                 KeyEqualities::Using(_, on) => on,
             };
-            return Ok((self.outer_join(left, kept, right, on)?, scope));
+            return Ok((self.whole_join(left, kept, right, on)?, scope));
         }
-        let (plan, switch) = self.switches.inner_join(
-            &mut self.builder,
-            InnerJoin { left, right, position: source_position(&join.relation), keys },
-        )?;
+        let (plan, switch) = self.switches.inner_join(&mut self.builder, InnerJoin { left, right, position, keys })?;
         // A relaxed join is a left one, which shows its left side.
         for ((place, of_left), switch) in from_right.into_iter().cartesian_product(&switch) {
             let value = &mut scope.columns[place].1;
@@ -254,8 +263,9 @@ impl Binder<'_> {
         Ok((self.subqueries.filter(&mut self.builder, plan, conditions)?, scope))
     }
 
-    fn outer_join(&mut self, mut left: Plan, kept: Preserved, mut right: Plan, mut on: Vec<Expr>) -> Result<Plan> {
-        if kept != Preserved::Left && depends(&right, &left.columns()) {
+    /// A join that tests all its conditions itself.
+    fn whole_join(&mut self, mut left: Plan, kept: Preserved, mut right: Plan, mut on: Vec<Expr>) -> Result<Plan> {
+        if matches!(kept, Preserved::Right | Preserved::Both) && depends(&right, &left.columns()) {
             let message = "the combining JOIN type must be INNER or LEFT for a LATERAL reference";
             return Err(Error::new(Code::new(b"42P10"), message));
         } else if kept == Preserved::Right {
@@ -270,6 +280,7 @@ impl Binder<'_> {
                 Err(Error::unsupported("a subquery that reads both sides of a FULL JOIN"))
             }
             Preserved::Both => Ok(left.join(JoinKind::Full, right, on)),
+            Preserved::Neither => Decorrelator::new(&mut self.builder).dependent_join(left, JoinKind::Inner, right, on),
             _ => Decorrelator::new(&mut self.builder).dependent_join(left, JoinKind::Left, right, on),
         }
     }

@@ -32,6 +32,7 @@ mod from;
 mod group;
 mod items;
 mod joined_change;
+mod marks;
 mod membership;
 mod misreading;
 pub(crate) mod naming;
@@ -68,6 +69,7 @@ pub use self::dates::Dates;
 use self::declared::Declarations;
 pub use self::declared::Declared;
 use self::folded_case::FoldedCases;
+pub use self::marks::{Mark, Traceable};
 pub use self::membership::{array_member, array_members};
 pub use self::misreading::refuses_a_misreading;
 pub use self::naming::{column_name_of_type, fallback_column_name, own_column_name};
@@ -125,6 +127,8 @@ pub struct Binder<'a> {
     typing: Typing<'a>,
     ctes: Ctes,
     switches: Switches,
+    /// While a query is being bound for `trace()`.
+    marking: Option<marks::Marking>,
     subqueries: Subqueries,
     builder: PlanBuilder,
     declarations: Declarations,
@@ -164,6 +168,7 @@ impl<'a> Binder<'a> {
             typing: Typing::new(arguments),
             ctes: Ctes::default(),
             switches: Switches::default(),
+            marking: None,
             subqueries: Subqueries::default(),
             builder: PlanBuilder::default(),
             declarations: Declarations::default(),
@@ -257,6 +262,7 @@ impl<'a> Binder<'a> {
         self.subqueries = Subqueries::default();
         self.subqueries.first_switch = first_switch;
         self.switches.start_again();
+        self.marking.iter_mut().for_each(marks::Marking::start_again);
         self.failing_constant = None;
     }
 

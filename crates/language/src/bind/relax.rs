@@ -42,7 +42,7 @@ struct Relaxing {
 }
 
 /// What an operator is named by.
-enum OperatorLabel {
+pub(super) enum OperatorLabel {
     Conjuncts(Vec<ast::Expr>),
     Words(String),
 }
@@ -263,18 +263,7 @@ impl Switches {
         if self.0.is_none() {
             return KeyEqualities::Written(Vec::new());
         }
-        let sides = [left.columns(), right.columns(), later.iter().flat_map(Plan::columns).collect()];
-        let reads =
-            |expr: &Expr| sides.each_ref().map(|side| expr.columns().iter().any(|column| side.contains(column)));
-        let is_key = |conjunct: &mut Conjunct| match (&conjunct.bound, unparenthesized(conjunct.written)) {
-            (Expr::Call { function: Function::Equal, args, .. }, ast::Expr::BinaryOp { .. }) => {
-                let read = BTreeSet::from([reads(&args[0]), reads(&args[1])]);
-                read == BTreeSet::from([[true, false, false], [false, true, false]])
-                    && !subqueries.has_subquery(&conjunct.bound)
-            }
-            _ => false,
-        };
-        KeyEqualities::Written(conjuncts.extract_if(.., is_key).collect())
+        KeyEqualities::Written(key_equalities(conjuncts, left, right, later, subqueries))
     }
 
     /// The join, which keeps unmatched rows when it is relaxed, and its switch.
@@ -324,15 +313,36 @@ pub(super) fn movable(condition: Expr, switch: &Expr) -> (Expr, Expr) {
     (boolean_call(Function::Or, vec![switch.clone(), condition.clone()]), Expr::any([not(switch.clone()), condition]))
 }
 
+/// Takes the key equalities of a join of `right` to `left` out of `conjuncts`. They read none of the `later` items.
+pub(super) fn key_equalities<'q>(
+    conjuncts: &mut Vec<Conjunct<'q>>,
+    left: &Plan,
+    right: &Plan,
+    later: &[Plan],
+    subqueries: &Subqueries,
+) -> Vec<Conjunct<'q>> {
+    let sides = [left.columns(), right.columns(), later.iter().flat_map(Plan::columns).collect()];
+    let reads = |expr: &Expr| sides.each_ref().map(|side| expr.columns().iter().any(|column| side.contains(column)));
+    let is_key = |conjunct: &mut Conjunct| match (&conjunct.bound, unparenthesized(conjunct.written)) {
+        (Expr::Call { function: Function::Equal, args, .. }, ast::Expr::BinaryOp { .. }) => {
+            let read = BTreeSet::from([reads(&args[0]), reads(&args[1])]);
+            read == BTreeSet::from([[true, false, false], [false, true, false]])
+                && !subqueries.has_subquery(&conjunct.bound)
+        }
+        _ => false,
+    };
+    conjuncts.extract_if(.., is_key).collect()
+}
+
 /// The side of a key equality that is over the earlier tables.
-fn looked_up<'q>(key: &Conjunct<'q>, joined: &Plan) -> Option<&'q ast::Expr> {
+pub(super) fn looked_up<'q>(key: &Conjunct<'q>, joined: &Plan) -> Option<&'q ast::Expr> {
     let ast::Expr::BinaryOp { left, right, .. } = unparenthesized(key.written) else { return None };
     let own = joined.columns();
     Some(if key.bound.args()[0].columns().iter().any(|column| own.contains(column)) { right } else { left })
 }
 
 /// What a conjunct compares with constants, if that is what it does.
-fn subject<'q>(written: &'q ast::Expr, bound: &Expr) -> Option<&'q ast::Expr> {
+pub(super) fn subject<'q>(written: &'q ast::Expr, bound: &Expr) -> Option<&'q ast::Expr> {
     let side = match unparenthesized(written) {
         ast::Expr::BinaryOp { op: BinaryOperator::Or, .. } => return None,
         ast::Expr::BinaryOp { right, .. } if bound.args().first()?.columns().is_empty() => right,
@@ -347,7 +357,7 @@ fn subject<'q>(written: &'q ast::Expr, bound: &Expr) -> Option<&'q ast::Expr> {
 }
 
 /// Gives each operator its text as written, and a number if an earlier one has the same.
-fn named(text: &str, found: Vec<(Operator, OperatorLabel)>) -> Result<Vec<Operator>> {
+pub(super) fn named(text: &str, found: Vec<(Operator, OperatorLabel)>) -> Result<Vec<Operator>> {
     let mut operators = Vec::new();
     for (operator, label) in found {
         let name = match label {

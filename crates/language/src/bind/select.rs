@@ -218,7 +218,7 @@ impl Binder<'_> {
             let read = self.subqueries.columns_read(&conjunct.bound);
             self.scopes.current().check_computed_before_windows(&read, "HAVING").map_err(blame(conjunct.written))?;
         }
-        Ok(self.switches.droppable(conjuncts, OperatorKind::Having))
+        Ok(self.filters(conjuncts, OperatorKind::Having))
     }
 
     /// Adds to the plan its windows, then its series, and then a column for each of the targets' values.

@@ -265,7 +265,7 @@ impl<'a> Reader<'a> {
     fn why_not(&mut self, what_if: Option<WhatIf>) -> Result<Command> {
         let capture = self.relation()?;
         self.expect_word("where")?;
-        Ok(Command::WhyNot { what_if, capture, condition: Condition(Arc::new(self.expr()?)) })
+        Ok(Command::WhyNot { what_if, capture, condition: Condition(Arc::new(self.expr()?)), is_trace: false })
     }
 
     fn show_polynomial(&mut self) -> Result<Command> {

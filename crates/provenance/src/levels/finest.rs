@@ -184,8 +184,13 @@ impl<'a> Draft<'a> {
         certain.map(|id| self.registry.expected_bytes(id)).fold(0, u64::saturating_add)
     }
 
-    /// Estimates for each class, if it were the only one.
-    pub fn sizes_by_class(&self) -> Result<Vec<(Line, Size)>> {
+    /// Takes a better estimate of what one of its queries gives.
+    pub fn expect_terms(&mut self, id: u32, terms: u64) {
+        self.registry.sources.entry(Source::Terms(id)).and_modify(|statistics| statistics.rows = terms);
+    }
+
+    /// A draft for each class, if it were the only one. They are good for estimates.
+    pub fn by_class(&self) -> Result<Vec<(Line, Draft<'a>)>> {
         let Subject { declaration, tables, always, .. } = self.subject;
         let alone = |line: &Line| {
             let live = Footprint::of_classes(always | &Classes::from([*line]), declaration);
@@ -196,7 +201,7 @@ impl<'a> Draft<'a> {
                 Cut::new(declaration, &live.classes, self.subject.context.thresholds),
                 &mut registry,
             )?;
-            Ok((*line, Size::of(&level, &registry)))
+            Ok((*line, Draft { uncut: self.uncut.clone(), finest: level, registry, ..*self }))
         };
         self.uncut.live.classes.difference(always).filter(|line| !line.is_combination(declaration)).map(alone).collect()
     }

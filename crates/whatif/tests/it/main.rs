@@ -44,6 +44,7 @@ mod rights;
 mod shuffle;
 mod time_zones;
 mod tpch;
+mod trace;
 mod voters;
 mod waiting;
 mod why_not;

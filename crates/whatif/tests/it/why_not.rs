@@ -111,3 +111,34 @@ fn sources_numbers_twins_only_if_there_are_any() {
         assert_eq!(plan.iter().flatten().flatten().any(|line| line.contains("row_number")), has_twins);
     }
 }
+
+#[test]
+fn a_capture_with_a_row_for_each_customer_finds_its_clues_in_the_tables() {
+    let service = Service::start(WHATIF, 3).unwrap();
+    let mut connection = service.connect(1).unwrap();
+    let statements = "
+        CREATE TABLE t (customer integer, day integer, seconds integer) DISTRIBUTED BY (customer);
+        INSERT INTO t SELECT n / 3, n % 3, n % 50 FROM generate_series(0, 599999) n";
+    connection.execute(statements).unwrap();
+    let query = "SELECT customer, day, sum(seconds) - 1 AS over FROM t WHERE seconds > 5 GROUP BY 1, 2";
+    connection.execute(&format!("CREATE CAPTURE c AS {query} ALLOW (UPDATE t SET seconds BY (); WHY NOT)")).unwrap();
+    assert!(!connection.notices.iter().any(|notice| notice.ends_with("terms for WHY NOT")), "{:?}", connection.notices);
+    let mut detail = |sql: &str| connection.execute(sql).unwrap().rows[0][4].clone().unwrap();
+    let held_back = detail("WHY NOT c WHERE customer = 1");
+    assert!(held_back.starts_with("seconds > 5 held back 3 rows, such as t with customer 1."), "{held_back}");
+    let narrowed = detail("WHY NOT c WHERE day = 7 AND customer = 1");
+    assert_eq!(narrowed, "Even with everything relaxed, no row with customer = 1 has day = 7.");
+    assert!(detail("DROP TABLE t; COMMIT; WHY NOT c WHERE customer = 1").starts_with("seconds > 5 held back 3 rows."));
+}
+
+#[test]
+fn explain_counts_the_terms_of_keys_that_depend_on_each_other() {
+    let service = Service::start(WHATIF, 3).unwrap();
+    let mut connection = service.connect(1).unwrap();
+    let statements = "
+        CREATE TABLE t (id integer, a integer, b integer, price integer) DISTRIBUTED BY (id);
+        INSERT INTO t SELECT n, n % 300, n % 300 + 1, n % 3 FROM generate_series(1, 250000) n";
+    connection.execute(statements).unwrap();
+    let create = "EXPLAIN CREATE CAPTURE c AS SELECT a, sum(price) FROM t GROUP BY 1 ALLOW (UPDATE t SET price BY (b))";
+    assert_eq!(connection.execute(create).unwrap().rows[1][1].as_deref(), Some("300"));
+}

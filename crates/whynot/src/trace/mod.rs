@@ -1,0 +1,267 @@
+//! `trace()`: what each filter and join does to the rows that would feed some rows of the result.
+//!
+//! The question is carried down the query, from operator to operator, until it is one about the rows of each table
+//! (`wanted`). On the way back up, each marked operator gets a plan that counts its rows (`count`).
+//!
+//! ```text
+//! calls c JOIN prices r USING (kind) JOIN customers cu USING (customer_id)       cu.region = 'North'
+//!
+//! USING (kind)          counts the calls whose customer is in the North, although they have not met that customer yet
+//! ```
+//!
+//! A value that the question names for a key of an inner join holds for both sides. So a question about one customer
+//! comes down to a few rows of each table, which are read once, and also finds the calls of a customer who has no row.
+
+mod count;
+mod wanted;
+
+use std::collections::HashMap;
+
+use algebra::{Fresh, JoinKind, Plan, Source};
+use exact::{Aggregate, Expr, Fold, Function, Result, Type, Value};
+use language::{Mark, OperatorKind, Traceable};
+use provenance::across;
+
+pub use self::count::{Count, Tally, fields};
+use self::count::{Fates, number};
+use self::wanted::{Wanted, is_over, renaming};
+
+/// The plans for one question.
+pub struct Trace<'a> {
+    query: &'a Traceable,
+    /// Of the declared parameters.
+    values: &'a [Value],
+    goal: Goal,
+    fresh: Fresh,
+    /// In the order in which rows meet the operators.
+    pub counts: Vec<Count<'a>>,
+    /// The filtered scans that the counts read, each as `Source::Terms` of its place.
+    pub scans: Vec<Plan>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Goal {
+    /// A conjunct that can fail may have to wait for its guard.
+    Operators { tests_fallible_last: bool },
+    /// Every operator is relaxed, and the right rows of each join are counted.
+    Partners,
+}
+
+impl<'a> Trace<'a> {
+    /// The question numbers the query's columns by their position.
+    pub fn of_operators(
+        query: &'a Traceable,
+        values: &'a [Value],
+        question: &Expr,
+        tests_fallible_last: bool,
+    ) -> Result<Self> {
+        Trace::new(query, values, question, Goal::Operators { tests_fallible_last })
+    }
+
+    /// For each join whose right side the question narrows: how many rows are left there, and how many have no partner.
+    pub fn of_partners(query: &'a Traceable, values: &'a [Value], question: &Expr) -> Result<Self> {
+        Trace::new(query, values, question, Goal::Partners)
+    }
+
+    fn new(query: &'a Traceable, values: &'a [Value], question: &Expr, goal: Goal) -> Result<Self> {
+        let mut trace =
+            Trace { query, values, goal, fresh: Fresh::after([&query.plan]), counts: vec![], scans: vec![] };
+        trace.rows(&query.plan, Wanted::meeting(conjuncts(crate::over(question, &query.plan.columns()))))?;
+        Ok(trace)
+    }
+
+    /// The expression as the query has it under the scenario.
+    fn plain(&self, expr: &Expr) -> Expr {
+        let mut expr = self.query.mark_in(expr).map_or(expr, |(_, _, conjunct)| conjunct).clone();
+        expr.replace(&mut |part| match part {
+            Expr::Parameter(place, ty) => {
+                Some(Expr::Literal(self.values.get(*place).cloned().unwrap_or(Value::Bool(false)), *ty))
+            }
+            _ => None,
+        });
+        expr
+    }
+
+    fn unmarked(&self, plan: &Plan) -> Plan {
+        let mut plan = plan.clone();
+        plan.walk_mut(&mut |node| node.exprs_mut().into_iter().for_each(|expr| *expr = self.plain(expr)));
+        plan
+    }
+
+    /// The mark and its keys, if the condition is that of a join, or else of a filter.
+    fn mark(&self, condition: &Expr, of_join: bool) -> Option<(&'a Mark, Vec<Expr>)> {
+        let (number, keys, _) = self.query.mark_in(condition)?;
+        let mark = &self.query.marks[number];
+        let keys = keys.into_iter().map(|key| self.plain(key)).collect();
+        ((mark.operator.kind == OperatorKind::Join) == of_join).then_some((mark, keys))
+    }
+
+    /// The plan's rows that are wanted. Its operators are counted.
+    fn rows(&mut self, plan: &Plan, mut wanted: Wanted) -> Result<Plan> {
+        Ok(match plan {
+            Plan::Scan { .. } => {
+                let columns = plan.columns();
+                let own = Vec::from_iter(wanted.conditions.extract_if(.., |condition| is_over(condition, &columns)));
+                let mut rows = plan.clone();
+                if !own.is_empty() {
+                    let source = Source::Terms(self.scans.len() as u32);
+                    self.scans.push(rows.filter(own));
+                    rows = Plan::Scan { source, columns: columns.into_iter().enumerate().collect() };
+                }
+                wanted.among(rows, None, &mut self.fresh)
+            }
+            Plan::Values { .. } | Plan::Vary { .. } => wanted.among(self.unmarked(plan), None, &mut self.fresh),
+            Plan::Sort { input, .. } => self.rows(input, wanted)?,
+            Plan::Keep { input, columns } => self.rows(input, wanted)?.keep(columns.clone()),
+            Plan::Extend { input, column, value } => {
+                let value = self.plain(value);
+                self.rows(input, wanted.with(&HashMap::from([(*column, value.clone())])))?.extend(*column, value)
+            }
+            Plan::Filter { input, conditions } => self.filtered(input, conditions, wanted)?,
+            Plan::Join { kind, left, right, on } => self.joined(*kind, [left, right], on, wanted)?,
+            Plan::Union { inputs, columns } => {
+                let of_input =
+                    |input: &Plan| self.rows(input, wanted.clone().with(&renaming(columns, &input.columns())));
+                Plan::Union { inputs: inputs.iter().map(of_input).collect::<Result<_>>()?, columns: columns.clone() }
+            }
+            Plan::Aggregate { input, .. }
+            | Plan::Window { input, .. }
+            | Plan::Series { input, .. }
+            | Plan::Limit { input, .. } => self.computed(plan, input, wanted)?,
+        })
+    }
+
+    /// For an operator that makes its rows from several, or several from one.
+    fn computed(&mut self, plan: &Plan, input: &Plan, mut wanted: Wanted) -> Result<Plan> {
+        let keys = if let Plan::Aggregate { keys, .. } = plan { keys.clone() } else { input.columns() };
+        let mut operator = self.unmarked(plan);
+        if self.goal == Goal::Partners {
+            wanted.conditions.retain(|condition| is_over(condition, &keys));
+        }
+        let below = wanted.clone().before_computing(operator.clone(), &keys, &mut self.fresh);
+        let rows = self.rows(input, below)?;
+        // A group is wanted whole or not at all, but a window and a limit depend on rows that are not wanted.
+        let is_narrowed = matches!(plan, Plan::Aggregate { .. } | Plan::Series { .. }) && !keys.is_empty();
+        if is_narrowed || self.goal == Goal::Partners {
+            *operator.inputs_mut().remove(0) = rows;
+        }
+        Ok(match operator {
+            Plan::Limit { input, .. } if self.goal == Goal::Partners => *input,
+            _ => wanted.among(operator, is_narrowed.then_some(&keys), &mut self.fresh),
+        })
+    }
+
+    fn filtered(&mut self, input: &Plan, conditions: &[Expr], wanted: Wanted) -> Result<Plan> {
+        let (mut rows, mut conditions) = (self.rows(input, wanted)?, Vec::from_iter(conditions));
+        if self.goal == (Goal::Operators { tests_fallible_last: true }) {
+            conditions.sort_by_key(|condition| condition.can_fail());
+        }
+        for condition in conditions {
+            let conjunct = self.plain(condition);
+            match self.mark(condition, false) {
+                Some(_) if self.goal == Goal::Partners => continue,
+                Some((mark, keys)) => {
+                    let becoming = Expr::call(Function::Case, vec![conjunct.clone(), number(1), number(0)])?;
+                    let fates = Fates { rows: rows.clone(), keys, coming: number(1), becoming };
+                    self.counts.push(fates.counted(mark, &mut self.fresh)?);
+                }
+                None => {}
+            }
+            rows = rows.filter(conjuncts(conjunct));
+        }
+        Ok(rows)
+    }
+
+    fn joined(
+        &mut self,
+        mut kind: JoinKind,
+        [left, right]: [&Plan; 2],
+        on: &[Expr],
+        mut wanted: Wanted,
+    ) -> Result<Plan> {
+        let marked = on.iter().find_map(|condition| self.mark(condition, true));
+        let on = Vec::from_iter(on.iter().map(|it| self.plain(it)).filter(|condition| *condition != true.into()));
+        if kind == JoinKind::Inner {
+            carry_keys(&mut wanted, right, &on);
+        }
+        let implied = if kind == JoinKind::Full { vec![] } else { across(&wanted.conditions, left, &on) };
+        let partner = self.unmarked(right).filter(implied.clone());
+        let ours = self.rows(left, wanted.clone().before_joining(kind, partner.clone(), &on))?;
+
+        let own = wanted.conditions.iter().filter(|condition| is_over(condition, &right.columns()));
+        let narrowing = Vec::from_iter(own.cloned().chain(implied));
+        let has_marks = right.contains(&|node| node.exprs().iter().any(|expr| self.query.mark_in(expr).is_some()));
+        let theirs = match &marked {
+            None | Some((Mark { is_lateral: true, .. }, _)) if kind != JoinKind::Full => partner,
+            _ if kind == JoinKind::Full || (has_marks && self.goal != Goal::Partners) => {
+                let mut wanted = wanted.clone();
+                if kind != JoinKind::Full {
+                    carry_keys(&mut wanted, left, &on);
+                }
+                self.rows(right, wanted.before_joining(kind, self.unmarked(left), &on))?
+            }
+            _ => self.rows(right, Wanted::meeting(narrowing.clone()))?,
+        };
+        match marked {
+            Some((mark, keys)) if self.goal != Goal::Partners => {
+                let fates = self.fates(kind, [ours.clone(), theirs.clone()], &on, keys, &wanted)?;
+                self.counts.push(fates.counted(mark, &mut self.fresh)?);
+            }
+            Some((mark, _)) if kind != JoinKind::Full => {
+                let has_partner = self.fresh.column(Type::Bool);
+                let rows = theirs.clone().join(JoinKind::Mark(has_partner), ours.clone(), on.clone());
+                let becoming = Expr::call(Function::Case, vec![has_partner.into(), number(1), number(0)])?;
+                let count = Fates { rows, keys: vec![], coming: number(1), becoming }.counted(mark, &mut self.fresh)?;
+                self.counts.extend((!narrowing.is_empty()).then_some(count));
+                kind = JoinKind::Left;
+            }
+            _ => {}
+        }
+        let settled = (kind != JoinKind::Full).then(|| ours.columns());
+        Ok(wanted.among(ours.join(kind, theirs, on), settled.as_deref(), &mut self.fresh))
+    }
+
+    /// How many rows a join makes of each of ours. Those that it cannot tell apart are joined once.
+    fn fates(
+        &mut self,
+        kind: JoinKind,
+        [ours, theirs]: [Plan; 2],
+        on: &[Expr],
+        keys: Vec<Expr>,
+        wanted: &Wanted,
+    ) -> Result<Fates> {
+        let (mut read, columns) = (wanted.reads(), ours.columns());
+        read.extend(on.iter().chain(&keys).flat_map(Expr::columns));
+        let telling = read.into_iter().filter(|column| columns.contains(column)).collect();
+        let [coming, becoming, is_partner] = [Type::Int8, Type::Int8, Type::Bool].map(|ty| self.fresh.column(ty));
+        let has_rows = Expr::call(Function::Greater, vec![coming.into(), number(0)])?;
+        let alike = ours.aggregate(telling, vec![(coming, Aggregate::count_rows())]).filter(vec![has_rows]);
+        let (outer, made) = match kind {
+            JoinKind::Inner => (JoinKind::Left, Aggregate::new(Fold::Count, is_partner.into(), false)?),
+            _ => (kind, Aggregate::count_rows()),
+        };
+        let columns = alike.columns();
+        let pairs = alike.join(outer, theirs.extend(is_partner, true.into()), on.to_vec());
+        let pairs = wanted.among(pairs, (kind != JoinKind::Full).then_some(&columns), &mut self.fresh);
+        let rows = pairs.aggregate(columns, vec![(becoming, made)]);
+        Ok(Fates { rows, keys, coming: coming.into(), becoming: becoming.into() })
+    }
+}
+
+/// Moves each condition that only lists values of a key on one side of a join to the other side.
+fn carry_keys(wanted: &mut Wanted, side: &Plan, on: &[Expr]) {
+    let is_only_a_list =
+        |condition: &Expr| !condition.contains(&|it| matches!(it, Expr::Call { function: Function::And, .. }));
+    for condition in wanted.conditions.iter_mut().filter(|condition| is_only_a_list(condition)) {
+        if let Some(carried) = across(std::slice::from_ref(condition), side, on).into_iter().next() {
+            *condition = carried;
+        }
+    }
+}
+
+fn conjuncts(condition: Expr) -> Vec<Expr> {
+    match condition {
+        Expr::Call { function: Function::And, args, .. } => args.into_iter().flat_map(conjuncts).collect(),
+        single => Vec::from_iter((single != true.into()).then_some(single)),
+    }
+}
