@@ -48,6 +48,11 @@ impl Default for Login {
 }
 
 impl Login {
+    /// Another user's, without TLS.
+    pub fn new(user: &str, password: Option<&str>) -> Login {
+        Login { user: user.into(), password: password.map(str::to_owned), ..Login::default() }
+    }
+
     /// Demands TLS, with a certificate signed by one in the PEM file `authority`.
     pub fn with_tls(self, authority: &Path, server_name: Option<String>) -> Result<Login> {
         let mut roots = RootCertStore::empty();

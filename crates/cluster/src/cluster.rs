@@ -275,6 +275,19 @@ impl Cluster {
         self.node.catalog.changed.notified().await;
     }
 
+    /// Grows whenever names or placement may have changed.
+    pub fn changes_heard(&self) -> u64 {
+        self.node.catalog.changes_heard.load(std::sync::atomic::Ordering::Relaxed)
+    }
+
+    /// Whether a name's chores are this node's. They pass to another when it is no longer up, so for a moment two may do them.
+    pub fn answers_for(&self, name: &str) -> bool {
+        let view = self.node.catalog.view();
+        let shard = store::SegmentId::of(0, 0, name.as_bytes()).scatter() % view.map.shard_count();
+        let is_up = |node: &&crate::NodeId| view.map.members.get(node).is_some_and(|member| member.is_up());
+        view.map.holders(shard).iter().find(is_up).is_some_and(|first| Some(*first) == view.me)
+    }
+
     /// Returns once the node has been closed.
     pub async fn closed(&self) {
         self.node.context.stop.cancelled().await;
@@ -342,6 +355,11 @@ impl Cluster {
         let known = self.node.catalog.bindings_as_heard();
         let bindings = known.iter();
         bindings.filter_map(|(key, to)| Some((key.strip_prefix(record::NAMES)?.into(), to.pin.as_ref()?.id))).collect()
+    }
+
+    /// The same for one name.
+    pub fn known_manifest(&self, name: &str) -> Option<Segment> {
+        Some(self.node.catalog.bindings_as_heard().get(&record::name_key(name))?.pin.as_ref()?.id)
     }
 
     /// The snapshot with this id, which the task's coordinator holds.

@@ -53,6 +53,11 @@ pub enum Command {
     CloneCapture(CloneCapture),
     RefreshCapture(Vec<Name>),
     AlterCapture(AlterCapture),
+    /// `ALTER CAPTURE name REFRESH EVERY 'interval'`, or without a period `… REFRESH MANUALLY`
+    ScheduleCapture {
+        name: Name,
+        period: Option<exact::Interval>,
+    },
     CreateScenario(CreateScenario),
     RefreshScenario(Name),
     /// `[WHAT IF (…)] COMPARE …`, `SWEEP …` or `SEEK …`
@@ -437,6 +442,7 @@ impl Statement {
             | Command::DescribeCapture(name)
             | Command::CloneCapture(CloneCapture { source: name, .. })
             | Command::AlterCapture(AlterCapture { name, .. })
+            | Command::ScheduleCapture { name, .. }
             | Command::WhyNot { capture: name, .. }
             | Command::ShowPolynomial { capture: name, .. } => BTreeSet::from([name.text.clone()]),
             _ => BTreeSet::new(),

@@ -26,6 +26,7 @@ mod memberships;
 mod quota;
 mod server;
 mod throttle;
+mod upkeep;
 mod users;
 mod verifier;
 mod wire;

@@ -82,12 +82,14 @@ impl Server {
         let asked = backends.clone();
         engine.cluster().on_broadcast(activity::TOPIC, move |question| activity::answer(&asked, question));
         let reserved = CONNECTIONS_RESERVED.min(options.connections_max / 2);
+        let draining = CancellationToken::new();
+        crate::upkeep::start(&engine, draining.clone());
         Arc::new(Server {
             engine,
             access: options.access,
             inquiries: crate::introspection::queue(),
             backends,
-            draining: CancellationToken::new(),
+            draining,
             connections_max: options.connections_max,
             connections: Arc::new(Semaphore::new(options.connections_max)),
             analysts_connections: Arc::new(Semaphore::new(options.connections_max - reserved)),

@@ -19,6 +19,7 @@ use crate::access::{self, Writes};
 use crate::names::{Names, Resolver};
 use crate::outcome::{Description, Outcome};
 use crate::resolve::{Resolved, without_position};
+use crate::upkeep::despite_schedule;
 use crate::{alter, change, date_style, definition, drop, purge, query};
 
 /// How many statements may stand in each other's `FROM`. Through named scenarios they could go on for ever.
@@ -233,6 +234,9 @@ async fn run_resolved(
 ) -> Result<Outcome> {
     let statement = resolved.statement();
     fail::fail_point!("statement::bind");
+    if depth == 0 && !matches!(statement.command, Command::RefreshCapture(_)) {
+        tell_of_different_ages(call, resolver, &names).await;
+    }
     let Names { mut scope, what_if, inner, repeated, .. } = names;
     if call.settings.is_serializable() {
         let read = scope.stored.keys().filter(|name| !access::only_appends_to(&statement.command, name));
@@ -260,6 +264,16 @@ async fn run_resolved(
     }
     let recipient = if depth == 0 { Recipient::Client } else { Recipient::Statement };
     carry_out(call, loader, &scope, &what_if, resolved, recipient).await
+}
+
+async fn tell_of_different_ages(call: &Call, resolver: Resolver<'_>, names: &Names) {
+    let within = match names.inner.is_empty() && names.repeated.is_empty() {
+        true if names.scope.stored.len() < 2 => return,
+        true => None,
+        false => resolver.names_within(names).boxed().await,
+    };
+    let read = within.iter().flatten().chain([names]).flat_map(|names| names.scope.stored.values());
+    crate::lag::notice_of_different_ages(read.map(|found| &*found.entry)).into_iter().for_each(|it| call.notice(it));
 }
 
 async fn carry_out(
@@ -297,15 +311,23 @@ async fn carry_out(
         Command::CloneCapture(clone) => {
             build::clone(call, scope, clone).boxed().await.map(|()| Outcome::Done("CREATE CAPTURE".into()))
         }
-        Command::RefreshCapture(names) => build::refresh(call, scope, names, build::Occasion::Asked)
-            .boxed()
-            .await
-            .map(|()| Outcome::Done("REFRESH CAPTURE".into())),
+        Command::RefreshCapture(names) => despite_schedule(call, scope, |call, scope| async move {
+            build::refresh(&call, &scope, names, build::Occasion::Asked).await
+        })
+        .boxed()
+        .await
+        .map(|()| Outcome::Done("REFRESH CAPTURE".into())),
+        Command::ScheduleCapture { name, period } => {
+            build::schedule(call, scope, name, *period).boxed().await.map(|()| Outcome::Done("ALTER CAPTURE".into()))
+        }
         Command::AlterCapture(alter) if alter.accepts => {
             build::accept(call, scope, &alter.name).boxed().await.map(|()| Outcome::Done("ALTER CAPTURE".into()))
         }
         Command::AlterCapture(alter) => {
-            build::alter(call, scope, alter).boxed().await.map(|()| Outcome::Done("ALTER CAPTURE".into()))
+            despite_schedule(call, scope, |call, scope| async move { build::alter(&call, &scope, alter).await })
+                .boxed()
+                .await
+                .map(|()| Outcome::Done("ALTER CAPTURE".into()))
         }
         Command::CreateScenario(create) => {
             let text = resolved.kept_text.clone().expect("it is a scenario's statement");

@@ -107,7 +107,7 @@ impl Resolver<'_> {
     }
 
     /// Those of the statements in `FROM`, at any depth. Absent if one fails, or if there are many.
-    async fn names_within(&self, names: &Names) -> Option<Vec<Names>> {
+    pub async fn names_within(&self, names: &Names) -> Option<Vec<Names>> {
         const STATEMENTS_MAX: usize = 16;
         let in_from = |names: &Names| {
             let mut repeated: Vec<_> = names.repeated.values().cloned().collect();

@@ -7,12 +7,13 @@ use algebra::Distribution;
 use capture::levels::{Listed, Usage};
 use cluster::Cluster;
 use dataflow::Input;
-use exact::{Numeric, Result, Type, Value};
+use exact::{Interval, Numeric, Result, Type, Value};
 use language::{Table, TableColumn, is_temporary};
 use statement::{Authority, MissingLine, Reruns, User};
-use tables::{Aspect, Entry, Format, Kind, Note, Relation, Transaction, decode, from_cluster, is_pin};
+use tables::{Aspect, Entry, Format, Kind, Note, Relation, Transaction, Upkeep, decode, from_cluster, is_pin};
 use tokio::time::timeout;
 
+use crate::lag::Lag;
 use crate::names::Resolver;
 use crate::purge::orphaned_captures;
 
@@ -35,6 +36,12 @@ const CAPTURES: Columns = &[
     ("captured_at", Type::Timestamp),
     ("stale", Type::Bool),
     ("unpurged", Type::Bool),
+    ("behind", Type::Interval),
+    ("behind_versions", Type::Int8),
+    ("behind_rows", Type::Int8),
+    ("cloned", Type::Bool),
+    ("refresh_every", Type::Interval),
+    ("refresh_error", Type::Text),
 ];
 const RERUNS: Columns = &[
     ("capture", Type::Text),
@@ -151,6 +158,13 @@ impl<'a> Views<'a> {
                 Value::Bool(seen.is_stale(origin).await?),
                 Value::Bool(seen.is_unpurged(origin).await?),
             ]);
+            let lag = Lag::of(&seen, &entry, origin).await?;
+            row.push(Value::Interval(Interval { months: 0, days: 0, micros: lag.time.as_millis() as i64 * 1000 }));
+            row.extend([count(lag.versions), count(lag.rows), Value::Bool(origin.upkeep == Upkeep::Clone)]);
+            if let Upkeep::Every { period, error, .. } = &origin.upkeep {
+                row.extend([Value::Interval(*period), error.as_deref().map_or(Value::Null, text)]);
+            }
+            row.resize(CAPTURES.len(), Value::Null);
             rows.push(row);
         }
         // For this snapshot, one that has committed since is still being made.

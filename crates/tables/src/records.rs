@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use exact::{Expr, Value};
+use exact::{Expr, Interval, Value};
 use language::Argument;
 use serde::{Deserialize, Serialize};
 use term_executor::Summary;
@@ -70,15 +70,14 @@ pub enum Upkeep {
     ByHand,
     /// Only `REFRESH CAPTURE`, since it was cloned to keep its figures.
     Clone,
-}
-
-impl Upkeep {
-    /// That of the capture once it has been refreshed.
-    pub fn refreshed(&self) -> Upkeep {
-        match self {
-            Upkeep::ByHand | Upkeep::Clone => Upkeep::ByHand,
-        }
-    }
+    /// Those two, and the cluster, once its tables have changed and it is as old as the period.
+    Every {
+        period: Interval,
+        /// The query of each view that it reads, and the ids of what that uses.
+        views: Vec<(String, Vec<Id>)>,
+        /// Why the cluster last failed to, unless that could mend by itself. It quotes no row.
+        error: Option<String>,
+    },
 }
 
 /// The version of a table that a capture stands for.

@@ -10,6 +10,7 @@ mod clone;
 mod explain;
 mod refresh;
 mod sample;
+mod schedule;
 mod share;
 mod sink;
 mod why_not;
@@ -29,6 +30,7 @@ pub use clone::clone;
 pub use explain::size_fields;
 pub use refresh::{Occasion, alter, refresh};
 pub(crate) use refresh::{cost_of_allowing, in_definition, is_still};
+pub use schedule::{check_names_mean_the_same, note_failure, schedule};
 pub(crate) use sink::output;
 pub(crate) use why_not::switches;
 
@@ -53,7 +55,10 @@ pub async fn create(
     }
     let annotations = call.admit_new(Kind::Capture, &create.name.text).await?;
     let by = call.owner_of_new(&create.name.text).await?;
-    let made = Made { by, annotations, at: now(call), definition: written.definition(), upkeep: Upkeep::ByHand };
+    let current = call.transaction.find(&create.name.text).await?;
+    let old = current.as_ref().and_then(|found| Some(&found.entry.origin()?.upkeep));
+    let upkeep = schedule::upkeep_after(call, old, &written.definition()).await?;
+    let made = Made { by, annotations, at: now(call), definition: written.definition(), upkeep };
     let bound = prepare(call.clone(), scope.clone(), create.clone(), made).await?;
     make(call, vec![bound], |_, current| check_may_create(call, create.or_replace, current)).await.map(|()| None)
 }

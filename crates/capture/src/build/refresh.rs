@@ -20,6 +20,8 @@ pub enum Occasion {
     Asked,
     /// `PURGE TABLE`, which must not turn the capture to other tables or columns.
     Purge,
+    /// `REFRESH EVERY`, which must not either.
+    Schedule,
 }
 
 /// Refreshes all the captures from one snapshot, in one commit.
@@ -35,10 +37,14 @@ pub async fn refresh(call: &Call, scope: &Scope, names: &[Name], occasion: Occas
             Occasion::Purge if origin.upkeep == Upkeep::Clone => {
                 Err(Error::new(Code::new(b"55000"), "it is a clone, which only REFRESH CAPTURE may change"))
             }
-            Occasion::Purge => by_ids(call, origin).await,
+            Occasion::Purge | Occasion::Schedule => by_ids(call, origin).await,
         }
         .map_err(in_definition)?;
-        let (definition, upkeep) = (origin.definition.clone(), origin.upkeep.refreshed());
+        let definition = origin.definition.clone();
+        let upkeep = match occasion {
+            Occasion::Asked => super::schedule::upkeep_after(call, Some(&origin.upkeep), &definition).await?,
+            _ => super::schedule::with_error(&origin.upkeep, None),
+        };
         let made =
             Made { by: old.entry.owner.clone(), annotations: Default::default(), at: now(call), definition, upkeep };
         all.push(prepare(with_arguments(call, origin), tables, create, made).await.map_err(in_definition)?);

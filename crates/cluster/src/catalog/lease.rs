@@ -45,6 +45,8 @@ pub(crate) struct CatalogClient {
     pub running_writes: Mutex<BTreeMap<String, f32>>,
     /// Keeps a permit when names or the map may have changed. For the engine.
     pub changed: Notify,
+    /// Counts those times.
+    pub changes_heard: std::sync::atomic::AtomicU64,
     /// Keeps a permit when a heartbeat has brought a new state or map. For repair.
     pub reloaded: Notify,
     /// Wakes those who wait, at each heartbeat that comes back.
@@ -77,6 +79,7 @@ impl CatalogClient {
             pins: Pins::default(),
             running_writes: Mutex::default(),
             changed: Notify::new(),
+            changes_heard: 0.into(),
             reloaded: Notify::new(),
             proposed: Notify::new(),
             audience,
@@ -132,6 +135,11 @@ impl CatalogClient {
     /// Those of the view, and of the notices since.
     pub fn bindings_as_heard(&self) -> Arc<Bindings> {
         self.cache.lock().bindings.clone()
+    }
+
+    fn note_change(&self) {
+        self.changes_heard.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
+        self.changed.notify_one();
     }
 
     /// Has the heartbeats say this from now on. A node that is leaving stays so.
@@ -369,7 +377,7 @@ impl CatalogClient {
         }
         if with_state || with_map {
             self.reloaded.notify_one();
-            self.changed.notify_one();
+            self.note_change();
         }
         Ok(())
     }
@@ -437,7 +445,7 @@ impl CatalogClient {
         if !noticed.is_empty() {
             cache.notices.extend(noticed);
             cache.apply_notices();
-            self.changed.notify_one();
+            self.note_change();
         }
         if !proposed.is_empty()
             && revision > cache.view.revision

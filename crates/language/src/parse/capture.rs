@@ -34,12 +34,14 @@ impl Reader<'_> {
         Ok(Command::CreateCapture(CreateCapture { name, explain, or_replace, query_text, select, allow }))
     }
 
-    pub(super) fn alter_capture(&mut self) -> Result<AlterCapture> {
+    pub(super) fn alter_capture(&mut self) -> Result<Command> {
         let name = self.relation()?;
         if self.word("accept") {
-            return Ok(AlterCapture { name, lines: vec![], scenarios: vec![], accepts: true });
+            return Ok(Command::AlterCapture(AlterCapture { name, lines: vec![], scenarios: vec![], accepts: true }));
+        } else if self.word("refresh") {
+            return Ok(Command::ScheduleCapture { name, period: self.refresh_period()? });
         } else if !self.take(ALLOW) {
-            return Err(self.unexpected("ALLOW (…) or ACCEPT"));
+            return Err(self.unexpected("ALLOW (…), REFRESH or ACCEPT"));
         }
         let first_token = self.parser.index();
         let mut allow = Allow::default();
@@ -47,7 +49,25 @@ impl Reader<'_> {
         if self.placeholders_since(first_token)? > 0 {
             return Err(Error::unsupported("a bound parameter in ALTER CAPTURE").with_hint("Write the value out."));
         }
-        Ok(AlterCapture { name, lines: allow.lines, scenarios: allow.scenarios, accepts: false })
+        Ok(Command::AlterCapture(AlterCapture { name, lines: allow.lines, scenarios: allow.scenarios, accepts: false }))
+    }
+
+    fn refresh_period(&mut self) -> Result<Option<exact::Interval>> {
+        const SECOND_US: i128 = 1_000_000;
+        if self.word("manually") {
+            return Ok(None);
+        } else if !self.word("every") {
+            return Err(self.unexpected("EVERY 'interval' or MANUALLY"));
+        }
+        self.word("interval");
+        let position = self.position();
+        let period = exact::Interval::parse(&self.string()?).map_err(|error| error.at(position))?;
+        if !(SECOND_US..=366 * 86_400 * SECOND_US).contains(&period.span()) {
+            return Err(
+                Error::new(exact::Code::BAD_ARGUMENT, "the period must be from a second to a year").at(position)
+            );
+        }
+        Ok(Some(period))
     }
 
     fn allow_line(&mut self, allow: &mut Allow) -> Result<()> {

@@ -225,7 +225,7 @@ impl<'a> Reader<'a> {
         } else if self.words(&["refresh", "scenario"]) {
             self.name().map(Command::RefreshScenario)
         } else if self.words(&["alter", "capture"]) {
-            self.alter_capture().map(Command::AlterCapture)
+            self.alter_capture()
         } else if self.words(&["describe", "capture"]) {
             self.relation().map(Command::DescribeCapture)
         } else if self.words(&["show", "polynomial"]) {

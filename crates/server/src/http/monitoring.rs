@@ -52,7 +52,11 @@ impl Metrics {
 }
 
 /// `GET /metrics`.
-pub async fn metrics(State(server): State<Arc<Server>>, Extension(Metrics(handle)): Extension<Metrics>) -> String {
+pub async fn metrics(
+    State(server): State<Arc<Server>>,
+    Extension(Metrics(handle)): Extension<Metrics>,
+    Extension(identity): Extension<users::Identity>,
+) -> String {
     let health =
         tokio::time::timeout(PROBE_TIMEOUT, server.engine.cluster().recent_health()).await.ok().and_then(Result::ok);
     metrics::gauge!("whatif_catalog_reachable").set(u8::from(health.is_some()));
@@ -68,7 +72,24 @@ pub async fn metrics(State(server): State<Arc<Server>>, Extension(Metrics(handle
     if let Some(bytes) = resident_bytes() {
         metrics::gauge!("process_resident_memory_bytes").set(bytes);
     }
-    handle.render()
+    let lags =
+        async { server.engine.lags(&identity.renewed(server.engine.cluster()).await?.unwrap_or(identity).user).await };
+    let lags = tokio::time::timeout(PROBE_TIMEOUT, lags).await.ok().and_then(Result::ok);
+    handle.render() + &gauges_of_captures(lags.unwrap_or_default())
+}
+
+/// In a recorder of their own, so that none outlives its capture.
+fn gauges_of_captures(lags: Vec<(String, session::Lag)>) -> String {
+    let recorder = PrometheusBuilder::new().build_recorder();
+    metrics::with_local_recorder(&recorder, || {
+        for (name, lag) in lags {
+            let labels = [("capture", name)];
+            metrics::gauge!("whatif_capture_behind_seconds", &labels).set(lag.time);
+            metrics::gauge!("whatif_capture_behind_versions", &labels).set(lag.versions as f64);
+            metrics::gauge!("whatif_capture_behind_rows", &labels).set(lag.rows as f64);
+        }
+    });
+    recorder.handle().render()
 }
 
 /// Only Linux tells.

@@ -84,7 +84,7 @@ impl Check<'_> {
                 Ok(())
             }
             Command::CloneCapture(clone) if clone.or_replace => self.own(&clone.name.text).await,
-            Command::RefreshScenario(name) => self.own(&name.text).await,
+            Command::RefreshScenario(name) | Command::ScheduleCapture { name, .. } => self.own(&name.text).await,
             Command::CreateView(create) if create.or_replace => self.own(&create.name.text).await,
             Command::CreateScenario(create) if create.or_replace => self.own(&create.name.text).await,
             Command::CreateCapture(create) if create.or_replace && !create.explain => self.own(&create.name.text).await,

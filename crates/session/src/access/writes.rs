@@ -31,6 +31,7 @@ impl Writes {
             Command::CreateCapture(_)
             | Command::CloneCapture(_)
             | Command::RefreshCapture(_)
+            | Command::ScheduleCapture { .. }
             | Command::Purge(_)
             | Command::AlterCapture(_)
             | Command::CreateScenario(_)
@@ -59,7 +60,8 @@ impl Writes {
 
 /// Whether a conflict leaves no trace of the command. A capture that cannot be committed is listed as failed.
 pub(crate) fn may_be_tried_again(command: &Command) -> bool {
-    Writes::of(command) != Writes::Alone || matches!(command, Command::Drop(_) | Command::Purge(_))
+    Writes::of(command) != Writes::Alone
+        || matches!(command, Command::Drop(_) | Command::Purge(_) | Command::ScheduleCapture { .. })
 }
 
 /// Whether the command adds rows to this table without reading it.

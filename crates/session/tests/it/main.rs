@@ -12,4 +12,5 @@ mod node;
 mod sessions;
 mod tables;
 mod transactions;
+mod upkeep;
 mod versions;

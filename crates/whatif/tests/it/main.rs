@@ -45,6 +45,7 @@ mod shuffle;
 mod time_zones;
 mod tpch;
 mod trace;
+mod upkeep;
 mod voters;
 mod waiting;
 mod why_not;

@@ -1,0 +1,87 @@
+//! How far captures are behind their tables, and behind each other.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, SystemTime};
+
+use exact::Result;
+use tables::{Entry, Origin, Transaction, UNREADABLE, is_pin};
+
+use crate::engine::Engine;
+
+/// How far a capture is behind its tables. It is all zero unless the capture is stale.
+#[derive(Default)]
+pub struct Lag {
+    /// Since it was made.
+    pub time: Duration,
+    /// The writes that it lacks.
+    pub versions: u64,
+    /// By how many rows its tables have grown or shrunk.
+    pub rows: u64,
+}
+
+pub(crate) fn age(origin: &Origin) -> Duration {
+    let made_at = Duration::from_micros(origin.captured_at.digits().expect("it is a timestamp") as u64);
+    (SystemTime::UNIX_EPOCH + made_at).elapsed().unwrap_or_default()
+}
+
+impl Lag {
+    /// A table or a version that is gone counts for no rows.
+    pub(crate) async fn of(transaction: &Transaction, capture: &Entry, origin: &Origin) -> Result<Lag> {
+        let mut lag = Lag::default();
+        if !transaction.is_stale(origin).await? {
+            return Ok(lag);
+        }
+        lag.time = age(origin);
+        for pinned in &origin.tables {
+            let now = transaction.find_by_id(pinned.id, &pinned.name).await?;
+            let Some(now) = now.filter(|now| !pinned.is(&now.entry)) else { continue };
+            lag.versions += now.entry.version().map_or(0, |version| version.number.abs_diff(pinned.number));
+            if let Ok(then) = transaction.pinned_unchecked(capture, &pinned.name).await {
+                lag.rows += now.entry.relations[0].statistics.rows.abs_diff(then.entry.relations[0].statistics.rows);
+            }
+        }
+        Ok(lag)
+    }
+}
+
+impl Engine {
+    /// Those of the captures that the user may see and this node answers for, so that all nodes together report each once.
+    pub async fn lags(&self, user: &statement::User) -> Result<Vec<(String, Lag)>> {
+        let cluster = self.cluster();
+        let now = Transaction::reading(cluster).for_listing().await?;
+        let mut lags = vec![];
+        for (name, _) in cluster.known_manifests() {
+            if is_pin(&name) || !cluster.answers_for(&name) {
+                continue;
+            }
+            let found =
+                now.find(&name).await.or_else(|error| if error.code == UNREADABLE { Ok(None) } else { Err(error) })?;
+            let found = found.filter(|found| user.may_see(&found.entry));
+            if let Some((entry, origin)) = found.as_ref().and_then(|it| Some((&it.entry, it.entry.origin()?))) {
+                lags.push((name, Lag::of(&now, entry, origin).await?));
+            }
+        }
+        Ok(lags)
+    }
+}
+
+/// What to tell of a statement that reads these entries, if two are captures of different versions of one table.
+pub(crate) fn notice_of_different_ages<'a>(read: impl Iterator<Item = &'a Entry>) -> Option<String> {
+    let mut seen = BTreeMap::new();
+    for (capture, origin) in read.filter_map(|entry| Some((&entry.table.name, entry.origin()?))) {
+        for ours in &origin.tables {
+            // A reload keeps a table's name, and a rename its id.
+            for key in [Ok(ours.id), Err(&ours.name)] {
+                let (other, theirs) = *seen.entry(key).or_insert((capture, ours));
+                if (theirs.id, theirs.number) != (ours.id, ours.number) {
+                    return Some(format!(
+                        "captures \"{other}\" and \"{capture}\" were made from different versions of \"{}\"; \
+                         one REFRESH CAPTURE that names both would bring them to the same",
+                        ours.name
+                    ));
+                }
+            }
+        }
+    }
+    None
+}
