@@ -1,6 +1,6 @@
 # Whole folders at new addresses can neither start nor be recovered
 
-State: open
+State: mended
 Class: faults
 
 Found by: a tester of the operator's commands
@@ -10,9 +10,10 @@ answers that has a log. (They now [wait for a seed of their cluster](restore_dri
 
 **Cause.** A vote is tied to its address, so that a copy of a folder never votes beside the original. `plan` in `cluster/src/etcd/recover.rs` takes only the log of a voter at its own.
 
-**Fix.** None, and none was tried. A log at another address could be the last resort of a recovery. But the member would also have to be renamed in etcd, and copies that
-are recovered beside their running originals would make two catalogs of one cluster. That needs trials of its own under faults.
+**Fix.** [`BACKUP` and `RESTORE`](../backups.md): a new cluster, at any addresses, takes all that the old one had. The folders themselves still do not start at new addresses
+all at once, so whoever has no backup must start them at the old ones, and make one. A log at another address could be the last resort of a recovery. That was not tried, since copies that
+are recovered beside their running originals would make two catalogs of one cluster.
 
-**Test.** `bugs/open/faults/no_restore_at_new_addresses.py`.
+**Test.** `bugs/mended/no_restore_at_new_addresses.py`, which now follows the manual's drill, and `whatif/tests/it/backups.rs`.
 
 **Cost.** None.

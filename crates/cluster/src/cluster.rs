@@ -309,6 +309,11 @@ impl Cluster {
         map.up().count() >= voters_for_a_change(map.node_count())
     }
 
+    /// How many names or values one commit can make, if each takes at most so much of the catalog's request.
+    pub fn names_a_commit(&self, name_bytes: usize) -> usize {
+        self.node.catalog.keys_a_swap(name_bytes)
+    }
+
     /// How many more bytes fit, counted for one copy.
     pub async fn available_bytes(&self) -> Result<u64> {
         self.node.monitor.available_bytes().await

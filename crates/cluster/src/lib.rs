@@ -77,6 +77,7 @@ pub use remote::Remote;
 pub use replication::names::Names;
 pub use replication::scratch::Scratch;
 pub use replication::tree::relist::{Draft, Edit};
+pub use replication::tree::transplant::{Move, Transplant};
 pub use replication::tree::{Item, Link, List, Tree};
 pub use retry::{Backoff, Budget};
 pub use segment::{NodeId, Place, Segment, Shard, Staged, WriteId};

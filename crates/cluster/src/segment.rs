@@ -58,13 +58,18 @@ impl Segment {
         self.0.to_string()
     }
 
+    /// The BLAKE3 hash of its bytes.
+    pub fn checksum(&self) -> [u8; 32] {
+        self.0.checksum()
+    }
+
     /// The write that it was staged under.
     pub fn write(&self) -> WriteId {
         WriteId(self.0.owner)
     }
 
     /// The shard whose holders keep the durable copies.
-    pub(crate) fn home(&self, shard_count: u32) -> Shard {
+    pub fn home(&self, shard_count: u32) -> Shard {
         match self.place() {
             Place::Shard(shard) => shard,
             Place::Replicated => self.0.scatter() % shard_count,

@@ -49,6 +49,18 @@ pub enum Command {
     Truncate(Vec<Name>),
     /// `PURGE TABLE name, …`
     Purge(Vec<Name>),
+    /// `BACKUP TO 'path' [VERIFY]`
+    Backup {
+        path: String,
+        verifies: bool,
+    },
+    /// `SHOW BACKUPS IN 'path'`
+    ShowBackups(String),
+    /// `RESTORE [BACKUP number] FROM 'path'`
+    Restore {
+        path: String,
+        number: Option<u64>,
+    },
     CreateCapture(CreateCapture),
     CloneCapture(CloneCapture),
     RefreshCapture(Vec<Name>),

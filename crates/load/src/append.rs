@@ -33,8 +33,14 @@ pub(crate) struct Load {
 impl Load {
     /// `positions` are those of the columns that the statement supplies.
     pub async fn begin(call: &Call, table: &Entry, positions: Vec<usize>) -> Result<Load> {
-        Ok(Load {
-            write: call.transaction.write_id(&table.table.name).await?,
+        let allowance = language::is_temporary(&table.table.name).then(|| Allowance::of(call));
+        Ok(Load { allowance, ..Load::new(call.transaction.write_id(&table.table.name).await?, table, positions) })
+    }
+
+    /// The same under a write that is no transaction's.
+    pub fn new(write: WriteId, table: &Entry, positions: Vec<usize>) -> Load {
+        Load {
+            write,
             target: Arc::new(Target {
                 table: table.table.clone(),
                 positions,
@@ -43,8 +49,8 @@ impl Load {
             }),
             distribution: table.relations[0].statistics.distribution.clone(),
             partition_by: table.version().and_then(|version| version.partition_by.clone()),
-            allowance: language::is_temporary(&table.table.name).then(|| Allowance::of(call)),
-        })
+            allowance: None,
+        }
     }
 
     /// The same under these rules, for a reader whose remarks are its own.

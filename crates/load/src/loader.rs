@@ -54,6 +54,8 @@ pub struct Origins {
     pub import_folders: Vec<PathBuf>,
     /// The only ones under which `COPY … TO` may write.
     pub export_folders: Vec<PathBuf>,
+    /// The only ones under which archives of backups may be.
+    pub backup_folders: Vec<PathBuf>,
     /// The endpoint and credentials for `s3://`.
     pub s3: AmazonS3Builder,
     pub generators: Vec<Arc<dyn Generator>>,

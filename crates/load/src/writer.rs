@@ -15,7 +15,7 @@ use crate::allowance::Allowance;
 use crate::segment;
 
 /// Ten years of days. More is a sign of a column that was never meant for this.
-const MAX_PARTITIONS_AT_ONCE: usize = 4000;
+pub(crate) const MAX_PARTITIONS_AT_ONCE: usize = 4000;
 
 /// Encodes rows, takes their statistics and stages them. For use where a thread may be kept busy.
 pub(crate) struct FileWriter {

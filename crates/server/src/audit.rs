@@ -251,6 +251,11 @@ fn loggable(statement: &Statement) -> String {
         Command::CopyTo(copy) if copy.path.as_ref().is_some_and(|path| could_hold_secret(path)) => {
             "COPY … TO (withheld)".to_owned()
         }
+        Command::Backup { path, .. } | Command::ShowBackups(path) | Command::Restore { path, .. }
+            if could_hold_secret(path) =>
+        {
+            format!("{} (withheld)", statement.text.split(|c: char| !c.is_alphabetic()).next().unwrap_or_default())
+        }
         _ => statement.text[..statement.text.floor_char_boundary(LOGGED_BYTES_MAX)].to_owned(),
     }
 }

@@ -11,7 +11,7 @@ use exact::{Code, Column, Error, Result, Type, Vector};
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryStreamExt};
 use language::{Binder, Command, CopyTo, Dates, Field, Recipient, Relations, Statement, Table, WhatIf};
-use load::{Copying, Loader};
+use load::{Copying, Loader, backup};
 use statement::{Call, ResultShape, Rows, Scope};
 use tables::Kind;
 
@@ -160,6 +160,8 @@ fn fields(binder: &mut Binder, scope: &Scope, what_if: &WhatIf, statement: &Stat
             Some(if *is_trace { whynot::trace::fields() } else { whynot::fields() })
         }
         Command::Explore { how, select, .. } => Some(explore::describe(binder, scope, what_if, how, select)?),
+        Command::Backup { .. } => Some(backup::made_fields()),
+        Command::ShowBackups(_) => Some(backup::listed_fields()),
         Command::DescribeCapture(_) => Some(ask::describe::fields()),
         Command::CopyTo(copy) => binder.query(&copy.select).map(|_| None)?,
         Command::CreateTableAs(create) => binder.query(&create.select).map(|_| None)?,
@@ -307,6 +309,13 @@ async fn carry_out(
         Command::Annotate(annotate) => access::annotate(call, annotate).boxed().await,
         Command::Drop(drop) => drop::drop(call, drop).await,
         Command::Purge(names) => purge::purge(call, loader, scope, names).boxed().await,
+        Command::Backup { path, verifies } => {
+            backup::back_up(call, loader, path, *verifies).boxed().await.map(Outcome::Rows)
+        }
+        Command::ShowBackups(path) => backup::list(call, loader, path).boxed().await.map(Outcome::Rows),
+        Command::Restore { path, number } => {
+            backup::restore(call, loader, path, *number).boxed().await.map(|()| Outcome::Done("RESTORE".into()))
+        }
         Command::Truncate(names) => definition::truncate(call, scope, names),
         Command::CloneCapture(clone) => {
             build::clone(call, scope, clone).boxed().await.map(|()| Outcome::Done("CREATE CAPTURE".into()))

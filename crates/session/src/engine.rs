@@ -29,6 +29,8 @@ pub struct Options {
     pub import_folders: Vec<PathBuf>,
     /// The only ones under which `COPY … TO` may write.
     pub export_folders: Vec<PathBuf>,
+    /// The only ones under which archives of backups may be.
+    pub backup_folders: Vec<PathBuf>,
     /// The endpoint and credentials for `s3://`. By default those in the usual `AWS_…` environment variables.
     pub s3: AmazonS3Builder,
     /// What the node should stay under. Queries' operators, results in transit, open terms and loads each get a share.
@@ -40,7 +42,15 @@ impl Options {
     pub fn new(scratch: PathBuf) -> Options {
         let memory_bytes = (machine_bytes() / 4 * 3).min(machine_cores() * MAX_BYTES_PER_CORE);
         let s3 = AmazonS3Builder::from_env();
-        Options { scratch, import_folders: vec![], export_folders: vec![], s3, memory_bytes, generators: vec![] }
+        Options {
+            scratch,
+            import_folders: vec![],
+            export_folders: vec![],
+            backup_folders: vec![],
+            s3,
+            memory_bytes,
+            generators: vec![],
+        }
     }
 }
 
@@ -71,7 +81,7 @@ pub struct Engine {
 impl Engine {
     /// Starts to serve other nodes' requests. To be called in the Tokio runtime that runs the network.
     pub fn open(cluster: Cluster, options: Options) -> Result<Engine> {
-        let Options { scratch, import_folders, export_folders, s3, memory_bytes, generators } = options;
+        let Options { scratch, import_folders, export_folders, backup_folders, s3, memory_bytes, generators } = options;
         let cores = (memory_bytes / MIN_BYTES_PER_CORE).clamp(1, machine_cores());
         let node = Arc::new(Node::new(cores, memory_bytes, &scratch)?);
         let dataflow = Dataflow {
@@ -84,8 +94,11 @@ impl Engine {
             is_light: false,
             is_part_of_attempt: false,
         };
-        let loads =
-            Arc::new(Loads::new(Origins { import_folders, export_folders, s3, generators }, cores, memory_bytes / 8));
+        let loads = Arc::new(Loads::new(
+            Origins { import_folders, export_folders, backup_folders, s3, generators },
+            cores,
+            memory_bytes / 8,
+        ));
         let mut requests = Requests::default();
         Loader::new(dataflow.clone(), loads.clone()).serve(&mut requests);
         dataflow.serve(requests, capture::prepare);

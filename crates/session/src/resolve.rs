@@ -227,7 +227,8 @@ fn refuse_temporary_in_lasting(statement: &Statement) -> Result<()> {
 
 /// Such a query must be answered even by a node that is cut off from the catalog.
 fn reads_nothing_stored(statement: &Statement) -> bool {
-    matches!(&statement.command, Command::Select { what_if: None, select, .. }
+    matches!(statement.command, Command::Restore { .. } | Command::ShowBackups(_))
+        || matches!(&statement.command, Command::Select { what_if: None, select, .. }
         if select.relations().iter().all(|name| name.starts_with("whatif.")))
 }
 

@@ -629,7 +629,12 @@ impl Session {
         }
         let is_in_block = self.block_status() == BlockStatus::Open && !self.state.is_implicit();
         if is_in_block && Writes::of(command) == Writes::Alone {
-            let message = "captures, scenarios and users cannot be changed inside a transaction block";
+            let message = match command {
+                Command::Backup { .. } | Command::Restore { .. } => {
+                    "BACKUP and RESTORE cannot run inside a transaction block"
+                }
+                _ => "captures, scenarios and users cannot be changed inside a transaction block",
+            };
             return Err(Error::new(Code::IN_TRANSACTION, message)
                 .with_hint("Such a change is atomic and commits by itself. Turn on autocommit in your driver."));
         }

@@ -26,6 +26,11 @@ impl SegmentId {
         SegmentId { owner, tag, bytes: content.len() as u64, hash: blake3::hash(content).into() }
     }
 
+    /// The BLAKE3 hash of its bytes.
+    pub fn checksum(&self) -> [u8; 32] {
+        self.hash
+    }
+
     /// A number that is spread evenly over segments.
     pub fn scatter(&self) -> u32 {
         u32::from_le_bytes([self.hash[0], self.hash[1], self.hash[2], self.hash[3]])

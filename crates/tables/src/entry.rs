@@ -175,6 +175,7 @@ impl Found {
 
     /// What a name stands for among these.
     pub async fn among(names: &Names, name: &str) -> Result<Option<Found>> {
+        crate::restored::check_no_restore(names)?;
         names.get(name).await.map_err(from_cluster)?.map(Found::new).transpose()
     }
 

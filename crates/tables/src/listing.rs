@@ -29,7 +29,7 @@ const LOOSE_FILES_A_SHARD_ALONE: usize = 32;
 /// An entry whose lists have been staged.
 pub struct Listing {
     entry: Entry,
-    draft: Option<Draft>,
+    drafts: Vec<Draft>,
 }
 
 impl Listing {
@@ -39,42 +39,47 @@ impl Listing {
             Some(current) => Entry { annotations: current.entry.annotations.clone(), ..self.entry.clone() },
             None => self.entry.clone(),
         };
-        Listing { entry, draft: self.draft.clone() }
+        Listing { entry, drafts: self.drafts.clone() }
+    }
+
+    /// For an entry whose trees are all among these, and new.
+    pub fn over(entry: Entry, drafts: &BTreeMap<cluster::Tree, Draft>) -> Listing {
+        Listing { drafts: entry.trees().iter().map(|tree| drafts[tree].clone()).collect(), entry }
     }
 
     /// As [`Entry::manifest`].
     pub fn manifest<'a>(&self, sources: impl IntoIterator<Item = &'a Found>) -> Result<Change> {
-        self.entry.manifest_with(self.draft.as_ref(), sources)
+        self.entry.manifest_with(&self.drafts, sources)
     }
 
     /// A manifest to take the place of one that has the same files. No limit applies to what is stored already.
     pub fn in_place_of(&self, old: &cluster::Snapshot) -> Change {
-        self.entry.unchecked_manifest(self.draft.as_ref(), vec![old.clone()])
+        self.entry.unchecked_manifest(&self.drafts, vec![old.clone()])
     }
 }
 
 impl Entry {
     /// A manifest with the lists that it has. Its files must be staged for the commit, or be listed by `sources`.
     pub fn manifest<'a>(&self, sources: impl IntoIterator<Item = &'a Found>) -> Result<Change> {
-        self.manifest_with(None, sources)
+        self.manifest_with(&[], sources)
     }
 
-    fn manifest_with<'a>(&self, draft: Option<&Draft>, sources: impl IntoIterator<Item = &'a Found>) -> Result<Change> {
+    fn manifest_with<'a>(&self, drafts: &[Draft], sources: impl IntoIterator<Item = &'a Found>) -> Result<Change> {
         let sources = sources.into_iter().filter_map(|found| found.snapshot.clone()).collect();
-        let change = self.unchecked_manifest(draft, sources);
+        let change = self.unchecked_manifest(drafts, sources);
         if let Change::Put { body, .. } = &change {
             self.check_size(body.len())?;
         }
         Ok(change)
     }
 
-    fn unchecked_manifest(&self, draft: Option<&Draft>, sources: Vec<cluster::Snapshot>) -> Change {
+    fn unchecked_manifest(&self, drafts: &[Draft], sources: Vec<cluster::Snapshot>) -> Change {
         let listed = || self.relations.iter().filter_map(|relation| relation.listed.as_ref());
         assert!(listed().all(|listed| listed.replaced.is_empty()), "a file that is gone has been taken off its list");
-        let loose = self.relations.iter().flat_map(|relation| relation.loose_files());
-        let segments = Vec::from_iter(BTreeSet::from_iter(loose.map(|file| file.segment)));
-        let draft_of = |tree| draft.filter(|it| it.tree() == tree).cloned().unwrap_or_else(|| Draft::sharing(tree));
-        let trees = BTreeSet::from_iter(listed().map(|listed| listed.tree)).into_iter().map(draft_of).collect();
+        let segments = Vec::from_iter(self.segments());
+        let draft_of =
+            |tree| drafts.iter().find(|it| it.tree() == tree).cloned().unwrap_or_else(|| Draft::sharing(tree));
+        let trees = self.trees().into_iter().map(draft_of).collect();
         Change::Put { body: encode(self), segments, trees, sources }
     }
 
@@ -105,7 +110,7 @@ impl Entry {
             }
         }
         if edits.is_empty() {
-            return Ok(Listing { entry: self, draft: None });
+            return Ok(Listing { entry: self, drafts: vec![] });
         }
         let draft = cluster.relist(write, base, edits).await.map_err(from_cluster)?;
         for (at, label) in labels {
@@ -117,7 +122,7 @@ impl Entry {
                 listed.shared_bytes += if first_labels[&file.segment] < label { file.segment.bytes() } else { 0 };
             }
         }
-        Ok(Listing { entry: self, draft: Some(draft) })
+        Ok(Listing { entry: self, drafts: vec![draft] })
     }
 
     /// `loose` has the shard of each loose file.

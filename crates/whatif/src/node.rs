@@ -50,6 +50,11 @@ pub struct NodeFlags {
     // S3. No gain was measured. See journal/misreads.md.
     #[arg(long = "export-folder", value_name = "DIR")]
     pub export_folders: Vec<PathBuf>,
+    /// A folder under which BACKUP may write and RESTORE may read. May be repeated
+    // Off, since it lets administrators write the node's files. Give it when backups are to go to a disk or a network
+    // mount, and not to S3. It is no gain in speed. See journal/backups.md.
+    #[arg(long = "backup-folder", value_name = "DIR")]
+    pub backup_folders: Vec<PathBuf>,
     /// A zoneinfo folder, such as /usr/share/zoneinfo. Its rules hold if they are later than those that are built in
     // Off, so that a package update on one machine changes no answer. Give it when clocks are to change before you can
     // upgrade the program. It is no gain in speed. See journal/time-zones.md.
@@ -189,6 +194,7 @@ fn engine_options(flags: &NodeFlags, larkspur: Larkspur) -> session::Options {
     session::Options {
         import_folders: flags.import_folders.clone(),
         export_folders: flags.export_folders.clone(),
+        backup_folders: flags.backup_folders.clone(),
         memory_bytes: flags.memory_mib.map_or(defaults.memory_bytes, |mib| mib << 20),
         generators: vec![Arc::new(larkspur)],
         ..defaults

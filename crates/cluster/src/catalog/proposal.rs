@@ -71,6 +71,11 @@ enum Waited {
 }
 
 impl CatalogClient {
+    /// See [`crate::Cluster::names_a_commit`]. Each key has a lock, and the write has some operations of its own.
+    pub fn keys_a_swap(&self, key_bytes: usize) -> usize {
+        ((self.backend.operations_max() - 2 * OPERATIONS_OF_A_STEP) / 2).min(PROPOSAL_BYTES_MAX / key_bytes)
+    }
+
     /// Does what `swap` would do to names or values, in two steps. The first also makes the changes of `meanwhile`.
     ///
     /// If another's proposal was in the way, that is enacted instead. As ever, only what `swap` reads can tell.

@@ -43,6 +43,8 @@ pub enum Change {
 pub struct Decision {
     /// By name.
     pub changes: BTreeMap<String, Change>,
+    /// Small values that are set with them, by key.
+    pub values: BTreeMap<String, Bytes>,
     /// What was staged in the course of deciding.
     pub staged: Vec<Staged>,
     /// Whether it depends on all other names too, and on there being no more. No other commit can then overlap this one.

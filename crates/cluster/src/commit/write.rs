@@ -161,14 +161,21 @@ impl Write {
             if decision.changes.is_empty() || staged.iter().any(|segment| segment.write() != self.id) {
                 return Err(Error::Invalid("a commit changes a name, and takes only what was staged for it".into()));
             }
-            let keys = decision.changes.keys().map(|name| record::name_key(name)).collect();
+            let values = Vec::from_iter(decision.values.keys().map(|key| format!("{}{key}", record::VALUES)));
+            let keys = decision.changes.keys().map(|name| record::name_key(name)).chain(values.clone()).collect();
             let changed = decision.changes.iter().filter(|(_, change)| !matches!(change, Change::Keep));
-            self.declare(changed.map(|(name, _)| record::name_key(name)).collect()).await?;
+            self.declare(changed.map(|(name, _)| record::name_key(name)).chain(values.clone()).collect()).await?;
             let bindings = view.state.bindings.iter().map(|(key, binding)| (key, &binding.value));
             let names_digest = decision.keeps_all.then(|| names_digest(bindings));
             let mut transaction = Transaction { names_digest, ..self.leave_running(WriteState::Committed) };
             for key in decision.relied_on.iter().map(|key| format!("{}{key}", record::VALUES)) {
                 transaction = transaction.expect(&key, view.state.bindings.get(&key).map_or(0, |value| value.stamp));
+            }
+            for (key, value) in values.iter().zip(decision.values.into_values()) {
+                check_size(key, &value)?;
+                let old = view.state.bindings.get(key);
+                transaction = transaction.expect(key, old.map_or(0, |old| old.stamp));
+                transaction = transaction.bind(key, old.map(|old| &old.value), Some(value));
             }
             let mut swap = Swap {
                 committer,

@@ -155,6 +155,11 @@ impl Names {
         keys.take_while(move |key| key.starts_with(&first)).map(|key| &key[record::NAMES.len()..])
     }
 
+    /// The small values of the same instant, by their keys.
+    pub fn values(&self) -> impl Iterator<Item = (&str, &bytes::Bytes)> {
+        self.keys.bindings.iter().filter_map(|(key, binding)| Some((key.strip_prefix(record::VALUES)?, &binding.value)))
+    }
+
     /// With a change that was in doubt, if [`Names::get`] has found it made.
     pub(crate) fn binding(&self, name: &str) -> Option<&Binding> {
         let key = record::name_key(name);

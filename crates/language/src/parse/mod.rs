@@ -218,6 +218,15 @@ impl<'a> Reader<'a> {
             Ok(self.needless(if verb == "analyze" { "ANALYZE" } else { "VACUUM" }))
         } else if self.words(&["purge", "table"]) {
             self.list(Self::relation).map(Command::Purge)
+        } else if self.word("backup") {
+            self.expect_word("to")?;
+            Ok(Command::Backup { path: self.string()?, verifies: self.word("verify") })
+        } else if self.words(&["show", "backups"]) {
+            self.expect_word("in").and_then(|()| self.string()).map(Command::ShowBackups)
+        } else if self.word("restore") {
+            let number = self.word("backup").then(|| self.read(Parser::parse_literal_uint)).transpose()?;
+            self.expect_word("from")?;
+            Ok(Command::Restore { path: self.string()?, number })
         } else if self.word("truncate") {
             self.truncate()
         } else if self.words(&["refresh", "capture"]) {

@@ -39,6 +39,7 @@ const MAX_PAUSE: Duration = Duration::from_secs(5);
 #[derive(Default)]
 pub(crate) struct Buckets(Mutex<HashMap<String, AmazonS3>>);
 
+#[derive(Clone)]
 pub(super) struct Bucket(AmazonS3);
 
 impl Bucket {
@@ -111,6 +112,40 @@ impl Bucket {
             Err(object_store::Error::NotFound { .. }) => Ok(false),
             found => found.map(|_| true),
         }
+    }
+
+    /// The name and the size of each object under a folder.
+    pub async fn sizes_in(&self, folder: &str) -> object_store::Result<HashMap<String, u64>> {
+        let size = |found: ObjectMeta| (found.location.filename().unwrap_or_default().to_owned(), found.size);
+        self.0.list(Some(&Key::parse(folder)?)).map_ok(size).try_collect().await
+    }
+
+    /// A whole object, if there is one.
+    pub async fn get(self, key: &str) -> Result<Option<Bytes>> {
+        let response = match self.0.get(&Key::parse(key).map_err(unreadable)?).await {
+            Err(object_store::Error::NotFound { .. }) => return Ok(None),
+            response => response.map_err(unreadable)?,
+        };
+        let object = self.object(&describe(&response.meta))?;
+        let mut progress =
+            Progress { left: 0..object.listed.bytes, response: Some(response.into_stream()), asked_from: 0 };
+        let mut content = vec![];
+        while let Some(piece) = object.next_piece(&mut progress).await? {
+            content.extend_from_slice(&piece);
+        }
+        Ok(Some(content.into()))
+    }
+
+    /// Writes a small object. False if there is one of that key.
+    pub async fn create(&self, key: &str, content: Bytes) -> object_store::Result<bool> {
+        match self.0.put_opts(&Key::parse(key)?, content.into(), object_store::PutMode::Create.into()).await {
+            Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
+            put => put.map(|_| true),
+        }
+    }
+
+    pub async fn remove(&self, key: &str) -> object_store::Result<()> {
+        self.0.delete(&Key::parse(key)?).await
     }
 
     pub fn writer(self, key: &str) -> object_store::Result<BufWriter> {

@@ -205,7 +205,7 @@ pub(super) fn allowed(folders: &[PathBuf], path: &Path) -> Result<PathBuf> {
     }
 }
 
-fn not_opened(path: &Path, cause: impl std::fmt::Display) -> Error {
+pub(super) fn not_opened(path: &Path, cause: impl std::fmt::Display) -> Error {
     Error::new(NO_SUCH_FILE, format!("could not read \"{}\": {cause}", path.display()))
 }
 

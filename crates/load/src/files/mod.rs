@@ -14,6 +14,7 @@ mod parquet_file;
 mod repeats;
 mod selection;
 pub(crate) mod sent;
+pub(crate) mod shelf;
 mod writing;
 
 use std::ops::Range;
@@ -205,7 +206,7 @@ fn on_s3(path: &str) -> Result<Option<(&str, &str)>> {
         return Ok(Some(place.split_once('/').unwrap_or((place, ""))));
     }
     let Ok(url) = Url::parse(path) else { return Ok(None) };
-    let hint = "COPY takes s3://bucket/prefix, or an absolute path on the server.";
+    let hint = "Give s3://bucket/prefix, or an absolute path on the server.";
     Err(Error::unsupported(format_args!("a path that starts with {}://", url.scheme())).with_hint(hint))
 }
 

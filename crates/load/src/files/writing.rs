@@ -23,6 +23,7 @@ use crate::loader::Loader;
 type Content = BoxStream<'static, Result<Bytes>>;
 
 const COMPRESSED_CHUNK_BYTES: usize = 256 << 10;
+pub(super) const EXISTS: Code = Code::new(b"58P02");
 const UNSEEN: &str = "It is not known whether the file exists. OVERWRITE writes it without looking.";
 
 /// Writes on S3, or into an existing folder under one that the node may write to.
@@ -46,16 +47,15 @@ pub async fn write_file(loader: &Loader, path: &str, content: Content, overwrite
             .with_hint("Name an existing folder under the node's --export-folder, or use psql's \\copy.")
     })?;
     let path = folder.join(name);
-    pool.spawn(async move { write_locally(&path, content, overwrites).await }).await
+    pool.spawn(async move { write_locally(&path, content, overwrites, 0o666).await }).await
 }
 
-fn failed(cause: impl std::fmt::Display) -> Error {
+pub(super) fn failed(cause: impl std::fmt::Display) -> Error {
     Error::new(Code::new(b"58000"), format!("could not write the file: {cause}"))
 }
 
 fn exists(path: impl std::fmt::Display) -> Error {
-    Error::new(Code::new(b"58P02"), format!("file \"{path}\" already exists"))
-        .with_hint("The option OVERWRITE replaces it.")
+    Error::new(EXISTS, format!("file \"{path}\" already exists")).with_hint("The option OVERWRITE replaces it.")
 }
 
 fn compressed(name: &str, content: Content) -> Content {
@@ -70,7 +70,7 @@ fn compressed(name: &str, content: Content) -> Content {
         .boxed()
 }
 
-async fn upload(mut writer: BufWriter, mut content: Content) -> Result<()> {
+pub(super) async fn upload(mut writer: BufWriter, mut content: Content) -> Result<()> {
     let writing = async {
         while let Some(bytes) = content.try_next().await? {
             writer.put(bytes).await.map_err(failed)?;
@@ -86,10 +86,10 @@ async fn upload(mut writer: BufWriter, mut content: Content) -> Result<()> {
 }
 
 /// Until it is whole, its name starts with a dot, and it goes when it is dropped.
-async fn write_locally(path: &Path, mut content: Content, overwrites: bool) -> Result<()> {
+pub(super) async fn write_locally(path: &Path, mut content: Content, overwrites: bool, mode: u32) -> Result<()> {
     let (path, folder) = (path.to_owned(), path.parent().expect("it was joined to one").to_owned());
     let (mut file, folder) = blocking(move || {
-        let file = tempfile::Builder::new().permissions(PermissionsExt::from_mode(0o666)).tempfile_in(&folder);
+        let file = tempfile::Builder::new().permissions(PermissionsExt::from_mode(mode)).tempfile_in(&folder);
         Ok((file.map_err(failed)?, std::fs::File::open(folder).map_err(failed)?))
     })
     .await?;

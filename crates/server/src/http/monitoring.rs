@@ -65,6 +65,9 @@ pub async fn metrics(
         metrics::gauge!("whatif_nodes_up").set(health.nodes_up as f64);
         metrics::gauge!("whatif_under_replicated").set(health.under_replicated as f64);
     }
+    if let Some(taken_at_us) = session::last_backup_taken_at(server.engine.cluster()) {
+        metrics::gauge!("whatif_last_backup_timestamp_seconds").set(taken_at_us as f64 / 1e6);
+    }
     if let Ok(time) = clock_gettime(ClockId::CLOCK_PROCESS_CPUTIME_ID) {
         metrics::gauge!("process_cpu_seconds_total").set(Duration::from(time));
     }

@@ -58,6 +58,9 @@ impl Check<'_> {
     async fn command(&mut self, command: &Command) -> Result<()> {
         let refusal = |what: &str| Error::new(Code::NOT_PERMITTED, format!("only an administrator can {what}"));
         match command {
+            Command::Backup { .. } | Command::ShowBackups(_) | Command::Restore { .. } => {
+                Err(refusal("make, list or restore backups"))
+            }
             Command::Purge(_) => Err(refusal("purge a table")),
             Command::CopyTo(CopyTo { path: Some(_), .. }) => {
                 Err(refusal("COPY to a file").with_hint("Use COPY … TO STDOUT, or psql's \\copy."))

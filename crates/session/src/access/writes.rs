@@ -33,6 +33,8 @@ impl Writes {
             | Command::RefreshCapture(_)
             | Command::ScheduleCapture { .. }
             | Command::Purge(_)
+            | Command::Backup { .. }
+            | Command::Restore { .. }
             | Command::AlterCapture(_)
             | Command::CreateScenario(_)
             | Command::RefreshScenario(_)
@@ -53,6 +55,7 @@ impl Writes {
             | Command::Show(_)
             | Command::Reset(_)
             | Command::Deallocate(_)
+            | Command::ShowBackups(_)
             | Command::Discard { .. } => Writes::Nothing,
         }
     }

@@ -45,6 +45,9 @@ pub(crate) async fn purge(call: &Call, loader: &Loader, scope: &Scope, names: &[
         }
         Err(error) => Err(error),
     };
+    if load::backup::last_taken_at(&call.dataflow.cluster).is_some() {
+        call.notice("PURGE does not reach backups: start a new archive, and delete those that have the rows");
+    }
     let is_withdrawn = announcement.withdraw().await;
     match outcome {
         Err(error) if error.code == Code::PURGED_IN_PART && !is_withdrawn => Err(may_be_taken_over(error)),

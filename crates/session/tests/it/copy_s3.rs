@@ -145,6 +145,22 @@ async fn lines(client: &mut Client, path: &str) -> String {
 }
 
 #[tokio::test]
+async fn a_backup_goes_to_a_bucket_and_comes_back_through_broken_reads() {
+    let (_node, mut client, bucket) = start(&[], 0).await;
+    client.run("INSERT INTO lines SELECT md5(n::text) FROM generate_series(1, 3000) n").await;
+    let totals = "SELECT count(*), max(line) FROM lines AS l (line)";
+    let before = client.run(totals).await;
+    assert!(client.run("BACKUP TO 's3://lake/a#b'").await.starts_with("1|"));
+    assert!(client.run("BACKUP TO 's3://lake/a#b/'").await.ends_with("|0"));
+    assert!(bucket.lock().unwrap().objects.contains_key("a#b/backups/2"));
+    client.run("DROP TABLE lines, t").await;
+    assert_eq!(client.code("RESTORE FROM 's3://lake/a'").await, "58P01");
+    bucket.lock().unwrap().cut_after = Some(2000);
+    client.run("RESTORE FROM 's3://lake/a#b'").await;
+    assert_eq!(client.run(totals).await, before);
+}
+
+#[tokio::test]
 async fn parquet_and_csv_are_loaded() {
     let objects = [("t/a", &*parquet(0..50)), ("t/b", &parquet(50..100)), ("t.csv", b"n,price,name\n100,1,x\n")];
     let (_node, mut client, _) = start(&objects, 0).await;

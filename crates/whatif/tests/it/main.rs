@@ -2,6 +2,7 @@
 
 mod access;
 mod asking;
+mod backups;
 mod clients;
 mod cluster;
 mod cursors;

@@ -49,7 +49,8 @@ impl List {
         List { links, items, parsed: OnceLock::new() }
     }
 
-    pub(super) fn decode(id: Segment, content: &[u8]) -> Result<List> {
+    /// The list that has this id and these bytes.
+    pub fn decode(id: Segment, content: &[u8]) -> Result<List> {
         let list: List = decode(content)?;
         list.check(id.place()).map(|()| list)
     }

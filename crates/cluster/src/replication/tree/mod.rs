@@ -19,6 +19,7 @@
 //! |---|---|
 //! | a write makes the next tree, on the holders of the shards that it changes | `relist` |
 //! | a node reads its part of all trees, and what that proves | `part` |
+//! | a restore makes the trees of another cluster anew | `transplant` |
 //! | a holder answers for a whole list | `vouch` |
 //! | versions that only a reader still has are kept in three copies | `reads` |
 
@@ -26,6 +27,7 @@ mod list;
 pub(crate) mod part;
 mod reads;
 pub(crate) mod relist;
+pub(crate) mod transplant;
 pub(crate) mod vouch;
 
 use std::sync::Arc;

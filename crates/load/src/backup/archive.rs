@@ -1,0 +1,179 @@
+//! What an archive holds.
+//!
+//! ```text
+//! backups/7          the names and the users of one instant, after a checksum; it is written last
+//! entries/HASH       what a name stood for
+//! shards/12/HASH     the files and lists that had their copies in shard 12, byte for byte
+//! running/ID         there while a backup runs, so that a node can tell that it sees the same archive
+//! ```
+//!
+//! All but the first and the last are named by their BLAKE3 hash. So backups share them, nothing is ever overwritten with
+//! other bytes, and all that a restore reads is checked.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use cluster::{Segment, Shard};
+use exact::{Code, Error, Result};
+use serde::{Deserialize, Serialize};
+use tables::{UNREADABLE, encode};
+
+use super::transfer::{Copied, each};
+use crate::files::shelf::Shelf;
+use crate::loader::Loader;
+
+/// How many other backups may take a number while one tries to.
+const NUMBERS_TRIED_MAX: u64 = 16;
+
+/// What the catalog had at one instant.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Backup {
+    /// In microseconds since 1970.
+    pub taken_at: i64,
+    pub shard_count: u32,
+    /// Of all that it needs of the archive.
+    pub bytes: u64,
+    pub names: BTreeMap<String, Content>,
+    pub values: BTreeMap<String, Bytes>,
+}
+
+/// Names some bytes.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Content {
+    /// Absent for an entry.
+    home: Option<Shard>,
+    hash: [u8; 32],
+    pub bytes: u64,
+}
+
+impl Content {
+    pub fn of_entry(body: &[u8]) -> Content {
+        Content { home: None, hash: blake3::hash(body).into(), bytes: body.len() as u64 }
+    }
+
+    pub fn of(segment: Segment, shard_count: u32) -> Content {
+        Content { home: Some(segment.home(shard_count)), hash: segment.checksum(), bytes: segment.bytes() }
+    }
+
+    fn name(&self) -> String {
+        blake3::Hash::from(self.hash).to_string()
+    }
+
+    fn key(&self) -> String {
+        format!("{}/{}", folder_of(self.home), self.name())
+    }
+}
+
+fn folder_of(home: Option<Shard>) -> String {
+    home.map_or("entries".into(), |shard| format!("shards/{shard}"))
+}
+
+pub(super) struct Archive {
+    path: String,
+    shelf: Shelf,
+}
+
+impl Archive {
+    pub fn at(loader: &Loader, path: &str) -> Result<Archive> {
+        Ok(Archive { path: path.trim_end_matches('/').to_owned(), shelf: Shelf::at(loader, path)? })
+    }
+
+    /// Writes those contents of one folder that it lacks, each of which comes with a way to read it. If it `verifies`, it
+    /// lacks the damaged ones too.
+    pub async fn complete<F: Future<Output = Result<Bytes>>>(
+        &self,
+        contents: Vec<(Content, F)>,
+        verifies: bool,
+    ) -> Result<Copied> {
+        let mut copied = Copied::default();
+        let Some(folder) = contents.first().map(|(first, _)| folder_of(first.home)) else { return Ok(copied) };
+        let (sizes, mut work) = (self.shelf.sizes_in(&folder).await.map_err(self.blame())?, vec![]);
+        for (content, read) in contents {
+            copied.bytes += content.bytes;
+            let is_listed = sizes.get(&content.name()) == Some(&content.bytes);
+            work.push((content.bytes, async move {
+                if is_listed && (!verifies || Box::pin(self.get(&content)).await.is_ok()) {
+                    return Ok(0);
+                }
+                Box::pin(self.shelf.put(&content.key(), read.await?, true))
+                    .await
+                    .map(|_| content.bytes)
+                    .map_err(self.blame())
+            }));
+        }
+        copied.new_bytes = each(work).await?.iter().sum();
+        Ok(copied)
+    }
+
+    /// Verified.
+    pub async fn get(&self, content: &Content) -> Result<Bytes> {
+        let key = content.key();
+        let bytes = self.shelf.get(&key).await.map_err(self.blame())?.ok_or_else(|| self.damage(&key, "is missing"))?;
+        if blake3::hash(&bytes) == content.hash { Ok(bytes) } else { Err(self.damage(&key, "fails its checksum")) }
+    }
+
+    /// Those of its backups, in order.
+    pub async fn numbers(&self) -> Result<Vec<u64>> {
+        let names = self.shelf.sizes_in("backups").await.map_err(self.blame())?.into_keys();
+        let mut numbers = Vec::from_iter(names.filter_map(|name| name.parse::<u32>().ok().map(u64::from)));
+        numbers.sort_unstable();
+        Ok(numbers)
+    }
+
+    pub async fn backup(&self, number: u64) -> Result<Backup> {
+        let key = Archive::key_of_backup(number);
+        let bytes = self.shelf.get(&key).await.map_err(self.blame())?;
+        let bytes = bytes.ok_or_else(|| self.lacks(&format!("backup {number}")))?;
+        let intact = bytes.split_first_chunk::<32>().filter(|(hash, record)| blake3::hash(record) == **hash);
+        format::decode(intact.ok_or_else(|| self.damage(&key, "fails its checksum"))?.1).map_err(|cause| {
+            Error::new(UNREADABLE, format!("\"{}/{key}\" cannot be read: {cause}", self.path))
+                .with_hint("Restore it with the version of whatif that made it, and then upgrade.")
+        })
+    }
+
+    /// Makes a backup exist, and gives its number.
+    pub async fn add(&self, backup: &Backup) -> Result<u64> {
+        let record = encode(backup);
+        let bytes = Bytes::from([blake3::hash(&record).as_bytes(), &record[..]].concat());
+        let first = self.numbers().await?.pop().unwrap_or(0) + 1;
+        for number in first..first + NUMBERS_TRIED_MAX {
+            if self.shelf.put(&Archive::key_of_backup(number), bytes.clone(), false).await.map_err(self.blame())? {
+                return Ok(number);
+            }
+        }
+        Err(Error::new(tables::CONFLICT, format!("too many others are making backups at \"{}\"", self.path)))
+    }
+
+    pub fn key_of_backup(number: u64) -> String {
+        format!("backups/{number}")
+    }
+
+    /// Leaves a file that no other archive has, and gives its key.
+    pub async fn mark(&self) -> Result<String> {
+        let key = format!("running/{:016x}", rand::random::<u64>());
+        self.shelf.put(&key, Bytes::from_static(b"\n"), true).await.map(|_| key).map_err(self.blame())
+    }
+
+    pub async fn has(&self, key: &str) -> bool {
+        matches!(self.shelf.get(key).await, Ok(Some(_)))
+    }
+
+    pub async fn unmark(&self, key: &str) {
+        self.shelf.try_to_remove(key).await;
+    }
+
+    pub fn lacks(&self, what: &str) -> Error {
+        Error::new(Code::new(b"58P01"), format!("there is no {what} at \"{}\"", self.path))
+            .with_hint("Give the path that BACKUP TO was given. SHOW BACKUPS IN 'path' lists what is there.")
+    }
+
+    fn damage(&self, key: &str, what: &str) -> Error {
+        Error::new(UNREADABLE, format!("the archive is damaged: \"{}/{key}\" {what}", self.path)).with_hint(
+            "Put the file back from a copy, or have the old cluster send BACKUP TO 'path' VERIFY. Another backup may do without it.",
+        )
+    }
+
+    fn blame(&self) -> impl Fn(Error) -> Error {
+        |error| Error { message: format!("the archive \"{}\" cannot be used: {}", self.path, error.message), ..error }
+    }
+}

@@ -1,0 +1,205 @@
+//! `BACKUP`, `SHOW BACKUPS` and `RESTORE`.
+//!
+//! Files never change, so a backup holds a snapshot like any reader, and copies at leisure. A restore is a write like any
+//! load: it stages the same bytes, and then commits the names and the users. Ids are copied with the entries that have them.
+//!
+//! | To learn how | Read |
+//! |---|---|
+//! | an archive is laid out, and checked | `archive` |
+//! | the nodes share the copying | `transfer` |
+//! | rows find their shards, if the cluster has another number | `reshard` |
+//! | all appears at once | `publish` |
+
+mod archive;
+mod publish;
+mod reshard;
+mod transfer;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cluster::{Change, Cluster, Link, List, Move, Staged, Tree, WriteId};
+use exact::{Error, Result, Type, Value};
+use language::Field;
+use statement::{Call, Rows};
+use tables::{Entry, Found, Kind, Listing, UNFINISHED_RESTORE, decode, encode, from_cluster, spoken_name};
+
+use self::archive::{Archive, Backup, Content};
+pub(crate) use self::reshard::Reshard;
+pub(crate) use self::transfer::Transfer;
+use self::transfer::each;
+use crate::loader::Loader;
+
+/// The value that has the instant of the latest backup.
+const LAST_BACKUP: &str = "last_backup";
+/// The values that each cluster has for itself. With the first, whoever restores can still sign in.
+const OWN_VALUES: [&str; 3] = ["user/whatif", "time_zones", LAST_BACKUP];
+
+/// The columns of `BACKUP`.
+pub fn made_fields() -> Vec<Field> {
+    ["backup", "bytes", "copied_bytes"].map(|name| Field { name: name.into(), ty: Type::Int8 }).into()
+}
+
+/// The columns of `SHOW BACKUPS`.
+pub fn listed_fields() -> Vec<Field> {
+    let fields = [("backup", Type::Int8), ("taken_at", Type::Timestamp), ("shards", Type::Int4), ("bytes", Type::Int8)];
+    fields.map(|(name, ty)| Field { name: name.into(), ty }).into()
+}
+
+/// The instant that the cluster's latest backup stands for, in microseconds since 1970. No I/O.
+pub fn last_taken_at(cluster: &Cluster) -> Option<i64> {
+    decode(&cluster.known_value(LAST_BACKUP)?).ok()
+}
+
+/// Adds a backup of all that is committed to the archive at this path.
+pub async fn back_up(call: &Call, loader: &Loader, path: &str, verifies: bool) -> Result<Rows> {
+    let cluster = &call.dataflow.cluster;
+    let archive = Archive::at(loader, path)?;
+    let mark = archive.mark().await?;
+    let saved = save(loader, &archive, Transfer::new(path, mark.clone(), None), verifies).await;
+    archive.unmark(&mark).await;
+    let (backup, new_bytes) = saved?;
+    call.check_rights_again().await?;
+    call.interrupt.pass_point_of_no_return()?;
+    let number = archive.add(&backup).await?;
+    if let Err(error) = cluster.update_value(LAST_BACKUP, None, |_, _| Ok(Some(encode(&backup.taken_at)))).await {
+        call.notice(format!("the backup is whole, but the metrics may not show it: {error}"));
+    }
+    let row = [number, backup.bytes, new_bytes].map(|count| Value::Int(count as i64));
+    Ok(Rows { tag: Some("BACKUP"), ..Rows::of_values(made_fields(), &[row.into()]) })
+}
+
+/// Gives the archive all that a backup needs. Also tells how many bytes it lacked.
+async fn save(loader: &Loader, archive: &Archive, mut transfer: Transfer, verifies: bool) -> Result<(Backup, u64)> {
+    let cluster = &loader.dataflow.cluster;
+    let shard_count = cluster.shard_count();
+    let taken_at = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64;
+    // That settles any change to a user which an outage has left in doubt.
+    cluster.values("").await.map_err(from_cluster)?;
+    // While this is held, nothing that it lists is collected.
+    let snapshot = cluster.fresh_names(|_| true).await.map_err(from_cluster)?;
+    let (mut names, mut bodies, mut trees) = (BTreeMap::new(), BTreeMap::new(), BTreeSet::new());
+    for name in Vec::from_iter(snapshot.starting_with("").chain(snapshot.in_doubt())) {
+        let blame = |error: Error| Error { message: format!("{}: {}", spoken_name(name), error.message), ..error };
+        let found = Found::among(&snapshot, name).await.map_err(blame)?;
+        let Some(Found { entry, snapshot: Some(manifest) }) = found else { continue };
+        let content = Content::of_entry(manifest.body());
+        names.insert(name.to_owned(), content);
+        bodies.insert(content, std::future::ready(Ok(manifest.body().clone())));
+        transfer.add_loose(entry.segments(), shard_count);
+        trees.extend(entry.trees());
+    }
+    for tree in trees {
+        transfer.add_loose([tree.index()], shard_count);
+        transfer.add_beneath(tree, &cluster.heads(tree).await.map_err(from_cluster)?);
+    }
+    transfer.verifies = verifies;
+    let files = transfer.spread(loader).await?;
+    let entries = archive.complete(Vec::from_iter(bodies), verifies).await?;
+    let values = snapshot.values().filter(|(key, _)| !OWN_VALUES.contains(key));
+    let values = values.map(|(key, value)| (key.to_owned(), value.clone())).collect();
+    Ok((
+        Backup { taken_at, shard_count, bytes: files.bytes + entries.bytes, names, values },
+        files.new_bytes + entries.new_bytes,
+    ))
+}
+
+/// The backups in the archive at this path.
+pub async fn list(call: &Call, loader: &Loader, path: &str) -> Result<Rows> {
+    let archive = &Archive::at(loader, path)?;
+    let row = async |number: u64| {
+        let known = match archive.backup(number).await {
+            Ok(it) => [Value::Timestamp(it.taken_at), Value::Int(it.shard_count.into()), Value::Int(it.bytes as i64)],
+            Err(error) if error.code == tables::UNREADABLE => {
+                call.notice(error.message);
+                [Value::Null, Value::Null, Value::Null]
+            }
+            Err(error) => return Err(error),
+        };
+        Ok([Value::Int(number as i64)].into_iter().chain(known).collect())
+    };
+    let numbers = archive.numbers().await?;
+    let rows: Vec<Vec<Value>> = each(numbers.into_iter().map(|number| (0, row(number))).collect()).await?;
+    Ok(Rows { tag: Some("SHOW"), ..Rows::of_values(listed_fields(), &rows) })
+}
+
+/// Gives an empty cluster all that a backup holds, by default the latest.
+pub async fn restore(call: &Call, loader: &Loader, path: &str, number: Option<u64>) -> Result<()> {
+    let cluster = &call.dataflow.cluster;
+    let archive = Archive::at(loader, path)?;
+    let latest = archive.numbers().await?.pop();
+    let number = number.or(latest).ok_or_else(|| archive.lacks("backup"))?;
+    let backup = archive.backup(number).await?;
+    publish::clear_unfinished(call).await?;
+    publish::check_empty(&cluster.fresh_names(|_| true).await.map_err(from_cluster)?, &backup.values)?;
+
+    let write = call.begin(Kind::Schema, UNFINISHED_RESTORE).await?;
+    let (changes, staged) = match stage(call, loader, (path, number), &backup, write.id()).await {
+        Ok(staged) => staged,
+        Err(error) => {
+            write.discard().await;
+            return Err(error);
+        }
+    };
+    publish::publish(call, write, staged, changes, &backup.values).await?;
+    let taken_at = Value::Timestamp(backup.taken_at).to_text(Type::Timestamp).unwrap_or_default();
+    call.notice(format!("restored backup {number}, of {taken_at} UTC"));
+    if backup.shard_count != cluster.shard_count() {
+        call.notice(
+            "the backup had another number of shards, so captures of sharded tables are stale; they answer as before, \
+             but some more slowly, and keep a second copy of their tables until they are refreshed",
+        );
+    }
+    Ok(())
+}
+
+/// Stages all the files of a backup, and gives what each name is to stand for.
+async fn stage(
+    call: &Call,
+    loader: &Loader,
+    (path, number): (&str, u64),
+    backup: &Backup,
+    write: WriteId,
+) -> Result<(BTreeMap<String, Change>, Vec<Staged>)> {
+    let (cluster, archive) = (&loader.dataflow.cluster, &Archive::at(loader, path)?);
+    let moving = Move { write, shards_then: backup.shard_count, shards_now: cluster.shard_count() };
+    let read = |content: Content| (0, async move { Ok((content, decode::<Entry>(&archive.get(&content).await?)?)) });
+    let reading = Vec::from_iter(BTreeSet::from_iter(backup.names.values().copied()).into_iter().map(read));
+    let entries = each(reading).await?;
+
+    let mut transfer = Transfer::new(path, Archive::key_of_backup(number), Some(moving));
+    transfer.add_loose(entries.iter().flat_map(|(_, entry)| entry.segments()), moving.shards_then);
+    let mut heads = BTreeMap::<Tree, Vec<Link>>::new();
+    for tree in BTreeSet::from_iter(entries.iter().flat_map(|(_, entry)| entry.trees())) {
+        let index = archive.get(&Content::of(tree.index(), moving.shards_then)).await?;
+        transfer.add_beneath(tree, &List::decode(tree.index(), &index).map_err(from_cluster)?.links);
+        heads.insert(tree, vec![]);
+    }
+    let copied = transfer.spread(loader).await?;
+    let (mut staged, mut trees, mut drafts) = (copied.staged, BTreeMap::new(), BTreeMap::new());
+    copied.heads.into_iter().for_each(|(tree, head)| heads.entry(tree).or_default().push(head));
+    for (old, heads) in heads {
+        let (draft, index) = cluster.tree_over(write, heads).await.map_err(from_cluster)?;
+        trees.insert(old, draft.tree());
+        drafts.insert(draft.tree(), draft);
+        staged.push(index);
+    }
+
+    let (entries, mut changes) = (BTreeMap::from_iter(entries), BTreeMap::new());
+    for (name, content) in &backup.names {
+        let entry = entries[content].clone().moved(moving, &trees);
+        // A version that a capture pins keeps its files, which it may share with the capture and with other versions.
+        let is_misplaced = moving.shards_then != moving.shards_now && !tables::is_pin(name);
+        let listing = match is_misplaced.then(|| entries[content].to_be_placed_anew()).flatten() {
+            None => Listing::over(entry, &drafts),
+            Some(table) => {
+                call.notice(format!("placing the rows of \"{name}\" in {} shards", moving.shards_now));
+                let new = reshard::reshard(loader, moving, entry.relations[0].clone(), &table).await?;
+                let listing = Box::pin(table.appended(&new).listing(cluster, write)).await?;
+                staged.extend(new.staged);
+                listing
+            }
+        };
+        changes.insert(name.clone(), listing.manifest([])?);
+    }
+    Ok((changes, staged))
+}
