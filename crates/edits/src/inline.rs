@@ -45,7 +45,7 @@ pub async fn inline(joined: JoinedChange, reader: &impl Reader) -> Result<Change
     Ok(Change { table: joined.table, edit, reads: joined.reads, position: joined.position })
 }
 
-fn too_many() -> Error {
+pub(crate) fn too_many() -> Error {
     Error::new(
         Code::LIMIT_EXCEEDED,
         format!("the statement takes more than {CONSTANT_ROWS_MAX} rows from other tables"),
@@ -54,7 +54,7 @@ fn too_many() -> Error {
 }
 
 /// Absent if there are too many.
-async fn bounded(plan: Plan, reader: &impl Reader) -> Result<Option<Vec<Vec<Value>>>> {
+pub(crate) async fn bounded(plan: Plan, reader: &impl Reader) -> Result<Option<Vec<Vec<Value>>>> {
     let count = Expr::Literal(Value::Int(CONSTANT_ROWS_MAX as i64 + 1), Type::Int8);
     let rows = reader.rows(Plan::Limit { input: Box::new(plan), offset: Expr::null(Type::Int8), count }).await?;
     Ok((rows.len() <= CONSTANT_ROWS_MAX).then_some(rows))
@@ -226,7 +226,7 @@ async fn by_distinct_rows(joined: &JoinedChange, reader: &impl Reader) -> Result
 }
 
 /// Rows that have been read, and how a row of the changed table finds its own among them.
-struct Constants {
+pub(crate) struct Constants {
     key: Vec<Expr>,
     /// Each is a key and then its values. No key comes twice.
     rows: Vec<Vec<Value>>,
@@ -234,7 +234,7 @@ struct Constants {
 
 impl Constants {
     /// Of the rows with one key the least is kept, so that asking twice gives the same.
-    fn new(key: Vec<Expr>, mut rows: Vec<Vec<Value>>) -> Constants {
+    pub fn new(key: Vec<Expr>, mut rows: Vec<Vec<Value>>) -> Constants {
         let order = |a: &[Value], b: &[Value]| {
             a.iter().zip(b).map(|(a, b)| a.compare(b)).find(|order| order.is_ne()).unwrap_or(std::cmp::Ordering::Equal)
         };
@@ -245,7 +245,7 @@ impl Constants {
     }
 
     /// True if the row's key is there, and otherwise false or NULL.
-    fn has_key(&self) -> Expr {
+    pub fn has_key(&self) -> Expr {
         match &self.key[..] {
             _ if self.rows.is_empty() => false.into(),
             [only] if !only.ty().has_synonyms() && self.rows.iter().all(|row| !row[0].is_null()) => {
@@ -257,7 +257,7 @@ impl Constants {
     }
 
     /// The value at this place after the key, or NULL.
-    fn value(&self, place: usize, ty: Type) -> Expr {
+    pub fn value(&self, place: usize, ty: Type) -> Expr {
         self.lookup(|row| row[self.key.len() + place].clone(), ty)
     }
 

@@ -79,6 +79,21 @@ pub struct JoinedChange {
     pub position: u32,
 }
 
+/// A `MERGE`, checked. All its plans read the tables as they are before it.
+#[derive(Clone, Debug)]
+pub struct BoundMerge {
+    /// A row for each pair of a stored row and a source row that changes it. It has the stored row's columns at `reads`,
+    /// the place in `actions` of what is done, and a new value for each position in `set`.
+    pub pairs: Plan,
+    /// Stored rows that agree in these columns fare alike.
+    pub reads: Vec<usize>,
+    pub set: Vec<usize>,
+    /// Of each `WHEN MATCHED` that does something: the positions that it sets, or none if it deletes.
+    pub actions: Vec<Vec<usize>>,
+    /// The new rows, whole, of each `WHEN NOT MATCHED` that inserts.
+    pub inserted: Vec<Plan>,
+}
+
 /// What a [`JoinedChange`] does with its rows.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Effect {

@@ -96,9 +96,30 @@ pub(crate) enum Verb {
         condition: Option<ast::Expr>,
     },
     Insert(Insert),
+    /// Only by itself, and in no scenario.
+    Merge(Box<Merge>),
     Set(Option<ast::Expr>),
     /// `SCENARIO name`, which has to be written out before it is bound.
     Scenario,
+}
+
+/// What follows `MERGE INTO table`.
+#[derive(Debug)]
+pub(crate) struct Merge {
+    pub source: ast::TableWithJoins,
+    pub on: ast::Expr,
+    /// `NOT EXISTS (SELECT * FROM table WHERE on)`, which nobody wrote.
+    pub is_unmatched: ast::Expr,
+    pub matched: Vec<When>,
+    pub unmatched: Vec<When>,
+}
+
+/// `WHEN [NOT] MATCHED [AND condition] THEN action`
+#[derive(Debug)]
+pub(crate) struct When {
+    pub condition: Option<ast::Expr>,
+    /// Absent for `DO NOTHING`. It has no tables or condition of its own.
+    pub action: Option<Verb>,
 }
 
 impl Visit for Verb {
@@ -115,6 +136,14 @@ impl Visit for Verb {
             }
             Verb::Insert(Insert { rows: Inserted::Values(rows), .. }) => rows.as_ref().visit(visitor),
             Verb::Insert(Insert { rows: Inserted::Query(query), .. }) => query.as_ref().visit(visitor),
+            Verb::Merge(merge) => {
+                merge.source.visit(visitor)?;
+                merge.on.visit(visitor)?;
+                merge.matched.iter().chain(&merge.unmatched).try_for_each(|when| {
+                    when.condition.visit(visitor)?;
+                    when.action.visit(visitor)
+                })
+            }
             Verb::Set(value) => value.visit(visitor),
             Verb::Scenario => ControlFlow::Continue(()),
         }

@@ -166,12 +166,19 @@ impl Step {
     }
 
     /// What it takes to make its change in earnest.
-    pub fn privilege(&self) -> crate::Privilege {
-        match self.verb {
+    pub fn privileges(&self) -> Vec<crate::Privilege> {
+        let of = |verb: &Verb| match verb {
             Verb::Insert(_) => crate::Privilege::Insert,
             Verb::Delete { .. } => crate::Privilege::Delete,
             _ => crate::Privilege::Update,
-        }
+        };
+        let Verb::Merge(merge) = &self.verb else { return vec![of(&self.verb)] };
+        merge.matched.iter().chain(&merge.unmatched).filter_map(|when| when.action.as_ref()).map(of).collect()
+    }
+
+    /// Whether it is a `MERGE`, which [`crate::Binder::merge`] binds.
+    pub fn is_merge(&self) -> bool {
+        matches!(self.verb, Verb::Merge(_))
     }
 
     /// Whether it only adds rows.
@@ -266,7 +273,7 @@ impl Step {
             }
             Verb::Delete { .. } => (Edit::Delete { condition: false.into() }, columns_named(&self.verb, table)),
             Verb::Insert(_) => (Edit::Insert { rows: Vec::new() }, BTreeSet::new()),
-            Verb::Set(_) | Verb::Scenario => return None,
+            Verb::Set(_) | Verb::Scenario | Verb::Merge(_) => return None,
         };
         Some(Change { table: table.name.clone(), edit, reads: reads.into_iter().collect(), position: self.position })
     }

@@ -1,4 +1,4 @@
-//! `UPDATE`, `DELETE`, `INSERT … SELECT` and `CREATE TABLE … AS`.
+//! `UPDATE`, `DELETE`, `MERGE`, `INSERT … SELECT` and `CREATE TABLE … AS`.
 //!
 //! They are bound just as a scenario's statements are. The difference is only that their rows are stored.
 
@@ -7,7 +7,7 @@ use capture::ask;
 use dataflow::Batches;
 use exact::{Column, Expr, Result, Value};
 use futures::{StreamExt, TryStreamExt};
-use language::{BoundChange, CreateTableAs, Edit, Effect, Recipient, Step, WhatIf};
+use language::{BoundChange, BoundMerge, CreateTableAs, Edit, Effect, Recipient, Step, Table, WhatIf};
 use load::Loader;
 use statement::{Call, Scope};
 use tables::Kind;
@@ -25,6 +25,10 @@ pub(crate) async fn change(
 ) -> Result<Outcome> {
     let table = &scope.get(Kind::Table, &step.target)?.entry;
     let tables = Tables { call, scope, what_if, being_changed: (!step.is_insert()).then_some(&step.target.text) };
+    if step.is_merge() {
+        let bound = call.binder(scope).merge(step, &table.table)?;
+        return Ok(Outcome::Done(format!("MERGE {}", Box::pin(merge(loader, &tables, &table.table, bound)).await?)));
+    }
     let bound = call.binder(scope).change(step, &table.table)?;
     let edit = match bound {
         BoundChange::Plain(change) => change.edit,
@@ -36,6 +40,23 @@ pub(crate) async fn change(
     };
     let verb = if matches!(edit, Edit::Delete { .. }) { "DELETE" } else { "UPDATE" };
     Ok(Outcome::Done(format!("{verb} {}", load::edit(call, loader, table, &edit).await?)))
+}
+
+/// Each step writes to the version that the one before has left, and all read those that the statement began with. Gives the
+/// count of rows.
+async fn merge(loader: &Loader, tables: &Tables<'_>, table: &Table, merge: BoundMerge) -> Result<u64> {
+    let call = tables.call;
+    let latest = async || call.transaction.find(&table.name).await.map(|found| found.expect("it was there").entry);
+    let matched = edits::Matched::of(&merge, table, tables).await?;
+    let mut rows = 0;
+    for edit in &matched.edits {
+        rows += load::edit(call, loader, &*latest().await?, edit).await?;
+    }
+    matched.check(rows)?;
+    for inserted in merge.inserted {
+        rows += load::insert_rows(call, loader, &*latest().await?, tables.run(inserted).await?).await?;
+    }
+    Ok(rows)
 }
 
 pub(crate) async fn create_table_as(

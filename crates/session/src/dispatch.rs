@@ -165,6 +165,9 @@ fn fields(binder: &mut Binder, scope: &Scope, what_if: &WhatIf, statement: &Stat
         Command::DescribeCapture(_) => Some(ask::describe::fields()),
         Command::CopyTo(copy) => binder.query(&copy.select).map(|_| None)?,
         Command::CreateTableAs(create) => binder.query(&create.select).map(|_| None)?,
+        Command::Change(step) if step.is_merge() => {
+            binder.merge(step, &scope.get(Kind::Table, &step.target)?.entry.table).map(|_| None)?
+        }
         Command::Change(step) => {
             binder.change(step, &scope.get(Kind::Table, &step.target)?.entry.table).map(|_| None)?
         }

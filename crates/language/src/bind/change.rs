@@ -124,6 +124,7 @@ impl Binder<'_> {
                 Edit::Delete { condition: self.edit_condition(condition)? }
             }
             Verb::Insert(insert) => Edit::Insert { rows: self.inserted_rows(insert, table)? },
+            Verb::Merge(_) => unreachable!("a MERGE is more than one change"),
             Verb::Set(_) | Verb::Scenario => unreachable!("a SET changes no table, and names are written out first"),
         })
     }

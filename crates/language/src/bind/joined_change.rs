@@ -37,6 +37,7 @@ impl Binder<'_> {
                 row.clear();
                 (self.new_rows(insert, table)?, Effect::Insert)
             }
+            Verb::Merge(_) => unreachable!("a MERGE is more than one change"),
             Verb::Set(_) | Verb::Scenario => unreachable!("a SET changes no table, and names are written out first"),
         };
         let is_mentioned = |position: &usize| self.scopes.mentions.iter().any(|used| used.column == row[*position]);
@@ -62,7 +63,7 @@ impl Binder<'_> {
     }
 
     /// The rows that pass `WHERE`, joined to the tables of `FROM` or `USING`, and the names that they bring.
-    fn changed_rows(
+    pub(super) fn changed_rows(
         &mut self,
         step: &Step,
         table: &Table,
@@ -97,7 +98,7 @@ impl Binder<'_> {
 
     /// Adds a column for each value, with the subqueries that it needs. As in PostgreSQL, all are computed before any is
     /// checked for NULL.
-    fn computed(&mut self, rows: &mut Plan, mut values: Vec<Expr>) -> Result<Vec<Column>> {
+    pub(super) fn computed(&mut self, rows: &mut Plan, mut values: Vec<Expr>) -> Result<Vec<Column>> {
         *rows = self.subqueries.attach(&mut self.builder, rows.take(), &mut values)?;
         for value in &mut values {
             let unchecked = match value {
@@ -129,10 +130,7 @@ impl Binder<'_> {
                 let mut inputs = Vec::new();
                 for written in rows.iter() {
                     let given = self.within(Scope::default(), Clause::Scenario, |binder| {
-                        let value = |(position, written): (&usize, &Option<ast::Expr>)| {
-                            Ok((*position, binder.stored_value(written.as_ref(), &table.columns[*position])?))
-                        };
-                        positions.iter().zip(written).map(value).collect()
+                        binder.given_values(&positions, written, table)
                     })?;
                     inputs.push(self.completed(Plan::unit(), given, table)?);
                 }
@@ -142,8 +140,21 @@ impl Binder<'_> {
         }
     }
 
+    /// One row of `VALUES`, each with its position in the table.
+    pub(super) fn given_values(
+        &mut self,
+        positions: &[usize],
+        written: &[Option<ast::Expr>],
+        table: &Table,
+    ) -> Result<Vec<(usize, Expr)>> {
+        let value = |(position, written): (&usize, &Option<ast::Expr>)| {
+            Ok((*position, self.stored_value(written.as_ref(), &table.columns[*position])?))
+        };
+        positions.iter().zip(written).map(value).collect()
+    }
+
     /// Whole rows of the table: the values that are `given` for some positions, and defaults for the others.
-    fn completed(&mut self, mut rows: Plan, given: Vec<(usize, Expr)>, table: &Table) -> Result<Plan> {
+    pub(super) fn completed(&mut self, mut rows: Plan, given: Vec<(usize, Expr)>, table: &Table) -> Result<Plan> {
         let defaults = table.columns.iter().map(|column| self.stored_value(None, column));
         let mut values = defaults.collect::<Result<Vec<_>>>()?;
         for (position, value) in given {

@@ -34,6 +34,7 @@ mod items;
 mod joined_change;
 mod marks;
 mod membership;
+mod merge;
 mod misreading;
 pub(crate) mod naming;
 mod order;

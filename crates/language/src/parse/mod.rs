@@ -12,6 +12,7 @@ mod explore;
 mod identifiers;
 mod lacking;
 mod long_names;
+mod merge;
 mod parenthesis;
 mod printable;
 pub(crate) mod quoted;
@@ -212,6 +213,8 @@ impl<'a> Reader<'a> {
             self.copy()
         } else if ["insert", "update", "delete"].iter().any(|verb| self.at_word(verb)) {
             self.change()
+        } else if self.at_word("merge") {
+            self.merge()
         } else if self.words(&["alter", "table"]) || self.words(&["alter", "view"]) {
             self.alter_table().map(Command::AlterTable)
         } else if let Some(verb) = self.one_of(&["analyze", "vacuum"]) {
@@ -510,7 +513,7 @@ impl<'a> Reader<'a> {
 
 /// PostgreSQL's other statements.
 const UNSUPPORTED_VERBS: &str = "alter call checkpoint cluster do execute \
-    import listen load lock merge notify prepare refresh reindex";
+    import listen load lock notify prepare refresh reindex";
 
 /// Whether a tree is shallow enough to be copied or compared, which `sqlparser` does by plain recursion.
 pub(crate) fn is_shallow(tree: &impl Visit) -> bool {

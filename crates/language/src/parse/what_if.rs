@@ -65,7 +65,7 @@ impl Reader<'_> {
         if self.word(word) { self.list(|reader| reader.read(Parser::parse_table_and_joins)) } else { Ok(Vec::new()) }
     }
 
-    fn refuse_word(&self, word: &str) -> Result<()> {
+    pub(super) fn refuse_word(&self, word: &str) -> Result<()> {
         if !self.at_word(word) {
             return Ok(());
         }
@@ -74,7 +74,7 @@ impl Reader<'_> {
             .at(self.position()))
     }
 
-    fn target(&mut self) -> Result<(Name, Option<Name>)> {
+    pub(super) fn target(&mut self) -> Result<(Name, Option<Name>)> {
         self.word("only");
         let table = self.relation()?;
         let aliased = self.word("as")
@@ -87,7 +87,7 @@ impl Reader<'_> {
     }
 
     /// `a = x`, or `(a, b) = (x, y)`.
-    fn assignment(&mut self) -> Result<Vec<(Name, Option<ast::Expr>)>> {
+    pub(super) fn assignment(&mut self) -> Result<Vec<(Name, Option<ast::Expr>)>> {
         if *self.peek() != Token::LParen {
             let column = self.name()?;
             self.expect(Token::Eq)?;
@@ -104,7 +104,7 @@ impl Reader<'_> {
         Ok(columns.into_iter().zip(values).collect())
     }
 
-    fn value(&mut self) -> Result<Option<ast::Expr>> {
+    pub(super) fn value(&mut self) -> Result<Option<ast::Expr>> {
         if self.word("default") { Ok(None) } else { self.expr().map(Some) }
     }
 

@@ -7,6 +7,7 @@ mod copy_s3;
 mod copy_text;
 mod limits;
 mod lists;
+mod merges;
 mod names;
 mod node;
 mod sessions;

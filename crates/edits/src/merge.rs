@@ -1,0 +1,78 @@
+//! What a `MERGE` does to the rows that it matches, as a `DELETE` and an `UPDATE`.
+//!
+//! The join is run once, and gives a pair for each stored row and source row that changes it. Stored rows have no
+//! identity, but those that agree in all that the statement reads fare alike. So both edits look rows up by those columns.
+//! No row may be changed twice, and that is so just if the edits change as many rows as there were pairs.
+
+use exact::{Code, Error, Expr, Function, Result, Type, Value};
+use language::{BoundMerge, Edit, Table};
+
+use crate::apply::is_true;
+use crate::inline::{Constants, Reader, bounded, too_many};
+
+pub struct Matched {
+    /// To be made in this order. No row is met by two.
+    pub edits: Vec<Edit>,
+    pairs: u64,
+}
+
+impl Matched {
+    pub async fn of(merge: &BoundMerge, table: &Table, reader: &impl Reader) -> Result<Matched> {
+        let pairs = bounded(merge.pairs.clone(), reader).await?.ok_or_else(too_many)?;
+        let mut matched = Matched { edits: vec![], pairs: pairs.len() as u64 };
+        let deletes = |pair: &Vec<Value>| matches!(pair[merge.reads.len()], Value::Int(action) if merge.actions[action as usize].is_empty());
+        let (deleted, updated): (Vec<_>, Vec<_>) = pairs.into_iter().partition(deletes);
+        let key = Vec::from_iter(merge.reads.iter().map(|position| Expr::from(table.column(*position))));
+        if !deleted.is_empty() {
+            matched.edits.push(Edit::Delete { condition: finding(&key, deleted).0 });
+        }
+        if !updated.is_empty() {
+            let (condition, found) = finding(&key, updated);
+            let set = merge.set.iter().zip(1..).map(|(at, place)| (*at, new_value(merge, table, &found, *at, place)));
+            matched.edits.push(Edit::Update { set: set.collect(), condition });
+        }
+        Ok(matched)
+    }
+
+    /// To be given the count of the rows that its edits have changed.
+    pub fn check(&self, changed: u64) -> Result<()> {
+        if changed == self.pairs {
+            return Ok(());
+        }
+        Err(Error::new(Code::new(b"21000"), "MERGE command cannot affect row a second time")
+            .with_hint("Ensure that not more than one source row matches any one target row."))
+    }
+}
+
+/// The condition that finds the stored rows of these pairs, and the pairs by their keys.
+fn finding(key: &[Expr], pairs: Vec<Vec<Value>>) -> (Expr, Constants) {
+    // A lookup by several columns skips no shard or file, and a list of one column's values does.
+    let listed = |(place, column): (usize, &Expr)| {
+        let values = || pairs.iter().map(|pair| &pair[place]);
+        (key.len() > 1 && !column.ty().has_synonyms() && !values().any(Value::is_null)).then(|| {
+            let members = foldhash::HashSet::from_iter(values()).into_iter().cloned().collect();
+            Expr::Call { function: Function::In(members), args: vec![column.clone()], ty: Type::Bool }
+        })
+    };
+    let lists = Vec::from_iter(key.iter().enumerate().filter_map(listed));
+    let found = Constants::new(key.to_vec(), pairs);
+    (Expr::all(lists.into_iter().chain([found.has_key()])), found)
+}
+
+/// What an updated row gets at a position of the table. Its pair has that at this place after the key.
+fn new_value(merge: &BoundMerge, table: &Table, found: &Constants, position: usize, place: usize) -> Expr {
+    let column = &table.columns[position];
+    let mut value = found.value(place, column.ty);
+    if merge.actions.iter().any(|set| !set.is_empty() && !set.contains(&position)) {
+        let setters = (0..).zip(&merge.actions).filter(|(_, set)| set.contains(&position));
+        let function = Function::In(setters.map(|(action, _)| Value::Int(action)).collect());
+        let is_set = is_true(Expr::Call { function, args: vec![found.value(0, Type::Int4)], ty: Type::Bool });
+        let args = vec![is_set, value, table.column(position).into()];
+        value = Expr::Call { function: Function::Case, args, ty: column.ty };
+    }
+    if column.not_null {
+        value =
+            Expr::Call { function: Function::NotNull(column.name.as_str().into()), args: vec![value], ty: column.ty };
+    }
+    value
+}
