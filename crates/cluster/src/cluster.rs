@@ -103,7 +103,7 @@ impl Cluster {
 
     /// Refuses the statement if a gather in this lane would be refused. If not, nothing refuses it later.
     pub fn admit(&self, lane: Lane) -> Result<()> {
-        self.ticket.as_ref().map_or(Ok(()), |ticket| self.node.gatherer.door.admit(lane, ticket))
+        self.ticket.as_ref().map_or(Ok(()), |ticket| self.node.peers.door.admit(lane, ticket))
     }
 
     /// When the statement began, if it would rather be refused than wait long.
@@ -113,7 +113,7 @@ impl Cluster {
 
     /// Counts work that is no gather's in this node's line.
     pub async fn in_lane<T, E>(&self, lane: Lane, work: impl Future<Output = Result<T, E>>) -> Result<T, E> {
-        self.ticket.as_ref().map(|_| self.node.gatherer.door.gauge(lane)).unwrap_or_default().measure(work).await
+        self.ticket.as_ref().map(|_| self.node.peers.door.gauge(lane)).unwrap_or_default().measure(work).await
     }
 
     /// How long a statement waits for what it cannot reach.
@@ -263,11 +263,12 @@ impl Cluster {
         if nearby.is_empty() || nearby.contains(&shard) { shard } else { nearby[shard as usize % nearby.len()] }
     }
 
-    /// The shards that this node holds, each with how many holders are asked for it first.
+    /// The shards of which repair has brought this node all that it should hold, each with how many holders are asked for it first.
     pub fn held_shards(&self) -> Vec<(Shard, usize)> {
         let view = self.node.catalog.view();
         let place = |shard| view.map.holders(shard).iter().position(|&node| Some(node) == view.me);
-        (0..view.map.shard_count()).filter_map(|shard| Some((shard, place(shard)?))).collect()
+        let held = (0..view.map.shard_count()).filter_map(|shard| Some((shard, place(shard)?)));
+        held.filter(|(shard, _)| self.node.repair.has_all_of(&[*shard])).collect()
     }
 
     /// Returns when names or placement may have changed since it last returned. For one caller only.

@@ -183,7 +183,7 @@ impl Node {
             }
             Request::Vouch(revision) => self.catalog.vouches_until(revision).map_or(Reply::Declined, |_| Reply::Done),
             Request::FreeBytes => Reply::FreeBytes(self.disk.free_bytes().await?),
-            Request::Read { segment, offset } => self.fetcher.read_chunk(segment, offset).await?,
+            Request::Read { segment, offset, gives_way } => self.fetcher.read_chunk(segment, offset, gives_way).await?,
             Request::Holds { segments, map } => Reply::Held(self.surplus.confirm(&segments, map).await),
             Request::Keeps(claims) => Reply::Held(Box::pin(self.trees.vouch(claims)).await),
             Request::Lacks(segment) => {

@@ -13,7 +13,6 @@ use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::backlog::Report;
-use super::door::Door;
 use super::receipt::Partial;
 use super::task::AnyTask;
 use crate::catalog::view::View;
@@ -65,7 +64,6 @@ impl Role {
 pub(super) struct Gather<'a> {
     pub peers: &'a Arc<Peers>,
     pub admission: &'a Admission,
-    pub door: &'a Door,
     pub turnout: Option<Turnout>,
     pub view: View,
     pub task: Arc<dyn AnyTask>,
@@ -553,7 +551,7 @@ impl Gather<'_> {
             other => Miss::Here(other.into_error(address)),
         };
         if Some(node) == self.view.me && self.retained_for.is_none() {
-            if let Some(objection) = turnout.and_then(|turnout| self.door.objection(&turnout)) {
+            if let Some(objection) = turnout.and_then(|turnout| self.peers.door.objection(&turnout)) {
                 return Err(miss(objection));
             }
             let _turn = self.admission.accept(role, shards).await.ok_or_else(|| miss(Reply::Declined))?;
@@ -586,7 +584,7 @@ impl Gather<'_> {
 
     pub(super) async fn run_here(&self, shards: &[Shard]) -> Result<Partial> {
         fail::fail_point!("gather::task", |_| std::process::abort());
-        let gauge = self.turnout.map(|turnout| self.door.gauge(turnout.lane)).unwrap_or_default();
+        let gauge = self.turnout.map(|turnout| self.peers.door.gauge(turnout.lane)).unwrap_or_default();
         let outputs = gauge.measure(self.task.run_any(shards)).await?;
         let node = self.view.me.unwrap_or_default();
         let receipts = shards.iter().map(|&shard| Receipt { shard, node }).collect();

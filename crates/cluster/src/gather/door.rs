@@ -26,7 +26,7 @@ use std::time::Duration;
 
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::backlog::{FEW_AHEAD, Gauge, Report};
 use crate::catalog::ledger::checksum;
@@ -48,6 +48,8 @@ const GATHERS_REMEMBERED: f64 = 256.0;
 const SMALL_SHARE: f64 = 0.05;
 /// A holder is late if its lateness is twice the usual, and this much more.
 const LATE_BY: Duration = Duration::from_millis(100);
+/// A line that stays late holds up each piece of work that gives way to it for so long.
+const WAY_GIVEN_FOR: Duration = Duration::from_millis(500);
 
 /// Tasks of one lane wait for each other on a node, and pass those of the others. Those of lane 0 are so light that their
 /// statement may still be refused at another.
@@ -116,6 +118,15 @@ impl Door {
     /// Measures this node's own line.
     pub fn gauge(&self, lane: Lane) -> Gauge {
         self.line(lane).here.clone()
+    }
+
+    /// For a piece of work that nobody waits for, but which no priority can hold back, since it is the network's.
+    pub async fn give_way(&self) {
+        let is_late = || self.0.lock().values().any(|line| line.here.lateness() > LATE_BY / 2);
+        let until = Instant::now() + WAY_GIVEN_FOR;
+        while is_late() && Instant::now() < until {
+            sleep(LATE_BY / 2).await;
+        }
     }
 
     /// Holds back a new statement while the effect of those before it is unknown, unless it would be refused even now.

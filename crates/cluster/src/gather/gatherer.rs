@@ -7,7 +7,7 @@ use tokio::time::Instant;
 
 use super::backlog::Report;
 use super::cover::{Admission, Gather};
-use super::door::{Door, Ticket};
+use super::door::Ticket;
 use super::receipt::Complete;
 use super::retention::Retention;
 use super::task::{Handler, Task, typed};
@@ -27,7 +27,6 @@ pub(crate) struct Gatherer {
     catalog: Arc<CatalogClient>,
     peers: Arc<Peers>,
     admission: Admission,
-    pub door: Door,
     retention: Arc<Retention>,
     pub handler: OnceLock<Arc<dyn Handler>>,
 }
@@ -44,7 +43,6 @@ impl Gatherer {
             catalog: catalog.clone(),
             peers: peers.clone(),
             admission: Admission::new(repair.clone()),
-            door: Door::default(),
             retention: Retention::new(catalog, peers),
             handler: OnceLock::new(),
         })
@@ -75,9 +73,9 @@ impl Gatherer {
     ) -> Result<Complete<T::Output>> {
         let mut turnout = None;
         if let Some(lane) = task.lane() {
-            let is_new = self.door.approach(lane, ticket).boxed().await;
+            let is_new = self.peers.door.approach(lane, ticket).boxed().await;
             let is_of_all = shards.len() == self.catalog.view().map.shard_count() as usize;
-            turnout = Some(self.door.enter(lane, ticket, is_new, is_of_all)?);
+            turnout = Some(self.peers.door.enter(lane, ticket, is_new, is_of_all)?);
         }
         if latency == LatencyClass::Batch {
             ticket.let_in();
@@ -105,7 +103,6 @@ impl Gatherer {
         let gather = Gather {
             peers: &self.peers,
             admission: &self.admission,
-            door: &self.door,
             turnout,
             view,
             task,
@@ -124,7 +121,7 @@ impl Gatherer {
             error = gather.is_stuck.wait().then(|_| self.peers.cut_off()), if turnout.is_some() => return Err(error),
         };
         if let Some(lane) = lane {
-            self.door.learn(lane, part.busiest, is_of_all && !part.is_hedged);
+            self.peers.door.learn(lane, part.busiest, is_of_all && !part.is_hedged);
         }
         Complete::check(shards, &part.receipts, part.outputs.into_iter().map(typed::<T>).collect())
     }
@@ -159,8 +156,10 @@ impl Gatherer {
             self.peers.suspect(address);
         }
         let Some(handler) = self.handler.get() else { return Ok(Reply::Declined) };
-        request.turnout.iter().filter(|_| role == Role::IfReady).for_each(|turnout| self.door.hear(turnout));
-        if let Some(objection) = request.turnout.filter(|_| !role.gathers()).and_then(|it| self.door.objection(&it)) {
+        request.turnout.iter().filter(|_| role == Role::IfReady).for_each(|turnout| self.peers.door.hear(turnout));
+        if let Some(objection) =
+            request.turnout.filter(|_| !role.gathers()).and_then(|it| self.peers.door.objection(&it))
+        {
             return Ok(objection);
         }
         let Some(_turn) = self.admission.accept(role, &request.shards).await else { return Ok(Reply::Declined) };
@@ -190,8 +189,7 @@ impl Gatherer {
         let gather = Gather {
             peers: &self.peers,
             admission: &self.admission,
-            door: &self.door,
-            turnout: turnout.map(|turnout| self.door.pass_on(turnout)),
+            turnout: turnout.map(|turnout| self.peers.door.pass_on(turnout)),
             view: self.catalog.view(),
             task,
             encoded,

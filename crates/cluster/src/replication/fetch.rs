@@ -49,6 +49,15 @@ struct Download {
     memory: Aligned,
     /// The sources that have said that they lack it.
     declined: BTreeSet<String>,
+    /// Whether its chunks wait while scenarios are late, here or at the source.
+    gives_way: bool,
+}
+
+impl Download {
+    fn of(segment: Segment) -> Download {
+        let memory = Aligned::with_capacity(0);
+        Download { segment, offset: 0, receiver: None, memory, declined: BTreeSet::new(), gives_way: false }
+    }
 }
 
 /// Reads segments, from this disk or from other nodes.
@@ -119,7 +128,8 @@ impl Fetcher {
         Box::pin(self.borrow(segment)).await
     }
 
-    pub async fn read_chunk(&self, segment: Segment, offset: u64) -> Result<Reply> {
+    pub async fn read_chunk(&self, segment: Segment, offset: u64, gives_way: bool) -> Result<Reply> {
+        OptionFuture::from(gives_way.then(|| self.peers.door.give_way())).await;
         let chunk = self.context.pulse.watch(segment, self.disk.read_range(segment, offset, CHUNK_BYTES)).await?;
         Ok(chunk.map_or(Reply::Declined, Reply::Chunk))
     }
@@ -163,7 +173,16 @@ impl Fetcher {
 
     /// Gets a synced copy from `hints`, the holders or anyone. Searches twice, and then again and again for `wait`.
     pub async fn fetch(&self, segment: Segment, hints: Vec<String>, wait: Duration) -> Result<()> {
-        let deadline = Instant::now() + wait;
+        self.keep(Download::of(segment), hints, wait).await
+    }
+
+    /// The same for repair, which nobody waits for.
+    pub async fn restore(&self, segment: Segment) -> Result<()> {
+        self.keep(Download { gives_way: true, ..Download::of(segment) }, Vec::new(), Duration::ZERO).await
+    }
+
+    async fn keep(&self, mut download: Download, hints: Vec<String>, wait: Duration) -> Result<()> {
+        let (segment, deadline) = (download.segment, Instant::now() + wait);
         let _fetching = self.lock(segment).await;
         if self.disk.holds(segment).await == Ok(true) {
             return Ok(());
@@ -171,9 +190,7 @@ impl Fetcher {
         if self.keeps_no_more.load(Ordering::SeqCst) {
             return Err(Error::Io("the disk of a retired node takes no files".into()));
         }
-        let receiver = Some(self.context.pulse.watch_write(0, self.disk.receive()).await?);
-        let mut download =
-            Download { segment, offset: 0, receiver, memory: Aligned::with_capacity(0), declined: BTreeSet::new() };
+        download.receiver = Some(self.context.pulse.watch_write(0, self.disk.receive()).await?);
         self.download(&mut download, &hints, deadline).await?;
         let finishing = download.receiver.expect("a download keeps its receiver").finish(segment);
         self.context.pulse.watch_write(segment.bytes(), finishing).await
@@ -182,7 +199,7 @@ impl Fetcher {
     /// Reads a segment from other nodes without keeping it.
     pub async fn borrow(&self, segment: Segment) -> Result<Bytes> {
         let memory = Aligned::with_capacity(segment.bytes() as usize);
-        let mut download = Download { segment, offset: 0, receiver: None, memory, declined: BTreeSet::new() };
+        let mut download = Download { memory, ..Download::of(segment) };
         self.download(&mut download, &[], Instant::now() + self.context.unreachable_timeout()).await?;
         let content = Bytes::from(download.memory);
         let is_intact = SegmentId::of(segment.0.owner, segment.0.tag, &content) == segment.0;
@@ -253,11 +270,13 @@ impl Fetcher {
     async fn pull(&self, download: &mut Download, sources: &[String], ping_timeout: Duration) -> Result<bool> {
         let segment = download.segment;
         let is_bulk = segment.place() != Place::Replicated && segment.bytes() > CHUNK_BYTES;
+        let gives_way = is_bulk && download.gives_way;
         for source in sources {
             let offsets = (download.offset..segment.bytes()).step_by(CHUNK_BYTES as usize);
             let ask = |offset| async move {
                 let _turn = OptionFuture::from(is_bulk.then(|| self.bulk_chunks.acquire())).await;
-                self.peers.ask(source, Request::Read { segment, offset }, ping_timeout).await
+                OptionFuture::from(gives_way.then(|| self.peers.door.give_way())).await;
+                self.peers.ask(source, Request::Read { segment, offset, gives_way }, ping_timeout).await
             };
             let mut chunks = futures::stream::iter(offsets).map(ask).buffered(CHUNKS_IN_FLIGHT);
             while let Some(Ok(reply)) = chunks.next().await {

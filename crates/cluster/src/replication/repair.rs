@@ -365,7 +365,10 @@ impl Repair {
     }
 
     fn note_whole_shards<'a>(&self, view: &View, missing: impl Iterator<Item = &'a Segment>) {
-        *self.whole_shards.lock() = &held_shards(view) - &missing.filter_map(Segment::shard).collect();
+        let whole = &held_shards(view) - &missing.filter_map(Segment::shard).collect();
+        if std::mem::replace(&mut *self.whole_shards.lock(), whole.clone()) != whole {
+            self.catalog.changed.notify_one();
+        }
         self.begun.cancel();
     }
 
@@ -400,8 +403,7 @@ impl Repair {
             }
             let began = Instant::now();
             let batch = Vec::from_iter(queue.drain(..FETCHES_MAX.min(queue.len())));
-            let fetches =
-                join_all(batch.iter().map(|&segment| self.fetcher.fetch(segment, Vec::new(), Duration::ZERO))).await;
+            let fetches = join_all(batch.iter().map(|&segment| self.fetcher.restore(segment))).await;
             let mut bytes = None;
             for (segment, fetched) in batch.into_iter().zip(fetches) {
                 let Err(error) = fetched else {

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use rand::SeedableRng;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
@@ -12,7 +13,7 @@ use tokio::time::{Instant, sleep};
 use super::client::{Job, Work, all_shards};
 use super::world::World;
 use crate::node::Node;
-use crate::{Error, LatencyClass, Result, Ticket};
+use crate::{Error, LatencyClass, Place, Result, Ticket};
 
 thread_local! {
     static CORES: RefCell<BTreeMap<String, Arc<tokio::sync::Mutex<()>>>> = RefCell::default();
@@ -111,6 +112,26 @@ async fn overload_is_refused_though_each_coordinator_is_seldom_asked() {
     let answered = Vec::from_iter(waits.iter().skip(waits.len() / 3).flatten().copied());
     assert!(answered.len() as u64 > CAPACITY / 4 * 40 * 8 / 10, "{}", answered.len());
     assert!(answered.iter().all(|wait| *wait < 2 * IN_TIME), "{:?}", answered.iter().max());
+}
+
+#[tokio::test(start_paused = true)]
+async fn repair_gives_way_to_late_scans_but_goes_on() {
+    let world = start().await;
+    let node = world.serving(0).unwrap();
+    let write = node.committer.begin("large", Bytes::new()).await.unwrap();
+    let restore = async |byte| {
+        let staged = node.replicator.stage_bytes(write.id(), Place::Shard(0), vec![byte; 8 << 20].into()).await;
+        let (segment, map) = (staged.unwrap().segment(), node.catalog.view().map);
+        let others = (1..6).rev().map(|other| world.serving(other).unwrap());
+        let mut others = others.filter(|other| !map.holders(0).contains(&other.catalog.view().me.unwrap()));
+        sleep(Duration::from_secs(1)).await;
+        let began = Instant::now();
+        others.next().unwrap().fetcher.restore(segment).await.unwrap();
+        began.elapsed()
+    };
+    assert!(restore(1).await < Duration::from_secs(1));
+    let (took, _) = tokio::join!(restore(2), traffic(&world, "ada", 0..6, 2 * CAPACITY, 10));
+    assert!((Duration::from_secs(2)..Duration::from_secs(6)).contains(&took), "{took:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -80,6 +80,8 @@ pub(crate) enum Request {
     Read {
         segment: Segment,
         offset: u64,
+        /// Whether it is for repair, which analysts go before.
+        gives_way: bool,
     },
     /// Tell with `Held` which of these segments are synced and intact here. With `map`, say so only
     /// while the map has that stamp.

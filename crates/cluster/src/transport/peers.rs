@@ -21,6 +21,7 @@ use super::latency::{PingTimeout, listen_for};
 use super::message::{Envelope, Network, Reply, Request, Responder, Sender};
 use crate::catalog::lease::CatalogClient;
 use crate::context::Context;
+use crate::gather::door::Door;
 use crate::placement::Map;
 use crate::retry::Budget;
 use crate::{Error, NodeId, Result};
@@ -35,6 +36,8 @@ pub(crate) struct Peers {
     pub(super) catalog: Arc<CatalogClient>,
     /// For all requests to other nodes that repeat one.
     pub budget: Budget,
+    /// Knows how busy this node and the others are.
+    pub door: Door,
     pub(super) isolation: Isolation,
     network: Arc<dyn Network>,
     /// Answers the calls that this node makes to itself.
@@ -62,6 +65,7 @@ impl Peers {
             context: context.clone(),
             catalog: catalog.clone(),
             budget: Budget::default(),
+            door: Door::default(),
             isolation: Isolation::default(),
             network,
             local,
