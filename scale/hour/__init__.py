@@ -1,0 +1,1 @@
+"""The operator's hour: people, quotes and programs at once, on data that moves."""
