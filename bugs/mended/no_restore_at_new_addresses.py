@@ -34,6 +34,7 @@ with Cluster("old", n=4) as old, Cluster("new", n=5, port=16432) as new:
     must(old.connect(), """CREATE TABLE t AS SELECT n AS a, n * 2 AS b FROM generate_series(1, 50000) n;
         CREATE CAPTURE c AS SELECT a % 7, sum(b) FROM t GROUP BY 1 ALLOW (UPDATE t SET b); CREATE USER ada PASSWORD 'x' IN ROLE pg_read_all_data""")
     assert failed(losing(old, 0, 0, f"BACKUP TO {ARCHIVE}")) and old.sql(1, f"SHOW BACKUPS IN {ARCHIVE}") == []
+    store.objects.clear()  # or the next might find nothing left to copy
     assert not failed(made := losing(old, 2, 1, f"BACKUP TO {ARCHIVE}")), made
     assert failed(losing(new, 0, 0, f"RESTORE FROM {ARCHIVE}")) and new.sql(1, "TABLE whatif.tables") == []
     assert not failed(restored := losing(new, 2, 1, f"RESTORE FROM {ARCHIVE}")), restored

@@ -169,16 +169,21 @@ async fn stage(
     let mut transfer = Transfer::new(path, Archive::key_of_backup(number), Some(moving));
     transfer.add_loose(entries.iter().flat_map(|(_, entry)| entry.segments()), moving.shards_then);
     let mut heads = BTreeMap::<Tree, Vec<Link>>::new();
-    for tree in BTreeSet::from_iter(entries.iter().flat_map(|(_, entry)| entry.trees())) {
-        let index = archive.get(&Content::of(tree.index(), moving.shards_then)).await?;
+    let read =
+        |tree: Tree| (0, async move { Ok((tree, archive.get(&Content::of(tree.index(), moving.shards_then)).await?)) });
+    let reading =
+        Vec::from_iter(BTreeSet::from_iter(entries.iter().flat_map(|(_, entry)| entry.trees())).into_iter().map(read));
+    for (tree, index) in each(reading).await? {
         transfer.add_beneath(tree, &List::decode(tree.index(), &index).map_err(from_cluster)?.links);
         heads.insert(tree, vec![]);
     }
     let copied = transfer.spread(loader).await?;
     let (mut staged, mut trees, mut drafts) = (copied.staged, BTreeMap::new(), BTreeMap::new());
     copied.heads.into_iter().for_each(|(tree, head)| heads.entry(tree).or_default().push(head));
-    for (old, heads) in heads {
-        let (draft, index) = cluster.tree_over(write, heads).await.map_err(from_cluster)?;
+    let plant = |(old, heads): (Tree, Vec<Link>)| {
+        (0, async move { Ok((old, cluster.tree_over(write, heads).await.map_err(from_cluster)?)) })
+    };
+    for (old, (draft, index)) in each(heads.into_iter().map(plant).collect()).await? {
         trees.insert(old, draft.tree());
         drafts.insert(draft.tree(), draft);
         staged.push(index);

@@ -32,10 +32,15 @@ type Values = BTreeMap<String, Bytes>;
 pub(super) fn check_empty(now: &Names, restored: &Values) -> Result<()> {
     let name = now.starting_with("").find(|name| *name != PUBLIC).map(|name| format!("\"{}\"", spoken_name(name)));
     let is_foreign = |(key, value): &(&str, &Bytes)| !OWN_VALUES.contains(key) && restored.get(*key) != Some(value);
-    let value = now.values().find(is_foreign).map(|(key, _)| format!("the {}\"", key.replacen('/', " \"", 1)));
+    let value = now.values().find(is_foreign).map(|(key, _)| spoken_key(key));
     let Some(found) = name.or(value) else { return Ok(()) };
     Err(Error::new(Code::new(b"55000"), format!("a restore needs an empty cluster, and this has {found}"))
         .with_hint("Start a new cluster, or drop all that there is, with every user but whatif."))
+}
+
+/// A value's key is its kind and its name, as in `user/ann`.
+fn spoken_key(key: &str) -> String {
+    key.split_once('/').map_or(key.into(), |(kind, name)| format!("the {kind} \"{name}\""))
 }
 
 pub(super) async fn publish(
@@ -67,7 +72,11 @@ pub(super) async fn publish(
     }
     lots.last_mut().expect("there are names").0.insert(UNFINISHED_RESTORE.into(), Change::Remove);
     for (changes, values) in &lots {
-        let decide = |_: &Names, all: Option<Snapshot>| {
+        let decide = |now: &Names, all: Option<Snapshot>| {
+            if let Some((key, _)) = now.values().find(|(key, value)| values.get(*key).is_some_and(|ours| ours != value))
+            {
+                return Err(Error::new(CONFLICT, format!("{} was created during the restore", spoken_key(key))));
+            }
             let changes = changes.iter().map(|(name, change)| (name.clone(), taken_from(all.clone(), change)));
             Ok(Decision { changes: changes.collect(), values: values.clone(), ..Decision::default() })
         };

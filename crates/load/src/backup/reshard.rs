@@ -47,6 +47,10 @@ impl Job for Reshard {
         Ok(self.clone())
     }
 
+    fn request_for(&self, shards: &[Shard]) -> Option<Result<Reshard>> {
+        Some(Ok(Reshard { rows: Arc::new(self.rows.narrowed(shards)), ..self.clone() }))
+    }
+
     async fn run(&self, loader: &Loader, shard: Shard) -> Result<NewFiles> {
         let _permit = loader.loads.parts.permit().await?;
         let part = (self.shards.partition_point(|other| *other < shard) as u32, self.shards.len() as u32);
