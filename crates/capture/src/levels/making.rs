@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use algebra::{Source, Statistics};
 use cluster::{Segment, StatementId};
 use dataflow::{Dataflow, Input, Key, LOST, Output, Priority};
-use exact::{Code, Result};
+use exact::{Code, Error, Result};
 use futures::future::OptionFuture;
 use provenance::{CostContext, Footprint, TermQuery, TermSink};
 use scheduler::Account;
@@ -122,7 +122,8 @@ impl Order {
             return Ok(());
         }
         let began = Instant::now();
-        match self.make().await {
+        let would_never_fit = |error: &Error| error.code == Code::OUT_OF_MEMORY && !error.is_crowded_out();
+        match self.make().await.or_else(|error| if would_never_fit(&error) { Ok(None) } else { Err(error) }) {
             Ok(Some((level, bytes))) => {
                 tracing::debug!(terms = level.listed.terms, bytes, took = ?began.elapsed(), "cached a level");
                 node.cache.insert(*key, Arc::new(level), bytes);

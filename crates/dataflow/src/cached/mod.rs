@@ -79,6 +79,8 @@ struct Recipe<S = Step> {
 struct Tally {
     rows: AtomicU64,
     bytes: AtomicUsize,
+    pieces: AtomicU64,
+    rows_in_pieces: AtomicU64,
 }
 
 impl Dataflow {

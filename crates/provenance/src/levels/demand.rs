@@ -11,7 +11,7 @@ use algebra::{Plan, estimate_rows};
 use exact::{Code, Expr, Result};
 use language::Declaration;
 
-use super::{NEGLIGIBLE_TERMS, Polynomials};
+use super::{Level, NEGLIGIBLE_TERMS, Polynomials};
 use crate::footprint::Footprint;
 use crate::registry::{Registry, terms_in};
 use crate::repeatable::is_repeatable;
@@ -24,6 +24,8 @@ const GAIN_PERCENT: u64 = 60;
 /// A long level of the roll-up chain is read by way of the next one, which a new level lacks. So a long one in its place must
 /// have so many times fewer terms.
 const LONG_GAIN: u64 = 4;
+/// See [`Cut::fan_out_max`].
+const FAN_OUT_MAX: f64 = 8.0;
 
 impl Polynomials {
     /// What must be live in a level for it to answer the scenario.
@@ -71,10 +73,12 @@ impl Polynomials {
             .any(|next| next.in_chain && next.finer == Some(self.smallest(live)) && !next.is_baseline());
         let long_gain = context.thresholds.shrink(LONG_GAIN);
         for preserves_errors in [false, true] {
-            let mut registry = self.registry.clone();
             let cut =
                 Cut { preserves_errors, is_final: true, ..Cut::new(declaration, &live.classes, context.thresholds) };
-            let level = finer.cut(live, cut, &mut registry)?;
+            let (level, mut registry) = self.best_cut(finer, live, cut)?;
+            if names_terms(&level.residual, &registry, context) {
+                break;
+            }
             let mut terms_max = terms_max(&finer.residual, &level.residual, &registry, context);
             if has_shortcut {
                 terms_max = terms_max.min(context.long_scan_terms.max(self.terms_serving(live) / long_gain));
@@ -100,6 +104,18 @@ impl Polynomials {
             }
         }
         Ok(None)
+    }
+
+    /// A capture cannot afford a join that gives a few rows for each, such as one for each kind of day that a date could be
+    /// made. Here it is paid for once, and then the join's other keys need not be in the terms.
+    fn best_cut(&self, finer: &Level, live: &Footprint, cut: Cut) -> Result<(Level, Registry)> {
+        let [plain, joined] = [cut, Cut { fan_out_max: FAN_OUT_MAX, ..cut }].map(|cut| -> Result<_> {
+            let mut registry = self.registry.clone();
+            Ok((finer.cut(live, cut, &mut registry)?, registry))
+        });
+        let (plain, joined) = (plain?, joined?);
+        let terms = |(level, registry): &(Level, Registry)| registry.terms_read(&level.residual);
+        Ok(if terms(&joined) <= terms(&plain) / 2 { joined } else { plain })
     }
 }
 
@@ -131,6 +147,15 @@ fn work(residual: &Plan, registry: &Registry) -> f64 {
         work += values as f64 * rows.fold(0.0, f64::max);
     });
     work
+}
+
+/// Whether statements pick among many terms by their id. Those cannot fold, and only the finest lie in the order of the ids.
+fn names_terms(residual: &Plan, registry: &Registry, context: CostContext) -> bool {
+    residual.contains(&|node| {
+        let Plan::Vary { input, vary } = node else { return false };
+        registry.terms_read(input) > context.long_scan_terms.max(NEGLIGIBLE_TERMS)
+            && vary.reads().any(|column| column.ty.is_integer() && !registry.folds(input, &[column].into()))
+    })
 }
 
 fn may_shrink(definition: &Plan) -> bool {

@@ -17,7 +17,7 @@ use super::Splitter;
 use super::region::{Action, Region, Step};
 
 /// A join multiplies if it is expected to give this many times the rows of its inputs together.
-const FAN_OUT_MAX: f64 = 1.5;
+pub(super) const FAN_OUT_MAX: f64 = 1.5;
 
 impl Splitter<'_> {
     /// Whether some operator multiplies rows, and none above it makes them few again.
@@ -36,7 +36,7 @@ impl Splitter<'_> {
     /// Whether the topmost operator does.
     fn multiplies_rows(&self, plan: &Plan) -> bool {
         let apart: f64 = plan.inputs().into_iter().map(|input| self.rows(input)).sum();
-        self.cut.keeps_tables_apart || self.rows(plan) > FAN_OUT_MAX * apart
+        self.cut.keeps_tables_apart || self.rows(plan) > self.cut.fan_out_max * apart
     }
 
     pub(super) fn rows(&self, plan: &Plan) -> f64 {

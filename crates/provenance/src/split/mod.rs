@@ -52,6 +52,8 @@ const MULTIPLYING_GAIN: u64 = 2;
 pub struct Cut<'a> {
     pub declaration: &'a Declaration,
     pub live: &'a Classes,
+    /// How many times the rows of its inputs a join may give, and still be made in advance.
+    pub fan_out_max: f64,
     /// Whether the term queries must raise no error that the plan would not.
     pub preserves_errors: bool,
     /// Whether no join at all is made in advance, since the estimates have proved wrong.
@@ -68,6 +70,7 @@ impl<'a> Cut<'a> {
         Cut {
             declaration,
             live,
+            fan_out_max: fan_out::FAN_OUT_MAX,
             preserves_errors: false,
             keeps_tables_apart: false,
             pairs_max: 0,

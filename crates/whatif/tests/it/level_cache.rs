@@ -41,6 +41,16 @@ fn one_column_of_a_wide_class_has_a_small_level() -> Result<()> {
 }
 
 #[test]
+fn a_join_is_made_for_each_of_the_few_values_that_its_one_live_key_could_take() -> Result<()> {
+    let mut star = wide(1, "wait")?;
+    let query = "SELECT sum(x * z) FROM f JOIN a USING (a) JOIN b USING (b) JOIN p USING (k, m, h)";
+    star.capture(query, "UPDATE b SET m; UPDATE a SET k; DELETE FROM f")?;
+    star.ask(query, "UPDATE b SET m = 2 WHERE b > 50; DELETE FROM f WHERE b = 7")?;
+    assert_eq!(cached(&mut star, "terms"), [(200 * 6).to_string()]);
+    Ok(())
+}
+
+#[test]
 fn the_first_of_a_shape_does_not_wait_and_other_values_find_its_level() -> Result<()> {
     let mut star = wide(1, "on")?;
     let first = star.client.execute("EXPLAIN WHAT IF (DELETE FROM f WHERE b < 90) SELECT * FROM c")?;
