@@ -12,6 +12,7 @@ use cluster::{Segment, StatementId};
 use dataflow::{Dataflow, Input, Key, LOST, Output, Priority};
 use exact::{Code, Error, Result};
 use futures::future::OptionFuture;
+use parking_lot::Mutex;
 use provenance::{CostContext, Footprint, TermQuery, TermSink};
 use scheduler::Account;
 use tables::{Found, from_cluster};
@@ -61,7 +62,7 @@ impl Wanted {
 impl Drop for Wanted {
     fn drop(&mut self) {
         if let Some(order) = self.order.take() {
-            order.begin(&self.runtime, HEAD_START, self.since.elapsed().min(PATIENCE_MAX));
+            order.begin(&self.runtime, HEAD_START, self.since.elapsed());
         }
     }
 }
@@ -69,7 +70,9 @@ impl Drop for Wanted {
 /// The latest attempt at a level.
 pub(super) struct Attempt {
     began: Instant,
-    patience: Duration,
+    /// How long a scenario takes without the level, and when the latest such will have ended.
+    took: Duration,
+    busy_until: Mutex<Instant>,
     ended: CancellationToken,
 }
 
@@ -78,9 +81,13 @@ impl Attempt {
         self.ended.is_cancelled() && self.began.elapsed() >= REPEAT_AFTER
     }
 
-    /// Scenarios that came back to back would otherwise starve the work that is to make them quick.
+    /// Scenarios that come back to back wait, or they would starve the work that is to make them quick.
     pub async fn wait_a_little(&self) {
-        _ = tokio::time::timeout(self.patience, self.ended.cancelled()).await;
+        let is_back_to_back = self.busy_until.lock().elapsed() < self.took / 4;
+        if is_back_to_back {
+            _ = tokio::time::timeout(self.took.min(PATIENCE_MAX), self.ended.cancelled()).await;
+        }
+        *self.busy_until.lock() = Instant::now() + self.took;
     }
 }
 
@@ -96,13 +103,13 @@ impl Order {
     }
 
     /// Begins an attempt unless one is under way, and gives what tells of its end.
-    fn begin(self, runtime: &Handle, delay: Duration, patience: Duration) -> CancellationToken {
+    fn begin(self, runtime: &Handle, delay: Duration, took: Duration) -> CancellationToken {
         let cache = &self.dataflow.node.cache;
         if let Some(attempt) = cache.get::<Attempt>(&self.key).filter(|attempt| !attempt.ended.is_cancelled()) {
             return attempt.ended.clone();
         }
-        let ended = CancellationToken::new();
-        cache.insert(self.key, Arc::new(Attempt { began: Instant::now(), patience, ended: ended.clone() }), 0);
+        let (began, ended) = (Instant::now(), CancellationToken::new());
+        cache.insert(self.key, Arc::new(Attempt { began, took, busy_until: began.into(), ended: ended.clone() }), 0);
         let ends = ended.clone().drop_guard();
         runtime.spawn(ended.clone().run_until_cancelled_owned(async move {
             let _ends = ends;

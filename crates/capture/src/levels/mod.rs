@@ -5,7 +5,7 @@
 //!
 //! ```text
 //! first of its shape    reads the level at hand; once it has its answer, the new level is begun at the lowest priority
-//! while that is made    waits for it as long as the first one took, and otherwise reads the level at hand
+//! while that is made    reads the level at hand too; one that leaves the node no pause first waits a little
 //! later ones            read the new level, or know at once that it was not worth making
 //! ```
 //!
