@@ -1,4 +1,6 @@
 //! A few terms from all over a table, in which a planner can count what a filter leaves.
+//!
+//! One node takes a table's sample for all, so that all plan alike. Each table has it taken from other shards.
 
 use std::sync::Arc;
 
@@ -9,6 +11,7 @@ use exact::{Error, Result};
 use serde::{Deserialize, Serialize};
 
 use crate::budget::Held;
+use crate::cached::{Effort, Errand, obtain};
 use crate::input::{Input, Inputs};
 use crate::node::Dataflow;
 use crate::step::{Executor, Step, StepRequest};
@@ -25,20 +28,49 @@ impl Dataflow {
         let scan = Plan::Scan { source: Source::Terms(0), columns: vec![] };
         let light = Dataflow { is_light: true, ..self.clone() };
         let step = Step::new(light, scan, &Inputs::from([(Source::Terms(0), table.clone())]), Executor::Terms);
-        let sample = |of_rows: u64| {
-            let (width, one_in) = (relation.statistics.columns.len(), of_rows.div_ceil(rows).max(1) as usize);
-            Sample { step, width, one_in }
+        let key = table.identity().map(|table| table.part(&("sample", rows)));
+        let width = relation.statistics.columns.len();
+        let survey = Survey { width, rows, of_rows: table.rows(), scatter: key.map_or(0, |key| key.scatter()) };
+        let parts = match key {
+            _ if relation.is_replicated() => return survey.sample(step, survey.of_rows).take(&[]).await,
+            Some(key) => obtain(key, step, survey, Effort::Make).await?,
+            None => survey.make(&step).await?,
         };
-        if relation.is_replicated() {
-            return sample(table.rows()).take(&[]).await;
-        }
-        let all = self.shards();
-        let shards = Vec::from_iter(all.iter().copied().step_by(all.len().div_ceil(SHARDS_MAX)));
-        let job = JobTask::new(self.clone(), sample(table.rows() * shards.len() as u64 / all.len() as u64));
-        job.spread(&self.cluster, &shards)
-            .await?
-            .iter()
-            .try_fold(self.node.transit.hold(), |held, some| some.unpack(held))
+        parts.iter().try_fold(self.node.transit.hold(), |held, some| some.unpack(held))
+    }
+}
+
+/// For so many `rows` of so many.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Survey {
+    width: usize,
+    rows: u64,
+    of_rows: u64,
+    /// Picks the shards.
+    scatter: u32,
+}
+
+impl Survey {
+    fn sample(&self, step: Step, of_rows: u64) -> Sample {
+        Sample { step, width: self.width, one_in: of_rows.div_ceil(self.rows).max(1) as usize }
+    }
+}
+
+#[async_trait]
+impl Errand for Survey {
+    const KIND: &'static str = "survey";
+    type Value = Vec<Packed>;
+
+    async fn make(&self, step: &Step) -> Result<Arc<Vec<Packed>>> {
+        let all = step.dataflow.shards();
+        let stride = all.len().div_ceil(SHARDS_MAX);
+        let shards = Vec::from_iter(all.iter().copied().skip(self.scatter as usize % stride).step_by(stride));
+        let sample = self.sample(step.clone(), self.of_rows * shards.len() as u64 / all.len() as u64);
+        JobTask::new(step.dataflow.clone(), sample).spread(&step.dataflow.cluster, &shards).await.map(Arc::new)
+    }
+
+    fn bytes(parts: &Vec<Packed>) -> usize {
+        tables::encode(parts).len()
     }
 }
 

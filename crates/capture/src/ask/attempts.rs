@@ -16,7 +16,7 @@ use exact::{Code, Error, Result};
 use futures::future::{try_join, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use provenance::{Admission, Evaluation, Form, Valuation};
-use statement::Call;
+use statement::{Call, LevelCache};
 
 use super::compose::{CapturePlan, compose};
 use super::database::Database;
@@ -25,7 +25,7 @@ use super::rerun;
 use super::runner::{Done, Runner};
 use super::validate::validate;
 use crate::cost_context;
-use crate::levels::{self, Levels, Standing};
+use crate::levels::{self, Levels, Standing, Wanted};
 
 /// Above this many rows of tables, a plan is work for the table executor, which also gives it a lower priority.
 const TABLE_ROWS_FEW: u64 = 1_000_000;
@@ -224,8 +224,8 @@ impl BoundSelect<'_> {
     async fn attempt(&self, verdicts: &[Verdict<'_>]) -> Result<(Result<Answered>, bool)> {
         let (mut methods, mut parts, mut is_plain) = (vec![], vec![], true);
         let mut is_light = self.tables.is_empty();
-        // Held until the plan has run, so that making a missing level does not delay it.
-        let mut all_levels = vec![];
+        // Held until the plan has run, so that making a missing level or baseline does not delay it.
+        let (mut all_levels, mut wanted) = (vec![], vec![]);
         for (asked, verdict) in self.asked.iter().zip(verdicts) {
             let (plan, inputs) = if let Verdict::Rerun(reason) = verdict {
                 is_light = false;
@@ -235,7 +235,7 @@ impl BoundSelect<'_> {
                 let valuation = verdict.valuation().expect("it is no rerun");
                 let levels =
                     levels::for_scenario(self.call, asked.found, asked.capture, valuation, self.may_lose_levels).await;
-                let (mut evaluation, inputs, done) = match self.evaluate(asked, &levels, valuation).await {
+                let (mut evaluation, inputs, done) = match self.evaluate(asked, &levels, valuation, &mut wanted).await {
                     Err(error) if self.care == Care::None => return Ok((Err(error), false)),
                     evaluated => evaluated?,
                 };
@@ -260,11 +260,13 @@ impl BoundSelect<'_> {
         asked: &Asked<'_>,
         levels: &Levels<'_>,
         valuation: &Valuation<'_>,
+        wanted: &mut Vec<Wanted>,
     ) -> Result<(Evaluation, Inputs, Vec<Done>)> {
         let tables = |id| levels.input(id);
         let mut runner = Runner::new(&self.call.dataflow, asked.found, &tables);
         runner.executor = if self.call.settings.fast_paths() { Executor::Terms } else { Executor::Tables };
         runner.select = Some((self.plan, &asked.source));
+        runner.is_patient = self.call.settings.level_cache() == LevelCache::Wait;
         runner.done = self.keeps_plan.then(Vec::new);
         let evaluation = match self.care {
             Care::None => {
@@ -272,6 +274,7 @@ impl BoundSelect<'_> {
             }
             _ => levels.polynomials().plain(valuation)?,
         };
+        wanted.append(&mut runner.wanted);
         let inputs = runner.inputs(&evaluation.plan);
         Ok((evaluation, inputs, runner.done.unwrap_or_default()))
     }

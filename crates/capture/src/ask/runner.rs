@@ -2,6 +2,7 @@
 //!
 //! Rows that are held for one statement count against the node's budget for results in transit. Baselines and samples are in
 //! its cache, under the capture's manifest, so they go when that does. A baseline is a merged table, which one node makes for all.
+//! That takes longer than a scan, so a scenario that finds a long one missing does without, and has it made afterwards.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -9,18 +10,21 @@ use std::time::{Duration, Instant};
 use algebra::{Fresh, Goal, Plan, Source, Statistics};
 use async_trait::async_trait;
 use cluster::Segment;
-use dataflow::{Dataflow, Executor, Held, Input, Inputs, Key, Output, RunReport};
+use dataflow::{Dataflow, Effort, Executor, Held, Input, Inputs, Key, NOT_MADE, Output, RunReport};
 use exact::{Code, Error, Result, Type, Vector};
 use futures::TryStreamExt;
-use provenance::{Purpose, Rows, Valuation};
+use provenance::{CostContext, Polynomials, Purpose, Rows, Valuation};
 use statement::Call;
 use tables::{Found, from_cluster};
 use term_executor::{Batch, Layout};
-use tokio_util::sync::CancellationToken;
 
 use super::{push_down, splice};
 use crate::cost_context;
+use crate::levels::{Attempt, Chore, Wanted, in_background};
 use crate::stored::{Capture, terms_among};
+
+/// A scenario waits for a baseline that has each node read no more terms than this.
+const AWAITED_TERMS_MAX: u64 = 500_000;
 
 /// For one evaluation over one capture's terms.
 pub(super) struct Runner<'a> {
@@ -35,6 +39,10 @@ pub(super) struct Runner<'a> {
     pub select: Option<(&'a Plan, &'a Source)>,
     /// Absent unless it is to be explained.
     pub done: Option<Vec<Done>>,
+    /// Whether it waits for any baseline.
+    pub is_patient: bool,
+    /// The baselines that it has done without.
+    pub wanted: Vec<Wanted>,
 }
 
 /// Something that was done ahead of a scenario's last plan.
@@ -59,6 +67,8 @@ impl<'a> Runner<'a> {
             executor: Executor::Terms,
             select: None,
             done: None,
+            is_patient: false,
+            wanted: vec![],
         }
     }
 
@@ -83,23 +93,50 @@ impl<'a> Runner<'a> {
         (plan, inputs)
     }
 
-    async fn make_baseline(
-        &self,
-        manifest: Segment,
-        plan: Plan,
-        inputs: &Inputs,
-        rows_max: u64,
-    ) -> Result<(Kept, usize)> {
-        let output =
-            Output { plan, layout: Layout::default(), homes: vec![], replicated: true, rows_max, may_subsume: false };
+    /// None if it is not made yet, and not waited for.
+    async fn obtain(&mut self, baseline: Baseline) -> Result<Option<Arc<Kept>>> {
+        let Dataflow { cluster, node, thresholds, .. } = &self.dataflow;
+        let terms = baseline.inputs.values().map(Input::rows).sum::<u64>() / cluster.node_count().max(1) as u64;
+        if self.is_patient || terms <= thresholds.shrink(AWAITED_TERMS_MAX) {
+            return baseline.obtain(&self.dataflow, Effort::Make).await.map(Some);
+        }
+        if node.cache.get::<Attempt>(&baseline.key).is_some_and(|attempt| !attempt.may_be_repeated()) {
+            return Ok(None);
+        }
+        match baseline.obtain(&self.dataflow, Effort::Fetch).await {
+            Err(error) if error.code == NOT_MADE => {
+                let (key, dataflow) = (baseline.key, self.dataflow.detached());
+                let making = || async move { baseline.obtain(&dataflow, Effort::Make).await.map(drop) };
+                self.wanted.push(Chore::new(node, key, making).wanted());
+                Ok(None)
+            }
+            kept => kept.map(Some),
+        }
+    }
+}
+
+/// A baseline that this node lacks.
+struct Baseline {
+    manifest: Segment,
+    key: Key,
+    output: Output,
+    inputs: Inputs,
+}
+
+impl Baseline {
+    async fn obtain(&self, dataflow: &Dataflow, effort: Effort) -> Result<Arc<Kept>> {
         let is_lasting = |error: &Error| {
             error.code.may_depend_on_rows() || [Code::DECLINED, Code::OUT_OF_MEMORY].contains(&error.code)
         };
-        match self.dataflow.cached(manifest, &output, inputs).await.map(Arc::new) {
-            Ok(table) => Ok((Kept(Some(Input::Cached(table.clone()))), table.held_bytes())),
-            Err(error) if is_lasting(&error) && !error.is_crowded_out() => Ok((Kept(None), 0)),
-            Err(error) => Err(error),
-        }
+        let (kept, bytes) = match dataflow.cached(self.manifest, &self.output, &self.inputs, effort).await.map(Arc::new)
+        {
+            Ok(table) => (Some(Input::Cached(table.clone())), table.held_bytes()),
+            Err(error) if is_lasting(&error) && !error.is_crowded_out() => (None, 0),
+            Err(error) => return Err(error),
+        };
+        let kept = Arc::new(Kept(kept));
+        dataflow.node.cache.insert(self.key, kept.clone(), bytes);
+        Ok(kept)
     }
 }
 
@@ -136,10 +173,21 @@ impl provenance::Runner for Runner<'_> {
         let (began, (plan, inputs)) = (Instant::now(), self.canonical(plan));
         let names = Vec::from_iter(inputs.values().map(Input::identity));
         let key = Key::new(manifest, &("baseline", &plan, names, rows_max, self.dataflow.thresholds));
-        let making = async { Box::pin(self.make_baseline(manifest, plan, &inputs, rows_max)).await };
-        let kept = self.dataflow.node.cache.get_or_make(key, making).await?.0.clone();
+        let known = match self.dataflow.node.cache.get::<Kept>(&key) {
+            None => {
+                let layout = Layout::default();
+                let output = Output { plan, layout, homes: vec![], replicated: true, rows_max, may_subsume: false };
+                Box::pin(self.obtain(Baseline { manifest, key, output, inputs })).await?
+            }
+            known => known,
+        };
+        let kept = known.as_ref().and_then(|known| known.0.clone());
         if let Some(done) = &mut self.done {
-            let what = if kept.is_some() { "Took a kept baseline" } else { "Found that a baseline cannot be kept" };
+            let what = match known.as_deref() {
+                Some(Kept(Some(_))) => "Took a kept baseline",
+                Some(Kept(None)) => "Found that a baseline cannot be kept",
+                None => "Did without a baseline that is not kept yet",
+            };
             let rows = kept.as_ref().map_or(0, Input::rows);
             done.push(Done { what: what.into(), rows, took: began.elapsed(), run: None });
         }
@@ -181,22 +229,27 @@ fn rows_of(held: &Held, types: impl Iterator<Item = Type>) -> Rows {
 /// Begins on the baselines of a capture that has just been committed, so that its first scenarios need not wait for them.
 pub(crate) fn prepare_later(call: &Call, name: &str) {
     let (dataflow, context, name) = (call.dataflow.detached(), cost_context(call), name.to_owned());
-    tokio::spawn(crate::levels::in_background(async move {
+    tokio::spawn(in_background(async move {
         let Some(snapshot) = dataflow.cluster.lookup(&name).await.map_err(from_cluster)? else { return Ok(()) };
-        // The work ends when this leaves the cache, so it keeps no version of a capture alive.
-        let is_outdated = CancellationToken::new();
-        dataflow.node.cache.insert(
-            Key::new(snapshot.id(), &"preparing"),
-            Arc::new(is_outdated.clone().drop_guard()),
-            0,
-        );
-        let found = Found::new(snapshot)?;
-        let Some(capture) = Capture::of(&found.entry)? else { return Ok(()) };
-        let tables = |id| capture.polynomials.input(&found, id);
-        // Scenarios may come to wait for this work, so it has their priority, and does not queue behind captures.
-        let mut runner = Runner::new(&dataflow, &found, &tables);
-        let baseline = Valuation::baseline(&capture.declaration);
-        let preparing = capture.polynomials.content.prepare(&baseline, context, &mut runner);
-        is_outdated.run_until_cancelled(preparing).await.unwrap_or(Ok(()))
+        let (node, key, found) = (dataflow.node.clone(), Key::new(snapshot.id(), &"preparing"), Found::new(snapshot)?);
+        let preparing = move || async move {
+            let Some(Capture { polynomials, .. }) = Capture::of(&found.entry)? else { return Ok(()) };
+            prepare(&dataflow, &found, &polynomials.content, &|id| polynomials.input(&found, id), context).await
+        };
+        Chore::new(&node, key, preparing).begin();
+        Ok(())
     }));
+}
+
+/// Makes the samples and baselines of a capture's levels. That has the priority of the scans which it is to spare.
+pub(crate) async fn prepare(
+    dataflow: &Dataflow,
+    found: &Found,
+    polynomials: &Polynomials,
+    tables: &(dyn Fn(u32) -> Input + Sync),
+    context: CostContext,
+) -> Result<()> {
+    let baseline = Valuation::baseline(&Capture::of(&found.entry)?.expect("it is a capture").declaration);
+    let mut runner = Runner { is_patient: true, ..Runner::new(dataflow, found, tables) };
+    polynomials.prepare(&baseline, context, &mut runner).await
 }

@@ -7,11 +7,13 @@
 //! first of its shape    reads the level at hand; once it has its answer, the new level is begun at the lowest priority
 //! while that is made    reads the level at hand too; one that leaves the node no pause first waits a little
 //! later ones            read the new level, or know at once that it was not worth making
+//! first on another node  fetches it from its owners
 //! ```
 //!
 //! A level is known by its capture's manifest and its footprint. That names lines of the manifest's own `ALLOW`, and so
 //! their scopes and domains, and no value of any scenario. Its terms are [cached tables](dataflow::CachedTable).
 
+mod chore;
 mod making;
 mod survey;
 
@@ -28,8 +30,8 @@ use provenance::{Footprint, Polynomials, Valuation};
 use statement::{Call, LevelCache};
 use tables::Found;
 
-pub(crate) use self::making::in_background;
-use self::making::{Attempt, Order, Wanted};
+pub(crate) use self::chore::{Attempt, Chore, Wanted, in_background};
+use self::making::Order;
 pub use self::survey::{Listed, Usage, serve, survey};
 use crate::cost_context;
 use crate::stored::{Capture, terms_among};
@@ -103,10 +105,12 @@ pub(crate) async fn for_scenario<'a>(
             live: needed.clone(),
             context,
         };
+        let may_be_elsewhere = call.dataflow.cluster.node_count() > 1 && committed.needs_shards(&needed);
         match (mode, cache.get::<Attempt>(&key)) {
-            (LevelCache::Wait, _) => order.begin_and_wait().boxed().await,
+            (LevelCache::Wait, _) => order.chore().begin().cancelled().await,
             (_, Some(attempt)) if !attempt.may_be_repeated() => attempt.wait_a_little().boxed().await,
-            _ => levels._wanted = Some(Wanted::new(order)),
+            _ if may_be_elsewhere && order.clone().is_fetched().boxed().await => {}
+            _ => levels._wanted = Some(order.chore().wanted()),
         }
         own = cache.get(&key);
     }

@@ -6,13 +6,14 @@
 //! | It is | Made by | If a node lacks it |
 //! |---|---|---|
 //! | `merged` | its owner, once; the others fetch it through their groups | It cannot: a reader holds the rows, and sends them with its stages. |
-//! | `sharded` | the node that is asked for each shard | The stage fails with [`LOST`], and its caller does without the table. |
+//! | `sharded` | the node that its owner asks for each shard | The stage fails with [`LOST`], and its caller does without the table. |
 //!
 //! Either is made by a gather, and so only from a full set of receipts. Pieces that were made at different times are read
 //! together, so **the plan must give the same rows each time**. Like terms are added up in full, within
 //! each piece, so that even their number follows from the key.
 
 mod merged;
+mod owned;
 mod sharded;
 
 use std::sync::Arc;
@@ -28,18 +29,28 @@ use serde::{Deserialize, Serialize};
 use tables::{Format, Relation};
 use term_executor::{Encoder, Layout, Part, Summary, Terms};
 
-pub(crate) use self::merged::MergeRequest;
-pub(crate) use self::sharded::FillRequest;
+pub(crate) use self::merged::Merge;
+pub(crate) use self::owned::{Errand, OwnedRequest, obtain};
+pub(crate) use self::sharded::{FillRequest, Spread};
 use crate::cache::{Cache, Key};
 use crate::input::{Input, Inputs};
 use crate::node::Dataflow;
 use crate::outputs::Output;
-use crate::pools::Priority;
-use crate::step::{Step, StepRequest};
+use crate::step::Step;
 use crate::store::{check_rows, executor_for};
 
 /// A node lacks its piece of a cached table. No client is to hear of it.
 pub const LOST: Code = Code::new(b"WI901");
+/// What was only to be fetched is not there. Nor is a client to hear of that.
+pub const NOT_MADE: Code = Code::new(b"WI902");
+
+/// How far to go for a cached table that takes a scan of the shards.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum Effort {
+    /// Unless its owner has it, fail at once with [`NOT_MADE`].
+    Fetch,
+    Make,
+}
 
 /// What a reader holds of a cached table.
 pub struct CachedTable {
@@ -51,7 +62,9 @@ pub struct CachedTable {
 }
 
 /// The rows of one shard, or of a merged table.
-struct Piece {
+#[derive(Deserialize)]
+#[serde(try_from = "Encoded")]
+pub(crate) struct Piece {
     encoded: Encoded,
     terms: Vec<Terms>,
 }
@@ -84,10 +97,16 @@ struct Tally {
 }
 
 impl Dataflow {
-    /// The output's rows as a cached table, which is made as far as it is missing. The inputs are relations of this
+    /// The output's rows as a cached table, found or made with this effort. The inputs are relations of this
     /// manifest, and other cached tables. One that would be too large ends in `Code::DECLINED`. The work has the lowest
     /// priority, unless this dataflow `is_awaited`.
-    pub async fn cached(&self, manifest: Segment, output: &Output, inputs: &Inputs) -> Result<CachedTable> {
+    pub async fn cached(
+        &self,
+        manifest: Segment,
+        output: &Output,
+        inputs: &Inputs,
+        effort: Effort,
+    ) -> Result<CachedTable> {
         let Output { mut plan, layout, replicated, rows_max, .. } = output.clone();
         add_up_fully(&mut plan, true);
         let executor = executor_for(&plan, inputs);
@@ -99,11 +118,11 @@ impl Dataflow {
         let key = Key::new(manifest, &(&step.plan, names, &layout, rows_max, self.thresholds));
         let recipe = Recipe { key, step, layout, rows_max };
         if replicated {
-            return recipe.merged().await;
+            return recipe.merged(effort).await;
         }
         match self.stage((*recipe.step.plan).clone(), inputs, Goal::Store)? {
-            staged if staged.distribution == Distribution::Replicated => recipe.merged().await,
-            staged => recipe.sharded(staged).await,
+            staged if staged.distribution == Distribution::Replicated => recipe.merged(effort).await,
+            staged => recipe.sharded(staged, effort).await,
         }
     }
 }
@@ -166,10 +185,24 @@ impl Encoded {
     }
 }
 
+impl TryFrom<Encoded> for Piece {
+    type Error = Error;
+
+    fn try_from(encoded: Encoded) -> Result<Piece> {
+        let terms = encoded.segments.iter().cloned().map(Terms::open).collect::<Result<_>>()?;
+        Ok(Piece { encoded, terms })
+    }
+}
+
+impl Serialize for Piece {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.encoded.serialize(serializer)
+    }
+}
+
 impl Piece {
     fn open(encoded: Encoded) -> Made {
-        let terms = encoded.segments.iter().cloned().map(Terms::open).collect::<Result<_>>()?;
-        Ok(Arc::new(Piece { encoded, terms }))
+        encoded.try_into().map(Arc::new)
     }
 
     fn bytes(&self) -> usize {
@@ -189,9 +222,9 @@ fn add_up_fully(plan: &mut Plan, spares_top: bool) {
 }
 
 /// What the cache is to keep of an attempt, with its bytes. An error that may pass is not kept.
-fn to_keep(made: Made) -> Result<(Made, usize)> {
+fn to_keep<T>(made: Result<Arc<T>>, bytes: fn(&T) -> usize) -> Result<(Result<Arc<T>>, usize)> {
     match made {
-        Ok(piece) => Ok((Ok(piece.clone()), piece.bytes())),
+        Ok(value) => Ok((Ok(value.clone()), bytes(&value))),
         Err(error) if error.code.may_depend_on_rows() || error.code == Code::DECLINED => {
             Ok((Err(Error::new(error.code, error.without_values())), 0))
         }
@@ -205,20 +238,7 @@ impl<S> Recipe<S> {
     }
 }
 
-impl Recipe<StepRequest> {
-    async fn resolve(self, dataflow: &Dataflow) -> Result<Recipe> {
-        let mut recipe = self.with_step(()).with_step(self.step.resolve(dataflow).await?);
-        recipe.step.dataflow.is_awaited = recipe.step.priority != Priority::Bulk;
-        recipe.step.dataflow.fills_cache = true;
-        Ok(recipe)
-    }
-}
-
 impl Recipe {
-    fn request(&self) -> Result<Recipe<StepRequest>> {
-        Ok(self.with_step(self.step.request()?))
-    }
-
     fn cache(&self) -> &Cache {
         &self.step.dataflow.node.cache
     }

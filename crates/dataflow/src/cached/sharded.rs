@@ -1,19 +1,23 @@
 //! A cached table whose rows stay beside the shards that they were made from.
 //!
-//! Each node that wants it asks for every shard, and so reaches the holders that its own stages will reach. Those make the
-//! pieces that they lack, and tell what is in them.
+//! Its owner asks for every shard, and so reaches the holders that any node's stages will reach. Those make the pieces that
+//! they lack, and tell what is in them. The other nodes get only the sum of that.
+//!
+//! A node that asks again has found a piece lost. All that do so at about the same time share one more round.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::UNIX_EPOCH;
 
-use algebra::{Goal, Runs, Staged};
+use algebra::{Goal, Runs, Stage, Staged};
 use async_trait::async_trait;
 use cluster::{AnyTask, LatencyClass, Shard};
 use exact::{Code, Error, Result};
 use serde::{Deserialize, Serialize};
 use term_executor::Summary;
 
-use super::{CachedTable, Made, Recipe, Tally, add_up_fully, to_keep};
+use super::owned::{Errand, filling, obtain};
+use super::{CachedTable, Effort, Made, Piece, Recipe, Tally, add_up_fully, to_keep};
 use crate::node::Dataflow;
 use crate::step::{Step, StepRequest};
 use crate::store::check_rows;
@@ -23,21 +27,50 @@ use crate::tasks::{Job, JobTask, Request};
 const SAMPLE_PIECES_MIN: u64 = 2;
 const SAMPLE_ROWS_MIN: u64 = 200_000;
 
+/// The nodes that ask again within one such period share a round.
+const ROUND_S: u64 = 5;
+
+/// In the cache of a node that has had the table.
+struct Had;
+
 impl Recipe {
-    pub(super) async fn sharded(&self, mut staged: Staged) -> Result<CachedTable> {
+    pub(super) async fn sharded(&self, mut staged: Staged, effort: Effort) -> Result<CachedTable> {
         if staged.stages.iter().any(|stage| matches!(stage.runs, Runs::Shuffled { .. })) {
             return Err(Error::new(Code::DECLINED, "one lost piece would take a whole shuffle to make again"));
         }
         add_up_fully(&mut staged.stages.last_mut().expect("a plan has a last stage").plan, false);
         // Other stages might leave the same rows in other shards.
-        let key = self.key.part(&staged);
-        let Step { dataflow, inputs, executor, .. } = &self.step;
-        let (last, _) = dataflow.run_to_last(staged.stages, (**inputs).clone(), *executor, Goal::Store).await?;
-        let recipe = Recipe { key, ..self.with_step(last) };
-        let job = JobTask::new(dataflow.clone(), Fill { recipe: recipe.clone(), tally: Arc::default() });
-        let summary = Fill::merge(job.spread(&dataflow.cluster, &dataflow.shards()).await?).remove(0);
-        check_rows(summary.rows, self.rows_max)?;
+        let recipe = Recipe { key: self.key.part(&staged), ..self.clone() };
+        let round =
+            self.cache().get::<Had>(&recipe.key).map(|_| UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() / ROUND_S);
+        let errand = Spread { recipe: recipe.with_step(()), stages: staged.stages };
+        let summary = obtain(recipe.key.part(&("round", round)), self.step.clone(), errand, effort).await?;
+        self.cache().insert(recipe.key, Arc::new(Had), 0);
         Ok(recipe.table(staged.distribution, &summary, None))
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Spread {
+    recipe: Recipe<()>,
+    stages: Vec<Stage>,
+}
+
+#[async_trait]
+impl Errand for Spread {
+    const KIND: &'static str = "spread";
+    type Value = Summary;
+
+    async fn make(&self, step: &Step) -> Result<Arc<Summary>> {
+        let Step { dataflow, inputs, executor, .. } = step;
+        let (last, _) = dataflow.run_to_last(self.stages.clone(), (**inputs).clone(), *executor, Goal::Store).await?;
+        let job = JobTask::new(dataflow.clone(), Fill { recipe: self.recipe.with_step(last), tally: Arc::default() });
+        let summary = Fill::merge(job.spread(&dataflow.cluster, &dataflow.shards()).await?).remove(0);
+        check_rows(summary.rows, self.recipe.rows_max).map(|()| summary.into())
+    }
+
+    fn bytes(summary: &Summary) -> usize {
+        tables::encode(summary).len()
     }
 }
 
@@ -68,7 +101,7 @@ impl Job for Fill {
     type Report = Summary;
 
     fn request(&self) -> Result<FillRequest> {
-        self.recipe.request().map(FillRequest)
+        Ok(FillRequest(self.recipe.with_step(self.recipe.step.request()?)))
     }
 
     fn latency(&self) -> LatencyClass {
@@ -76,7 +109,7 @@ impl Job for Fill {
     }
 
     async fn run(&self, _: &Dataflow, shard: Shard) -> Result<Summary> {
-        let (recipe, making) = (&self.recipe, async { to_keep(self.piece(shard).await) });
+        let (recipe, making) = (&self.recipe, async { to_keep(self.piece(shard).await, Piece::bytes) });
         let made = recipe.cache().get_or_make(recipe.key.part(&shard), making).await?;
         Ok(Made::clone(&made)?.encoded.summary.clone())
     }
@@ -97,7 +130,8 @@ impl Request for FillRequest {
     type Worker = Dataflow;
 
     async fn resolve(self, dataflow: Dataflow) -> Result<Arc<dyn AnyTask>> {
-        let job = Fill { recipe: self.0.resolve(&dataflow).await?, tally: Arc::default() };
+        let recipe = self.0.with_step(()).with_step(filling(self.0.step, &dataflow).await?);
+        let job = Fill { recipe, tally: Arc::default() };
         Ok(JobTask::new(dataflow, job))
     }
 }

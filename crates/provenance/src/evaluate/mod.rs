@@ -139,9 +139,10 @@ impl Polynomials {
         })
     }
 
-    /// Has the runner keep the samples and baselines that the first scenarios would otherwise wait for.
+    /// Has the runner keep the samples and baselines that the first scenarios would otherwise lack: those of the
+    /// cached level if there is one, or else of all.
     pub async fn prepare(&self, baseline: &Valuation<'_>, context: CostContext, runner: &mut dyn Runner) -> Result<()> {
-        for (level, residual) in self.residuals().enumerate() {
+        for (level, residual) in self.residuals().enumerate().skip(self.cached.unwrap_or(0)) {
             self.patched(level, &baseline.apply(residual.clone())?, baseline, context, runner).await?;
         }
         Ok(())

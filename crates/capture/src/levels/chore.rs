@@ -1,0 +1,129 @@
+//! Filling the cache in the background.
+//!
+//! The work has an account of its own, so the governor counts and stops it like any statement, and no client's timeout or
+//! cancel does. It ends when its [`Attempt`] leaves the cache, so it keeps no version of a capture alive.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use cluster::StatementId;
+use dataflow::{Key, Node, Priority};
+use exact::Result;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use scheduler::Account;
+use tokio::runtime::Handle;
+use tokio_util::sync::CancellationToken;
+
+/// Lets the answer that showed the want reach its client first.
+const HEAD_START: Duration = Duration::from_millis(2);
+/// The longest that a scenario waits for what it could do without.
+const PATIENCE_MAX: Duration = Duration::from_millis(250);
+/// Between the starts of two attempts at one chore.
+const REPEAT_AFTER: Duration = Duration::from_secs(5);
+/// For one attempt, with the wait for its turn. It also bounds how many are waiting.
+const TIMEOUT: Duration = Duration::from_secs(300);
+
+/// Work that fills a node's cache under one key.
+pub(crate) struct Chore {
+    node: Arc<Node>,
+    key: Key,
+    work: Box<dyn FnOnce() -> BoxFuture<'static, Result<()>> + Send + Sync>,
+    runtime: Handle,
+}
+
+/// Begins a chore when it is dropped, by when its scenario has shown how long it takes without.
+pub(crate) struct Wanted {
+    chore: Option<Chore>,
+    since: Instant,
+}
+
+impl Drop for Wanted {
+    fn drop(&mut self) {
+        if let Some(chore) = self.chore.take() {
+            chore.begin_after(HEAD_START, self.since.elapsed());
+        }
+    }
+}
+
+/// The latest attempt at a chore.
+pub(crate) struct Attempt {
+    began: Instant,
+    /// How long a scenario takes without it.
+    took: Duration,
+    /// When the latest such will have ended, from when it `began`.
+    busy_until_us: AtomicU64,
+    ended: CancellationToken,
+}
+
+impl Attempt {
+    pub fn may_be_repeated(&self) -> bool {
+        self.ended.is_cancelled() && self.began.elapsed() >= REPEAT_AFTER
+    }
+
+    /// Scenarios that come back to back wait, or they would starve the work that is to make them quick.
+    pub async fn wait_a_little(&self) {
+        let is_back_to_back =
+            self.began.elapsed() < Duration::from_micros(self.busy_until_us.load(Relaxed)) + self.took / 4;
+        if is_back_to_back {
+            _ = tokio::time::timeout(self.took.min(PATIENCE_MAX), self.ended.cancelled()).await;
+        }
+        self.busy_until_us.store((self.began.elapsed() + self.took).as_micros() as u64, Relaxed);
+    }
+}
+
+impl Drop for Attempt {
+    fn drop(&mut self) {
+        self.ended.cancel();
+    }
+}
+
+impl Chore {
+    pub fn new<F>(node: &Arc<Node>, key: Key, work: impl FnOnce() -> F + Send + Sync + 'static) -> Chore
+    where
+        F: Future<Output = Result<()>> + Send + 'static,
+    {
+        Chore { node: node.clone(), key, work: Box::new(|| work().boxed()), runtime: Handle::current() }
+    }
+
+    pub fn wanted(self) -> Wanted {
+        Wanted { chore: Some(self), since: Instant::now() }
+    }
+
+    /// Begins an attempt unless one is under way, and gives what tells of its end.
+    pub fn begin(self) -> CancellationToken {
+        self.begin_after(Duration::ZERO, Duration::ZERO)
+    }
+
+    fn begin_after(self, delay: Duration, took: Duration) -> CancellationToken {
+        let Chore { node, key, work, runtime } = self;
+        if let Some(attempt) = node.cache.get::<Attempt>(&key).filter(|attempt| !attempt.ended.is_cancelled()) {
+            return attempt.ended.clone();
+        }
+        let ended = CancellationToken::new();
+        let attempt = Attempt { began: Instant::now(), took, busy_until_us: 0.into(), ended: ended.clone() };
+        node.cache.insert(key, Arc::new(attempt), 0);
+        let ends = ended.clone().drop_guard();
+        runtime.spawn(ended.clone().run_until_cancelled_owned(async move {
+            let _ends = ends;
+            tokio::time::sleep(delay).await;
+            in_background(work()).await;
+        }));
+        ended
+    }
+}
+
+/// Does work that fills the cache, from a task that belongs to no statement.
+pub(crate) async fn in_background(work: impl Future<Output = Result<()>> + Send + 'static) {
+    // Outside any statement, this is a new one.
+    let account = Account::current();
+    let id = StatementId(account.id());
+    let work = StatementId::attach(Some(id), tracing::error_span!("level", %id), work);
+    match tokio::time::timeout(TIMEOUT, account.spawn(Priority::Scan, work)).await {
+        Ok(Ok(())) => {}
+        Ok(Err(error)) => tracing::info!(code = error.code.as_str(), "the cache could not be filled for now"),
+        Err(_) => tracing::info!("filling the cache took too long, and was given up"),
+    }
+}

@@ -1,0 +1,129 @@
+//! A cached value that takes many nodes to make, and that any node may want.
+//!
+//! Its key picks a shard, and whoever is asked for that shard is its *owner*, who alone has it made. So the gather finds a
+//! stand-in for an owner that is down, as it does for any holder. A thousand nodes may want the value, so each asks a *relay*
+//! in its own placement group, which is picked in the same way, and only the relays ask the owner. All three keep what they get.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use cluster::{AnyTask, LatencyClass, Shard};
+use exact::{Error, Result};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::{Effort, NOT_MADE, to_keep};
+use crate::cache::Key;
+use crate::node::Dataflow;
+use crate::pools::Priority;
+use crate::stand_in::reads_shards;
+use crate::step::{Step, StepRequest};
+use crate::tasks::{Job, JobTask, Request};
+
+/// What an owner does with a step.
+#[async_trait]
+pub(crate) trait Errand: Clone + Serialize + DeserializeOwned + Send + Sync + 'static {
+    const KIND: &'static str;
+    type Value: Serialize + DeserializeOwned + Send + Sync;
+
+    async fn make(&self, step: &Step) -> Result<Arc<Self::Value>>;
+
+    fn bytes(value: &Self::Value) -> usize;
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+enum Role {
+    Reader,
+    Relay,
+    Owner,
+}
+
+/// On its way to another node, it has a [`StepRequest`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Owned<E, S = Step> {
+    key: Key,
+    step: S,
+    errand: E,
+    effort: Effort,
+    /// That of the node which has this.
+    role: Role,
+}
+
+pub(crate) type OwnedRequest<E> = Owned<E, StepRequest>;
+
+/// The errand's value. The key must tell all that it depends on.
+pub(crate) async fn obtain<E: Errand>(key: Key, step: Step, errand: E, effort: Effort) -> Result<Arc<E::Value>> {
+    // What is made from merged terms takes no other node, and little time.
+    let (role, effort) = if reads_shards(&step.inputs) { (Role::Reader, effort) } else { (Role::Owner, Effort::Make) };
+    Owned { key, step, errand, effort, role }.obtain().await
+}
+
+impl<E: Errand, S> Owned<E, S> {
+    fn with_step<T>(&self, step: T) -> Owned<E, T> {
+        Owned { key: self.key, step, errand: self.errand.clone(), effort: self.effort, role: self.role }
+    }
+}
+
+impl<E: Errand> Owned<E> {
+    async fn obtain(&self) -> Result<Arc<E::Value>> {
+        let making = async {
+            let made = match (self.role, self.effort) {
+                (Role::Owner, Effort::Make) => self.errand.make(&self.step).await.inspect(|_| {
+                    metrics::counter!("whatif_cache_fills_total", "kind" => E::KIND).increment(1);
+                }),
+                (Role::Owner, Effort::Fetch) => Err(Error::new(NOT_MADE, "its owner has not made it yet")),
+                _ => self.fetch().await,
+            };
+            to_keep(made, E::bytes)
+        };
+        // One node may have several roles at once, and must not wait for itself.
+        let line = self.key.part(&(self.role, self.effort));
+        Result::clone(&*self.step.dataflow.node.cache.get_or_make_in_line(self.key, line, making).await?)
+    }
+
+    async fn fetch(&self) -> Result<Arc<E::Value>> {
+        let dataflow = &self.step.dataflow;
+        let owner = self.key.scatter() % dataflow.cluster.shard_count();
+        let shard = if self.role == Role::Reader { dataflow.cluster.counterpart_nearby(owner) } else { owner };
+        let role = if shard == owner { Role::Owner } else { Role::Relay };
+        let job = Owned { role, ..self.with_step(self.step.clone()) };
+        Ok(JobTask::new(dataflow.clone(), job).spread(&dataflow.cluster, &[shard]).await?.remove(0))
+    }
+}
+
+#[async_trait]
+impl<E: Errand> Job for Owned<E> {
+    type Request = OwnedRequest<E>;
+    type Report = Arc<E::Value>;
+
+    fn request(&self) -> Result<OwnedRequest<E>> {
+        Ok(self.with_step(self.step.request()?))
+    }
+
+    fn latency(&self) -> LatencyClass {
+        self.step.latency()
+    }
+
+    async fn run(&self, _: &Dataflow, _: Shard) -> Result<Arc<E::Value>> {
+        self.obtain().await
+    }
+}
+
+#[async_trait]
+impl<E: Errand> Request for OwnedRequest<E> {
+    const KIND: &'static str = E::KIND;
+    type Worker = Dataflow;
+
+    async fn resolve(self, dataflow: Dataflow) -> Result<Arc<dyn AnyTask>> {
+        let job = self.with_step(()).with_step(filling(self.step, &dataflow).await?);
+        Ok(JobTask::new(dataflow, job))
+    }
+}
+
+/// Another node's step, as one that fills this node's cache.
+pub(super) async fn filling(request: StepRequest, dataflow: &Dataflow) -> Result<Step> {
+    let mut step = request.resolve(dataflow).await?;
+    step.dataflow.is_awaited = step.priority != Priority::Bulk;
+    step.dataflow.fills_cache = true;
+    Ok(step)
+}
