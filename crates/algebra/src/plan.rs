@@ -170,16 +170,20 @@ impl Plan {
 
     /// The columns of its rows, in order.
     pub fn columns(&self) -> Vec<Column> {
-        governor::checkpoint();
-        let mut columns = match self {
-            Plan::Scan { .. } | Plan::Values { .. } | Plan::Union { .. } => vec![],
-            Plan::Keep { columns, .. } | Plan::Aggregate { keys: columns, .. } => columns.clone(),
-            Plan::Join { kind: JoinKind::Semi | JoinKind::Anti | JoinKind::Mark(_), left, .. } => left.columns(),
-            // The first input's list is kept, so that a long chain of operators does not copy it at each.
-            _ => self.inputs().into_iter().map(Plan::columns).concat(),
-        };
-        columns.extend(self.defines());
+        let mut columns = vec![];
+        self.add_columns(&mut columns);
         columns
+    }
+
+    fn add_columns(&self, columns: &mut Vec<Column>) {
+        governor::checkpoint();
+        match self {
+            Plan::Union { .. } => {}
+            Plan::Keep { columns: own, .. } | Plan::Aggregate { keys: own, .. } => columns.extend(own),
+            Plan::Join { kind, left, .. } if kind.is_existence_test() => left.add_columns(columns),
+            _ => self.each_input().for_each(|input| input.add_columns(columns)),
+        }
+        self.add_defined(columns);
     }
 
     /// The keys that its rows are sorted by, if they are. They need not be among its columns.
@@ -193,17 +197,23 @@ impl Plan {
 
     /// The columns that this operator itself brings into being.
     pub fn defines(&self) -> Vec<Column> {
+        let mut defined = vec![];
+        self.add_defined(&mut defined);
+        defined
+    }
+
+    pub(crate) fn add_defined(&self, defined: &mut Vec<Column>) {
         match self {
             Plan::Scan { columns, .. } | Plan::Vary { vary: Vary { after: columns, .. }, .. } => {
-                columns.iter().map(|(_, column)| *column).collect()
+                defined.extend(columns.iter().map(|(_, column)| *column))
             }
-            Plan::Values { columns, .. } | Plan::Union { columns, .. } => columns.clone(),
-            Plan::Window { window, .. } => window.calls.iter().map(|(column, _)| *column).collect(),
+            Plan::Values { columns, .. } | Plan::Union { columns, .. } => defined.extend(columns),
+            Plan::Window { window, .. } => defined.extend(window.calls.iter().map(|(column, _)| *column)),
             Plan::Extend { column, .. }
             | Plan::Series { column, .. }
-            | Plan::Join { kind: JoinKind::Mark(column), .. } => vec![*column],
-            Plan::Aggregate { aggregates, .. } => aggregates.iter().map(|(column, _)| *column).collect(),
-            _ => vec![],
+            | Plan::Join { kind: JoinKind::Mark(column), .. } => defined.push(*column),
+            Plan::Aggregate { aggregates, .. } => defined.extend(aggregates.iter().map(|(column, _)| *column)),
+            _ => {}
         }
     }
 }
@@ -215,11 +225,9 @@ pub struct Fresh(u32);
 impl Fresh {
     /// Numbers that none of these plans uses.
     pub fn after<'a>(plans: impl IntoIterator<Item = &'a Plan>) -> Fresh {
-        let mut next = 0;
-        for plan in plans {
-            plan.walk(&mut |node| next = node.defines().iter().map(|column| column.id + 1).fold(next, u32::max));
-        }
-        Fresh(next)
+        let mut defined = vec![];
+        plans.into_iter().for_each(|plan| plan.walk(&mut |node| node.add_defined(&mut defined)));
+        Fresh(defined.iter().map(|column| column.id + 1).max().unwrap_or(0))
     }
 
     /// A column with the next number.

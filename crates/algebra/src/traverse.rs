@@ -8,9 +8,9 @@ use crate::{Fresh, JoinKind, Plan, Source, Window};
 
 /// The shared and the mutable accessor differ only in their references.
 macro_rules! inputs {
-    ($plan:expr, $iter:ident) => {
-        match $plan {
-            Plan::Scan { .. } | Plan::Values { .. } => vec![],
+    ($plan:expr, $iter:ident, $unbox:ident) => {{
+        let (left, right, many) = match $plan {
+            Plan::Scan { .. } | Plan::Values { .. } => (None, None, [].$iter()),
             Plan::Filter { input, .. }
             | Plan::Extend { input, .. }
             | Plan::Keep { input, .. }
@@ -19,11 +19,12 @@ macro_rules! inputs {
             | Plan::Series { input, .. }
             | Plan::Sort { input, .. }
             | Plan::Limit { input, .. }
-            | Plan::Vary { input, .. } => vec![input],
-            Plan::Join { left, right, .. } => vec![left, right],
-            Plan::Union { inputs, .. } => inputs.$iter().collect(),
-        }
-    };
+            | Plan::Vary { input, .. } => (Some(input.$unbox()), None, [].$iter()),
+            Plan::Join { left, right, .. } => (Some(left.$unbox()), Some(right.$unbox()), [].$iter()),
+            Plan::Union { inputs, .. } => (None, None, inputs.$iter()),
+        };
+        left.into_iter().chain(right).chain(many)
+    }};
 }
 
 macro_rules! exprs {
@@ -46,14 +47,23 @@ macro_rules! exprs {
 impl Plan {
     /// The plans that this operator reads, the left one first.
     pub fn inputs(&self) -> Vec<&Plan> {
-        governor::checkpoint();
-        inputs!(self, iter)
+        self.each_input().collect()
     }
 
     /// As [`Plan::inputs`].
     pub fn inputs_mut(&mut self) -> Vec<&mut Plan> {
+        self.each_input_mut().collect()
+    }
+
+    /// As [`Plan::inputs`], without a list.
+    pub fn each_input(&self) -> impl Iterator<Item = &Plan> {
         governor::checkpoint();
-        inputs!(self, iter_mut)
+        inputs!(self, iter, as_ref)
+    }
+
+    pub(crate) fn each_input_mut(&mut self) -> impl Iterator<Item = &mut Plan> {
+        governor::checkpoint();
+        inputs!(self, iter_mut, as_mut)
     }
 
     /// This operator's own expressions.
@@ -68,38 +78,49 @@ impl Plan {
 
     /// The columns of its inputs that this operator itself looks at.
     pub fn reads(&self) -> BTreeSet<Column> {
-        let mut columns: BTreeSet<_> = self.exprs().into_iter().flat_map(Expr::columns).collect();
+        let mut columns = BTreeSet::new();
+        self.add_reads(&mut columns);
+        columns
+    }
+
+    pub(crate) fn add_reads(&self, columns: &mut impl Extend<Column>) {
+        for expr in self.exprs() {
+            expr.walk(&mut |part| {
+                if let Expr::Column(column) = part {
+                    columns.extend([*column]);
+                }
+            });
+        }
         match self {
-            Plan::Keep { columns: keys, .. } | Plan::Aggregate { keys, .. } => columns.extend(keys),
+            Plan::Keep { columns: keys, .. } | Plan::Aggregate { keys, .. } => columns.extend(keys.iter().copied()),
             Plan::Sort { keys, .. } => columns.extend(keys.iter().map(|key| key.column)),
             Plan::Window { window, .. } => columns.extend(window.sort_keys().iter().map(|key| key.column)),
             Plan::Vary { vary, .. } => columns.extend(vary.reads()),
             Plan::Union { inputs, .. } => columns.extend(inputs.iter().flat_map(Plan::columns)),
             _ => {}
         }
-        columns
     }
 
     /// Calls `visit` on every operator, parents first.
     pub fn walk<'a>(&'a self, visit: &mut impl FnMut(&'a Plan)) {
         visit(self);
-        self.inputs().into_iter().for_each(|input| input.walk(visit));
+        self.each_input().for_each(|input| input.walk(visit));
     }
 
     /// Calls `visit` on every operator, parents last.
     pub fn walk_mut(&mut self, visit: &mut impl FnMut(&mut Plan)) {
-        self.inputs_mut().into_iter().for_each(|input| input.walk_mut(visit));
+        self.each_input_mut().for_each(|input| input.walk_mut(visit));
         visit(self);
     }
 
     /// Whether any operator passes the test.
     pub fn contains(&self, test: &impl Fn(&Plan) -> bool) -> bool {
-        test(self) || self.inputs().into_iter().any(|input| input.contains(test))
+        test(self) || self.each_input().any(|input| input.contains(test))
     }
 
     /// The same operator over other inputs.
     pub fn map_inputs(mut self, mut map: impl FnMut(Plan) -> Result<Plan>) -> Result<Plan> {
-        for input in self.inputs_mut() {
+        for input in self.each_input_mut() {
             *input = map(input.take())?;
         }
         Ok(self)
@@ -135,26 +156,34 @@ impl Plan {
 
     /// The same plan with new numbers for all columns that it defines, so that it can stand beside the original.
     pub fn renumbered(&self, fresh: &mut Fresh) -> Plan {
-        let mut renamed = HashMap::new();
+        let mut renamed = vec![];
         self.walk(&mut |plan| renamed.extend(plan.defines().into_iter().map(|old| (old, fresh.column(old.ty)))));
+        renamed.sort_by_key(|(old, _)| *old);
+        // Of a column that is defined twice, the later number counts.
+        let name = |column| {
+            let (old, new) = renamed[..renamed.partition_point(|(old, _)| *old <= column)].last()?;
+            (*old == column).then_some(*new)
+        };
         let mut copy = self.clone();
-        copy.rename(&renamed);
+        copy.walk_mut(&mut |plan| plan.rename_own(&name));
         copy
     }
 
     /// Renames columns wherever they are defined or used.
     pub fn rename(&mut self, renamed: &HashMap<Column, Column>) {
-        self.walk_mut(&mut |plan| {
-            for expr in plan.exprs_mut() {
-                expr.replace(&mut |expr| match expr {
-                    Expr::Column(column) => renamed.get(column).map(|new| Expr::Column(*new)),
-                    _ => None,
-                });
-            }
-            for column in plan.named_columns_mut() {
-                *column = renamed.get(column).copied().unwrap_or(*column);
-            }
-        });
+        self.walk_mut(&mut |plan| plan.rename_own(&|column| renamed.get(&column).copied()));
+    }
+
+    /// The same for this operator alone.
+    pub(crate) fn rename_own(&mut self, name: &impl Fn(Column) -> Option<Column>) {
+        for expr in self.exprs_mut() {
+            expr.replace(&mut |expr| {
+                if let Expr::Column(column) = expr { name(*column).map(Expr::Column) } else { None }
+            });
+        }
+        for column in self.named_columns_mut() {
+            *column = name(*column).unwrap_or(*column);
+        }
     }
 
     /// The columns that this operator names outside its expressions.

@@ -64,8 +64,8 @@ impl Clustering {
             };
             match operator {
                 Plan::Vary { vary, .. } => varying.extend(stored(&mut vary.reads())),
-                Plan::Aggregate { keys: own, .. } => {
-                    let own = stored(&mut own.iter().copied());
+                Plan::Aggregate { keys: own, aggregates, .. } => {
+                    let own = stored(&mut own.iter().copied().chain(counted(aggregates)));
                     keys.extend(&own);
                     if runs.is_empty() && combinations(own.iter().map(|at| &columns[*at])) > cached_groups_max as f64 {
                         runs = finest_first(own);
@@ -130,8 +130,7 @@ pub(crate) fn homes(
             None => return vec![],
             Some(Plan::Window { window, .. }) => break (BTreeSet::from_iter(window.partition.clone()), true),
             Some(Plan::Aggregate { keys, aggregates, additive: false, .. }) => {
-                let counted = aggregates.iter().filter_map(|(_, own)| plain(&own.argument).filter(|_| own.distinct));
-                break (keys.iter().copied().chain(counted).collect(), false);
+                break (keys.iter().copied().chain(counted(aggregates)).collect(), false);
             }
             Some(operator) => follow_aliases(operator, &mut positions),
         }
@@ -143,6 +142,11 @@ pub(crate) fn homes(
     let partials = combinations(keys.iter().map(|key| &columns[*key])) * shards;
     let pays = is_window || partials * TERMS_A_PARTIAL_MAX >= terms as f64;
     if pays && keys.first().is_some_and(|key| columns[*key].distinct >= values_min) { keys } else { vec![] }
+}
+
+/// The columns whose `DISTINCT` values are aggregated, which work like further keys.
+fn counted(aggregates: &[(Column, exact::Aggregate)]) -> impl Iterator<Item = Column> {
+    aggregates.iter().filter_map(|(_, own)| plain(&own.argument).filter(|_| own.distinct))
 }
 
 /// The scan of the terms `id`, and then each operator above it.

@@ -6,7 +6,7 @@
 //! Sharing a core is bad for *short* polls, though: each is preempted midway, and some then wait for dozens of others. So
 //! the interactive pool runs only one short poll for each core, and the other tasks wait in order of arrival. A poll that
 //! lasts past [`SHORT_POLL`] is no longer short, and the watchdog then lets the next task run beside it. So a task
-//! waits for that long at most for each task ahead of it.
+//! waits for that long at most for each task ahead of it, or for a tick of the watchdog if that task has woken it.
 //!
 //! A thread that *overruns*, by being demoted or staying in one poll for long, does not count towards that bound but towards a second
 //! one. A thread that has been demoted ends after its poll, since only root may make a thread less nice again.
@@ -150,10 +150,13 @@ impl Pool {
     }
 
     fn push(&self, task: Runnable, runtime: Handle) {
+        // A poll that starts or wakes a task is nearly always about to end, and its thread then takes that. The watchdog
+        // sees to the other cases at its next tick, and to wake it now would cost each step of a statement two switches.
+        let is_handed_on = self.has_this_thread();
         let mut state = self.state.lock();
         state.ready.push_back((task, runtime));
         if state.short.len() >= self.short_polls_max {
-            if !std::mem::replace(&mut state.is_watched, true) {
+            if !is_handed_on && !std::mem::replace(&mut state.is_watched, true) {
                 drop(state);
                 watchdog::wake();
             }

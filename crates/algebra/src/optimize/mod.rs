@@ -9,6 +9,7 @@
 //! what can fail never moves below anything that it was above.
 
 mod ahead;
+mod aliases;
 mod conditions;
 mod order;
 mod prune;
@@ -16,6 +17,7 @@ mod region;
 mod share;
 
 pub(crate) use ahead::test_ahead;
+pub use aliases::without_aliases;
 use exact::{Expr, Result};
 pub use prune::prune;
 

@@ -67,10 +67,9 @@ fn narrow(mut plan: Plan, mut wanted: BTreeSet<Column>) -> Plan {
         }
         _ => {}
     }
-    wanted.extend(plan.reads());
-    for input in plan.inputs_mut() {
-        *input = narrow(input.take(), wanted.clone());
-    }
+    plan.add_reads(&mut wanted);
+    let copies = std::iter::repeat_n(wanted, plan.each_input().count());
+    plan.each_input_mut().zip(copies).for_each(|(input, wanted)| *input = narrow(input.take(), wanted));
     plan
 }
 

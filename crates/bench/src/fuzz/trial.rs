@@ -16,7 +16,7 @@ use crate::{Agreement, Connection, Failure, Outcome, Service};
 /// Cases are small, so a node that takes this long is stuck.
 const TIMEOUT: Duration = Duration::from_secs(60);
 /// What `EXPLAIN WHAT IF` says of the ways to an answer. They are counted, to show that each is tested.
-pub const WAYS: [&str; 16] = [
+pub const WAYS: [&str; 18] = [
     "Read directly",
     "Factorised",
     "Patched",
@@ -33,6 +33,8 @@ pub const WAYS: [&str; 16] = [
     "term executor",
     "table executor",
     "A cached level",
+    "kept baseline in slices",
+    "Did without",
 ];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

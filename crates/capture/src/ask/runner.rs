@@ -168,7 +168,7 @@ impl provenance::Runner for Runner<'_> {
         Ok(())
     }
 
-    async fn keep(&mut self, id: u32, plan: Plan, rows_max: u64) -> Result<Option<Statistics>> {
+    async fn keep(&mut self, id: u32, plan: Plan, rows_max: u64, what: &str) -> Result<Option<Statistics>> {
         let Some(manifest) = self.manifest else { return Ok(None) };
         let (began, (plan, inputs)) = (Instant::now(), self.canonical(plan));
         let names = Vec::from_iter(inputs.values().map(Input::identity));
@@ -184,12 +184,12 @@ impl provenance::Runner for Runner<'_> {
         let kept = known.as_ref().and_then(|known| known.0.clone());
         if let Some(done) = &mut self.done {
             let what = match known.as_deref() {
-                Some(Kept(Some(_))) => "Took a kept baseline",
-                Some(Kept(None)) => "Found that a baseline cannot be kept",
-                None => "Did without a baseline that is not kept yet",
+                Some(Kept(Some(_))) => format!("Took a kept {what}"),
+                Some(Kept(None)) => format!("Found that a {what} cannot be kept"),
+                None => format!("Did without a {what} that is not kept yet"),
             };
             let rows = kept.as_ref().map_or(0, Input::rows);
-            done.push(Done { what: what.into(), rows, took: began.elapsed(), run: None });
+            done.push(Done { what, rows, took: began.elapsed(), run: None });
         }
         self.at_hand.extend(kept.clone().map(|kept| (Source::Terms(id), kept)));
         Ok(kept.and_then(|kept| Some(kept.relation()?.statistics.clone())))
@@ -207,6 +207,13 @@ impl provenance::Runner for Runner<'_> {
         match self.manifest.map(|manifest| Key::new(manifest, &("sample", table.identity(), rows))) {
             Some(key) => self.dataflow.node.cache.get_or_make(key, taking).await,
             None => taking.await.map(|(rows, _)| Arc::new(rows)),
+        }
+    }
+
+    fn may_have_null(&self, id: u32, position: usize) -> bool {
+        match self.input(id) {
+            Input::Rows(held) => held.batches().iter().any(|batch| batch.columns[position].validity().is_some()),
+            table => table.relation().is_none_or(|relation| relation.statistics.columns[position].nullable),
         }
     }
 

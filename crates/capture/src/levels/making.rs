@@ -46,7 +46,7 @@ impl Order {
     }
 
     /// Settles it with what the tables' owners have, if they have all. That takes no scan.
-    pub async fn is_fetched(mut self) -> bool {
+    pub async fn try_to_fetch(mut self) -> bool {
         self.dataflow.is_awaited = true;
         self.fulfil(Effort::Fetch).await.is_ok()
     }
@@ -123,15 +123,6 @@ impl Order {
         let tables = tables.into_iter().map(|(id, table)| (Source::Terms(id), Input::Cached(table))).collect();
         Ok(Some((CachedLevel { live: live.clone(), polynomials, tables, is_sharded, listed, uses: 0.into() }, bytes)))
     }
-}
-
-/// Does work that fills the cache, from a task that belongs to no statement. Tells whether it has succeeded.
-pub(crate) async fn in_background(work: impl Future<Output = Result<()>> + Send + 'static) -> bool {
-    // Outside any statement, this is a new one.
-    let account = Account::current();
-    let id = StatementId(account.id());
-    let work = StatementId::attach(Some(id), tracing::error_span!("level", %id), work);
-    matches!(tokio::time::timeout(TIMEOUT, account.spawn(Priority::Scan, work)).await, Ok(Ok(())))
 }
 
 /// Keeps a level's terms as cached tables.

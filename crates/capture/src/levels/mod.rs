@@ -109,7 +109,7 @@ pub(crate) async fn for_scenario<'a>(
         match (mode, cache.get::<Attempt>(&key)) {
             (LevelCache::Wait, _) => order.chore().begin().cancelled().await,
             (_, Some(attempt)) if !attempt.may_be_repeated() => attempt.wait_a_little().boxed().await,
-            _ if may_be_elsewhere && order.clone().is_fetched().boxed().await => {}
+            _ if may_be_elsewhere && order.clone().try_to_fetch().boxed().await => {}
             _ => levels._wanted = Some(order.chore().wanted()),
         }
         own = cache.get(&key);

@@ -239,12 +239,27 @@ impl Meter {
 
     /// What each scenario would spend on the totals of these rows. None if they are too many to keep.
     pub fn work_of_keeping(&self, totals: &Totals, rows: &Plan) -> Option<f64> {
+        let groups = self.totals(totals, &totals.keys).min(self.size(rows).rows);
+        self.may_be_few(groups).then_some(groups * GROUP_WORK)
+    }
+
+    /// The same for their slices `by` further columns, of which a scenario reads only some.
+    pub fn work_of_slices(&self, totals: &Totals, by: &[Column], rows: &Plan) -> Option<f64> {
+        let slices = self.totals(totals, &[&totals.keys, by].concat());
+        (self.may_be_few(slices) && self.is_far_fewer(slices / OVERESTIMATE_MAX, rows)).then_some(slices * READ_WORK)
+    }
+
+    /// Whether so many slices are read in far less time than the plan's rows.
+    pub fn is_far_fewer(&self, slices: f64, rows: &Plan) -> bool {
+        self.discounted(slices) <= self.size(rows).rows * SMALL_SHARE / 2.0
+    }
+
+    /// About how many the totals would be, with these for their own keys.
+    fn totals(&self, totals: &Totals, keys: &[Column]) -> f64 {
         let is_places =
             |value: &Expr| value.contains(&|part| matches!(part, Expr::Call { function: Function::Scale, .. }));
         let values = |value: &Expr| if is_places(value) { 2.0 } else { self.estimates.expr(value).distinct };
-        let groups = self.groups(&totals.keys) * totals.hidden.iter().map(|(_, value)| values(value)).product::<f64>();
-        let groups = groups.min(self.size(rows).rows);
-        self.may_be_few(groups).then_some(groups * GROUP_WORK)
+        self.groups(keys) * totals.hidden.iter().map(|(_, value)| values(value)).product::<f64>()
     }
 
     pub fn work_of_summing<'p>(
@@ -303,7 +318,7 @@ impl Meter {
             Plan::Values { rows, .. } => return whole(rows.len() as f64),
             Plan::Union { inputs, .. } => return self.total(inputs),
             Plan::Join { kind, left, right, on } => return self.join(*kind, left, right, on),
-            _ => self.size(plan.inputs()[0]),
+            _ => self.total(plan.each_input()),
         };
         let with = |work_a_row: f64| Size { work: input.work + (input.rows + input.idle) * work_a_row, ..input };
         let computing = || plan.exprs().into_iter().map(weight).sum::<f64>();

@@ -15,7 +15,7 @@
 //! |---|---|---|
 //! | works row by row | passes through it. Statements and parameters add the rows that they pick. | `row_by_row` |
 //! | a join | meets only its partners on the other side | `join` |
-//! | an aggregate | patches its kept `totals` | `patch` |
+//! | an aggregate | patches its kept `totals` | `patch`, `slices` |
 //! | a window, or too many groups to keep | has its partitions recomputed | `partitions` |
 //! | a ranking, or the last filter | is swapped into its kept rows | `swap` |
 //!
@@ -34,6 +34,7 @@ mod change;
 mod graph;
 mod join;
 mod meter;
+mod nulls;
 mod partitions;
 mod patch;
 mod restrict;
@@ -41,10 +42,11 @@ mod row_by_row;
 mod runner;
 mod scan;
 mod shards;
+mod slices;
 mod swap;
 mod totals;
 
-use algebra::{Fresh, Plan};
+use algebra::{Fresh, Plan, without_aliases};
 use exact::Result;
 
 use self::graph::{Columns, Shared};
@@ -124,7 +126,9 @@ impl Polynomials {
         if let Some((plan, is_light)) = self.patched(plain.level, &plain.plan, valuation, context, runner).await? {
             return Ok(Evaluation { plan, form: Form::Patched, is_light, ..plain });
         }
-        self.as_scan(plain, valuation, context)
+        let scan = self.as_scan(plain, valuation, context)?;
+        let plan = if scan.terms >= context.long_scan_terms { scan::streamable(scan.plan)? } else { scan.plan };
+        Ok(Evaluation { plan: without_aliases(plan), ..scan })
     }
 
     /// What [`Polynomials::evaluate`] gives if nothing can be spared.
@@ -170,6 +174,7 @@ impl Polynomials {
         if runner.as_asked(plain)?.is_some_and(|asked| meter.is_small_part(meter.size(&asked).work, whole_work)) {
             return Ok(None);
         }
+        let residual = &without_aliases(residual.clone());
         let mut group_keys = Columns::new();
         residual.walk(&mut |operator| group_keys.extend(partitions::keys(operator)));
         let mut evaluator = Evaluator {
@@ -179,7 +184,7 @@ impl Polynomials {
             registry: &self.registry,
             meter,
             context,
-            fresh: Fresh::after([residual]),
+            fresh: Fresh::after([&self.levels[level].residual]),
             shared: Shared::all_in(residual),
             sweeping: Columns::new(),
             group_keys,

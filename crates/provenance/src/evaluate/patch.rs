@@ -1,9 +1,10 @@
 //! Patching an aggregate's kept totals.
 //!
-//! Only the measures that can differ are computed, in one of two ways, whichever reads less:
+//! Only the measures that can differ are computed, in whichever of these ways reads least:
 //!
 //! - The changed rows are summed up as they were and as they are, and the former are *subtracted*. An extreme cannot be:
 //!   a group that loses its own, and gains none as good, is recomputed.
+//! - The same, but the rows as they were are not read: their sums are kept as `slices`.
 //! - If the change has bounds on the keys, the groups within them are *replaced*. With no bounds that is a scan, which
 //!   still spares the other measures.
 
@@ -14,8 +15,10 @@ use itertools::Itertools;
 use super::change::{Change, Delta};
 use super::graph::Node;
 use super::meter::CHANGED_GROUP_WORK;
+use super::nulls::may_be_null;
 use super::restrict::{outside, restricted};
 use super::runner::AtHand;
+use super::slices::Slicing;
 use super::totals::{Totals, is_positive, merge};
 use super::{Evaluator, Purpose};
 use crate::build::{choose, is_true, name, not, only_if, same};
@@ -28,6 +31,20 @@ struct Patch {
     parts: Vec<(Plan, bool)>,
     /// The bounds within which they take the place of the kept ones. None if they are added and subtracted.
     replaces: Option<Vec<Expr>>,
+    /// If the removed rows are not among the parts.
+    slicing: Option<Slicing>,
+}
+
+impl Patch {
+    fn computed(&self, totals: &Totals) -> Vec<(Column, Aggregate)> {
+        totals
+            .measures
+            .iter()
+            .zip(&self.computes)
+            .filter(|(_, computes)| **computes)
+            .map(|(own, _)| own.clone())
+            .collect()
+    }
 }
 
 impl Evaluator<'_> {
@@ -42,52 +59,66 @@ impl Evaluator<'_> {
                     totals.and_then(|totals| Some((self.meter.work_of_keeping(&totals, &input.before)?, totals)));
             }
         }
-        let Some((reading, totals)) = keepable else { return Ok(false) };
-        let patch = self.cheapest(&totals, input);
-        let is_whole = |patch: &Patch| patch.replaces == Some(vec![]) && !patch.computes.contains(&false);
-        let is_beyond = |patch: &Patch| {
-            totals.measures.iter().zip(&patch.computes).any(|((_, own), computes)| own.distinct && *computes)
-        };
-        if patch.as_ref().is_some_and(|(patch, _)| is_whole(patch) || is_beyond(patch))
-            || !self.meter.is_cheaper(reading + patch.as_ref().map_or(0.0, |(_, work)| *work), work)
-        {
+        let Some((reading, stored)) = keepable else { return Ok(false) };
+        let times = [(&self.before, self.never_null(&input.before)), (self.now, self.never_null(&input.now))];
+        let totals = stored.without_counts(|value| {
+            times.iter().all(|(valuation, never_null)| {
+                valuation.filled(value).is_ok_and(|value| !may_be_null(&value, never_null))
+            })
+        });
+        let mut ways = self.ways(&totals, input);
+        ways.retain(|(patch, summing)| {
+            let is_whole = patch.replaces == Some(vec![]) && !patch.computes.contains(&false);
+            let is_beyond =
+                totals.measures.iter().zip(&patch.computes).any(|((_, own), computes)| own.distinct && *computes);
+            !is_whole && !is_beyond && self.meter.is_cheaper(reading + summing, work)
+        });
+        if (ways.is_empty() && !input.is_unchanged()) || !self.meter.is_cheaper(reading, work) {
             return Ok(false);
         }
-        let baseline = self.summed(&totals, input.before.clone(), false)?;
-        let Some(kept) = self.keep(baseline).await? else { return Ok(false) };
-        node.before = totals.finished(kept.scan(&totals.columns()), &mut self.fresh)?;
-        match patch {
-            None => {
-                node.now = node.before.clone();
-                node.set_unchanged();
-            }
-            Some((patch, summing)) => {
-                // Only now is it known how many groups there are.
-                let size = self.meter.total(patch.parts.iter().map(|(part, _)| part));
-                let groups = kept.rows as f64 * if patch.replaces.is_some() { size.share } else { 2.0 };
-                if !self.meter.is_cheaper(summing + groups.min(size.rows) * CHANGED_GROUP_WORK, work) {
-                    return Ok(false);
-                }
-                let altered = node.altered.as_ref().map_or(aggregates.len(), |altered| altered.len());
-                let purpose = if patch.replaces.is_some() { Purpose::Replace } else { Purpose::Subtract };
-                let plan = self.changes(&totals, &patch)?;
-                let rows_max = self.context.merge_limit_terms.saturating_mul(2);
-                let Some(changes) = self.run(plan, rows_max, purpose(altered, aggregates.len())).await? else {
-                    return Ok(false);
-                };
-                let changes = self.hold(changes)?;
-                let Some(patched) = self.apply(&totals, kept, (&patch, changes), input).await? else {
-                    return Ok(false);
-                };
-                (node.now, node.change) = patched;
-            }
+        let baseline = self.summed(&stored, input.before.clone(), false)?;
+        let Some(at_hand) = self.keep(baseline).await? else { return Ok(false) };
+        let kept = at_hand.scan(&stored.columns());
+        node.before = stored.finished(kept.clone(), &mut self.fresh)?;
+        if input.is_unchanged() {
+            node.now = node.before.clone();
+            node.set_unchanged();
+            self.has_spared = true;
+            return Ok(true);
         }
-        self.has_spared = true;
-        Ok(true)
+        for (patch, summing) in ways {
+            // Only now is it known how many groups there are.
+            let size = self.meter.total(patch.parts.iter().map(|(part, _)| part));
+            let groups = at_hand.rows as f64 * if patch.replaces.is_some() { size.share } else { 2.0 };
+            if !self.meter.is_cheaper(summing + groups.min(size.rows) * CHANGED_GROUP_WORK, work) {
+                continue;
+            }
+            let mut plan = self.changes(&totals, &patch)?;
+            if let Some(slicing) = &patch.slicing {
+                let Some(removed) = self.sliced(&totals, patch.computed(&totals), &input.before, slicing).await? else {
+                    continue;
+                };
+                let columns = plan.columns();
+                let removed = padded(removed, &totals, &patch).extend(columns[columns.len() - 1], false.into());
+                plan = self.together(vec![plan, removed], &columns);
+            }
+            let altered = node.altered.as_ref().map_or(aggregates.len(), |altered| altered.len());
+            let purpose = if patch.replaces.is_some() { Purpose::Replace } else { Purpose::Subtract };
+            let rows_max = self.context.merge_limit_terms.saturating_mul(2);
+            let Some(changes) = self.run(plan, rows_max, purpose(altered, aggregates.len())).await? else { break };
+            let changes = self.hold(changes)?;
+            let Some(patched) = self.apply(&totals, (kept, at_hand.rows), (&patch, changes), input).await? else {
+                break;
+            };
+            (node.now, node.change) = patched;
+            self.has_spared = true;
+            return Ok(true);
+        }
+        Ok(false)
     }
 
-    /// The patch that takes the least work, and that work. None if nothing has changed.
-    fn cheapest(&self, totals: &Totals, input: &Node) -> Option<(Patch, f64)> {
+    /// The patches that would do, each with its work, the least first. There is none if nothing has changed.
+    fn ways(&self, totals: &Totals, input: &Node) -> Vec<(Patch, f64)> {
         let stay_in_their_groups = |altered: &&_| {
             let mut keys =
                 totals.keys.iter().map(|key| Expr::from(*key)).chain(totals.hidden.iter().map(|(_, key)| key.clone()));
@@ -98,28 +129,38 @@ impl Evaluator<'_> {
         let mut computes = Vec::from_iter(totals.measures.iter().map(|(_, measure)| differs(measure)));
         computes[0] = true;
 
-        let replacing = |bounds: Vec<Expr>| (vec![(restricted(input.now.clone(), bounds.clone()), true)], Some(bounds));
-        let ways = match &input.change {
-            Change::None => vec![],
-            Change::All => vec![replacing(vec![])],
-            Change::Some(delta) => {
-                let parts = delta.parts().map(|(part, is_added)| (part.clone(), is_added)).collect();
-                let bounds = delta.bounds.on(&totals.keys);
-                let spares = !bounds.is_empty() || computes.contains(&false);
-                [(parts, None)].into_iter().chain(spares.then(|| replacing(bounds))).collect()
-            }
+        let subtracting = |parts| Patch { computes: computes.clone(), parts, replaces: None, slicing: None };
+        let within = |bounds: &[Expr]| subtracting(vec![(restricted(input.now.clone(), bounds.to_vec()), true)]);
+        let replacing = |bounds: Vec<Expr>| Patch { replaces: Some(bounds.clone()), ..within(&bounds) };
+        let measures = subtracting(vec![]).computed(totals);
+        let priced = |patch: Patch| {
+            let work = self.meter.work_of_summing(patch.parts.iter().map(|(part, _)| part), &totals.hidden, &measures);
+            (patch, work)
         };
-        let measures = totals.measures.iter().zip(&computes).filter(|(_, computes)| **computes);
-        let measures = Vec::from_iter(measures.map(|(measure, _)| measure.clone()));
-        let priced = |(parts, replaces): (Vec<(Plan, bool)>, _)| {
-            let work = self.meter.work_of_summing(parts.iter().map(|(part, _)| part), &totals.hidden, &measures);
-            (Patch { computes: computes.clone(), parts, replaces }, work)
+        let delta = match &input.change {
+            Change::None => return vec![],
+            Change::All => return vec![priced(replacing(vec![]))],
+            Change::Some(delta) => delta,
         };
-        ways.into_iter().map(priced).min_by(|(_, a), (_, b)| a.total_cmp(b))
+        let mut ways =
+            vec![priced(subtracting(delta.parts().map(|(part, is_added)| (part.clone(), is_added)).collect()))];
+        let bounds = delta.bounds.on(&totals.keys);
+        ways.extend((!bounds.is_empty() || computes.contains(&false)).then(|| priced(replacing(bounds))));
+        let least = ways.iter().map(|(_, work)| *work).fold(f64::INFINITY, f64::min);
+        if self.meter.is_cheaper(least / 2.0, least)
+            && let Some(slicing) = Slicing::of(totals, input, delta)
+            && let Some(reading) = self.meter.work_of_slices(totals, &slicing.by, &input.before)
+            && let (patch, summing) = priced(within(&slicing.bounds))
+            && self.meter.is_cheaper(reading + summing, least)
+        {
+            ways.push((Patch { slicing: Some(slicing), ..patch }, reading + summing));
+        }
+        ways.sort_by(|(_, a), (_, b)| a.total_cmp(b));
+        ways
     }
 
     /// The totals of these rows, with the scenario's parameters or else the baseline's.
-    fn summed(&self, totals: &Totals, mut rows: Plan, is_now: bool) -> Result<Plan> {
+    pub(super) fn summed(&self, totals: &Totals, mut rows: Plan, is_now: bool) -> Result<Plan> {
         let valuation = if is_now { self.now } else { &self.before };
         for (column, value) in &totals.hidden {
             rows = rows.extend(*column, valuation.filled(value)?);
@@ -133,9 +174,7 @@ impl Evaluator<'_> {
 
     /// The totals of the patch's parts, with NULL for what it does not compute, and lastly whether they are added.
     fn changes(&mut self, totals: &Totals, patch: &Patch) -> Result<Plan> {
-        let (computed, spared): (Vec<_>, Vec<_>) =
-            totals.measures.iter().cloned().zip(&patch.computes).partition(|(_, computes)| **computes);
-        let mut measures = Vec::from_iter(computed.into_iter().map(|(measure, _)| measure));
+        let mut measures = patch.computed(totals);
         // Other arguments stay in the aggregate, where the executor can see their factors.
         let mut by_part = totals.hidden.clone();
         for (_, Aggregate { argument, .. }) in &mut measures {
@@ -159,25 +198,23 @@ impl Evaluator<'_> {
         let read = measures.iter().flat_map(|(_, measure)| measure.argument.columns());
         let read = Vec::from_iter(keys.iter().copied().chain(read).unique());
         let sums = self.together(parts, &read).aggregate(keys, measures);
-        let all = spared.into_iter().fold(sums, |plan, ((column, _), _)| plan.extend(column, Expr::null(column.ty)));
-        Ok(all.keep([totals.columns(), vec![is_added]].concat()))
+        Ok(padded(sums, totals, patch).keep([totals.columns(), vec![is_added]].concat()))
     }
 
     /// The aggregate's rows now, and their change. None if too much has to be recomputed after all.
     async fn apply(
         &mut self,
         totals: &Totals,
-        kept: AtHand,
+        (all, groups): (Plan, u64),
         (patch, changes): (&Patch, AtHand),
         input: &Node,
     ) -> Result<Option<(Plan, Change)>> {
-        let all = kept.scan(&totals.columns());
         let [touched, untouched] = match &patch.replaces {
             Some(bounds) => [restricted(all.clone(), bounds.clone()), outside(all.clone(), bounds)],
             None => [JoinKind::Semi, JoinKind::Anti].map(|kind| self.matched(all.clone(), kind, changes, &totals.keys)),
         };
         let (mut merged, is_doubted) = self.merged(totals, touched.clone(), (patch, changes))?;
-        let mut is_one_merge = patch.replaces.is_none() && self.meter.is_merged_whole(kept.rows, changes.rows);
+        let mut is_one_merge = patch.replaces.is_none() && self.meter.is_merged_whole(groups, changes.rows);
         if is_doubted != false.into() && changes.rows > 0 {
             let doubted = merged.clone().filter(vec![is_doubted]).keep(totals.keys.clone());
             let rows_max = self.context.merge_limit_terms;
@@ -233,7 +270,7 @@ impl Evaluator<'_> {
         // It is NULL in the kept totals.
         let is_added = self.fresh.column(Type::Bool);
         let (is_new, is_removed) = (is_true(is_added.into()), is_true(not(is_added.into())));
-        let subtracts = patch.parts.iter().any(|(_, is_added)| !is_added);
+        let subtracts = patch.slicing.is_some() || patch.parts.iter().any(|(_, is_added)| !is_added);
         let (mut of_kept, mut partials) = (totals.all_keys(), totals.all_keys());
         let (mut merges, mut extremes, mut doubts) = (vec![], vec![], vec![]);
         let rows_left = self.fresh.column(Type::Int8);
@@ -273,4 +310,10 @@ impl Evaluator<'_> {
             if doubts.is_empty() { false.into() } else { Expr::all([is_positive(rows_left)?, Expr::any(doubts)]) };
         Ok((merged, is_doubted))
     }
+}
+
+/// With NULL for the measures that the patch does not compute.
+fn padded(sums: Plan, totals: &Totals, patch: &Patch) -> Plan {
+    let spared = totals.measures.iter().zip(&patch.computes).filter(|(_, computes)| !**computes);
+    spared.fold(sums, |plan, ((column, _), _)| plan.extend(*column, Expr::null(column.ty)))
 }

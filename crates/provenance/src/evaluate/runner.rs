@@ -3,7 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use algebra::{ColumnStatistics, Distribution, Fresh, Plan, Source, Statistics, prune};
+use algebra::{ColumnStatistics, Distribution, Fresh, Plan, Source, Statistics, prune, without_aliases};
 use async_trait::async_trait;
 use exact::{Column, Expr, Result, Vector};
 use keys::numbering::Keys;
@@ -28,12 +28,17 @@ pub trait Runner: Send {
     fn hold(&mut self, id: u32, rows: Rows) -> Result<()>;
 
     /// Lets later plans read this one's rows as `Source::Terms(id)`. No scenario is in it, so they are computed once for
-    /// all statements. None if they are more than so many, or fail.
-    async fn keep(&mut self, id: u32, plan: Plan, rows_max: u64) -> Result<Option<Statistics>>;
+    /// all statements. None if they are more than so many, or fail, or are not worth waiting for. `EXPLAIN` tells `what` they are.
+    async fn keep(&mut self, id: u32, plan: Plan, rows_max: u64, what: &str) -> Result<Option<Statistics>>;
 
     /// About so many of a table's terms, in strips of neighbours from all over it, or all that it has.
     /// It is taken once for all statements.
     async fn sample(&mut self, id: u32, rows: u64) -> Result<Arc<Rows>>;
+
+    /// False if a table of terms, or rows that are kept or held, are known to have no NULL at this position.
+    fn may_have_null(&self, _id: u32, _position: usize) -> bool {
+        true
+    }
 
     /// The statement's own plan with this one in the capture's place, unless that reads all of it.
     fn as_asked(&self, plan: &Plan) -> Result<Option<Plan>>;
@@ -114,8 +119,9 @@ impl Evaluator<'_> {
 
     /// Also tells whether the plan is light.
     pub(super) fn ready_to_run(&mut self, plan: Plan) -> (Plan, bool) {
-        let mut plan = prune(plan);
+        let plan = prune(plan);
         let is_light = self.meter.is_interactive(&plan);
+        let mut plan = without_aliases(plan);
         self.name_shards(&mut plan);
         (plan, is_light)
     }
@@ -130,9 +136,13 @@ impl Evaluator<'_> {
 
     /// The rows of a plan at the baseline, if they are few enough for one node.
     pub(super) async fn keep(&mut self, plan: Plan) -> Result<Option<AtHand>> {
+        self.keep_as(plan, "baseline").await
+    }
+
+    pub(super) async fn keep_as(&mut self, plan: Plan, what: &str) -> Result<Option<AtHand>> {
         // The same for every scenario, whatever numbers that has used up.
         let plan = prune(plan).renumbered(&mut Fresh::default());
-        let statistics = self.runner.keep(self.next_source, plan, self.context.merge_limit_terms).await?;
+        let statistics = self.runner.keep(self.next_source, plan, self.context.merge_limit_terms, what).await?;
         Ok(statistics.map(|statistics| self.at_hand(statistics)))
     }
 

@@ -17,6 +17,7 @@ use itertools::Itertools;
 
 use crate::build::{is_null, not, only_if};
 
+#[derive(Clone)]
 pub(super) struct Totals {
     /// The aggregate's own.
     pub keys: Vec<Column>,
@@ -63,6 +64,21 @@ impl Totals {
         }
         let is_divisible = totals.measures.iter().all(|(_, measure)| !measure.distinct);
         Ok((is_divisible || totals.hidden.is_empty()).then_some(totals))
+    }
+
+    /// Leaves out the counts of values that are never NULL.
+    pub fn without_counts(&self, is_never_null: impl Fn(&Expr) -> bool) -> Totals {
+        let mut totals = self.clone();
+        for (_, result) in &mut totals.results {
+            if let Expr::Call { function: Function::Case, args, .. } = &result.argument
+                && self.measures.iter().any(|(own, sum)| args[1] == (*own).into() && is_never_null(&sum.argument))
+            {
+                result.argument = args[1].clone();
+            }
+        }
+        let read = Vec::from_iter(totals.results.iter().flat_map(|(_, result)| result.argument.columns()));
+        totals.measures.retain(|(column, _)| *column == self.measures[0].0 || read.contains(column));
+        totals
     }
 
     fn measure(&mut self, aggregate: Aggregate, fresh: &mut Fresh) -> Column {

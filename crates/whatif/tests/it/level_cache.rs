@@ -92,3 +92,18 @@ fn a_level_beside_its_shards_may_lose_any_node() -> Result<()> {
     star.service.connect(3)?;
     star.ask(TOTALS, statement).context("with its memory empty").map(drop)
 }
+
+#[test]
+fn a_level_that_one_node_has_had_made_serves_the_first_scenario_on_any_other() -> Result<()> {
+    let mut star = wide(3, "wait")?;
+    for (node, merge_limit_terms) in [(1, 5000), (2, 0)] {
+        let settings = format!("SET merge_limit_terms = {merge_limit_terms}; SET long_scan_terms = 5000");
+        star.client.execute(&settings)?;
+        star.ask(TOTALS, "DELETE FROM f WHERE h < 12")?;
+        let mut other = star.service.connect(node)?;
+        other.execute(&settings)?;
+        let first = other.execute("EXPLAIN WHAT IF (DELETE FROM f WHERE h = 1) SELECT * FROM c")?;
+        assert!(first.golden_rows().concat().concat().contains("A cached level"), "{first}");
+    }
+    Ok(())
+}
