@@ -51,7 +51,7 @@ mod vary;
 pub use admit::{Admission, missing_line};
 pub use classes::{Classes, Line};
 pub use clustering::Clustering;
-pub use evaluate::{Evaluation, Form, Purpose, Rows, Runner};
+pub use evaluate::{Evaluation, Form, Keeping, Purpose, Rows, Runner};
 pub use footprint::Footprint;
 pub use gates::gated;
 pub use levels::{Draft, Polynomials, Size, Subject};

@@ -13,7 +13,7 @@ use cluster::Segment;
 use dataflow::{Dataflow, Effort, Executor, Held, Input, Inputs, Key, NOT_MADE, Output, RunReport};
 use exact::{Code, Error, Result, Type, Vector};
 use futures::TryStreamExt;
-use provenance::{CostContext, Polynomials, Purpose, Rows, Valuation};
+use provenance::{CostContext, Keeping, Polynomials, Purpose, Rows, Valuation};
 use statement::Call;
 use tables::{Found, from_cluster};
 use term_executor::{Batch, Layout};
@@ -94,20 +94,23 @@ impl<'a> Runner<'a> {
     }
 
     /// None if it is not made yet, and not waited for.
-    async fn obtain(&mut self, baseline: Baseline) -> Result<Option<Arc<Kept>>> {
+    async fn obtain(&mut self, baseline: Baseline, what: Keeping) -> Result<Option<Arc<Kept>>> {
         let Dataflow { cluster, node, thresholds, .. } = &self.dataflow;
         let terms = baseline.inputs.values().map(Input::rows).sum::<u64>() / cluster.node_count().max(1) as u64;
-        if self.is_patient || terms <= thresholds.shrink(AWAITED_TERMS_MAX) {
+        let attempt = |key: &Key| node.cache.get::<Attempt>(key);
+        let is_due =
+            what == Keeping::Baseline && attempt(&preparing(baseline.manifest)).is_some_and(|it| it.is_under_way());
+        if self.is_patient || is_due || terms <= thresholds.shrink(AWAITED_TERMS_MAX) {
             return baseline.obtain(&self.dataflow, Effort::Make).await.map(Some);
-        }
-        if node.cache.get::<Attempt>(&baseline.key).is_some_and(|attempt| !attempt.may_be_repeated()) {
-            return Ok(None);
         }
         match baseline.obtain(&self.dataflow, Effort::Fetch).await {
             Err(error) if error.code == NOT_MADE => {
-                let (key, dataflow) = (baseline.key, self.dataflow.detached());
+                let (key, mut dataflow) = (baseline.key, self.dataflow.detached());
+                dataflow.is_awaited = what == Keeping::Baseline;
                 let making = || async move { baseline.obtain(&dataflow, Effort::Make).await.map(drop) };
-                self.wanted.push(Chore::new(node, key, making).wanted());
+                if attempt(&key).is_none_or(|attempt| attempt.may_be_repeated()) {
+                    self.wanted.push(Chore::new(node, key, making).wanted());
+                }
                 Ok(None)
             }
             kept => kept.map(Some),
@@ -168,7 +171,7 @@ impl provenance::Runner for Runner<'_> {
         Ok(())
     }
 
-    async fn keep(&mut self, id: u32, plan: Plan, rows_max: u64, what: &str) -> Result<Option<Statistics>> {
+    async fn keep(&mut self, id: u32, plan: Plan, rows_max: u64, what: Keeping) -> Result<Option<Statistics>> {
         let Some(manifest) = self.manifest else { return Ok(None) };
         let (began, (plan, inputs)) = (Instant::now(), self.canonical(plan));
         let names = Vec::from_iter(inputs.values().map(Input::identity));
@@ -177,12 +180,13 @@ impl provenance::Runner for Runner<'_> {
             None => {
                 let layout = Layout::default();
                 let output = Output { plan, layout, homes: vec![], replicated: true, rows_max, may_subsume: false };
-                Box::pin(self.obtain(Baseline { manifest, key, output, inputs })).await?
+                Box::pin(self.obtain(Baseline { manifest, key, output, inputs }, what)).await?
             }
             known => known,
         };
         let kept = known.as_ref().and_then(|known| known.0.clone());
         if let Some(done) = &mut self.done {
+            let what = if what == Keeping::Slices { "baseline in slices" } else { "baseline" };
             let what = match known.as_deref() {
                 Some(Kept(Some(_))) => format!("Took a kept {what}"),
                 Some(Kept(None)) => format!("Found that a {what} cannot be kept"),
@@ -233,17 +237,22 @@ fn rows_of(held: &Held, types: impl Iterator<Item = Type>) -> Rows {
     Rows { count: held.rows() as usize, columns: types.enumerate().map(column).collect() }
 }
 
+/// Names the work of [`prepare_later`].
+fn preparing(manifest: Segment) -> Key {
+    Key::new(manifest, &"preparing")
+}
+
 /// Begins on the baselines of a capture that has just been committed, so that its first scenarios need not wait for them.
 pub(crate) fn prepare_later(call: &Call, name: &str) {
     let (dataflow, context, name) = (call.dataflow.detached(), cost_context(call), name.to_owned());
     tokio::spawn(in_background(async move {
         let Some(snapshot) = dataflow.cluster.lookup(&name).await.map_err(from_cluster)? else { return Ok(()) };
-        let (node, key, found) = (dataflow.node.clone(), Key::new(snapshot.id(), &"preparing"), Found::new(snapshot)?);
-        let preparing = move || async move {
+        let (node, key, found) = (dataflow.node.clone(), preparing(snapshot.id()), Found::new(snapshot)?);
+        let work = move || async move {
             let Some(Capture { polynomials, .. }) = Capture::of(&found.entry)? else { return Ok(()) };
             prepare(&dataflow, &found, &polynomials.content, &|id| polynomials.input(&found, id), context).await
         };
-        Chore::new(&node, key, preparing).begin();
+        Chore::new(&node, key, work).begin();
         Ok(())
     }));
 }

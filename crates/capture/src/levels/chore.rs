@@ -59,6 +59,10 @@ pub(crate) struct Attempt {
 }
 
 impl Attempt {
+    pub fn is_under_way(&self) -> bool {
+        !self.ended.is_cancelled()
+    }
+
     pub fn may_be_repeated(&self) -> bool {
         self.ended.is_cancelled() && self.began.elapsed() >= REPEAT_AFTER
     }
@@ -99,7 +103,7 @@ impl Chore {
 
     fn begin_after(self, delay: Duration, took: Duration) -> CancellationToken {
         let Chore { node, key, work, runtime } = self;
-        if let Some(attempt) = node.cache.get::<Attempt>(&key).filter(|attempt| !attempt.ended.is_cancelled()) {
+        if let Some(attempt) = node.cache.get::<Attempt>(&key).filter(|attempt| attempt.is_under_way()) {
             return attempt.ended.clone();
         }
         let ended = CancellationToken::new();

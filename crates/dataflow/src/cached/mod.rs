@@ -47,7 +47,7 @@ pub const NOT_MADE: Code = Code::new(b"WI902");
 /// How far to go for a cached table that takes a scan of the shards.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub enum Effort {
-    /// Unless its owner has it, fail at once with [`NOT_MADE`].
+    /// Unless its owner has it or is making it for an analyst, fail at once with [`NOT_MADE`].
     Fetch,
     Make,
 }

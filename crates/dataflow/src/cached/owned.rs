@@ -76,8 +76,9 @@ impl<E: Errand> Owned<E> {
             };
             to_keep(made, E::bytes)
         };
-        // One node may have several roles at once, and must not wait for itself.
-        let line = self.key.part(&(self.role, self.effort));
+        // One node may have several roles at once, and must not wait for itself. An analyst waits for what is being made at
+        // the priority of a scan, which is then nearer its end than a new one, and not for work in the background.
+        let line = self.key.part(&(self.role, self.step.priority == Priority::Bulk));
         Result::clone(&*self.step.dataflow.node.cache.get_or_make_in_line(self.key, line, making).await?)
     }
 

@@ -51,7 +51,7 @@ use exact::Result;
 
 use self::graph::{Columns, Shared};
 use self::meter::Meter;
-pub use self::runner::{Purpose, Rows, Runner};
+pub use self::runner::{Keeping, Purpose, Rows, Runner};
 use crate::footprint::Footprint;
 use crate::levels::Polynomials;
 use crate::registry::Registry;

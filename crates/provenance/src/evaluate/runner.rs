@@ -28,8 +28,8 @@ pub trait Runner: Send {
     fn hold(&mut self, id: u32, rows: Rows) -> Result<()>;
 
     /// Lets later plans read this one's rows as `Source::Terms(id)`. No scenario is in it, so they are computed once for
-    /// all statements. None if they are more than so many, or fail, or are not worth waiting for. `EXPLAIN` tells `what` they are.
-    async fn keep(&mut self, id: u32, plan: Plan, rows_max: u64, what: &str) -> Result<Option<Statistics>>;
+    /// all statements. None if they are more than so many, or fail, or are not worth waiting for.
+    async fn keep(&mut self, id: u32, plan: Plan, rows_max: u64, what: Keeping) -> Result<Option<Statistics>>;
 
     /// About so many of a table's terms, in strips of neighbours from all over it, or all that it has.
     /// It is taken once for all statements.
@@ -42,6 +42,15 @@ pub trait Runner: Send {
 
     /// The statement's own plan with this one in the capture's place, unless that reads all of it.
     fn as_asked(&self, plan: &Plan) -> Result<Option<Plan>>;
+}
+
+/// What kept rows are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Keeping {
+    /// Without them, a scenario is a scan.
+    Baseline,
+    /// Without them, a patch reads twice as much.
+    Slices,
 }
 
 /// Why a plan is run ahead of the answer.
@@ -136,10 +145,10 @@ impl Evaluator<'_> {
 
     /// The rows of a plan at the baseline, if they are few enough for one node.
     pub(super) async fn keep(&mut self, plan: Plan) -> Result<Option<AtHand>> {
-        self.keep_as(plan, "baseline").await
+        self.keep_as(plan, Keeping::Baseline).await
     }
 
-    pub(super) async fn keep_as(&mut self, plan: Plan, what: &str) -> Result<Option<AtHand>> {
+    pub(super) async fn keep_as(&mut self, plan: Plan, what: Keeping) -> Result<Option<AtHand>> {
         // The same for every scenario, whatever numbers that has used up.
         let plan = prune(plan).renumbered(&mut Fresh::default());
         let statistics = self.runner.keep(self.next_source, plan, self.context.merge_limit_terms, what).await?;

@@ -8,10 +8,10 @@ use algebra::Plan;
 use exact::{Aggregate, Column, Expr, Result};
 use itertools::Itertools;
 
-use super::Evaluator;
 use super::change::Delta;
 use super::graph::Node;
 use super::totals::{Totals, merge};
+use super::{Evaluator, Keeping};
 
 /// Conditions that all changed rows meet, and those of their columns that are not among the totals' keys.
 pub(super) struct Slicing {
@@ -43,7 +43,7 @@ impl Evaluator<'_> {
         slices.keys.extend(by);
         slices.measures = measures;
         let plan = self.summed(&slices, before.clone(), false)?;
-        let Some(kept) = self.keep_as(plan, "baseline in slices").await? else { return Ok(None) };
+        let Some(kept) = self.keep_as(plan, Keeping::Slices).await? else { return Ok(None) };
         if !self.meter.is_far_fewer(kept.rows as f64, before) {
             return Ok(None);
         }

@@ -120,6 +120,7 @@ fn the_rows_as_they_were_are_not_read_once_their_slices_are_kept() -> Result<()>
     let query =
         "SELECT b % 2, sum(round(x * 1.7 / 7, 1)), sum(nullif(x, 9)), max(x) FROM f JOIN a USING (a) GROUP BY 1";
     star.capture(query, "UPDATE f SET x BY (a, h)")?;
+    star.client.execute("SET shrink_thresholds = 8")?;
     for statement in ["UPDATE f SET x = x / 2 WHERE h = 3", "UPDATE f SET x = NULL + x WHERE h = 4"] {
         assert!(star.ask(query, statement)?.contains("kept baseline in slices"));
     }

@@ -96,13 +96,13 @@ fn a_level_beside_its_shards_may_lose_any_node() -> Result<()> {
 #[test]
 fn a_level_that_one_node_has_had_made_serves_the_first_scenario_on_any_other() -> Result<()> {
     let mut star = wide(3, "wait")?;
-    for (node, merge_limit_terms) in [(1, 5000), (2, 0)] {
+    for (node, merge_limit_terms, column) in [(1, 0, "h"), (2, 5000, "b")] {
         let settings = format!("SET merge_limit_terms = {merge_limit_terms}; SET long_scan_terms = 5000");
         star.client.execute(&settings)?;
-        star.ask(TOTALS, "DELETE FROM f WHERE h < 12")?;
+        star.ask(TOTALS, &format!("DELETE FROM f WHERE {column} < 12"))?;
         let mut other = star.service.connect(node)?;
         other.execute(&settings)?;
-        let first = other.execute("EXPLAIN WHAT IF (DELETE FROM f WHERE h = 1) SELECT * FROM c")?;
+        let first = other.execute(&format!("EXPLAIN WHAT IF (DELETE FROM f WHERE {column} = 1) SELECT * FROM c"))?;
         assert!(first.golden_rows().concat().concat().contains("A cached level"), "{first}");
     }
     Ok(())
