@@ -3,7 +3,7 @@
 //! Terms lie in sorted *runs*, so that a scenario streams them with no hash table or sort, and can skip the runs that it
 //! does not change. If the residual has a window, or an aggregate with many groups, a run is one of its partitions or
 //! groups. Otherwise a run is the terms that the next level sums up into one: those that agree on the group and on the
-//! variables of all tables but the largest.
+//! variables of all tables but the largest. In a level for one shape of scenario, the columns that it picks its rows by come before those.
 //!
 //! If such partitions or groups span shards, every scenario would have to bring them together. The terms are moved once
 //! instead, as they are stored.
@@ -12,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use algebra::{Plan, Source};
 use exact::{Column, Expr};
+use itertools::Itertools;
 
 use crate::classes::parameters_in;
 use crate::estimate::{ColumnEstimate, combinations};
@@ -24,6 +25,9 @@ pub(crate) const CACHED_GROUPS_MAX: u64 = 10_000;
 const TERMS_A_PARTIAL_MAX: f64 = 8.0;
 /// A key spreads terms evenly enough if it has so many values for each shard.
 const HOME_VALUES_MIN: u64 = 32;
+
+/// Columns that pick rows lead the runs only if a shard has so many terms for each of their values.
+const PICKED_TERMS_MIN: u64 = 32;
 
 /// How a table of terms had best be laid out, by the positions of its columns. Only speed and size depend on it.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -47,12 +51,40 @@ impl Clustering {
 
     /// For the table of terms `id`, which has these columns, as a residual reads it.
     pub(crate) fn of(id: u32, columns: &[ColumnEstimate], residual: &Plan, cached_groups_max: u64) -> Clustering {
+        Clustering::with_picks(id, columns, residual, cached_groups_max).0
+    }
+
+    /// The same for so many `terms`, but sorted first by the columns that statements only read. None if that cannot pay.
+    pub(crate) fn by_picks(
+        id: u32,
+        columns: &[ColumnEstimate],
+        terms: u64,
+        residual: &Plan,
+        context: CostContext,
+    ) -> Option<Clustering> {
+        let (mut clustering, mut picks) =
+            Clustering::with_picks(id, columns, residual, context.thresholds.shrink(CACHED_GROUPS_MAX));
+        picks.retain(|at| columns[*at].distinct > 1.0 && columns[*at].origin.is_some());
+        picks.sort_by_key(|at| columns[*at].origin);
+        let values = combinations(picks.iter().map(|at| &columns[*at]));
+        let terms_min = values * context.thresholds.shrink(PICKED_TERMS_MIN * context.partitions) as f64;
+        clustering.runs = picks.iter().chain(&clustering.runs).copied().unique().collect();
+        (!picks.is_empty() && terms >= context.long_scan_terms.max(terms_min as u64)).then_some(clustering)
+    }
+
+    /// Also gives the columns that statements only read, unless a window or an aggregate needs the runs for itself.
+    fn with_picks(
+        id: u32,
+        columns: &[ColumnEstimate],
+        residual: &Plan,
+        cached_groups_max: u64,
+    ) -> (Clustering, Vec<usize>) {
         let mut path = path_from(id, residual).unwrap_or_default().into_iter();
-        let Some(Plan::Scan { columns: scanned, .. }) = path.next() else { return Clustering::default() };
+        let Some(Plan::Scan { columns: scanned, .. }) = path.next() else { return Default::default() };
         let mut positions: Positions = scanned.iter().map(|(position, column)| (*column, *position)).collect();
         let mut varying = BTreeSet::new();
         let mut keys = BTreeSet::new();
-        let mut runs = vec![];
+        let (mut runs, mut picks) = (vec![], vec![]);
         for operator in path {
             let stored = |read: &mut dyn Iterator<Item = Column>| -> Vec<usize> {
                 read.filter_map(|column| positions.get(&column).copied()).collect()
@@ -63,7 +95,11 @@ impl Clustering {
                 keys
             };
             match operator {
-                Plan::Vary { vary, .. } => varying.extend(stored(&mut vary.reads())),
+                Plan::Vary { vary, .. } => {
+                    varying.extend(stored(&mut vary.reads()));
+                    let unset = vary.before.iter().filter(|(at, _)| vary.after.iter().all(|(set, _)| set != at));
+                    picks.extend(stored(&mut unset.map(|(_, column)| *column)));
+                }
                 Plan::Aggregate { keys: own, aggregates, .. } => {
                     let own = stored(&mut own.iter().copied().chain(counted(aggregates)));
                     keys.extend(&own);
@@ -107,10 +143,12 @@ impl Clustering {
         outer.sort_by_key(|own| std::cmp::Reverse(own.iter().map(|at| columns[*at].distinct as u64).max()));
         if runs.is_empty() {
             runs = outer.concat();
+        } else {
+            picks.clear();
         }
         let mut seen = BTreeSet::new();
         runs.retain(|position| seen.insert(*position));
-        Clustering { dimensions: [outer, vec![inner]].concat(), runs, homes: vec![] }
+        (Clustering { dimensions: [outer, vec![inner]].concat(), runs, homes: vec![] }, picks)
     }
 }
 

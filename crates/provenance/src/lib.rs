@@ -54,7 +54,7 @@ pub use clustering::Clustering;
 pub use evaluate::{Evaluation, Form, Keeping, Purpose, Rows, Runner};
 pub use footprint::Footprint;
 pub use gates::gated;
-pub use levels::{Draft, Polynomials, Size, Subject};
+pub use levels::{Draft, Polynomials, Size, Subject, Want};
 pub use lineage::{lineage, test_for_twins};
 pub use passing::across;
 pub use sink::{CostContext, TermQuery, TermSink};

@@ -201,7 +201,10 @@ impl Registry {
         sink: &mut impl TermSink,
     ) -> Result<()> {
         for id in first..self.len() {
-            let query = self.bounded(self.query(id, residual, declaration, context)?, terms_max, context);
+            let mut query = self.bounded(self.query(id, residual, declaration, context)?, terms_max, context);
+            let by_picks =
+                |residual| Clustering::by_picks(id, &self.get(id).columns, query.expected_terms, residual, context);
+            query.clustering = residual.filter(|_| sink.has_time()).and_then(by_picks).unwrap_or(query.clustering);
             let statistics = sink.store(query.clone()).await?;
             self.record(query, statistics, context, sink).await?;
         }

@@ -233,13 +233,14 @@ impl BoundSelect<'_> {
                 rerun::plan(self.call, asked, self.care == Care::Gated).boxed().await?
             } else {
                 let valuation = verdict.valuation().expect("it is no rerun");
-                let levels =
+                let mut levels =
                     levels::for_scenario(self.call, asked.found, asked.capture, valuation, self.may_lose_levels).await;
                 let (mut evaluation, inputs, done) = match self.evaluate(asked, &levels, valuation, &mut wanted).await {
                     Err(error) if self.care == Care::None => return Ok((Err(error), false)),
                     evaluated => evaluated?,
                 };
                 let plan = evaluation.plan.take();
+                levels.note(evaluation.want);
                 is_light &= evaluation.is_light;
                 is_plain &= evaluation.form == Form::Plain;
                 methods.push(Method::Terms { evaluation: Box::new(evaluation), done, standing: levels.standing() });

@@ -109,7 +109,7 @@ impl<'a> Runner<'a> {
                 dataflow.is_awaited = what == Keeping::Baseline;
                 let making = || async move { baseline.obtain(&dataflow, Effort::Make).await.map(drop) };
                 if attempt(&key).is_none_or(|attempt| attempt.may_be_repeated()) {
-                    self.wanted.push(Chore::new(node, key, making).wanted());
+                    self.wanted.push(Chore::new(node, key, making).wanted(Instant::now()));
                 }
                 Ok(None)
             }

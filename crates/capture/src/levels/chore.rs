@@ -92,8 +92,8 @@ impl Chore {
         Chore { node: node.clone(), key, work: Box::new(|| work().boxed()), runtime: Handle::current() }
     }
 
-    pub fn wanted(self) -> Wanted {
-        Wanted { chore: Some(self), since: Instant::now() }
+    pub fn wanted(self, since: Instant) -> Wanted {
+        Wanted { chore: Some(self), since }
     }
 
     /// Begins an attempt unless one is under way, and gives what tells of its end.

@@ -9,8 +9,9 @@ use cluster::Segment;
 use dataflow::{Dataflow, Effort, Input, Key, LOST, NOT_MADE, Output};
 use exact::{Code, Error, Result};
 use futures::future::OptionFuture;
-use provenance::{CostContext, Footprint, TermQuery, TermSink};
+use provenance::{CostContext, Footprint, TermQuery, TermSink, Want};
 use tables::{Found, from_cluster};
+use tokio::runtime::Handle;
 
 use super::{CachedLevel, Chore, Levels, Listed, NotWorthMaking, count, forget_sharded, smallest_covering};
 use crate::ask::prepare;
@@ -31,9 +32,31 @@ pub(super) struct Order {
     pub key: Key,
     pub live: Footprint,
     pub context: CostContext,
+    pub want: Want,
+}
+
+/// Places its order when it is dropped, by when its scenario has shown what it wants.
+pub(super) struct Pending {
+    pub order: Order,
+    pub since: Instant,
+    pub runtime: Handle,
+}
+
+impl Drop for Pending {
+    fn drop(&mut self) {
+        if !self.order.is_refused() {
+            let _runtime = self.runtime.enter();
+            drop(self.order.clone().chore().wanted(self.since));
+        }
+    }
 }
 
 impl Order {
+    /// Whether the level is known not to be worth making, for all that is wanted of it.
+    pub fn is_refused(&self) -> bool {
+        self.dataflow.node.cache.get::<NotWorthMaking>(&self.key).is_some_and(|refused| refused.0 >= self.want)
+    }
+
     pub fn chore(self) -> Chore {
         Chore::new(&self.dataflow.node.clone(), self.key, || async move {
             // A transaction may still be reading an older version.
@@ -46,9 +69,10 @@ impl Order {
     }
 
     /// Settles it with what the tables' owners have, if they have all. That takes no scan.
-    pub async fn try_to_fetch(mut self) -> bool {
+    pub async fn try_to_fetch(mut self) {
         self.dataflow.is_awaited = true;
-        self.fulfil(Effort::Fetch).await.is_ok()
+        // Whatever keeps it from being fetched, it is then ordered.
+        _ = self.fulfil(Effort::Fetch).await;
     }
 
     async fn fulfil(&self, effort: Effort) -> Result<()> {
@@ -63,7 +87,7 @@ impl Order {
             }
             Ok(None) => {
                 tracing::debug!(took = ?began.elapsed(), "a level is not worth making");
-                node.cache.insert(*key, Arc::new(NotWorthMaking), 0);
+                node.cache.insert(*key, Arc::new(NotWorthMaking(self.want)), 0);
                 count("not_worth_making");
             }
             Err(error) if error.code == NOT_MADE => return Err(error),
@@ -85,14 +109,15 @@ impl Order {
         let capture = Capture::of(&found.entry)?.expect("it is a capture");
         let at_hand = || {
             let cached = smallest_covering(cache, *manifest, &capture.polynomials.content, live, true);
-            Levels { found, capture, cached, own: None, _wanted: None }
+            Levels { found, capture, cached, own: None, pending: None }
         };
         let is_long = effort == Effort::Make && at_hand().polynomials().needs_shards(live);
         let _turn = OptionFuture::from(is_long.then(|| cache.long_pass.lock())).await;
         // Whoever had the turn may have made a smaller one.
         let finer = at_hand();
         let mut sink = CacheSink { order: self, finer: &finer, effort, made: BTreeMap::new() };
-        let Some(polynomials) = finer.polynomials().with_level(live, &capture.declaration, *context, &mut sink).await?
+        let Some(polynomials) =
+            finer.polynomials().with_level(live, self.want, &capture.declaration, *context, &mut sink).await?
         else {
             return Ok(None);
         };

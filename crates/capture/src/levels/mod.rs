@@ -21,17 +21,19 @@ use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
 
 use algebra::Source;
 use cluster::Segment;
 use dataflow::{Cache, Input, Inputs, Key};
 use futures::FutureExt;
-use provenance::{Footprint, Polynomials, Valuation};
+use provenance::{Footprint, Polynomials, Valuation, Want};
 use statement::{Call, LevelCache};
 use tables::Found;
+use tokio::runtime::Handle;
 
 pub(crate) use self::chore::{Attempt, Chore, Wanted, in_background};
-use self::making::Order;
+use self::making::{Order, Pending};
 pub use self::survey::{Listed, Usage, serve, survey};
 use crate::cost_context;
 use crate::stored::{Capture, terms_among};
@@ -50,7 +52,7 @@ struct CachedLevel {
 }
 
 /// Kept in place of a level.
-struct NotWorthMaking;
+struct NotWorthMaking(Want);
 
 /// The levels from which one scenario is answered. If it lacks its own, that is begun when this is dropped.
 pub(crate) struct Levels<'a> {
@@ -58,7 +60,7 @@ pub(crate) struct Levels<'a> {
     capture: &'a Capture,
     cached: Option<Arc<CachedLevel>>,
     own: Option<Own>,
-    _wanted: Option<Wanted>,
+    pending: Option<Box<Pending>>,
 }
 
 /// Why a scenario does not read a level for just its footprint.
@@ -84,7 +86,7 @@ pub(crate) async fn for_scenario<'a>(
     valuation: &Valuation<'_>,
     may_be_sharded: bool,
 ) -> Levels<'a> {
-    let mut levels = Levels { found, capture, cached: None, own: None, _wanted: None };
+    let mut levels = Levels { found, capture, cached: None, own: None, pending: None };
     let (committed, context, mode) = (&capture.polynomials.content, cost_context(call), call.settings.level_cache());
     let needed = committed.needed_by(valuation);
     let Some(snapshot) = &found.snapshot else { return levels };
@@ -96,7 +98,7 @@ pub(crate) async fn for_scenario<'a>(
     let key = Key::new(manifest, &(&needed, context.merge_limit_terms, context.thresholds));
     let is_refused = || cache.get::<NotWorthMaking>(&key).is_some();
     let mut own = cache.get::<CachedLevel>(&key);
-    if own.is_none() && !is_refused() {
+    if own.is_none() {
         let order = Order {
             dataflow: call.dataflow.detached(),
             found: found.clone(),
@@ -104,13 +106,20 @@ pub(crate) async fn for_scenario<'a>(
             key,
             live: needed.clone(),
             context,
+            want: Want::default(),
         };
         let may_be_elsewhere = call.dataflow.cluster.node_count() > 1 && committed.needs_shards(&needed);
         match (mode, cache.get::<Attempt>(&key)) {
-            (LevelCache::Wait, _) => order.chore().begin().cancelled().await,
+            (LevelCache::Wait, _) if !order.is_refused() => order.chore().begin().cancelled().await,
             (_, Some(attempt)) if !attempt.may_be_repeated() => attempt.wait_a_little().boxed().await,
-            _ if may_be_elsewhere && order.clone().try_to_fetch().boxed().await => {}
-            _ => levels._wanted = Some(order.chore().wanted()),
+            _ => {
+                if may_be_elsewhere && !is_refused() {
+                    order.clone().try_to_fetch().boxed().await;
+                }
+                let is_missing = cache.get::<CachedLevel>(&key).is_none();
+                levels.pending =
+                    is_missing.then(|| Box::new(Pending { order, since: Instant::now(), runtime: Handle::current() }));
+            }
         }
         own = cache.get(&key);
     }
@@ -167,6 +176,11 @@ impl Levels<'_> {
     pub fn input(&self, id: u32) -> Input {
         let cached = self.cached.as_ref().and_then(|level| level.tables.get(&Source::Terms(id)));
         cached.cloned().unwrap_or_else(|| self.capture.polynomials.input(self.found, id))
+    }
+
+    /// Tells what its own level could do for the scenario.
+    pub fn note(&mut self, want: Want) {
+        self.pending.iter_mut().for_each(|pending| pending.order.want = want);
     }
 
     pub fn standing(&self) -> Standing {

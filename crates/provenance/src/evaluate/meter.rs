@@ -32,7 +32,7 @@ const PICK_WORK: f64 = 2.0;
 const READ_WORK: f64 = 1.0;
 /// For a row that is put in order, and for one that is written to memory and found again by its key.
 const SORT_WORK: f64 = 15.0;
-const GROUP_WORK: f64 = 25.0;
+pub(super) const GROUP_WORK: f64 = 25.0;
 /// For a row that is compared, and whose keys are written into a plan.
 const LIST_WORK: f64 = 100.0;
 /// For a changed group, which is merged across shards, found among the kept ones, and merged again.
@@ -76,6 +76,8 @@ pub(super) struct Meter {
     sources: BTreeMap<u32, Statistics>,
     samples: BTreeMap<u32, Arc<Rows>>,
     shares: RefCell<HashMap<FilteredTable, [f64; 2]>>,
+    /// How many values a small table has at a position.
+    counted: RefCell<BTreeMap<(u32, usize), f64>>,
 }
 
 /// So few rows that no way around them can pay.
@@ -93,6 +95,7 @@ impl Meter {
             sources: terms_in(residual).map(|id| (id, registry.statistics(id).clone())).collect(),
             samples: BTreeMap::new(),
             shares: RefCell::default(),
+            counted: RefCell::default(),
         };
         meter.find_homes(residual);
         meter
@@ -195,6 +198,13 @@ impl Meter {
         alone < together
     }
 
+    /// Whether some filter has picked terms of a long table that lie among far more others.
+    pub fn has_met_scatter(&self) -> bool {
+        self.shares.borrow().iter().any(|((id, _), [share, touched])| {
+            *touched > 2.0 * share && (touched - share) * self.sources[id].rows as f64 > self.round()
+        })
+    }
+
     pub fn is_tiny(&self, size: Size) -> bool {
         size.rows < few_rows(self.context) && size.work < self.round()
     }
@@ -226,7 +236,7 @@ impl Meter {
 
     /// Whether to merge changes into all the kept totals, rather than find those that they touch.
     pub fn is_merged_whole(&self, kept: u64, changes: u64) -> bool {
-        kept as f64 <= few_rows(self.context) / 4.0 + 2.0 * changes as f64
+        kept as f64 <= few_rows(self.context) / 4.0 + 8.0 * changes as f64
     }
 
     fn may_be_few(&self, rows: f64) -> bool {
@@ -237,10 +247,10 @@ impl Meter {
         work * self.context.thresholds.shrink(10_000_u64) as f64 / 10_000.0
     }
 
-    /// What each scenario would spend on the totals of these rows. None if they are too many to keep.
+    /// What each scenario would spend on the totals of these rows, at least. None if they are too many to keep.
     pub fn work_of_keeping(&self, totals: &Totals, rows: &Plan) -> Option<f64> {
         let groups = self.totals(totals, &totals.keys).min(self.size(rows).rows);
-        self.may_be_few(groups).then_some(groups * GROUP_WORK)
+        self.may_be_few(groups).then_some(groups / OVERESTIMATE_MAX * GROUP_WORK)
     }
 
     /// The same for their slices `by` further columns, of which a scenario reads only some.
@@ -389,7 +399,9 @@ impl Meter {
                     self.samples.get(id).filter(|rows| rows.count as u64 == self.sources[id].rows.max(1)) =>
             {
                 let own = columns.iter().filter(|(_, column)| keys.contains(column));
-                own.map(|(position, _)| distinct(&rows.columns[*position]).len as f64).product()
+                let mut counted = self.counted.borrow_mut();
+                own.map(|(at, _)| *counted.entry((*id, *at)).or_insert_with(|| distinct(&rows.columns[*at]).len as f64))
+                    .product()
             }
             _ => self.groups(keys),
         }

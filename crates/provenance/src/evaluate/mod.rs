@@ -53,7 +53,7 @@ use self::graph::{Columns, Shared};
 use self::meter::Meter;
 pub use self::runner::{Keeping, Purpose, Rows, Runner};
 use crate::footprint::Footprint;
-use crate::levels::Polynomials;
+use crate::levels::{Polynomials, Want};
 use crate::registry::Registry;
 use crate::sink::CostContext;
 use crate::valuation::Valuation;
@@ -66,6 +66,8 @@ pub struct Evaluation {
     pub form: Form,
     /// Whether it is known to take little work, however large its tables are.
     pub is_light: bool,
+    /// What a level for just its shape could do for it.
+    pub want: Want,
     /// The level that serves the scenario.
     pub level: usize,
     /// What is live in that level.
@@ -104,15 +106,28 @@ struct Evaluator<'a> {
     /// The number of the next source of kept or held rows.
     next_source: u32,
     has_spared: bool,
+    /// Whether all its plans so far have been light.
+    is_light: bool,
 }
 
 impl Polynomials {
     /// The residual of the smallest level that serves the scenario, with that filled in.
     pub fn plain(&self, valuation: &Valuation) -> Result<Evaluation> {
-        let level = self.smallest(&valuation.footprint());
+        self.plain_at(self.smallest(&valuation.footprint()), valuation)
+    }
+
+    fn plain_at(&self, level: usize, valuation: &Valuation) -> Result<Evaluation> {
         let plan = valuation.apply(self.levels[level].residual.clone())?;
         let live = self.levels[level].live.clone();
-        Ok(Evaluation { plan, form: Form::Plain, is_light: false, level, live, terms: self.terms(level) })
+        Ok(Evaluation {
+            plan,
+            form: Form::Plain,
+            is_light: false,
+            want: Want::LessWork,
+            level,
+            live,
+            terms: self.terms(level),
+        })
     }
 
     /// Does as much of the scenario as lets the rest be spared.
@@ -122,8 +137,8 @@ impl Polynomials {
         context: CostContext,
         runner: &mut dyn Runner,
     ) -> Result<Evaluation> {
-        let plain = self.plain(valuation)?;
-        if let Some((plan, is_light)) = self.patched(plain.level, &plain.plan, valuation, context, runner).await? {
+        let mut plain = self.plain(valuation)?;
+        if let Some((plan, is_light)) = self.patched(&mut plain, valuation, context, runner).await? {
             return Ok(Evaluation { plan, form: Form::Patched, is_light, ..plain });
         }
         let scan = self.as_scan(plain, valuation, context)?;
@@ -146,8 +161,8 @@ impl Polynomials {
     /// Has the runner keep the samples and baselines that the first scenarios would otherwise lack: those of the
     /// cached level if there is one, or else of all.
     pub async fn prepare(&self, baseline: &Valuation<'_>, context: CostContext, runner: &mut dyn Runner) -> Result<()> {
-        for (level, residual) in self.residuals().enumerate().skip(self.cached.unwrap_or(0)) {
-            self.patched(level, &baseline.apply(residual.clone())?, baseline, context, runner).await?;
+        for level in self.cached.unwrap_or(0)..self.levels.len() {
+            self.patched(&mut self.plain_at(level, baseline)?, baseline, context, runner).await?;
         }
         Ok(())
     }
@@ -155,16 +170,15 @@ impl Polynomials {
     /// The last plan, and whether it is light. None if no operator of the `plain` plan is spared.
     async fn patched(
         &self,
-        level: usize,
-        plain: &Plan,
+        Evaluation { plan: plain, level, terms, want, .. }: &mut Evaluation,
         valuation: &Valuation<'_>,
         context: CostContext,
         runner: &mut dyn Runner,
     ) -> Result<Option<(Plan, bool)>> {
-        if self.terms(level) < meter::few_rows(context) as u64 {
+        if *terms < meter::few_rows(context) as u64 {
             return Ok(None);
         }
-        let residual = &self.levels[level].residual;
+        let residual = &self.levels[*level].residual;
         let mut meter = Meter::new(residual, &self.registry, context);
         if meter.is_light(meter.size(plain).work) {
             return Ok(None);
@@ -184,16 +198,23 @@ impl Polynomials {
             registry: &self.registry,
             meter,
             context,
-            fresh: Fresh::after([&self.levels[level].residual]),
+            fresh: Fresh::after([&self.levels[*level].residual]),
             shared: Shared::all_in(residual),
             sweeping: Columns::new(),
             group_keys,
             whole_work,
             next_source: self.registry.len(),
             has_spared: false,
+            is_light: true,
         };
         let columns = residual.columns();
         let root = evaluator.node(residual.clone(), columns.iter().copied().collect(), true).await?;
-        Ok(evaluator.has_spared.then(|| evaluator.ready_to_run(root.now.keep(columns))))
+        let last = evaluator.has_spared.then(|| evaluator.ready_to_run(root.now.keep(columns)));
+        if evaluator.meter.has_met_scatter() {
+            *want = Want::Order;
+        } else if last.is_some() && evaluator.is_light {
+            *want = Want::FewTerms;
+        }
+        Ok(last)
     }
 }

@@ -14,7 +14,7 @@ use itertools::Itertools;
 
 use super::change::{Change, Delta};
 use super::graph::Node;
-use super::meter::CHANGED_GROUP_WORK;
+use super::meter::{CHANGED_GROUP_WORK, GROUP_WORK};
 use super::nulls::may_be_null;
 use super::restrict::{outside, restricted};
 use super::runner::AtHand;
@@ -78,6 +78,11 @@ impl Evaluator<'_> {
         }
         let baseline = self.summed(&stored, input.before.clone(), false)?;
         let Some(at_hand) = self.keep(baseline).await? else { return Ok(false) };
+        // Only now is it known how many groups there are.
+        let reading = at_hand.rows as f64 * GROUP_WORK;
+        if !self.meter.is_cheaper(reading, work) {
+            return Ok(false);
+        }
         let kept = at_hand.scan(&stored.columns());
         node.before = stored.finished(kept.clone(), &mut self.fresh)?;
         if input.is_unchanged() {
@@ -87,7 +92,6 @@ impl Evaluator<'_> {
             return Ok(true);
         }
         for (patch, summing) in ways {
-            // Only now is it known how many groups there are.
             let size = self.meter.total(patch.parts.iter().map(|(part, _)| part));
             let groups = at_hand.rows as f64 * if patch.replaces.is_some() { size.share } else { 2.0 };
             if !self.meter.is_cheaper(summing + groups.min(size.rows) * CHANGED_GROUP_WORK, work) {

@@ -130,6 +130,7 @@ impl Evaluator<'_> {
     pub(super) fn ready_to_run(&mut self, plan: Plan) -> (Plan, bool) {
         let plan = prune(plan);
         let is_light = self.meter.is_interactive(&plan);
+        self.is_light &= is_light;
         let mut plan = without_aliases(plan);
         self.name_shards(&mut plan);
         (plan, is_light)

@@ -5,13 +5,15 @@
 //! depends on the scenario's [`Footprint`] and on none of its values, so it serves every scenario of the same shape.
 //!
 //! It is worth having if a scenario does much less with it: for fewer terms, or for less work on each, as when two of three
-//! rounded charges are no longer live and have been summed up.
+//! rounded charges are no longer live and have been summed up. Its terms are sorted by what the statements pick their rows by, so
+//! it is also worth having if those are scattered in the finer level.
 
-use algebra::{Plan, estimate_rows};
+use algebra::{Plan, Source, estimate_rows};
 use exact::{Code, Expr, Result};
 use language::Declaration;
 
 use super::{Level, NEGLIGIBLE_TERMS, Polynomials};
+use crate::clustering::Clustering;
 use crate::footprint::Footprint;
 use crate::registry::{Registry, terms_in};
 use crate::repeatable::is_repeatable;
@@ -26,6 +28,20 @@ const GAIN_PERCENT: u64 = 60;
 const LONG_GAIN: u64 = 4;
 /// See [`Cut::fan_out_max`].
 const FAN_OUT_MAX: f64 = 8.0;
+
+/// A level may turn out small enough to be merged if it is thought to have up to so many times the terms.
+const OVERESTIMATE_MAX: u64 = 4;
+
+/// What a scenario has shown that it could gain from a level for just its shape. Each makes more levels worth having than the last.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Want {
+    /// It reads little already, so a long level would never repay its making.
+    FewTerms,
+    #[default]
+    LessWork,
+    /// The terms that it changes lie among far more others.
+    Order,
+}
 
 impl Polynomials {
     /// What must be live in a level for it to answer the scenario.
@@ -61,6 +77,7 @@ impl Polynomials {
     pub async fn with_level(
         &self,
         live: &Footprint,
+        want: Want,
         declaration: &Declaration,
         context: CostContext,
         sink: &mut impl TermSink,
@@ -75,13 +92,18 @@ impl Polynomials {
         for preserves_errors in [false, true] {
             let cut =
                 Cut { preserves_errors, is_final: true, ..Cut::new(declaration, &live.classes, context.thresholds) };
-            let (level, mut registry) = self.best_cut(finer, live, cut)?;
-            if names_terms(&level.residual, &registry, context) {
+            let (mut level, mut registry) = self.best_cut(finer, live, cut)?;
+            let is_long = registry.terms_read(&level.residual) / OVERESTIMATE_MAX
+                > context.merge_limit_terms.max(context.long_scan_terms);
+            if (want == Want::FewTerms && is_long) || names_terms(&level.residual, &registry, context) {
                 break;
             }
             let mut terms_max = terms_max(&finer.residual, &level.residual, &registry, context);
             if has_shortcut {
                 terms_max = terms_max.min(context.long_scan_terms.max(self.terms_serving(live) / long_gain));
+            }
+            if want == Want::Order && reorder(&mut level.residual, &mut registry, first, declaration, context)? {
+                terms_max = self.terms_serving(live);
             }
             let definitions = || (first..registry.len()).map(|id| &registry.get(id).definition);
             // Estimates of folding err on the high side, so whatever may shrink at all is tried.
@@ -147,6 +169,31 @@ fn work(residual: &Plan, registry: &Registry) -> f64 {
         work += values as f64 * rows.fold(0.0, f64::max);
     });
     work
+}
+
+/// Sees to it that the largest table is a new one, if that would be sorted by what the statements pick. Tells whether it is.
+fn reorder(
+    residual: &mut Plan,
+    registry: &mut Registry,
+    first: u32,
+    declaration: &Declaration,
+    context: CostContext,
+) -> Result<bool> {
+    let Some(id) = terms_in(residual).max_by_key(|id| registry.statistics(*id).rows) else { return Ok(false) };
+    let (table, rows) = (registry.get(id), registry.statistics(id).rows);
+    if Clustering::by_picks(id, &table.columns, rows, residual, context).is_none() {
+        return Ok(false);
+    }
+    if id < first {
+        let columns = table.definition.columns().into_iter().enumerate().collect();
+        let copy = Source::Terms(registry.len());
+        registry.add(Plan::Scan { source: Source::Terms(id), columns }, declaration)?;
+        residual.walk_mut(&mut |node| match node {
+            Plan::Scan { source, .. } if *source == Source::Terms(id) => *source = copy.clone(),
+            _ => {}
+        });
+    }
+    Ok(true)
 }
 
 /// Whether statements pick among many terms by their id. Those cannot fold, and only the finest lie in the order of the ids.

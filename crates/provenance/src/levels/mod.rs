@@ -13,6 +13,7 @@ use algebra::Plan;
 use exact::Result;
 use serde::{Deserialize, Serialize};
 
+pub use self::demand::Want;
 pub use self::finest::{Draft, Size, Subject};
 use crate::footprint::Footprint;
 use crate::registry::Registry;
