@@ -24,7 +24,7 @@ use crate::levels::{Attempt, Chore, Wanted, in_background};
 use crate::stored::{Capture, terms_among};
 
 /// A scenario waits for a baseline that has each node read no more terms than this.
-const AWAITED_TERMS_MAX: u64 = 500_000;
+const AWAITED_TERMS_MAX: u64 = 2_000_000;
 
 /// For one evaluation over one capture's terms.
 pub(super) struct Runner<'a> {

@@ -117,11 +117,9 @@ fn a_scenario_that_names_a_key_goes_to_its_shard_alone() -> Result<()> {
 #[test]
 fn the_rows_as_they_were_are_not_read_once_their_slices_are_kept() -> Result<()> {
     let mut star = Star::on(1)?;
-    let query =
-        "SELECT b % 2, sum(round(x * 1.7 / 7, 1)), sum(nullif(x, 9)), max(x) FROM f JOIN a USING (a) GROUP BY 1";
+    let query = "SELECT b % 2, sum(round(x * 1.7 / 7, 1)), sum(nullif(x, 9)), max(x) FROM f GROUP BY 1";
     star.capture(query, "UPDATE f SET x BY (a, h)")?;
-    star.client.execute("SET shrink_thresholds = 8")?;
-    for statement in ["UPDATE f SET x = x / 2 WHERE h = 3", "UPDATE f SET x = NULL + x WHERE h = 4"] {
+    for statement in ["UPDATE f SET x = x / 2 WHERE h = 3", "UPDATE f SET x = nullif(x / 2, 7) WHERE h = 4"] {
         assert!(star.ask(query, statement)?.contains("kept baseline in slices"));
     }
     Ok(())
@@ -132,7 +130,7 @@ fn a_long_baseline_that_is_missing_is_not_waited_for() -> Result<()> {
     let mut star = Star::on(1)?;
     star.capture(CHARGES, "UPDATE a SET k")?;
     // Other thresholds have baselines of their own.
-    star.client.execute("SET shrink_thresholds = 20")?;
+    star.client.execute("SET shrink_thresholds = 64")?;
     let statement = "UPDATE a SET k = 0 WHERE a = 77";
     assert!(analyzed(&mut star, &format!("WHAT IF ({statement}) SELECT * FROM c"))?.contains("Did without a baseline"));
     crate::governing::eventually("it is made", || star.is_patched(CHARGES, statement).unwrap());
