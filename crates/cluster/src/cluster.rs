@@ -368,6 +368,11 @@ impl Cluster {
         Some(self.node.catalog.bindings_as_heard().get(&record::name_key(name))?.pin.as_ref()?.id)
     }
 
+    /// The snapshot with this id, if its manifest is in memory.
+    pub fn loaded_snapshot(&self, id: &Segment) -> Option<Snapshot> {
+        self.node.catalog.pins.find(id)?.loaded()
+    }
+
     /// The snapshot with this id, which the task's coordinator holds.
     pub async fn snapshot(&self, id: Segment) -> Result<Snapshot> {
         self.timed(self.node.manifests.load(self.node.catalog.pins.pin(id))).await

@@ -167,6 +167,14 @@ impl Cache {
         turn.lock_owned()
     }
 
+    /// Lets go of about so many bytes, and tells how many it has.
+    pub(crate) fn give_way(&self, bytes: usize) -> usize {
+        let Some(mut state) = self.state.try_lock() else { return 0 };
+        let before = state.bytes;
+        state.shrink_to(before.saturating_sub(bytes));
+        before - state.bytes
+    }
+
     /// Lets go of all but these manifests' values, and of those that have long been idle.
     pub(crate) fn keep_only(&self, current: HashSet<Segment>) {
         let mut state = self.state.lock();

@@ -69,7 +69,7 @@ impl Node {
     /// Queries spill into `scratch`.
     pub fn new(cores: usize, memory_bytes: usize, scratch: &Path) -> Result<Node> {
         // Each share is a ceiling for one use, and they add up to more than the whole. Only open terms and the cache
-        // keep theirs filled.
+        // keep theirs filled, and they give way to statements.
         let share = |sixteenths: usize| memory_bytes / 16 * sixteenths;
         Ok(Node {
             cores,
@@ -90,6 +90,14 @@ impl Node {
             attempts: Arc::default(),
             crowded_out: Default::default(),
         })
+    }
+}
+
+/// Open terms go first, since they are sooner read again than a level is made.
+impl scheduler::Caches for Node {
+    fn give_way(&self, bytes: usize) -> usize {
+        let freed_bytes = self.open_terms.give_way(bytes);
+        freed_bytes + if freed_bytes < bytes { self.cache.give_way(bytes - freed_bytes) } else { 0 }
     }
 }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use algebra::{Distribution, Plan, Selection, Source, Sources, Thresholds};
 use arrow::array::RecordBatch;
-use cluster::{LatencyClass, Shard};
+use cluster::{LatencyClass, Place, Shard};
 use exact::{Error, Result, Type, Value, Vector, ZoneRules};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -20,6 +20,7 @@ use crate::node::{Batches, Dataflow};
 use crate::open_terms::read_terms;
 use crate::pools::{Permit, Priority, PriorityPool};
 use crate::table_file::TableFile;
+use crate::term_file::terms_on_disk;
 use crate::wire::{Packed, compacted, from_arrow, to_arrow};
 
 /// How many rows each executor gets through on one node in about ten milliseconds.
@@ -113,9 +114,6 @@ impl Step {
 
     /// All its rows. There are no `shards` for a stage that runs once.
     pub async fn collect(&self, shards: &[Shard]) -> Result<(Held, Option<Trace>)> {
-        // Bulk work is little enough at a time, and must not keep room from scenarios while it waits for a core.
-        let read = if self.priority == Priority::Bulk { vec![] } else { self.sharded_terms(shards).await? };
-        let _room = self.dataflow.node.open_terms.room_for(&read).await?;
         let mut held = self.dataflow.node.transit.hold();
         let (mut batches, trace) = match self.start(shards, None).await? {
             Started::Terms(answer) => return held.push(answer.batch).map(|()| (held, Some(answer.trace))),
@@ -134,17 +132,6 @@ impl Step {
         let pool = self.table_pool();
         let _permit = pool.permit(self.waits_for_others()).await?;
         pool.spawn(collecting).await
-    }
-
-    /// The segments of terms that it reads of these shards.
-    async fn sharded_terms(&self, shards: &[Shard]) -> Result<Vec<cluster::Segment>> {
-        let mut segments = vec![];
-        for input in self.inputs.values() {
-            if let Some(terms) = input.relation().filter(|it| it.format == Format::Terms && !it.is_replicated()) {
-                segments.extend(terms.files_for(&self.dataflow.cluster, shards).await?.iter().map(|file| file.segment));
-            }
-        }
-        Ok(segments)
     }
 
     /// The rows of a stage that runs once, as they come.
@@ -204,7 +191,7 @@ impl Step {
         }
     }
 
-    /// Whether the terms of so many shards will not stay open, so that each run must hold a copy of its own.
+    /// Whether the terms of so many shards will not stay open, so that a run may have to hold a copy of its own.
     fn reads_terms_anew(&self, shards: usize) -> bool {
         let Dataflow { cluster, node, .. } = &self.dataflow;
         self.inputs.values().any(|input| {
@@ -358,18 +345,25 @@ impl Step {
                 Opened::Parquet(stream::iter(opening).buffered(OPENING).try_collect().await?)
             }
             Format::Terms => {
-                let segments: Vec<_> = files.iter().map(|file| file.segment).collect();
-                let parts = stream::iter(segments).map(|segment| async move {
-                    let terms = match input {
-                        Input::Committed(..) => node.open_terms.get(cluster, segment).await,
-                        // A running capture would otherwise hold all its levels at once.
-                        _ => read_terms(cluster, segment).await,
-                    };
-                    terms.map(part)
-                });
+                let parts = stream::iter(files)
+                    .map(|file| async move { self.open_terms(input, relation, &file).await.map(part) });
                 Opened::Parts(parts.buffered(OPENING).try_collect().await?)
             }
         })
+    }
+
+    async fn open_terms(&self, input: &Input, relation: &Relation, file: &tables::File) -> Result<Terms> {
+        let Dataflow { cluster, node, thresholds, .. } = &self.dataflow;
+        // Tiny segments always fit, so once the thresholds shrink, one in four is taken not to.
+        let may_fit =
+            *thresholds == Thresholds::FULL || !matches!(file.segment.place(), Place::Shard(shard) if shard % 4 == 1);
+        let open = match input {
+            Input::Committed(..) if may_fit => node.open_terms.get_if_kept(cluster, file.segment).await?,
+            _ if relation.is_replicated() => Some(read_terms(cluster, file.segment).await?),
+            // A running capture would otherwise hold all its levels at once.
+            _ => None,
+        };
+        if let Some(terms) = open { Ok(terms) } else { terms_on_disk(cluster, relation, file).await }
     }
 
     /// Whether its request is worth [narrowing](StepRequest::narrow_to) for each node.

@@ -14,7 +14,7 @@ use cluster::{Segment, Shard, Snapshot};
 use exact::Result;
 use itertools::iproduct;
 use parking_lot::Mutex;
-use tables::{Entry, Format, Kind};
+use tables::{Body, Entry, Format, Kind};
 use tokio::sync::Notify;
 
 use crate::node::Dataflow;
@@ -103,6 +103,7 @@ impl Warmer {
         let asked = dataflow.node.asked.latest();
         let mut captures = self.worth_warming(dataflow, &asked).await;
         self.warm.retain(|id, _| captures.iter().any(|capture| capture.id() == *id));
+        forget_others(dataflow);
         captures.retain(|capture| !self.warm.contains_key(&capture.id()));
 
         let held: Vec<_> = self.shards.iter().map(|(shard, _)| *shard).collect();
@@ -111,7 +112,7 @@ impl Warmer {
         let mut listed: HashSet<_> = self.warm.values().flatten().copied().collect();
         for capture in &captures {
             let entry = Entry::of(capture)?;
-            // What is decoded stays as long as its manifest, so that is not done merely for being new.
+            // What is decoded is large, so that is not done merely for being new.
             if asked.contains(&entry.table.name) {
                 // Whatever is wrong with one capture must fail only the statements that ask it.
                 scheduler::contain_panics(async { prepare(&entry) }).await;
@@ -154,6 +155,15 @@ impl Warmer {
             }
         }
         captures
+    }
+}
+
+/// Lets go of the decoded polynomials of the captures that were not lately asked.
+fn forget_others(Dataflow { cluster, node, .. }: &Dataflow) {
+    let asked = node.asked.latest();
+    let others = cluster.known_manifests().into_iter().filter(|(name, _)| !asked.contains(name));
+    for snapshot in others.filter_map(|(_, manifest)| cluster.loaded_snapshot(&manifest)) {
+        snapshot.forget_if(|entry: &Entry| matches!(&entry.body, Body::Capture(_, own) if own.is_decoded()));
     }
 }
 

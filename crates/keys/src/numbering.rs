@@ -285,6 +285,9 @@ impl Interner {
             _ => self.long.get(text),
         };
         let id = move |row| match &vector.data {
+            Data::Text(texts) if texts.views()[row] as u32 as usize <= INLINE_BYTES => {
+                self.short.get(&texts.views()[row])
+            }
             Data::Text(texts) => text(texts.value(row)),
             _ => match vector.value(row) {
                 Value::Text(value) => text(&value),

@@ -4,16 +4,16 @@
 //! |---|---|
 //! | Over a half | The process turns frugal (see [`resident`]), until it is back under a quarter. |
 //! | Over three quarters | Free blocks go back to the kernel at every look. |
-//! | Over all of it even so, or with seven eighths allocated | The largest statement fails or [starts again](crate::Restartable), and the others go on. |
+//! | Over all of it even so, or with seven eighths allocated | [`Caches`] give way. Once they are empty, the largest statement fails or [starts again](crate::Restartable), and the others go on. |
 //!
 //! Operators that can spill have budgets of their own, and should never get that far. This is for whatever no budget foresaw.
 //!
 //! The watchdog looks at each tick, and so does any statement that has made the process grow by a step since the last look.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 
 use exact::{Code, Error};
 use parking_lot::Mutex;
@@ -35,7 +35,18 @@ const LAVISH_LIMIT_BYTES_MIN: usize = 1 << 30;
 
 static LIMIT_BYTES: AtomicUsize = AtomicUsize::new(usize::MAX);
 /// Two that looked at once would each stop a statement.
-static LOOKING: Mutex<()> = Mutex::new(());
+static LOOKING: Mutex<Vec<Weak<dyn Caches>>> = Mutex::new(vec![]);
+
+/// What a process keeps only to be quick.
+pub trait Caches: Send + Sync {
+    /// Lets go of about so many bytes, and tells how many it has. It is called at any checkpoint, so it must wait for no lock.
+    fn give_way(&self, bytes: usize) -> usize;
+}
+
+/// Has these give way before any statement is stopped for memory.
+pub fn add_caches(caches: Weak<dyn Caches>) {
+    LOOKING.lock().push(caches);
+}
 
 /// Sets what the process should stay under. Statements are stopped only if the program uses [`governor::Counting`].
 pub fn limit_memory(bytes: usize) {
@@ -50,7 +61,7 @@ pub fn memory_limit() -> usize {
 
 /// Looks at the process's memory, and does what the table above says.
 pub(crate) fn relieve() {
-    let _looking = LOOKING.lock();
+    let caches = LOOKING.lock();
     let limit_bytes = memory_limit();
     let resident_bytes = shrink(limit_bytes);
     let allocated_bytes = governor::allocated_bytes();
@@ -58,7 +69,18 @@ pub(crate) fn relieve() {
     let step_one_in = if used_bytes > limit_bytes { VICTIM_ONE_IN_MIN } else { STEP_ONE_IN };
     governor::set_alarm(allocated_bytes + limit_bytes / step_one_in, relieve);
     if used_bytes > limit_bytes {
-        stop_the_largest(used_bytes - limit_bytes, limit_bytes);
+        free(used_bytes - limit_bytes, limit_bytes, &caches);
+    }
+}
+
+/// What a statement still reads is not freed with its cache, and then the next look finds the excess again.
+fn free(excess_bytes: usize, limit_bytes: usize, caches: &[Weak<dyn Caches>]) {
+    let wanted_bytes = excess_bytes + limit_bytes / STEP_ONE_IN;
+    let give_way = || caches.iter().filter_map(Weak::upgrade).map(|own| own.give_way(wanted_bytes)).sum();
+    // In a scope of its own, so that the statement which happens to look is not credited.
+    let freed_bytes = governor::Scope::new(Arc::default()).run(give_way).unwrap_or(0);
+    if freed_bytes < excess_bytes {
+        stop_the_largest(excess_bytes - freed_bytes, limit_bytes);
     }
 }
 
@@ -191,6 +213,12 @@ mod tests {
 
     const LIMIT_MIB: usize = 120;
 
+    impl Caches for AtomicUsize {
+        fn give_way(&self, _: usize) -> usize {
+            self.swap(0, Relaxed)
+        }
+    }
+
     async fn query_holding(mib: usize) -> (Arc<Account>, Restartable, Vec<u8>) {
         let account = Account::current();
         let restartable = account.govern(async { exact::Result::<_>::Ok(Restartable::current()) }).await.unwrap();
@@ -212,8 +240,10 @@ mod tests {
             assert_eq!(largest.0.restarts.was_ordered(), !is_first_in_line);
             assert_eq!(newcomer.0.restarts.was_ordered(), is_first_in_line);
         }
-        let lone = query_holding(50).await;
-        stop_the_largest(1, LIMIT_MIB << 20);
+        let (lone, cache) = (query_holding(50).await, Arc::new(AtomicUsize::new(10 << 20)));
+        free(1, LIMIT_MIB << 20, &[Arc::downgrade(&cache) as _]);
+        assert_eq!((lone.0.stop_reason(), cache.load(Relaxed)), (None, 0));
+        free(1, LIMIT_MIB << 20, &[Arc::downgrade(&cache) as _]);
         assert!(!lone.0.stop_reason().unwrap().is_crowded_out());
     }
 }

@@ -84,6 +84,7 @@ impl Engine {
         let Options { scratch, import_folders, export_folders, backup_folders, s3, memory_bytes, generators } = options;
         let cores = (memory_bytes / MIN_BYTES_PER_CORE).clamp(1, machine_cores());
         let node = Arc::new(Node::new(cores, memory_bytes, &scratch)?);
+        scheduler::add_caches(Arc::downgrade(&node) as _);
         let dataflow = Dataflow {
             cluster,
             node,

@@ -30,6 +30,18 @@ impl Encoded {
         Encoded { bytes: encode(value), decoded: OnceLock::new() }
     }
 
+    /// Whether the value is in memory, where it takes several times its bytes.
+    pub fn is_decoded(&self) -> bool {
+        self.decoded.get().is_some()
+    }
+
+    /// Keeps no copy of its own of bytes that end this record.
+    pub(crate) fn share_with(&mut self, record: &Bytes) {
+        if record.ends_with(&self.bytes) {
+            self.bytes = record.slice(record.len() - self.bytes.len()..);
+        }
+    }
+
     /// The value. Every reader must ask for the type that was written.
     pub fn get<T: DeserializeOwned + Send + Sync + 'static>(&self) -> Result<&T> {
         let decoded = self.decoded.get_or_init(|| Ok(Box::new(decode::<T>(&self.bytes)?)));

@@ -71,10 +71,14 @@ impl Entry {
         let hint =
             "whatif.unreadable lists it. Use the version of whatif that wrote it, or have an administrator drop it.";
         snapshot.parsed(|snapshot| {
-            decode(snapshot.body()).map_err(|error| match decode(snapshot.body()) {
+            let mut entry: Entry = decode(snapshot.body()).map_err(|error| match decode(snapshot.body()) {
                 Ok(Unconverted { refusal, .. }) => refusal,
                 Err(_) => error.with_hint(hint),
-            })
+            })?;
+            if let Body::Capture(_, polynomials) = &mut entry.body {
+                polynomials.share_with(snapshot.body());
+            }
+            Ok(entry)
         })
     }
 

@@ -49,6 +49,8 @@ pub struct Trace {
     pub terms_by_machine_code: u64,
     /// Terms that went to their groups a cell at a time.
     pub terms_added_by_cell: u64,
+    /// Terms whose distinct values were counted by a bit each.
+    pub terms_counted_in_bits: u64,
     /// Terms that a kernel left to exact arithmetic.
     pub doubtful_terms: u64,
     /// Rows whose groups or windows were computed a chunk at a time, with no table of all of them.
@@ -79,6 +81,7 @@ impl Trace {
         self.compiled_aggregates += other.compiled_aggregates;
         self.terms_by_machine_code += other.terms_by_machine_code;
         self.terms_added_by_cell += other.terms_added_by_cell;
+        self.terms_counted_in_bits += other.terms_counted_in_bits;
         self.doubtful_terms += other.doubtful_terms;
         self.terms_streamed += other.terms_streamed;
         self.slices_merged += other.slices_merged;
@@ -106,6 +109,7 @@ impl fmt::Display for Trace {
             (self.compiled_aggregates, "compiled aggregates"),
             (self.terms_by_machine_code, "terms by machine code"),
             (self.terms_added_by_cell, "terms added by cell"),
+            (self.terms_counted_in_bits, "terms counted in bits"),
             (self.doubtful_terms, "doubtful terms"),
             (self.terms_streamed, "terms streamed"),
             (self.slices_merged, "slices merged"),
@@ -163,7 +167,7 @@ impl Context {
 
     /// Accounts for a frame that is kept likewise.
     pub fn hold_frame(&mut self, frame: &Frame) -> Result<()> {
-        self.held_bytes += frame.values_held() * VALUE_BYTES;
+        self.held_bytes += frame.values_held() * VALUE_BYTES + frame.loaded_bytes;
         self.claim(0, 0)
     }
 

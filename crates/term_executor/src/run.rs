@@ -13,7 +13,7 @@ use crate::aggregate::Aggregation;
 use crate::context::{Context, Limits, Trace};
 use crate::decline::{Computed, Remainder};
 use crate::frame::Frame;
-use crate::join::Join;
+use crate::join::{Extremes, Join};
 use crate::separate::{Gathered, Partitioned};
 use crate::sort::{Contenders, sort};
 use crate::table::{Columns, Table};
@@ -110,8 +110,33 @@ impl Run<'_> {
     /// Yields the plan's rows, with at least the `needed` columns. There is a frame even if there is no row, since an
     /// aggregate without keys makes its one row from that.
     pub fn frames(&mut self, plan: &Plan, needed: &Columns, sink: Sink) -> Result<()> {
+        self.at_least_one(plan, needed, sink, |run, sink| run.operate(plan, needed, sink))
+    }
+
+    /// The same, or fewer rows that make the same aggregates.
+    fn frames_for(&mut self, aggregation: &Aggregation, plan: &Plan, needed: &Columns, sink: Sink) -> Result<()> {
+        match plan {
+            Plan::Keep { input, .. } => self.frames_for(aggregation, input, needed, sink),
+            Plan::Join { kind: kind @ (JoinKind::Inner | JoinKind::Left), left, right, on }
+                if let Some(extremes) = aggregation.extremes_of(&within(needed, right)) =>
+            {
+                self.at_least_one(plan, needed, sink, |run, sink| {
+                    run.join(*kind, (left, right), on, (needed, &extremes), sink)
+                })
+            }
+            _ => self.frames(plan, needed, sink),
+        }
+    }
+
+    fn at_least_one(
+        &mut self,
+        plan: &Plan,
+        needed: &Columns,
+        sink: Sink,
+        operate: impl FnOnce(&mut Self, Sink) -> Result<()>,
+    ) -> Result<()> {
         let mut has_yielded = false;
-        self.operate(plan, needed, &mut |frame, context| {
+        operate(self, &mut |frame, context| {
             has_yielded = true;
             sink(frame, context)
         })?;
@@ -142,9 +167,9 @@ impl Run<'_> {
                 if kind.is_existence_test() && !join_keys(on, &left.columns()).1.is_empty() =>
             {
                 let (right, on) = algebra::condense(left, right, on, &mut self.context.fresh)?;
-                return self.join(*kind, (left, &right), &on, needed, sink);
+                return self.join(*kind, (left, &right), &on, (needed, &[]), sink);
             }
-            Plan::Join { kind, left, right, on } => return self.join(*kind, (left, right), on, needed, sink),
+            Plan::Join { kind, left, right, on } => return self.join(*kind, (left, right), on, (needed, &[]), sink),
             Plan::Union { inputs, columns } => return self.union(inputs, columns, needed, sink),
             Plan::Aggregate { input, keys, aggregates, additive } => {
                 let aggregation = Aggregation::new(keys, aggregates, &mut self.context.fresh);
@@ -217,19 +242,35 @@ impl Run<'_> {
         read: &Columns,
         sink: Sink,
     ) -> Result<()> {
-        let mut all = Gathered::default();
-        self.frames(
-            input,
-            read,
-            &mut |mut frame, context| match aggregation.key_ranges(&mut frame, additive, context) {
+        let (mut all, mut counted, mut ungrouped) = (Gathered::default(), vec![], None);
+        self.frames_for(aggregation, input, read, &mut |mut frame, context| {
+            if ungrouped.is_none() && aggregation.parts_are_rows() && aggregation.parts_are_single(&frame) {
+                return match additive {
+                    true => sink(aggregation.row_by_row(frame, context)?, context),
+                    false => context.hold_frame(&frame).map(|()| ungrouped = Some(frame)),
+                };
+            }
+            if let Some(column) = aggregation.counted_in(&mut frame, context) {
+                return context.hold_frame(&frame).map(|()| counted.push((frame, column)));
+            }
+            match aggregation.key_ranges(&mut frame, additive, context) {
                 Some(key_ranges) if additive => sink(aggregation.stream_parts(frame, &key_ranges, context)?, context),
                 Some(key_ranges) => context.hold_frame(&frame).map(|()| all.frames.push((frame, key_ranges))),
                 None if additive && aggregation.parts_are_rows() => {
                     sink(aggregation.part(frame, context)?.into(), context)
                 }
                 None => aggregation.part(frame, context).and_then(|part| context.hold(part, &mut all.parts)),
-            },
-        )?;
+            }
+        })?;
+        if let (Some(frame), context) = (ungrouped, &mut self.context) {
+            if all.frames.is_empty() && all.parts.is_empty() {
+                return sink(aggregation.row_by_row(frame, context)?, context);
+            }
+            aggregation.part(frame, context).and_then(|part| context.hold(part, &mut all.parts))?;
+        }
+        if !counted.is_empty() {
+            return sink(aggregation.count_apart(counted, all.parts, &mut self.context)?.into(), &mut self.context);
+        }
         all.finish(aggregation, &mut self.context, sink)
     }
 
@@ -304,7 +345,7 @@ impl Run<'_> {
         kind: JoinKind,
         (left, right): (&Plan, &Plan),
         on: &[Expr],
-        needed: &Columns,
+        (needed, extremes): (&Columns, &Extremes),
         sink: Sink,
     ) -> Result<()> {
         let (keys, rest) = join_keys(on, &left.columns());
@@ -321,7 +362,8 @@ impl Run<'_> {
                 sink(frame, context)
             });
         }
-        let join = Join::new(kind, (&keys, &rest), (within(&kept, left), within(&kept, right)), table)?;
+        let join =
+            Join::new(kind, (&keys, &rest), (within(&kept, left), within(&kept, right)), table)?.for_only(extremes);
         let mut apply = |frame, context: &mut Context| join.apply(frame, context, sink);
         match kind {
             // Which right rows have no partner can be told only from all left rows together.

@@ -61,10 +61,21 @@ impl RowSet {
 
     /// The rows that are in both.
     pub fn and(&self, other: &RowSet) -> RowSet {
-        let mut others = other.strips.iter().peekable();
+        if other.strips.len() < self.strips.len() {
+            return other.and(self);
+        }
+        let mut others = &other.strips[..];
         let both = |strip: &Strip| {
-            while others.next_if(|other| other.start < strip.start).is_some() {}
-            let mask = strip.mask & others.next_if(|other| other.start == strip.start)?.mask;
+            // It lies no further on than it would if none were missing.
+            let furthest =
+                (strip.start.checked_sub(others.first()?.start)? as usize / STRIP_ROWS).min(others.len() - 1);
+            let is_before = |other: &Strip| other.start < strip.start;
+            others = &others[if others[furthest].start == strip.start {
+                furthest
+            } else {
+                others[..furthest].partition_point(is_before)
+            }..];
+            let mask = strip.mask & others.first().filter(|other| other.start == strip.start)?.mask;
             (mask != 0).then_some(Strip { mask, ..*strip })
         };
         Vec::from_iter(self.strips.iter().filter_map(both)).into()

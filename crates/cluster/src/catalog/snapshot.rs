@@ -113,6 +113,14 @@ impl Snapshot {
         }))
     }
 
+    /// Lets go of all that was [made of the body](Snapshot::parsed), if what was made of this type says so.
+    pub fn forget_if<T: 'static>(&self, is_unwanted: impl Fn(&T) -> bool) {
+        let mut parsed = self.0.parsed.lock();
+        if parsed.iter().filter_map(|any| any.downcast_ref()).any(is_unwanted) {
+            parsed.clear();
+        }
+    }
+
     fn manifest(&self) -> &Manifest {
         self.0.manifest.get().expect("a snapshot is made only of a loaded manifest")
     }

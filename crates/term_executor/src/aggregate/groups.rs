@@ -41,7 +41,7 @@ impl Groups {
         Ok((table.into(), Groups { factors, slots, constants: Table::new(1) }))
     }
 
-    fn of_digits(frame: &mut Frame, keys: &Columns, context: &mut Context) -> Option<Groups> {
+    pub fn of_digits(frame: &mut Frame, keys: &Columns, context: &mut Context) -> Option<Groups> {
         let (mut factors, mut constants) = (vec![], Table::new(1));
         for &key in keys.iter().filter(|key| frame.dimension_of(**key).is_none()) {
             match frame.constant(key) {

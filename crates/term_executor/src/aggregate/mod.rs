@@ -3,6 +3,7 @@
 //! Each frame is folded by itself, in one pass (`pass`), and `groups` turns a row's keys into a small number. The result
 //! is factored like the input: its keys are codes into the same dimensions.
 
+mod distinct;
 mod groups;
 mod pass;
 
@@ -60,6 +61,23 @@ impl<'a> Aggregation<'a> {
         self.distinct.is_empty()
     }
 
+    /// Which extreme it takes of each of these columns. None if anything else of them matters, or how often a row comes.
+    pub fn extremes_of(&self, columns: &Columns) -> Option<Vec<(Column, Function)>> {
+        let mut extremes = vec![];
+        for (_, Aggregate { fold, argument, .. }) in self.aggregates {
+            let function = match fold {
+                Fold::Min => Function::Least,
+                Fold::Max => Function::Greatest,
+                _ => return None,
+            };
+            match *argument {
+                Expr::Column(own) if columns.contains(&own) && !own.ty.has_synonyms() => extremes.push((own, function)),
+                _ => argument.columns().is_disjoint(columns).then_some(())?,
+            }
+        }
+        (self.keys.is_disjoint(columns) && extremes.len() == columns.len()).then_some(extremes)
+    }
+
     /// The frame's key ranges, if it has so many groups that they are best [streamed](Partitioned::stream).
     pub fn key_ranges(&self, frame: &mut Frame, additive: bool, context: &Context) -> Option<KeyRanges> {
         let rows = frame.live_rows();
@@ -90,7 +108,7 @@ impl<'a> Aggregation<'a> {
 
     /// As [`Partitioned::stream`], for an aggregate that may leave a group in several parts. If hardly two rows are of one
     /// group, each is left as a part.
-    pub fn stream_parts(&self, mut frame: Frame, key_ranges: &KeyRanges, context: &mut Context) -> Result<Frame> {
+    pub fn stream_parts(&self, frame: Frame, key_ranges: &KeyRanges, context: &mut Context) -> Result<Frame> {
         let mut grouped = frame.clone();
         grouped.group(Some(key_ranges), &self.keys, &self.ordinary, context);
         if frame.live_rows() < context.thresholds().shrink(CHUNKED_ROWS_MIN)
@@ -98,6 +116,20 @@ impl<'a> Aggregation<'a> {
         {
             return Ok(grouped);
         }
+        self.row_by_row(frame, context)
+    }
+
+    fn part_columns(&self) -> Columns {
+        self.part_keys.iter().copied().chain(self.ordinary.iter().map(|(column, _)| *column)).collect()
+    }
+
+    /// Whether it is known that no two of a frame's rows have the same keys.
+    pub fn parts_are_single(&self, frame: &Frame) -> bool {
+        self.part_keys.iter().any(|key| frame.is_unique(*key))
+    }
+
+    /// With each row as a group.
+    pub fn row_by_row(&self, mut frame: Frame, context: &mut Context) -> Result<Frame> {
         for (column, aggregate) in &self.ordinary {
             frame.extend(*column, &aggregate.of_one_row()?, context);
         }
@@ -127,6 +159,9 @@ impl Partitioned for Aggregation<'_> {
 
     fn part(&self, mut frame: Frame, context: &mut Context) -> Result<Table> {
         self.distinct.iter().for_each(|((_, aggregate), value)| frame.extend(*value, &aggregate.argument, context));
+        if self.parts_are_single(&frame) {
+            return self.row_by_row(frame, context)?.settle(&self.part_columns(), context);
+        }
         frame.factor_keys(&self.part_keys, context)?;
         if frame.live_rows() < context.thresholds().shrink(CHUNKED_ROWS_MIN) || self.has_digits(&frame) {
             return fold(frame, &self.part_keys, &self.ordinary, context);
@@ -149,7 +184,7 @@ impl Partitioned for Aggregation<'_> {
         if parts.len() == 1 && self.parts_are_rows() {
             return Ok(parts.remove(0));
         }
-        let columns = self.part_keys.iter().copied().chain(self.ordinary.iter().map(|(column, _)| *column)).collect();
+        let columns = self.part_columns();
         let mut all = context.concat(parts, &columns)?;
         if all.rows == 0 && self.keys.is_empty() {
             return Ok(of_no_rows(self.aggregates));

@@ -164,6 +164,24 @@ impl Frame {
         })
     }
 
+    /// The same for a column. If the dimension is new, values that no term has are NULL there.
+    pub fn occurring_in_dimension(&mut self, column: Column, context: &mut Context) -> Option<Column> {
+        let Some(Plain::Stored(stored)) = self.plain(column).cloned() else {
+            return self.dimension_of(column).map(|_| column);
+        };
+        let name = context.fresh.column(column.ty);
+        let factor = self.value_factor(&column.into(), name)?;
+        let mut table = (factor.digit.count <= self.crossed_rows_max(context) as u64).then(|| factor.table())?;
+        let mut occurs = vec![false; table.rows];
+        stored.for_each_integer(|all| {
+            all.iter()
+                .for_each(|value| occurs[(value.abs_diff(factor.digit.least) as usize).min(table.rows - 1)] = true)
+        });
+        table = Table::flat(table.rows, [(name, table.vector(name).masked(Some(&occurs.into())))]);
+        self.add_dimension(Codes::Mixed(vec![factor.digit]), table);
+        Some(name)
+    }
+
     /// Brings columns into one dimension, if that has few rows. Gives it, and their names there.
     pub fn unite(&mut self, columns: &[Column], context: &mut Context) -> Option<(usize, Vec<Column>)> {
         let columns: Vec<Column> =

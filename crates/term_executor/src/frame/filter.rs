@@ -22,6 +22,8 @@ const SPARED_ONE_IN: usize = 4;
 const SIEVED_ROWS_MIN: usize = 4096;
 const SAMPLED_STRIPS: usize = 32;
 const SIEVED_SHARE_MAX: f64 = 0.4;
+/// Nor is it sampled for a condition that holds in this share of a dimension's rows.
+const UNSAMPLED_SHARE_MIN: f64 = 0.9;
 /// A smaller dimension is not worth cutting down.
 const CUT_ROWS_MIN: usize = 512;
 
@@ -59,13 +61,21 @@ impl Frame {
                     context.trace.index_searches += 1;
                     self.skip_others(rows, context);
                 });
+                let may_pay = self.live_rows() >= context.thresholds().shrink(SIEVED_ROWS_MIN)
+                    && !self.is_mostly_true(&condition);
                 self.steps.push(FrameOperator::Filter(condition));
-                let is_large = self.live_rows() >= context.thresholds().shrink(SIEVED_ROWS_MIN);
-                if (is_large || indexed.is_some()) && self.sieve(context).is_none() && indexed.is_some() {
+                if (may_pay || indexed.is_some()) && self.sieve(context).is_none() && indexed.is_some() {
                     self.cut_dimensions(context);
                 }
             }
         }
+    }
+
+    /// Whether it is a column of a dimension that holds in nearly all rows there, as after most joins.
+    fn is_mostly_true(&self, condition: &Expr) -> bool {
+        let Expr::Column(column) = *condition else { return false };
+        let truths = self.dimensions.iter().find_map(|(_, table)| table.source(column));
+        truths.is_some_and(|own| own.truths().count_set_bits() as f64 > own.len as f64 * UNSAMPLED_SHARE_MIN)
     }
 
     /// The most entries of an index that are worth reading.

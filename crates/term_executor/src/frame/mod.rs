@@ -53,6 +53,8 @@ pub struct Frame {
     copies: usize,
     /// Whether its rows are a segment's terms.
     pub is_stored: bool,
+    /// What it keeps of a segment that was read from disk for it alone.
+    pub loaded_bytes: usize,
     plain: Vec<(Column, Plain)>,
     pub dimensions: Vec<(Codes, Table)>,
     steps: Vec<FrameOperator>,
@@ -133,6 +135,7 @@ impl Frame {
             cuts: None,
             copies: 1,
             is_stored: false,
+            loaded_bytes: 0,
             plain: vec![],
             dimensions: vec![],
             steps: vec![],
@@ -239,6 +242,15 @@ impl Frame {
                 .dimensions
                 .iter()
                 .any(|(_, table)| table.source(column).is_some_and(|vector| vector.validity().is_none())),
+        }
+    }
+
+    /// True only if no two rows have the same value in it.
+    pub fn is_unique(&self, column: Column) -> bool {
+        match self.plain(column) {
+            Some(Plain::Stored(stored)) => stored.is_simple() && stored.values.is_unique(),
+            Some(Plain::LoadOrdered(load_ordered)) => load_ordered.column.values.is_unique(),
+            _ => false,
         }
     }
 

@@ -139,6 +139,9 @@ impl Join<'_> {
             let matched = self.is_matched(&mut left, layers, context)?;
             return sink(self.with_matches(left, matched, context)?, context);
         }
+        if !self.extremes.is_empty() && partners.len() > 1 {
+            return sink(self.with_extremes(left, layers, context)?, context);
+        }
         // If all is tested, the first layer can also stand for the rows that have no partner.
         let kind = if untested.is_empty() { self.kind } else { JoinKind::Inner };
         let join = Join { kind, ..self.clone() };
@@ -161,12 +164,41 @@ impl Join<'_> {
         sink(left, context)
     }
 
+    /// Each row once, with the extremes among its partners: as for the first rule that it meets.
+    fn with_extremes(&self, mut left: Frame, layers: &Layers, context: &mut Context) -> Result<Frame> {
+        let mut candidates = self.tested(&mut left, layers, context)?;
+        candidates.iter_mut().for_each(|(meets, _)| *meets = left.bind(meets, context).into());
+        for (at, (column, function)) in self.extremes.iter().enumerate() {
+            let own = |(meets, values): &(Expr, Vec<Column>)| {
+                let args = vec![meets.clone(), values[at].into(), Expr::null(column.ty)];
+                Expr::Call { function: Function::Case, args, ty: column.ty }
+            };
+            let args = candidates.iter().map(own).collect();
+            left.extend(*column, &Expr::Call { function: function.clone(), args, ty: column.ty }, context);
+        }
+        if self.kind == JoinKind::Inner {
+            left.filter(&any_meets(candidates), context);
+        }
+        Ok(left)
+    }
+
     /// Whether some candidate meets all conditions. It is never NULL.
     fn is_matched(&self, left: &mut Frame, layers: &Layers, context: &mut Context) -> Result<Expr> {
+        self.tested(left, layers, context).map(any_meets)
+    }
+
+    /// For each layer: whether its candidate does, and its values of the columns whose extremes are wanted.
+    fn tested(&self, left: &mut Frame, layers: &Layers, context: &mut Context) -> Result<Vec<(Expr, Vec<Column>)>> {
+        let wanted = || self.extremes.iter().map(|(column, _)| *column);
         let mut matches = vec![];
         for &partner in &layers.partners {
-            let read: Columns =
-                layers.untested.iter().flat_map(Expr::columns).filter(|own| self.right.has(*own)).collect();
+            let read: Columns = layers
+                .untested
+                .iter()
+                .flat_map(Expr::columns)
+                .filter(|own| self.right.has(*own))
+                .chain(wanted())
+                .collect();
             let names = Vec::from_iter(read.into_iter().map(|column| (column, context.fresh.column(column.ty))));
             let name = |column: Column| names.iter().find(|(own, _)| *own == column).map(|(_, name)| *name);
             let right = self.right.renamed(&|column| Vec::from_iter(name(column)));
@@ -178,15 +210,18 @@ impl Join<'_> {
                     .replace(&mut |part| if let Expr::Column(own) = part { name(*own).map(Expr::from) } else { None });
                 Expr::Call { function: Function::Case, args: vec![condition, rest, false.into()], ty: Type::Bool }
             };
-            matches.push(match &layers.untested[..] {
+            let meets = match &layers.untested[..] {
                 [] => is_found(partner)?,
                 untested => [is_found(partner)?].iter().chain(untested).cloned().rfold(true.into(), and),
-            });
+            };
+            matches.push((meets, wanted().filter_map(name).collect()));
         }
-        // Whether there is an error must not depend on the order of the candidates, so all are tested.
-        Ok(match matches.len() {
-            1 => matches.remove(0),
-            _ => Expr::Call { function: Function::Greatest, args: matches, ty: Type::Bool },
-        })
+        Ok(matches)
     }
+}
+
+/// Whether there is an error must not depend on the order of the candidates, so all are tested.
+fn any_meets(candidates: Vec<(Expr, Vec<Column>)>) -> Expr {
+    let mut args = Vec::from_iter(candidates.into_iter().map(|(meets, _)| meets));
+    if args.len() == 1 { args.remove(0) } else { Expr::Call { function: Function::Greatest, args, ty: Type::Bool } }
 }

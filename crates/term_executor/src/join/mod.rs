@@ -39,7 +39,11 @@ pub struct Join<'a> {
     right: Table,
     index: Arc<Index>,
     right_unique: bool,
+    extremes: &'a Extremes,
 }
+
+/// All that is read of a right side: columns, each with `least` or `greatest`. Or none.
+pub type Extremes = [(Column, Function)];
 
 impl<'a> Join<'a> {
     pub fn new(
@@ -52,7 +56,22 @@ impl<'a> Join<'a> {
             |key: &JoinKey| Ok((key.right.evaluate(right.rows, &|column| right.vector(column))?, key.nulls_equal));
         let index = Index::new(right.rows, &keys.iter().map(evaluate).collect::<Result<Vec<_>>>()?);
         let (right, right_unique) = (right.project(&right_columns), index.is_unique());
-        Ok(Join { kind, keys, rest, left_columns, right_columns, right, index: Arc::new(index), right_unique })
+        Ok(Join {
+            kind,
+            keys,
+            rest,
+            left_columns,
+            right_columns,
+            right,
+            index: Arc::new(index),
+            right_unique,
+            extremes: &[],
+        })
+    }
+
+    /// For a reader that needs only these of each left row's partners.
+    pub fn for_only(self, extremes: &'a Extremes) -> Join<'a> {
+        Join { extremes, ..self }
     }
 
     /// Joins a frame of the left side.

@@ -186,17 +186,23 @@ impl Writer {
     }
 }
 
-pub fn read(bytes: &Bytes) -> Option<(Vec<Type>, StoredTable)> {
-    let (rest, magic) = bytes.split_last_chunk()?;
-    let (rest, length) = rest.split_last_chunk()?;
-    let header = &rest[rest.len().checked_sub(u32::from_le_bytes(*length) as usize)?..];
-    let (Header { types, tables, runs, load_ordered }, numbers, indexes) = match magic {
-        MAGIC => (postcard::from_bytes(header).ok()?, vec![], Vec::<IndexHeader>::new()),
-        MAGIC_WITH_NUMBERS => postcard::from_bytes(header).ok()?,
+/// Reads a segment of `len` bytes. With `wanted`, it leaves out the indexes, and what has none of those positions.
+pub fn read(len: usize, fetch: Fetch, wanted: Option<&[usize]>) -> Option<(Vec<Type>, StoredTable)> {
+    let end = len.checked_sub(size_of::<u32>() + MAGIC.len())?;
+    let footer = fetch(end..len)?;
+    let (length, magic) = (footer.first_chunk()?, footer.last_chunk()?);
+    let header = fetch(end.checked_sub(u32::from_le_bytes(*length) as usize)?..end)?;
+    let (mut header, numbers, mut indexes): (Header, _, Vec<IndexHeader>) = match magic {
+        MAGIC => (postcard::from_bytes(&header).ok()?, vec![], vec![]),
+        MAGIC_WITH_NUMBERS => postcard::from_bytes(&header).ok()?,
         _ => return None,
     };
-
-    let mut reader = Reader { bytes, unseen: types.iter().copied().map(Some).collect(), numbers };
+    if let Some(wanted) = wanted {
+        header.keep_only(wanted)?;
+        indexes.clear();
+    }
+    let Header { types, tables, runs, load_ordered } = header;
+    let mut reader = Reader { len, fetch, unseen: types.iter().copied().map(Some).collect(), numbers };
     let mut stack: Vec<(StoredTable, usize)> = vec![];
     for table in tables {
         let dimensions = stack.split_off(stack.len().checked_sub(table.codes.len())?);
@@ -224,11 +230,43 @@ pub fn read(bytes: &Bytes) -> Option<(Vec<Type>, StoredTable)> {
             entries: reader.packed(count, entries)?,
         }));
     }
-    (stack.is_empty() && terms.lists.is_empty() && reader.unseen.iter().all(Option::is_none)).then_some((types, terms))
+    let is_found =
+        |(at, unseen): (usize, &Option<Type>)| unseen.is_none() || wanted.is_some_and(|own| !own.contains(&at));
+    (stack.is_empty() && terms.lists.is_empty() && reader.unseen.iter().enumerate().all(is_found))
+        .then_some((types, terms))
 }
 
+impl Header {
+    /// Drops those of the terms' columns and dimensions that have none of these positions.
+    fn keep_only(&mut self, wanted: &[usize]) -> Option<()> {
+        let (mut terms, mut dimensions) = (self.tables.pop()?, Vec::<Vec<TableHeader>>::new());
+        for table in self.tables.drain(..) {
+            let nested = dimensions.split_off(dimensions.len().checked_sub(table.codes.len())?);
+            dimensions.push(nested.into_iter().flatten().chain([table]).collect());
+        }
+        (dimensions.len() == self.runs.iter().len() + terms.codes.len()).then_some(())?;
+        let has_any = |table: &TableHeader| {
+            let mut positions = table.columns.iter().map(|own| own.0).chain(table.lists.iter().map(|own| own.0));
+            positions.any(|position| wanted.contains(&position))
+        };
+        let mut dimensions = dimensions.into_iter();
+        let mut keeps_next =
+            || dimensions.next().filter(|own| own.iter().any(has_any)).map(|own| self.tables.extend(own));
+        self.runs.take_if(|_| keeps_next().is_none());
+        terms.codes.retain(|_| keeps_next().is_some());
+        terms.columns.retain(|own| wanted.contains(&own.0));
+        self.load_ordered.take_if(|own| !wanted.contains(&own.0));
+        self.tables.push(terms);
+        Some(())
+    }
+}
+
+/// Gives the bytes of an extent that lies within the segment.
+type Fetch<'a> = &'a dyn Fn(Extent) -> Option<Bytes>;
+
 struct Reader<'a> {
-    bytes: &'a Bytes,
+    len: usize,
+    fetch: Fetch<'a>,
     /// The types of the columns not yet found. Each must be found exactly once.
     unseen: Vec<Option<Type>>,
     numbers: Vec<NumberHeader>,
@@ -278,7 +316,7 @@ impl Reader<'_> {
     }
 
     fn extent(&self, extent: Extent) -> Option<Bytes> {
-        self.bytes.get(extent).map(|bytes| self.bytes.slice_ref(bytes))
+        (extent.start <= extent.end && extent.end <= self.len).then(|| (self.fetch)(extent))?
     }
 }
 

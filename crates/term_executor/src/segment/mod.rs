@@ -8,6 +8,7 @@ mod encoder;
 mod format;
 mod inverted;
 mod load_order;
+mod on_disk;
 mod order;
 mod packed;
 mod permutation;
@@ -25,6 +26,7 @@ pub use dictionary::Dictionary;
 pub use encoder::{Encoder, Layout};
 use format::StoredTable;
 pub use load_order::LoadOrdered;
+pub use on_disk::TermFile;
 pub use packed::{BLOCK_ROWS, Packed, Slopes};
 pub use prefetch::prefetch;
 pub use reading::Unpacked;
@@ -49,14 +51,22 @@ struct Segment {
     terms: StoredTable,
     /// The terms' dimensions in memory, with each column's position as its number.
     dimensions: OnceLock<Result<Vec<(Codes, Table)>>>,
+    /// Present if it is [on disk](Terms::on_disk). `terms` then has no columns.
+    file: Option<Box<dyn TermFile>>,
+}
+
+impl From<Segment> for Terms {
+    fn from(segment: Segment) -> Terms {
+        Terms { segment: Arc::new(segment), positions: None }
+    }
 }
 
 impl Terms {
     /// Reads only the header. Dimensions are decoded on first use and then kept; the terms themselves never are.
     pub fn open(bytes: Bytes) -> Result<Terms> {
-        let (types, terms) = format::read(&bytes).ok_or_else(format::damaged)?;
-        let segment = Arc::new(Segment { types, terms, dimensions: OnceLock::new() });
-        Ok(Terms { segment, positions: None })
+        let (types, terms) =
+            format::read(bytes.len(), &|range| Some(bytes.slice(range)), None).ok_or_else(format::damaged)?;
+        Ok(Segment { types, terms, dimensions: OnceLock::new(), file: None }.into())
     }
 
     /// The same rows, with the stored columns at these positions as their columns.
@@ -138,7 +148,15 @@ impl Terms {
 
     /// The columns at these positions, under these names.
     pub(crate) fn frame(&self, columns: &[(usize, Column)]) -> Result<Frame> {
-        let Segment { types, terms, dimensions } = &*self.segment;
+        let Segment { types, terms, dimensions, file } = &*self.segment;
+        if let Some(file) = file {
+            let positions = Vec::from_iter(columns.iter().map(|(position, _)| self.stored(*position)));
+            let (segment, bytes) = on_disk::load(&**file, terms.rows, &positions)?;
+            let loaded = Terms { segment: Arc::new(segment), ..self.clone() };
+            let mut frame = loaded.frame(columns)?;
+            frame.loaded_bytes = bytes + loaded.size_bytes();
+            return Ok(frame);
+        }
         let columns: Vec<_> = columns.iter().map(|(position, column)| (self.stored(*position), *column)).collect();
         if columns.iter().any(|(position, column)| types.get(*position) != Some(&column.ty)) {
             return Err(Error::internal(format!("a plan reads {columns:?} from terms of {types:?}")));

@@ -34,6 +34,9 @@ const DELTA_BITS_MAX: u8 = 27;
 const ROWS_AHEAD: usize = 16;
 /// So many blocks tell how often all the values change.
 const SAMPLED_BLOCKS: usize = 16;
+/// Values that occur twice are looked for with no more bits than these.
+const SEEN_BITS_MAX: u64 = 1 << 28;
+const SEEN_BITS_A_ROW_MAX: u64 = 512;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Block {
@@ -66,9 +69,16 @@ pub struct Packed {
     range: (i64, i64),
     directory: Arc<Directory>,
     bits: Bytes,
-    slopes: Arc<OnceLock<Slopes>>,
-    changes: Arc<OnceLock<f32>>,
+    findings: Arc<Findings>,
     pub(super) inverted: Option<Arc<Inverted>>,
+}
+
+/// What is found out on first use.
+#[derive(Debug, Default)]
+struct Findings {
+    slopes: OnceLock<Slopes>,
+    changes: OnceLock<f32>,
+    is_unique: OnceLock<bool>,
 }
 
 /// For each value but the last, whether the next is greater, and whether it is less.
@@ -97,8 +107,7 @@ impl Packed {
             range: range.unwrap_or((0, 0)),
             directory: directory.into(),
             bits,
-            slopes: Arc::default(),
-            changes: Arc::default(),
+            findings: Arc::default(),
             inverted: None,
         })
     }
@@ -125,7 +134,7 @@ impl Packed {
 
     /// They are found on first use, and then kept. They tell whether rows are in order for a sixty-fourth of the work.
     pub fn slopes(&self) -> &Slopes {
-        self.slopes.get_or_init(|| {
+        self.findings.slopes.get_or_init(|| {
             let [mut rises, mut falls] = [0; 2].map(|_| BooleanBufferBuilder::new(self.len));
             let mut last = None;
             self.for_each_block(|values| {
@@ -143,7 +152,7 @@ impl Packed {
 
     /// About the share of the values that differ from the one before.
     pub fn changes(&self) -> f32 {
-        *self.changes.get_or_init(|| {
+        *self.findings.changes.get_or_init(|| {
             let (mut changes, mut rows, mut buffer) = (1, 1, vec![]);
             let stride = self.blocks().len().div_ceil(SAMPLED_BLOCKS).max(1);
             for block in (stride / 2..self.blocks().len()).step_by(stride) {
@@ -152,6 +161,21 @@ impl Packed {
                 rows += values.len();
             }
             changes as f32 / rows as f32
+        })
+    }
+
+    /// True only if no value occurs twice. That is found out on first use, unless the values are very sparse.
+    pub fn is_unique(&self) -> bool {
+        *self.findings.is_unique.get_or_init(|| {
+            let (least, span, len) = (self.range.0, self.range.1.abs_diff(self.range.0), self.len as u64);
+            (len.saturating_sub(1)..SEEN_BITS_MAX.min(len * SEEN_BITS_A_ROW_MAX)).contains(&span) && {
+                let (mut seen, mut buffer) = (vec![0_u8; span as usize / 8 + 1], vec![]);
+                let mut is_new = |value: &i64| {
+                    let (byte, bit) = (&mut seen[value.abs_diff(least) as usize / 8], 1 << (value.abs_diff(least) % 8));
+                    std::mem::replace(byte, *byte | bit) & bit == 0
+                };
+                (0..self.blocks().len()).all(|block| self.read_block(block, &mut buffer).iter().all(&mut is_new))
+            }
         })
     }
 

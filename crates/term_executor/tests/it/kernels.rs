@@ -5,10 +5,10 @@ use algebra::{Fresh, JoinKind, Plan, Source, Thresholds};
 use exact::{Aggregate, Column, Expr, Fold, Function, Numeric, Type, Value};
 use proptest::prelude::{ProptestConfig, proptest};
 use rand::prelude::*;
-use term_executor::{Inputs, Layout, Trace};
+use term_executor::{Inputs, Layout, Part, Trace};
 
 use crate::twin::{self, Tables};
-use crate::{Rows, answered, call, rows, run_within, sorted, stored};
+use crate::{Rows, answered, call, encode, on_disk, rows, run_within, sorted, stored};
 
 const fn decimal(precision: u8, scale: u16) -> Type {
     Type::Decimal { precision: Some(precision), scale }
@@ -203,10 +203,57 @@ impl Maker {
         };
         plan.aggregate(keys, (0..3).map(aggregate).collect())
     }
+
+    /// Distinct counts, or the extremes among each row's partners.
+    fn summary(&mut self) -> Plan {
+        let columns = TERMS.iter().map(|ty| self.fresh.column(*ty)).enumerate().collect();
+        let (mut plan, counts) = (Plan::Scan { source: Source::Terms(0), columns }, self.rng.random_bool(0.5));
+        self.columns = plan.columns();
+        if self.rng.random() {
+            plan = plan.filter(vec![self.condition(1)]);
+        }
+        let (count, counted) =
+            (self.rng.random_range(0..3), self.columns[*[0, 0, 1, 3, 4].choose(&mut self.rng).unwrap()]);
+        let keys = self.columns.iter().copied().choose_multiple(&mut self.rng, count);
+        let mut all = vec![
+            (Fold::Count, counted.into(), true),
+            (Fold::Sum, self.number(1), false),
+            (Fold::Count, self.number(0), false),
+        ];
+        if !counts {
+            plan = self.join(plan);
+            self.columns = plan.columns().split_off(TERMS.len() - 1);
+            all.fill_with(|| {
+                (
+                    *[Fold::Min, Fold::Max].choose(&mut self.rng).unwrap(),
+                    self.column(|ty| ty != Type::Bool).into(),
+                    false,
+                )
+            });
+        }
+        let some = all.into_iter().take(self.rng.random_range(1..4));
+        let aggregates = some.map(|(fold, argument, distinct)| Aggregate::new(fold, argument, distinct).unwrap());
+        plan.aggregate(keys, aggregates.map(|own| (self.fresh.column(own.ty), own)).collect())
+    }
+}
+
+fn check(seed: u64) -> Option<Trace> {
+    check_plan(seed, Maker::plan, |terms, layout| stored(terms, &TERMS, layout))
+}
+
+/// Over segments on disk, which have their own owners or share a few.
+fn check_in_pieces(seed: u64, make: fn(&mut Maker) -> Plan) -> Option<Trace> {
+    check_plan(seed, make, |terms, layout| {
+        let mut pieces = vec![vec![]; 3];
+        for (at, term) in terms.iter().enumerate() {
+            pieces[if at < seed as usize % 3 * 4 { 2 } else { term[0].stable_hash() as usize % 2 }].push(term.clone());
+        }
+        pieces.iter().flat_map(|own| encode(own, &TERMS, layout)).map(|own| on_disk(own, &Default::default())).collect()
+    })
 }
 
 /// None if the plan fails, as the twin's does.
-fn check(seed: u64) -> Option<Trace> {
+fn check_plan(seed: u64, make: fn(&mut Maker) -> Plan, store: impl Fn(&Rows, &Layout) -> Vec<Part>) -> Option<Trace> {
     let mut rng = StdRng::seed_from_u64(seed);
     let (terms, rates) = (terms(&mut rng), rates(&mut rng));
     let mut dimensions = vec![vec![0, 1, 2], vec![3, 5], vec![4], vec![6]];
@@ -214,11 +261,11 @@ fn check(seed: u64) -> Option<Trace> {
     dimensions.shuffle(&mut rng);
     let runs = dimensions.iter().take(rng.random_range(0..4)).flatten().copied().collect();
     let inputs = Inputs::from([
-        (Source::Terms(0), stored(&terms, &TERMS, &Layout { dimensions, runs })),
+        (Source::Terms(0), store(&terms, &Layout { dimensions, runs })),
         (Source::Terms(1), stored(&rates, &RATES, &Layout::default())),
     ]);
     let thresholds = Thresholds::shrunk_by(*[1, 64, 10_000].choose(&mut rng).unwrap());
-    let plan = Maker { rng, fresh: Fresh::default(), columns: vec![] }.plan();
+    let plan = make(&mut Maker { rng, fresh: Fresh::default(), columns: vec![] });
     let expected = twin::run(&plan, &Tables::from([(Source::Terms(0), terms), (Source::Terms(1), rates)]));
     match (expected.map(sorted), run_within(&plan, &inputs, 1 << 30, thresholds).map(answered)) {
         (Ok(expected), Ok(answer)) => {
@@ -252,11 +299,43 @@ fn bills_take_every_path() {
     assert!(!is_x86_feature_detected!("avx512vl") || taken(|trace| trace.terms_by_machine_code) >= 100);
 }
 
+#[test]
+fn distinct_values_are_often_counted_in_bits() {
+    let traces = (0..300).filter_map(|seed| check_in_pieces(seed, Maker::summary));
+    assert!(traces.filter(|trace| trace.terms_counted_in_bits > 0).count() >= 10);
+}
+
+#[test]
+fn a_sum_over_terms_on_disk_reads_its_columns_and_keeps_none() {
+    let terms =
+        table(&mut StdRng::seed_from_u64(1), TERMS, 5000, |rng, _| [0; 10].map(|_| rng.random_range(0..1 << 20)));
+    let (segment, read_bytes) = (encode(&terms, &TERMS, &Layout::default()).remove(0), Default::default());
+    let inputs = Inputs::from([(Source::Terms(0), vec![on_disk(segment.clone(), &read_bytes); 100])]);
+    let mut fresh = Fresh::default();
+    let units = fresh.column(TERMS[6]);
+    let sum = Aggregate::new(Fold::Sum, units.into(), false).unwrap();
+    let plan = Plan::Scan { source: Source::Terms(0), columns: vec![(6, units)] }
+        .aggregate(vec![], vec![(fresh.column(sum.ty), sum)]);
+    let answer = answered(run_within(&plan, &inputs, segment.len(), Thresholds::FULL).unwrap());
+    assert_eq!(answer.trace.terms_read, 500_000);
+    assert!(read_bytes.load(std::sync::atomic::Ordering::Relaxed) < 100 * segment.len() / 8);
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { max_shrink_iters: 0, failure_persistence: None, ..ProptestConfig::default() })]
 
     #[test]
     fn any_bill_agrees_with_the_twin(seed: u64) {
         check(seed);
+    }
+
+    #[test]
+    fn so_it_does_on_disk(seed: u64) {
+        check_in_pieces(seed, Maker::plan);
+    }
+
+    #[test]
+    fn any_summary_agrees_with_the_twin(seed: u64) {
+        check_in_pieces(seed, Maker::summary);
     }
 }

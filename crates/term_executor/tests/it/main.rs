@@ -9,9 +9,12 @@ mod runs;
 mod segments;
 mod twin;
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
 use algebra::{Plan, Thresholds};
 use exact::{Expr, Function, Result, Type, Value, Vector};
-use term_executor::{Answer, Batch, Encoder, Inputs, Layout, Limits, Outcome, Part, Terms};
+use term_executor::{Answer, Batch, Encoder, Inputs, Layout, Limits, Outcome, Part, TermFile, Terms};
 
 type Rows = Vec<Vec<Value>>;
 
@@ -40,6 +43,25 @@ fn encode(rows: &[Vec<Value>], types: &[Type], layout: &Layout) -> Vec<bytes::By
 
 fn stored(rows: &[Vec<Value>], types: &[Type], layout: &Layout) -> Vec<Part> {
     encode(rows, types, layout).into_iter().map(|bytes| Part::Terms(Terms::open(bytes).unwrap())).collect()
+}
+
+struct File(bytes::Bytes, Arc<AtomicUsize>);
+
+impl TermFile for File {
+    fn bytes(&self) -> usize {
+        self.0.len()
+    }
+
+    fn read(&self, range: std::ops::Range<usize>) -> Result<bytes::Bytes> {
+        self.1.fetch_add(range.len(), Ordering::Relaxed);
+        Ok(self.0.slice(range))
+    }
+}
+
+/// A segment that is not open. It counts the bytes that are read of it.
+fn on_disk(bytes: bytes::Bytes, read_bytes: &Arc<AtomicUsize>) -> Part {
+    let open = Terms::open(bytes.clone()).unwrap();
+    Part::Terms(Terms::on_disk(Box::new(File(bytes, read_bytes.clone())), open.types().to_vec(), open.rows()))
 }
 
 fn run(plan: &Plan, inputs: &Inputs) -> Result<Answer> {
