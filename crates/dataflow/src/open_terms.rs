@@ -1,15 +1,16 @@
-//! Segments of terms that stay in memory between scenarios, with the dictionaries that they have decoded.
+//! Terms that stay in memory between scenarios, with the dictionaries that they have decoded: small segments whole, and
+//! large ones column by column, as [`Piece`]s.
 //!
 //! Each is a copy that was verified as it came from the disk, so nothing that happens to its file can reach an answer, and
-//! a scenario pays for no check. What does not fit stays [on disk](crate::term_file), and each scenario reads and verifies
-//! the columns that it wants.
+//! a scenario pays for no check. What does not fit is read and verified anew by each scenario that wants it.
 //!
 //! Plain LRU would do badly there: a scan of terms that are a little too large would push out each segment just before it
-//! is wanted again, and the small replicated levels that serve everyday scenarios with it. So a shard's segment displaces
-//! only other shards' segments, and only those that have been idle for a while.
+//! is wanted again, and the small replicated levels that serve everyday scenarios with it. So a shard's terms displace
+//! only other shards' terms, and only those that have been idle for a while, or that nobody has asked for yet.
 
 use std::cmp::Reverse;
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::ops::RangeInclusive;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -17,24 +18,37 @@ use cluster::{Cluster, Place, Segment};
 use exact::Result;
 use parking_lot::Mutex;
 use tables::from_cluster;
-use term_executor::Terms;
+use term_executor::{Piece, Terms};
 use tokio::sync::OnceCell;
 
 /// For segments that no capture lists: a statement may be reading a newer or an older version.
 const MAX_IDLE: Duration = Duration::from_secs(5);
-/// After so long without use, a segment gives way to one of its own kind.
+/// After so long without use, terms give way to others of their own kind.
 const GIVES_WAY_AFTER: Duration = Duration::from_secs(30);
 /// An open segment seldom takes more than so many times its file.
 const GROWTH_MAX: usize = 3;
+
+/// Why terms are read.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Reason {
+    Asked,
+    /// A shard's are then kept only in room that is free.
+    Warming,
+    /// They are not kept. A running capture would otherwise hold all its levels at once.
+    Building,
+}
 
 pub struct OpenTerms {
     limit_bytes: usize,
     state: Mutex<State>,
 }
 
+/// With a piece's first position.
+type Key = (Segment, Option<usize>);
+
 #[derive(Default)]
 struct State {
-    open: HashMap<Segment, Open>,
+    open: BTreeMap<Key, Open>,
     bytes: usize,
     /// Many scenarios may want a segment at once, and only the first should read it. They share its failure too,
     /// or each would wait out a timeout in its turn.
@@ -42,15 +56,26 @@ struct State {
 }
 
 struct Open {
-    terms: Terms,
+    content: Content,
     bytes: usize,
-    used: Instant,
+    /// When it was last asked for.
+    used: Option<Instant>,
 }
 
-/// Reads and verifies a segment of terms, for the caller alone.
-pub(crate) async fn read_terms(cluster: &Cluster, segment: Segment) -> Result<Terms> {
-    metrics::counter!("whatif_terms_read_bytes_total").increment(segment.bytes());
-    Terms::open(cluster.read(&segment).await.map_err(from_cluster)?)
+enum Content {
+    Whole(Terms),
+    Piece(Piece),
+}
+
+impl Open {
+    fn note(&mut self, reason: Reason) -> &Content {
+        self.used = (reason == Reason::Asked).then(Instant::now).or(self.used);
+        &self.content
+    }
+
+    fn is_idle(&self, now: Instant, duration: Duration) -> bool {
+        self.used.is_none_or(|used| now - used > duration)
+    }
 }
 
 impl OpenTerms {
@@ -58,36 +83,62 @@ impl OpenTerms {
         OpenTerms { limit_bytes, state: Mutex::default() }
     }
 
-    /// The segment, unless it is a shard's and would not stay open.
-    pub async fn get_if_kept(&self, cluster: &Cluster, segment: Segment) -> Result<Option<Terms>> {
-        if !is_replicated(&segment) && !self.state.lock().would_keep(&segment, self.limit_bytes) {
-            return Ok(None);
-        }
-        let terms = self.get(cluster, segment).await?;
-        Ok((is_replicated(&segment) || self.state.lock().open.contains_key(&segment)).then_some(terms))
-    }
-
-    async fn get(&self, cluster: &Cluster, segment: Segment) -> Result<Terms> {
+    /// Reads and verifies it, unless it is open.
+    pub async fn whole(&self, cluster: &Cluster, segment: Segment, reason: Reason) -> Result<Terms> {
         let opening = {
             let mut state = self.state.lock();
-            if let Some(open) = state.open.get_mut(&segment) {
-                open.used = Instant::now();
-                return Ok(open.terms.clone());
+            if let Some(Content::Whole(terms)) = state.open.get_mut(&(segment, None)).map(|open| open.note(reason)) {
+                return Ok(terms.clone());
             }
             state.opening.retain(|_, opening| opening.strong_count() > 0);
             let opening = state.opening.get(&segment).and_then(Weak::upgrade).unwrap_or_default();
-            state.opening.insert(segment, Arc::downgrade(&opening));
+            // No scenario should come to wait for bulk work.
+            if reason != Reason::Building {
+                state.opening.insert(segment, Arc::downgrade(&opening));
+            }
             opening
         };
-        let open = async || read_terms(cluster, segment).await.inspect(|terms| self.keep(segment, terms));
+        let open = async || {
+            metrics::counter!("whatif_terms_read_bytes_total").increment(segment.bytes());
+            let terms = Terms::open(cluster.read(&segment).await.map_err(from_cluster)?)?;
+            self.keep(
+                (segment, None),
+                Content::Whole(terms.clone()),
+                segment.bytes() as usize + terms.size_bytes(),
+                reason,
+            );
+            Ok(terms)
+        };
         Box::pin(opening.get_or_init(open)).await.clone()
     }
 
-    /// For a segment that nobody has asked for yet. That of a shard must not push out one that somebody has.
-    pub async fn get_if_room(&self, cluster: &Cluster, segment: Segment) -> Result<Option<Terms>> {
-        let bytes = self.state.lock().bytes as u64 + segment.bytes() * GROWTH_MAX as u64;
-        let is_wanted = is_replicated(&segment) || self.could_hold(bytes);
-        if is_wanted { self.get(cluster, segment).await.map(Some) } else { Ok(None) }
+    /// The open pieces of a segment that have any of these positions.
+    pub fn pieces(&self, segment: Segment, positions: &[usize], reason: Reason) -> Vec<Piece> {
+        let mut pieces = vec![];
+        for (_, open) in self.state.lock().open.range_mut(keys_of(segment)) {
+            if let Content::Piece(piece) = &open.content
+                && positions.iter().any(|position| piece.has(*position))
+            {
+                pieces.push(piece.clone());
+                open.note(reason);
+            }
+        }
+        pieces
+    }
+
+    pub fn has_any_of(&self, segment: Segment) -> bool {
+        self.state.lock().open.range(keys_of(segment)).next().is_some()
+    }
+
+    /// Whether the whole segment is open, or is likely to stay so once it is read.
+    pub fn would_keep(&self, segment: Segment, reason: Reason) -> bool {
+        let is_open = self.state.lock().open.contains_key(&(segment, None));
+        is_open || self.has_room(segment, segment.bytes() as usize * GROWTH_MAX, reason)
+    }
+
+    /// Whether so many more bytes of a segment would be kept.
+    pub fn has_room(&self, segment: Segment, bytes: usize, reason: Reason) -> bool {
+        self.displaced(&self.state.lock(), segment, bytes, reason).is_some()
     }
 
     /// Whether so many bytes of segments would stay open together.
@@ -97,10 +148,12 @@ impl OpenTerms {
 
     /// Closes the segments that are neither `listed` nor in use.
     pub fn close_others(&self, listed: &HashSet<Segment>) {
-        self.state.lock().retain(|segment, open| listed.contains(segment) || open.used.elapsed() < MAX_IDLE);
+        let (mut state, now) = (self.state.lock(), Instant::now());
+        state.open.retain(|(segment, _), open| listed.contains(segment) || !open.is_idle(now, MAX_IDLE));
+        state.bytes = state.open.values().map(|open| open.bytes).sum();
     }
 
-    /// Closes segments of about so many bytes, the shards' first. Tells how many it has.
+    /// Closes about so many bytes, the shards' first. Tells how many it has.
     pub fn give_way(&self, bytes: usize) -> usize {
         let Some(mut state) = self.state.try_lock() else { return 0 };
         let (before, all) = (state.bytes, state.open.keys().copied().collect());
@@ -108,14 +161,46 @@ impl OpenTerms {
         before - state.bytes
     }
 
-    fn keep(&self, segment: Segment, terms: &Terms) {
-        let bytes = segment.bytes() as usize + terms.size_bytes();
-        let mut state = self.state.lock();
-        if state.make_room(&segment, bytes, self.limit_bytes) {
-            let replaced = state.open.insert(segment, Open { terms: terms.clone(), bytes, used: Instant::now() });
-            state.bytes = state.bytes + bytes - replaced.map_or(0, |replaced| replaced.bytes);
-        }
+    /// Tells whether it has found room.
+    pub fn keep_piece(&self, segment: Segment, piece: &Piece, reason: Reason) -> bool {
+        self.keep((segment, piece.first_position()), Content::Piece(piece.clone()), piece.size_bytes(), reason)
     }
+
+    fn keep(&self, key: Key, content: Content, bytes: usize, reason: Reason) -> bool {
+        let mut state = self.state.lock();
+        if !state.open.contains_key(&key) {
+            let Some(displaced) = self.displaced(&state, key.0, bytes, reason) else { return false };
+            state.close_until(displaced, self.limit_bytes - bytes);
+            state.bytes += bytes;
+        }
+        state.open.entry(key).or_insert(Open { content, bytes, used: None }).note(reason);
+        true
+    }
+
+    /// What may be closed for so many bytes of a segment. None if that would not be enough.
+    fn displaced(&self, state: &State, new: Segment, bytes: usize, reason: Reason) -> Option<Vec<Key>> {
+        let (lacking_bytes, now) = ((state.bytes + bytes).saturating_sub(self.limit_bytes), Instant::now());
+        match reason {
+            Reason::Building => return None,
+            Reason::Warming if !is_replicated(&new) => {
+                return self.could_hold((state.bytes + bytes) as u64).then(Vec::new);
+            }
+            _ if lacking_bytes == 0 => return Some(vec![]),
+            _ => {}
+        }
+        let yielding =
+            state.open.iter().filter(|((segment, _), open)| match (is_replicated(segment), is_replicated(&new)) {
+                (false, true) => true,
+                (true, false) => false,
+                _ => open.is_idle(now, GIVES_WAY_AFTER),
+            });
+        let is_enough = yielding.clone().map(|(_, open)| open.bytes).sum::<usize>() >= lacking_bytes;
+        is_enough.then(|| yielding.map(|(key, _)| *key).collect())
+    }
+}
+
+fn keys_of(segment: Segment) -> RangeInclusive<Key> {
+    (segment, None)..=(segment, Some(usize::MAX))
 }
 
 fn is_replicated(segment: &Segment) -> bool {
@@ -123,45 +208,13 @@ fn is_replicated(segment: &Segment) -> bool {
 }
 
 impl State {
-    /// The open segments that give way to a new one.
-    fn yielding_to(&self, new: &Segment) -> impl Iterator<Item = (&Segment, &Open)> {
-        self.open.iter().filter(|(segment, open)| match (is_replicated(segment), is_replicated(new)) {
-            (false, true) => true,
-            (true, false) => false,
-            _ => open.used.elapsed() > GIVES_WAY_AFTER,
-        })
-    }
-
-    /// Whether it is open, or is likely to find room beside those that are being read.
-    fn would_keep(&self, new: &Segment, limit_bytes: usize) -> bool {
-        self.open.contains_key(new) || {
-            let others = self.opening.iter().filter(|(own, opening)| *own != new && opening.strong_count() > 0);
-            let coming_bytes: u64 = others.map(|(own, _)| own).chain([new]).map(Segment::bytes).sum();
-            let lacking_bytes = (self.bytes + coming_bytes as usize * GROWTH_MAX).saturating_sub(limit_bytes);
-            lacking_bytes == 0 || lacking_bytes <= self.yielding_to(new).map(|(_, open)| open.bytes).sum()
-        }
-    }
-
-    /// Closes what gives way to a new segment, and tells whether that now fits.
-    fn make_room(&mut self, new: &Segment, bytes: usize, limit_bytes: usize) -> bool {
-        if self.bytes + bytes > limit_bytes && bytes <= limit_bytes {
-            self.close_until(self.yielding_to(new).map(|(segment, _)| *segment).collect(), limit_bytes - bytes);
-        }
-        self.bytes + bytes <= limit_bytes
-    }
-
     /// Closes some of these, least recently used first, until no more than so many bytes are open.
-    fn close_until(&mut self, mut segments: Vec<Segment>, bytes_max: usize) {
-        segments.sort_by_cached_key(|segment| Reverse((is_replicated(segment), self.open[segment].used)));
+    fn close_until(&mut self, mut keys: Vec<Key>, bytes_max: usize) {
+        keys.sort_by_cached_key(|key| Reverse((is_replicated(&key.0), self.open[key].used)));
         while self.bytes > bytes_max
-            && let Some(segment) = segments.pop()
+            && let Some(key) = keys.pop()
         {
-            self.bytes -= self.open.remove(&segment).map_or(0, |open| open.bytes);
+            self.bytes -= self.open.remove(&key).map_or(0, |open| open.bytes);
         }
-    }
-
-    fn retain(&mut self, keep: impl Fn(&Segment, &Open) -> bool) {
-        self.open.retain(|segment, open| keep(segment, open));
-        self.bytes = self.open.values().map(|open| open.bytes).sum();
     }
 }

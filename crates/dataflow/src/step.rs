@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use algebra::{Distribution, Plan, Selection, Source, Sources, Thresholds};
 use arrow::array::RecordBatch;
-use cluster::{LatencyClass, Place, Shard};
+use cluster::{LatencyClass, Shard};
 use exact::{Error, Result, Type, Value, Vector, ZoneRules};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -17,10 +17,9 @@ use crate::budget::Held;
 use crate::cached::SentTable;
 use crate::input::{Input, Inputs, batch_of, statistics};
 use crate::node::{Batches, Dataflow};
-use crate::open_terms::read_terms;
+use crate::open_terms::Reason;
 use crate::pools::{Permit, Priority, PriorityPool};
 use crate::table_file::TableFile;
-use crate::term_file::terms_on_disk;
 use crate::wire::{Packed, compacted, from_arrow, to_arrow};
 
 /// How many rows each executor gets through on one node in about ten milliseconds.
@@ -335,7 +334,6 @@ impl Step {
         if let Input::Committed(found, _) = input {
             node.asked.note(&found.entry);
         }
-        let part = |terms: Terms| Part::Terms(terms.select(relation.positions.clone()));
         let mut files = relation.files_for(cluster, shards).await?;
         Ok(match relation.format {
             Format::Parquet => {
@@ -345,25 +343,12 @@ impl Step {
                 Opened::Parquet(stream::iter(opening).buffered(OPENING).try_collect().await?)
             }
             Format::Terms => {
+                let reason = if matches!(input, Input::Committed(..)) { Reason::Asked } else { Reason::Building };
                 let parts = stream::iter(files)
-                    .map(|file| async move { self.open_terms(input, relation, &file).await.map(part) });
+                    .map(|file| async move { self.dataflow.terms_of(relation, &file, reason).await.map(Part::Terms) });
                 Opened::Parts(parts.buffered(OPENING).try_collect().await?)
             }
         })
-    }
-
-    async fn open_terms(&self, input: &Input, relation: &Relation, file: &tables::File) -> Result<Terms> {
-        let Dataflow { cluster, node, thresholds, .. } = &self.dataflow;
-        // Tiny segments always fit, so once the thresholds shrink, one in four is taken not to.
-        let may_fit =
-            *thresholds == Thresholds::FULL || !matches!(file.segment.place(), Place::Shard(shard) if shard % 4 == 1);
-        let open = match input {
-            Input::Committed(..) if may_fit => node.open_terms.get_if_kept(cluster, file.segment).await?,
-            _ if relation.is_replicated() => Some(read_terms(cluster, file.segment).await?),
-            // A running capture would otherwise hold all its levels at once.
-            _ => None,
-        };
-        if let Some(terms) = open { Ok(terms) } else { terms_on_disk(cluster, relation, file).await }
     }
 
     /// Whether its request is worth [narrowing](StepRequest::narrow_to) for each node.

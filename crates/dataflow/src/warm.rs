@@ -8,16 +8,18 @@
 
 use std::cmp::Reverse;
 use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use cluster::{Segment, Shard, Snapshot};
 use exact::Result;
 use itertools::iproduct;
 use parking_lot::Mutex;
-use tables::{Body, Entry, Format, Kind};
+use tables::{Body, Entry, File, Format, Kind, Relation};
 use tokio::sync::Notify;
 
 use crate::node::Dataflow;
+use crate::open_terms::Reason;
 use crate::pools::Priority;
 
 const PASS_GAP: Duration = Duration::from_millis(200);
@@ -169,19 +171,26 @@ fn forget_others(Dataflow { cluster, node, .. }: &Dataflow) {
 
 /// Those of the replicated relations, and those of these shards.
 async fn segments(dataflow: &Dataflow, capture: &Snapshot, shards: &[Shard]) -> Result<Vec<Segment>> {
+    Ok(files(dataflow, capture, shards).await?.into_iter().map(|(_, file)| file.segment).collect())
+}
+
+async fn files(dataflow: &Dataflow, capture: &Snapshot, shards: &[Shard]) -> Result<Vec<(Arc<Relation>, File)>> {
     let entry = Entry::of(capture)?;
-    let mut segments = vec![];
+    let mut files = vec![];
     for relation in &entry.relations {
         if relation.format == Format::Terms && (relation.is_replicated() || !shards.is_empty()) {
-            segments.extend(relation.files_for(&dataflow.cluster, shards).await?.iter().map(|file| file.segment));
+            files.extend(
+                relation.files_for(&dataflow.cluster, shards).await?.into_iter().map(|file| (relation.clone(), file)),
+            );
         }
     }
-    Ok(segments)
+    Ok(files)
 }
 
 async fn open(dataflow: &Dataflow, capture: &Snapshot, shards: &[Shard]) -> Result<()> {
-    for segment in segments(dataflow, capture, shards).await? {
-        if let Some(terms) = dataflow.node.open_terms.get_if_room(&dataflow.cluster, segment).await? {
+    for (relation, file) in files(dataflow, capture, shards).await? {
+        if relation.is_replicated() || dataflow.node.open_terms.would_keep(file.segment, Reason::Warming) {
+            let terms = dataflow.terms_of(&relation, &file, Reason::Warming).await?;
             // Not at the lowest priority, where a scenario that needs the same terms would wait for a starved thread.
             dataflow.node.pools.of(Priority::Scan).spawn(async move { terms.prepare() }).await?;
         }

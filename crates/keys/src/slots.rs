@@ -30,8 +30,7 @@ enum Form {
     Window(Window),
     /// With the span, while a [`Census`] would be better.
     Hashed(Hashed, Option<u64>),
-    /// For each 32 keys, their bits and how many are set before those. With the keys counted, each once it has come,
-    /// and then any others.
+    /// For each 32 keys, their bits and how many are set before those. With the keys counted, and then any others.
     Ranked(Vec<[u32; 2]>, Vec<u64>, Hashed),
 }
 
@@ -111,9 +110,6 @@ impl Slots {
                     others.number(&Vec::from_iter(missed.iter().map(|at| keys[*at])), &mut own);
                     missed.into_iter().zip(own).for_each(|(at, own)| numbers[at] = counted.len() as u32 + own);
                 }
-                for (number, key) in numbers.iter().zip(keys) {
-                    counted.get_mut(*number as usize).into_iter().for_each(|own| *own = *key);
-                }
             }
         }
         self.count()
@@ -127,7 +123,15 @@ impl Census {
 
     /// The keys get numbers in their order. Any that it has missed still get theirs when they come.
     pub fn finish(mut self) -> Slots {
-        let keys = vec![0; count_before(&mut self.0) as usize];
+        let mut keys = vec![];
+        for ([bits, before], first) in self.0.iter_mut().zip((0..).step_by(32)) {
+            let mut rest = *bits;
+            *before = keys.len() as u32;
+            while rest != 0 {
+                keys.push(first + u64::from(rest.trailing_zeros()));
+                rest &= rest - 1;
+            }
+        }
         Slots(Form::Ranked(self.0, keys, Hashed::of(vec![])))
     }
 }
@@ -163,17 +167,6 @@ vectorised! {
             all &= bits >> (key % 32);
         }
         all == 1
-    }
-}
-
-vectorised! {
-    /// Tells how many bits are set in all.
-    fn count_before(words: &mut [[u32; 2]]) -> u32 {
-        let mut count = 0;
-        for [bits, before] in words {
-            (*before, count) = (count, count + bits.count_ones());
-        }
-        count
     }
 }
 

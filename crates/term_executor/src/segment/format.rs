@@ -74,6 +74,7 @@ impl StoredTable {
     pub fn has(&self, position: usize) -> bool {
         self.columns.iter().any(|(own, _)| *own == position)
             || self.lists.iter().any(|(own, _)| *own == position)
+            || self.load_ordered.as_ref().is_some_and(|(own, _)| *own == position)
             || self.all_dimensions().any(|(_, dimension)| dimension.has(position))
     }
 }
@@ -186,8 +187,15 @@ impl Writer {
     }
 }
 
-/// Reads a segment of `len` bytes. With `wanted`, it leaves out the indexes, and what has none of those positions.
-pub fn read(len: usize, fetch: Fetch, wanted: Option<&[usize]>) -> Option<(Vec<Type>, StoredTable)> {
+/// The one column or dimension of the terms that has a position.
+#[derive(Clone, Copy)]
+pub struct Wanted {
+    pub position: usize,
+    pub with_index: bool,
+}
+
+/// Reads a segment of `len` bytes, or only what is wanted of it.
+pub fn read(len: usize, fetch: Fetch, wanted: Option<Wanted>) -> Option<(Vec<Type>, StoredTable)> {
     let end = len.checked_sub(size_of::<u32>() + MAGIC.len())?;
     let footer = fetch(end..len)?;
     let (length, magic) = (footer.first_chunk()?, footer.last_chunk()?);
@@ -198,8 +206,8 @@ pub fn read(len: usize, fetch: Fetch, wanted: Option<&[usize]>) -> Option<(Vec<T
         _ => return None,
     };
     if let Some(wanted) = wanted {
-        header.keep_only(wanted)?;
-        indexes.clear();
+        let key = header.keep_only(wanted.position)?.filter(|_| wanted.with_index);
+        indexes.retain_mut(|index| Some(std::mem::take(&mut index.0)) == key);
     }
     let Header { types, tables, runs, load_ordered } = header;
     let mut reader = Reader { len, fetch, unseen: types.iter().copied().map(Some).collect(), numbers };
@@ -231,14 +239,15 @@ pub fn read(len: usize, fetch: Fetch, wanted: Option<&[usize]>) -> Option<(Vec<T
         }));
     }
     let is_found =
-        |(at, unseen): (usize, &Option<Type>)| unseen.is_none() || wanted.is_some_and(|own| !own.contains(&at));
+        |(at, unseen): (usize, &Option<Type>)| unseen.is_none() || wanted.is_some_and(|own| own.position != at);
     (stack.is_empty() && terms.lists.is_empty() && reader.unseen.iter().enumerate().all(is_found))
         .then_some((types, terms))
 }
 
 impl Header {
-    /// Drops those of the terms' columns and dimensions that have none of these positions.
-    fn keep_only(&mut self, wanted: &[usize]) -> Option<()> {
+    /// Drops those of the terms' columns and dimensions that lack this position. Tells the place that the one left had
+    /// among the [keys](StoredTable::keys_mut), if any.
+    fn keep_only(&mut self, wanted: usize) -> Option<Option<usize>> {
         let (mut terms, mut dimensions) = (self.tables.pop()?, Vec::<Vec<TableHeader>>::new());
         for table in self.tables.drain(..) {
             let nested = dimensions.split_off(dimensions.len().checked_sub(table.codes.len())?);
@@ -247,17 +256,19 @@ impl Header {
         (dimensions.len() == self.runs.iter().len() + terms.codes.len()).then_some(())?;
         let has_any = |table: &TableHeader| {
             let mut positions = table.columns.iter().map(|own| own.0).chain(table.lists.iter().map(|own| own.0));
-            positions.any(|position| wanted.contains(&position))
+            positions.any(|position| position == wanted)
         };
+        let coded = dimensions.iter().skip(self.runs.iter().len()).map(|own| own.iter().any(has_any));
+        let key = terms.columns.iter().map(|own| own.0 == wanted).chain(coded).position(|has_it| has_it);
         let mut dimensions = dimensions.into_iter();
         let mut keeps_next =
             || dimensions.next().filter(|own| own.iter().any(has_any)).map(|own| self.tables.extend(own));
         self.runs.take_if(|_| keeps_next().is_none());
         terms.codes.retain(|_| keeps_next().is_some());
-        terms.columns.retain(|own| wanted.contains(&own.0));
-        self.load_ordered.take_if(|own| !wanted.contains(&own.0));
+        terms.columns.retain(|own| own.0 == wanted);
+        self.load_ordered.take_if(|own| own.0 != wanted);
         self.tables.push(terms);
-        Some(())
+        Some(key)
     }
 }
 

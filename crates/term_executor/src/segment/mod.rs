@@ -26,7 +26,7 @@ pub use dictionary::Dictionary;
 pub use encoder::{Encoder, Layout};
 use format::StoredTable;
 pub use load_order::LoadOrdered;
-pub use on_disk::TermFile;
+pub use on_disk::{Piece, TermFile};
 pub use packed::{BLOCK_ROWS, Packed, Slopes};
 pub use prefetch::prefetch;
 pub use reading::Unpacked;
@@ -89,27 +89,16 @@ impl Terms {
 
     /// About how much heap it holds once its dimensions are decoded.
     pub fn size_bytes(&self) -> usize {
-        fn decoded_bytes(table: &StoredTable) -> usize {
-            let parts = table.columns.iter().flat_map(|(_, column)| column.parts()).count();
-            let row_bytes = parts * 8 + table.lists.len() * 16 + table.dimensions.len() * 6;
-            let lists: usize = table.lists.iter().map(|(_, list)| list.len()).sum();
-            table.rows * row_bytes + lists + dimension_bytes(table)
-        }
-        fn dimension_bytes(table: &StoredTable) -> usize {
-            table.all_dimensions().map(|(_, dimension)| decoded_bytes(dimension)).sum()
-        }
-        let terms = &self.segment.terms;
-        let blocks = terms.rows.div_ceil(BLOCK_ROWS) * (terms.columns.len() + terms.dimensions.len());
-        let load_ordered_bytes = terms.load_ordered.as_ref().map_or(0, |(_, load_ordered)| load_ordered.size_bytes());
-        let runs_bytes = terms.runs.as_ref().map_or(0, |runs| runs.1.rows * 2 * size_of::<u32>());
-        let slopes_bytes = (2 * terms.rows * terms.columns.len()).div_ceil(u8::BITS as usize);
-        blocks * size_of::<packed::Block>() + slopes_bytes + runs_bytes + dimension_bytes(terms) + load_ordered_bytes
+        self.segment.size_bytes()
     }
 
-    /// Decodes now what would otherwise be decoded on first use.
+    /// Reads and decodes now what would otherwise wait for its first use.
     pub fn prepare(&self) -> Result<()> {
-        self.segment.terms.load_ordered.iter().for_each(|(_, load_ordered)| _ = load_ordered.marks());
-        self.frame(&[]).map(drop)
+        let positions = self.positions.as_deref().map_or_else(|| (0..self.types().len()).collect(), <[_]>::to_vec);
+        self.segment.pieces(&positions)?.0.iter().try_for_each(|Piece { segment, .. }| {
+            segment.terms.load_ordered.iter().for_each(|(_, load_ordered)| _ = load_ordered.marks());
+            segment.add_to(&mut Frame::new(segment.terms.rows), &[])
+        })
     }
 
     /// The columns at these positions, a few thousand rows at a time.
@@ -148,16 +137,37 @@ impl Terms {
 
     /// The columns at these positions, under these names.
     pub(crate) fn frame(&self, columns: &[(usize, Column)]) -> Result<Frame> {
-        let Segment { types, terms, dimensions, file } = &*self.segment;
-        if let Some(file) = file {
-            let positions = Vec::from_iter(columns.iter().map(|(position, _)| self.stored(*position)));
-            let (segment, bytes) = on_disk::load(&**file, terms.rows, &positions)?;
-            let loaded = Terms { segment: Arc::new(segment), ..self.clone() };
-            let mut frame = loaded.frame(columns)?;
-            frame.loaded_bytes = bytes + loaded.size_bytes();
-            return Ok(frame);
-        }
         let columns: Vec<_> = columns.iter().map(|(position, column)| (self.stored(*position), *column)).collect();
+        let (pieces, loaded_bytes) = self.segment.pieces(&Vec::from_iter(columns.iter().map(|own| own.0)))?;
+        let mut frame = Frame::new(self.segment.terms.rows);
+        (frame.is_stored, frame.loaded_bytes) = (true, loaded_bytes);
+        pieces.iter().try_for_each(|piece| piece.segment.add_to(&mut frame, &columns))?;
+        Ok(frame)
+    }
+}
+
+impl Segment {
+    fn size_bytes(&self) -> usize {
+        fn decoded_bytes(table: &StoredTable) -> usize {
+            let parts = table.columns.iter().flat_map(|(_, column)| column.parts()).count();
+            let row_bytes = parts * 8 + table.lists.len() * 16 + table.dimensions.len() * 6;
+            let lists: usize = table.lists.iter().map(|(_, list)| list.len()).sum();
+            table.rows * row_bytes + lists + dimension_bytes(table)
+        }
+        fn dimension_bytes(table: &StoredTable) -> usize {
+            table.all_dimensions().map(|(_, dimension)| decoded_bytes(dimension)).sum()
+        }
+        let terms = &self.terms;
+        let blocks = terms.rows.div_ceil(BLOCK_ROWS) * (terms.columns.len() + terms.dimensions.len());
+        let load_ordered_bytes = terms.load_ordered.as_ref().map_or(0, |(_, load_ordered)| load_ordered.size_bytes());
+        let runs_bytes = terms.runs.as_ref().map_or(0, |runs| runs.1.rows * 2 * size_of::<u32>());
+        let slopes_bytes = (2 * terms.rows * terms.columns.len()).div_ceil(u8::BITS as usize);
+        blocks * size_of::<packed::Block>() + slopes_bytes + runs_bytes + dimension_bytes(terms) + load_ordered_bytes
+    }
+
+    /// Gives a frame those that it has of the columns at these positions.
+    fn add_to(&self, frame: &mut Frame, columns: &[(usize, Column)]) -> Result<()> {
+        let Segment { types, terms, dimensions, .. } = self;
         if columns.iter().any(|(position, column)| types.get(*position) != Some(&column.ty)) {
             return Err(Error::internal(format!("a plan reads {columns:?} from terms of {types:?}")));
         }
@@ -165,8 +175,6 @@ impl Terms {
         let names =
             |stored: usize| columns.iter().filter(move |(position, _)| *position == stored).map(|(_, name)| *name);
 
-        let mut frame = Frame::new(terms.rows);
-        frame.is_stored = true;
         for (position, stored) in &terms.columns {
             names(*position).for_each(|name| frame.add_stored(name, stored));
         }
@@ -179,7 +187,7 @@ impl Terms {
                 frame.add_dimension(codes.clone(), dimension);
             }
         }
-        Ok(frame)
+        Ok(())
     }
 }
 

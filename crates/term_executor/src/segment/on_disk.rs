@@ -1,20 +1,21 @@
-//! Segments that are not kept in memory.
+//! Segments that are read piece by piece.
 //!
-//! A scan reads the header and then only the columns and dimensions that it wants, when it gets to the segment. They go
-//! with the frame. So a plan that sums needs memory for one segment's columns, however many terms there are.
+//! A *piece* is one of the terms' own columns, or one of their dimensions with its codes. A scan asks for the pieces that
+//! it wants when it gets to the segment, and reads those that the file has not kept. So a plan that sums needs memory
+//! for one segment's columns, however many terms there are, and columns that nobody reads take none.
 
 use std::cell::RefCell;
 use std::fmt;
 use std::ops::Range;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use exact::{Result, Type};
 
-use super::format::{self, StoredTable};
+use super::format::{self, StoredTable, Wanted};
 use super::{Segment, Terms};
 
-/// The bytes of a segment.
+/// The bytes of a segment, and whatever pieces of it are kept in memory.
 pub trait TermFile: Send + Sync {
     fn bytes(&self) -> usize;
 
@@ -22,7 +23,40 @@ pub trait TermFile: Send + Sync {
     fn read(&self, range: Range<usize>) -> Result<Bytes>;
 
     /// No more will be read for a while.
-    fn close(&self) {}
+    fn close(&self);
+
+    /// The kept pieces that have any of these positions.
+    fn kept(&self, positions: &[usize]) -> Vec<Piece>;
+
+    /// Whether a further piece is likely to be kept. Only then is its index worth reading.
+    fn has_room(&self) -> bool;
+
+    /// Tells whether it has kept it.
+    fn keep(&self, piece: &Piece) -> bool;
+}
+
+/// Cheap to clone.
+#[derive(Clone, Debug)]
+pub struct Piece {
+    /// It has only this piece's columns.
+    pub(super) segment: Arc<Segment>,
+    read_bytes: usize,
+}
+
+impl Piece {
+    pub fn has(&self, position: usize) -> bool {
+        self.segment.terms.has(position)
+    }
+
+    /// Tells it from the other pieces of its segment.
+    pub fn first_position(&self) -> Option<usize> {
+        (0..self.segment.types.len()).find(|position| self.has(*position))
+    }
+
+    /// About the most heap that it may come to hold.
+    pub fn size_bytes(&self) -> usize {
+        self.read_bytes + self.segment.size_bytes()
+    }
 }
 
 impl fmt::Debug for dyn TermFile {
@@ -39,20 +73,34 @@ impl Terms {
     }
 }
 
-/// A segment of so many terms with at least the columns at these positions, and how many bytes it has read.
-pub(super) fn load(file: &dyn TermFile, rows: usize, positions: &[usize]) -> Result<(Segment, usize)> {
-    let outcome = RefCell::new(Ok(0));
-    let fetch = |range: Range<usize>| {
-        let bytes = if range.is_empty() { Ok(Bytes::new()) } else { file.read(range) };
-        _ = outcome.replace_with(|so_far| Ok(so_far.clone()? + bytes.clone()?.len()));
-        governor::checkpoint();
-        bytes.ok()
-    };
-    let read = format::read(file.bytes(), &fetch, Some(positions));
-    file.close();
-    let read_bytes: Result<usize> = outcome.into_inner();
-    read_bytes.and_then(|bytes| {
-        let (types, terms) = read.filter(|(_, terms)| terms.rows == rows).ok_or_else(format::damaged)?;
-        Ok((Segment { types, terms, dimensions: OnceLock::new(), file: None }, bytes))
-    })
+impl Segment {
+    /// Pieces that have these positions, that of the runs first, and the bytes of those that are not kept.
+    pub(super) fn pieces(self: &Arc<Segment>, positions: &[usize]) -> Result<(Vec<Piece>, usize)> {
+        let Some(file) = &self.file else { return Ok((vec![Piece { segment: self.clone(), read_bytes: 0 }], 0)) };
+        let (mut pieces, mut unkept_bytes) = (file.kept(positions), 0);
+        for &position in positions {
+            if !pieces.iter().any(|piece| piece.has(position)) {
+                let piece = self.read(&**file, Wanted { position, with_index: file.has_room() })?;
+                unkept_bytes += if file.keep(&piece) { 0 } else { piece.size_bytes() };
+                pieces.push(piece);
+            }
+        }
+        file.close();
+        pieces.sort_by_cached_key(|piece| (piece.segment.terms.runs.is_none(), piece.first_position()));
+        Ok((pieces, unkept_bytes))
+    }
+
+    fn read(&self, file: &dyn TermFile, wanted: Wanted) -> Result<Piece> {
+        let outcome: RefCell<Result<usize>> = RefCell::new(Ok(0));
+        let fetch = |range: Range<usize>| {
+            let bytes = if range.is_empty() { Ok(Bytes::new()) } else { file.read(range) };
+            _ = outcome.replace_with(|so_far| Ok(so_far.clone()? + bytes.clone()?.len()));
+            governor::checkpoint();
+            bytes.ok()
+        };
+        let read = format::read(file.bytes(), &fetch, Some(wanted));
+        let read_bytes = outcome.into_inner()?;
+        let (types, terms) = read.filter(|(_, terms)| terms.rows == self.terms.rows).ok_or_else(format::damaged)?;
+        Ok(Piece { segment: Arc::new(Segment { types, terms, dimensions: OnceLock::new(), file: None }), read_bytes })
+    }
 }

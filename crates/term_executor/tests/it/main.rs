@@ -9,12 +9,12 @@ mod runs;
 mod segments;
 mod twin;
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
 
 use algebra::{Plan, Thresholds};
 use exact::{Expr, Function, Result, Type, Value, Vector};
-use term_executor::{Answer, Batch, Encoder, Inputs, Layout, Limits, Outcome, Part, TermFile, Terms};
+use term_executor::{Answer, Batch, Encoder, Inputs, Layout, Limits, Outcome, Part, Piece, TermFile, Terms};
 
 type Rows = Vec<Vec<Value>>;
 
@@ -45,7 +45,8 @@ fn stored(rows: &[Vec<Value>], types: &[Type], layout: &Layout) -> Vec<Part> {
     encode(rows, types, layout).into_iter().map(|bytes| Part::Terms(Terms::open(bytes).unwrap())).collect()
 }
 
-struct File(bytes::Bytes, Arc<AtomicUsize>);
+/// It keeps some of its pieces.
+struct File(bytes::Bytes, Arc<AtomicUsize>, Mutex<Vec<Piece>>);
 
 impl TermFile for File {
     fn bytes(&self) -> usize {
@@ -56,12 +57,30 @@ impl TermFile for File {
         self.1.fetch_add(range.len(), Ordering::Relaxed);
         Ok(self.0.slice(range))
     }
+
+    fn close(&self) {}
+
+    fn kept(&self, positions: &[usize]) -> Vec<Piece> {
+        self.2.lock().unwrap().iter().filter(|piece| positions.iter().any(|at| piece.has(*at))).cloned().collect()
+    }
+
+    fn has_room(&self) -> bool {
+        self.2.lock().unwrap().len() < 3
+    }
+
+    fn keep(&self, piece: &Piece) -> bool {
+        self.has_room().then(|| self.2.lock().unwrap().push(piece.clone())).is_some()
+    }
 }
 
 /// A segment that is not open. It counts the bytes that are read of it.
 fn on_disk(bytes: bytes::Bytes, read_bytes: &Arc<AtomicUsize>) -> Part {
     let open = Terms::open(bytes.clone()).unwrap();
-    Part::Terms(Terms::on_disk(Box::new(File(bytes, read_bytes.clone())), open.types().to_vec(), open.rows()))
+    Part::Terms(Terms::on_disk(
+        Box::new(File(bytes, read_bytes.clone(), Mutex::default())),
+        open.types().to_vec(),
+        open.rows(),
+    ))
 }
 
 fn run(plan: &Plan, inputs: &Inputs) -> Result<Answer> {

@@ -3,7 +3,10 @@
 //! A turn of the loop takes several vectors, the *ways*, whose instructions alternate so that none waits for the one
 //! before. When registers run out, the value that is needed last moves to the pool.
 
+use iced_x86::Register;
+
 use super::Pool;
+use super::encode::Operand::*;
 use super::encode::*;
 use crate::fused::grain::{RANKED_VECTORS, SLACK_ROWS};
 use crate::fused::program::Tile;
@@ -63,7 +66,7 @@ struct Assembler<'a> {
     pooled: Vec<Option<u32>>,
 }
 
-pub fn assemble(nodes: &[Node], pool: &mut Pool) -> Vec<u8> {
+pub fn assemble(nodes: &[Node], pool: &mut Pool) -> Code {
     const { assert!(SLACK_ROWS.is_multiple_of(8 * WAYS as usize)) };
     let mut last_readers = vec![None; nodes.len()];
     for (id, node) in nodes.iter().enumerate().rev() {
@@ -74,22 +77,23 @@ pub fn assemble(nodes: &[Node], pool: &mut Pool) -> Vec<u8> {
         }
     }
     let pooled = vec![None; nodes.len()];
-    let mut assembler = Assembler { nodes, code: Code::new(), pool, seats: [None; _], last_readers, pooled };
+    let mut assembler =
+        Assembler { nodes, code: Code::new(WAYS, 4 * nodes.len()), pool, seats: [None; _], last_readers, pooled };
     (0..nodes.len()).for_each(|id| assembler.node(id));
-    assembler.code.finish(WAYS)
+    assembler.code
 }
 
 fn register(seat: usize, way: u8) -> u8 {
     ARGS_MAX as u8 + seat as u8 * WAYS + way
 }
 
-fn in_pool(offset: u32) -> Address {
-    Address { base: Register::Pool, index: Register::None, scale: 1, offset }
+fn in_pool(offset: u32) -> Operand {
+    Memory { base: POOL, index: Register::None, scale: 1, offset }
 }
 
 /// In a tile that has so many bytes for each unit of the index, some units further on.
-fn in_tile(tile: u32, index: Register, scale: u8, units: u32) -> Address {
-    Address { base: Register::Tiles, index, scale, offset: tile * size_of::<Tile>() as u32 + units * u32::from(scale) }
+fn in_tile(tile: u32, index: Register, scale: u8, units: u32) -> Operand {
+    Memory { base: TILES, index, scale, offset: tile * size_of::<Tile>() as u32 + units * u32::from(scale) }
 }
 
 impl Assembler<'_> {
@@ -97,7 +101,7 @@ impl Assembler<'_> {
         let Node { kind, args } = self.nodes[id];
         let Some(last_reader) = self.last_readers[id].filter(|_| !matches!(kind, Kind::Constant(_))) else { return };
         let seats: [_; ARGS_MAX] = std::array::from_fn(|at| self.fetch(args[at]?, at as u8, id));
-        // These write their result before they have read their argument.
+        // That writes its result before it has read its argument.
         if !matches!(kind, Kind::Permute(_)) {
             self.release(id);
         }
@@ -115,7 +119,7 @@ impl Assembler<'_> {
         let id = usize::from(arg);
         if let Kind::Constant(bits) = self.nodes[id].kind {
             let offset = *self.pooled[id].get_or_insert_with(|| self.pool.add(&[bits]));
-            self.code.emit(VBROADCASTSD, for_constant, 0, in_pool(offset));
+            self.code.emit(VBROADCASTSD, [Vector(for_constant), in_pool(offset)]);
             return None;
         }
         self.seats.iter().position(|own| *own == Some(arg)).or_else(|| {
@@ -141,7 +145,7 @@ impl Assembler<'_> {
 
     fn transfer(&mut self, opcode: Opcode, seat: usize, offset: u32) {
         for way in 0..WAYS {
-            self.code.emit(opcode, register(seat, way), 0, in_pool(offset + u32::from(way) * VECTOR_BYTES));
+            self.code.emit(opcode, [Vector(register(seat, way)), in_pool(offset + u32::from(way) * VECTOR_BYTES)]);
         }
     }
 
@@ -152,56 +156,53 @@ impl Assembler<'_> {
         }
     }
 
-    fn instructions(&mut self, kind: Kind, way: u8, out: u8, [a, b, c, d]: [u8; ARGS_MAX]) {
-        use Register::{Row, Scratch, Table, Vector};
+    fn instructions(&mut self, kind: Kind, way: u8, own: u8, args: [u8; ARGS_MAX]) {
         let (code, mask, vector) = (&mut self.code, 1 + way, u32::from(way));
+        let (out, [a, b, c, d]) = (Vector(own), args.map(Vector));
         match kind {
             Kind::Constant(_) => unreachable!("its readers load it"),
-            Kind::Load(tile) => code.emit(VMOVUPD_LOAD, out, 0, in_tile(tile, Row, 8, 8 * vector)),
-            Kind::LoadNarrow(tile) => code.emit(VCVTUDQ2PD, out, 0, in_tile(tile, Row, 4, 8 * vector)),
-            Kind::LoadRanks(tile) => code.emit(VPMOVZXBQ, out, 0, in_tile(tile, Vector, 8, vector)),
+            Kind::Load(tile) => code.emit(VMOVUPD_LOAD, [out, in_tile(tile, ROW, 8, 8 * vector)]),
+            Kind::LoadNarrow(tile) => code.emit(VCVTUDQ2PD, [out, in_tile(tile, ROW, 4, 8 * vector)]),
+            Kind::LoadRanks(tile) => code.emit(VPMOVZXBQ, [out, in_tile(tile, VECTOR, 8, vector)]),
             Kind::Spread { values, ranks } => {
-                code.load_word(Scratch, in_tile(ranks, Vector, 8, RANKED_VECTORS as u32 + vector));
-                code.emit(VPERMPD, out, a, in_tile(values, Scratch, 8, 0));
+                code.emit(MOV, [Word(SCRATCH), in_tile(ranks, VECTOR, 8, RANKED_VECTORS as u32 + vector)]);
+                code.emit(VPERMPD, [out, a, in_tile(values, SCRATCH, 8, 0)]);
             }
-            Kind::Unary(opcode) => code.emit(opcode, out, 0, a),
-            Kind::Binary(opcode) => code.emit(opcode, out, a, b),
+            Kind::Unary(opcode) => code.emit(opcode, [out, a]),
+            Kind::Binary(opcode) => code.emit(opcode, [out, a, b]),
             Kind::Select(test) => {
-                code.emit(test, mask, a, b);
-                code.masked(VBLENDMPD, mask, out, d, c.into());
+                code.emit(test, [Mask(mask), a, b]);
+                code.masked(VBLENDMPD, mask, [out, d, c]);
             }
             Kind::Permute(offset) => {
-                code.emit(VMOVUPD_LOAD, out, 0, in_pool(offset));
-                code.emit(VPERMT2PD, out, a, in_pool(offset + VECTOR_BYTES));
+                code.emit(VMOVUPD_LOAD, [out, in_pool(offset)]);
+                code.emit(VPERMT2PD, [out, a, in_pool(offset + VECTOR_BYTES)]);
             }
             // Plain loads are quicker than the instruction that gathers.
             Kind::Gather(offset) => {
                 let (places, value) =
-                    (self.pool.add(&[0]), Address { base: Table, index: Scratch, scale: 8, offset: 0 });
-                code.emit(VMOVUPD_STORE, a, 0, in_pool(places));
-                code.load_word(Table, in_pool(offset));
+                    (self.pool.add(&[0]), Memory { base: TABLE, index: SCRATCH, scale: 8, offset: 0 });
+                code.emit(VMOVUPD_STORE, [in_pool(places), a]);
+                code.emit(MOV, [Word(TABLE), in_pool(offset)]);
                 for pair in 0..4 {
-                    let both = if pair == 0 { out } else { SPARE };
-                    code.load_word(Scratch, in_pool(places + 16 * pair));
-                    code.emit(VMOVSD, both, 0, value);
-                    code.load_word(Scratch, in_pool(places + 16 * pair + 8));
-                    code.emit(VMOVHPD, both, both, value);
+                    let both = Pair(if pair == 0 { own } else { SPARE });
+                    code.emit(MOV, [Word(SCRATCH), in_pool(places + 16 * pair)]);
+                    code.emit(VMOVSD, [both, value]);
+                    code.emit(MOV, [Word(SCRATCH), in_pool(places + 16 * pair + 8)]);
+                    code.emit(VMOVHPD, [both, both, value]);
                     if pair > 0 {
-                        code.emit(VINSERTF64X2.with(pair as u8), out, out, both);
+                        code.emit(VINSERTF64X2.with(pair as u8), [out, out, both]);
                     }
                 }
             }
-            Kind::Store(tile) => code.emit(VMOVUPD_STORE, a, 0, in_tile(tile, Row, 8, 8 * vector)),
+            Kind::Store(tile) => code.emit(VMOVUPD_STORE, [in_tile(tile, ROW, 8, 8 * vector), a]),
             Kind::StoreRunning(tile, opcode) => {
-                match way {
-                    0 => code.emit(opcode, out, a, in_tile(tile, Row, 8, 0)),
-                    _ => code.emit(opcode, out, a, out - 1),
-                }
-                code.emit(VMOVUPD_STORE, out, 0, in_tile(tile, Row, 8, 8 * vector + 8));
+                code.emit(opcode, [out, a, if way == 0 { in_tile(tile, ROW, 8, 0) } else { Vector(own - 1) }]);
+                code.emit(VMOVUPD_STORE, [in_tile(tile, ROW, 8, 8 * vector + 8), out]);
             }
             Kind::StoreBits(tile, test) => {
-                code.emit(test, mask, a, b);
-                code.store_mask(mask, in_tile(tile, Vector, 1, vector));
+                code.emit(test, [Mask(mask), a, b]);
+                code.emit(KMOVB, [in_tile(tile, VECTOR, 1, vector), Mask(mask)]);
             }
         }
     }

@@ -1,63 +1,72 @@
-//! The bytes of the few x86-64 instructions that a loop needs. Their names are those of Intel's manual.
+//! The few x86-64 instructions that a loop needs, by the names of Intel's manual. `iced-x86` makes their bytes.
 
-/// An instruction in the EVEX encoding.
+use iced_x86::Code::*;
+use iced_x86::{Encoder, IcedError, Instruction, OpKind, Register};
+
+/// What an instruction does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Opcode {
-    map: u8,
-    prefix: u8,
-    is_wide: bool,
-    /// Zero for 128 bits, one for 256 and two for 512.
-    length: u8,
-    byte: u8,
+    code: iced_x86::Code,
     immediate: Option<u8>,
 }
 
-const fn opcode(map: u8, byte: u8) -> Opcode {
-    Opcode { map, prefix: 1, is_wide: true, length: 2, byte, immediate: None }
+const fn opcode(code: iced_x86::Code) -> Opcode {
+    Opcode { code, immediate: None }
 }
 
-pub const VADDPD: Opcode = opcode(1, 0x58);
-pub const VMULPD: Opcode = opcode(1, 0x59);
-pub const VSUBPD: Opcode = opcode(1, 0x5C);
+pub const VADDPD: Opcode = opcode(EVEX_Vaddpd_zmm_k1z_zmm_zmmm512b64_er);
+pub const VMULPD: Opcode = opcode(EVEX_Vmulpd_zmm_k1z_zmm_zmmm512b64_er);
+pub const VSUBPD: Opcode = opcode(EVEX_Vsubpd_zmm_k1z_zmm_zmmm512b64_er);
+pub const VDIVPD: Opcode = opcode(EVEX_Vdivpd_zmm_k1z_zmm_zmmm512b64_er);
+pub const VMAXPD: Opcode = opcode(EVEX_Vmaxpd_zmm_k1z_zmm_zmmm512b64_sae);
 /// Like [`VMAXPD`], it gives its second operand if either is NaN.
-pub const VMINPD: Opcode = opcode(1, 0x5D);
-pub const VDIVPD: Opcode = opcode(1, 0x5E);
-pub const VMAXPD: Opcode = opcode(1, 0x5F);
-pub const VPANDQ: Opcode = opcode(1, 0xDB);
-pub const VPORQ: Opcode = opcode(1, 0xEB);
-pub const VPADDQ: Opcode = opcode(1, 0xD4);
-pub const VPMULLQ: Opcode = opcode(2, 0x40);
-pub const VPSLLVQ: Opcode = opcode(2, 0x47);
-pub const VPSRLVQ: Opcode = opcode(2, 0x45);
-pub const VPCMPEQQ: Opcode = opcode(2, 0x29);
-pub const VPMAXUQ: Opcode = opcode(2, 0x3F);
-pub const VPMINUQ: Opcode = opcode(2, 0x3B);
-pub const VCVTPD2QQ: Opcode = opcode(1, 0x7B);
-pub const VCVTQQ2PD: Opcode = Opcode { prefix: 2, ..opcode(1, 0xE6) };
-pub const VCVTUDQ2PD: Opcode = Opcode { prefix: 2, is_wide: false, ..opcode(1, 0x7A) };
-pub const VBLENDMPD: Opcode = opcode(2, 0x65);
-pub const VMOVUPD_LOAD: Opcode = opcode(1, 0x10);
-pub const VMOVUPD_STORE: Opcode = opcode(1, 0x11);
-pub const VBROADCASTSD: Opcode = opcode(2, 0x19);
-pub const VPERMPD: Opcode = opcode(2, 0x16);
-pub const VPERMT2PD: Opcode = opcode(2, 0x7F);
-pub const VPTESTMQ: Opcode = opcode(2, 0x27);
-pub const VPMOVZXBQ: Opcode = opcode(2, 0x32);
-pub const VMOVSD: Opcode = Opcode { prefix: 3, length: 0, ..opcode(1, 0x10) };
-pub const VMOVHPD: Opcode = Opcode { length: 0, ..opcode(1, 0x16) };
-pub const VINSERTF64X2: Opcode = opcode(3, 0x18);
+pub const VMINPD: Opcode = opcode(EVEX_Vminpd_zmm_k1z_zmm_zmmm512b64_sae);
+pub const VPANDQ: Opcode = opcode(EVEX_Vpandq_zmm_k1z_zmm_zmmm512b64);
+pub const VPORQ: Opcode = opcode(EVEX_Vporq_zmm_k1z_zmm_zmmm512b64);
+pub const VPADDQ: Opcode = opcode(EVEX_Vpaddq_zmm_k1z_zmm_zmmm512b64);
+pub const VPMULLQ: Opcode = opcode(EVEX_Vpmullq_zmm_k1z_zmm_zmmm512b64);
+pub const VPSLLVQ: Opcode = opcode(EVEX_Vpsllvq_zmm_k1z_zmm_zmmm512b64);
+pub const VPSRLVQ: Opcode = opcode(EVEX_Vpsrlvq_zmm_k1z_zmm_zmmm512b64);
+pub const VPMAXUQ: Opcode = opcode(EVEX_Vpmaxuq_zmm_k1z_zmm_zmmm512b64);
+pub const VPMINUQ: Opcode = opcode(EVEX_Vpminuq_zmm_k1z_zmm_zmmm512b64);
+pub const VBLENDMPD: Opcode = opcode(EVEX_Vblendmpd_zmm_k1z_zmm_zmmm512b64);
+pub const VPERMPD: Opcode = opcode(EVEX_Vpermpd_zmm_k1z_zmm_zmmm512b64);
+pub const VPERMT2PD: Opcode = opcode(EVEX_Vpermt2pd_zmm_k1z_zmm_zmmm512b64);
+pub const VPCMPEQQ: Opcode = opcode(EVEX_Vpcmpeqq_kr_k1_zmm_zmmm512b64);
+pub const VPTESTMQ: Opcode = opcode(EVEX_Vptestmq_kr_k1_zmm_zmmm512b64);
+pub const VCVTPD2QQ: Opcode = opcode(EVEX_Vcvtpd2qq_zmm_k1z_zmmm512b64_er);
+pub const VCVTQQ2PD: Opcode = opcode(EVEX_Vcvtqq2pd_zmm_k1z_zmmm512b64_er);
+pub const VCVTUDQ2PD: Opcode = opcode(EVEX_Vcvtudq2pd_zmm_k1z_ymmm256b32_er);
+pub const VMOVUPD_LOAD: Opcode = opcode(EVEX_Vmovupd_zmm_k1z_zmmm512);
+pub const VMOVUPD_STORE: Opcode = opcode(EVEX_Vmovupd_zmmm512_k1z_zmm);
+pub const VBROADCASTSD: Opcode = opcode(EVEX_Vbroadcastsd_zmm_k1z_xmmm64);
+pub const VPMOVZXBQ: Opcode = opcode(EVEX_Vpmovzxbq_zmm_k1z_xmmm64);
+pub const VMOVSD: Opcode = opcode(EVEX_Vmovsd_xmm_k1z_m64);
+pub const VMOVHPD: Opcode = opcode(EVEX_Vmovhpd_xmm_xmm_m64);
+pub const VINSERTF64X2: Opcode = opcode(EVEX_Vinsertf64x2_zmm_k1z_zmm_xmmm128_imm8);
+pub const KMOVB: Opcode = opcode(VEX_Kmovb_m8_kr);
+pub const MOV: Opcode = opcode(Mov_r64_rm64);
 
-const VRNDSCALEPD: Opcode = opcode(3, 0x09);
+const VRNDSCALEPD: Opcode = opcode(EVEX_Vrndscalepd_zmm_k1z_zmmm512b64_imm8_sae);
 pub const ROUND_TO_EVEN: Opcode = VRNDSCALEPD.with(8);
 pub const ROUND_DOWN: Opcode = VRNDSCALEPD.with(9);
 pub const ROUND_UP: Opcode = VRNDSCALEPD.with(10);
 pub const ROUND_TO_ZERO: Opcode = VRNDSCALEPD.with(11);
 
-const VCMPPD: Opcode = opcode(1, 0xC2);
+const VCMPPD: Opcode = opcode(EVEX_Vcmppd_kr_k1_zmm_zmmm512b64_imm8_sae);
 pub const EQUAL: Opcode = VCMPPD.with(0);
 pub const LESS: Opcode = VCMPPD.with(1);
 pub const AT_MOST: Opcode = VCMPPD.with(2);
 pub const UNORDERED: Opcode = VCMPPD.with(3);
+
+pub const TILES: Register = Register::RDI;
+pub const POOL: Register = Register::RSI;
+pub const ROW: Register = Register::RCX;
+/// An eighth of the row. The number of rows comes in it.
+pub const VECTOR: Register = Register::RDX;
+pub const SCRATCH: Register = Register::RAX;
+pub const TABLE: Register = Register::R9;
+const ROWS: Register = Register::R8;
 
 impl Opcode {
     pub const fn with(self, immediate: u8) -> Opcode {
@@ -70,108 +79,93 @@ impl Opcode {
     }
 }
 
-/// The general registers, by their use.
-#[derive(Clone, Copy)]
-pub enum Register {
-    Scratch = 0,
-    Row = 1,
-    /// An eighth of the row.
-    Vector = 2,
-    /// As an index.
-    None = 4,
-    Pool = 6,
-    Tiles = 7,
-    Table = 9,
-}
-
-#[derive(Clone, Copy)]
-pub struct Address {
-    pub base: Register,
-    pub index: Register,
-    pub scale: u8,
-    pub offset: u32,
-}
-
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Operand {
     Vector(u8),
-    Memory(Address),
+    /// The lowest quarter of one.
+    Pair(u8),
+    Mask(u8),
+    Word(Register),
+    Memory {
+        base: Register,
+        index: Register,
+        scale: u8,
+        offset: u32,
+    },
 }
 
-impl From<u8> for Operand {
-    fn from(register: u8) -> Operand {
-        Operand::Vector(register)
-    }
+/// The body of a loop, in a function of the tiles, the pool and a number of rows. Each instruction may have a mask.
+#[derive(PartialEq, Eq, Hash)]
+pub struct Code {
+    /// How many each turn takes.
+    vectors: u8,
+    body: Vec<(Opcode, u8, [Option<Operand>; 3])>,
 }
-
-impl From<Address> for Operand {
-    fn from(address: Address) -> Operand {
-        Operand::Memory(address)
-    }
-}
-
-/// A function of the tiles, the pool and a number of rows, whose body is one loop.
-pub struct Code(Vec<u8>);
-
-/// `endbr64; mov r8, rdx; xor ecx, ecx; xor edx, edx`
-const PROLOGUE: [u8; 11] = [0xF3, 0x0F, 0x1E, 0xFA, 0x49, 0x89, 0xD0, 0x31, 0xC9, 0x31, 0xD2];
 
 impl Code {
-    pub fn new() -> Code {
-        let mut bytes = Vec::with_capacity(super::PAGE_BYTES);
-        bytes.extend(PROLOGUE);
-        Code(bytes)
+    pub fn new(vectors: u8, capacity: usize) -> Code {
+        Code { vectors, body: Vec::with_capacity(capacity) }
     }
 
-    /// Each turn of the loop has taken so many vectors.
-    pub fn finish(mut self, vectors: u8) -> Vec<u8> {
-        // add rdx, vectors; add rcx, 8 × vectors; cmp rcx, r8; jb
-        self.0.extend([0x48, 0x83, 0xC2, vectors, 0x48, 0x83, 0xC1, 8 * vectors, 0x4C, 0x39, 0xC1, 0x0F, 0x82]);
-        self.0.extend((PROLOGUE.len() as i32 - self.0.len() as i32 - 4).to_le_bytes());
-        // vzeroupper; ret
-        self.0.extend([0xC5, 0xF8, 0x77, 0xC3]);
-        self.0
+    pub fn size_bytes(&self) -> usize {
+        self.body.capacity() * self.body.first().map_or(0, size_of_val)
     }
 
-    /// An instruction with only two operands has zero for the middle one.
-    pub fn emit(&mut self, opcode: Opcode, first: u8, middle: u8, last: impl Into<Operand>) {
-        self.masked(opcode, 0, first, middle, last.into());
+    pub fn emit<const N: usize>(&mut self, opcode: Opcode, operands: [Operand; N]) {
+        self.masked(opcode, 0, operands);
     }
 
-    pub fn masked(&mut self, opcode: Opcode, mask: u8, first: u8, middle: u8, last: Operand) {
-        let (x, b) = match last {
-            Operand::Vector(register) => (register >> 4, register >> 3 & 1),
-            Operand::Memory(address) => (address.index as u8 >> 3, address.base as u8 >> 3),
+    pub fn masked<const N: usize>(&mut self, opcode: Opcode, mask: u8, operands: [Operand; N]) {
+        self.body.push((opcode, mask, std::array::from_fn(|at| operands.get(at).copied())));
+    }
+
+    /// Those of the whole function.
+    pub fn bytes(&self) -> Result<Vec<u8>, IcedError> {
+        let (mut encoder, mut len, vectors) = (Encoder::new(64), 0, i32::from(self.vectors));
+        let mut add = |instruction: Instruction| {
+            len += encoder.encode(&instruction, len)? as u64;
+            Ok::<_, IcedError>(len)
         };
-        self.0.extend([
-            0x62,
-            !((first >> 3 & 1) << 3 | x << 2 | b << 1 | first >> 4) << 4 | opcode.map,
-            u8::from(opcode.is_wide) << 7 | (!middle & 15) << 3 | 4 | opcode.prefix,
-            opcode.length << 5 | (!middle >> 4 & 1) << 3 | mask,
-            opcode.byte,
-        ]);
-        match last {
-            Operand::Vector(register) => self.0.push(0xC0 | (first & 7) << 3 | register & 7),
-            Operand::Memory(address) => self.address(first, address),
+        add(Instruction::with(Endbr64))?;
+        add(Instruction::with2(Mov_r64_rm64, ROWS, VECTOR)?)?;
+        add(Instruction::with2(Xor_r64_rm64, VECTOR, VECTOR)?)?;
+        let turn = add(Instruction::with2(Xor_r64_rm64, ROW, ROW)?)?;
+        for &(opcode, mask, operands) in &self.body {
+            add(instruction(opcode, mask, operands))?;
         }
-        self.0.extend(opcode.immediate);
+        add(Instruction::with2(Add_rm64_imm8, VECTOR, vectors)?)?;
+        add(Instruction::with2(Add_rm64_imm8, ROW, 8 * vectors)?)?;
+        add(Instruction::with2(Cmp_r64_rm64, ROW, ROWS)?)?;
+        add(Instruction::with_branch(Jb_rel32_64, turn)?)?;
+        add(Instruction::with(VEX_Vzeroupper))?;
+        add(Instruction::with(Retnq))?;
+        Ok(encoder.take_buffer())
     }
+}
 
-    /// `mov`
-    pub fn load_word(&mut self, to: Register, from: Address) {
-        self.0.extend([0x48 | (to as u8 >> 3) << 2 | (from.index as u8 >> 3) << 1 | from.base as u8 >> 3, 0x8B]);
-        self.address(to as u8, from);
+fn instruction(opcode: Opcode, mask: u8, operands: [Option<Operand>; 3]) -> Instruction {
+    let mut instruction = Instruction::new();
+    instruction.set_code(opcode.code);
+    instruction.set_op_mask(if mask == 0 { Register::None } else { Register::K0 + u32::from(mask) });
+    for (operand, at) in operands.into_iter().flatten().zip(0..) {
+        match operand {
+            Operand::Vector(number) => instruction.set_op_register(at, Register::ZMM0 + u32::from(number)),
+            Operand::Pair(number) => instruction.set_op_register(at, Register::XMM0 + u32::from(number)),
+            Operand::Mask(number) => instruction.set_op_register(at, Register::K0 + u32::from(number)),
+            Operand::Word(register) => instruction.set_op_register(at, register),
+            Operand::Memory { base, index, scale, offset } => {
+                instruction.set_op_kind(at, OpKind::Memory);
+                instruction.set_memory_base(base);
+                instruction.set_memory_index(index);
+                instruction.set_memory_index_scale(scale.into());
+                instruction.set_memory_displ_size(8);
+                instruction.set_memory_displacement64(offset.into());
+            }
+        }
     }
-
-    /// `kmovb`, to an address without [`Register::Table`].
-    pub fn store_mask(&mut self, mask: u8, to: Address) {
-        self.0.extend([0xC5, 0xF9, 0x91]);
-        self.address(mask, to);
+    if let Some(immediate) = opcode.immediate {
+        instruction.set_op_kind(instruction.op_count() - 1, OpKind::Immediate8);
+        instruction.set_immediate8(immediate);
     }
-
-    fn address(&mut self, register: u8, Address { base, index, scale, offset }: Address) {
-        self.0
-            .extend([0x84 | (register & 7) << 3, (scale.ilog2() as u8) << 6 | (index as u8 & 7) << 3 | base as u8 & 7]);
-        self.0.extend(offset.to_le_bytes());
-    }
+    instruction
 }

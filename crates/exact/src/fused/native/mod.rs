@@ -23,16 +23,17 @@ use memmap2::{Mmap, MmapMut};
 
 use super::grain::TILE_ROWS;
 use super::program::Tile;
+use encode::Code;
 pub(super) use lower::{Lowering, knows};
 
-/// All kept code is dropped once it takes more pages than this.
-const KEPT_PAGES_MAX: usize = 1024;
+/// All kept code is dropped once it takes more than this.
+const KEPT_BYTES_MAX: usize = 8 << 20;
 const PAGE_BYTES: usize = 4096;
 
-/// The code in use, by its bytes. Mapping a page costs far more than assembling it.
+/// The code in use. Encoding and mapping it costs far more than finding it here.
 static KEPT: LazyLock<Mutex<Kept>> = LazyLock::new(Mutex::default);
 
-type Kept = HashMap<Vec<u8>, Arc<Mmap>, foldhash::fast::RandomState>;
+type Kept = HashMap<Code, Arc<Mmap>, foldhash::fast::RandomState>;
 
 pub(super) struct Loop {
     code: Arc<Mmap>,
@@ -68,19 +69,20 @@ pub(super) fn is_possible() -> bool {
 }
 
 /// None if the system gives no executable memory.
-fn executable(bytes: Vec<u8>) -> Option<Arc<Mmap>> {
+fn executable(instructions: Code) -> Option<Arc<Mmap>> {
     let kept = || KEPT.lock().unwrap_or_else(PoisonError::into_inner);
-    if let Some(code) = kept().get(&bytes) {
+    if let Some(code) = kept().get(&instructions) {
         return Some(code.clone());
     }
+    let bytes = instructions.bytes().expect("the operands suit their instructions");
     let mut pages = MmapMut::map_anon(bytes.len()).ok()?;
     pages.copy_from_slice(&bytes);
     let code = Arc::new(pages.make_exec().ok()?);
     let mut kept = kept();
-    if kept.keys().map(|bytes| bytes.len().div_ceil(PAGE_BYTES)).sum::<usize>() > KEPT_PAGES_MAX {
+    if kept.iter().map(|(own, code)| own.size_bytes() + code.len() + PAGE_BYTES).sum::<usize>() > KEPT_BYTES_MAX {
         kept.clear();
     }
-    kept.insert(bytes, code.clone());
+    kept.insert(instructions, code.clone());
     Some(code)
 }
 
