@@ -15,11 +15,11 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use cluster::{Cluster, Place, Segment};
-use exact::Result;
+use exact::{Error, Result};
 use parking_lot::Mutex;
 use tables::from_cluster;
 use term_executor::{Piece, Terms};
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, Semaphore, SemaphorePermit};
 
 /// For segments that no capture lists: a statement may be reading a newer or an older version.
 const MAX_IDLE: Duration = Duration::from_secs(5);
@@ -27,6 +27,8 @@ const MAX_IDLE: Duration = Duration::from_secs(5);
 const GIVES_WAY_AFTER: Duration = Duration::from_secs(30);
 /// An open segment seldom takes more than so many times its file.
 const GROWTH_MAX: usize = 3;
+/// Pieces that do not stay open may together take one in so many parts of the limit, on top of it.
+const ROOM_ONE_IN: usize = 3;
 
 /// Why terms are read.
 #[derive(Clone, Copy, PartialEq)]
@@ -41,6 +43,8 @@ pub enum Reason {
 pub struct OpenTerms {
     limit_bytes: usize,
     state: Mutex<State>,
+    /// For what runs read for themselves alone.
+    room_mib: Semaphore,
 }
 
 /// With a piece's first position.
@@ -80,7 +84,19 @@ impl Open {
 
 impl OpenTerms {
     pub fn new(limit_bytes: usize) -> OpenTerms {
-        OpenTerms { limit_bytes, state: Mutex::default() }
+        OpenTerms { limit_bytes, state: Mutex::default(), room_mib: Semaphore::new(room_mib(limit_bytes)) }
+    }
+
+    /// About the most that a reader of these positions would hold of a segment for itself alone.
+    pub fn unkept_bytes(&self, segment: Segment, positions: &[usize]) -> usize {
+        let pieces = self.pieces(segment, positions, Reason::Asked);
+        let is_open = positions.iter().all(|position| pieces.iter().any(|piece| piece.has(*position)));
+        if is_open || self.would_keep(segment, Reason::Warming) { 0 } else { 2 * segment.bytes() as usize }
+    }
+
+    /// Waits until a run may hold that much. Long runs share a core, so without this each would hold a copy.
+    pub async fn room_for(&self, bytes: usize) -> Result<SemaphorePermit<'_>> {
+        self.room_mib.acquire_many((bytes >> 20).min(room_mib(self.limit_bytes)) as u32).await.map_err(Error::internal)
     }
 
     /// Reads and verifies it, unless it is open.
@@ -199,6 +215,10 @@ impl OpenTerms {
     }
 }
 
+fn room_mib(limit_bytes: usize) -> usize {
+    (limit_bytes / ROOM_ONE_IN) >> 20
+}
+
 fn keys_of(segment: Segment) -> RangeInclusive<Key> {
     (segment, None)..=(segment, Some(usize::MAX))
 }
@@ -216,5 +236,21 @@ impl State {
         {
             self.bytes -= self.open.remove(&key).map_or(0, |open| open.bytes);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_run_that_needs_no_room_waits_for_nobody() {
+        let terms = OpenTerms::new(4 << 20);
+        let _all = terms.room_mib.acquire().await.unwrap();
+        let mut waiting = terms.room_mib.acquire().boxed();
+        assert!((&mut waiting).now_or_never().is_none());
+        assert!(terms.room_for(0).now_or_never().is_some());
     }
 }

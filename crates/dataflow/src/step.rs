@@ -113,6 +113,9 @@ impl Step {
 
     /// All its rows. There are no `shards` for a stage that runs once.
     pub async fn collect(&self, shards: &[Shard]) -> Result<(Held, Option<Trace>)> {
+        // Bulk work is little enough at a time, and must not keep room from scenarios while it waits for a core.
+        let unkept_bytes = if self.priority == Priority::Bulk { 0 } else { self.unkept_bytes(shards).await? };
+        let _room = self.dataflow.node.open_terms.room_for(unkept_bytes).await?;
         let mut held = self.dataflow.node.transit.hold();
         let (mut batches, trace) = match self.start(shards, None).await? {
             Started::Terms(answer) => return held.push(answer.batch).map(|()| (held, Some(answer.trace))),
@@ -131,6 +134,24 @@ impl Step {
         let pool = self.table_pool();
         let _permit = pool.permit(self.waits_for_others()).await?;
         pool.spawn(collecting).await
+    }
+
+    /// The most that it reads for itself alone of any one segment of these shards.
+    async fn unkept_bytes(&self, shards: &[Shard]) -> Result<usize> {
+        let (Dataflow { cluster, node, .. }, mut most) = (&self.dataflow, 0);
+        for (source, input) in self.inputs.iter() {
+            if let Some(terms) = input.relation().filter(|it| it.format == Format::Terms && !it.is_replicated()) {
+                let stored = |at: usize| terms.positions.as_ref().map_or(at, |positions| positions[at]);
+                let positions =
+                    Vec::from_iter(positions_read(&self.plan, source).range(..terms.types.len()).copied().map(stored));
+                let files = terms.files_for(cluster, shards).await?;
+                most = files
+                    .iter()
+                    .map(|file| node.open_terms.unkept_bytes(file.segment, &positions))
+                    .fold(most, usize::max);
+            }
+        }
+        Ok(most)
     }
 
     /// The rows of a stage that runs once, as they come.

@@ -68,7 +68,10 @@ impl TermFile {
     /// It waits for more than the disk only if this copy has been damaged or removed. Other threads then fetch another.
     fn read_from_disk(&self, range: Range<usize>) -> Result<Bytes> {
         metrics::counter!("whatif_terms_read_bytes_total").increment(range.len() as u64);
-        block_on(async { self.open().await?.read(range.start as u64..range.end as u64).await.map_err(from_cluster) })
+        // Tokio would otherwise have it yield to tasks that cannot run meanwhile.
+        block_on(tokio::task::unconstrained(async {
+            self.open().await?.read(range.start as u64..range.end as u64).await.map_err(from_cluster)
+        }))
     }
 }
 

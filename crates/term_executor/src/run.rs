@@ -18,7 +18,7 @@ use crate::separate::{Gathered, Partitioned};
 use crate::sort::{Contenders, sort};
 use crate::table::{Columns, Table};
 use crate::window::WindowOperator;
-use crate::{Batch, Terms};
+use crate::{Batch, Terms, sifted};
 
 /// Copying this many rows costs about as much as taking one more frame through a plan.
 const FEW_ROWS: usize = 2048;
@@ -222,10 +222,11 @@ impl Run<'_> {
         read: &Columns,
         sink: Sink,
     ) -> Result<()> {
-        let mut picked = vec![];
+        let (number, mut place, mut picked) = (self.context.sifted.number(input, conditions), 0, vec![]);
         self.frames(input, read, &mut |mut frame, context| {
             let rows = frame.live_rows();
-            conditions.iter().for_each(|condition| frame.filter(condition, context));
+            sifted::filter(&mut frame, conditions, number, place, context);
+            place += 1;
             if frame.live_rows() == rows || frame.live_rows() > FEW_ROWS {
                 return sink(frame, context);
             }

@@ -179,10 +179,17 @@ impl<'a> Compiler<'a> {
 
     fn member(&mut self, value: Number, ty: Type, members: &Members) -> Option<FloatColumn> {
         value.digits.bounded.is_exact().then_some(())?;
-        let sets = &mut self.emitter.steps.sets;
-        sets.push(Set::of(members, ty, value.scale.try_into().ok()?)?);
-        let (operation, bounded) = (Operation::Member(sets.len() - 1), Bounded::truth(value.digits.bounded.nullable));
-        let found = self.emitter.emit(operation, &[value.digits], bounded);
+        let (set, emitter) = (Set::of(members, ty, value.scale.try_into().ok()?)?, &mut self.emitter);
+        let found = if let Some(few) = set.few() {
+            let equal =
+                |member: &i64| emitter.compare(&Function::Equal, value.digits, FloatColumn::integer((*member).into()));
+            let truths = Vec::from_iter(few.iter().map(equal));
+            emitter.connect(true, truths.into_iter())?
+        } else {
+            let operation = Operation::Member(emitter.steps.sets.len());
+            emitter.steps.sets.push(set);
+            emitter.emit(operation, &[value.digits], Bounded::truth(value.digits.bounded.nullable))
+        };
         Some(if members.has_null() { self.emitter.choose(found, found, FloatColumn::NULL) } else { found })
     }
 

@@ -6,6 +6,7 @@ use crate::{Members, Type, Value};
 
 /// With this many bits for each member, few other values find their bit set.
 const BITS_A_MEMBER: usize = 256;
+const COMPARED_MAX: usize = 8;
 const BITS: std::ops::RangeInclusive<usize> = 1 << 12..=1 << 22;
 
 pub(super) struct Set {
@@ -33,6 +34,12 @@ impl Set {
         let mut bits = vec![0; size / 64];
         members.iter().for_each(|member| bits[*member as usize % size / 64] |= 1 << (member & 63));
         (!members.is_empty()).then_some(Set { bits, members })
+    }
+
+    /// The members, if it is quicker to compare a value with each.
+    pub fn few(&self) -> Option<&[i64]> {
+        Some(&self.members[..])
+            .filter(|all| all.len() <= COMPARED_MAX && all.iter().all(|own| i32::try_from(*own).is_ok()))
     }
 
     /// Writes each value's truth, which is NULL if the value is.

@@ -157,9 +157,14 @@ impl Frame {
         let passing = sift(&all);
         self.steps.retain(|step| !(is_sure && matches!(step, FrameOperator::Filter(_))));
         context.trace.sieves += 1;
-        self.leave(passing, context);
-        self.cut_dimensions(context);
+        self.narrow_to(passing, context);
         Some(())
+    }
+
+    /// Leaves only these of the rows that it has left.
+    pub fn narrow_to(&mut self, rows: RowSet, context: &mut Context) {
+        self.leave(rows, context);
+        self.cut_dimensions(context);
     }
 
     /// One of some parts that together have all rows: those for which a condition on runs is true. Since each row is in

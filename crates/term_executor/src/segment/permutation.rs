@@ -8,10 +8,12 @@ use super::packed::{BLOCK_ROWS, Packed, Packer};
 pub const BUCKETS_MAX: usize = 256;
 /// So many values stay in the processor's cache.
 const UNPACKED_ROWS_MAX: usize = 1 << 18;
+/// The processor does not foresee so many streams of writes.
+const RANKS_AHEAD: usize = 32;
 
 /// Which row each term goes to from its *place* in the order of loading.
 ///
-/// It is a move in two steps, so that no column is ever held unpacked: into a *bucket* of neighbouring rows, and then
+/// It is a move in two steps, so that no wide column is ever held unpacked: into a *bucket* of neighbouring rows, and then
 /// within that. A term's *rank* is where the first step leaves it. So a bucket's terms rank in their order of loading.
 #[derive(Debug)]
 pub struct Permutation {
@@ -66,6 +68,9 @@ impl Permutation {
 
     /// Values by place, in the order of the rows.
     pub fn apply(&self, packed: &Packed, packer: fn() -> Packer) -> Packed {
+        if packed.range().1.abs_diff(packed.range().0) <= u32::MAX.into() {
+            return self.apply_unpacked(packed, packer());
+        }
         let mut parts: Vec<_> = (0..=self.buckets.range().1).map(|_| packer()).collect();
         let (mut start, mut own) = (0, vec![]);
         packed.for_each_block(|values| {
@@ -85,6 +90,28 @@ impl Permutation {
                 by_rank.drain(..len);
                 start += len;
             }
+        }
+        whole.finish()
+    }
+
+    /// The same for values whose distances have 32 bits, and so need not be packed between the steps.
+    fn apply_unpacked(&self, packed: &Packed, mut whole: Packer) -> Packed {
+        let (rows, least) = (packed.len(), packed.range().0);
+        let mut next_ranks: [usize; BUCKETS_MAX] = std::array::from_fn(|bucket| bucket * bucket_rows(rows));
+        let (mut by_rank, mut start, mut own) = (vec![0; rows], 0, vec![]);
+        packed.for_each_block(|values| {
+            self.buckets.read_codes_into(start, values.len(), &mut own);
+            for (value, bucket) in values.iter().zip(&own) {
+                let rank = &mut next_ranks[*bucket as usize % BUCKETS_MAX];
+                lanes::prefetch(&by_rank, *rank + RANKS_AHEAD);
+                by_rank[(rows - 1).min(*rank)] = value.wrapping_sub(least) as u32;
+                *rank += 1;
+            }
+            start += values.len();
+        });
+        for start in (0..rows).step_by(BLOCK_ROWS) {
+            self.ranks.read_codes_into(start, BLOCK_ROWS.min(rows - start), &mut own);
+            whole.extend(&lanes::map(&lanes::take(&by_rank, &own, 0), move |distance| least + i64::from(distance)));
         }
         whole.finish()
     }

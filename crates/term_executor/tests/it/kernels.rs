@@ -204,6 +204,21 @@ impl Maker {
         plan.aggregate(keys, (0..3).map(aggregate).collect())
     }
 
+    /// As a patch has: scans under filters that are the same, or that differ only in their columns.
+    fn twice(&mut self) -> Plan {
+        let (seed, swaps): (u64, _) = (self.rng.random(), self.rng.random_bool(0.3));
+        let inputs = Vec::from([false, swaps].map(|swaps| {
+            let plan = Plan::Scan {
+                source: Source::Terms(0),
+                columns: TERMS.iter().map(|ty| self.fresh.column(*ty)).enumerate().collect(),
+            };
+            (self.rng, self.columns) = (StdRng::seed_from_u64(seed), plan.columns());
+            self.columns.swap(0, if swaps { 6 } else { 0 });
+            plan.filter(vec![self.condition(0), self.condition(1)])
+        }));
+        Plan::Union { inputs, columns: TERMS.map(|ty| self.fresh.column(ty)).into() }
+    }
+
     /// Distinct counts, or the extremes among each row's partners.
     fn summary(&mut self) -> Plan {
         let columns = TERMS.iter().map(|ty| self.fresh.column(*ty)).enumerate().collect();
@@ -327,6 +342,11 @@ proptest! {
     #[test]
     fn any_bill_agrees_with_the_twin(seed: u64) {
         check(seed);
+    }
+
+    #[test]
+    fn a_second_filter_agrees_with_the_twin(seed: u64) {
+        check_in_pieces(seed, Maker::twice);
     }
 
     #[test]
