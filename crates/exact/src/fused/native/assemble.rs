@@ -145,7 +145,8 @@ impl Assembler<'_> {
 
     fn transfer(&mut self, opcode: Opcode, seat: usize, offset: u32) {
         for way in 0..WAYS {
-            self.code.emit(opcode, [Vector(register(seat, way)), in_pool(offset + u32::from(way) * VECTOR_BYTES)]);
+            let (own, pooled) = (Vector(register(seat, way)), in_pool(offset + u32::from(way) * VECTOR_BYTES));
+            self.code.emit(opcode, if opcode == VMOVUPD_LOAD { [own, pooled] } else { [pooled, own] });
         }
     }
 
