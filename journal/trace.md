@@ -19,6 +19,19 @@ fails on *no* row.
 The first proof never succeeded on these bills, and the remembered runs hid that: only fresh values showed 600 ms in place of 40. The clues' own counts were cast to `bigint`.
 A quotient by a sum or a count, and so `avg`, is still not proved, and such a query is read whole.
 
+Five customers each, in ms. The new build had our own crates at optimisation level 1, and the two did not run in turn, so only the ratios mean much.
+
+| | 1f0d1c4d | 488d9d21 |
+|---|--:|--:|
+| The plain query | 957 to 1,371 | 714 to 1,140 |
+| `WHY NOT` | 137 to 201 | 30 to 47 |
+| … under fresh prices | 203 to 349 | 32 to 47 |
+| … for a customer without calls | 250 to 329 | 9 to 13 |
+| … with `ALL` | | **48 to 79** |
+| `trace()` | | 32 to 39 |
+
+That is about a twentieth, and with `ALL` a fifteenth. Probably most of it is the one shard in eight of `calls` that clues and `trace()` read, whose files are not sorted by customer.
+
 ## Bytes
 
 | | MB |
