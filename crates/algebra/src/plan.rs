@@ -163,6 +163,12 @@ impl Plan {
         Plan::Window { input: Box::new(self), window }
     }
 
+    /// No more than so many of its rows.
+    pub fn first(self, rows: u64) -> Plan {
+        let count = Expr::Literal(exact::Value::Int(rows as i64), Type::Int8);
+        Plan::Limit { input: Box::new(self), offset: Expr::null(Type::Int8), count }
+    }
+
     /// Each row once for each value of its series.
     pub fn series(self, column: Column, series: Series) -> Plan {
         Plan::Series { input: Box::new(self), column, series }

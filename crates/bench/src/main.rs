@@ -14,6 +14,8 @@ use larkspur::Generator;
 enum Command {
     /// Holds random queries and scenarios to PostgreSQL.
     Fuzz(FuzzFlags),
+    /// Holds captures that are refreshed through random changes to new ones.
+    Refreshes(CampaignFlags),
     /// Holds the explanations of random missing rows to brute force on PostgreSQL.
     WhyNot(CampaignFlags),
     /// Holds random histories of renames, swaps, drops and reloads to a model.
@@ -260,6 +262,7 @@ fn main() -> Result<()> {
     match Command::parse() {
         Command::Fuzz(flags) => run_fuzzer(flags),
         Command::WhyNot(flags) => run_why_not(flags),
+        Command::Refreshes(flags) => run_refreshes(flags),
         Command::Histories(flags) => run_histories(flags),
         Command::Tpch(flags) => run_tpch(flags),
         Command::Setup(flags) => set_up(flags),
@@ -292,6 +295,14 @@ fn run_why_not(flags: CampaignFlags) -> Result<()> {
     println!("{:>8} {:>8}", "plain", "WHAT IF");
     tally.iter().for_each(|(verdict, [plain, what_if])| println!("{plain:>8} {what_if:>8}  {verdict:?}"));
     ensure!(!tally.contains_key(&why_not::Verdict::Difference), "whatif differs from brute force");
+    Ok(())
+}
+
+fn run_refreshes(flags: CampaignFlags) -> Result<()> {
+    let keep = |seed, script: String| flags.keep(&format!("refresh-{seed}.sql"), &script).map(drop);
+    let tally = fuzz::refreshes::run(&flags.campaign(), keep)?;
+    tally.iter().for_each(|(what, count)| println!("{count:8}  {what}"));
+    ensure!(!tally.contains_key(fuzz::refreshes::DIFFERENT), "a refreshed capture differs from a new one");
     Ok(())
 }
 

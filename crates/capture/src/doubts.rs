@@ -59,6 +59,12 @@ impl Doubts {
         });
     }
 
+    /// Accepted or not.
+    pub(crate) fn are_none(&self) -> bool {
+        let flags = [self.may_be_wrong, self.may_miss_an_error, self.may_fail_needlessly, self.why_not_may_be_wrong];
+        !flags.contains(&true) && self.doubtfully_unique.is_empty() && matches!(self.rerun(), Rerun::AsStored)
+    }
+
     pub(crate) fn rerun(&self) -> &Rerun {
         self.rerun_under_our_zones.get().and_then(Option::as_ref).unwrap_or(&self.rerun)
     }

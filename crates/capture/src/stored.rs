@@ -12,6 +12,7 @@ use statement::{Call, Scope};
 use tables::{Body, Entry, Found, Kind};
 use whynot::Relaxations;
 
+use crate::build::Basis;
 use crate::doubts::{Doubts, Rerun};
 
 /// What a capture's manifest holds besides its relations.
@@ -29,6 +30,8 @@ pub struct Capture {
     /// Absent also where it is allowed, if its terms could not be computed.
     pub why_not: Option<WhyNot>,
     pub doubts: Doubts,
+    /// Absent if it was migrated.
+    pub basis: Option<Basis>,
 }
 
 /// Something that reads tables of terms, which are among a capture's relations.

@@ -133,7 +133,7 @@ impl Dataflow {
 
 impl Output {
     fn sink(&self) -> Sink {
-        Sink { layout: self.layout.clone(), homes: self.homes.clone(), rest: None, rows_max: self.rows_max }
+        Sink { layout: self.layout.clone(), homes: self.homes.clone(), like: None, rest: None, rows_max: self.rows_max }
     }
 }
 

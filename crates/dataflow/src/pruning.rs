@@ -32,7 +32,7 @@ impl Step {
 }
 
 /// The shards of a table or of terms that may have a selected row. None stands for all.
-fn selected_shards(relation: &Relation, selection: &Selection, shard_count: u32) -> Option<Vec<Shard>> {
+pub(crate) fn selected_shards(relation: &Relation, selection: &Selection, shard_count: u32) -> Option<Vec<Shard>> {
     let Distribution::Sharded { key, split } = &relation.statistics.distribution else { return None };
     let values = selection.values_at((*key)?)?;
     let is_split = |value: &Value| split.iter().any(|heavy| heavy.compare(value).is_eq());

@@ -403,7 +403,8 @@ impl Step {
     }
 }
 
-pub(crate) fn positions_read(plan: &Plan, of: &Source) -> BTreeSet<usize> {
+/// Those of a source's columns that the plan scans.
+pub fn positions_read(plan: &Plan, of: &Source) -> BTreeSet<usize> {
     let mut positions = BTreeSet::new();
     plan.walk(&mut |plan| match plan {
         Plan::Scan { source, columns } if source == of => positions.extend(columns.iter().map(|(at, _)| *at)),

@@ -47,6 +47,9 @@ pub(crate) struct Sink {
     /// See [`crate::Output::homes`]. Only the coordinator needs them.
     #[serde(skip)]
     pub homes: Vec<usize>,
+    /// If the rows are a layer: how the other layers lie.
+    #[serde(skip)]
+    pub like: Option<Distribution>,
     /// If set, the plan serves two outputs, and its last column is true in the rows of the narrower. The other rows get
     /// segments of their own, in this layout.
     pub rest: Option<Layout>,
@@ -115,7 +118,11 @@ impl Dataflow {
         let mut distributions = vec![];
         for (plan, sink) in plans {
             let executor = executor_for(plan, inputs);
-            let staged = self.stage((*plan).clone(), inputs, goal)?.spread_by(&sink.homes);
+            let staged = self.stage((*plan).clone(), inputs, goal)?;
+            let staged = match sink.like {
+                Some(Distribution::Sharded { key, .. }) => staged.sharded_by(key)?,
+                _ => staged.spread_by(&sink.homes),
+            };
             let (step, _) = self.run_to_last(staged.stages, inputs.clone(), executor, goal).await?;
             last_steps.push((step, (*sink).clone()));
             distributions.push(staged.distribution);
@@ -140,7 +147,7 @@ impl Dataflow {
 }
 
 /// The one for a plan whose rows are to be terms.
-pub(crate) fn executor_for(plan: &Plan, inputs: &Inputs) -> Executor {
+pub fn executor_for(plan: &Plan, inputs: &Inputs) -> Executor {
     let is_terms = |source| inputs.get(source).and_then(Input::relation).is_none_or(|it| it.format == Format::Terms);
     if plan.sources().iter().all(is_terms) { Executor::Terms } else { Executor::Tables }
 }

@@ -12,6 +12,7 @@ use tables::from_cluster;
 pub(crate) struct TableFile {
     segment: Segment,
     file: SegmentFile,
+    mask: term_executor::Mask,
 }
 
 impl TableFile {
@@ -19,7 +20,7 @@ impl TableFile {
         let segment = described.segment;
         let file = cluster.open_segment(&segment).await.map_err(from_cluster)?;
         Ok(table_executor::TableFile {
-            file: Arc::new(TableFile { segment, file }),
+            file: Arc::new(TableFile { segment, file, mask: described.mask.clone() }),
             constants: described.constants.clone(),
         })
     }
@@ -41,5 +42,9 @@ impl table_executor::File for TableFile {
 
     fn close(&self) {
         self.file.close();
+    }
+
+    fn live_rows(&self, within: Range<usize>) -> Vec<Range<usize>> {
+        self.mask.others(within)
     }
 }

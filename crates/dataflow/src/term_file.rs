@@ -43,16 +43,16 @@ impl Dataflow {
             if !open_terms.has_any_of(segment) {
                 own.open().await?;
             }
-            Terms::on_disk(Box::new(own), stored_types(relation), file.rows as usize)
+            Terms::on_disk(Box::new(own), stored_types(relation, file), file.stored_rows() as usize)
         };
-        Ok(terms.select(relation.positions.clone()))
+        Ok(relation.terms_in(file, terms))
     }
 }
 
 /// Those of other relations' columns may be wrong.
-fn stored_types(relation: &Relation) -> Vec<Type> {
+fn stored_types(relation: &Relation, file: &File) -> Vec<Type> {
     let mut types = relation.types.clone();
-    for (&stored, ty) in relation.positions.iter().flat_map(|own| own.iter()).zip(&relation.types) {
+    for (&stored, ty) in relation.positions_in(file).into_iter().flat_map(|own| own.iter()).zip(&relation.types) {
         types.resize(types.len().max(stored + 1), Type::Bool);
         types[stored] = *ty;
     }

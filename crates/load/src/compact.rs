@@ -13,6 +13,7 @@ use dataflow::{Job, JobTask, Priority, Request};
 use exact::{Error, Result, Type, Value};
 use serde::{Deserialize, Serialize};
 use tables::{CONFLICT, Entry, File, Found, Kind, NewFiles, NumberedFile, from_cluster, to_cluster};
+use term_executor::{Mask, RowNumbers};
 
 use crate::loader::Loader;
 use crate::survey::{Question, survey};
@@ -167,6 +168,16 @@ fn merging_bytes(file: &File) -> u64 {
     file.decoded_bytes.map_or(MAX_MERGED_BYTES + 1, |stored| stored + constants)
 }
 
+/// The masked rows of a run, which keep their places in the merged file so that a refresh can tell what has changed.
+fn masked_in(run: &[File]) -> RowNumbers {
+    let (mut masked, mut start) = (RowNumbers::new(), 0);
+    for file in run {
+        masked.extend(file.mask.rows().into_iter().map(|row| start + row));
+        start += file.stored_rows();
+    }
+    masked
+}
+
 /// The shard whose holder merges a run. Any will do for a whole table.
 fn home(run: &[File]) -> Shard {
     run[0].shard().unwrap_or(0)
@@ -200,7 +211,8 @@ impl Job for Compaction {
         for run in self.runs.iter().filter(|run| home(run) == shard) {
             let mut contents = vec![];
             for file in run {
-                contents.push(FileContent::read(&loader.dataflow, file).await?);
+                let whole = File { mask: Mask::default(), ..file.clone() };
+                contents.push(FileContent::read(&loader.dataflow, &whole).await?);
             }
             let types = types.clone();
             let first = run[0].clone();
@@ -211,7 +223,11 @@ impl Job for Compaction {
             };
             writer = loader.dataflow.node.pools.of(Priority::Bulk).spawn(merging).await?;
         }
-        Ok((shard, writer.finish().await?))
+        let mut merged = writer.finish().await?;
+        for (file, run) in merged.files.iter_mut().zip(runs_in(&self.runs, &[shard])) {
+            *file = file.without(&masked_in(&run)).expect("every file has a row that counts");
+        }
+        Ok((shard, merged))
     }
 }
 

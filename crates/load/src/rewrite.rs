@@ -1,51 +1,92 @@
-//! Changing a table's rows by replacing the files that hold them.
+//! Changing a table's rows, whose files never change.
 //!
-//! Files never change, so an `UPDATE` or a `DELETE` is two queries. The first reads only what its condition needs, and
-//! counts the rows that meet it in each file. The second reads the files that have any, and its rows are loaded like new
-//! ones, so a row whose key has changed finds its new shard. A file whose rows are all deleted is simply left out.
+//! An `UPDATE` or a `DELETE` is two queries. The first reads only what its condition needs, and finds the rows that meet it. Where a
+//! file has few of them they are masked, and otherwise the file is taken out. The second reads the rows that went in either way, and
+//! what becomes of them is loaded like new rows, so one whose key has changed finds its new shard.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use algebra::{Plan, Source};
+use algebra::{Plan, Source, Thresholds};
 use cluster::Shard;
 use dataflow::{Batches, Executor, Input, Inputs, Priority, statistics};
 use edits::Edits;
-use exact::{Aggregate, Column, Expr, Fold, Function, Result, Type, Value};
+use exact::{Aggregate, Code, Column, Expr, Fold, Function, Result, Type, Value};
 use futures::TryStreamExt;
 use language::{Edit, Table};
 use serde::{Deserialize, Serialize};
 use statement::Call;
-use tables::{Entry, File, FileNumber, NewFiles, NumberedFile, Relation};
+use tables::{Entry, File, FileNumber, NewFiles, NumberedFile, Places, Relation};
 
 use crate::append::{Load, append};
 use crate::loader::Loader;
 use crate::survey::{Question, survey};
+
+/// A statement that changes more rows than this masks none, since their places pass through its node.
+const PLACES_MAX: u64 = 2 << 20;
+/// So few rows cost next to nothing to write again, or to keep though they are masked.
+const FEW_ROWS: u64 = 1000;
+/// Masked rows still take room.
+const ROWS_A_MASKED_ROW_MIN: u64 = 3;
 
 /// Carries out an `UPDATE` or a `DELETE`. Gives the count of rows that it changed.
 pub async fn edit(call: &Call, loader: &Loader, table: &Entry, edit: &Edit) -> Result<u64> {
     let (Edit::Update { condition, .. } | Edit::Delete { condition }) = edit else {
         unreachable!("an INSERT changes no row")
     };
-    let counts = count_by_file(call, table, condition).await?;
+    let places = places_of(call, table, condition).await?;
+    let counts = match &places {
+        Some(places) => places.0.iter().map(|(number, rows)| (*number, rows.len())).collect(),
+        None => count_by_file(call, table, condition).await?,
+    };
     if counts.is_empty() {
         return Ok(0);
     }
     let shards = counts.keys().map(|number| number.shard()).collect();
     let question = WithNumbers(counts.keys().copied().collect());
-    let removed = survey(&call.dataflow.cluster, table.relations.clone(), shards, question).await?;
-    assert_eq!(removed.len(), counts.len(), "a table has the files that were read");
-    let has_rows_left =
-        |(number, file): &&NumberedFile| counts[number] < file.rows || matches!(edit, Edit::Update { .. });
-    let replaced = Vec::from_iter(removed.iter().filter(has_rows_left).map(|(_, file)| file.clone()));
+    let touched = survey(&call.dataflow.cluster, table.relations.clone(), shards, question).await?;
+    assert_eq!(touched.len(), counts.len(), "a table has the files that were read");
+    let (mut replacements, mut reread) = (vec![], vec![]);
+    let is_update = matches!(edit, Edit::Update { .. });
+    for (number, file) in touched {
+        let rows = places.as_ref().map(|places| &places.0[&number]);
+        let left =
+            rows.and_then(|rows| file.without(rows)).filter(|left| may_stay(left, table, call.dataflow.thresholds));
+        reread.extend(match rows.filter(|_| left.is_some()) {
+            Some(rows) => file.only(rows).filter(|_| is_update),
+            None => (counts[&number] < file.rows || is_update).then(|| file.clone()),
+        });
+        replacements.push(((number, file), left));
+    }
     let mut new = NewFiles::default();
-    if !replaced.is_empty() {
+    if !reread.is_empty() {
         let plan = Edits { table: &table.table, edits: vec![edit] }.applied_in(scan(&table.table));
-        let rows = run(call, plan, &table.table, table.relations[0].with_files(replaced)).await?;
+        let rows = run(call, plan, &table.table, table.relations[0].with_files(reread)).await?;
         new = stage(call, loader, table, rows).await?;
     }
-    call.transaction.put(table.rewritten(removed, &new), new.staged);
+    call.transaction.put(table.masked(replacements, &new), new.staged);
     Ok(counts.values().sum())
+}
+
+/// Whether a file with its mask is better kept than written again.
+fn may_stay(file: &File, table: &Entry, thresholds: Thresholds) -> bool {
+    let few_rows = thresholds.shrink(FEW_ROWS);
+    table.relations[0].statistics.rows > few_rows
+        && (file.mask.len() <= few_rows || file.rows >= thresholds.shrink(ROWS_A_MASKED_ROW_MIN) * file.mask.len())
+}
+
+/// The table after its files that have masks have been written again, so that no deleted row is left in any.
+pub async fn without_masked_rows(call: &Call, loader: &Loader, table: &Entry) -> Result<Entry> {
+    let mut masked = call.dataflow.all_files(&table.relations[0]).await?;
+    masked.retain(|(_, file)| !file.mask.is_empty());
+    if masked.is_empty() {
+        return Ok(table.clone());
+    }
+    let files = table.relations[0].with_files(masked.iter().map(|(_, file)| file.clone()).collect());
+    let new = stage(call, loader, table, run(call, scan(&table.table), &table.table, files).await?).await?;
+    let rewritten = table.rewritten(masked, &new);
+    call.transaction.put(rewritten.clone(), new.staged);
+    Ok(rewritten)
 }
 
 /// Which files have these numbers.
@@ -88,8 +129,7 @@ pub async fn has_row(call: &Call, table: &Entry, condition: &Expr) -> Result<boo
 /// The table's files, with bounds that are values of their rows. A file of version 0.2 may have, for a column with NULLs, a
 /// bound that is the value which a NULL replaced.
 pub async fn files_with_tight_bounds(call: &Call, table: &Entry) -> Result<Vec<File>> {
-    let cluster = &call.dataflow.cluster;
-    let all = survey(cluster, table.relations.clone(), (0..cluster.shard_count()).collect(), AllFiles).await?;
+    let all = call.dataflow.all_files(&table.relations[0]).await?;
     let places = BTreeMap::from_iter(all.iter().enumerate().map(|(place, (number, _))| (*number, place)));
     let mut files = Vec::from_iter(all.into_iter().map(|(_, file)| file));
     let width = table.table.columns.len();
@@ -122,24 +162,12 @@ pub async fn files_with_tight_bounds(call: &Call, table: &Entry) -> Result<Vec<F
     Ok(files)
 }
 
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct AllFiles;
-
-impl Question for AllFiles {
-    const KIND: &'static str = "all files";
-    type Finding = NumberedFile;
-
-    fn answer(&self, files: Vec<Vec<NumberedFile>>) -> Vec<NumberedFile> {
-        files.concat()
-    }
-}
-
-/// For each file that has any: how many of its rows meet the condition.
-async fn count_by_file(call: &Call, table: &Entry, condition: &Expr) -> Result<BTreeMap<FileNumber, u64>> {
+/// The file and the place of each row that meets the condition.
+fn meeting(table: &Entry, condition: &Expr) -> Result<Plan> {
     let width = table.table.columns.len();
-    let [file, count] = [width, width + 1].map(|id| Column { id: id as u32, ty: Type::Int8 });
+    let [file, place] = [width, width + 1].map(|id| Column { id: id as u32, ty: Type::Int8 });
     let mut columns = row(&table.table);
-    columns.push((width, file));
+    columns.extend([(width, file), (width + 1, place)]);
     let mut conjuncts = match condition {
         Expr::Call { function: Function::And, args, .. } => args.clone(),
         other => vec![other.clone()],
@@ -149,7 +177,32 @@ async fn count_by_file(call: &Call, table: &Entry, condition: &Expr) -> Result<B
         let in_turn = Expr::all(conjuncts.split_off(first));
         conjuncts.push(Expr::call(Function::Coalesce, vec![in_turn, false.into()])?);
     }
-    let rows = Plan::Scan { source: Source::Named(table.table.name.clone()), columns }.filter(conjuncts);
+    Ok(Plan::Scan { source: Source::Named(table.table.name.clone()), columns }
+        .filter(conjuncts)
+        .keep(vec![file, place]))
+}
+
+/// Where the rows are that meet the condition, unless they are many.
+async fn places_of(call: &Call, table: &Entry, condition: &Expr) -> Result<Option<Places>> {
+    if condition.columns().is_empty() {
+        return Ok(None);
+    }
+    let plan = meeting(table, condition)?.first(PLACES_MAX);
+    let finding = async {
+        let mut batches = run(call, plan, &table.table, table.relations[0].with_file_numbers()).await?;
+        let mut places = Places::default();
+        while let Some(batch) = batches.try_next().await? {
+            places.extend(&batch.columns[0], &batch.columns[1]);
+        }
+        Result::<_>::Ok((places.count() < PLACES_MAX).then_some(places))
+    };
+    finding.await.or_else(|error| if error.code == Code::OUT_OF_MEMORY { Ok(None) } else { Err(error) })
+}
+
+/// For each file that has any: how many of its rows meet the condition.
+async fn count_by_file(call: &Call, table: &Entry, condition: &Expr) -> Result<BTreeMap<FileNumber, u64>> {
+    let rows = meeting(table, condition)?;
+    let (file, count) = (rows.columns()[0], algebra::Fresh::after([&rows]).column(Type::Int8));
     let plan = rows.aggregate(vec![file], vec![(count, Aggregate::new(Fold::Count, true.into(), false)?)]);
     let mut batches = run(call, plan, &table.table, table.relations[0].with_file_numbers()).await?;
     let mut counts = BTreeMap::new();

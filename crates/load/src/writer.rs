@@ -122,7 +122,15 @@ impl FileContent {
     pub fn decode(self, types: &[Type]) -> Result<Vec<Batch>> {
         let (stored, added) = types.split_at(types.len() - self.file.constants.len());
         let mut batches = segment::decode(self.content, stored)?;
+        let mut end = 0;
         for Batch { rows, columns } in &mut batches {
+            let start = end;
+            end += *rows;
+            if !self.file.mask.is_empty() {
+                let live = self.file.mask.others(start..end).into_iter().flatten();
+                let live = Vec::from_iter(live.map(|row| (row - start) as u32));
+                (*rows, *columns) = (live.len(), columns.iter().map(|column| column.take(&live)).collect());
+            }
             columns.extend(
                 self.file.constants.iter().zip(added).map(|(value, ty)| Vector::constant(value.clone(), *ty, *rows)),
             );

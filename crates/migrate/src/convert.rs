@@ -18,6 +18,8 @@ pub(crate) fn entry(old: &v1::Entry, identities: &Identities) -> Result<Entry> {
             let tables = identities.pinned_tables(old)?;
             let superseded = identities.superseded(&tables);
             let origin = Origin {
+                refreshed: None,
+                merged: None,
                 definition,
                 over_tables,
                 arguments,
@@ -52,7 +54,18 @@ fn capture(old: v1::Encoded) -> Result<capture::Capture> {
     let v1::Capture { query_text, plan, fields, declared, declaration, polynomials, variables, why_not } =
         old.capture()?;
     let doubts = old.doubts;
-    Ok(capture::Capture { query_text, plan, fields, declared, declaration, polynomials, variables, why_not, doubts })
+    Ok(capture::Capture {
+        query_text,
+        plan,
+        fields,
+        declared,
+        declaration,
+        polynomials,
+        variables,
+        why_not,
+        doubts,
+        basis: None,
+    })
 }
 
 fn version(old: v1::Version, columns: Vec<Id>) -> Version {
@@ -60,6 +73,7 @@ fn version(old: v1::Version, columns: Vec<Id>) -> Version {
         columns,
         number: old.number,
         rewritten_in: old.rewritten_in,
+        only_masked: (0, 0),
         altered_in: old.altered_in,
         restructured_in: old.restructured_in,
         purged_in: old.purged_in,

@@ -21,6 +21,7 @@
 //! | Capturing | `vary` and `lift` mark where scenarios act; `split` cuts; `levels` chooses; `variables` keeps what statements read |
 //! | Storing | `registry` lists the tables of terms, `estimate` and `clustering` describe them, and a [`TermSink`] runs their queries |
 //! | Asking | `admit` and `implied` check a scenario; `footprint` finds its level; `evaluate` and `gates` make its plan |
+//! | Refreshing | `refresh` takes a real change up through the definitions of the terms, and knows what their plans presume |
 //! | Tracing | `lineage` finds the rows that fed an answer, and `twins` tells identical ones apart |
 
 mod admit;
@@ -36,6 +37,7 @@ mod levels;
 mod lift;
 mod lineage;
 mod passing;
+mod refresh;
 mod registry;
 mod repeatable;
 mod show;
@@ -57,6 +59,8 @@ pub use gates::gated;
 pub use levels::{Draft, Polynomials, Size, Subject, Want};
 pub use lineage::{lineage, test_for_twins};
 pub use passing::across;
+pub use refresh::{Changed, Coefficients, Editor, Premise, Refresh, folded, with_totals};
+pub use registry::Registry;
 pub use sink::{CostContext, TermQuery, TermSink};
 pub use specialise::Specialised;
 pub use valuation::Valuation;

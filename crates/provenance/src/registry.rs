@@ -53,7 +53,7 @@ impl Registry {
         Registry { stored: vec![], sources: tables.clone(), unique: vec![] }
     }
 
-    pub fn len(&self) -> u32 {
+    pub(crate) fn len(&self) -> u32 {
         self.stored.len() as u32
     }
 

@@ -228,6 +228,12 @@ impl<'a> VariablesDraft<'a> {
     }
 }
 
+impl AsMut<Registry> for Variables {
+    fn as_mut(&mut self) -> &mut Registry {
+        &mut self.registry
+    }
+}
+
 impl Variables {
     /// Registers the variables that hold what is `needed`, to be found from a source that `has` these columns.
     fn add(

@@ -36,6 +36,7 @@ const CAPTURES: Columns = &[
     ("captured_at", Type::Timestamp),
     ("stale", Type::Bool),
     ("unpurged", Type::Bool),
+    ("refreshed", Type::Text),
     ("behind", Type::Interval),
     ("behind_versions", Type::Int8),
     ("behind_rows", Type::Int8),
@@ -157,6 +158,7 @@ impl<'a> Views<'a> {
                 origin.captured_at.clone(),
                 Value::Bool(seen.is_stale(origin).await?),
                 Value::Bool(seen.is_unpurged(origin).await?),
+                origin.refreshed.as_deref().map_or(Value::Null, text),
             ]);
             let lag = Lag::of(&seen, &entry, origin).await?;
             row.push(Value::Interval(Interval { months: 0, days: 0, micros: lag.time.as_millis() as i64 * 1000 }));

@@ -264,6 +264,9 @@ impl Merge<'_> {
             return Ok(None);
         }
         let is_table = |found: &Found| found.entry.kind() == Kind::Table;
+        if base.as_ref().zip(now.as_ref()).is_some_and(|(base, now)| !is_table(now) && now.is_still(base)) {
+            return Ok(None);
+        }
         match (base.filter(is_table), now.filter(is_table)) {
             (Some(base), Some(now)) if base.entry.id == now.entry.id => Ok(Some((base, now))),
             _ if self.base.agrees_on(name, self.now) => Ok(None),

@@ -188,6 +188,24 @@ impl Found {
         Found::among(names, name).await.or_else(|error| if error.code == UNREADABLE { Ok(None) } else { Err(error) })
     }
 
+    /// Tells its manifest from all others, and keeps nothing from being collected.
+    pub fn fingerprint(&self) -> Option<String> {
+        Some(self.snapshot.as_ref()?.id().file_name())
+    }
+
+    /// The fingerprints of the manifests from which it differs only by merged layers. A write that copies the entry inherits none.
+    pub fn merged_from(&self) -> &[String] {
+        match (self.entry.origin().and_then(|origin| origin.merged.as_ref()), &self.snapshot) {
+            (Some((write, earlier)), Some(snapshot)) if snapshot.id().write() == *write => earlier,
+            _ => &[],
+        }
+    }
+
+    /// Whether it is that manifest, or a capture whose layers have been merged since.
+    pub fn is_still(&self, old: &Found) -> bool {
+        self.is(old) || old.fingerprint().is_some_and(|old| self.merged_from().contains(&old))
+    }
+
     /// Whether both are the same committed manifest.
     pub fn is(&self, other: &Found) -> bool {
         self.snapshot.as_ref().zip(other.snapshot.as_ref()).is_some_and(|(ours, theirs)| ours.id() == theirs.id())

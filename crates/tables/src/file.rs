@@ -5,7 +5,7 @@ use std::sync::Arc;
 use cluster::{Segment, Shard};
 use exact::{Bounds, Value};
 use serde::{Deserialize, Serialize};
-use term_executor::Summary;
+use term_executor::{Mask, RowNumbers, Summary};
 
 /// A longer text is no bound. A node holds the bounds of all the files that it scans.
 const MAX_BOUND_BYTES: usize = 64;
@@ -14,7 +14,14 @@ const MAX_BOUND_BYTES: usize = 64;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct File {
     pub segment: Segment,
+    /// Without those that are masked.
     pub rows: u64,
+    /// The rows of the segment that have been deleted.
+    #[serde(default, skip_serializing_if = "Mask::is_empty")]
+    pub mask: Mask,
+    /// Files of terms that were stored together share it. It is 0 in those of a new capture, and in a table's.
+    #[serde(default)]
+    pub layer: u32,
     /// What all its rows give for the table's `PARTITION BY`. NULL if there is none.
     pub partition: Value,
     /// One for each column that the file stores. A file of terms has none.
@@ -65,7 +72,43 @@ pub struct ColumnBounds {
 impl File {
     /// A file of which only the length is known.
     pub fn new(segment: Segment, rows: u64) -> File {
-        File { segment, rows, partition: Value::Null, columns: Arc::default(), constants: vec![], decoded_bytes: None }
+        File {
+            segment,
+            rows,
+            mask: Mask::default(),
+            layer: 0,
+            partition: Value::Null,
+            columns: Arc::default(),
+            constants: vec![],
+            decoded_bytes: None,
+        }
+    }
+
+    /// Masked or not.
+    pub fn stored_rows(&self) -> u32 {
+        (self.rows + self.mask.len()).try_into().expect("a segment is made in memory")
+    }
+
+    pub(crate) fn all_rows(&self) -> RowNumbers {
+        let mut all = RowNumbers::new();
+        all.insert_range(0..self.stored_rows());
+        all
+    }
+
+    /// The same segment with these rows masked too, unless that leaves none.
+    pub fn without(&self, rows: &RowNumbers) -> Option<File> {
+        assert!(rows.max() < Some(self.stored_rows()), "a file has the rows that are masked");
+        if rows.is_empty() {
+            return Some(self.clone());
+        }
+        let mask = Mask::from(self.mask.rows() | rows);
+        let rows = u64::from(self.stored_rows()) - mask.len();
+        (rows > 0).then(|| File { rows, mask, ..self.clone() })
+    }
+
+    /// The same with all other rows masked.
+    pub fn only(&self, rows: &RowNumbers) -> Option<File> {
+        if rows.is_empty() { None } else { self.without(&(self.all_rows() - rows)) }
     }
 
     /// Absent for a file of a replicated relation.

@@ -25,6 +25,8 @@ const SMALL_TABLE_BYTES: u64 = 32 << 20;
 const MOVED_ONE_IN: usize = 4;
 /// A node that runs alone reads all shards anyway. It makes a list only where that adds little to the files that it syncs.
 const LOOSE_FILES_A_SHARD_ALONE: usize = 32;
+/// A table's file with a longer mask is listed in any case, or every append would write that again.
+const LOOSE_MASK_BYTES_MAX: usize = 4 << 10;
 
 /// An entry whose lists have been staged.
 pub struct Listing {
@@ -95,7 +97,9 @@ impl Entry {
         let distinct = BTreeSet::from_iter(labels.values().copied());
         let loose = || distinct.iter().flat_map(|&label| files(label).iter().map(move |file| (label, file)));
 
-        let moved = self.shards_to_move(cluster, loose().filter_map(|(_, file)| file.shard()));
+        let mut moved = self.shards_to_move(cluster, loose().filter_map(|(_, file)| file.shard()));
+        let is_heavy = |file: &&File| self.kind() == Kind::Table && file.mask.size_bytes() > LOOSE_MASK_BYTES_MAX;
+        moved.extend(loose().map(|(_, file)| file).filter(is_heavy).filter_map(File::shard));
         let is_moved = |file: &File| file.shard().is_some_and(|shard| moved.contains(&shard));
         let mut edits = BTreeMap::<Shard, Edit>::new();
         let mut first_labels = BTreeMap::new();

@@ -29,6 +29,9 @@ pub struct Version {
     pub number: u64,
     /// The number of the last version that did more than append.
     pub rewritten_in: u64,
+    /// The numbers of two versions between which rows were only masked and appended.
+    #[serde(default)]
+    pub only_masked: (u64, u64),
     /// The number of the last version that changed the columns.
     pub altered_in: u64,
     /// The number of the last version that took a column out, or gave one another type.
@@ -58,6 +61,10 @@ pub struct Origin {
     /// The tables and columns that its names meant before it was refreshed or replaced, as far as stored scenarios have
     /// them. Such a scenario goes along with the capture.
     pub superseded: Vec<(String, Id)>,
+    /// How it was last refreshed, in words for the user.
+    pub refreshed: Option<String>,
+    /// The write that last merged its layers, and what [`crate::Found::merged_from`] gives for that write's manifest.
+    pub merged: Option<(cluster::WriteId, Vec<String>)>,
     #[serde(default)]
     pub upkeep: Upkeep,
 }

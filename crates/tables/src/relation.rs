@@ -7,7 +7,7 @@ use algebra::{ColumnStatistics, Distribution, Statistics};
 use cluster::{Cluster, Segment, Shard, Tree};
 use exact::{Result, Type, Value};
 use serde::{Deserialize, Serialize};
-use term_executor::Summary;
+use term_executor::{Layout, Summary, Terms};
 
 use crate::errors::from_cluster;
 use crate::file::{File, FileNumber, NumberedFile};
@@ -22,8 +22,10 @@ pub struct Relation {
     pub types: Vec<Type>,
     pub format: Format,
     pub statistics: Statistics,
-    /// Where the segments have its columns, if they have others too, which they share with another relation.
+    /// Where the segments of layer 0 have its columns, if they have others too, which they share with another relation.
     pub positions: Option<Arc<[usize]>>,
+    /// For further layers of a capture's terms.
+    pub layout: Option<Arc<Layout>>,
     /// The loose files: by shard and partition, and then in the order written. They are later than the listed ones of their group.
     pub(crate) files: Vec<File>,
     pub(crate) listed: Option<Listed>,
@@ -55,6 +57,7 @@ impl Relation {
             format,
             statistics,
             positions: None,
+            layout: None,
             files,
             listed: None,
             is_numbered: false,
@@ -180,7 +183,16 @@ impl Relation {
         let mut statistics = Statistics { rows, ..self.statistics.clone() };
         statistics.columns.iter_mut().for_each(|column| column.distinct = column.distinct.min(rows));
         let (types, positions) = (self.types.clone(), self.positions.clone());
-        Relation { types, statistics, positions, files, listed: None, narrowed_to: None, ..*self }
+        Relation {
+            types,
+            statistics,
+            positions,
+            layout: self.layout.clone(),
+            files,
+            listed: None,
+            narrowed_to: None,
+            ..*self
+        }
     }
 
     /// The same but for its files, so its statistics are yet to be made anew.
@@ -202,15 +214,27 @@ impl Relation {
         next
     }
 
-    /// A table's rows with one more column, which has the [`FileNumber`] of each row's file.
+    /// Where one of its files has its columns, unless at their own positions.
+    pub fn positions_in(&self, file: &File) -> Option<&Arc<[usize]>> {
+        self.positions.as_ref().filter(|_| file.layer == 0)
+    }
+
+    /// The rows of one of the files that [`Relation::files_for`] gave, given its segment.
+    pub fn terms_in(&self, file: &File, segment: Terms) -> Terms {
+        let terms = segment.select(self.positions_in(file).cloned()).without(file.mask.clone());
+        match file.constants[..] {
+            [Value::Int(number)] => terms.numbered(self.types.len() - 2, number),
+            _ => terms,
+        }
+    }
+
+    /// Its rows with two more columns: the [`FileNumber`] of each row's file, and the row's place there.
     pub fn with_file_numbers(&self) -> Relation {
         let mut numbered = Relation { is_numbered: true, ..self.clone() };
-        numbered.types.push(Type::Int8);
-        numbered.statistics.columns.push(ColumnStatistics {
-            distinct: self.file_count(),
-            nullable: false,
-            range: None,
-        });
+        for distinct in [self.file_count(), self.statistics.rows] {
+            numbered.types.push(Type::Int8);
+            numbered.statistics.columns.push(ColumnStatistics { distinct, nullable: false, range: None });
+        }
         numbered
     }
 

@@ -1,7 +1,7 @@
 //! A table's versions, and how each follows from the one before.
 //!
-//! A write either *appends* files, or *rewrites*: it takes some files out, and adds what is left of their rows. Merging
-//! small files is neither, and makes no new version, since it changes no row.
+//! A write either *appends* files, or *rewrites*: it masks some rows or takes their files out, and adds what becomes of them.
+//! Merging small files is neither, and makes no new version, since it changes no row.
 //!
 //! Appending and merging both keep the order of the rows within a group of files. So as long as nothing was rewritten,
 //! the rows that are new since an older version are those past its count in each group ([`Entry::appended_since`]).
@@ -56,6 +56,13 @@ impl NewFiles {
     }
 }
 
+impl Version {
+    /// The number of the last version in which a stored row may have changed its place within its group.
+    pub fn moved_in(&self) -> u64 {
+        if self.only_masked.1 == self.rewritten_in { self.only_masked.0 } else { self.rewritten_in }
+    }
+}
+
 /// Each of these makes a table's entry, and all but the first are called on one.
 impl Entry {
     /// A table without rows.
@@ -72,6 +79,7 @@ impl Entry {
             columns: table.columns.iter().map(|_| Id::fresh()).collect(),
             number: 0,
             rewritten_in: 0,
+            only_masked: (0, 0),
             altered_in: 0,
             restructured_in: 0,
             purged_in: 0,
@@ -96,7 +104,17 @@ impl Entry {
 
     /// The next version, with other files in the place of these.
     pub fn rewritten(&self, removed: Vec<NumberedFile>, new: &NewFiles) -> Entry {
-        self.rewritten_to(self.relations[0].replacing(removed.into_iter().map(|file| (file, None)).collect()), new)
+        self.masked(removed.into_iter().map(|file| (file, None)).collect(), new)
+    }
+
+    /// The next version, with more files. Each of these others is gone, or has more of its rows masked.
+    pub fn masked(&self, replacements: Vec<Replacement>, new: &NewFiles) -> Entry {
+        let keeps_places = replacements.iter().all(|(_, left)| left.is_some());
+        let mut next = self.rewritten_to(self.relations[0].replacing(replacements), new);
+        if let (Body::Table(version), true) = (&mut next.body, keeps_places) {
+            version.only_masked = (self.table_version().moved_in(), version.number);
+        }
+        next
     }
 
     pub(crate) fn rewritten_to(&self, kept: Relation, new: &NewFiles) -> Entry {
@@ -245,7 +263,7 @@ fn tails(files: &[File], older: &[File]) -> Vec<Tail> {
     tails
 }
 
-fn add_missing(values: &mut Vec<Value>, more: &[Value]) {
+pub(crate) fn add_missing(values: &mut Vec<Value>, more: &[Value]) {
     for value in more {
         if !values.contains(value) {
             values.push(value.clone());

@@ -126,18 +126,42 @@ pub fn stage(
 
 impl Staged {
     /// The same, but that sharded rows end up in shards by one of the columns at these positions, if any are given.
-    pub fn spread_by(mut self, positions: &[usize]) -> Staged {
+    pub fn spread_by(self, positions: &[usize]) -> Staged {
         let Distribution::Sharded { key, .. } = self.distribution else { return self };
-        let source = Source::Stage(self.stages.len() as u32 - 1);
-        let last = self.stages.last_mut().expect("a plan has a last stage");
-        let columns = Vec::from_iter(last.plan.columns().into_iter().enumerate());
-        let home = positions.iter().find(|position| !columns[**position].1.ty.has_synonyms());
-        if let Some(&home) = home.filter(|_| key.is_none_or(|key| !positions.contains(&key))) {
-            last.runs = Runs::Shuffled { key: home };
-            self.stages.push(Stage { plan: Plan::Scan { source, columns }, runs: Runs::PerShard { combine: None } });
-            self.distribution = Distribution::Sharded { key: Some(home), split: vec![] };
+        let columns = self.result().columns();
+        match positions.iter().find(|position| !columns[**position].ty.has_synonyms()) {
+            Some(&home) if key.is_none_or(|key| !positions.contains(&key)) => self.shuffled(home),
+            _ => self,
         }
-        self
+    }
+
+    /// The same, but that any rows end up in shards, and by the column at this position if one is given.
+    pub fn sharded_by(mut self, key: Option<usize>) -> Result<Staged> {
+        if let Distribution::Sharded { key: own, .. } = self.distribution {
+            return Ok(key.filter(|_| key != own).into_iter().fold(self, Staged::shuffled));
+        }
+        let rows = Part::replicated(self.result());
+        let (columns, mut fresh) = (rows.plan.columns(), Fresh::after([&rows.plan]));
+        let own = match key {
+            Some(key) => rows.in_own_shards(columns[key], &mut fresh)?,
+            None => rows.in_first_shard(vec![]),
+        };
+        self.stages.push(Stage { plan: own.plan, runs: Runs::PerShard { combine: None } });
+        Ok(Staged { distribution: Distribution::Sharded { key, split: vec![] }, ..self })
+    }
+
+    fn shuffled(mut self, key: usize) -> Staged {
+        let plan = self.result();
+        self.stages.last_mut().expect("a plan has a last stage").runs = Runs::Shuffled { key };
+        self.stages.push(Stage { plan, runs: Runs::PerShard { combine: None } });
+        Staged { distribution: Distribution::Sharded { key: Some(key), split: vec![] }, ..self }
+    }
+
+    /// A scan of the last stage's rows.
+    fn result(&self) -> Plan {
+        let columns = self.stages.last().expect("a plan has a last stage").plan.columns();
+        let source = Source::Stage(self.stages.len() as u32 - 1);
+        Plan::Scan { source, columns: columns.into_iter().enumerate().collect() }
     }
 }
 

@@ -9,6 +9,8 @@ use crate::sql::{Alteration, Capture, Form, Item, Query, Select, Statement, Tabl
 
 const SCENARIOS_A_CASE: usize = 20;
 const CHANGES_A_CASE: usize = 4;
+/// The share of the other cases with changes whose thresholds are shrunk a little, so that a refresh patches some tables of terms.
+const SHRUNK_PERCENT: u32 = 80;
 const REQUESTS_BETWEEN_CHANGES: usize = 6;
 const WHY_NOT_PERCENT: u32 = 40;
 pub const OUTER_QUERY_PERCENT: u32 = 8;
@@ -143,16 +145,20 @@ impl Case {
             spelling,
             renames,
         };
-        if shapes.with_changes { case.with_changes() } else { case }
+        if shapes.with_changes { case.with_changes(&mut random) } else { case }
     }
 
-    /// The same case, with the statements of some of its scenarios as real changes.
-    fn with_changes(mut self) -> Case {
+    /// The same case, with the statements of some of its scenarios as real changes, and as many that it need not declare.
+    fn with_changes(mut self, random: &mut Random) -> Case {
         let later = self.requests.split_off(self.requests.len() - CHANGES_A_CASE);
         let changes = later
             .iter()
             .map(|request| request.statements().iter().filter(|it| it.table().is_some()).cloned().collect());
         self.changes = changes.filter(|statements: &Vec<_>| !statements.is_empty()).collect();
+        self.changes.extend((0..CHANGES_A_CASE).map(|_| random.changes(&self.tables, &self.capture)));
+        if random.chance(SHRUNK_PERCENT) && !self.settings.iter().any(|setting| setting.contains("shrink")) {
+            self.settings.push(*random.pick(&["SET shrink_thresholds = 300", "SET shrink_thresholds = 2000"]));
+        }
         self.requests.truncate(REQUESTS_BETWEEN_CHANGES);
         self
     }

@@ -5,6 +5,7 @@ mod case;
 mod judge;
 pub(crate) mod plans;
 mod reference;
+pub mod refreshes;
 mod renames;
 mod script;
 mod shrink;

@@ -55,6 +55,30 @@ impl Random {
         })
     }
 
+    /// A transaction on the tables that a capture reads. Appends come most often, as they do in life.
+    pub fn changes(&mut self, tables: &[Table], capture: &Capture) -> Vec<Statement> {
+        let text = capture.query.to_string();
+        let read = Vec::from_iter(tables.iter().filter(|table| text.contains(&table.name)));
+        let count = self.weighted(&[(6, 1), (3, 2), (1, 4)]);
+        self.several(count..=count, |this| {
+            let table = *this.pick(&read);
+            if this.chance(40) {
+                return this.insert(table);
+            }
+            let class = this.class(table, &table.columns);
+            let mut statement = this.statement(&class, table);
+            if let Statement::Update { filter, .. } | Statement::Delete { filter, .. } = &mut statement
+                && this.chance(50)
+            {
+                *filter = vec![this.few_rows(table)];
+            }
+            if this.chance(JOINED_PERCENT) {
+                this.join_to_another(&mut statement, &class, table, tables);
+            }
+            statement
+        })
+    }
+
     fn class(&mut self, table: &Table, settable: &[Column]) -> Class {
         let mut class = Class { table: table.name.clone(), action: Action::Insert, by: None, scope: None };
         let mut set = Vec::new();

@@ -46,7 +46,7 @@ pub use self::naming::match_names;
 pub(crate) use self::push_down::{filtered_early, push_down};
 pub(crate) use self::question::Asked;
 use self::question::Asker;
-pub(crate) use self::runner::{prepare, prepare_later};
+pub(crate) use self::runner::{prepare, prepare_later, rows_of};
 use crate::stored::Capture;
 
 /// The rows of a `SELECT` over captures, answers and tables, or with `explain` how they came about. An *answer*

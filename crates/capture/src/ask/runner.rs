@@ -14,12 +14,10 @@ use dataflow::{Dataflow, Effort, Executor, Held, Input, Inputs, Key, NOT_MADE, O
 use exact::{Code, Error, Result, Type, Vector};
 use futures::TryStreamExt;
 use provenance::{CostContext, Keeping, Polynomials, Purpose, Rows, Valuation};
-use statement::Call;
 use tables::{Found, from_cluster};
 use term_executor::{Batch, Layout};
 
 use super::{push_down, splice};
-use crate::cost_context;
 use crate::levels::{Attempt, Chore, Wanted, in_background};
 use crate::stored::{Capture, terms_among};
 
@@ -230,7 +228,7 @@ impl provenance::Runner for Runner<'_> {
     }
 }
 
-fn rows_of(held: &Held, types: impl Iterator<Item = Type>) -> Rows {
+pub(crate) fn rows_of(held: &Held, types: impl Iterator<Item = Type>) -> Rows {
     let column = |(at, ty): (usize, Type)| {
         Vector::concat(&Vec::from_iter(held.batches().iter().map(|batch| batch.columns[at].clone())), ty)
     };
@@ -243,8 +241,7 @@ fn preparing(manifest: Segment) -> Key {
 }
 
 /// Begins on the baselines of a capture that has just been committed, so that its first scenarios need not wait for them.
-pub(crate) fn prepare_later(call: &Call, name: &str) {
-    let (dataflow, context, name) = (call.dataflow.detached(), cost_context(call), name.to_owned());
+pub(crate) fn prepare_later(dataflow: Dataflow, context: CostContext, name: String) {
     tokio::spawn(in_background(async move {
         let Some(snapshot) = dataflow.cluster.lookup(&name).await.map_err(from_cluster)? else { return Ok(()) };
         let (node, key, found) = (dataflow.node.clone(), preparing(snapshot.id()), Found::new(snapshot)?);

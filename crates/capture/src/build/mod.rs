@@ -8,6 +8,7 @@ mod accept;
 mod artefacts;
 mod clone;
 mod explain;
+mod incremental;
 mod refresh;
 mod sample;
 mod schedule;
@@ -15,7 +16,7 @@ mod share;
 mod sink;
 mod why_not;
 
-use dataflow::statistics;
+use dataflow::{Stored, statistics};
 use exact::{Error, Result, Value, ZoneRules};
 use futures::future::{OptionFuture, join};
 use language::{CreateCapture, Definition, Table};
@@ -23,6 +24,8 @@ use statement::{Call, Rows, Scope};
 use tables::{Body, Encoded, Entry, Format, Found, Kind, Origin, PinnedTable, Publication, Relation, Upkeep};
 
 use self::artefacts::Artefacts;
+pub use self::incremental::Basis;
+use self::incremental::{Followed, Previous};
 use crate::doubts::Doubts;
 use crate::stored::Capture;
 pub use accept::accept;
@@ -134,6 +137,8 @@ struct Bound {
     origin: Origin,
     /// What its name stands for.
     current: Option<Found>,
+    /// Present if it may be made from that one's terms.
+    previous: Option<Previous>,
 }
 
 /// Prepares to capture the tables of `scope`.
@@ -155,14 +160,69 @@ async fn prepare(call: Call, scope: Scope, create: CreateCapture, made: Made) ->
         captured_at: made.at,
         tables: pinned,
         superseded,
+        refreshed: None,
+        merged: None,
         upkeep: made.upkeep,
     };
-    Ok(Bound { call, scope, create, definition, zones, owner: made.by, annotations: made.annotations, origin, current })
+    Ok(Bound {
+        call,
+        scope,
+        create,
+        definition,
+        zones,
+        owner: made.by,
+        annotations: made.annotations,
+        origin,
+        current,
+        previous: None,
+    })
 }
 
 /// Stages a capture's terms under the write, and gives its entry. It can look up no name but its own.
 async fn build(bound: Bound, write: &cluster::Write) -> Result<Publication> {
-    let Bound { ref call, ref scope, create, mut definition, zones, owner, annotations, origin, current } = bound;
+    let Bound { ref call, ref scope, create, definition, zones, owner, annotations, mut origin, current, previous } =
+        bound;
+    let name = &create.name.text;
+    let following =
+        previous.as_ref().map(|previous| Box::pin(previous.follow(call, scope, write, &definition, &zones)));
+    let followed = OptionFuture::from(following).await.transpose()?;
+    let source = previous.filter(|_| matches!(followed, Some(Ok(_)))).map(|previous| previous.found);
+    origin.refreshed = followed.as_ref().map(|followed| {
+        // Not everyone who sees the capture may know how many rows its tables have.
+        let (how, counts) = match followed {
+            Ok(Followed { summary, .. }) => ("incrementally".into(), format!(": {summary}")),
+            Err(reason) => (format!("afresh: {reason}"), String::new()),
+        };
+        call.notice(format!("refreshing {how}{counts}"));
+        how
+    });
+    let (capture, stored) = match followed {
+        Some(Ok(Followed { capture, stored, .. })) => (capture, stored),
+        _ => afresh(call, scope, write, &create, definition, zones).await?,
+    };
+    let (relations, staged): (Vec<_>, Vec<_>) =
+        stored.into_iter().map(|stored| (stored.relation, stored.staged)).unzip();
+    let table = Table::of_fields(name, &capture.fields);
+    let mut entry = Entry::new(owner, table, relations, Body::Capture(origin, Encoded::new(&capture)));
+    entry.annotations = annotations;
+    entry.id = current.map_or(entry.id, |found| found.entry.id);
+    Ok(Publication {
+        staged: staged.concat(),
+        tables: scope.stored.values().cloned().collect(),
+        source,
+        ..Publication::of(entry)
+    })
+}
+
+/// A capture that is made from its tables alone, and its relations.
+async fn afresh(
+    call: &Call,
+    scope: &Scope,
+    write: &cluster::Write,
+    create: &CreateCapture,
+    mut definition: Definition,
+    zones: ZoneRules,
+) -> Result<(Capture, Vec<Stored>)> {
     let tables = statistics(&scope.inputs());
     let name = &create.name.text;
     let Artefacts { polynomials, variables, why_not, stored } =
@@ -189,18 +249,9 @@ async fn build(bound: Bound, write: &cluster::Write) -> Result<Publication> {
         variables,
         why_not,
         doubts: Doubts { zones, ..Doubts::default() },
+        basis: Some(Basis::new(scope, &stored)),
     };
-    let (relations, staged): (Vec<_>, Vec<_>) =
-        stored.into_iter().map(|stored| (stored.relation, stored.staged)).unzip();
-    let table = Table::of_fields(name, &capture.fields);
-    let mut entry = Entry::new(owner, table, relations, Body::Capture(origin, Encoded::new(&capture)));
-    entry.annotations = annotations;
-    entry.id = current.map_or(entry.id, |found| found.entry.id);
-    Ok(Publication {
-        staged: staged.concat(),
-        tables: scope.stored.values().cloned().collect(),
-        ..Publication::of(entry)
-    })
+    Ok((capture, stored))
 }
 
 /// Builds the captures in turn, and commits them together. `may_replace` is asked about what each one's name stands for:
@@ -238,14 +289,19 @@ async fn make(
             }
         }
     }
+    let is_due = |it: &&Publication| incremental::is_any_due(it.entry.relations.iter(), call.dataflow.thresholds);
+    let unmerged = Vec::from_iter(built.iter().filter(is_due).map(|it| it.entry.table.name.clone()));
     call.publish(write, built, may_replace).await?;
+    unmerged.iter().for_each(|name| incremental::merge_later(call, name));
     announce(call, &names);
     Ok(())
 }
 
 /// For captures that have just been committed.
 fn announce(call: &Call, names: &[String]) {
-    names.iter().for_each(|name| crate::ask::prepare_later(call, name));
+    names
+        .iter()
+        .for_each(|name| crate::ask::prepare_later(call.dataflow.detached(), crate::cost_context(call), name.clone()));
     call.notice(match call.dataflow.cluster.losses_survived() {
         0 => "committed and synced; with so few nodes it does not survive the loss of one".to_owned(),
         1 => "committed; with so few nodes it survives the loss of one, not of two".to_owned(),

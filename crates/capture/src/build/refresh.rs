@@ -10,7 +10,7 @@ use statement::{Call, Scope};
 use tables::{Binding, CONFLICT, Entry, Found, Kind, Origin, Upkeep, with_columns};
 
 use super::artefacts::subject;
-use super::{Made, bind, make, now, prepare};
+use super::{Made, Previous, bind, make, now, prepare};
 use crate::stored::Capture;
 
 /// Why a capture is refreshed.
@@ -47,7 +47,12 @@ pub async fn refresh(call: &Call, scope: &Scope, names: &[Name], occasion: Occas
         };
         let made =
             Made { by: old.entry.owner.clone(), annotations: Default::default(), at: now(call), definition, upkeep };
-        all.push(prepare(with_arguments(call, origin), tables, create, made).await.map_err(in_definition)?);
+        let mut bound = prepare(with_arguments(call, origin), tables, create, made).await.map_err(in_definition)?;
+        // Masked terms stay on the disks.
+        if occasion != Occasion::Purge {
+            bound.previous = Some(Previous::of(call, old, &bound.scope).await?);
+        }
+        all.push(bound);
         olds.push(old);
     }
     make(call, all, |place, current| is_still(olds[place], current)).await.map_err(in_definition)
@@ -219,7 +224,7 @@ fn with_arguments(call: &Call, origin: &Origin) -> Call {
 }
 
 pub(crate) fn is_still(old: &Found, current: Option<&Found>) -> Result<()> {
-    if current.is_some_and(|current| current.is(old)) {
+    if current.is_some_and(|current| current.is_still(old)) {
         return Ok(());
     }
     let message =

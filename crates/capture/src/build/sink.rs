@@ -86,7 +86,10 @@ impl<'a> Builder<'a> {
         self.advance(|_| TABLES_SHARE, "reading the tables");
         let mut outcomes = vec![];
         for FirstQueries { sink, queries, .. } in artefacts {
-            let own = queries.iter().zip(&mut stored).map(|(query, stored)| Ok(sink.put(query.id, stored?, started)));
+            let own = queries
+                .iter()
+                .zip(&mut stored)
+                .map(|(query, stored)| Ok(sink.put(query.id, laid_out(stored?, query), started)));
             outcomes.push(Vec::from_iter(own).into_iter().collect());
         }
         Ok(outcomes)
@@ -165,10 +168,16 @@ impl TermSink for ArtefactSink<'_> {
         let put = |(query, stored): (&TermQuery, Result<Stored>)| {
             let stored =
                 stored.inspect_err(|error| tracing::debug!(%error, took = ?started.elapsed(), "stored no terms"))?;
-            Ok(self.put(query.id, stored, started))
+            Ok(self.put(query.id, laid_out(stored, query), started))
         };
         queries.iter().zip(all).map(put).collect()
     }
+}
+
+/// With a note of how further layers are to be stored.
+fn laid_out(mut stored: Stored, query: &TermQuery) -> Stored {
+    Arc::make_mut(&mut stored.relation).layout = Some(output(query).layout.into());
+    stored
 }
 
 pub(crate) fn output(query: &TermQuery) -> Output {

@@ -51,7 +51,9 @@ use exact::Result;
 
 use self::graph::{Columns, Shared};
 use self::meter::Meter;
+pub(crate) use self::restrict::{Listed, outside, restricted};
 pub use self::runner::{Keeping, Purpose, Rows, Runner};
+pub(crate) use self::totals::Totals;
 use crate::footprint::Footprint;
 use crate::levels::{Polynomials, Want};
 use crate::registry::Registry;

@@ -12,7 +12,7 @@ use crate::passing::across;
 const CONDITION_NODES_MAX: usize = 60;
 
 /// The plan's rows that meet all conditions. It may fail on rows that the plan would have dropped.
-pub(super) fn restricted(mut plan: Plan, mut conditions: Vec<Expr>) -> Plan {
+pub(crate) fn restricted(mut plan: Plan, mut conditions: Vec<Expr>) -> Plan {
     if conditions.is_empty() {
         return plan;
     }
@@ -64,7 +64,7 @@ pub(super) fn restricted(mut plan: Plan, mut conditions: Vec<Expr>) -> Plan {
 }
 
 /// The plan's other rows.
-pub(super) fn outside(plan: Plan, conditions: &[Expr]) -> Plan {
+pub(crate) fn outside(plan: Plan, conditions: &[Expr]) -> Plan {
     restricted(plan, vec![not(is_true(Expr::all(conditions.to_vec())))])
 }
 
@@ -80,7 +80,7 @@ fn written_out(condition: &Expr, column: Column, value: &Expr) -> Option<Expr> {
 }
 
 /// The values that some rows have for a key.
-pub(super) struct Listed {
+pub(crate) struct Listed {
     members: exact::Members,
     has_null: bool,
 }

@@ -85,7 +85,7 @@ impl fmt::Display for Purpose {
 }
 
 impl Rows {
-    pub(super) fn take(&self, rows: &[u32]) -> Rows {
+    pub fn take(&self, rows: &[u32]) -> Rows {
         Rows { count: rows.len(), columns: self.columns.iter().map(|column| column.take(rows)).collect() }
     }
 

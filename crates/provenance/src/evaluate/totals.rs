@@ -18,7 +18,7 @@ use itertools::Itertools;
 use crate::build::{is_null, not, only_if};
 
 #[derive(Clone)]
-pub(super) struct Totals {
+pub(crate) struct Totals {
     /// The aggregate's own.
     pub keys: Vec<Column>,
     /// Each with its value in a row of the input.

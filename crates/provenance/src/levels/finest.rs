@@ -15,6 +15,7 @@ use crate::classes::{Classes, Line, acting_in};
 use crate::clustering::{Clustering, homes};
 use crate::footprint::Footprint;
 use crate::lift::lift;
+use crate::refresh::Premise;
 use crate::registry::Registry;
 use crate::sink::{CostContext, TermQuery, TermSink};
 use crate::split::Cut;
@@ -90,7 +91,11 @@ impl<'a> Subject<'a> {
                         false
                     }
                 })?;
-            let Some(question) = unanswered else { return Draft::new(self, uncut, unique, Liberties::ALL) };
+            let Some(question) = unanswered else {
+                let premises =
+                    answers.into_iter().filter_map(|(asked, is_empty)| is_empty.then_some(Premise::Empty(asked)));
+                return Draft::new(self, Level { premises: premises.collect(), ..uncut }, unique, Liberties::ALL);
+            };
             let plan = optimize(question.clone(), self.tables)?;
             let clustering = Clustering::default();
             let repeats =
@@ -119,7 +124,10 @@ impl<'a> Subject<'a> {
         let residual = prune(lift(prune(introduce(plan, self.declaration)?), self.tables, is_empty)?);
         let live = Footprint::of_classes(acting_in(&residual, self.declaration), self.declaration);
         let unique = unique_keys(&residual, self.tables, self.declaration, is_empty)?;
-        Ok((Level { live, bound: Footprint::default(), residual, finer: None, in_chain: true }, unique))
+        Ok((
+            Level { live, bound: Footprint::default(), residual, finer: None, in_chain: true, premises: vec![] },
+            unique,
+        ))
     }
 }
 
@@ -138,7 +146,8 @@ impl<'a> Draft<'a> {
             ..Cut::new(subject.declaration, &uncut.live.classes, subject.context.thresholds)
         };
         let pairs_max = cut.pairs_max;
-        let finest = Level { in_chain: true, ..uncut.cut(&uncut.live, cut, &mut registry)? };
+        let mut finest = Level { in_chain: true, ..uncut.cut(&uncut.live, cut, &mut registry)? };
+        finest.premises.extend_from_slice(&uncut.premises);
         Ok(Draft { subject, uncut, liberties, pairs_max, finest, registry })
     }
 

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 pub use self::demand::Want;
 pub use self::finest::{Draft, Size, Subject};
 use crate::footprint::Footprint;
+use crate::refresh::Premise;
 use crate::registry::Registry;
 use crate::split::{Cut, settled};
 use crate::vary::bind_to_baseline;
@@ -35,6 +36,9 @@ pub(crate) struct Level {
     pub finer: Option<usize>,
     /// Whether it is in the roll-up chain, in which each level sums up the one before.
     pub in_chain: bool,
+    /// What its residual and the definitions of its terms presume.
+    #[serde(default)]
+    pub premises: Vec<Premise>,
 }
 
 /// A query's provenance: its levels, the finest first. The terms themselves are with the [`crate::TermSink`].
@@ -51,13 +55,21 @@ impl Level {
     /// The coarser level in which only this much is `live`. Its term queries are added to the registry.
     fn cut(&self, live: &Footprint, cut: Cut, registry: &mut Registry) -> Result<Level> {
         let (plan, bound) = bind_to_baseline(self.residual.clone(), live, cut.declaration)?;
-        let residual = cut.split(plan, registry)?;
-        Ok(Level { live: live.clone(), bound: bound.union(&self.bound), residual, finer: None, in_chain: false })
+        let (residual, premises) = Premise::proved_by(|| cut.split(plan, registry));
+        Ok(Level {
+            live: live.clone(),
+            bound: bound.union(&self.bound),
+            residual: residual?,
+            finer: None,
+            in_chain: false,
+            premises,
+        })
     }
 
     /// The same, with its joins ordered by what has been counted of its terms.
     fn optimized(self, registry: &Registry) -> Result<Level> {
-        Ok(Level { residual: settled(self.residual, registry)?, ..self })
+        let (residual, more) = Premise::proved_by(|| settled(self.residual, registry));
+        Ok(Level { residual: residual?, premises: [self.premises, more].concat(), ..self })
     }
 
     pub fn is_baseline(&self) -> bool {
@@ -65,7 +77,18 @@ impl Level {
     }
 }
 
+impl AsMut<Registry> for Polynomials {
+    fn as_mut(&mut self) -> &mut Registry {
+        &mut self.registry
+    }
+}
+
 impl Polynomials {
+    /// Those of all its levels.
+    pub fn premises(&self) -> impl Iterator<Item = &Premise> {
+        self.levels.iter().flat_map(|level| &level.premises)
+    }
+
     /// The query of each table of terms, and how many it gave.
     pub fn term_queries(&self) -> impl Iterator<Item = (&Plan, u64)> {
         (0..self.registry.len()).map(|id| (&self.registry.get(id).definition, self.registry.statistics(id).rows))

@@ -13,6 +13,8 @@ use std::collections::{BTreeSet, HashMap};
 use algebra::{Fresh, Plan, Sources};
 use exact::{Aggregate, Bounds, Column, Expr, Fold, Function, Numeric, Result, Type, Value};
 
+use crate::refresh::{Claim, Origins};
+
 /// A quotient of at most 10,000 has so many places, and four fewer for each further factor of 10,000.
 const QUOTIENT_PLACES: u16 = 16;
 
@@ -22,6 +24,8 @@ pub struct Ranges {
     bounds: HashMap<Column, Bounds>,
     /// For a column of no fixed scale, one of a fixed scale that has the same value.
     equals: HashMap<Column, Column>,
+    /// Whatever is concluded from the bounds must go through these, so that a refresh can check it again.
+    origins: Origins,
 }
 
 impl Ranges {
@@ -35,12 +39,13 @@ impl Ranges {
     fn learn(&mut self, operator: &Plan, sources: &Sources) {
         for (place, column) in operator.defines().into_iter().enumerate().filter(|(_, own)| own.ty.is_number()) {
             let range = match operator {
-                Plan::Scan { source, columns } => {
-                    sources.get(source).and_then(|statistics| statistics.columns.get(columns[place].0)?.range.clone())
-                }
-                Plan::Extend { value, .. } => self.range(value),
+                Plan::Scan { source, columns } => sources
+                    .get(source)
+                    .and_then(|statistics| statistics.columns.get(columns[place].0)?.range.clone())
+                    .inspect(|_| self.origins.add_stored(column, source, columns[place].0)),
+                Plan::Extend { value, .. } => self.range_of(column, value),
                 Plan::Aggregate { aggregates, .. } if matches!(aggregates[place].1.fold, Fold::Min | Fold::Max) => {
-                    self.range(&aggregates[place].1.argument)
+                    self.range_of(column, &aggregates[place].1.argument)
                 }
                 _ => None,
             };
@@ -52,17 +57,22 @@ impl Ranges {
         expr.bounds(&|column| self.bounds.get(&column).cloned().unwrap_or(Bounds::ANY))
     }
 
-    fn range(&self, expr: &Expr) -> Option<(Value, Value)> {
-        self.bounds(expr).range
+    fn range_of(&mut self, column: Column, value: &Expr) -> Option<(Value, Value)> {
+        self.origins.add_computed(column, value);
+        self.bounds(value).range
+    }
+
+    fn prove(&self, claim: Claim, value: &Expr) -> bool {
+        self.origins.prove(claim, value, &self.bounds(value))
     }
 
     pub fn is_never_negative(&self, number: &Expr) -> bool {
-        self.range(number).is_some_and(|(least, _)| least.compare(&Value::Int(0)).is_ge())
+        self.prove(Claim::NeverNegative, number)
     }
 
     /// Whether no row can make it fail.
     pub fn is_safe(&self, expr: &Expr) -> bool {
-        !expr.can_fail() || !self.bounds(expr).can_fail
+        !expr.can_fail() || self.prove(Claim::NeverFails, expr)
     }
 
     /// The same value, and the same errors, from an expression of a fixed scale.
@@ -102,9 +112,7 @@ impl Ranges {
         let product = Expr::call(Function::Multiply, factors).ok().filter(|product| product.ty() != Type::Numeric)?;
         let spare_places = QUOTIENT_PLACES.checked_sub(product.ty().scale())?;
         let limit = Numeric::new(10_000_i128.pow(u32::from(spare_places) / 4 + 1), 0);
-        let (least, greatest) = self.range(&product)?;
-        (least.to_numeric()?.compare(&limit.negated()).is_ge() && greatest.to_numeric()?.compare(&limit).is_le())
-            .then_some(product)
+        self.prove(Claim::Between(Value::Numeric(limit.negated()), Value::Numeric(limit)), &product).then_some(product)
     }
 
     /// The expression with products for quotients, but for those whose places show in it, if its own `are_seen`.

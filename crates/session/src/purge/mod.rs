@@ -26,7 +26,7 @@ use crate::outcome::Outcome;
 pub(crate) async fn purge(call: &Call, loader: &Loader, scope: &Scope, names: &[Name]) -> Result<Outcome> {
     let mut purged = vec![];
     for name in names {
-        let table = &scope.get(Kind::Table, name)?.entry;
+        let table = &load::without_masked_rows(call, loader, &scope.get(Kind::Table, name)?.entry).await?;
         let tight = load::files_with_tight_bounds(call, table).await?;
         let next = table.purged(tight, split_keys_with_rows(call, table).await?);
         purged.extend(PinnedTable::of(&next));

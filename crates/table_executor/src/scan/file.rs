@@ -7,6 +7,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use datafusion::datasource::listing::PartitionedFile;
 use datafusion::datasource::physical_plan::ParquetFileReaderFactory;
+use datafusion::datasource::physical_plan::parquet::RowGroupAccess;
 use datafusion::datasource::physical_plan::parquet::metadata::CachedParquetMetaData;
 use datafusion::execution::TaskContext;
 use datafusion::execution::cache::cache_manager::CachedFileMetadataEntry;
@@ -14,10 +15,10 @@ use datafusion::physical_plan::metrics::ExecutionPlanMetricsSet;
 use exact::{Result, Value};
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use parquet::arrow::arrow_reader::ArrowReaderOptions;
+use parquet::arrow::arrow_reader::{ArrowReaderOptions, RowSelection};
 use parquet::arrow::async_reader::AsyncFileReader;
 use parquet::errors::{ParquetError, Result as ParquetResult};
-use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader};
+use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader, RowGroupMetaData};
 
 use crate::failure::{ours, theirs};
 
@@ -38,6 +39,11 @@ pub trait File: Send + Sync {
 
     /// The reader has done for now, so whatever is held open for it can go.
     fn close(&self) {}
+
+    /// The rows within a range that have not been deleted, in order.
+    fn live_rows(&self, within: Range<usize>) -> Vec<Range<usize>> {
+        vec![within]
+    }
 }
 
 /// Some of a table's rows.
@@ -45,7 +51,7 @@ pub trait File: Send + Sync {
 pub struct TableFile {
     /// Parquet, with the first of the table's columns, as [`crate::schema`] has them.
     pub file: Arc<dyn File>,
-    /// The value that all its rows have in each further column.
+    /// The value that all its rows have in each further column. One more column after those has each row's place in the file.
     pub constants: Vec<Value>,
 }
 
@@ -79,9 +85,27 @@ impl OpenFile {
         self.footer.file_metadata().schema_descr().num_columns()
     }
 
-    /// The value of the column at this position, unless that is stored.
+    /// The value of the column at this position, if that is the same in all rows and is not stored.
     pub fn constant(&self, position: usize) -> Option<&Value> {
-        position.checked_sub(self.stored_columns()).map(|place| &self.table_file.constants[place])
+        position.checked_sub(self.stored_columns()).and_then(|place| self.table_file.constants.get(place))
+    }
+
+    /// For each row group, the rows that have not been deleted.
+    pub fn live_rows(&self) -> Vec<RowGroupAccess> {
+        let mut end = 0;
+        let access = |row_group: &RowGroupMetaData| {
+            let all = end..end + row_group.num_rows() as usize;
+            end = all.end;
+            match &self.table_file.file.live_rows(all.clone())[..] {
+                [] => RowGroupAccess::Skip,
+                [live] if *live == all => RowGroupAccess::Scan,
+                live => {
+                    let live = live.iter().map(|rows| rows.start - all.start..rows.end - all.start);
+                    RowGroupAccess::Selection(RowSelection::from_consecutive_ranges(live, all.len()))
+                }
+            }
+        };
+        self.footer.row_groups().iter().map(access).collect()
     }
 
     /// What DataFusion is told of the file. [`OpenFile::of`] gets it back from that.

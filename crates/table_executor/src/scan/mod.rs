@@ -29,7 +29,7 @@ use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_plan::union::UnionExec;
 use exact::{Column, Result, Vector};
 use futures::{StreamExt, TryStreamExt, stream};
-use parquet::arrow::parquet_to_arrow_schema;
+use parquet::arrow::{RowNumber, parquet_to_arrow_schema};
 
 pub use self::file::{File, TableFile};
 use self::file::{OpenFile, Readers};
@@ -73,7 +73,9 @@ impl TableScan<'_> {
 
     /// The file's share of the work, in units that the partitions take from one queue.
     fn morsels(&self, file: OpenFile) -> Result<Vec<PartitionedFile>> {
-        let row_groups = row_groups::that_may_pass(&file, self.columns, self.tests)?;
+        let mut row_groups = row_groups::that_may_pass(&file, self.columns, self.tests)?;
+        let live = file.live_rows();
+        row_groups.retain(|row_group| live[*row_group].should_scan());
         let constant = |(position, column): &(usize, Column)| {
             let array = Vector::constant(file.constant(*position)?.clone(), column.ty, 1).to_arrow();
             Some(ScalarValue::try_from_array(&array, 0).map_err(ours))
@@ -81,7 +83,7 @@ impl TableScan<'_> {
         let constants: Vec<ScalarValue> = self.columns.iter().filter_map(constant).collect::<Result<_>>()?;
         let morsel = |row_groups: &[usize]| {
             let mut access = ParquetAccessPlan::new_none(file.footer.num_row_groups());
-            row_groups.iter().for_each(|row_group| access.scan(*row_group));
+            row_groups.iter().for_each(|row_group| access.set(*row_group, live[*row_group].clone()));
             file.partitioned().with_extension(access).with_partition_values(constants.clone())
         };
         let row_groups_a_morsel =
@@ -96,12 +98,19 @@ impl TableScan<'_> {
         let width = stored.fields().len();
         let (read, constant) = self.columns.split_at(self.columns.partition_point(|(position, _)| *position < width));
         let field = |(position, column): &(usize, Column)| Field::new(format!("c{position}"), column.ty.arrow(), true);
-        let constant_fields: Vec<_> = constant.iter().map(field).map(Arc::new).collect();
+        let (constant, places): (Vec<_>, Vec<_>) =
+            constant.iter().partition(|(position, _)| OpenFile::of(&morsels[0]).constant(*position).is_some());
+        let constant_fields: Vec<_> = constant.into_iter().map(field).map(Arc::new).collect();
+        let place_field = |column| Arc::new(field(column).with_nullable(false).with_extension_type(RowNumber));
+        let place_fields = Vec::from_iter(places.into_iter().map(place_field));
         let projection: Vec<usize> =
             read.iter().map(|(position, _)| *position).chain(width..).take(self.columns.len()).collect();
 
         let stored = Arc::new(stored);
-        let schema = TableSchema::builder(stored.clone()).with_table_partition_cols(constant_fields).build();
+        let schema = TableSchema::builder(stored.clone())
+            .with_table_partition_cols(constant_fields)
+            .with_virtual_columns(place_fields)
+            .build();
         let reference = |wanted: Column| -> Arc<dyn PhysicalExpr> {
             let place = self.columns.iter().position(|(_, column)| *column == wanted).expect("the scan has the column");
             let name = schema.table_schema().field(projection[place]).name();

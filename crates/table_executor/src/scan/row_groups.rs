@@ -25,7 +25,7 @@ fn bounds_of_each(file: &OpenFile, position: usize, ty: Type) -> Result<Vec<Boun
     if let Some(value) = file.constant(position) {
         return Ok(vec![Bounds::between(value.clone(), value.clone(), value.is_null()); row_groups.len()]);
     }
-    if !has_statistics(ty) {
+    if !has_statistics(ty) || position >= file.stored_columns() {
         return Ok(vec![Bounds::ANY; row_groups.len()]);
     }
     let stored = file.footer.file_metadata().schema_descr();

@@ -197,6 +197,10 @@ impl Frame {
         }
     }
 
+    pub fn add_vector(&mut self, column: Column, values: Vector) {
+        self.plain.push((column, Plain::Memory(values)));
+    }
+
     pub fn add_load_ordered(&mut self, column: Column, load_ordered: &Arc<LoadOrdered>) {
         self.plain.push((column, Plain::LoadOrdered(load_ordered.clone())));
     }

@@ -19,7 +19,7 @@ mod staging;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use exact::{Column, Error, Result, Type};
+use exact::{Column, Error, Result, Type, Value, Vector};
 
 pub use column::StoredColumn;
 pub use dictionary::Dictionary;
@@ -31,11 +31,11 @@ pub use packed::{BLOCK_ROWS, Packed, Slopes};
 pub use prefetch::prefetch;
 pub use reading::Unpacked;
 
-use crate::Batch;
 use crate::frame::{Codes, Frame, Scan};
 use crate::runs::Runs;
 use crate::strips::{RowSet, STRIP_ROWS};
 use crate::table::{Dimension, Table};
+use crate::{Batch, Mask};
 
 /// One segment, open for reading. Cheap to clone.
 #[derive(Clone, Debug)]
@@ -43,6 +43,9 @@ pub struct Terms {
     segment: Arc<Segment>,
     /// Where its columns are stored, if not at their own positions.
     positions: Option<Arc<[usize]>>,
+    mask: Mask,
+    /// See [`Terms::numbered`].
+    numbered: Option<(usize, i64)>,
 }
 
 #[derive(Debug)]
@@ -57,7 +60,7 @@ struct Segment {
 
 impl From<Segment> for Terms {
     fn from(segment: Segment) -> Terms {
-        Terms { segment: Arc::new(segment), positions: None }
+        Terms { segment: Arc::new(segment), positions: None, mask: Mask::default(), numbered: None }
     }
 }
 
@@ -74,12 +77,26 @@ impl Terms {
         Terms { positions, ..self }
     }
 
+    /// Without the terms that this masks.
+    pub fn without(self, mask: Mask) -> Terms {
+        Terms { mask, ..self }
+    }
+
+    /// With two more columns after the first `width`: this number, and each term's place in the segment.
+    pub fn numbered(self, width: usize, number: i64) -> Terms {
+        Terms { numbered: Some((width, number)), ..self }
+    }
+
+    fn is_stored(&self, position: usize) -> bool {
+        self.numbered.is_none_or(|(width, _)| position < width)
+    }
+
     fn stored(&self, position: usize) -> usize {
         self.positions.as_ref().map_or(position, |positions| positions[position])
     }
 
     pub fn rows(&self) -> usize {
-        self.segment.terms.rows
+        self.segment.terms.rows - self.mask.len() as usize
     }
 
     /// Of the stored columns.
@@ -123,26 +140,34 @@ impl Terms {
         let rows = strips.map(|strip| strip * STRIP_ROWS..frame.rows.min((strip + 1) * STRIP_ROWS));
         let limits = crate::Limits { memory_bytes: usize::MAX, thresholds: algebra::Thresholds::FULL };
         let context = &mut crate::context::Context::new(&algebra::Plan::unit(), limits);
-        let frame = frame.only(RowSet::of_ranges(rows));
+        let rows = RowSet::of_ranges(rows);
+        let frame = frame.only(self.mask.strips(frame.rows).map_or_else(|| rows.clone(), |others| rows.and(others)));
         let table = frame.settle(&columns.iter().map(|(_, column)| *column).collect(), context)?;
         Ok(Batch { rows: table.rows, columns: columns.iter().map(|(_, column)| table.vector(*column)).collect() })
     }
 
     fn named(&self, positions: impl Iterator<Item = usize>) -> Vec<(usize, Column)> {
-        positions
-            .zip(0..)
-            .map(|(position, id)| (position, Column { id, ty: self.types()[self.stored(position)] }))
-            .collect()
+        let ty = |position| if self.is_stored(position) { self.types()[self.stored(position)] } else { Type::Int8 };
+        positions.zip(0..).map(|(position, id)| (position, Column { id, ty: ty(position) })).collect()
     }
 
     /// The columns at these positions, under these names.
     pub(crate) fn frame(&self, columns: &[(usize, Column)]) -> Result<Frame> {
+        let (columns, numbers): (Vec<_>, Vec<_>) = columns.iter().copied().partition(|(at, _)| self.is_stored(*at));
         let columns: Vec<_> = columns.iter().map(|(position, column)| (self.stored(*position), *column)).collect();
         let (pieces, loaded_bytes) = self.segment.pieces(&Vec::from_iter(columns.iter().map(|own| own.0)))?;
         let mut frame = Frame::new(self.segment.terms.rows);
         (frame.is_stored, frame.loaded_bytes) = (true, loaded_bytes);
         pieces.iter().try_for_each(|piece| piece.segment.add_to(&mut frame, &columns))?;
-        Ok(frame)
+        for ((position, column), (width, number)) in numbers.into_iter().zip(self.numbered.into_iter().cycle()) {
+            let places = || Vector::narrow((0..frame.rows as i64).collect(), Type::Int8, None);
+            let own = || Vector::constant(Value::Int(number), Type::Int8, frame.rows);
+            frame.add_vector(column, if position == width { own() } else { places() });
+        }
+        Ok(match self.mask.strips(frame.rows) {
+            Some(others) => frame.only(others.clone()),
+            None => frame,
+        })
     }
 }
 

@@ -40,6 +40,7 @@ mod protocol;
 mod provisioning;
 mod pruning;
 mod raw;
+mod refresh;
 mod relaxed_sql;
 mod rights;
 mod shuffle;

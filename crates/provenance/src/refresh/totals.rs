@@ -1,0 +1,65 @@
+//! Further tables that only refreshes read.
+//!
+//! A table of terms may have lost what it takes to patch an aggregate in its definition: the groups that `HAVING` dropped, the count
+//! behind an average, or a key that no scenario needs. Each changed group would then be computed from all its rows, twice. So the
+//! aggregate's [`Totals`] become a table of their own, and the definition reads that.
+
+use algebra::{Fresh, Plan, Source, Sources, Thresholds, estimate_rows, prune};
+use exact::{Fold, Result};
+
+use super::groups::{Groups, folded};
+use super::parts::Coefficients;
+use crate::evaluate::Totals;
+use crate::repeatable::is_repeatable;
+
+/// Totals are kept for a source of so many rows, if they are likely to be so many times fewer.
+const ROWS_MIN: u64 = 100_000;
+const GAIN_MIN: u64 = 6;
+
+/// The query over those of its aggregates' totals that are worth keeping. `define` gives the source for the totals with a definition.
+pub fn with_totals(
+    query: &Plan,
+    sources: &Sources,
+    coefficients: &Coefficients,
+    thresholds: Thresholds,
+    define: &mut dyn FnMut(Plan) -> Source,
+) -> Result<Plan> {
+    let mut fresh = Fresh::after([query]);
+    // Its aggregates are visited with the topmost last.
+    let mut left = 0;
+    query.walk(&mut |operator| left += usize::from(matches!(operator, Plan::Aggregate { .. })));
+    let is_its_own_totals = Groups::of(query, coefficients).is_some();
+    query.clone().rewrite(&mut |operator| {
+        let Plan::Aggregate { input, keys, aggregates, additive } = &operator else { return Ok(operator) };
+        left -= 1;
+        let rows = input.sources().iter().filter_map(|source| Some(sources.get(source)?.rows)).max().unwrap_or(0);
+        // Above these, every change removes rows, and so often an extreme.
+        let regroups = |it: &Plan| matches!(it, Plan::Aggregate { additive: false, .. } | Plan::Window { .. });
+        let has_extreme = aggregates.iter().any(|(_, aggregate)| matches!(aggregate.fold, Fold::Min | Fold::Max));
+        if *additive
+            || (left == 0 && is_its_own_totals)
+            || rows < thresholds.shrink(ROWS_MIN)
+            || (has_extreme && input.contains(&regroups))
+            || !is_repeatable(&operator)
+        {
+            return Ok(operator);
+        }
+        let Some(mut totals) = Totals::of(keys, aggregates, true, &mut fresh)? else { return Ok(operator) };
+        if totals.all_keys().is_empty() {
+            totals.hidden.push((fresh.column(exact::Type::Bool), true.into()));
+        }
+        let keyed = totals.hidden.iter().fold((**input).clone(), |rows, (key, value)| rows.extend(*key, value.clone()));
+        let (keys, aggregates) = (totals.all_keys(), totals.measures.clone());
+        let definition = Plan::Aggregate { input: Box::new(keyed), keys, aggregates, additive: true };
+        if estimate_rows(&definition, sources) * thresholds.shrink(GAIN_MIN) as f64 > rows as f64 {
+            return Ok(operator);
+        }
+        let source = define(prune(definition.clone()).renumbered(&mut Fresh::default()));
+        let Some(Plan::Aggregate { input, keys, aggregates, .. }) = folded(&definition, source) else {
+            unreachable!("totals are an additive aggregate's groups")
+        };
+        let mut merged = input.aggregate(keys, aggregates).renumbered(&mut fresh);
+        merged.rename(&merged.columns().into_iter().zip(totals.columns()).collect());
+        Ok(totals.finished(merged, &mut fresh)?.keep(operator.columns()))
+    })
+}

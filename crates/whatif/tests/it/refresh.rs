@@ -1,0 +1,230 @@
+//! That a refresh follows what has changed, and that the capture then answers as its query does on the new tables.
+
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use bench::{Connection, Service};
+
+use crate::WHATIF;
+use crate::governing::eventually;
+
+const CUSTOMERS: u64 = 400;
+const CALLS_A_DAY: u64 = 100;
+const DAYS: u64 = 1200;
+
+/// A query, what it allows, and a scenario.
+type Captured = [&'static str; 3];
+
+/// Its terms fold.
+const REVENUE: Captured = [
+    "SELECT region, date_trunc('month', day) AS month, count(*) AS calls, sum(seconds * rate) AS revenue, max(seconds)
+     FROM calls JOIN customers USING (customer) JOIN plans USING (plan) GROUP BY 1, 2",
+    "UPDATE plans SET rate; UPDATE customers SET plan; WHY NOT",
+    "UPDATE plans SET rate = rate * 2 WHERE plan < 3; UPDATE customers SET plan = 1 WHERE region = 2",
+];
+/// It has a term for each call.
+const ITEMISED: Captured = [
+    "SELECT region, sum(round(seconds * rate / 7, 2)) AS revenue, avg(seconds)
+     FROM calls JOIN customers USING (customer) JOIN plans USING (plan) GROUP BY 1",
+    "UPDATE plans SET rate; UPDATE customers SET plan; DELETE FROM calls",
+    "DELETE FROM calls WHERE id % 5 = 0; UPDATE customers SET plan = 1 WHERE customer < 50",
+];
+/// Its terms do not tell which month they are of.
+const BEST_PLAN: Captured = [
+    "SELECT region, sum(best) FROM customers JOIN (SELECT customer, min(bill) AS best FROM (
+         SELECT customer, plan, sum(plan + greatest(0, seconds - 200 * plan) * rate) AS bill
+         FROM (SELECT customer, sum(seconds) AS seconds FROM calls GROUP BY 1, date_trunc('month', day)) used, plans
+         GROUP BY 1, 2) offers GROUP BY 1) advice USING (customer) GROUP BY 1",
+    "UPDATE plans SET rate; INSERT INTO plans",
+    "UPDATE plans SET rate = 0.001 WHERE plan = 2",
+];
+const DEAREST: Captured = [
+    "SELECT customer, day, sum(seconds * rate) AS charge FROM calls JOIN customers USING (customer) JOIN plans USING (plan)
+     GROUP BY 1, 2 ORDER BY 3 DESC, 1, 2 LIMIT 5",
+    "UPDATE calls SET seconds",
+    "UPDATE calls SET seconds = 9000 WHERE id = 5",
+];
+const RUNNING: Captured = [
+    "SELECT plan, count(*), rank() OVER (ORDER BY count(*)) FROM (
+         SELECT plan, rate, sum(seconds) OVER (PARTITION BY customer, date_trunc('month', day) ORDER BY id) AS so_far
+         FROM calls JOIN customers USING (customer) JOIN plans USING (plan)) running WHERE so_far * rate > 20 GROUP BY 1",
+    "UPDATE plans SET rate; DELETE FROM calls",
+    "DELETE FROM calls WHERE seconds > 400",
+];
+
+/// Some years of calls.
+struct Phones {
+    client: Connection,
+    captured: Vec<Captured>,
+    service: Service,
+}
+
+impl Phones {
+    fn on(nodes: usize, captured: &[Captured]) -> Result<Phones> {
+        let service = Service::start(WHATIF, nodes)?;
+        let mut phones = Phones { client: service.connect(0)?, captured: vec![], service };
+        phones.client.execute(&format!(
+            "CREATE TABLE plans (plan int, rate numeric(6, 4), name text) DISTRIBUTED REPLICATED;
+             CREATE TABLE customers (customer bigint, region int, plan int) DISTRIBUTED BY (customer);
+             CREATE TABLE calls (id int, customer bigint, day date, seconds int) DISTRIBUTED BY (customer);
+             INSERT INTO plans SELECT n, n / 100.0, 'plan' FROM generate_series(1, 8) n;
+             INSERT INTO customers SELECT n, n % 5, n % 8 + 1 FROM generate_series(1, {CUSTOMERS}) n; {}",
+            days(0, DAYS)
+        ))?;
+        captured.iter().try_for_each(|captured| phones.capture(*captured))?;
+        Ok(phones)
+    }
+
+    fn capture(&mut self, captured @ [query, allow, _]: Captured) -> Result<()> {
+        self.client.execute(&format!("CREATE CAPTURE c{} AS {query} ALLOW ({allow})", self.captured.len()))?;
+        self.captured.push(captured);
+        Ok(())
+    }
+
+    /// Makes a change, refreshes every capture, and holds each to its query. All must tell the same of how they were refreshed.
+    fn tells(&mut self, how: &str, change: &str) -> Result<()> {
+        self.client.execute(change)?;
+        for (number, [query, _, scenario]) in self.captured.iter().enumerate() {
+            self.client.notices.clear();
+            self.client.execute(&format!("REFRESH CAPTURE c{number}"))?;
+            let told = &self.client.notices;
+            assert!(told.iter().any(|notice| notice.contains(how)), "{change}: c{number}: {told:?}");
+            for what_if in [String::new(), format!("WHAT IF ({scenario})")] {
+                let rerun = self.client.execute(&format!("{what_if} {query}"))?;
+                let answer = self.client.execute(&format!("{what_if} SELECT * FROM c{number}"))?;
+                assert!(answer.equals(&rerun, false), "{change}: {what_if} {query}\n{answer}\n{rerun}");
+            }
+        }
+        Ok(())
+    }
+
+    fn number(&mut self, query: &str) -> Result<f64> {
+        Ok(self.client.execute(query)?.golden_rows().concat().first().context("it has no row")?.parse()?)
+    }
+}
+
+fn days(first: u64, count: u64) -> String {
+    format!(
+        "INSERT INTO calls SELECT n, n * 7 % {CUSTOMERS} + 1, DATE '2026-01-01' + n / {CALLS_A_DAY}, n * 13 % 499 + 1
+         FROM generate_series({}, {}) n",
+        first * CALLS_A_DAY,
+        (first + count) * CALLS_A_DAY - 1
+    )
+}
+
+fn follows_changes(nodes: usize) -> Result<()> {
+    let mut phones = Phones::on(nodes, &[REVENUE, ITEMISED, BEST_PLAN, DEAREST, RUNNING])?;
+    phones.tells("nothing that it reads had changed", "SELECT 1")?;
+    phones.tells("nothing that it reads had changed", "UPDATE calls SET seconds = seconds WHERE id % 999 = 0")?;
+    // Small files are merged along the way, so the new rows are sometimes the tail of one.
+    (DAYS..DAYS + 8).try_for_each(|day| phones.tells("calls +100 -0;", &days(day, 1)))?;
+    phones.tells("calls +2 -0;", "INSERT INTO calls VALUES (-1, 7, '2026-02-03', 9000), (-2, 8, '2026-05-01', 1)")?;
+    phones.tells("incrementally", "UPDATE calls SET seconds = 500 - seconds WHERE id % 997 = 5")?;
+    phones.tells("incrementally", "DELETE FROM calls WHERE id = -1")?;
+    phones.tells("incrementally", "DELETE FROM calls WHERE day < '2026-09-01'")?;
+    // This lies beside terms of its month that are masked.
+    phones.tells("incrementally", "INSERT INTO calls VALUES (-3, 7, '2026-01-03', 900)")?;
+    // Where the rates are part of the terms, this changes an eighth of them.
+    phones.tells("refreshing", "UPDATE plans SET rate = rate + 0.5 WHERE plan = 3")?;
+    phones.tells("incrementally", "UPDATE customers SET plan = 5, region = 7 WHERE customer = 77")?;
+    let leaving = "DELETE FROM customers WHERE customer = 77; DELETE FROM calls WHERE customer = 77";
+    phones.tells("incrementally", &format!("{}; {leaving}", days(DAYS + 8, 1)))
+}
+
+#[test]
+fn changes_are_followed_on_one_node() -> Result<()> {
+    follows_changes(1)
+}
+
+#[test]
+fn changes_are_followed_on_a_cluster() -> Result<()> {
+    follows_changes(3)
+}
+
+#[test]
+fn scattered_corrections_rewrite_no_file() -> Result<()> {
+    let mut phones = Phones::on(1, &[ITEMISED])?;
+    phones.client.execute("UPDATE calls SET seconds = 0 WHERE id % 397 = 0; DELETE FROM calls WHERE id % 397 = 1")?;
+    assert_eq!(phones.number("SELECT count(*) FROM calls WHERE seconds = 0 OR id % 397 < 2")?, 303.0);
+    assert_eq!(phones.number("SELECT pinned_bytes FROM whatif.tables WHERE name = 'calls'")?, 0.0);
+    phones.tells("calls +303 -606;", "SELECT 1")
+}
+
+#[test]
+fn a_refresh_says_why_it_captures_afresh() -> Result<()> {
+    let mut phones = Phones::on(1, &[REVENUE])?;
+    phones.tells("may now be NULL", "INSERT INTO calls VALUES (-1, 7, '2026-02-03', NULL)")?;
+    phones.tells("afresh: the changes reach too many", "UPDATE calls SET seconds = seconds + 1")?;
+    phones.tells("afresh: its levels were chosen", &days(DAYS, 2 * DAYS))?;
+    phones.tells("afresh: its tables have other columns", "ALTER TABLE calls ADD note text")?;
+    assert_eq!(phones.number("SELECT count(*) FROM whatif.captures WHERE refreshed LIKE 'afresh%columns'")?, 1.0);
+    Ok(())
+}
+
+#[test]
+fn what_the_plans_presume_is_checked_again() -> Result<()> {
+    let padded = "SELECT region, sum(seconds) FROM calls LEFT JOIN customers USING (customer) GROUP BY 1";
+    let mut phones =
+        Phones::on(1, &[[padded, "DELETE FROM customers BY (plan)", "DELETE FROM customers WHERE plan = 1"]])?;
+    phones.tells("incrementally", "INSERT INTO customers VALUES (401, 1, 1)")?;
+    phones.tells("a key is no longer unique", "INSERT INTO customers VALUES (7, 1, 1)")?;
+
+    // The quotient is a product only while it has room for all its places.
+    let mut phones = Phones::on(1, &[])?;
+    phones
+        .client
+        .execute("CREATE TABLE sums AS SELECT n % 8 AS plan, n::bigint AS worth FROM generate_series(1, 30000) n")?;
+    let levied = "SELECT round(sum(worth * rate / 1000), 7) FROM sums JOIN plans USING (plan)";
+    phones.capture([levied, "UPDATE plans SET rate", "UPDATE plans SET rate = 12.3457"])?;
+    phones.tells("incrementally", "INSERT INTO sums VALUES (1, 90000)")?;
+    phones.tells("narrower range", "INSERT INTO sums VALUES (1, 1234567890123456789)")
+}
+
+#[test]
+fn layers_are_merged_behind_the_refreshes() -> Result<()> {
+    let by_id = ["SELECT sum(seconds * rate) FROM calls, plans", "UPDATE calls SET seconds BY (id)", DEAREST[2]];
+    let mut phones = Phones::on(1, &[by_id])?;
+    let bytes = "SELECT bytes FROM whatif.captures WHERE state = 'committed'";
+    let at_first = phones.number(bytes)?;
+    phones.tells("calls +0 -24000;", "DELETE FROM calls WHERE id < 24000")?;
+    eventually("the masked terms are gone", || phones.number(bytes).unwrap() < 0.9 * at_first);
+    phones.tells("calls +100 -0;", &days(DAYS, 1))
+}
+
+fn is_in_a_file(folder: &Path, wanted: &str) -> bool {
+    std::fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path()).any(|path| {
+        let has_it = |bytes: Vec<u8>| bytes.windows(wanted.len()).any(|bytes| bytes == wanted.as_bytes());
+        is_in_a_file(&path, wanted) || std::fs::read(&path).is_ok_and(has_it)
+    })
+}
+
+#[test]
+fn a_masked_customer_is_on_no_disk_after_a_purge() -> Result<()> {
+    // The greatest of all names, and so in the statistics too.
+    const ERASED: &str = "zQ8#kW2!vB7%";
+    let mut phones = Phones::on(3, &[])?;
+    phones.client.execute(&format!(
+        "CREATE TABLE people DISTRIBUTED BY (customer) AS
+         SELECT n::bigint AS customer, CASE n WHEN 7 THEN '{ERASED}' ELSE 'no. ' || n END AS name FROM generate_series(1, 40000) n"
+    ))?;
+    let query = "SELECT name, sum(seconds) FROM calls JOIN people USING (customer) GROUP BY 1";
+    phones.capture([
+        query,
+        "DELETE FROM calls; DELETE FROM people; WHY NOT",
+        "DELETE FROM people WHERE customer > 100",
+    ])?;
+    phones.tells("people +0 -1;", "DELETE FROM calls WHERE customer = 7; DELETE FROM people WHERE customer = 7")?;
+    let disks = |phones: &Phones| (0..3).filter(|node| is_in_a_file(phones.service.data(*node), ERASED)).count();
+    assert_eq!(disks(&phones), 3);
+    phones.tells("nothing that it reads had changed", "PURGE TABLE calls, people")?;
+    eventually("it is erased", || disks(&phones) == 0);
+    Ok(())
+}
+
+#[test]
+fn random_refreshes_equal_new_captures() -> Result<()> {
+    let campaign = bench::Campaign { binary: WHATIF.into(), nodes: 1, threads: 3, seeds: 0..36 };
+    let tally = bench::fuzz::refreshes::run(&campaign, |seed, script| anyhow::bail!("seed {seed}:\n{script}"))?;
+    assert!(tally["incrementally"] > 200, "{tally:?}");
+    Ok(())
+}
