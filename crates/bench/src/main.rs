@@ -106,6 +106,11 @@ struct FuzzFlags {
     /// Draw captures that allow ALL, and statements that fit only several lines together.
     #[arg(long)]
     generous: bool,
+    /// Ask every scenario also as a sweep of like ones, and share it out by COMPARE SHAPLEY.
+    // Reaches plans for many points ten times as often. Off, since a case then takes several times as long. Turn it on after
+    // a change to those plans. See journal/axis.md.
+    #[arg(long)]
+    families: bool,
     /// How many findings of one kind are shrunk. The rest are only counted.
     #[arg(long, default_value_t = 5)]
     max_alike: usize,
@@ -277,8 +282,9 @@ fn main() -> Result<()> {
 }
 
 fn run_fuzzer(flags: FuzzFlags) -> Result<()> {
-    let FuzzFlags { campaign: flags, picky, max_alike, with_changes, outer_percent, wide, bills, generous } = flags;
-    let shapes = fuzz::Shapes { outer_percent, with_changes, wide, bills, generous };
+    let FuzzFlags { campaign: flags, picky, max_alike, with_changes, outer_percent, wide, bills, generous, families } =
+        flags;
+    let shapes = fuzz::Shapes { outer_percent, with_changes, wide, bills, generous, families };
     let options = fuzz::Options { campaign: flags.campaign(), picky, max_alike, shapes };
     let report = fuzz::run(&options, |finding| {
         let path = flags.keep(&format!("{}.sql", finding.seed), &finding.psql_script)?;

@@ -443,6 +443,8 @@ fn priority(plan: &Plan, inputs: &Inputs, executor: Executor, dataflow: &Dataflo
     let share = |input: &Input| input.rows() / if is_sharded(input) { nodes.max(1) as u64 } else { 1 };
     let mut rows: u64 = inputs.values().map(share).sum();
     if executor == Executor::Terms {
+        // A term costs as much as its pairs with a vector's worth of points.
+        rows *= inputs.get(&Source::points()).map_or(1, |points| points.rows().div_ceil(exact::SLACK_ROWS as u64));
         return if rows <= interactive_rows || dataflow.is_light { Priority::Interactive } else { Priority::Scan };
     }
     if rows <= interactive_rows {

@@ -102,7 +102,9 @@ async fn by_keys(joined: &JoinedChange, reader: &impl Reader) -> Result<Option<E
             Plan::Join { kind, left, right, on } => {
                 let is_last_test =
                     !operators.iter().any(|above| matches!(above, Plan::Filter { .. } | Plan::Join { .. }));
-                if !function.join(Join { kind: *kind, left, right, on, is_last_test }, reader).await? {
+                let (mut right, mut on) = ((**right).clone(), on.clone());
+                on.extend(take_open_conditions(&mut right));
+                if !function.join(Join { kind: *kind, left, right: &right, on: &on, is_last_test }, reader).await? {
                     return Ok(None);
                 }
             }
@@ -118,6 +120,25 @@ async fn by_keys(joined: &JoinedChange, reader: &impl Reader) -> Result<Option<E
     }
     let values = values.into_iter().map(Expr::simplify).collect::<Result<Vec<_>>>()?;
     Ok(Some(edit(joined, condition.simplify()?, values)))
+}
+
+/// Takes out of a subquery's last filter what reads a sweep's inputs, so that the rest can be read once for all points.
+fn take_open_conditions(plan: &mut Plan) -> Vec<Expr> {
+    match plan {
+        Plan::Filter { input, conditions } if !conditions.iter().any(Expr::can_fail) => {
+            let (open, fixed) = conditions.drain(..).partition(Expr::has_parameter);
+            *plan = input.take().filter(fixed);
+            open
+        }
+        Plan::Extend { input, .. } => take_open_conditions(input),
+        Plan::Keep { input, columns } => {
+            let open = take_open_conditions(input);
+            let read: BTreeSet<_> = open.iter().flat_map(Expr::columns).filter(|own| !columns.contains(own)).collect();
+            columns.extend(read);
+            open
+        }
+        _ => vec![],
+    }
 }
 
 /// A part of the statement's plan, as expressions over one row of the changed table.
@@ -154,6 +175,9 @@ impl RowFunction {
         let left_columns = join.left.columns();
         let reads_left = |column: &Column| left_columns.contains(column);
         let (keys, rest) = join_keys(join.on, &left_columns);
+        // A sweep's inputs have no value yet. They can be tested once a row has looked up its one partner.
+        let (open, rest): (Vec<_>, Vec<_>) =
+            rest.into_iter().partition(|rest| rest.has_parameter() && join.kind != JoinKind::Left);
         let (on_left, on_right): (Vec<_>, Vec<_>) =
             rest.into_iter().partition(|rest| rest.columns().iter().all(reads_left));
         if on_right.iter().flat_map(Expr::columns).any(|column| reads_left(&column)) {
@@ -161,7 +185,8 @@ impl RowFunction {
         }
 
         let gives_columns = matches!(join.kind, JoinKind::Inner | JoinKind::Left);
-        let given = if gives_columns { join.right.columns() } else { vec![] };
+        let mut given = join.right.columns();
+        given.retain(|column| gives_columns || open.iter().any(|condition| condition.columns().contains(column)));
         let key_columns: Vec<_> = keys.iter().map(|key| self.fresh.column(key.right.ty())).collect();
         let side = join.right.clone().filter(on_right);
         let side =
@@ -174,7 +199,7 @@ impl RowFunction {
         rows.retain(|row| keys.iter().zip(row).all(|(key, value)| key.nulls_equal || !value.is_null()));
         let row_count = rows.len();
         let table = Constants::new(keys.iter().map(|key| substituted(&key.left, &self.values)).collect(), rows);
-        if table.rows.len() < row_count && !join.is_last_test {
+        if table.rows.len() < row_count && !(join.is_last_test && open.is_empty()) {
             return Ok(false);
         }
 
@@ -184,7 +209,7 @@ impl RowFunction {
             let value = if on_left.is_empty() { value } else { only_if(Expr::all(on_left.clone()), value) };
             self.values.insert(*column, value);
         }
-        let matched = Expr::all(on_left.into_iter().chain([table.has_key()]));
+        let matched = Expr::all(on_left.into_iter().chain([table.has_key()]).chain(self.all_over_row(&open)));
         match join.kind {
             JoinKind::Inner | JoinKind::Semi => self.conditions.push(matched),
             JoinKind::Anti => self.conditions.push(not(is_true(matched))),

@@ -136,6 +136,10 @@ impl Expr {
         args.iter().any(|arg| (!goes_by_value && may_be_respelled(arg)) || arg.tells_synonyms_apart(part))
     }
 
+    pub fn has_parameter(&self) -> bool {
+        self.contains(&|part| matches!(part, Expr::Parameter(..)))
+    }
+
     /// Whether some row could make it raise an error.
     pub fn can_fail(&self) -> bool {
         self.contains(&Expr::call_can_fail)

@@ -149,6 +149,8 @@ pub enum Function {
     Unpadded,
     /// The places that a numeric shows.
     Scale,
+    /// `seed, key`: a number from 0 up to 1 that looks random.
+    Draw,
 }
 
 /// The functions that SQL calls by name. The first name of each is the one that we print.
@@ -175,6 +177,7 @@ const NAMES: &[(&str, Function)] = &[
     ("log", Function::Log),
     ("log10", Function::Log10),
     ("width_bucket", Function::WidthBucket),
+    ("draw", Function::Draw),
     ("age", Function::Age),
     ("date_bin", Function::DateBin),
     ("date_trunc", Function::DateTrunc),

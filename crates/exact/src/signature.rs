@@ -31,6 +31,7 @@ impl Function {
             Replace | Translate => (&[Text, Text, Text], 3, Text),
             SplitPart => (&[Text, Text, Int4], 3, Text),
             PadLeft | PadRight => (&[Text, Int4, Text], 2, Text),
+            Draw => (&[Type::Int8, Type::Int8], 2, crate::draw::ty()),
             Chr => (&[Int4], 1, Text),
             ToDate => (&[Text, Text], 2, Date),
             RegexLike => (&[Text, Text, Text], 2, Bool),

@@ -113,9 +113,26 @@ fn write_numeric(number: &Numeric, out: &mut Vec<u8>) {
     let (_, decimals) = padded.to_radix_le(10);
     let word = |decimals: &[u8]| decimals.iter().rev().fold(0, |sum, decimal| sum * 10 + u16::from(*decimal));
     let words: Vec<u16> = decimals.chunks(4).map(word).collect();
+    write_words(&words, number.digits.sign() == Sign::Minus, number.scale, out);
+}
+
+/// As [`write_numeric`], without allocating.
+pub(crate) fn write_short_numeric(digits: i64, scale: u16, out: &mut Vec<u8>) {
+    // The last word has the places beyond a multiple of four, and then zeros.
+    let (magnitude, base) = (digits.unsigned_abs(), u64::from(NUMERIC_BASE));
+    let last = [base, 10, 100, 1000][usize::from(scale % 4)];
+    let (mut words, mut rest, mut count) = ([(magnitude % last * (base / last)) as u16; 6], magnitude / last, 1);
+    while rest > 0 {
+        (words[count], rest, count) = ((rest % base) as u16, rest / base, count + 1);
+    }
+    write_words(&words[..count], digits < 0, scale, out);
+}
+
+/// The digits in base 10,000 begin with the last.
+fn write_words(words: &[u16], is_negative: bool, scale: u16, out: &mut Vec<u8>) {
     let kept = &words[words.iter().take_while(|word| **word == 0).count()..];
-    let weight = if kept.is_empty() { 0 } else { words.len() as i32 - 1 - i32::from(fraction_words) };
-    let sign = if number.digits.sign() == Sign::Minus { NUMERIC_NEGATIVE } else { 0 };
-    let header = [kept.len() as u16, weight as u16, sign, number.scale];
-    out.extend(header.iter().chain(kept.iter().rev()).flat_map(|word| word.to_be_bytes()));
+    let weight = if kept.is_empty() { 0 } else { words.len() as i32 - 1 - i32::from(scale.div_ceil(4)) };
+    let sign = if is_negative { NUMERIC_NEGATIVE } else { 0 };
+    let header = [kept.len() as u16, weight as u16, sign, scale];
+    header.iter().chain(kept.iter().rev()).for_each(|word| out.extend_from_slice(&word.to_be_bytes()));
 }

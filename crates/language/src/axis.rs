@@ -1,12 +1,15 @@
-//! The inputs that `SWEEP` and `SEEK` vary: `$f FROM 0.7 TO 0.9 STEP 0.01`, or `$plan IN (3, 7)`.
+//! The inputs that `SWEEP` and `SEEK` vary: `$f FROM 0.7 TO 0.9 STEP 0.01`, `$plan IN (3, 7)`, or
+//! `($plan, $rate) IN (SELECT …)`.
 //!
 //! A statement reads an input as it would read that value written as a literal. So a value's type is its own, and what
-//! a sweep gives at one point does not depend on which other points it has.
+//! a sweep gives at one point does not depend on which other points it has. A query's value has its column's type.
+
+use std::sync::Arc;
 
 use exact::{Code, Error, Numeric, Result, Type, Value};
 use itertools::Itertools;
 
-use crate::Name;
+use crate::{Name, Select};
 
 #[derive(Clone, Debug)]
 pub struct Axis {
@@ -21,6 +24,8 @@ pub(crate) enum Extent {
     List(Vec<(Value, Option<Type>)>, Type),
     /// Whole numbers if all three are written as integers.
     Range { from: Numeric, to: Numeric, step: Option<Numeric>, is_whole: bool },
+    /// The query's column at this place. The axes of its other columns are the neighbours of this one.
+    Column(Arc<Select>, usize),
 }
 
 /// An input's value at one point. A statement reads it as `$name`, as it would read a literal.
@@ -29,8 +34,27 @@ pub struct Coordinate {
     pub name: String,
     pub value: Value,
     pub ty: Type,
-    /// Whether it is a quoted literal or NULL, and so text only where its place gives it no other type.
-    pub is_untyped: bool,
+    pub reading: Reading,
+}
+
+/// How a statement reads a coordinate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub enum Reading {
+    Typed,
+    /// A quoted literal or NULL, which is text only where its place gives it no other type.
+    Untyped,
+    /// Only its type is known yet, so nothing can be computed.
+    Pending,
+    /// As the parameter with this number, which stands for its values at all points.
+    Open(usize),
+}
+
+impl Coordinate {
+    /// The same inputs as parameters, numbered from `first`.
+    pub fn left_open(point: &[Coordinate], first: usize) -> Vec<Coordinate> {
+        let open = |(input, number): (&Coordinate, _)| Coordinate { reading: Reading::Open(number), ..input.clone() };
+        point.iter().zip(first..).map(open).collect()
+    }
 }
 
 /// An axis's values. A range may have far too many to list.
@@ -40,11 +64,15 @@ pub struct Ticks {
     /// Of the column in which the values are shown.
     pub ty: Type,
     pub count: u64,
+    /// Whether it moves in step with the axis before it, as the columns of one query do.
+    pub is_tied: bool,
     values: Spacing,
 }
 
 #[derive(Clone, Debug)]
 enum Spacing {
+    /// Of a query that has not been run.
+    Pending,
     Listed(Vec<(Value, Option<Type>)>),
     /// In units of the type's last place.
     Even {
@@ -54,6 +82,25 @@ enum Spacing {
 }
 
 impl Axis {
+    /// The query that gives its values, and the place of its column there.
+    pub fn query(&self) -> Option<(&Select, usize)> {
+        if let Extent::Column(query, place) = &self.extent { Some((query, *place)) } else { None }
+    }
+
+    /// Those of a query's column, whose `values` are known once that has run.
+    pub fn ticks_of_column(&self, ty: Type, values: Option<Vec<Value>>) -> Ticks {
+        let listed = |values: Vec<Value>| Spacing::Listed(values.into_iter().map(|value| (value, Some(ty))).collect());
+        Ticks {
+            name: self.name.text.clone(),
+            ty,
+            count: values.as_ref().map_or(1, |values| values.len() as u64),
+            is_tied: self.query().is_some_and(|(_, place)| place > 0),
+            values: values.map_or(Spacing::Pending, listed),
+        }
+    }
+
+    /// Those of a list or a range.
+    ///
     /// A range without a `STEP` goes in units of `column_scale` places, or else of the last place that it is written with.
     pub fn ticks(&self, column_scale: Option<u16>) -> Result<Ticks> {
         let name = self.name.text.clone();
@@ -63,9 +110,11 @@ impl Axis {
                     name,
                     ty: *ty,
                     count: values.len() as u64,
+                    is_tied: false,
                     values: Spacing::Listed(values.clone()),
                 });
             }
+            Extent::Column(..) => return Err(Error::internal("only its query knows an axis's values")),
             Extent::Range { from, to, step, is_whole } => (from, to, step, *is_whole),
         };
         let step = step.clone().unwrap_or_else(|| Numeric::new(1, column_scale.unwrap_or(from.scale.max(to.scale))));
@@ -87,13 +136,14 @@ impl Axis {
             0 if is_whole => Type::Int8,
             _ => Type::decimal(Some((largest.ilog10() + 1).max(scale.into())), scale),
         };
-        Ok(Ticks { name, ty, count, values: Spacing::Even { first, step } })
+        Ok(Ticks { name, ty, count, is_tied: false, values: Spacing::Even { first, step } })
     }
 }
 
 impl Ticks {
     pub fn at(&self, index: u64) -> Coordinate {
         let (value, ty) = match &self.values {
+            Spacing::Pending => (Value::Null, Some(self.ty)),
             Spacing::Listed(values) => values[index as usize].clone(),
             Spacing::Even { first, step } => match first + step * i128::from(index) {
                 digits if !self.ty.is_integer() => {
@@ -108,19 +158,23 @@ impl Ticks {
             name: self.name.clone(),
             value,
             ty: ty.map_or(Type::Text, |ty| if ty.is_numeric() && self.ty.is_numeric() { self.ty } else { ty }),
-            is_untyped: ty.is_none(),
+            reading: match (&self.values, ty) {
+                (Spacing::Pending, _) => Reading::Pending,
+                (_, None) => Reading::Untyped,
+                _ => Reading::Typed,
+            },
         }
     }
 
     /// One value of each type that its values have, and lastly one that has none.
     pub fn one_of_each_type(&self) -> Vec<Coordinate> {
         let indexes = match &self.values {
-            Spacing::Listed(_) => (0..self.count).collect(),
+            Spacing::Pending | Spacing::Listed(_) => (0..self.count).collect(),
             // Between two `bigint`s there may be `integer`s, but they give no wider a result.
             Spacing::Even { .. } => vec![0, self.count - 1],
         };
-        let values = indexes.into_iter().map(|index| self.at(index)).unique_by(|value| (value.ty, value.is_untyped));
-        values.sorted_by_key(|value| value.is_untyped).collect()
+        let values = indexes.into_iter().map(|index| self.at(index)).unique_by(|value| (value.ty, value.reading));
+        values.sorted_by_key(|value| value.reading).collect()
     }
 
     /// Whether integers are listed beside fractions, which divide differently.

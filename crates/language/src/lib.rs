@@ -25,7 +25,7 @@ mod what_if;
 
 pub use alteration::{AlterTable, Alteration, CreateTableAs, Written};
 pub use answer::Answer;
-pub use axis::{Axis, Coordinate, Ticks};
+pub use axis::{Axis, Coordinate, Reading, Ticks};
 pub use bind::naming::{operands_of, unparenthesized};
 pub use bind::types::declared as declared_type;
 pub use bind::{
@@ -44,9 +44,9 @@ pub use relaxable::{Operator, OperatorKind, Relaxable, Wording, string_literal};
 pub use rights::{Annotate, Granted, MembershipChange, Object, PUBLIC, Privilege, PrivilegeChange};
 pub use scenario::{BoundChange, BoundMerge, Change, Edit, Effect, JoinedChange, Scenario};
 pub use statement::{
-    AlterCapture, CloneCapture, Command, CopyFrom, CopyOptions, CopyTo, CreateCapture, CreateScenario, CreateTable,
-    CreateView, CursorCommand, DropNames, Explain, Exploration, ForcedColumns, Format, Header, Kind, Layout, Reload,
-    Statement, Transaction, TransactionMode, UserAction, UserChange,
+    AlterCapture, Attribution, CloneCapture, Command, CopyFrom, CopyOptions, CopyTo, CreateCapture, CreateScenario,
+    CreateTable, CreateView, CursorCommand, DropNames, Explain, Exploration, ForcedColumns, Format, Header, Kind,
+    Layout, Reload, Statement, Transaction, TransactionMode, UserAction, UserChange,
 };
 pub use syntax::{
     Condition, Insert, Name, Select, Step, TEMPORARY_SCHEMA, WhatIf, in_schema, is_temporary, quote, quote_relation,

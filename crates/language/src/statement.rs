@@ -191,15 +191,30 @@ pub struct CreateScenario {
 /// Under which scenarios one `SELECT` is asked, and what is made of the answers.
 #[derive(Clone, Debug)]
 pub enum Exploration {
-    /// `COMPARE [STEPWISE] [BY (column, …)] select`
-    Compare { keys: Option<Vec<Name>>, is_stepwise: bool },
+    /// `COMPARE [STEPWISE | SHAPLEY] [BY (column, …)] select`
+    Compare { keys: Option<Vec<Name>>, attribution: Option<Attribution> },
     /// `SWEEP axis, … select`
     Sweep(Vec<Axis>),
     /// `SEEK axis SO THAT (select) = target`
     Seek { axis: Axis, target: Select },
 }
 
+/// How `COMPARE` shares a difference out among the scenario's statements.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Attribution {
+    /// Each gets what it adds to those before it.
+    Stepwise,
+    /// Each gets the mean of that over all orders.
+    Shapley,
+}
+
 impl Exploration {
+    /// Those that it asks of the baseline, for its points or its target.
+    fn queries(&self) -> impl Iterator<Item = &Select> {
+        let target = if let Exploration::Seek { target, .. } = self { Some(target) } else { None };
+        self.axes().iter().filter_map(|axis| Some(axis.query()?.0)).chain(target)
+    }
+
     /// The inputs that it varies.
     pub fn axes(&self) -> &[Axis] {
         match self {
@@ -436,11 +451,8 @@ impl Statement {
     /// schema is `schema.x`. The tables that `WHAT IF` changes are not among them: each capture knows its own.
     pub fn relations(&self) -> BTreeSet<String> {
         match &self.command {
-            Command::Explore { how: Exploration::Seek { target, .. }, select, .. } => {
-                &select.relations() | &target.relations()
-            }
+            Command::Explore { how, select, .. } => how.queries().chain([select]).flat_map(Select::relations).collect(),
             Command::Select { select, .. }
-            | Command::Explore { select, .. }
             | Command::CopyTo(CopyTo { select, .. })
             | Command::CreateView(CreateView { select, .. })
             | Command::CreateTableAs(CreateTableAs { select, .. }) => select.relations(),
@@ -465,8 +477,8 @@ impl Statement {
     pub fn check_questions(&self) -> exact::Result<()> {
         let in_step = |step: &std::sync::Arc<Step>| crate::syntax::check_questions_in(&step.verb);
         self.command.what_if().into_iter().flatten().flat_map(WhatIf::steps).try_for_each(in_step)?;
-        if let Command::Explore { how: Exploration::Seek { target, .. }, .. } = &self.command {
-            target.check_questions()?;
+        if let Command::Explore { how, .. } = &self.command {
+            how.queries().try_for_each(Select::check_questions)?;
         }
         match &self.command {
             Command::Select { select, .. }

@@ -31,6 +31,11 @@ impl WhatIf {
         WhatIf(self.0[..count].into())
     }
 
+    /// With only the statements whose places pass the test.
+    pub fn only(&self, keeps: impl Fn(usize) -> bool) -> WhatIf {
+        WhatIf((0..self.0.len()).filter(|place| keeps(*place)).map(|place| self.0[place].clone()).collect())
+    }
+
     /// With `SCENARIO name` before its own statements.
     pub fn after(&self, name: Name) -> WhatIf {
         let (text, position) = (format!("SCENARIO {}", quote(&name.text)), name.position);

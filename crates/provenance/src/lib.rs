@@ -22,9 +22,11 @@
 //! | Storing | `registry` lists the tables of terms, `estimate` and `clustering` describe them, and a [`TermSink`] runs their queries |
 //! | Asking | `admit` and `implied` check a scenario; `footprint` finds its level; `evaluate` and `gates` make its plan |
 //! | Refreshing | `refresh` takes a real change up through the definitions of the terms, and knows what their plans presume |
+//! | Asking many at once | `axis` makes one plan for a family of scenarios |
 //! | Tracing | `lineage` finds the rows that fed an answer, and `twins` tells identical ones apart |
 
 mod admit;
+mod axis;
 mod build;
 mod classes;
 mod clustering;
@@ -51,6 +53,7 @@ mod variables;
 mod vary;
 
 pub use admit::{Admission, missing_line};
+pub use axis::{Joint, Keeper, Points};
 pub use classes::{Classes, Line};
 pub use clustering::Clustering;
 pub use evaluate::{Evaluation, Form, Keeping, Purpose, Rows, Runner};

@@ -3,7 +3,7 @@
 //! All that those parameters do not touch, the scenario and the statement's own conditions included, is done once. What
 //! comes of it are the terms of one more level, which lives only as long as the statement.
 
-use algebra::{Plan, optimize};
+use algebra::{Fresh, Plan, Source, Thresholds, optimize};
 use exact::Result;
 use language::Declaration;
 
@@ -23,6 +23,30 @@ impl Polynomials {
         &self.levels[level].residual
     }
 
+    /// As [`Polynomials::specialise`], but the term queries stand in the residual, where their rows are read.
+    pub(crate) fn specialise_in_place(
+        &self,
+        plan: Plan,
+        declaration: &Declaration,
+        open: &Classes,
+        thresholds: Thresholds,
+    ) -> Result<Plan> {
+        let mut registry = self.registry.clone();
+        let residual = Cut::new(declaration, open, thresholds).split(plan, &mut registry)?;
+        let mut plan = optimize(residual, &registry.sources)?;
+        let mut fresh = Fresh::after([&plan]);
+        // A term query may read the terms of earlier ones.
+        for id in (self.registry.len()..registry.len()).rev() {
+            plan.walk_mut(&mut |node| match node {
+                Plan::Scan { source, columns } if *source == Source::Terms(id) => {
+                    *node = registry.defined(id, columns, &mut fresh)
+                }
+                _ => {}
+            });
+        }
+        Ok(plan)
+    }
+
     /// Cuts a plan over stored terms, in which only the `open` parameters have yet to be filled in.
     ///
     /// It may raise errors about data that the plan would not, fewer if it is `preserves_errors`, and miss some that it would.
@@ -34,8 +58,8 @@ impl Polynomials {
         preserves_errors: bool,
     ) -> Result<Specialised> {
         let mut registry = self.registry.clone();
-        let residual = Cut { preserves_errors, ..Cut::new(declaration, open, algebra::Thresholds::FULL) }
-            .split(plan, &mut registry)?;
+        let residual =
+            Cut { preserves_errors, ..Cut::new(declaration, open, Thresholds::FULL) }.split(plan, &mut registry)?;
         let terms = (self.registry.len()..registry.len()).map(|id| (id, registry.get(id).definition.clone())).collect();
         Ok(Specialised { terms, residual: optimize(residual, &registry.sources)? })
     }

@@ -84,6 +84,12 @@ impl<'a> Valuation<'a> {
         })
     }
 
+    /// Fails if a constant of the query does, once it has the parameters' values.
+    pub fn check_constants(&self, query: &Plan) -> Result<()> {
+        query.exprs().into_iter().filter(|expr| expr.can_fail()).try_for_each(|expr| self.filled(expr).map(drop))?;
+        query.inputs().into_iter().try_for_each(|input| self.check_constants(input))
+    }
+
     /// The expression with its parameters' values.
     pub(crate) fn filled(&self, expr: &Expr) -> Result<Expr> {
         let mut filled = expr.clone();
@@ -166,7 +172,7 @@ impl Edited {
         checks.into_iter().for_each(|(position, check)| _ = assign(position, check));
     }
 
-    fn edit(&mut self, edit: &Edit, within: Option<Column>, fresh: &mut Fresh) {
+    pub fn edit(&mut self, edit: &Edit, within: Option<Column>, fresh: &mut Fresh) {
         match edit {
             Edit::Update { set, condition } => self.update(set, self.picks(condition, within), fresh),
             Edit::Delete { condition } if self.row.contains_key(&PRESENT) => {

@@ -5,7 +5,7 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
-use algebra::{JoinKind, Plan, SortKey, Source, join_keys};
+use algebra::{JoinKind, Pairing, Plan, SortKey, Source, join_keys};
 
 use exact::{Code, Column, Error, Expr, Result, Value, Vector};
 
@@ -26,7 +26,7 @@ const FEW_ROWS: usize = 2048;
 /// the plan.
 const CONSTANT_ROWS_MAX: usize = 8;
 /// The most pairs that one frame of a product stands for.
-const PRODUCT_ROWS_MAX: usize = 1 << 26;
+pub const PRODUCT_ROWS_MAX: usize = 1 << 26;
 
 /// A series is handed on in frames of this many rows.
 const SERIES_ROWS_A_FRAME: usize = 1 << 16;
@@ -173,6 +173,9 @@ impl Run<'_> {
             Plan::Union { inputs, columns } => return self.union(inputs, columns, needed, sink),
             Plan::Aggregate { input, keys, aggregates, additive } => {
                 let aggregation = Aggregation::new(keys, aggregates, &mut self.context.fresh);
+                if let Some(pairing) = Pairing::of(plan).filter(|_| aggregation.parts_are_rows()) {
+                    return self.pairs(&pairing, &aggregation, sink);
+                }
                 return self.aggregate(input, &aggregation, *additive, &plan.reads(), sink);
             }
             Plan::Values { columns, rows } => {
@@ -307,7 +310,7 @@ impl Run<'_> {
         self.context.concat(tables, needed)
     }
 
-    fn table(&mut self, plan: &Plan, needed: &Columns) -> Result<Table> {
+    pub fn table(&mut self, plan: &Plan, needed: &Columns) -> Result<Table> {
         let mut tables = vec![];
         self.frames(plan, needed, &mut |frame, context| {
             frame.settle(needed, context).and_then(|table| context.hold(table, &mut tables))

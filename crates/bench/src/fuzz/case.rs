@@ -45,11 +45,20 @@ pub struct Shapes {
     pub bills: bool,
     /// Whether captures may allow `ALL`, and statements may fit only several lines together.
     pub generous: bool,
+    /// Whether every case has its scenarios swept and shared out, and not one in ten.
+    pub families: bool,
 }
 
 impl Default for Shapes {
     fn default() -> Shapes {
-        Shapes { outer_percent: OUTER_QUERY_PERCENT, with_changes: false, wide: false, bills: false, generous: false }
+        Shapes {
+            outer_percent: OUTER_QUERY_PERCENT,
+            with_changes: false,
+            wide: false,
+            bills: false,
+            generous: false,
+            families: false,
+        }
     }
 }
 
@@ -63,6 +72,8 @@ pub struct Case {
     pub settings: Vec<&'static str>,
     pub requests: Vec<Request>,
     pub spelling: Spelling,
+    /// If each scenario is also asked as a family of like ones: what decides how those differ.
+    pub family_seed: Option<u64>,
     /// Transactions that really change the tables. After each, the requests are made again, and again after a refresh.
     pub changes: Vec<Vec<Statement>>,
     /// Whether whatif has the query's first `WITH` queries as views, as far as they [can be](can_be_a_view).
@@ -143,6 +154,7 @@ impl Case {
             settings,
             requests,
             spelling,
+            family_seed: (shapes.families || seed % 10 == 7).then_some(seed),
             renames,
         };
         if shapes.with_changes { case.with_changes(&mut random) } else { case }

@@ -2,6 +2,7 @@
 //! [`Verdict`]; and a case with a difference is shrunk to a script that a person can read.
 
 mod case;
+mod families;
 mod judge;
 pub(crate) mod plans;
 mod reference;
@@ -18,6 +19,7 @@ use std::fmt;
 
 use anyhow::{Context, Result};
 pub use case::{Case, OUTER_QUERY_PERCENT, REFUSING, Request, Shapes};
+pub use families::{create_draw, shapley_sql};
 pub use judge::Verdict;
 use oracle::Oracle;
 use parking_lot::Mutex;

@@ -44,6 +44,8 @@ impl Reference {
     pub fn new(oracle: &Oracle) -> Result<Reference> {
         let mut connection = Connection::to_oracle(oracle)?;
         connection.execute(SETTINGS)?;
+        // Another connection may have made it.
+        _ = connection.run(super::create_draw())?;
         Ok(Reference { connection, schemas: Vec::new() })
     }
 

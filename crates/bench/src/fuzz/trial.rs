@@ -1,5 +1,7 @@
 //! Runs a case on whatif and on PostgreSQL.
 
+mod families;
+
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -45,6 +47,9 @@ pub enum Step {
     Capture,
     Baseline,
     Scenario,
+    /// All the points of one.
+    Sweep,
+    Shapley,
     /// A real change: its error, or the tables after it.
     Change,
     /// An alteration's error, or its table after it.
@@ -155,7 +160,12 @@ impl Trial {
                 self.check(case, step, request, got)?
             };
             let hopeless = step != Step::Scenario && matches!(check.verdict, Verdict::Unjudged(_));
+            let is_answered = step == Step::Scenario && check.got.is_ok();
             checks.push(check);
+            if is_answered {
+                checks.extend(self.sweep(case, request)?);
+                checks.extend(self.shapley(case, request)?);
+            }
             if hopeless || self.connections.is_empty() {
                 break;
             }

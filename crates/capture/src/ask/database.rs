@@ -356,6 +356,10 @@ impl<S: Subqueries> Earlier<'_, S> {
 
 impl<S: Subqueries> edits::Reader for Earlier<'_, S> {
     async fn rows(&self, plan: Plan) -> Result<Vec<Vec<Value>>> {
+        let is_open = |node: &Plan| node.exprs().into_iter().any(exact::Expr::has_parameter);
+        if !self.database.call.point.is_empty() && self.database.edited(plan.clone()).contains(&is_open) {
+            return Err(Error::new(Code::DECLINED, "a subquery differs from point to point"));
+        }
         values(self.database.call, self.subqueries.rows(plan, self.what_if.first(self.count), self.database).await?)
             .await
     }

@@ -12,9 +12,10 @@ use dataflow::{Batches, Priority, batch_of};
 use exact::{Code, Error, Expr, Function, Numeric, Result, Type, Value};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::{EitherOrBoth, Itertools};
-use language::{Binder, Field, Name, Query, Select};
+use language::{Attribution, Binder, Field, Name, Query, Select};
 use statement::Scope;
 
+use super::points::{Answers, Point};
 use super::{Subject, collect};
 use crate::grain::{Grain, order_by};
 
@@ -25,14 +26,14 @@ type Row = Vec<Value>;
 
 /// The places of a result's columns.
 #[derive(Clone)]
-struct Roles {
-    keys: Vec<usize>,
+pub(super) struct Roles {
+    pub keys: Vec<usize>,
     /// The others, each with the type of its difference if it is a number.
-    measures: Vec<(usize, Option<Type>)>,
+    pub measures: Vec<(usize, Option<Type>)>,
 }
 
 impl Roles {
-    fn new(Query { plan, fields }: Query, scope: &Scope, named: Option<&[Name]>) -> Result<Roles> {
+    pub fn new(Query { plan, fields }: Query, scope: &Scope, named: Option<&[Name]>) -> Result<Roles> {
         let difference = |place: usize| type_of_difference(fields[place].ty);
         let place = |name: &Name| {
             fields.iter().position(|field| field.name == name.text).ok_or_else(|| {
@@ -55,8 +56,7 @@ impl Roles {
     fn sorted(&self, mut rows: Vec<Row>) -> Result<Vec<Row>> {
         rows.sort_unstable_by(|a, b| self.order(a, b));
         if rows.iter().tuple_windows().any(|(a, b)| self.order(a, b).is_eq()) {
-            return Err(Error::new(Code::CARDINALITY, "two rows have the same key, so they cannot be paired")
-                .with_hint("Name the columns that tell rows apart: COMPARE BY (a, b) SELECT …"));
+            return Err(same_key());
         }
         Ok(rows)
     }
@@ -82,6 +82,11 @@ impl Roles {
     }
 }
 
+pub(super) fn same_key() -> Error {
+    Error::new(Code::CARDINALITY, "two rows have the same key, so they cannot be paired")
+        .with_hint("Name the columns that tell rows apart: COMPARE BY (a, b) SELECT …")
+}
+
 fn type_of_difference(ty: Type) -> Option<Type> {
     if ty.is_float() { Some(ty) } else { ty.is_number().then_some(Type::Numeric) }
 }
@@ -103,32 +108,28 @@ pub(super) fn fields(
     scope: &Scope,
     select: &Select,
     keys: Option<&[Name]>,
-    is_stepwise: bool,
+    attribution: Option<Attribution>,
 ) -> Result<Vec<Field>> {
     let query = binder.query(select)?;
     let own = query.fields.clone();
     let roles = Roles::new(query, scope, keys)?;
     let field = |name: &str, ty| Field { name: name.to_owned(), ty };
-    let (mut fields, sides) = match is_stepwise {
-        true => (vec![field("step", Type::Int4), field("statement", Type::Text)], ["before", "after"]),
-        false => (vec![], ["baseline", "scenario"]),
+    let mut fields = attribution.map_or(vec![], |_| vec![field("step", Type::Int4), field("statement", Type::Text)]);
+    let sides: &[&str] = match attribution {
+        None => &["baseline", "scenario"],
+        Some(Attribution::Stepwise) => &["before", "after"],
+        Some(Attribution::Shapley) => &[],
     };
     fields.extend(roles.keys.iter().map(|&key| own[key].clone()));
     for (Field { name, ty }, difference) in roles.measures.iter().map(|&(place, ty)| (&own[place], ty)) {
-        fields.extend(sides.map(|side| field(&format!("{name}_{side}"), *ty)));
+        fields.extend(sides.iter().map(|side| field(&format!("{name}_{side}"), *ty)));
         fields.extend(difference.map(|ty| field(&format!("{name}_difference"), ty)));
     }
-    fields.push(field("change", Type::Text));
+    fields.extend((attribution != Some(Attribution::Shapley)).then(|| field("change", Type::Text)));
     Ok(fields)
 }
 
-pub(super) async fn answer(
-    subject: Subject,
-    keys: Option<&[Name]>,
-    is_stepwise: bool,
-    fields: &[Field],
-) -> Result<Batches> {
-    let roles = Roles::new(subject.call.binder(&*subject.scope).query(&subject.select)?, &subject.scope, keys)?;
+pub(super) async fn answer(subject: Subject, roles: Roles, is_stepwise: bool, fields: &[Field]) -> Result<Batches> {
     let types: Vec<_> = fields.iter().map(|field| field.ty).collect();
     // How many of the statements each comparison applies, and what its rows begin with.
     let statements = subject.what_if.texts();
@@ -136,29 +137,31 @@ pub(super) async fn answer(
         true => statements.zip(1..).map(|(own, step)| (step, vec![Value::Int(step as i64), text(own)])).collect(),
         false => vec![(statements.count(), vec![])],
     };
-    let baseline = side(&subject, &roles, 0).await?;
-    let next = move |(mut steps, before): (std::vec::IntoIter<(usize, Row)>, Vec<Row>)| {
+    let counts = [0].into_iter().chain(steps.iter().map(|(count, _)| *count));
+    let mut sides = subject.at_each(counts.map(|count| Point::without(count..subject.what_if.steps().len())).collect());
+    let baseline = next_side(&subject, &roles, &mut sides).await?;
+    let next = move |(mut steps, mut sides, before): (std::vec::IntoIter<(usize, Row)>, Answers, Vec<Row>)| {
         let (subject, roles, types) = (subject.clone(), roles.clone(), types.clone());
         async move {
-            let Some((count, head)) = steps.next() else { return Ok(None) };
-            let after = side(&subject, &roles, count).await?;
+            let Some((_, head)) = steps.next() else { return Ok(None) };
+            let after = next_side(&subject, &roles, &mut sides).await?;
             let pairing = async move {
                 let pairs = before.iter().merge_join_by(&after, |a, b| roles.order(a, b));
                 let rows = pairs.map(|pair| roles.pair(pair, head.clone())).chunks(BATCH_ROWS);
                 let batches: Vec<_> =
                     rows.into_iter().map(|rows| Ok(batch_of(&types, &rows.collect::<Result<Vec<_>>>()?))).collect();
                 drop(rows);
-                Result::<_>::Ok(Some((stream::iter(batches), (steps, after))))
+                Result::<_>::Ok(Some((stream::iter(batches), (steps, sides, after))))
             };
             subject.call.dataflow.node.pools.of(Priority::Scan).spawn(pairing).await
         }
     };
-    Ok(stream::try_unfold((steps.into_iter(), baseline), next).try_flatten().boxed())
+    Ok(stream::try_unfold((steps.into_iter(), sides, baseline), next).try_flatten().boxed())
 }
 
-/// The answer after the first `count` statements, in the order of its keys.
-async fn side(subject: &Subject, roles: &Roles, count: usize) -> Result<Vec<Row>> {
-    let rows = subject.ask(&subject.what_if.first(count), &subject.select, vec![]).await?;
+/// The next answer, in the order of its keys.
+async fn next_side(subject: &Subject, roles: &Roles, sides: &mut Answers) -> Result<Vec<Row>> {
+    let rows = sides.next().await.expect("each point has an answer")?;
     let (rows, roles) = (collect(rows, usize::MAX).await?, roles.clone());
     subject.call.dataflow.node.pools.of(Priority::Scan).spawn(async move { roles.sorted(rows) }).await
 }

@@ -1,33 +1,34 @@
 //! `COMPARE`, `SWEEP` and `SEEK`: one `SELECT`, asked under several scenarios.
 //!
-//! Each of those is an ordinary question, admitted and answered by [`crate::ask`], so it is as exact as any other and
-//! fails as any other would (but for a sweep's shortcut, `together`). They all see the same captures, since the statement's scope holds on to them.
+//! Each statement only chooses its scenarios, the `points`, and makes its rows from their answers. A point's answer is that
+//! of an ordinary question ([`crate::ask`]), errors included. Points that differ only in values are a `family`, and get those
+//! answers `together`, from one plan. All see the same captures, since the statement's scope holds on to them.
 
 mod compare;
-mod lift;
-mod roll_up;
+mod family;
+mod keeper;
+mod points;
 mod seek;
+mod shapley;
 mod sweep;
 mod together;
 
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use dataflow::Input;
+use dataflow::{Batches, Input};
 use exact::{Code, Error, Result, Type, Value};
 use futures::TryStreamExt;
 use futures::future::BoxFuture;
 use itertools::Itertools;
 use language::{
-    Answer, Axis, Binder, Coordinate, Exploration, Field, Name, Recipient, Select, Step, Table, Ticks, WhatIf,
+    Answer, Attribution, Axis, Binder, Coordinate, Exploration, Field, Name, Reading, Recipient, Select, Step, Table,
+    Ticks, WhatIf,
 };
 use parking_lot::Mutex;
 use statement::{Call, Notices, Rows, Scope};
 
 use crate::ask;
-
-/// How many of a statement's questions are under way at a time. Other clients' questions queue among them.
-const QUESTIONS_AT_ONCE: usize = 8;
 
 /// Asks the question of this name, which stands in `FROM`, under a scenario.
 pub type InFrom = Arc<dyn Fn(Call, String, WhatIf) -> BoxFuture<'static, Result<(Table, Input)>> + Send + Sync>;
@@ -63,8 +64,12 @@ pub async fn answer(
         notices_given: Arc::default(),
     };
     let batches = match how {
-        Exploration::Compare { keys, is_stepwise } => {
-            compare::answer(subject, keys.as_deref(), *is_stepwise, &fields).await?
+        Exploration::Compare { keys, attribution } => {
+            let roles = compare::Roles::new(call.binder(&**scope).query(select)?, scope, keys.as_deref())?;
+            match attribution {
+                Some(Attribution::Shapley) => shapley::answer(subject, roles, &fields).await?,
+                _ => compare::answer(subject, roles, attribution.is_some(), &fields).await?,
+            }
         }
         Exploration::Sweep(axes) => sweep::answer(subject, axes, &fields).await?,
         Exploration::Seek { axis, target } => seek::answer(subject, axis, target, &fields).await?,
@@ -85,15 +90,15 @@ pub fn describe(
     }
     let axes = how.axes();
     let what_if = &with_inputs(scope, what_if.clone(), axes, select)?;
-    let ticks = ticks(scope, what_if, axes)?;
+    let ticks = ticks(binder, scope, what_if, axes)?;
     if matches!(how, Exploration::Sweep(_)) {
         sweep::count_points(&ticks)?;
     }
     let own = fields_at_all_points(binder, &ticks, select)?;
     let inputs = ticks.into_iter().map(|Ticks { name, ty, .. }| Field { name, ty });
     match how {
-        Exploration::Compare { keys, is_stepwise } => {
-            compare::fields(binder, scope, select, keys.as_deref(), *is_stepwise)
+        Exploration::Compare { keys, attribution } => {
+            compare::fields(binder, scope, select, keys.as_deref(), *attribution)
         }
         Exploration::Sweep(_) => Ok(inputs.chain(own).collect()),
         Exploration::Seek { .. } => seek::check_number(&own).map(|()| seek::fields(inputs)),
@@ -104,7 +109,7 @@ pub fn describe(
 fn fields_at_all_points(binder: &mut Binder, ticks: &[Ticks], select: &Select) -> Result<Vec<Field>> {
     let mut own: Vec<Field> = vec![];
     for point in ticks.iter().map(Ticks::one_of_each_type).multi_cartesian_product() {
-        let has_untyped = point.iter().any(|input| input.is_untyped);
+        let has_untyped = point.iter().any(|input| input.reading == Reading::Untyped);
         let fields = fields_at_points_like(binder, point, select)?;
         if own.is_empty() {
             own.clone_from(&fields);
@@ -131,8 +136,7 @@ fn fields_at_points_like(binder: &mut Binder, point: Vec<Coordinate>, select: &S
     // A column's places may depend on an input's value, as those of `round(x, $n)` do. They surely do not if they are
     // the same while that value is unknown.
     let mut open = binder.another();
-    open.move_to(point);
-    open.leave_open(0);
+    open.move_to(Coordinate::left_open(&point, 0));
     let anywhere = open.query(select).map(|query| query.fields).unwrap_or_default();
     for (place, field) in fields.iter_mut().enumerate() {
         if field.ty.is_numeric() && anywhere.get(place) != Some(field) {
@@ -167,18 +171,36 @@ fn with_inputs(scope: &Scope, mut what_if: WhatIf, axes: &[Axis], select: &Selec
     Ok(what_if)
 }
 
-fn ticks(scope: &Scope, what_if: &WhatIf, axes: &[Axis]) -> Result<Vec<Ticks>> {
+/// Of an axis that a query gives, only the type.
+fn ticks(binder: &mut Binder, scope: &Scope, what_if: &WhatIf, axes: &[Axis]) -> Result<Vec<Ticks>> {
     let declarations = ask::declarations(scope, &scope.stored.keys().cloned().collect())?;
-    axes.iter().map(|axis| axis.ticks(what_if.scale_assigned(&axis.name.text, &declarations, scope))).collect()
+    let mut ticks = vec![];
+    for tied in axes.chunk_by(|_, next| next.query().is_some_and(|(_, place)| place > 0)) {
+        let name = &tied[0].name;
+        let Some((query, _)) = tied[0].query() else {
+            ticks.push(tied[0].ticks(what_if.scale_assigned(&name.text, &declarations, scope))?);
+            continue;
+        };
+        let fields = binder.query(query)?.fields;
+        if fields.len() != tied.len() {
+            let amount = if fields.len() > tied.len() { "many" } else { "few" };
+            return Err(Error::new(
+                Code::SYNTAX,
+                format!("the query that gives ${} has too {amount} columns", name.text),
+            )
+            .with_hint("Name an input for each column: ($a, $b) IN (SELECT a, b FROM …)")
+            .at(name.position));
+        }
+        ticks.extend(tied.iter().zip(fields).map(|(axis, field)| axis.ticks_of_column(field.ty, None)));
+    }
+    Ok(ticks)
 }
 
 impl Subject {
-    async fn ask(&self, what_if: &WhatIf, select: &Select, mut point: Vec<Coordinate>) -> Result<Rows> {
+    async fn ask(&self, what_if: &WhatIf, select: &Select, point: Vec<Coordinate>) -> Result<Rows> {
         // One question leads straight to the next, and other connections share this thread.
         tokio::task::yield_now().await;
-        // This statement may itself stand in the `FROM` of a sweep, whose scenario comes first.
-        point.extend(self.call.point.iter().cloned());
-        let call = Call { point: point.into(), notices: self.new_notices(), ..self.call.clone() };
+        let call = self.call_at(point);
         let mut scope = self.scope.clone();
         for name in select.relations().into_iter().filter(|name| Answer::is_question(name)) {
             let rows = (self.in_from)(call.clone(), name.clone(), what_if.clone()).await?;
@@ -188,6 +210,12 @@ impl Subject {
             ask::select(&call, &scope, what_if, select, Recipient::Statement, None)
         })
         .await
+    }
+
+    fn call_at(&self, mut point: Vec<Coordinate>) -> Call {
+        // This statement may itself stand in the `FROM` of a sweep, whose scenario comes first.
+        point.extend(self.call.point.iter().cloned());
+        Call { point: point.into(), notices: self.new_notices(), ..self.call.clone() }
     }
 
     /// Hands on those of one question's notices that no other has given, since most would give the same ones.
@@ -206,10 +234,10 @@ impl Subject {
 }
 
 /// The rows, or at least so many of them.
-async fn collect(mut rows: Rows, enough: usize) -> Result<Vec<Vec<Value>>> {
+async fn collect(mut batches: Batches, enough: usize) -> Result<Vec<Vec<Value>>> {
     let mut all = vec![];
     while all.len() < enough
-        && let Some(batch) = rows.batches.try_next().await?
+        && let Some(batch) = batches.try_next().await?
     {
         for row in 0..batch.rows {
             governor::checkpoint();
@@ -217,23 +245,4 @@ async fn collect(mut rows: Rows, enough: usize) -> Result<Vec<Vec<Value>>> {
         }
     }
     Ok(all)
-}
-
-/// Says at which point an error arose.
-fn blame(point: &[Coordinate]) -> impl Fn(Error) -> Error + use<> {
-    let point = point.to_vec();
-    move |error| match error.code {
-        Code::UNDECLARED => at(&point, error),
-        code if code.is_about_data() => at(&point, error),
-        _ => error,
-    }
-}
-
-fn at(point: &[Coordinate], error: Error) -> Error {
-    let place: Vec<_> = point.iter().map(shown).collect();
-    Error { message: format!("{}, at {}", error.message, place.join(", ")), ..error }
-}
-
-fn shown(Coordinate { name, value, ty, .. }: &Coordinate) -> String {
-    format!("${name} = {}", value.to_text(*ty).as_deref().unwrap_or("NULL"))
 }

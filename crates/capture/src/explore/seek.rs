@@ -9,15 +9,17 @@ use std::collections::BTreeMap;
 
 use dataflow::Batches;
 use exact::{Code, Error, Numeric, Result, Type, Value};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use itertools::Itertools;
 use language::{Axis, Field, Select, Ticks, WhatIf};
 use statement::Rows;
 
-use super::{QUESTIONS_AT_ONCE, Subject, blame, collect, shown, ticks};
+use super::points::{Point, shown};
+use super::{Subject, collect, ticks};
 
 /// Into how many stretches the survey cuts the range.
 const STRETCHES: u64 = 32;
+const HALVINGS_AHEAD: u32 = 5;
 
 pub(super) fn check_number(fields: &[Field]) -> Result<()> {
     match fields {
@@ -34,14 +36,19 @@ pub(super) fn fields(input: impl Iterator<Item = Field>) -> Vec<Field> {
 }
 
 pub(super) async fn answer(subject: Subject, axis: &Axis, target: &Select, fields: &[Field]) -> Result<Batches> {
-    let ticks = ticks(&subject.scope, &subject.what_if, std::slice::from_ref(axis))?.remove(0);
-    let target = number(subject.ask(&WhatIf::default(), target, vec![]).await?, "target").await?;
+    let ticks =
+        ticks(&mut subject.call.binder(&*subject.scope), &subject.scope, &subject.what_if, std::slice::from_ref(axis))?
+            .remove(0);
+    let target = number(subject.ask(&WhatIf::default(), target, vec![]).await?.batches, "target").await?;
     let last = u128::from(ticks.count - 1);
     let survey = (0..=STRETCHES).map(|part| (last * u128::from(part) / u128::from(STRETCHES)) as u64).dedup();
-    let survey: Vec<_> = survey.map(|index| result_at(&subject, &ticks, index)).collect();
-    let mut tried = Tried { results: stream::iter(survey).buffered(QUESTIONS_AT_ONCE).try_collect().await?, target };
+    let mut trials = Trials { subject, ticks: &ticks, ahead: Some(BTreeMap::new()) };
+    let (survey, mut tried) = (survey.collect_vec(), Tried { results: BTreeMap::new(), target });
+    trials.look_ahead(&survey).await?;
+    tried.results = trials.results(survey).await?;
     while let Some((low, high)) = tried.crossing().filter(|(low, high)| high - low > 1) {
-        tried.results.extend([result_at(&subject, &ticks, low + (high - low) / 2).await?]);
+        trials.look_ahead(&midpoints(low, high, HALVINGS_AHEAD)).await?;
+        tried.results.extend(trials.results(vec![low.midpoint(high)]).await?);
     }
     let (index, result) = tried.nearest();
     let (verdict, detail) = tried.verdict(&ticks);
@@ -50,14 +57,63 @@ pub(super) async fn answer(subject: Subject, axis: &Axis, target: &Select, field
     Ok(Rows::of_values(fields.to_vec(), &[row]).batches)
 }
 
-async fn result_at(subject: &Subject, ticks: &Ticks, index: u64) -> Result<(u64, Numeric)> {
-    let point = vec![ticks.at(index)];
-    let blame = blame(&point);
-    let rows = subject.ask(&subject.what_if, &subject.select, point).await.map_err(&blame)?;
-    Ok((index, number(rows, "result").await.map_err(blame)?))
+/// All that so many halvings could try, the next first.
+fn midpoints(low: u64, high: u64, halvings: u32) -> Vec<u64> {
+    if halvings == 0 || high - low < 2 {
+        return vec![];
+    }
+    let middle = low.midpoint(high);
+    [vec![middle], midpoints(low, middle, halvings - 1), midpoints(middle, high, halvings - 1)].concat()
 }
 
-async fn number(rows: Rows, what: &str) -> Result<Numeric> {
+/// Asks for results, by the input's place in its range.
+struct Trials<'a> {
+    subject: Subject,
+    ticks: &'a Ticks,
+    /// Answers that may not be wanted, and count as tried only if they are. None once they cannot be had together.
+    ahead: Option<BTreeMap<u64, Batches>>,
+}
+
+impl Trials<'_> {
+    fn points(&self, indexes: &[u64]) -> Vec<Point> {
+        indexes.iter().map(|index| Point::at(vec![self.ticks.at(*index)])).collect()
+    }
+
+    /// Gets these answers in one pass, unless it has the first.
+    async fn look_ahead(&mut self, indexes: &[u64]) -> Result<()> {
+        if self.ahead.take_if(|ahead| !ahead.contains_key(&indexes[0])).is_none() {
+            return Ok(());
+        }
+        // Few points would not be worth a plan, but for the terms that the first has left in the cache.
+        let indexes = indexes.iter().copied().cycle().take(indexes.len().max(STRETCHES as usize)).collect_vec();
+        let points = self.points(&indexes);
+        let Some(together) = self.subject.together(&points).await? else { return Ok(()) };
+        let mut all = vec![];
+        for slice in together.slices() {
+            let Some(answers) = together.at(slice).await? else { return Ok(()) };
+            all.extend(answers);
+        }
+        self.ahead = Some(indexes.into_iter().zip(all).collect());
+        Ok(())
+    }
+
+    async fn results(&mut self, indexes: Vec<u64>) -> Result<BTreeMap<u64, Numeric>> {
+        let (points, mut results) = (self.points(&indexes), BTreeMap::new());
+        let mut answers = match &mut self.ahead {
+            Some(ahead) => {
+                stream::iter(indexes.iter().filter_map(|index| ahead.remove(index)).map(Ok).collect_vec()).boxed()
+            }
+            None => self.subject.one_by_one(points.clone()),
+        };
+        for (index, point) in indexes.into_iter().zip(points) {
+            let rows = answers.next().await.expect("each point has an answer")?;
+            results.insert(index, number(rows, "result").await.map_err(|error| point.blame(error))?);
+        }
+        Ok(results)
+    }
+}
+
+async fn number(rows: Batches, what: &str) -> Result<Numeric> {
     let rows = collect(rows, 2).await?;
     if rows.len() > 1 {
         return Err(Error::new(Code::CARDINALITY, format!("the {what} has more than one row")));

@@ -1,18 +1,22 @@
 //! `SWEEP`: the rows at each point of a grid, behind the point's coordinates. The last axis moves fastest.
 
-use dataflow::{Batches, Priority};
+use dataflow::Batches;
 use exact::{Code, Error, Result, Type, Vector};
 use futures::{StreamExt, TryStreamExt, stream};
-use language::{Axis, Coordinate, Field, Ticks};
+use language::{Axis, Coordinate, Field, Ticks, WhatIf};
 use term_executor::Batch;
 
-use super::{QUESTIONS_AT_ONCE, Subject, blame, ticks, together};
+use super::points::Point;
+use super::{Subject, collect, ticks};
 
 const POINTS_MAX: u64 = 100_000;
+/// The columns of one query count as one.
 const AXES_MAX: usize = 8;
+/// Of all inputs at all points.
+const VALUES_MAX: u64 = 2_000_000;
 
 pub(super) async fn answer(subject: Subject, axes: &[Axis], fields: &[Field]) -> Result<Batches> {
-    let axes = ticks(&subject.scope, &subject.what_if, axes)?;
+    let axes = with_values(&subject, axes).await?;
     let count = count_points(&axes)?;
     for Ticks { name, .. } in axes.iter().filter(|ticks| ticks.mixes_integers_and_fractions()) {
         subject.call.notice(format!(
@@ -20,50 +24,63 @@ pub(super) async fn answer(subject: Subject, axes: &[Axis], fields: &[Field]) ->
              to keep it, write those values with a decimal point"
         ));
     }
-    let points: Vec<_> = (0..count).map(|index| point(&axes, index)).collect();
-    if let Some(batches) = together::answer(&subject, &points, fields).await? {
-        metrics::counter!("whatif_sweeps_in_one_plan_total").increment(1);
-        return Ok(stream::iter(batches).map(Ok).boxed());
-    }
-    let column_types: Vec<_> = fields.iter().map(|field| field.ty).collect();
-    // Each point is a job of its own. A mere future would stand still while an earlier point's rows are read, and might
-    // hold the permit that those rows wait for.
-    let points = stream::iter(points).map(move |point| {
-        let pool = subject.call.dataflow.node.pools.of(Priority::Interactive);
-        pool.spawn(rows_at(subject.clone(), point, column_types.clone()))
+    let answers = subject.at_each((0..count).map(|index| Point::at(point(&axes, index))).collect());
+    let types: Vec<_> = fields.iter().map(|field| field.ty).collect();
+    let rows = answers.zip(stream::iter(0..count)).map(move |(batches, index)| {
+        let (point, types) = (point(&axes, index), types.clone());
+        batches.map(|batches| batches.map(move |batch| behind(&point, batch?, &types)))
     });
-    Ok(points.buffered(QUESTIONS_AT_ONCE).try_flatten().boxed())
+    Ok(rows.try_flatten().boxed())
+}
+
+/// Runs the axes' queries, which read the baseline.
+async fn with_values(subject: &Subject, axes: &[Axis]) -> Result<Vec<Ticks>> {
+    let mut all = ticks(&mut subject.call.binder(&*subject.scope), &subject.scope, &subject.what_if, axes)?;
+    let mut rows = vec![];
+    for (axis, ticks) in axes.iter().zip(&mut all) {
+        let Some((query, place)) = axis.query() else { continue };
+        if place == 0 {
+            let batches = subject.ask(&WhatIf::default(), query, vec![]).await?.batches;
+            rows = collect(batches, POINTS_MAX as usize + 1).await?;
+        }
+        if rows.len() as u64 > POINTS_MAX {
+            let message = format!("a sweep can have {POINTS_MAX} points, and the query for ${} has more", ticks.name);
+            return Err(Error::new(Code::LIMIT_EXCEEDED, message).with_hint("Sweep a part of its rows at a time."));
+        }
+        *ticks = axis.ticks_of_column(ticks.ty, Some(rows.iter().map(|row| row[place].clone()).collect()));
+    }
+    Ok(all)
 }
 
 /// How many points the grid has, if it is within the limits.
-pub(super) fn count_points(axes: &[Ticks]) -> Result<u64> {
-    if axes.len() > AXES_MAX {
-        return Err(Error::new(Code::LIMIT_EXCEEDED, format!("a sweep can have {AXES_MAX} inputs")));
+pub(super) fn count_points(inputs: &[Ticks]) -> Result<u64> {
+    let axes = inputs.iter().filter(|ticks| !ticks.is_tied);
+    if axes.clone().count() > AXES_MAX {
+        return Err(Error::new(Code::LIMIT_EXCEEDED, format!("a sweep can have {AXES_MAX} inputs"))
+            .with_hint("Those that one query gives count as one: ($a, $b, …) IN (VALUES …)"));
     }
-    let count = axes.iter().fold(1, |count: u64, ticks| count.saturating_mul(ticks.count));
-    if count > POINTS_MAX {
-        return Err(Error::new(Code::LIMIT_EXCEEDED, format!("a sweep can have {POINTS_MAX} points, not {count}"))
+    let count = axes.fold(1, |count: u64, ticks| count.saturating_mul(ticks.count));
+    let most = POINTS_MAX.min(VALUES_MAX / inputs.len() as u64);
+    if count > most {
+        return Err(Error::new(Code::LIMIT_EXCEEDED, format!("a sweep can have {most} points, not {count}"))
             .with_hint("Give a larger STEP, or SEEK the value that you are after."));
     }
     Ok(count)
 }
 
 fn point(axes: &[Ticks], mut index: u64) -> Vec<Coordinate> {
+    governor::checkpoint();
     let mut point = vec![];
     for ticks in axes.iter().rev() {
-        point.insert(0, ticks.at(index % ticks.count));
-        index /= ticks.count;
+        point.push(ticks.at(index % ticks.count));
+        index /= if ticks.is_tied { 1 } else { ticks.count };
     }
+    point.reverse();
     point
 }
 
-async fn rows_at(subject: Subject, point: Vec<Coordinate>, column_types: Vec<Type>) -> Result<Batches> {
-    let blame = blame(&point);
-    let rows = subject.ask(&subject.what_if, &subject.select, point.clone()).await.map_err(&blame)?;
-    let placed = move |Batch { rows, columns }| {
-        let coordinates = point.iter().map(|Coordinate { value, ty, .. }| Vector::constant(value.clone(), *ty, rows));
-        let columns = coordinates.chain(columns).zip(&column_types).map(|(values, ty)| values.cast(*ty));
-        Ok(Batch { rows, columns: columns.collect::<Result<_>>()? })
-    };
-    Ok(rows.batches.map(move |batch| placed(batch?)).map_err(blame).boxed())
+fn behind(point: &[Coordinate], Batch { rows, columns }: Batch, types: &[Type]) -> Result<Batch> {
+    let coordinates = point.iter().map(|Coordinate { value, ty, .. }| Vector::constant(value.clone(), *ty, rows));
+    let columns = coordinates.chain(columns).zip(types).map(|(values, ty)| values.cast(*ty));
+    Ok(Batch { rows, columns: columns.collect::<Result<_>>()? })
 }

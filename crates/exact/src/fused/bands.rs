@@ -47,6 +47,15 @@ impl Bands {
         }
     }
 
+    /// Combines one of the words, of some groups that are kept elsewhere, with that of a row for each.
+    pub fn combine_each(&self, word: usize, by_group: &mut [i64], by_row: &[f64]) {
+        if self.are_sums[word] {
+            combine_each::<false>(by_group, by_row)
+        } else {
+            combine_each::<true>(by_group, by_row)
+        }
+    }
+
     /// Each word's value by group, for the groups that it has known. It forgets them.
     pub fn take(&mut self) -> impl Iterator<Item = Vec<i64>> {
         self.are_sums.chunks(WIDTH_MAX).zip(self.by_group.drain(..)).flat_map(|(own, band)| match own.len() {
@@ -80,6 +89,12 @@ lanes::vectorised! {
             for at in 0..N {
                 out[at] = words[at].to_bits() as i64;
             }
+        }
+    }
+
+    fn combine_each<const RAISES: bool>(by_group: &mut [i64], by_row: &[f64]) {
+        for (own, word) in by_group.iter_mut().zip(by_row) {
+            combine::<1, RAISES>(std::array::from_mut(own), [word.to_bits() as i64], [-1]);
         }
     }
 

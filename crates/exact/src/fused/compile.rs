@@ -8,7 +8,7 @@ use super::input::Definition;
 use super::operation::Operation;
 use super::set::Set;
 use crate::calendar::DAY;
-use crate::{Column, Expr, Function, Members, Rounding, Type, Value};
+use crate::{Column, Expr, Function, Members, Rounding, Type, Value, draw};
 
 /// Far below the scale at which PostgreSQL begins to round products, or stops adding places to quotients.
 const SCALE_MAX: u32 = 60;
@@ -45,6 +45,7 @@ pub(super) fn knows(expr: &Expr) -> bool {
             And | Or | Not | IsNull | Case | Coalesce | NullIf | Greatest | Least | Same | In(_) => true,
             Add | Subtract | Multiply | Divide | Modulo | Quotient | Negate | Abs | Floor | Ceil | Scale => true,
             Round | Truncate => args[1..].iter().all(|places| matches!(places.literal(), Some(Value::Int(0..)))),
+            Draw => true,
             Cast => ty.is_number() && args[0].ty().is_number(),
             _ => function.is_comparison(),
         },
@@ -129,6 +130,7 @@ impl<'a> Compiler<'a> {
                 let is_null = emitter.is_null(a.digits);
                 Number::fixed(emitter.choose(is_null, FloatColumn::NULL, a.places?), 0)
             }
+            (Draw, &[seed, key]) => Number::fixed(emitter.draw(seed.digits, key.digits)?, draw::PLACES.into()),
             (Not, &[a]) => truth(emitter.not(a.digits)),
             (IsNull, &[a]) => truth(emitter.is_null(a.digits)),
             (And | Or, _) => truth(emitter.connect(*function == Or, numbers.iter().map(|number| number.digits))?),

@@ -143,6 +143,15 @@ impl Emitter {
         FloatColumn { low: Some(Low::Step(step)), ..result }
     }
 
+    pub fn draw(&mut self, seed: FloatColumn, key: FloatColumn) -> Option<FloatColumn> {
+        let words = [self.word_of(seed)?, self.word_of(key)?];
+        let drawn = self.lane(Operation::Draw, &words, Bounded::of_integers((0, crate::draw::DIGITS_MAX.into())));
+        Some([seed, key].into_iter().fold(drawn, |drawn, argument| {
+            let is_null = self.is_null(argument);
+            self.choose(is_null, FloatColumn::NULL, drawn)
+        }))
+    }
+
     pub fn negated(&mut self, a: FloatColumn) -> FloatColumn {
         self.with_low(a.negated(), Operation::WordProduct, None, [a, FloatColumn::integer(-1)])
     }

@@ -19,6 +19,8 @@ pub enum Definition {
     /// Likewise, but its digits are fed in [32 bits](super::narrow_mut), as their distances from [`Outline::base`]. All
     /// ones stand for NULL. It changes about as often as the grain says.
     Narrow(Outline, Grain),
+    /// Likewise, but it is the same in all the rows at hand, and is fed only for the first.
+    Same(Outline),
     /// Some values, at the places that another column gives.
     LookedUp(Arc<Floats>, Column),
     Computed(Expr),
@@ -165,6 +167,10 @@ impl Compiler<'_> {
             Definition::Computed(value) => self.number(&value)?,
             Definition::Mixed(digits) => Number::fixed(self.mixed(&digits)?, 0),
             Definition::Read(outline) => outlined(outline, |part| self.load(column, part, Grain::Row)),
+            Definition::Same(outline) => outlined(outline, |part| {
+                let first = self.load(column, part, Grain::Row);
+                self.emitter.steps.add(Operation::Repeat, &[first])
+            }),
             Definition::Narrow(outline, grain) => {
                 let widen = Operation::Widen { base: outline.base()? as f64, nullable: outline.nullable };
                 outlined(outline, |part| {

@@ -25,6 +25,8 @@ pub(super) enum Operation {
         base: f64,
         nullable: bool,
     },
+    /// The first of a's values, in every row.
+    Repeat,
     /// What it takes to spread values from this coarser grain.
     Ranks(Grain),
     /// a, by the ranks b.
@@ -56,6 +58,8 @@ pub(super) enum Operation {
     WordProduct,
     /// [`word_quotient`] of a, whose low bits are b, by c.
     WordQuotient,
+    /// The digits of `draw` of the words a and b.
+    Draw,
     /// See [`leading`].
     Leading {
         scale: i32,
@@ -199,6 +203,7 @@ impl Operation {
                     *out = select(nullable & (distance == u32::MAX), f64::NAN, f64::from(distance) + base);
                 }
             }
+            Repeat => out.fill(a[0]),
             Filter => map(out, a, |a| truth(a == 1.0)),
             Bits => {
                 for (out, a) in out.iter_mut().zip(a.chunks(WORD)) {
@@ -215,6 +220,7 @@ impl Operation {
                     *out = f64::from_bits(word_quotient(*a, b.to_bits() as i64, *c) as u64);
                 }
             }
+            Draw => zip(out, a, b, |a, b| crate::draw::digits(a.to_bits() as i64, b.to_bits() as i64) as i32 as f64),
             Leading { scale } => map(out, a, leading(scale)),
             Float => map(out, a, |a| a.to_bits() as i64 as f64),
             Within(..) | AwayFromZero { .. } => out.copy_from_slice(a),

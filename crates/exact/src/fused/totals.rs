@@ -100,7 +100,17 @@ impl Kernel<'_> {
         let slot = compiler.mixed(slot)?;
         let slot = compiler.emitter.step_of(slot);
         let slot = compiler.emitter.steps.add(Operation::Place(slots.checked_sub(1)? as f64), &[slot]);
+        Kernel(compiler).with_slot(slot, aggregates, rows, engine)
+    }
 
+    /// Likewise, for totals that take a tile [row by row](Totals::add_each), and at most so many rows for each group.
+    pub fn into_totals_by_row(mut self, aggregates: &[&Aggregate], rows: usize, engine: Engine) -> Option<Totals> {
+        let slot = self.0.emitter.steps.add_at(Grain::Row, Operation::Numbers, &[]);
+        self.with_slot(slot, aggregates, rows, engine)
+    }
+
+    fn with_slot(self, slot: usize, aggregates: &[&Aggregate], rows: usize, engine: Engine) -> Option<Totals> {
+        let Kernel(mut compiler) = self;
         let mut lanes = Lanes { rows: rows.max(1), all: vec![], words: vec![] };
         let rows = lanes.sum(FloatColumn::integer(1), &mut compiler.emitter)?;
         let aggregates = Vec::from_iter(aggregates.iter().map(|own| Some((lanes.form(own, &mut compiler)?, own.ty))));
@@ -269,9 +279,24 @@ impl Totals {
         self.program.doubtful
     }
 
+    /// Adds a tile's rows to these groups, one to each, and tells which were doubtful instead. There are `count` in all.
+    ///
+    /// That is how a term is added up at many points. The points are the rows, and stay in their tiles, while the term's
+    /// values are [the same](super::Definition::Same) in all. Nothing is gathered, scattered or reduced.
+    pub fn add_each(&mut self, groups: std::ops::Range<usize>, count: usize, feed: Feed) -> &Mask {
+        self.program.run(groups.len(), feed);
+        self.words.resize_with(self.bands.width(), || vec![0; count]);
+        for (word, by_group) in self.words.iter_mut().enumerate() {
+            self.bands.combine_each(word, &mut by_group[groups.clone()], self.program.output(1 + word));
+        }
+        &self.program.doubtful
+    }
+
     /// How many rows each of so many groups has had. No more can be added then.
     pub fn rows(&mut self, groups: usize) -> ScalarBuffer<i64> {
-        self.words.extend(self.bands.take());
+        if self.words.is_empty() {
+            self.words.extend(self.bands.take());
+        }
         self.words.iter_mut().for_each(|by_group| by_group.resize(groups, 0));
         self.values(self.rows)
     }

@@ -23,7 +23,7 @@ use self::text::Texts;
 use crate::calendar::{DAY, MINUTE, Unit};
 use crate::numeric::Rounding;
 use crate::scalar::like::Pattern;
-use crate::{Builder, Data, Function, Type, Value, Vector};
+use crate::{Builder, Data, Function, Type, Value, Vector, draw};
 
 /// A function that needs all its arguments, of which there is at least one.
 pub(crate) fn apply(function: &Function, args: &[Vector], ty: Type) -> Option<Vector> {
@@ -175,6 +175,14 @@ fn arithmetic(function: &Function, args: &[Vector], ty: Type, nulls: Option<&Nul
         Negate => Some(Number { digits: a.digits.negated()?, ..a }),
         Abs => Some(Number { digits: a.digits.greatest(&a.digits.negated()?)?.within((0, i128::MAX)), ..a }),
         Sign => Some(Number::fixed(a.digits.least(&Digits::Constant(1))?.greatest(&Digits::Constant(-1))?, 0)),
+        Draw => {
+            let words = |digits: Digits| match digits {
+                Digits::Narrow { values, .. } => values,
+                other => (0..len).map(|row| other.at(row) as i64).collect(),
+            };
+            let values = lanes::map_pairs(&words(a.digits), &words(b()?.digits), draw::digits);
+            Some(Number::fixed(Digits::Narrow { values, min: 0, max: draw::DIGITS_MAX }, draw::PLACES))
+        }
         Scale => Some(Number::fixed(a.places, 0)),
         Cast if ty == Type::Numeric => Some(a),
         Cast => a.round(ty.scale().into(), Rounding::Nearest),

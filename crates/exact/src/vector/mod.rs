@@ -127,6 +127,17 @@ impl Vector {
         Some((0..self.len).map(|row| (!self.is_null(row)).then(|| scaled.at(row))))
     }
 
+    /// A row's digits and places, if it is a numeric that is held as those.
+    pub(crate) fn small_numeric(&self, row: usize) -> Option<SmallNumeric> {
+        let fixed = |digits| self.ty.is_numeric().then(|| SmallNumeric { digits, scale: self.ty.scale() });
+        match &self.data {
+            Data::Narrow { values, .. } => fixed(values[row].into()),
+            Data::Wide(values) => fixed(values[row]),
+            Data::Scaled(scaled) => Some(scaled.at(row)),
+            _ => None,
+        }
+    }
+
     /// The scale at which its numbers' digits are held, if all fit 128 bits.
     pub fn digits_scale(&self) -> Option<u16> {
         self.number().map(|number| number.scale).filter(|scale| *scale <= MAX_KERNEL_SCALE)
@@ -220,8 +231,8 @@ impl Vector {
             Data::Narrow { values, .. } if self.ty.is_number() => {
                 write_decimal(values[row] < 0, buffer.format(values[row].unsigned_abs()), self.ty.scale(), out);
             }
-            Data::Wide(values) => {
-                write_decimal(values[row] < 0, buffer.format(values[row].unsigned_abs()), self.ty.scale(), out)
+            _ if let Some(SmallNumeric { digits, scale }) = self.small_numeric(row) => {
+                write_decimal(digits < 0, buffer.format(digits.unsigned_abs()), scale, out)
             }
             Data::Text(texts) => out.extend_from_slice(texts.value(row).as_bytes()),
             Data::Constant(value) => return value.write_text(self.ty, out),

@@ -227,12 +227,8 @@ impl<'a> Binder<'a> {
 
     /// From now on, each `$name` stands for its value at this point.
     pub fn move_to(&mut self, point: Vec<Coordinate>) {
+        self.typing.describing |= point.iter().any(|input| input.reading == crate::Reading::Pending);
         self.typing.point = point;
-    }
-
-    /// From now on, the point's inputs are parameters with these numbers, and not values.
-    pub fn leave_open(&mut self, first_parameter: usize) {
-        self.typing.open_from = Some(first_parameter);
     }
 
     /// The plan and the fields of a `SELECT`.

@@ -7,7 +7,7 @@ use super::misreading::Misreading;
 use super::scope::Clause;
 use super::{Argument, Dates};
 use crate::syntax::start;
-use crate::{Coordinate, Parameter, string_literal};
+use crate::{Coordinate, Parameter, Reading, string_literal};
 
 #[derive(Clone)]
 pub(super) enum Operand {
@@ -53,8 +53,6 @@ pub(super) struct Typing<'a> {
     pub describing: bool,
     /// The inputs of a sweep or a search.
     pub point: Vec<Coordinate>,
-    /// The parameter that stands for the first of them, if they are left open.
-    pub open_from: Option<usize>,
     /// The parameters, while a capture's query is bound.
     pub parameters: Option<Vec<Parameter>>,
     /// What `now()` gives, in microseconds since 1970.
@@ -75,7 +73,6 @@ impl<'a> Typing<'a> {
             describing: arguments.iter().any(|argument| matches!(argument, Argument::Pending(_))),
             arrays: Default::default(),
             point: Vec::new(),
-            open_from: None,
             parameters: None,
             now: None,
             dates: Dates::default(),
@@ -184,14 +181,14 @@ impl<'a> Typing<'a> {
     fn placeholder(&mut self, name: &str, position: u32, clause: Clause) -> Result<Operand> {
         let unknown = || Error::new(Code::UNKNOWN_PARAMETER, format!("there is no parameter {name}"));
         let bare = name.strip_prefix('$').ok_or_else(unknown)?;
-        if let Some(axis) = self.point.iter().position(|input| input.name.eq_ignore_ascii_case(bare)) {
-            let input = &self.point[axis];
-            if input.is_untyped && self.open_from.is_none() {
-                let text = input.value.to_text(Type::Text);
-                return Ok(Operand::Untyped(Untyped { text, argument: None, position }));
-            }
-            let literal = || Expr::Literal(input.value.clone(), input.ty);
-            return Ok(self.open_from.map_or_else(literal, |first| Expr::Parameter(first + axis, input.ty)).into());
+        if let Some(input) = self.point.iter().find(|input| input.name.eq_ignore_ascii_case(bare)) {
+            return Ok(match input.reading {
+                Reading::Typed | Reading::Pending => Expr::Literal(input.value.clone(), input.ty).into(),
+                Reading::Untyped => {
+                    Operand::Untyped(Untyped { text: input.value.to_text(Type::Text), argument: None, position })
+                }
+                Reading::Open(parameter) => Expr::Parameter(parameter, input.ty).into(),
+            });
         }
         let Ok(number) = bare.parse::<usize>() else {
             let Some(parameters) = &self.parameters else {

@@ -1,12 +1,15 @@
 //! Named scenarios, `COMPARE`, `SWEEP` and `SEEK`.
 
+use std::sync::Arc;
+
 use exact::{Code, Error, Numeric, Result, Type, Value};
 use sqlparser::ast;
 use sqlparser::tokenizer::Token;
 
+use super::tokens::is_word;
 use super::{Reader, table};
 use crate::axis::Extent;
-use crate::{Axis, Command, CreateScenario, Exploration, Select, WhatIf};
+use crate::{Attribution, Axis, Command, CreateScenario, Exploration, Select, WhatIf};
 
 impl Reader<'_> {
     pub(super) fn create_scenario(&mut self, or_replace: bool) -> Result<Command> {
@@ -38,13 +41,15 @@ impl Reader<'_> {
     }
 
     fn compare(&mut self) -> Result<(Exploration, Select)> {
-        let is_stepwise = self.word("stepwise");
+        let attribution = self
+            .one_of(&["stepwise", "shapley"])
+            .map(|word| if word == "stepwise" { Attribution::Stepwise } else { Attribution::Shapley });
         let keys = self.word("by").then(|| self.enclosed(Self::name)).transpose()?;
-        Ok((Exploration::Compare { keys, is_stepwise }, self.select()?))
+        Ok((Exploration::Compare { keys, attribution }, self.select()?))
     }
 
     fn axes(&mut self) -> Result<Vec<Axis>> {
-        let axes = self.list(Self::axis)?;
+        let axes = self.list(Self::axis)?.concat();
         let mut names = std::collections::BTreeSet::new();
         match axes.iter().find(|axis| !names.insert(&axis.name.text)) {
             Some(Axis { name, .. }) => {
@@ -55,8 +60,8 @@ impl Reader<'_> {
     }
 
     fn goal(&mut self) -> Result<(Exploration, Select)> {
-        let axis = self.axis()?;
-        if matches!(axis.extent, Extent::List(..)) {
+        let axis = self.axis()?.remove(0);
+        if !matches!(axis.extent, Extent::Range { .. }) {
             let hint = "Give a range, FROM a TO b, or SWEEP the list.";
             return Err(Error::unsupported("SEEK over a list").with_hint(hint).at(axis.name.position));
         }
@@ -69,21 +74,44 @@ impl Reader<'_> {
         Ok((Exploration::Seek { axis, target: table::select_value(as_number(self.expr()?)) }, select))
     }
 
-    fn axis(&mut self) -> Result<Axis> {
-        let name = self.parameter()?;
+    /// Whether `IN` and a query in parentheses come next.
+    fn at_query_of_points(&self) -> bool {
+        let mut tokens = (1..).map(|ahead| &self.parser.peek_nth_token_ref(ahead).token);
+        let first = tokens.find(|token| **token != Token::LParen).expect("the text has an end");
+        self.at_word("in") && ["select", "with", "values"].iter().any(|word| is_word(first, word))
+    }
+
+    /// One axis, or one for each column of a query.
+    fn axis(&mut self) -> Result<Vec<Axis>> {
+        let mut names =
+            if *self.peek() == Token::LParen { self.enclosed(Self::parameter)? } else { vec![self.parameter()?] };
+        if self.at_query_of_points() {
+            self.expect_word("in")?;
+            self.expect(Token::LParen)?;
+            let query = Arc::new(self.select()?);
+            self.expect(Token::RParen)?;
+            let axis = |(place, name)| Axis { name, extent: Extent::Column(query.clone(), place) };
+            return Ok(names.into_iter().enumerate().map(axis).collect());
+        }
+        let name = names.remove(0);
+        if !names.is_empty() {
+            return Err(Error::new(Code::SYNTAX, "inputs in parentheses take their values from a query")
+                .with_hint("For example: ($a, $b) IN (VALUES (1, 2), (3, 4))")
+                .at(self.position()));
+        }
         if self.word("in") {
             let members = self.enclosed(Self::constant)?;
             let ty = type_of_list(&members).ok_or_else(|| {
                 Error::new(Code::TYPE_MISMATCH, format!("the values of ${} differ in type", name.text))
                     .at(name.position)
             })?;
-            return Ok(Axis { name, extent: Extent::List(members, ty) });
+            return Ok(vec![Axis { name, extent: Extent::List(members, ty) }]);
         }
         let mut is_whole = true;
         let from = self.number_after("from", &mut is_whole)?;
         let to = self.number_after("to", &mut is_whole)?;
         let step = self.at_word("step").then(|| self.number_after("step", &mut is_whole)).transpose()?;
-        Ok(Axis { name, extent: Extent::Range { from, to, step, is_whole } })
+        Ok(vec![Axis { name, extent: Extent::Range { from, to, step, is_whole } }])
     }
 
     fn number_after(&mut self, word: &str, is_whole: &mut bool) -> Result<Numeric> {

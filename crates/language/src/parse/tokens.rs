@@ -251,12 +251,15 @@ fn quote_questions(tokens: &mut Vec<TokenWithSpan>, text: &str) {
 
 /// Whether the tokens begin with `FROM`, `JOIN` or a comma, and then a parenthesis and one of our questions.
 fn starts_question(tokens: &[TokenWithSpan]) -> bool {
+    let is_input = |token: &Token| matches!(token, Token::Placeholder(name) if name.contains(char::is_alphabetic));
+    let is_input_next = tokens.get(4).is_some_and(|next| is_input(&next.token));
     let Some(tokens) = tokens.first_chunk::<4>() else { return false };
     let [before, Token::LParen, first, second] = tokens.each_ref().map(|token| &token.token) else { return false };
     let is_any = |token: &Token, words: &[&str]| words.iter().any(|word| is_word(token, word));
     let is_question = (is_word(first, "what") && is_word(second, "if"))
         || (is_word(first, "why") && is_word(second, "not") && *before != Token::Comma)
-        || (is_word(first, "compare") && is_any(second, &["select", "with", "table", "by", "stepwise"]))
+        || (is_word(first, "compare") && is_any(second, &["select", "with", "table", "by", "stepwise", "shapley"]))
+        || (is_word(first, "sweep") && *second == Token::LParen && is_input_next)
         || (is_any(first, &["sweep", "seek"]) && matches!(second, Token::Placeholder(_)));
     is_question && (*before == Token::Comma || is_any(before, &["from", "join"]))
 }

@@ -16,6 +16,7 @@ const STATEMENTS: [&str; 4] = [
     "DELETE FROM customers WHERE region = 'Region 2'",
 ];
 const TOTAL: &str = "SELECT sum(revenue) FROM revenue";
+const BY_REGION: &str = "SELECT region, sum(revenue) FROM revenue GROUP BY 1";
 
 struct Pair {
     ours: Connection,
@@ -107,6 +108,48 @@ impl Pair {
         assert_eq!(self.refusal(&bad("UPDATE plans SET rate = $r", "$r FROM 0 TO 1")), "53400");
     }
 
+    fn shapley(&mut self) {
+        self.theirs.execute("CREATE TEMP TABLE worths (subset integer, region text, value numeric)").unwrap();
+        for bits in 0..1 << STATEMENTS.len() {
+            let members: Vec<_> =
+                (0..STATEMENTS.len()).filter(|at| bits >> at & 1 == 1).map(|at| STATEMENTS[at]).collect();
+            for row in self.rerun(&members, 0, BY_REGION).golden_rows() {
+                self.theirs.execute(&format!("INSERT INTO worths VALUES ({bits}, '{}', {})", row[0], row[1])).unwrap();
+            }
+        }
+        let expected = self.theirs.execute(&bench::fuzz::shapley_sql(STATEMENTS.len(), "TABLE worths")).unwrap();
+        let shared = |statements: &[&str]| format!("WHAT IF ({}) COMPARE SHAPLEY {BY_REGION}", statements.join("; "));
+        let sql = format!("SELECT step, region, sum_difference FROM ({}) own ORDER BY 1, 2", shared(&STATEMENTS));
+        self.assert_rows(&sql, &[expected]);
+        assert_eq!(self.refusal(&shared(&[STATEMENTS[0]; 13])), "53400");
+        assert_eq!(self.refusal(&shared(&["UPDATE calls SET seconds = 5"])), "WI001");
+        let failing = ["UPDATE plans SET rate = 0", "UPDATE plans SET rate = 1", "UPDATE plans SET rate = rate / rate"];
+        let message = self.ours.run(&shared(&failing)).unwrap().unwrap_err().message;
+        assert_eq!(message, "division by zero, with statements 1, 3");
+    }
+
+    fn draws(&mut self) {
+        self.theirs.execute(bench::fuzz::create_draw()).unwrap();
+        let ends = "(VALUES (0), (-1), (NULL), (9223372036854775807), (-9223372036854775807 - 1))";
+        for sql in [
+            format!("SELECT draw(a, b) FROM {ends} a (a), {ends} b (b) ORDER BY a, b"),
+            "SELECT sum(draw(a, nullif(b, 7))), count(*) FILTER (WHERE draw(a - 5, nullif(b, 9)) * 2 < 0.1) \
+             FROM generate_series(1, 20) a, generate_series(-99, 400) b"
+                .into(),
+        ] {
+            let expected = self.theirs.execute(&sql).unwrap();
+            self.assert_rows(&sql, &[expected]);
+        }
+        let statement = "UPDATE plans SET rate = $rate WHERE draw($seed, plan_id) < 0.3";
+        let points = "SELECT plan_id, rate FROM plans ORDER BY 1 DESC LIMIT 9";
+        let mut expected = vec![];
+        for point in self.theirs.execute(points).unwrap().golden_rows() {
+            let fill = |text: &str| text.replace("$seed", &point[0]).replace("$rate", &point[1]);
+            expected.push(self.rerun(&[fill(statement)], 0, &fill("SELECT $seed, $rate, sum(revenue) FROM revenue")));
+        }
+        self.assert_rows(&format!("WHAT IF ({statement}) SWEEP ($seed, $rate) IN ({points}) {TOTAL}"), &expected);
+    }
+
     fn seek(&mut self) {
         let (statement, target) = ("UPDATE plans SET rate = $r WHERE plan_id < 50", "SELECT 0.95 * sum(revenue) FROM");
         let seek = |range, goal| format!("WHAT IF ({statement}) SEEK $r {range} SO THAT ({TOTAL}) = {goal}");
@@ -170,6 +213,8 @@ fn agrees_with_postgresql(nodes: usize) {
     pair.compare();
     pair.sweep();
     pair.seek();
+    pair.shapley();
+    pair.draws();
     pair.list_reruns();
     pair.name();
 }
@@ -244,4 +289,61 @@ fn a_sweep_in_one_plan_equals_its_points_asked_one_by_one() {
     let taken =
         metrics.lines().find_map(|line| line.strip_prefix("whatif_sweeps_in_one_plan_total ")?.parse::<u32>().ok());
     assert!(taken > Some(40), "{taken:?}");
+}
+
+/// Bills that are rounded for each call or for each month, under sweeps that must share a pass.
+#[test]
+fn rates_sensitivities_and_draws_share_a_pass() {
+    let mut service = Service::start(WHATIF, 1).unwrap();
+    let http = Http::enable(&mut service, "127.0.0.1", &[]);
+    let mut connection = service.connect(0).unwrap();
+    load_larkspur(&mut connection, &Workload::larkspur(), &Generator::new(30_000, 5));
+    connection
+        .execute("CREATE TABLE risk AS SELECT customer_id, draw(0, customer_id) AS chance FROM customers")
+        .unwrap();
+    let create = "CREATE CAPTURE at_least AS SELECT region, sum(greatest(used, 0.5)) AS billed FROM (
+        SELECT region, sum(round(seconds / 60.0 * rate * 60 * (1 - discount), 2)) AS used
+        FROM calls JOIN customers USING (customer_id) JOIN plans USING (plan_id)
+        GROUP BY customer_id, region, started_at::date) own GROUP BY 1 ALLOW (ALL)";
+    connection.execute(create).unwrap();
+    connection.execute("SET shrink_thresholds = 1000").unwrap();
+    let count = |name: &str| {
+        let metrics = http.get("/metrics").1;
+        metrics.lines().find_map(|line| line.strip_prefix(name)?.trim().parse::<u32>().ok()).unwrap_or(0)
+    };
+    let counts = || ["whatif_sweeps_in_one_plan_total", "whatif_sweeps_by_outcomes_total"].map(count);
+    let churn = "UPDATE customers c SET plan_id = NULL";
+    let sweeps = [
+        ("UPDATE plans SET rate = rate * $x".to_owned(), "$x FROM 0.7 TO 1.3 STEP 0.001", false),
+        ("UPDATE plans SET rate = rate * 2 WHERE plan_id = $x".into(), "$x FROM 1 TO 200", true),
+        (
+            "UPDATE plans SET rate = $y WHERE name = $x".into(),
+            "($x, $y) IN (SELECT name, rate * 2 FROM plans ORDER BY 1)",
+            true,
+        ),
+        (format!("{churn} WHERE draw($x, customer_id) < 0.3"), "$x FROM 1 TO 70", true),
+        (
+            format!("{churn} FROM risk r WHERE r.customer_id = c.customer_id AND draw($x, c.customer_id) < chance"),
+            "$x FROM 1 TO 70",
+            true,
+        ),
+        (
+            format!("{churn} WHERE customer_id IN (SELECT customer_id FROM risk WHERE draw($x, customer_id) < chance)"),
+            "$x FROM 1 TO 70",
+            true,
+        ),
+    ];
+    for ((statement, axis, picks), capture) in itertools::iproduct!(sweeps, ["invoices", "at_least"]) {
+        let sql = format!(
+            "WHAT IF ({statement}) SWEEP {axis} SELECT region, sum(billed) FROM {capture} GROUP BY 1 ORDER BY 1"
+        );
+        let before = counts();
+        let [quick, plain] =
+            ["on", "off"].map(|switch| connection.execute(&format!("SET fast_paths = {switch}; {sql}")).unwrap());
+        assert_eq!(quick.rows, plain.rows, "{sql}");
+        // At many rates, a day's bill has to be kept for each.
+        if picks || capture == "invoices" {
+            assert_eq!(counts(), [before[0] + 1, before[1] + u32::from(picks)], "{sql}");
+        }
+    }
 }

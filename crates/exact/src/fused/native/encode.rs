@@ -23,6 +23,7 @@ pub const VMAXPD: Opcode = opcode(EVEX_Vmaxpd_zmm_k1z_zmm_zmmm512b64_sae);
 pub const VMINPD: Opcode = opcode(EVEX_Vminpd_zmm_k1z_zmm_zmmm512b64_sae);
 pub const VPANDQ: Opcode = opcode(EVEX_Vpandq_zmm_k1z_zmm_zmmm512b64);
 pub const VPORQ: Opcode = opcode(EVEX_Vporq_zmm_k1z_zmm_zmmm512b64);
+pub const VPXORQ: Opcode = opcode(EVEX_Vpxorq_zmm_k1z_zmm_zmmm512b64);
 pub const VPADDQ: Opcode = opcode(EVEX_Vpaddq_zmm_k1z_zmm_zmmm512b64);
 pub const VPMULLQ: Opcode = opcode(EVEX_Vpmullq_zmm_k1z_zmm_zmmm512b64);
 pub const VPSLLVQ: Opcode = opcode(EVEX_Vpsllvq_zmm_k1z_zmm_zmmm512b64);

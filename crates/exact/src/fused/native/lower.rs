@@ -7,8 +7,8 @@ use arrow::buffer::ScalarBuffer;
 use super::assemble::{Id, Kind, Node, assemble};
 use super::encode::*;
 use super::{Loop, Pool, executable};
-use crate::Rounding;
 use crate::fused::operation::Operation;
+use crate::{Rounding, draw};
 
 const SIGN: u64 = 1 << 63;
 
@@ -74,6 +74,7 @@ impl Lowering {
                 let ranks = self.node(Kind::LoadRanks(tiles[1]), &[]);
                 self.node(Kind::Spread { values: tiles[0], ranks: tiles[1] }, &[ranks])
             }
+            (Operation::Repeat, _) => self.node(Kind::LoadFirst(tiles[0]), &[]),
             (Operation::LookUp(_), _) => a,
             _ => self.compute(operation, args),
         };
@@ -115,6 +116,7 @@ impl Lowering {
                 self.binary(VPADDQ, a, shifted)
             }
             WordProduct => self.binary(VPMULLQ, a, b),
+            Draw => self.draw(a, b),
             Float => self.unary(VCVTQQ2PD, a),
             Affine { factor: -1.0, addend: 1.0 } if let Some(condition) = self.condition(a) => self.untruth(condition),
             Affine { factor, addend } => {
@@ -170,6 +172,20 @@ impl Lowering {
             }
             _ => unreachable!("{operation:?} needs more than its arguments"),
         }
+    }
+
+    fn draw(&mut self, seed: Id, key: Id) -> Id {
+        let (stream, key) = (self.with_bits(VPMULLQ, seed, draw::SEED), self.with_bits(VPMULLQ, key, draw::KEY));
+        let stream = self.with_bits(VPADDQ, stream, 1);
+        let mut word = self.binary(VPADDQ, stream, key);
+        for _ in 0..2 {
+            let high = self.with_bits(VPSRLVQ, word, 32);
+            let folded = self.binary(VPXORQ, word, high);
+            word = self.with_bits(VPMULLQ, folded, draw::MIX);
+        }
+        let last = [(VPSRLVQ, 32), (VPMULLQ, draw::DIGITS_MAX as u64 + 1), (VPSRLVQ, 32)];
+        let digits = last.into_iter().fold(word, |word, (opcode, bits)| self.with_bits(opcode, word, bits));
+        self.unary(VCVTQQ2PD, digits)
     }
 
     fn beside(&mut self, rounding: Rounding, a: Id, b: Id) -> Id {
