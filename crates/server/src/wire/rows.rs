@@ -1,11 +1,11 @@
 //! Results, written straight from their vectors into the connection's buffer.
 
-use exact::{Value, Vector};
+use exact::{Cells, Value, Vector};
 use futures::StreamExt;
 use language::Field;
 use pg_catalog::PgType;
 use pgwire::messages::data::{FORMAT_CODE_BINARY, FORMAT_CODE_TEXT};
-use session::{Batch, Rows, write_values, write_with_length};
+use session::{Batch, Rows, write_with_length};
 
 use super::socket::Socket;
 use super::{Result, violation};
@@ -13,6 +13,8 @@ use crate::limits;
 
 /// PostgreSQL's own limit on the columns of a result.
 const FIELDS_MAX: usize = 1664;
+/// A statement can be stopped between the values of a row that is longer.
+const LONG_ROW_BYTES: usize = 64 << 10;
 
 /// Which values are in binary. The protocol gives no code if none is, one for all, or one for each.
 #[derive(Clone, Default)]
@@ -100,28 +102,65 @@ impl Cursor {
                 self.next = 0;
                 continue;
             }
-            if let Some(formats) = formats {
-                write_row(&self.batch.columns, self.next, &self.types, formats, &mut socket.output);
-            }
-            self.next += 1;
-            self.sent += 1;
-            count += 1;
-            if socket.is_full() {
-                socket.flush().await?;
+            let rows = (limit - count).min((self.batch.rows - self.next) as u64) as usize;
+            let columns = Vec::from_iter(self.batch.columns.iter().map(|column| column.slice(self.next, rows)));
+            let mut writer = formats.map(|formats| Writer::new(&columns, &self.types, formats));
+            let mut row = 0;
+            while row < rows {
+                let written = writer.as_mut().map_or(rows, |writer| writer.fill(row..rows, socket));
+                (row, self.next) = (row + written, self.next + written);
+                (count, self.sent) = (count + written as u64, self.sent + written as u64);
+                if socket.is_full() {
+                    socket.flush().await?;
+                }
             }
         }
         Ok(None)
     }
 }
 
-fn write_row(columns: &[Vector], row: usize, types: &[PgType], formats: &Formats, out: &mut Vec<u8>) {
-    write_message(b'D', out, |out| {
-        write_values(columns.len(), out, |index, out| match (&columns[index], types.get(index)) {
-            (column, _) if !formats.is_binary(index) => column.write_text(row, out),
-            (column, Some(array)) if array.member().is_some() => write_array(&column.value(row), *array, out),
-            (column, _) => column.value(row).write_binary(column.ty, out),
-        })
-    });
+/// Makes the `DataRow`s of one batch.
+struct Writer<'a>(Vec<Column<'a>>);
+
+enum Column<'a> {
+    Values(Cells<'a>),
+    BinaryArrays(&'a Vector, PgType),
+}
+
+impl<'a> Writer<'a> {
+    fn new(columns: &'a [Vector], types: &[PgType], formats: &Formats) -> Writer<'a> {
+        let column = |(index, values)| match (formats.is_binary(index), types.get(index).copied()) {
+            (true, Some::<PgType>(array)) if array.member().is_some() => Column::BinaryArrays(values, array),
+            (is_binary, _) => Column::Values(Cells::new(values, is_binary)),
+        };
+        Writer(columns.iter().enumerate().map(column).collect())
+    }
+
+    /// Appends the first of these rows, and more until the socket is full. Tells how many.
+    fn fill(&mut self, rows: std::ops::Range<usize>, socket: &mut Socket) -> usize {
+        governor::checkpoint();
+        for row in rows.clone() {
+            write_message(b'D', &mut socket.output, |out| {
+                let start = out.len();
+                out.extend((self.0.len() as i16).to_be_bytes());
+                for column in &mut self.0 {
+                    match column {
+                        Column::Values(cells) => cells.write(row, out),
+                        Column::BinaryArrays(all, ty) => {
+                            write_with_length(out, |out| write_array(&all.value(row), *ty, out))
+                        }
+                    }
+                    if out.len() - start > LONG_ROW_BYTES {
+                        governor::checkpoint();
+                    }
+                }
+            });
+            if socket.is_full() {
+                return row + 1 - rows.start;
+            }
+        }
+        rows.len()
+    }
 }
 
 /// Its count of dimensions, flags and type; its length and first index; then its members. False for NULL.
@@ -136,6 +175,7 @@ fn write_array(array: &Value, ty: PgType, out: &mut Vec<u8>) -> bool {
 }
 
 /// Appends a whole message; or nothing, if the statement is stopped while the body is written.
+#[inline]
 pub fn write_message(tag: u8, out: &mut Vec<u8>, write_body: impl FnOnce(&mut Vec<u8>)) {
     let start = out.len();
     let mut draft = Draft { out, whole_bytes: start };
