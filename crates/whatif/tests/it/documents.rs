@@ -1,7 +1,7 @@
 //! The examples in `docs/` run, and print what they are said to.
 //!
 //! A page's `sql` blocks go through one psql session, and its `python` blocks through one interpreter. A `text` block
-//! right after one is its output; a block without one must print no error. `WHATIF_BLESS=1` writes the outputs anew.
+//! right after one is its output; a block without one must print no error. `WHATIF_BLESS=1` writes the outputs and plots anew.
 
 use std::path::Path;
 
@@ -24,7 +24,7 @@ fn check(page: &str, service: &Service) {
         let script = service.folder().join("script");
         let (program, mark) = match language {
             "sql\n" => ("psql -X -q".to_owned(), format!("\\echo {MARK}\n")),
-            _ => (python().display().to_string(), format!("print('{MARK}')\n")),
+            _ => (format!("cd {} && {}", service.folder().display(), python().display()), format!("print('{MARK}')\n")),
         };
         std::fs::write(&script, blocks.join(&mark)).unwrap();
         let printed = output(client(service, "sh").args(["-c", &format!("{program} <{} 2>&1", script.display())]));
@@ -41,7 +41,15 @@ fn check(page: &str, service: &Service) {
     }
     // Saves writing the expected output by hand. Off, since the test then checks nothing. Set it after a change that
     // was meant, and read the diff. The gain was not measured, and it has no journal entry.
-    if std::env::var_os("WHATIF_BLESS").is_some() {
+    let is_blessed = std::env::var_os("WHATIF_BLESS").is_some();
+    for plot in text.split("savefig(\"").skip(1).filter_map(|rest| rest.split('"').next()) {
+        let (made, shown) = (service.folder().join(plot), path.with_file_name(plot));
+        if is_blessed {
+            std::fs::copy(&made, &shown).unwrap();
+        }
+        assert!(made.exists() && shown.exists(), "{page} lacks {plot}");
+    }
+    if is_blessed {
         return std::fs::write(path, parts.join(FENCE)).unwrap();
     }
     for (found, said) in parts.iter().zip(text.split(FENCE)) {
@@ -67,7 +75,7 @@ fn loading() {
 #[test]
 fn the_tutorial_and_the_pages_that_follow_it() {
     let service = Service::start(WHATIF, 1).unwrap();
-    for page in ["tutorial.md", "pandas.md", "classes.md"] {
+    for page in ["tutorial.md", "pandas.md", "classes.md", "pricing.md"] {
         check(page, &service);
     }
 }
