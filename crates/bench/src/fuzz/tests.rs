@@ -204,6 +204,7 @@ fn over_zero_and_three(expr: Expr, filter: Vec<Expr>) -> Case {
     let capture =
         Capture { name: "capture".into(), query, classes: Vec::new(), allows_all: false, parameters: Vec::new() };
     Case {
+        family_seed: None,
         changes: vec![],
         has_views: false,
         binds_parameters: false,

@@ -66,7 +66,8 @@ impl Family<'_> {
     }
 
     pub(super) fn cost(&self, Candidate { plan, passes, .. }: &Candidate, terms: f64) -> f64 {
-        let is_held = fixed_parts(&mut plan.clone()).into_iter().all(|part| self.is_worth_holding(part));
+        let groups = self.groups(plan);
+        let is_held = fixed_parts(&mut plan.clone()).into_iter().all(|part| self.is_worth_holding(part, groups));
         let (points, at_once, work) = (self.points.rows.count, self.points_at_once(plan, is_held), self.work(plan));
         let readings = if is_held { 1 } else { points.div_ceil(at_once) };
         let pair_ns = PAIR_NS + TURN_NS / at_once.min(points) as f64;
@@ -78,6 +79,11 @@ impl Family<'_> {
         let fitting = self.thresholds.shrink(ROWS_AT_ONCE).max(64) as f64 / work.rows.max(1.0);
         let a_job = (PAIRS_AT_ONCE / work.kernel_terms.max(1.0)) as usize + 1;
         (fitting as usize).clamp(1, if is_held { a_job.next_multiple_of(exact::TILE_ROWS) } else { usize::MAX })
+    }
+
+    /// The most rows that an operator makes for one point.
+    pub(super) fn groups(&self, plan: &Plan) -> f64 {
+        self.work(plan).rows
     }
 
     fn work(&self, plan: &Plan) -> Work {

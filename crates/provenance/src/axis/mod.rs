@@ -37,9 +37,11 @@ use crate::levels::Polynomials;
 use crate::registry::Registry;
 use crate::valuation::Valuation;
 
-/// The most rows of a fixed part that one node holds. Estimates of folding err on the high side, so it tries for more.
+/// The most rows of a fixed part that one node holds. Estimates of folding err on the high side, so it tries for more, unless
+/// many groups keep the terms apart.
 const HELD_ROWS_MAX: u64 = 1 << 21;
 const EXPECTED_ROWS_MAX: u64 = 1 << 24;
+const FOLDING_GROUPS_MAX: f64 = 32.0;
 /// More pairs than this are left to the nodes that have the terms.
 const GATHERED_PAIRS_MAX: u64 = 1 << 28;
 
@@ -146,9 +148,9 @@ impl Polynomials {
             return Ok(None);
         }
         let Candidate { mut plan, picks, .. } = best;
-        let mut is_held = true;
+        let (mut is_held, groups) = (true, family.groups(&plan));
         for part in fixed_parts(&mut plan) {
-            is_held &= family.hold(part, !picks).await?;
+            is_held &= family.hold(part, groups, !picks).await?;
         }
         let at_once = family.points_at_once(&plan, is_held);
         Ok(Lifter::new(points, &plan).by_point(plan).map(|plan| Joint { plan: prune(plan), at_once, picks }))
@@ -193,21 +195,20 @@ impl Family<'_> {
         Ok(Candidate { plan: prune(plan), passes: cost::PASSES_A_FOLD, picks: false })
     }
 
-    fn is_worth_holding(&self, part: &Plan) -> bool {
+    /// For a plan that makes so many `groups` at each point.
+    fn is_worth_holding(&self, part: &Plan, groups: f64) -> bool {
         let rows = self.rows(part) as u64;
         let pairs = rows.saturating_mul(self.points.rows.count as u64);
-        rows <= self.thresholds.shrink(if top_aggregate(&mut part.clone()).is_some() {
-            EXPECTED_ROWS_MAX
-        } else {
-            HELD_ROWS_MAX
-        }) && (self.keeper.nodes() == 1 || pairs <= self.thresholds.shrink(GATHERED_PAIRS_MAX))
+        let may_fold = groups <= FOLDING_GROUPS_MAX && top_aggregate(&mut part.clone()).is_some();
+        rows <= self.thresholds.shrink(if may_fold { EXPECTED_ROWS_MAX } else { HELD_ROWS_MAX })
+            && (self.keeper.nodes() == 1 || pairs <= self.thresholds.shrink(GATHERED_PAIRS_MAX))
     }
 
     /// Computes a fixed part now and for all points, if one node should have it. Like terms of different shards then fold.
-    async fn hold(&mut self, part: &mut Plan, is_lasting: bool) -> Result<bool> {
+    async fn hold(&mut self, part: &mut Plan, groups: f64, is_lasting: bool) -> Result<bool> {
         if part.sources().is_empty() {
             return Ok(true);
-        } else if !self.is_worth_holding(part) {
+        } else if !self.is_worth_holding(part, groups) {
             return Ok(false);
         }
         let mut merged = part.renumbered(&mut Fresh::default());
