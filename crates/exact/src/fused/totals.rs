@@ -304,8 +304,7 @@ impl Totals {
     /// Forgets all groups but these, which ascend.
     pub fn retain(&mut self, groups: &[u32]) {
         for by_group in self.words.iter_mut().filter(|by_group| by_group.len() > groups.len()) {
-            groups.iter().enumerate().for_each(|(place, group)| by_group[place] = by_group[*group as usize]);
-            by_group.truncate(groups.len());
+            *by_group = lanes::take(by_group, groups, 0).into();
         }
     }
 

@@ -130,6 +130,7 @@ impl<'a> Aggregation<'a> {
 
     /// With each row as a group.
     pub fn row_by_row(&self, mut frame: Frame, context: &mut Context) -> Result<Frame> {
+        frame.is_stored = false;
         for (column, aggregate) in &self.ordinary {
             frame.extend(*column, &aggregate.of_one_row()?, context);
         }

@@ -11,7 +11,7 @@ use crate::strips::{self, STRIP_ROWS, Strip};
 const SAMPLED_ROWS: usize = 256;
 /// Shorter cells than this cost more to find than they save, and shorter runs than that are taken for cells.
 const CELL_ROWS_MIN: f32 = 6.0;
-const RUN_ROWS_MIN: usize = 32;
+const RUN_ROWS_MIN: usize = exact::TILE_ROWS;
 
 /// Cheap to clone.
 #[derive(Clone, Debug)]

@@ -33,8 +33,8 @@ pub struct Node {
 pub enum Kind {
     Constant(u64),
     Load(u32),
-    /// Of 32 bits each, as floats.
-    LoadNarrow(u32),
+    /// Of 32 bits each, widened by this.
+    LoadNarrow(u32, Opcode),
     LoadRanks(u32),
     LoadFirst(u32),
     /// By the ranks a, which come from that tile.
@@ -164,8 +164,8 @@ impl Assembler<'_> {
         match kind {
             Kind::Constant(_) => unreachable!("its readers load it"),
             Kind::Load(tile) => code.emit(VMOVUPD_LOAD, [out, in_tile(tile, ROW, 8, 8 * vector)]),
-            Kind::LoadNarrow(tile) => code.emit(VCVTUDQ2PD, [out, in_tile(tile, ROW, 4, 8 * vector)]),
             Kind::LoadFirst(tile) => code.emit(VBROADCASTSD, [out, in_tile(tile, Register::None, 1, 0)]),
+            Kind::LoadNarrow(tile, opcode) => code.emit(opcode, [out, in_tile(tile, ROW, 4, 8 * vector)]),
             Kind::LoadRanks(tile) => code.emit(VPMOVZXBQ, [out, in_tile(tile, VECTOR, 8, vector)]),
             Kind::Spread { values, ranks } => {
                 code.emit(MOV, [Word(SCRATCH), in_tile(ranks, VECTOR, 8, RANKED_VECTORS as u32 + vector)]);

@@ -41,6 +41,7 @@ pub const VCVTUDQ2PD: Opcode = opcode(EVEX_Vcvtudq2pd_zmm_k1z_ymmm256b32_er);
 pub const VMOVUPD_LOAD: Opcode = opcode(EVEX_Vmovupd_zmm_k1z_zmmm512);
 pub const VMOVUPD_STORE: Opcode = opcode(EVEX_Vmovupd_zmmm512_k1z_zmm);
 pub const VBROADCASTSD: Opcode = opcode(EVEX_Vbroadcastsd_zmm_k1z_xmmm64);
+pub const VPMOVZXDQ: Opcode = opcode(EVEX_Vpmovzxdq_zmm_k1z_ymmm256);
 pub const VPMOVZXBQ: Opcode = opcode(EVEX_Vpmovzxbq_zmm_k1z_xmmm64);
 pub const VMOVSD: Opcode = opcode(EVEX_Vmovsd_xmm_k1z_m64);
 pub const VMOVHPD: Opcode = opcode(EVEX_Vmovhpd_xmm_xmm_m64);

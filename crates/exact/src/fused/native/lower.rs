@@ -66,7 +66,8 @@ impl Lowering {
                 return self.node(Kind::StoreBits(own, test), &[a, b]);
             }
             (Operation::Widen { base, nullable }, _) => {
-                let (distance, null) = (self.node(Kind::LoadNarrow(tiles[0]), &[]), self.float(u32::MAX.into()));
+                let (distance, null) =
+                    (self.node(Kind::LoadNarrow(tiles[0], VCVTUDQ2PD), &[]), self.float(u32::MAX.into()));
                 let value = self.plus(distance, base);
                 if nullable { self.null_where((EQUAL, distance, null), value) } else { value }
             }
@@ -104,7 +105,8 @@ impl Lowering {
                 let condition = self.is_true(a);
                 self.truth(condition)
             }
-            Word => self.unary(VCVTPD2QQ, a),
+            Word => self.as_loaded(a).unwrap_or_else(|| self.unary(VCVTPD2QQ, a)),
+            Place(last) if let Some(word) = self.as_loaded(a) => self.with_bits(VPMINUQ, word, last as u64),
             Place(last) => {
                 let (raised, last) = (self.binary(VMAXPD, a, zero), self.float(last));
                 let place = self.binary(VMINPD, raised, last);
@@ -186,6 +188,12 @@ impl Lowering {
         let last = [(VPSRLVQ, 32), (VPMULLQ, draw::DIGITS_MAX as u64 + 1), (VPSRLVQ, 32)];
         let digits = last.into_iter().fold(word, |word, (opcode, bits)| self.with_bits(opcode, word, bits));
         self.unary(VCVTQQ2PD, digits)
+    }
+
+    /// A value as a word, if it is loaded as one, and so need never be a float.
+    fn as_loaded(&mut self, value: Id) -> Option<Id> {
+        let Kind::LoadNarrow(tile, VCVTUDQ2PD) = self.nodes[usize::from(value)].kind else { return None };
+        Some(self.node(Kind::LoadNarrow(tile, VPMOVZXDQ), &[]))
     }
 
     fn beside(&mut self, rounding: Rounding, a: Id, b: Id) -> Id {
