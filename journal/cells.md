@@ -36,7 +36,7 @@ The second column also has the index and the whole quotients. Of these rows, onl
 | **Worse:** `revenue_fine.touch_every_term` | 11–21 | 42–48 |
 | **Worse:** `revenue.cut_prices`, 33,000 terms | 0.2 | 0.3–0.4 |
 
-**Long linear scans lost a factor of 2.5 or more, and that is not mended.** The old path tabulated a whole `CASE` over one combined code, and made three or four passes
+**Long linear scans lost a factor of 2.5 or more** ([most of which came back](machine-code.md)). The old path tabulated a whole `CASE` over one combined code, and made three or four passes
 over a block. The kernel unpacks six columns and makes some twenty. No pass takes over a seventh of the time. Tabulating such a `CASE` again, inside the kernel, is untried.
 
 **The roofline is about 1 ns a term, and scans take 5 to 12.** On that core a pass over a tile cost 0.06 ns a row, a look-up 0.4 (0.6 by the gather instruction), unpacking a column 0.25,

@@ -34,7 +34,8 @@ impl Aggregation<'_> {
     /// If a frame is one for [`Aggregation::count_apart`], a column of some dimension that has the counted values.
     pub fn counted_in(&self, frame: &mut Frame, context: &mut Context) -> Option<Column> {
         let (column, rows) = (self.counted()?, frame.live_rows());
-        (rows >= context.thresholds().shrink(ROWS_MIN) && frame.has_plain_steps()).then_some(())?;
+        (rows >= context.thresholds().shrink(ROWS_MIN) && frame.has_plain_steps() && !frame.has_copies())
+            .then_some(())?;
         let pairs = frame.combinations_max(&(&self.keys | &Columns::from([column])));
         pairs
             .is_none_or(|pairs| pairs >= rows / ROWS_A_PAIR_MAX)

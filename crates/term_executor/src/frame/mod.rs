@@ -163,6 +163,11 @@ impl Frame {
         self.steps.iter().any(FrameOperator::reads_neighbours)
     }
 
+    /// Whether other frames go through the plan with the same rows.
+    pub fn has_copies(&self) -> bool {
+        self.copies > 1
+    }
+
     /// One of so many copies.
     pub fn one_of_copies(&self, count: usize) -> Frame {
         Frame { copies: self.copies * count, ..self.clone() }
