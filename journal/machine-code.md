@@ -58,7 +58,7 @@ and taking the groups through the plan. No part of that has a tenth. In 0.2.3 ea
 - Whole groups of sorted terms by a kernel, as in b08885a9, tried again: one scenario gained a third, and `cap_every_call` took 1.9 times as long.
 - Guessing a row's run from the runs' mean length: no gain.
 - Recording a group's key as its rows come, and not from the bitmap: slower wherever groups are few.
-- Our own encoder of instructions (575bb532). It was no quicker in effect, since code is kept by its instructions and encoded once. The change to `iced-x86` was not timed.
+- Our own encoder of instructions (575bb532). Code is kept by its instructions and encoded only once, so `iced-x86` took its place. That change was not timed.
 
 ## Not built
 
