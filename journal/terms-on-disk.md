@@ -20,7 +20,8 @@ One node with 256 MiB and four shards, with files in the page cache, on a busy m
 
 We had guessed that permits would bound the runs that hold a segment. Long runs share a core, so they do not.
 
-That is 320 MiB/s, and a term on disk costs 3.7 times one in memory, so a quick disk is not the limit. By reading, the largest part is putting ids into the order of the rows, which an open piece does once; it was not profiled.
+That is 320 MiB/s, and a term on disk costs 3.7 times one in memory, so a quick disk is not the limit. We had guessed that the cause was putting ids into the order of the rows, and made that cheaper for little gain.
+Over a third of the profile is the kernel mapping and unmapping pages, since so small a node gives freed memory back at once. Reusing the buffers is untried.
 A selective scenario still reads whole columns. A window or a streamed aggregate holds one shard's columns, and goes to the table executor if those do not fit.
 
 ## Captures that nobody asks
