@@ -37,6 +37,9 @@ pub use schedule::{check_names_mean_the_same, note_failure, schedule};
 pub(crate) use sink::output;
 pub(crate) use why_not::switches;
 
+/// How a capture was refreshed that has kept its plans.
+pub(crate) const INCREMENTALLY: &str = "incrementally";
+
 /// Makes the capture, or with `EXPLAIN` gives its estimated sizes. `written` is the statement as the user gave it;
 /// in `create`, views are replaced by their definitions.
 pub async fn create(
@@ -190,7 +193,7 @@ async fn build(bound: Bound, write: &cluster::Write) -> Result<Publication> {
     origin.refreshed = followed.as_ref().map(|followed| {
         // Not everyone who sees the capture may know how many rows its tables have.
         let (how, counts) = match followed {
-            Ok(Followed { summary, .. }) => ("incrementally".into(), format!(": {summary}")),
+            Ok(Followed { summary, .. }) => (INCREMENTALLY.into(), format!(": {summary}")),
             Err(reason) => (format!("afresh: {reason}"), String::new()),
         };
         call.notice(format!("refreshing {how}{counts}"));

@@ -146,7 +146,18 @@ impl Order {
         };
         let is_sharded = !tables.values().all(|table| table.is_merged());
         let tables = tables.into_iter().map(|(id, table)| (Source::Terms(id), Input::Cached(table))).collect();
-        Ok(Some((CachedLevel { live: live.clone(), polynomials, tables, is_sharded, listed, uses: 0.into() }, bytes)))
+        Ok(Some((
+            CachedLevel {
+                live: live.clone(),
+                polynomials,
+                tables,
+                is_sharded,
+                listed,
+                uses: 0.into(),
+                renewal: super::renewal::Renewal::of(self),
+            },
+            bytes,
+        )))
     }
 }
 

@@ -15,6 +15,7 @@
 
 mod chore;
 mod making;
+mod renewal;
 mod survey;
 
 use std::fmt;
@@ -49,6 +50,15 @@ struct CachedLevel {
     is_sharded: bool,
     listed: Listed,
     uses: AtomicU64,
+    renewal: renewal::Renewal,
+}
+
+impl Drop for CachedLevel {
+    fn drop(&mut self) {
+        if *self.uses.get_mut() > 0 {
+            self.renewal.begin();
+        }
+    }
 }
 
 /// Kept in place of a level.
@@ -94,8 +104,7 @@ pub(crate) async fn for_scenario<'a>(
         return levels;
     }
     let (cache, manifest) = (&call.dataflow.node.cache, snapshot.id());
-    // One session's settings must not decide what is worth making for another.
-    let key = Key::new(manifest, &(&needed, context.merge_limit_terms, context.thresholds));
+    let key = key_of(manifest, &needed, context);
     let is_refused = || cache.get::<NotWorthMaking>(&key).is_some();
     let mut own = cache.get::<CachedLevel>(&key);
     if own.is_none() {
@@ -157,6 +166,11 @@ pub(crate) fn forget_sharded(cache: &Cache, found: &Found) {
         cache.remove::<CachedLevel>(&key);
         count("lost");
     }
+}
+
+/// One session's settings must not decide what is worth making for another.
+fn key_of(manifest: Segment, live: &Footprint, context: provenance::CostContext) -> Key {
+    Key::new(manifest, &(live, context.merge_limit_terms, context.thresholds))
 }
 
 fn count(outcome: &'static str) {

@@ -74,7 +74,9 @@ fn no_level_outlives_its_captures_version_on_any_node() -> Result<()> {
         assert_eq!(cached(&mut star, "nodes"), ["2"]);
         star.client.execute(&format!("DELETE FROM f WHERE {change}"))?;
         star.client.execute(ending)?;
-        eventually("the levels go", || cached(&mut star, "allows").is_empty());
+        // After a refresh both nodes have a new level, which no scenario has read yet.
+        let left = Vec::from_iter(ending.starts_with("REFRESH").then_some("2 | 0"));
+        eventually("the levels go", || cached(&mut star, "nodes, scenarios") == left);
     }
     Ok(())
 }

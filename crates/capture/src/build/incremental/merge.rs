@@ -62,6 +62,15 @@ impl Stack<'_> {
         self.merge_layers(self.dataflow.thresholds.shrink(SMALL_TERMS) + longest.unwrap_or(0) / SMALL_ONE_IN).await
     }
 
+    /// The very same terms.
+    pub async fn in_one_layer(&self, terms: Relation) -> Result<Relation> {
+        let columns = terms.types.iter().zip(0..).map(|(ty, id)| exact::Column { id, ty: *ty }).enumerate().collect();
+        let inputs = Inputs::from([(view(0), Input::Staged(Arc::new(terms.clone())))]);
+        Ok(terms
+            .with_files(vec![])
+            .stacked(&self.store(&terms, &Plan::Scan { source: view(0), columns }, &inputs).await?))
+    }
+
     async fn merge_layers(&mut self, terms_max: u64) -> Result<()> {
         let merged = try_join_all(self.places().into_iter().map(|place| self.merged(place, terms_max))).await?;
         merged.into_iter().flatten().for_each(|(place, terms)| self.put(place, terms));

@@ -24,6 +24,7 @@ const TRIVIAL_ROWS: u64 = 20_000;
 /// No more rows of each part of a change are netted than this, or than one in so many of those that a reader has to read.
 const NETTED_ROWS_MAX: u64 = 300_000;
 const NETTING_GAIN: u64 = 16;
+const PAIRS_A_TERM_MIN: u64 = 16;
 const SCATTERED_AMONG_MIN: u64 = 200_000;
 /// A view may have so many terms, and two for each row that it reads or had. With more, a join has begun to multiply rows.
 const TERMS_MIN: u64 = 400_000;
@@ -265,6 +266,7 @@ impl<'a> Stack<'a> {
         let (kept, added) = (now.with_files(kept.loose_files().into()), before.with_files(vec![]).stacked(&added));
         let [kept, removed, added] = [kept, removed, added].map(Arc::new);
         let difference = self.netted(&source, Difference { before: before.clone(), kept, removed, added }, &[]).await?;
+        let now = if !is_recomputed && self.is_multiplied(&source) { self.in_one_layer(now).await? } else { now };
         Ok(Some((Current { rows: Input::Staged(Arc::new(now)), difference }, is_recomputed)))
     }
 
@@ -283,6 +285,19 @@ impl<'a> Stack<'a> {
         let (layout, homes) = Default::default();
         let output = Output { plan, layout, homes, replicated, rows_max: u64::MAX, may_subsume: false };
         Ok(Input::Staged(Arc::new(self.keep(self.dataflow.store_one(&output, &editor.inputs, &self.storing).await?))))
+    }
+
+    /// Whether some view pairs each of these terms with many rows. Storing them in order then costs far less than bringing the pairs
+    /// of several layers together would cost each scenario.
+    fn is_multiplied(&self, source: &Source) -> bool {
+        let sources =
+            Sources::from_iter(self.sources.keys().map(|it| (it.clone(), self.relation(it).statistics.clone())));
+        let multiplies = |operator: &Plan| {
+            matches!(operator, Plan::Join { left, right, on, .. } if on.is_empty()
+                && left.sources().contains(source)
+                && estimate_rows(left, &sources) * estimate_rows(right, &sources) >= (PAIRS_A_TERM_MIN * sources[source].rows) as f64)
+        };
+        self.definitions.values().any(|definition| definition.contains(&multiplies))
     }
 
     fn is_trivial(&self, query: &Plan, terms: &Relation, sources: &Sources) -> bool {
