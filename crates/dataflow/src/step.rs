@@ -141,13 +141,15 @@ impl Step {
         let (Dataflow { cluster, node, .. }, mut most) = (&self.dataflow, 0);
         for (source, input) in self.inputs.iter() {
             if let Some(terms) = input.relation().filter(|it| it.format == Format::Terms && !it.is_replicated()) {
-                let stored = |at: usize| terms.positions.as_ref().map_or(at, |positions| positions[at]);
-                let positions =
-                    Vec::from_iter(positions_read(&self.plan, source).range(..terms.types.len()).copied().map(stored));
+                let read = positions_read(&self.plan, source);
+                let stored = |file: &tables::File| match terms.positions_in(file) {
+                    Some(positions) => Vec::from_iter(read.iter().filter_map(|at| positions.get(*at).copied())),
+                    None => Vec::from_iter(read.range(..terms.types.len()).copied()),
+                };
                 let files = terms.files_for(cluster, shards).await?;
                 most = files
                     .iter()
-                    .map(|file| node.open_terms.unkept_bytes(file.segment, &positions))
+                    .map(|file| node.open_terms.unkept_bytes(file.segment, &stored(file)))
                     .fold(most, usize::max);
             }
         }
