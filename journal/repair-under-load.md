@@ -35,3 +35,7 @@ Third holders are left out, since their terms are on the disk.
 **A wrong guess:** that the niceness of scans was at fault. What a slow machine lacks is time, and no order of its threads makes more.
 
 Without the further capture, the everyday p99 was 28 ms; with no scans either, 16. A machine that is fully busy loses 10 to 20% to its host, and we suspect that it does so in pauses.
+
+## The operator's hour
+
+Six local nodes pass a minute of it. They cannot tell what a one-core node with 15 million calls runs out of first, under all its loads at once. The same 48 machines should.
