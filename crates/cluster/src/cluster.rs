@@ -263,12 +263,16 @@ impl Cluster {
         if nearby.is_empty() || nearby.contains(&shard) { shard } else { nearby[shard as usize % nearby.len()] }
     }
 
-    /// The shards of which repair has brought this node all that it should hold, each with how many holders are asked for it first.
+    /// Whether repair has brought this node all that it should hold of the shard.
+    pub fn has_all_of(&self, shard: Shard) -> bool {
+        self.node.repair.has_all_of(&[shard])
+    }
+
+    /// The shards that this node holds, each with how many holders are asked for it first.
     pub fn held_shards(&self) -> Vec<(Shard, usize)> {
         let view = self.node.catalog.view();
         let place = |shard| view.map.holders(shard).iter().position(|&node| Some(node) == view.me);
-        let held = (0..view.map.shard_count()).filter_map(|shard| Some((shard, place(shard)?)));
-        held.filter(|(shard, _)| self.node.repair.has_all_of(&[*shard])).collect()
+        (0..view.map.shard_count()).filter_map(|shard| Some((shard, place(shard)?))).collect()
     }
 
     /// Returns when names or placement may have changed since it last returned. For one caller only.

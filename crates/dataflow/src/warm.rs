@@ -98,7 +98,10 @@ pub async fn keep_warm(dataflow: Dataflow, prepare: fn(&Entry)) {
 
 impl Warmer {
     async fn pass(&mut self, dataflow: &Dataflow, prepare: fn(&Entry)) -> Result<()> {
-        let shards = dataflow.cluster.held_shards();
+        let mut shards = dataflow.cluster.held_shards();
+        // A new one is left to repair, which fetches it at a pace.
+        let is_old = |shard: &Shard| self.shards.iter().any(|(old, _)| old == shard);
+        shards.retain(|(shard, _)| is_old(shard) || dataflow.cluster.has_all_of(*shard));
         if shards != self.shards {
             *self = Warmer { shards, ..Warmer::default() };
         }

@@ -324,8 +324,17 @@ impl Gather<'_> {
         let suspects =
             suspects.map(|&suspect| self.view.map.address(suspect).into()).chain(self.suspects.clone()).collect();
         let turnout = self.turnout.map(|turnout| history.turnout(turnout, node, role));
-        let mut request =
-            pin!(UNREACHABLE_TIMEOUT.scope(self.timeout(&history), self.send(node, role, &shards, suspects, turnout)));
+        let is_raced = OnceLock::new();
+        let mut request = pin!(UNREACHABLE_TIMEOUT.scope(self.timeout(&history), async {
+            let mut turnout = turnout;
+            loop {
+                match (self.send(node, role, &shards, Vec::clone(&suspects), turnout).await, &mut turnout) {
+                    // A node that wakes is late, and may have the only copy left.
+                    (Err(Miss::Late(_)), Some(turnout)) if is_raced.get().is_some() => turnout.usual_lateness = None,
+                    (answer, _) => return answer,
+                }
+            }
+        }));
         let hedged = async {
             history.lag.wait().await;
             if !self.peers.budget.allows_hedge() {
@@ -360,7 +369,10 @@ impl Gather<'_> {
             Some(Miss::Stranded(error)) => self.ask_other_holders(node, &shards, &history, error).await,
             Some(Miss::Late(_)) if history.hedged => Err(self.unreachable(shards[0])),
             Some(Miss::Late(lateness)) => self.divert(node, lateness, &shards, history).await,
-            None => self.race(node, request, &shards, self.without(node, &history)).await,
+            None => {
+                is_raced.get_or_init(|| ());
+                self.race(node, request, &shards, self.without(node, &history)).await
+            }
         }
     }
 

@@ -30,7 +30,7 @@ use crate::{Error, NodeId, Place, Result, Segment};
 
 /// How many chunks are asked for ahead.
 const CHUNKS_IN_FLIGHT: usize = 3;
-/// The same for all the large segments of shards together. Whatever an analyst sends queues behind these.
+/// The same for all the large segments of shards together, and again for those of repair. Whatever an analyst sends queues behind these.
 const BULK_CHUNKS_IN_FLIGHT: usize = 2;
 /// A proxy whose disk has stalled may still answer pings. It gets so long, and the time for the bytes at this rate.
 const PROXY_AWAITED_FOR: Duration = Duration::from_secs(1);
@@ -70,6 +70,7 @@ pub(crate) struct Fetcher {
     /// For each segment that is being fetched, so that it is fetched once.
     locks: Mutex<BTreeMap<Segment, Weak<tokio::sync::Mutex<()>>>>,
     bulk_chunks: Semaphore,
+    chunks_giving_way: Semaphore,
     /// See [`Fetcher::keep_no_more`].
     keeps_no_more: AtomicBool,
 }
@@ -89,6 +90,7 @@ impl Fetcher {
             search: Search::new(catalog, peers),
             locks: Mutex::default(),
             bulk_chunks: Semaphore::new(BULK_CHUNKS_IN_FLIGHT),
+            chunks_giving_way: Semaphore::new(BULK_CHUNKS_IN_FLIGHT),
             keeps_no_more: AtomicBool::default(),
         })
     }
@@ -108,6 +110,11 @@ impl Fetcher {
             lock
         };
         lock.lock_owned().await
+    }
+
+    /// Whether another waits for the one who is fetching it.
+    fn is_awaited(&self, segment: Segment) -> bool {
+        self.locks.lock().get(&segment).is_some_and(|lock| lock.strong_count() > 1)
     }
 
     /// A verified copy of a segment.
@@ -270,11 +277,13 @@ impl Fetcher {
     async fn pull(&self, download: &mut Download, sources: &[String], ping_timeout: Duration) -> Result<bool> {
         let segment = download.segment;
         let is_bulk = segment.place() != Place::Replicated && segment.bytes() > CHUNK_BYTES;
-        let gives_way = is_bulk && download.gives_way;
+        let is_repair = is_bulk && download.gives_way;
         for source in sources {
             let offsets = (download.offset..segment.bytes()).step_by(CHUNK_BYTES as usize);
             let ask = |offset| async move {
-                let _turn = OptionFuture::from(is_bulk.then(|| self.bulk_chunks.acquire())).await;
+                let gives_way = is_repair && !self.is_awaited(segment);
+                let turns = if gives_way { &self.chunks_giving_way } else { &self.bulk_chunks };
+                let _turn = OptionFuture::from(is_bulk.then(|| turns.acquire())).await;
                 OptionFuture::from(gives_way.then(|| self.peers.door.give_way())).await;
                 self.peers.ask(source, Request::Read { segment, offset, gives_way }, ping_timeout).await
             };
