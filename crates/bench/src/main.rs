@@ -342,7 +342,7 @@ fn set_up(flags: SetupFlags) -> Result<()> {
     let SetupFlags { larkspur, hot_key, padding_bytes, keep_tables, only, costs } = flags;
     let target = larkspur.target()?;
     if !keep_tables {
-        let generator = Generator { calls: larkspur.calls, seed: DATA_SEED, hot_key, padding_bytes };
+        let generator = Generator { hot_key, padding_bytes, ..Generator::new(larkspur.calls, DATA_SEED) };
         load::fill_tables(&target, &generator, |line| println!("{line}"))?;
     }
     let capture = if costs { load::time_captures } else { load::capture_all };

@@ -62,13 +62,15 @@ pub struct Generator {
     pub seed: u64,
     /// Whether one customer makes 30% of all calls.
     pub hot_key: bool,
+    /// Whether `calls` has the further column `called_id`.
+    pub called: bool,
     /// The length of a further column of `calls`, random text that no query reads. Zero for none.
     pub padding_bytes: u32,
 }
 
 impl Generator {
     pub fn new(calls: u64, seed: u64) -> Generator {
-        Generator { calls, seed, hot_key: false, padding_bytes: 0 }
+        Generator { calls, seed, hot_key: false, called: false, padding_bytes: 0 }
     }
 
     pub fn rows(&self, table: Table) -> u64 {
@@ -81,8 +83,9 @@ impl Generator {
 
     /// The statement that makes a service generate a table's rows where they belong.
     pub fn copy(&self, table: Table) -> String {
-        let Generator { calls, seed, hot_key, padding_bytes } = self;
-        let query = format!("calls={calls}&seed={seed}&hot_key={hot_key}&padding_bytes={padding_bytes}");
+        let Generator { calls, seed, hot_key, called, padding_bytes } = self;
+        let query =
+            format!("calls={calls}&seed={seed}&hot_key={hot_key}&called={called}&padding_bytes={padding_bytes}");
         format!("COPY {table} FROM 'larkspur://{table}?{query}'")
     }
 
@@ -162,6 +165,11 @@ impl Generator {
             ("discount", decimals(each().map(|call| if call.discounted { 100 } else { 0 }), 3)),
             ("billable", Arc::new(BooleanArray::from_iter(each().map(|call| call.billable)))),
         ];
+        if self.called {
+            // Low numbers are called most, and a third of the calls go to other networks.
+            let called = |call: &u64| (call * 7919 % 10007).pow(2) * self.rows(Table::Customers) / 44_500_000;
+            columns.push(("called_id", big_integers(rows.iter().map(called))));
+        }
         if self.pads(Table::Calls) {
             columns.push(("padding", texts(rows.iter().map(|&row| self.padding(row)))));
         }

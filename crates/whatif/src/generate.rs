@@ -1,6 +1,6 @@
 //! `COPY calls FROM 'larkspur://calls?calls=15000000'`: Larkspur's rows, made on the nodes that will hold them.
 //!
-//! The URL names the table. Its query may set `calls`, `seed`, `hot_key` and `padding_bytes`.
+//! The URL names the table. Its query may set `calls`, `seed`, `hot_key`, `called` and `padding_bytes`.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -88,6 +88,7 @@ fn read(url: &Url) -> Result<(Table, Generator)> {
             "calls" => value.parse().map(|calls| generator.calls = calls).is_ok(),
             "seed" => value.parse().map(|seed| generator.seed = seed).is_ok(),
             "hot_key" => value.parse().map(|hot_key| generator.hot_key = hot_key).is_ok(),
+            "called" => value.parse().map(|called| generator.called = called).is_ok(),
             "padding_bytes" => value.parse().map(|bytes| generator.padding_bytes = bytes).is_ok(),
             _ => false,
         };
