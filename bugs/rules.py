@@ -8,7 +8,7 @@ from lab import LAB
 
 ANALYST, PASSWORD = "ada", "a phrase that is kept nowhere"
 IMPORTS = f"{LAB}/imports"
-SET_UP = [f"CREATE USER {ANALYST} PASSWORD '{PASSWORD}'", f"ALTER USER {ANALYST} SET capture_budget = '100MB'"]
+SET_UP = [f"CREATE USER {ANALYST} PASSWORD '{PASSWORD}' IN ROLE pg_read_all_data", f"ALTER USER {ANALYST} SET capture_budget = '100MB'"]
 NOTHING = "INSERT INTO prices VALUES (99, 1)"  # no sale has that item, but a probe would count the row
 
 
