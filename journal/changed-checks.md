@@ -60,3 +60,10 @@ One excused more trailing zeros, and no longer does. Four ask for less service t
 
 `bugs/history.py` now starts and breaks its nodes by `promises/lab`. Its clients, judge, limits and the faults that a seed draws are the same. Three things differ:
 each node has an ext4 of 2 GiB, an old disk is an image and not a copy of a folder, and a lossy zone loses half its packets both ways, where it lost only requests. This has had no second reader.
+
+## The second recorder under grants
+
+| What changed | Why | Is it as strict? |
+|---|---|---|
+| Two probes send `PURGE TABLE nothing` for `DROP TABLE nothing`. | They tell an administrator (`42P01`) from an analyst (`42501`). Analysts may now own tables, and so get `42P01` from the drop, as in PostgreSQL. Seed 70002 failed on that. | The same codes are demanded at the same stages. |
+| The analyst of `rules.py` is in `pg_read_all_data`. | A new user can no longer read. | She has the rights that she had, and must get the same outcomes. |
