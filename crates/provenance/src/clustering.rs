@@ -27,7 +27,7 @@ const TERMS_A_PARTIAL_MAX: f64 = 8.0;
 const HOME_VALUES_MIN: u64 = 32;
 
 /// Columns that pick rows lead the runs only if a shard has so many terms for each of their values.
-const PICKED_TERMS_MIN: u64 = 32;
+const PICKED_TERMS_MIN: u64 = 4;
 
 /// How a table of terms had best be laid out, by the positions of its columns. Only speed and size depend on it.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -183,7 +183,7 @@ pub(crate) fn homes(
 }
 
 /// The columns whose `DISTINCT` values are aggregated, which work like further keys.
-fn counted(aggregates: &[(Column, exact::Aggregate)]) -> impl Iterator<Item = Column> {
+pub(crate) fn counted(aggregates: &[(Column, exact::Aggregate)]) -> impl Iterator<Item = Column> {
     aggregates.iter().filter_map(|(_, own)| plain(&own.argument).filter(|_| own.distinct))
 }
 

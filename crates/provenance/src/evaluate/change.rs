@@ -134,6 +134,17 @@ impl Node {
         }
     }
 
+    /// The change of all its rows that meet these conditions.
+    pub fn changed_within(&self, bounds: Vec<Expr>) -> Change {
+        if bounds.is_empty() {
+            return Change::All;
+        }
+        let mut delta = Delta::none(outside(self.before.clone(), &bounds));
+        let [removed, added] = [&self.before, &self.now].map(|rows| vec![restricted(rows.clone(), bounds.clone())]);
+        delta.extend(removed, added, bounds);
+        Change::Some(delta)
+    }
+
     /// Counts the rows that meet these conditions among the changed ones.
     pub fn pick(&mut self, conditions: Vec<Expr>, are_deleted: bool) {
         let mut delta = match std::mem::replace(&mut self.change, Change::All) {

@@ -9,7 +9,7 @@ use itertools::Itertools;
 use language::Edit;
 
 use super::change::{Change, Delta};
-use super::{Evaluator, Purpose};
+use super::{Evaluator, Purpose, partitions};
 use crate::build::{is_empty, renamed};
 use crate::lift::PRESENT;
 use crate::repeatable::is_repeatable;
@@ -129,16 +129,24 @@ impl Evaluator<'_> {
     }
 
     /// An aggregate or a window. Rows above it can be patched only if it `gives_the_same` rows each time.
-    async fn keyed(&mut self, operator: &Plan, mut input: Node, gives_the_same: bool) -> Result<Node> {
+    pub(super) async fn keyed(&mut self, operator: &Plan, mut input: Node, gives_the_same: bool) -> Result<Node> {
         let change = std::mem::replace(&mut input.change, Change::All);
         let mut node = self.recomputed(operator, vec![input.clone()])?;
         let work = self.meter.size(&node.now).work;
-        if self.meter.is_light(work) {
-            return Ok(node);
-        }
         input.change = change;
         self.add_picked(operator, &mut input)?;
+        if self.meter.is_light(work) {
+            if let (Change::Some(delta), true) = (&input.change, gives_the_same) {
+                node.change = node.changed_within(delta.bounds.on(partitions::keys(operator)));
+            }
+            return Ok(node);
+        }
         if !self.patch(operator, &input, &mut node, work).await? && gives_the_same {
+            if matches!(input.change, Change::Some(_))
+                && let Some(node) = self.in_two(operator, &input).await?
+            {
+                return Ok(node);
+            }
             node.change = self.changed_partitions(operator, &input, &node, work).await?;
         }
         if !gives_the_same && !node.is_unchanged() {

@@ -16,6 +16,7 @@
 //! | works row by row | passes through it. Statements and parameters add the rows that they pick. | `row_by_row` |
 //! | a join | meets only its partners on the other side | `join` |
 //! | an aggregate | patches its kept `totals` | `patch`, `slices` |
+//! | a `DISTINCT` aggregate of many values | is taken as two aggregates | `distinct` |
 //! | a window, or too many groups to keep | has its partitions recomputed | `partitions` |
 //! | a ranking, or the last filter | is swapped into its kept rows | `swap` |
 //!
@@ -31,6 +32,7 @@
 //! error about data must be confirmed by the [plain](Polynomials::plain) plan.
 
 mod change;
+mod distinct;
 mod graph;
 mod join;
 mod meter;
@@ -54,6 +56,7 @@ use self::meter::Meter;
 pub(crate) use self::restrict::{Listed, outside, restricted};
 pub use self::runner::{Keeping, Purpose, Rows, Runner};
 pub(crate) use self::totals::Totals;
+use crate::clustering::counted;
 use crate::footprint::Footprint;
 use crate::levels::{Polynomials, Want};
 use crate::registry::Registry;
@@ -144,7 +147,7 @@ impl Polynomials {
             return Ok(Evaluation { plan, form: Form::Patched, is_light, ..plain });
         }
         let scan = self.as_scan(plain, valuation, context)?;
-        let plan = if scan.terms >= context.long_scan_terms { scan::streamable(scan.plan)? } else { scan.plan };
+        let plan = if scan.terms >= context.long_scan_terms { distinct::all_in_two(scan.plan)? } else { scan.plan };
         Ok(Evaluation { plan: without_aliases(plan), ..scan })
     }
 
@@ -192,7 +195,12 @@ impl Polynomials {
         }
         let residual = &without_aliases(residual.clone());
         let mut group_keys = Columns::new();
-        residual.walk(&mut |operator| group_keys.extend(partitions::keys(operator)));
+        residual.walk(&mut |operator| {
+            group_keys.extend(partitions::keys(operator));
+            if let Plan::Aggregate { aggregates, .. } = operator {
+                group_keys.extend(counted(aggregates));
+            }
+        });
         let mut evaluator = Evaluator {
             before: Valuation::baseline(valuation.declaration),
             now: valuation,

@@ -9,7 +9,7 @@ use exact::{Column, Expr, Result, Vector};
 use super::change::{Change, Delta};
 use super::graph::Node;
 use super::join::LISTED_ROWS_MAX;
-use super::restrict::{Listed, outside, restricted};
+use super::restrict::{Listed, restricted};
 use super::{Evaluator, Purpose};
 
 impl Evaluator<'_> {
@@ -28,13 +28,7 @@ impl Evaluator<'_> {
         if bounds.is_empty() || !self.meter.is_small_part(within_bounds, work) {
             bounds = self.keys_of(delta, keys, within_bounds).await?.into_iter().chain(bounds).collect();
         }
-        if bounds.is_empty() {
-            return Ok(Change::All);
-        }
-        let mut delta = Delta::none(outside(node.before.clone(), &bounds));
-        let [removed, added] = [&node.before, &node.now].map(|rows| vec![restricted(rows.clone(), bounds.clone())]);
-        delta.extend(removed, added, bounds);
-        Ok(Change::Some(delta))
+        Ok(node.changed_within(bounds))
     }
 
     /// Lists of the values that the changed rows have for some keys, if those cost little beside the work `at_stake`.

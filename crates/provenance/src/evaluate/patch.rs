@@ -152,8 +152,7 @@ impl Evaluator<'_> {
         ways.extend((!bounds.is_empty() || computes.contains(&false)).then(|| priced(replacing(bounds))));
         let least = ways.iter().map(|(_, work)| *work).fold(f64::INFINITY, f64::min);
         if self.meter.is_cheaper(least / 2.0, least)
-            && let Some(slicing) = Slicing::of(totals, input, delta)
-            && let Some(reading) = self.meter.work_of_slices(totals, &slicing.by, &input.before)
+            && let Some((slicing, reading)) = self.slicing(totals, input, delta)
             && let (patch, summing) = priced(within(&slicing.bounds))
             && self.meter.is_cheaper(reading + summing, least)
         {

@@ -3,9 +3,8 @@
 //! A level remembers how its terms were summed up from a finer one's. So a scenario that changes most of the finer terms can
 //! sum them up in the same way first, and do the rest of the query's work on far fewer.
 
-use algebra::{Distribution, Fresh, Plan, without_distinct};
+use algebra::{Distribution, Fresh, Plan};
 use exact::Result;
-use itertools::Itertools;
 
 use crate::footprint::Footprint;
 use crate::levels::Polynomials;
@@ -58,17 +57,4 @@ impl Polynomials {
         };
         terms_in(&self.levels[level].residual).map(share).sum()
     }
-}
-
-/// The same rows, with each aggregate that has one `DISTINCT` argument as two. The first can then take its groups as they lie,
-/// where the whole would hold every value of every group.
-pub(super) fn streamable(plan: Plan) -> Result<Plan> {
-    let mut fresh = Fresh::after([&plan]);
-    plan.rewrite(&mut |plan| {
-        let Plan::Aggregate { aggregates, .. } = &plan else { return Ok(plan) };
-        let mut arguments = aggregates.iter().filter(|(_, own)| own.distinct).map(|(_, own)| &own.argument);
-        let is_exact = !aggregates.iter().any(|(_, own)| own.depends_on_order());
-        let apart = if arguments.all_equal() && is_exact { without_distinct(&plan, &mut fresh)? } else { None };
-        Ok(apart.unwrap_or(plan))
-    })
 }

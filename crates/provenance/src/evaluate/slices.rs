@@ -19,18 +19,23 @@ pub(super) struct Slicing {
     pub by: Vec<Column>,
 }
 
-impl Slicing {
-    pub fn of(totals: &Totals, input: &Node, delta: &Delta) -> Option<Slicing> {
-        let (mut columns, now) = (input.before.columns(), input.now.columns());
-        columns.retain(|column| now.contains(column));
-        let bounds = delta.bounds.on(&columns);
-        let by = bounds.iter().flat_map(Expr::columns).filter(|column| !totals.keys.contains(column));
-        let by = by.sorted().dedup().collect_vec();
-        (!by.is_empty() && !delta.removed.is_empty()).then_some(Slicing { bounds, by })
-    }
-}
-
 impl Evaluator<'_> {
+    /// The narrowest bounds that leave few enough slices, and the work of reading those.
+    pub(super) fn slicing(&self, totals: &Totals, input: &Node, delta: &Delta) -> Option<(Slicing, f64)> {
+        let (mut columns, now) = (input.before.columns(), input.now.columns());
+        columns.retain(|column| now.contains(column) && !delta.removed.is_empty());
+        loop {
+            let bounds = delta.bounds.on(&columns);
+            let by = bounds.iter().flat_map(Expr::columns).filter(|column| !totals.keys.contains(column));
+            let by = by.sorted().dedup().collect_vec();
+            let finest = *by.iter().max_by_key(|column| self.meter.groups(&[**column]) as u64)?;
+            if let Some(work) = self.meter.work_of_slices(totals, &by, &input.before) {
+                return Some((Slicing { bounds, by }, work));
+            }
+            columns.retain(|column| *column != finest);
+        }
+    }
+
     /// These `measures` of the rows that were within the bounds, by all the totals' keys. None if the slices are not kept.
     pub(super) async fn sliced(
         &mut self,

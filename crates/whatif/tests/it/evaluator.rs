@@ -136,3 +136,13 @@ fn a_long_baseline_that_is_missing_is_not_waited_for() -> Result<()> {
     crate::governing::eventually("it is made", || star.is_patched(CHARGES, statement).unwrap());
     Ok(())
 }
+
+#[test]
+fn a_distinct_count_of_many_values_is_patched_by_those_that_change() -> Result<()> {
+    let mut star = Star::on(1)?;
+    let query = "SELECT h, count(DISTINCT a), count(*), sum(x) FROM f GROUP BY 1";
+    star.capture(query, "UPDATE f SET h; DELETE FROM f")?;
+    assert!(star.is_patched(query, "UPDATE f SET h = 1 WHERE a IN (77, 78)")?);
+    assert!(star.is_patched(query, "DELETE FROM f WHERE id IN (5, 6000)")?);
+    Ok(())
+}

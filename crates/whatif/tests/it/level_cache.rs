@@ -109,3 +109,15 @@ fn a_level_that_one_node_has_had_made_serves_the_first_scenario_on_any_other() -
     }
     Ok(())
 }
+
+#[test]
+fn terms_that_cannot_fold_are_sorted_by_what_a_scattered_change_picks() -> Result<()> {
+    let mut star = Star::on(1)?;
+    star.client.execute("SET level_cache = on")?;
+    let query = "SELECT a % 7, sum(round(x * 1.7 / (id + 1), 1)) FROM f GROUP BY 1";
+    star.capture(query, "UPDATE f SET x BY (a, h)")?;
+    eventually("the level is made", || {
+        star.ask(query, "UPDATE f SET x = x / 2 WHERE h = 3").unwrap().contains("A cached level")
+    });
+    Ok(())
+}
