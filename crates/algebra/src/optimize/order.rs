@@ -25,6 +25,9 @@ const FEWER_TO_PROBE_EARLY: f64 = 4.0;
 /// small inputs, and is listed and indexed anew in every shard, costs as much for each row as so many terms do.
 const FAN_OUT_MAX: f64 = 2.0;
 const PRODUCT_ROW_COST: f64 = 64.0;
+/// Of tables, such a join is built on, which costs so many times a look-up once it has too many rows for the cache.
+const BUILT_ROW_COST: f64 = 8.0;
+const CACHED_ROWS_MAX: f64 = 200_000.0;
 
 /// A key that has grown to so many parts is written out no further.
 const KEY_PARTS_MAX: usize = 100;
@@ -291,8 +294,12 @@ impl<'a> Forest<'a> {
             let keys = Vec::from_iter(keys.iter().map(|[ours, theirs]| (ours, theirs)));
             let (ours, theirs) = (&self.trees[&a].estimate, &self.trees[&b].estimate);
             let rows = ours.matches(theirs, &keys);
-            let is_dear = self.optimizer.careful && rows > FAN_OUT_MAX * ours.rows.max(theirs.rows);
-            (if is_dear { rows * PRODUCT_ROW_COST } else { rows }, a, b)
+            let row_cost = match rows > FAN_OUT_MAX * ours.rows.max(theirs.rows) {
+                true if self.optimizer.careful => PRODUCT_ROW_COST,
+                true if rows > CACHED_ROWS_MAX => BUILT_ROW_COST,
+                _ => 1.0,
+            };
+            (rows * row_cost, a, b)
         });
         let (_, a, b) = costs.min_by(|x, y| x.0.total_cmp(&y.0)).expect("there is a link");
         let (heavy, light) = if self.trees[&a].weight >= self.trees[&b].weight { (a, b) } else { (b, a) };
