@@ -3,11 +3,10 @@
 //! Its owner asks for every shard, and so reaches the holders that any node's stages will reach. Those make the pieces that
 //! they lack, and tell what is in them. The other nodes get only the sum of that.
 //!
-//! A node that asks again has found a piece lost. All that do so at about the same time share one more round.
+//! A node that asks again has found a piece lost. It then asks the shards itself, since it may reach other holders than the owner.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::UNIX_EPOCH;
 
 use algebra::{Goal, Runs, Stage, Staged};
 use async_trait::async_trait;
@@ -17,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use term_executor::Summary;
 
 use super::owned::{Errand, filling, obtain};
-use super::{CachedTable, Effort, Made, Piece, Recipe, Tally, add_up_fully, to_keep};
+use super::{CachedTable, Effort, Made, NOT_MADE, Piece, Recipe, Tally, add_up_fully, to_keep};
 use crate::node::Dataflow;
 use crate::step::{Step, StepRequest};
 use crate::store::check_rows;
@@ -26,9 +25,6 @@ use crate::tasks::{Job, JobTask, Request};
 /// So much of a table shows whether the whole would be too large.
 const SAMPLE_PIECES_MIN: u64 = 2;
 const SAMPLE_ROWS_MIN: u64 = 200_000;
-
-/// The nodes that ask again within one such period share a round.
-const ROUND_S: u64 = 5;
 
 /// In the cache of a node that has had the table.
 struct Had;
@@ -41,10 +37,12 @@ impl Recipe {
         add_up_fully(&mut staged.stages.last_mut().expect("a plan has a last stage").plan, false);
         // Other stages might leave the same rows in other shards.
         let recipe = Recipe { key: self.key.part(&staged), ..self.clone() };
-        let round =
-            self.cache().get::<Had>(&recipe.key).map(|_| UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() / ROUND_S);
         let errand = Spread { recipe: recipe.with_step(()), stages: staged.stages };
-        let summary = obtain(recipe.key.part(&("round", round)), self.step.clone(), errand, effort).await?;
+        let summary = match (self.cache().get::<Had>(&recipe.key), effort) {
+            (None, _) => obtain(recipe.key, self.step.clone(), errand, effort).await?,
+            (Some(_), Effort::Make) => errand.make(&self.step).await?,
+            (Some(_), Effort::Fetch) => return Err(Error::new(NOT_MADE, "a piece may be lost")),
+        };
         self.cache().insert(recipe.key, Arc::new(Had), 0);
         Ok(recipe.table(staged.distribution, &summary, None))
     }
