@@ -26,6 +26,11 @@ impl Answer {
         name.starts_with("answer(")
     }
 
+    /// Whether the name is that of a question, or of any of the functions.
+    pub fn is_call(name: &str) -> bool {
+        function_of(name).is_some()
+    }
+
     /// The question of this text, in which nothing is left to qualify.
     pub fn question(text: &str) -> Result<Statement> {
         quoted::question(text, None)
@@ -41,10 +46,7 @@ impl Answer {
 
     /// Absent if the name is that of no call. While an argument is pending, only the columns are right.
     pub fn named(name: &str, arguments: &[Argument], qualifier: Option<Qualifier>) -> Result<Option<Answer>> {
-        let Some((function, _)) = name.split_once('(').filter(|(function, _)| ANSWER_FUNCTIONS.contains(function))
-        else {
-            return Ok(None);
-        };
+        let Some(function) = function_of(name) else { return Ok(None) };
         let texts = quoted::arguments(name)?.into_iter().map(|written| text_of(written, arguments));
         // An error's position would count from the start of some string.
         let within =
@@ -122,4 +124,8 @@ fn text_of(written: quoted::Text, arguments: &[Argument]) -> Result<Option<Strin
         Some(_) => Err(Error::new(Code::TYPE_MISMATCH, format!("{name} must be text, and not NULL"))),
         None => Err(Error::new(Code::UNKNOWN_PARAMETER, format!("there is no parameter {name}"))),
     }
+}
+
+fn function_of(name: &str) -> Option<&str> {
+    name.split_once('(').map(|(function, _)| function).filter(|function| ANSWER_FUNCTIONS.contains(function))
 }

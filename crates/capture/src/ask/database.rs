@@ -337,7 +337,7 @@ impl<S: Subqueries> Earlier<'_, S> {
         match bound {
             BoundChange::Plain(change) => Ok(change),
             BoundChange::Joined(joined) => {
-                let lending = self.lending_to(step, &joined);
+                let lending = self.lending_to(step, &joined).await;
                 let reader = Earlier { database: lending.as_ref().unwrap_or(self.database), ..*self };
                 edits::inline(joined, &reader).boxed().await.map_err(|error| step.blame(error))
             }
@@ -345,12 +345,14 @@ impl<S: Subqueries> Earlier<'_, S> {
     }
 
     /// The database in which a statement's own scan of its table needs no right, if it only picks rows as anybody may.
-    fn lending_to(&self, step: &Step, joined: &language::JoinedChange) -> Option<Database<'_>> {
+    /// The scan carries out the earlier statements too, and whether it fails would tell which rows those have picked.
+    async fn lending_to(&self, step: &Step, joined: &language::JoinedChange) -> Option<Database<'_>> {
         let database = Some(self.database).filter(|it| !it.call.user.reads_all() && !step.is_insert())?;
-        let (table, (_, capture)) = database.captured_name(&joined.table).zip(database.captured)?;
+        let (table, (found, capture)) = database.captured_name(&joined.table).zip(database.captured)?;
         let is_read_again = step.relations().iter().any(|name| database.captured_name(name) == Some(table));
         let is_finer = crate::exposure::first_without_by(&capture.declaration, table, joined.reads.clone()).is_some();
-        (!is_read_again && !is_finer).then(|| Database { being_joined: Some(table), ..database.clone() })
+        let is_admitted = capture.admission(database.call, &found.entry, &database.scenario).boxed().await.is_ok();
+        (is_admitted && !is_read_again && !is_finer).then(|| Database { being_joined: Some(table), ..database.clone() })
     }
 }
 

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use exact::{Code, Error, Result};
-use language::{Answer, BoundChange, Command, CopyFrom, CopyTo, Insert, Name, Privilege, Step};
+use language::{Answer, BoundChange, Command, CopyFrom, CopyTo, Insert, Name, Privilege, Statement, Step};
 use statement::{Call, Clearance, IfDropped};
 use tables::{Entry, Kind, schema_entry};
 
@@ -180,30 +180,55 @@ impl Check<'_> {
             self.clearance.require_named(self.call, Some(Privilege::Select), &view.entry).await?;
             views.push(view.entry);
         }
+        let mut varied = self.varied(command);
+        let lent = Box::pin(self.lent_by(views, &mut varied)).await?;
         let mut unlent = self.read_indirectly();
-        unlent.extend(own.stored.keys().cloned().chain(self.varied(command)));
-        let lent = Box::pin(self.lent_by(views, &mut unlent)).await?;
+        unlent.extend(own.stored.keys().cloned().chain(varied));
         self.exempt.extend(&lent - &unlent);
         Ok(())
     }
 
-    /// What these views read with their owners' rights, at any depth. What they ask under a scenario joins the `unlent`.
-    async fn lent_by(&mut self, mut views: Vec<Arc<Entry>>, unlent: &mut BTreeSet<String>) -> Result<BTreeSet<String>> {
+    /// What these views read with their owners' rights, at any depth.
+    ///
+    /// A view that reads anything `varied` is varied too, and lends nothing: any input may decide which rows of another it
+    /// shows. So is one that asks a question, since that takes its scenario or its names from the asker.
+    async fn lent_by(&mut self, mut views: Vec<Arc<Entry>>, varied: &mut BTreeSet<String>) -> Result<BTreeSet<String>> {
         let call = self.call;
-        let (mut lent, mut seen) = (BTreeSet::new(), BTreeSet::new());
+        let (mut reads, mut seen) = (vec![], BTreeSet::new());
         while let Some(reader) = views.pop() {
             let Some(view) = reader.view().filter(|_| seen.insert(reader.id)) else { continue };
-            unlent.extend(view.asked.iter().map(|binding| binding.name.clone()));
+            varied.extend(view.asked.iter().map(|binding| binding.name.clone()));
+            if !view.asked.is_empty() || Statement::parse(&view.query)?.relations().iter().any(|it| Answer::is_call(it))
+            {
+                varied.insert(reader.table.name.clone());
+            }
             for binding in &view.inputs {
                 let Some(input) = call.transaction.find_by_id(binding.id, &binding.name).await? else { continue };
-                if let Err(denied) = self.clearance.require_named(call, Some(Privilege::Select), &input.entry).await {
-                    let owner = call.authority.now(&reader.owner).await?.ok_or(denied)?;
-                    self.clearance.require(call, &owner, Some(Privilege::Select), &input.entry).await?;
-                    self.has_unseen_rows = true;
-                    lent.insert(input.entry.table.name.clone());
-                }
+                reads.push((reader.clone(), input.entry.clone()));
                 views.push(input.entry);
             }
+        }
+        while reads
+            .iter()
+            .any(|(reader, input)| varied.contains(&input.table.name) && varied.insert(reader.table.name.clone()))
+        {
+        }
+
+        let mut lent = BTreeSet::new();
+        for (reader, input) in reads {
+            let Err(denied) = self.clearance.require_named(call, Some(Privilege::Select), &input).await else {
+                continue;
+            };
+            if varied.contains(&reader.table.name) {
+                let view = &reader.table.name;
+                return Err(denied.with_hint(format!(
+                    "View {view} lends no rights here, since it asks a question or the scenario can change what it reads."
+                )));
+            }
+            let owner = call.authority.now(&reader.owner).await?.ok_or(denied)?;
+            self.clearance.require(call, &owner, Some(Privilege::Select), &input).await?;
+            self.has_unseen_rows = true;
+            lent.insert(input.table.name.clone());
         }
         Ok(lent)
     }
@@ -220,7 +245,7 @@ impl Check<'_> {
     }
 
     /// What the statement can suppose changed. It could move any row of that into a view's sight.
-    fn varied(&self, command: &Command) -> Vec<String> {
+    fn varied(&self, command: &Command) -> BTreeSet<String> {
         let Names { scope, what_if, .. } = self.names;
         let is_varied = |name: &&String| match scope.is_capture(name) {
             _ if matches!(command, Command::CreateCapture(_)) => true,

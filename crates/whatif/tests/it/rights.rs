@@ -145,6 +145,49 @@ fn a_view_reads_with_its_owners_rights() {
 }
 
 #[test]
+fn a_view_lends_nothing_to_whoever_can_steer_it() {
+    let Company { mut admin, mut ann, service: _service, .. } = company(1);
+    admin
+        .execute(
+            "CREATE TABLE staff AS TABLE customers;
+             CREATE TABLE allowed AS SELECT 'north' AS region;
+             CREATE VIEW regions AS TABLE allowed;
+             CREATE VIEW listed AS SELECT name FROM staff JOIN regions USING (region);
+             CREATE VIEW idle AS SELECT name FROM staff WHERE region NOT IN (SELECT region FROM sales);
+             CREATE VIEW asking AS SELECT name FROM staff WHERE region NOT IN (SELECT region FROM what_if('sales'));
+             CREATE VIEW heads AS SELECT count(*) FROM staff;
+             GRANT SELECT ON sales, allowed, listed, idle, asking, heads TO ann",
+        )
+        .unwrap();
+    assert_eq!([value(&mut ann, "TABLE listed"), value(&mut ann, "TABLE idle")], ["Zebulon", "Zebulon III"]);
+    assert_eq!(value(&mut ann, "WHAT IF (UPDATE allowed SET region = 'x') SELECT count FROM heads, allowed"), "3");
+    ann.execute("CREATE CAPTURE ann.sales AS SELECT 'x' AS region FROM allowed").unwrap();
+    assert_denied(
+        &mut ann,
+        &[
+            "WHAT IF (INSERT INTO allowed VALUES ('south')) TABLE listed",
+            "WHAT IF (UPDATE customers SET spent = 0) TABLE idle",
+            "TABLE asking",
+        ],
+    );
+}
+
+#[test]
+fn a_scenario_that_is_refused_tells_nothing_of_the_rows_that_it_picks() {
+    let Company { mut admin, mut ann, service: _service, .. } = company(1);
+    admin.execute("GRANT SELECT ON sales TO ann").unwrap();
+    // The second statement's scan fails, with an error of its own kind, if the first has found the name.
+    let guess = |name: &str| {
+        format!(
+            "WHAT IF (UPDATE customers SET region = 'a' WHERE name = '{name}';
+               UPDATE customers SET spent = 1 FROM (SELECT 20000000 AS n) AS t
+               WHERE repeat('x', CASE WHEN region = 'a' THEN n END) > region) TABLE sales"
+        )
+    };
+    assert_denied(&mut ann, &[&guess("Nobody"), &guess(SECRET)]);
+}
+
+#[test]
 fn an_administrators_refresh_feeds_nobody_who_has_lost_the_right() {
     let Company { mut admin, mut bob, service: _service, .. } = company(1);
     admin.execute("GRANT SELECT ON customers TO bob").unwrap();
