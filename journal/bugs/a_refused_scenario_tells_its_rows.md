@@ -1,7 +1,7 @@
 # A scenario that is refused still tells which rows it picked
 
 State: mended
-Class: access
+Class: security
 
 Found by: a second reader of the grants
 

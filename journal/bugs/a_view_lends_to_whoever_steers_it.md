@@ -1,7 +1,7 @@
 # A view shows its hidden rows to whoever can change its filter
 
 State: mended
-Class: access
+Class: security
 
 Found by: a second reader of the grants
 

@@ -37,7 +37,9 @@ pub(crate) fn entry(old: &v1::Entry, identities: &Identities) -> Result<Entry> {
         }
         v1::Body::Schema => Body::Schema,
     };
-    Ok(Entry { id, owner: tables::RoleRef::first(&owner), annotations: Default::default(), table, relations, body })
+    // To have made anything else gave no right to it, and its maker may be an analyst by now.
+    let owner = if matches!(body, Body::Capture(..) | Body::Scenario(_)) { &owner } else { tables::ADMINISTRATOR };
+    Ok(Entry { id, owner: tables::RoleRef::first(owner), annotations: Default::default(), table, relations, body })
 }
 
 /// The note of a write that was running or had failed. That of an unfinished purge lets another node finish it.

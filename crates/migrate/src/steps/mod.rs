@@ -112,6 +112,12 @@ mod tests {
     }
 
     #[test]
+    fn what_only_administrators_could_change_stays_theirs() {
+        let schema: tables::Entry = decode(&convert_all(&bodies(), true)["sales"]).unwrap();
+        assert_eq!(schema.owner.name, tables::ADMINISTRATOR);
+    }
+
+    #[test]
     fn a_text_is_not_bound_without_the_other_entries() {
         let new = convert_all(&bodies(), false);
         assert!(decode::<Unconverted>(&new["spring"]).unwrap().refusal.message.ends_with("SET $a = 1"));
