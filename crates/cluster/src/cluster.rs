@@ -238,6 +238,11 @@ impl Cluster {
         retirement::await_removal(&self.node.catalog).await;
     }
 
+    /// What tells it from every other cluster.
+    pub fn id(&self) -> u64 {
+        self.node.catalog.view().map.cluster
+    }
+
     /// How many shards every table has. It never changes.
     pub fn shard_count(&self) -> u32 {
         self.node.catalog.view().map.shard_count()

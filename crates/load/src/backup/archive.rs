@@ -28,6 +28,10 @@ const NUMBERS_TRIED_MAX: u64 = 16;
 /// What the catalog had at one instant.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Backup {
+    /// The id of the one that made it.
+    pub cluster: u64,
+    /// The archive's highest number when it began. Numbers are given at the end, so one between may be of a later instant.
+    pub follows: u64,
     /// In microseconds since 1970.
     pub taken_at: i64,
     pub shard_count: u32,
@@ -113,11 +117,39 @@ impl Archive {
     }
 
     /// Those of its backups, in order.
-    pub async fn numbers(&self) -> Result<Vec<u64>> {
+    async fn numbers(&self) -> Result<Vec<u64>> {
         let names = self.shelf.sizes_in("backups").await.map_err(self.blame())?.into_keys();
         let mut numbers = Vec::from_iter(names.filter_map(|name| name.parse::<u32>().ok().map(u64::from)));
         numbers.sort_unstable();
         Ok(numbers)
+    }
+
+    /// Zero if it has none.
+    pub async fn highest_number(&self) -> Result<u64> {
+        Ok(self.numbers().await?.pop().unwrap_or(0))
+    }
+
+    /// All its backups, without their names and values. One that is damaged has its error.
+    pub async fn outlines(&self) -> Result<Vec<(u64, Result<Backup>)>> {
+        let outline = async |number| match self.backup(number).await {
+            Err(error) if error.code != UNREADABLE => Err(error),
+            read => Ok((number, read.map(|it| Backup { names: BTreeMap::new(), values: BTreeMap::new(), ..it }))),
+        };
+        let reading = Vec::from_iter(self.numbers().await?.into_iter().map(|number| (0, outline(number))));
+        each(reading).await
+    }
+
+    /// The number of its latest backup. There is none among several clusters': the last may be a rehearsal's, or an empty one's.
+    pub async fn latest(&self) -> Result<u64> {
+        let outlines = self.outlines().await?;
+        let (_, last) = outlines.last().ok_or_else(|| self.lacks("backup"))?;
+        let cluster = last.as_ref().map_err(Clone::clone)?.cluster;
+        let intact = || outlines.iter().filter_map(|(number, backup)| Some((*number, backup.as_ref().ok()?)));
+        if intact().any(|(_, backup)| backup.cluster != cluster) {
+            return Err(Error::new(Code::new(b"55000"), format!("\"{}\" has backups of several clusters", self.path))
+                .with_hint("Choose one from SHOW BACKUPS IN 'path', and send RESTORE BACKUP number FROM 'path'."));
+        }
+        Ok(intact().max_by_key(|(_, backup)| (backup.follows, backup.taken_at)).expect("the last is intact").0)
     }
 
     pub async fn backup(&self, number: u64) -> Result<Backup> {
@@ -135,7 +167,7 @@ impl Archive {
     pub async fn add(&self, backup: &Backup) -> Result<u64> {
         let record = encode(backup);
         let bytes = Bytes::from([blake3::hash(&record).as_bytes(), &record[..]].concat());
-        let first = self.numbers().await?.pop().unwrap_or(0) + 1;
+        let first = self.highest_number().await? + 1;
         for number in first..first + NUMBERS_TRIED_MAX {
             if self.shelf.put(&Archive::key_of_backup(number), bytes.clone(), false).await.map_err(self.blame())? {
                 return Ok(number);

@@ -41,7 +41,13 @@ pub fn made_fields() -> Vec<Field> {
 
 /// The columns of `SHOW BACKUPS`.
 pub fn listed_fields() -> Vec<Field> {
-    let fields = [("backup", Type::Int8), ("taken_at", Type::Timestamp), ("shards", Type::Int4), ("bytes", Type::Int8)];
+    let fields = [
+        ("backup", Type::Int8),
+        ("taken_at", Type::Timestamp),
+        ("shards", Type::Int4),
+        ("bytes", Type::Int8),
+        ("cluster", Type::Text),
+    ];
     fields.map(|(name, ty)| Field { name: name.into(), ty }).into()
 }
 
@@ -72,6 +78,7 @@ pub async fn back_up(call: &Call, loader: &Loader, path: &str, verifies: bool) -
 async fn save(loader: &Loader, archive: &Archive, mut transfer: Transfer, verifies: bool) -> Result<(Backup, u64)> {
     let cluster = &loader.dataflow.cluster;
     let shard_count = cluster.shard_count();
+    let follows = archive.highest_number().await?;
     let taken_at = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64;
     // That settles any change to a user which an outage has left in doubt.
     cluster.values("").await.map_err(from_cluster)?;
@@ -98,27 +105,36 @@ async fn save(loader: &Loader, archive: &Archive, mut transfer: Transfer, verifi
     let values = snapshot.values().filter(|(key, _)| !OWN_VALUES.contains(key));
     let values = values.map(|(key, value)| (key.to_owned(), value.clone())).collect();
     Ok((
-        Backup { taken_at, shard_count, bytes: files.bytes + entries.bytes, names, values },
+        Backup {
+            cluster: cluster.id(),
+            follows,
+            taken_at,
+            shard_count,
+            bytes: files.bytes + entries.bytes,
+            names,
+            values,
+        },
         files.new_bytes + entries.new_bytes,
     ))
 }
 
 /// The backups in the archive at this path.
 pub async fn list(call: &Call, loader: &Loader, path: &str) -> Result<Rows> {
-    let archive = &Archive::at(loader, path)?;
-    let row = async |number: u64| {
-        let known = match archive.backup(number).await {
-            Ok(it) => [Value::Timestamp(it.taken_at), Value::Int(it.shard_count.into()), Value::Int(it.bytes as i64)],
-            Err(error) if error.code == tables::UNREADABLE => {
-                call.notice(error.message);
-                [Value::Null, Value::Null, Value::Null]
-            }
-            Err(error) => return Err(error),
-        };
-        Ok([Value::Int(number as i64)].into_iter().chain(known).collect())
-    };
-    let numbers = archive.numbers().await?;
-    let rows: Vec<Vec<Value>> = each(numbers.into_iter().map(|number| (0, row(number))).collect()).await?;
+    let mut rows = vec![];
+    for (number, backup) in Archive::at(loader, path)?.outlines().await? {
+        let mut row = vec![Value::Int(number as i64)];
+        match backup {
+            Ok(it) => row.extend([
+                Value::Timestamp(it.taken_at),
+                Value::Int(it.shard_count.into()),
+                Value::Int(it.bytes as i64),
+                Value::Text(format!("{:016x}", it.cluster).into()),
+            ]),
+            Err(damage) => call.notice(damage.message),
+        }
+        row.resize(listed_fields().len(), Value::Null);
+        rows.push(row);
+    }
     Ok(Rows { tag: Some("SHOW"), ..Rows::of_values(listed_fields(), &rows) })
 }
 
@@ -126,8 +142,10 @@ pub async fn list(call: &Call, loader: &Loader, path: &str) -> Result<Rows> {
 pub async fn restore(call: &Call, loader: &Loader, path: &str, number: Option<u64>) -> Result<()> {
     let cluster = &call.dataflow.cluster;
     let archive = Archive::at(loader, path)?;
-    let latest = archive.numbers().await?.pop();
-    let number = number.or(latest).ok_or_else(|| archive.lacks("backup"))?;
+    let number = match number {
+        Some(number) => number,
+        None => archive.latest().await?,
+    };
     let backup = archive.backup(number).await?;
     publish::clear_unfinished(call).await?;
     publish::check_empty(&cluster.fresh_names(|_| true).await.map_err(from_cluster)?, &backup.values)?;

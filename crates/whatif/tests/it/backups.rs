@@ -87,9 +87,9 @@ fn a_cluster_of_any_size_answers_as_the_one_that_was_backed_up() -> Result<()> {
 
     // Eight shards again, then twelve with a node that lacks the folder, and from those back to eight.
     let mut restored = vec![];
-    for (nodes, sharing, archive) in [(1, 1, &first), (3, 2, &first), (1, 1, &second)] {
+    for (nodes, sharing, archive, which) in [(1, 1, &first, ""), (3, 2, &first, ""), (1, 1, &second, "BACKUP 2")] {
         let (service, mut client) = start(nodes, sharing, folder.path(), LISTS)?;
-        client.execute(&format!("RESTORE FROM '{archive}'; BACKUP TO '{second}'"))?;
+        client.execute(&format!("RESTORE {which} FROM '{archive}'; BACKUP TO '{second}'"))?;
         assert_same(&mut original, &mut service.connect(nodes - 1)?, &QUESTIONS)?;
         as_ada(&service)?.execute("TABLE plans; DROP CAPTURE hers")?;
         assert!(refusal(&mut as_ada(&service)?, "TABLE customers").starts_with("42501"));
@@ -175,6 +175,25 @@ fn a_restore_of_several_commits_shows_nothing_until_the_last() -> Result<()> {
     client.execute(&restore)?;
     assert_same(&mut original, &mut client, &QUESTIONS)?;
     as_ada(&service).map(drop)
+}
+
+#[test]
+fn the_latest_backup_is_neither_an_overtaken_one_nor_another_clusters() -> Result<()> {
+    let folder = tempfile::tempdir()?;
+    let [back_up, restore] = ["BACKUP TO", "RESTORE FROM"].map(|verb| format!("{verb} '{}'", folder.path().display()));
+    let (_old, mut original) = start(1, 1, folder.path(), "")?;
+    // As if the first had ended after the second.
+    let [first, aside, second] = ["backups/1", "aside", "backups/2"].map(|key| folder.path().join(key));
+    original.execute(&format!("CREATE TABLE t AS SELECT 1 AS n; {back_up}"))?;
+    fs::rename(first, &aside)?;
+    original.execute(&format!("INSERT INTO t VALUES (2); {back_up}"))?;
+    fs::rename(aside, second)?;
+
+    let (_new, mut client) = start(1, 1, folder.path(), "")?;
+    assert_eq!(client.execute(&format!("{restore}; SELECT count(*) FROM t"))?.scalar(), Some("2"));
+    client.execute(&format!("DROP TABLE t; {back_up}"))?;
+    assert!(refusal(&mut client, &restore).contains("several clusters"));
+    Ok(())
 }
 
 #[test]
