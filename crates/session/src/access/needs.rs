@@ -225,7 +225,9 @@ impl Check<'_> {
                     "View {view} lends no rights here, since it asks a question or the scenario can change what it reads."
                 )));
             }
-            let owner = call.authority.now(&reader.owner).await?.ok_or(denied)?;
+            // A temporary view stays its session's, even once that has lost the role which it was made under.
+            let owner = call.authority.now(&reader.owner).await?;
+            let owner = owner.filter(|_| !language::is_temporary(&reader.table.name)).ok_or(denied)?;
             self.clearance.require(call, &owner, Some(Privilege::Select), &input).await?;
             self.has_unseen_rows = true;
             lent.insert(input.table.name.clone());

@@ -173,6 +173,16 @@ fn a_view_lends_nothing_to_whoever_can_steer_it() {
 }
 
 #[test]
+fn a_temporary_view_keeps_no_right_of_a_former_group() {
+    let Company { mut admin, mut ann, service: _service, .. } = company(1);
+    admin.execute("GRANT SELECT ON northern TO analysts").unwrap();
+    ann.execute("SET ROLE analysts; CREATE TEMPORARY VIEW kept AS SELECT id FROM northern; RESET ROLE").unwrap();
+    assert_eq!(value(&mut ann, "TABLE kept"), "1");
+    admin.execute("REVOKE analysts FROM ann").unwrap();
+    assert_denied(&mut ann, &["TABLE kept"]);
+}
+
+#[test]
 fn a_scenario_that_is_refused_tells_nothing_of_the_rows_that_it_picks() {
     let Company { mut admin, mut ann, service: _service, .. } = company(1);
     admin.execute("GRANT SELECT ON sales TO ann").unwrap();
