@@ -1,153 +1,183 @@
 //! A vector's values as PostgreSQL's protocol has them in a row: each after its length.
 //!
-//! The form is chosen once for the vector. A common value is then made in registers and copied in pieces of one size, of
-//! which the excess is cut off. [`Value::write_text`] and [`Value::write_binary`] define the bytes, and write all others.
+//! Some rows of one column are written at a time, so the form is chosen once for all. A common value is made in registers, and
+//! stored as a piece of one size. `Value::write_text` and `Value::write_binary` define the bytes, and write all others.
 
-use arrow::array::StringViewArray;
+use std::ops::Range;
+
 use arrow::buffer::NullBuffer;
 
 use crate::kernel::text::MAX_INLINE;
-use crate::{Data, SmallNumeric, Type, Value, Vector};
+use crate::{Data, SmallNumeric, Type, Vector};
 
 /// Numbers with so many digits are written in one piece.
 const DIGITS: usize = 16;
-const PIECE_BYTES: usize = 32;
-/// How many of a column's last values are remembered, if it has more rows than that.
-const REMEMBERED: usize = 509;
+const HALF: u64 = 10_u64.pow(DIGITS as u32 / 2);
+const NUMBER_BYTES: usize = 24;
+/// How many of a column's last moments are remembered, since they often repeat.
+const REMEMBERED: usize = 61;
 
-pub struct Cells<'a> {
-    vector: &'a Vector,
-    nulls: Option<NullBuffer>,
-    is_binary: bool,
-    form: Form<'a>,
+/// The bytes of some cells, with gaps between them.
+#[derive(Default)]
+pub struct Cells {
+    bytes: Vec<u8>,
+    /// Where each lies, column by column.
+    spans: Vec<Range<usize>>,
 }
 
-enum Form<'a> {
-    Digits(&'a [i64], u16),
-    /// In binary, in so many bytes.
-    Integers(&'a [i64], usize),
-    Texts(&'a StringViewArray),
-    /// Moments, which often repeat. A value has its cell's bytes and their count, which is zero until there is one.
-    Remembered(&'a [i64], Vec<(i64, [u8; PIECE_BYTES], usize)>),
-    Constant(Vec<u8>),
-    Other,
-}
-
-impl<'a> Cells<'a> {
-    pub fn new(vector: &'a Vector, is_binary: bool) -> Cells<'a> {
-        let mut cells = Cells { vector, nulls: vector.validity(), is_binary, form: Form::Other };
-        cells.form = match (&vector.data, vector.ty) {
-            (Data::Narrow { values, .. }, ty) if ty.is_number() && !is_binary => Form::Digits(values, ty.scale()),
-            (Data::Narrow { values, .. }, ty) if ty.is_integer() => {
-                Form::Integers(values, ty.oid_and_size().1 as usize)
-            }
-            (Data::Narrow { values, .. }, ty) if ty.is_moment() && vector.len > REMEMBERED => {
-                Form::Remembered(values, vec![(0, [0; _], 0); REMEMBERED])
-            }
-            (Data::Text(texts), ty) if ty == Type::Text || !is_binary => Form::Texts(texts),
-            (Data::Constant(value), _) if vector.len > 1 && cells.nulls.is_none() && *value != Value::Null => {
-                let mut cell = vec![];
-                cells.write_any(0, &mut cell);
-                Form::Constant(cell)
-            }
-            _ => Form::Other,
-        };
-        cells
+impl Cells {
+    /// Adds a cell that `write` appends, length and all.
+    pub fn push(&mut self, write: impl FnOnce(&mut Vec<u8>)) {
+        let start = self.bytes.len();
+        write(&mut self.bytes);
+        self.spans.push(start..self.bytes.len());
     }
 
-    /// Appends a row's value after its length, or for NULL a length of -1.
-    #[inline]
-    pub fn write(&mut self, row: usize, out: &mut Vec<u8>) {
-        match &mut self.form {
-            _ if self.nulls.as_ref().is_some_and(|nulls| nulls.is_null(row)) => out.extend((-1_i32).to_be_bytes()),
-            Form::Digits(values, scale) => {
-                if !write_digits(values[row], *scale, out) {
-                    self.write_any(row, out);
+    /// Adds a cell for each value.
+    pub fn push_column(&mut self, vector: &Vector, is_binary: bool) {
+        governor::checkpoint();
+        let (first, start, ty, nulls) = (self.spans.len(), self.bytes.len(), vector.ty, vector.validity());
+        let is_short = |digits: i64| digits.unsigned_abs() < HALF * HALF && usize::from(ty.scale()) < DIGITS;
+        let one = |cells: &mut Cells, row| cells.push(|out| write_any(vector, is_binary, row, out));
+        match &vector.data {
+            Data::Narrow { values, .. } if ty.is_number() && !is_binary && values.iter().all(|own| is_short(*own)) => {
+                let point = Point::before(ty.scale().into());
+                self.bytes.resize(start + values.len() * NUMBER_BYTES, 0);
+                let pieces = self.bytes[start..].as_chunks_mut().0.iter_mut().zip(values.iter()).enumerate();
+                self.spans.extend(pieces.map(|(row, (piece, value))| {
+                    let start = start + row * NUMBER_BYTES;
+                    start + point.write(*value, piece)..start + NUMBER_BYTES
+                }));
+            }
+            Data::Narrow { values, .. } if ty.is_integer() && is_binary => {
+                let bytes = ty.oid_and_size().1 as usize;
+                let piece = |value: &i64| (bytes as u128) << 96 | u128::from((*value as u64) << (64 - 8 * bytes)) << 32;
+                values.iter().for_each(|value| self.push_piece(piece(value).to_be_bytes(), 4 + bytes));
+            }
+            Data::Narrow { values, .. } if ty.is_moment() && nulls.is_none() => {
+                let mut last_rows = [0; REMEMBERED];
+                for (row, value) in values.iter().enumerate() {
+                    match std::mem::replace(&mut last_rows[*value as usize % REMEMBERED], row) {
+                        last if last < row && values[last] == *value => {
+                            self.spans.push(self.spans[first + last].clone())
+                        }
+                        _ => one(self, row),
+                    }
                 }
             }
-            &mut Form::Integers(values, bytes) => {
-                let cell = (bytes as u128) << 96 | u128::from((values[row] as u64) << (64 - 8 * bytes)) << 32;
-                append(&cell.to_be_bytes(), 4 + bytes, out);
-            }
-            Form::Texts(texts) => match (texts.views()[row], texts.views()[row] as u32) {
-                // A short text lies in its view, behind its length.
-                (view, bytes) if bytes as usize <= MAX_INLINE => {
-                    append(&(view ^ u128::from(bytes ^ bytes.swap_bytes())).to_le_bytes(), 4 + bytes as usize, out);
-                }
-                (_, bytes) => {
-                    out.extend(bytes.to_be_bytes());
-                    out.extend_from_slice(texts.value(row).as_bytes());
-                }
-            },
-            Form::Remembered(values, known) => {
-                let (value, cell, bytes) = &mut known[values[row] as usize % REMEMBERED];
-                if *bytes > 0 && *value == values[row] {
-                    return append(cell, *bytes, out);
-                }
-                let start = out.len();
-                write_any(self.vector, self.is_binary, row, out);
-                if let Some(own) = cell.get_mut(..out.len() - start) {
-                    own.copy_from_slice(&out[start..]);
-                    (*value, *bytes) = (values[row], own.len());
+            Data::Text(texts) if ty == Type::Text || !is_binary => {
+                for (row, (view, bytes)) in texts.views().iter().map(|view| (view, *view as u32)).enumerate() {
+                    // A short text lies in its view, behind its length.
+                    match bytes as usize <= MAX_INLINE {
+                        true => self.push_piece(
+                            (view ^ u128::from(bytes ^ bytes.swap_bytes())).to_le_bytes(),
+                            4 + bytes as usize,
+                        ),
+                        false => one(self, row),
+                    }
                 }
             }
-            Form::Constant(cell) => out.extend_from_slice(cell),
-            Form::Other => self.write_any(row, out),
+            Data::Constant(_) if vector.len > 0 && nulls.is_none() => {
+                one(self, 0);
+                self.spans.resize(first + vector.len, start..self.bytes.len());
+            }
+            _ => (0..vector.len).for_each(|row| one(self, row)),
+        }
+        if let Some(present) = nulls.map(NullBuffer::into_inner) {
+            let null = self.bytes.len()..self.bytes.len() + 4;
+            self.bytes.extend((-1_i32).to_be_bytes());
+            (!&present).set_indices().for_each(|row| self.spans[first + row] = null.clone());
         }
     }
 
-    fn write_any(&self, row: usize, out: &mut Vec<u8>) {
-        write_any(self.vector, self.is_binary, row, out);
+    #[inline(always)]
+    fn push_piece(&mut self, piece: [u8; 16], bytes: usize) {
+        self.spans.push(self.bytes.len()..self.bytes.len() + bytes);
+        self.bytes.extend_from_slice(&piece);
+    }
+
+    /// Appends its columns' so many rows, and forgets them. Each follows the `head` for a row of its length.
+    pub fn drain_rows<const N: usize>(&mut self, rows: usize, out: &mut Vec<u8>, head: impl Fn(usize) -> [u8; N]) {
+        // A short cell is copied with what follows it, which the next one overwrites.
+        const COPIED: usize = 32;
+        let mut end = out.len();
+        self.bytes.extend([0; COPIED]);
+        out.resize(end + rows * N + self.spans.iter().map(Range::len).sum::<usize>() + COPIED, 0);
+        let (all, bytes, spans) = (&mut out[..], &self.bytes[..], &self.spans[..]);
+        for row in 0..rows {
+            let (start, mut cell) = (end, row);
+            end += N;
+            while let Some(span) = spans.get(cell) {
+                match span.end - span.start {
+                    ..=COPIED => {
+                        *all[end..].first_chunk_mut::<COPIED>().expect("it has room") =
+                            *bytes[span.start..].first_chunk().expect("it has a tail")
+                    }
+                    length => all[end..][..length].copy_from_slice(&bytes[span.clone()]),
+                }
+                (end, cell) = (end + span.end - span.start, cell + rows);
+            }
+            all[start..][..N].copy_from_slice(&head(end - start - N));
+        }
+        out.truncate(end);
+        self.bytes.clear();
+        self.spans.clear();
     }
 }
 
-/// Of a row that is not NULL.
-#[inline(never)]
+/// It writes nothing for NULL.
 fn write_any(vector: &Vector, is_binary: bool, row: usize, out: &mut Vec<u8>) {
-    let number = vector.small_numeric(row);
-    let short = number.and_then(|SmallNumeric { digits, scale }| Some((i64::try_from(digits).ok()?, scale)));
-    if !is_binary && short.is_some_and(|(digits, scale)| write_digits(digits, scale, out)) {
+    governor::checkpoint();
+    if vector.is_null(row) {
         return;
     }
-    let start = out.len();
+    let (start, number) = (out.len(), vector.small_numeric(row));
     out.extend([0; 4]);
-    match short {
-        _ if !is_binary => _ = vector.write_text(row, out),
-        Some((digits, scale)) => crate::wire::write_short_numeric(digits, scale, out),
-        None => _ = vector.value(row).write_binary(vector.ty, out),
+    match number.and_then(|SmallNumeric { digits, scale }| Some((i64::try_from(digits).ok()?, scale))) {
+        Some((digits, scale)) if is_binary => crate::wire::write_short_numeric(digits, scale, out),
+        _ if is_binary => _ = vector.value(row).write_binary(vector.ty, out),
+        _ => _ = vector.write_text(row, out),
     }
     let bytes = (out.len() - start - 4) as u32;
     out[start..start + 4].copy_from_slice(&bytes.to_be_bytes());
 }
 
-#[inline(always)]
-fn append<const N: usize>(piece: &[u8; N], bytes: usize, out: &mut Vec<u8>) {
-    let end = out.len() + bytes;
-    out.extend_from_slice(piece);
-    out.truncate(end);
+/// A decimal point among [`DIGITS`] bytes, the first in the lowest: the masks of those before and after it, and itself.
+struct Point {
+    places: usize,
+    whole: u128,
+    fraction: u128,
+    mark: u128,
 }
 
-/// False, and nothing appended, if it has too many.
-#[inline(always)]
-fn write_digits(value: i64, scale: u16, out: &mut Vec<u8>) -> bool {
-    const HALF: u64 = 10_u64.pow(DIGITS as u32 / 2);
-    let (magnitude, scale) = (value.unsigned_abs(), usize::from(scale));
-    if magnitude >= HALF * HALF || scale >= DIGITS {
-        return false;
+impl Point {
+    fn before(places: usize) -> Point {
+        let bit = 8 * (DIGITS - 1 - places);
+        match places {
+            0 => Point { places, whole: 0, fraction: u128::MAX, mark: 0 },
+            _ => {
+                Point { places, whole: (1 << bit) - 1, fraction: u128::MAX << (bit + 8), mark: u128::from(b'.') << bit }
+            }
+        }
     }
-    let digits = u128::from(eight_digits(magnitude / HALF)) | u128::from(eight_digits(magnitude % HALF)) << 64;
-    let shown = (DIGITS - digits.trailing_zeros() as usize / 8).max(scale + 1);
-    let last = |count: usize| ((digits | u128::from_le_bytes([b'0'; _])) >> (8 * (DIGITS - count) % 128)).to_le_bytes();
-    let (start, first) = (out.len(), 4 + usize::from(value < 0));
-    let (point, end) = (first + shown - scale, first + shown + usize::from(scale > 0));
-    out.extend_from_slice(&[b'-'; 6 + 2 * DIGITS]);
-    let cell = &mut out[start..][..6 + 2 * DIGITS];
-    cell[..4].copy_from_slice(&(end as u32 - 4).to_be_bytes());
-    cell[first..][..DIGITS].copy_from_slice(&last(shown));
-    cell[point] = b'.';
-    cell[point + 1..][..DIGITS].copy_from_slice(&last(scale));
-    out.truncate(start + end);
-    true
+
+    /// Writes a cell that ends with the piece, and tells where it begins.
+    #[inline(always)]
+    fn write(&self, value: i64, piece: &mut [u8; NUMBER_BYTES]) -> usize {
+        let digits = match value.unsigned_abs() {
+            small @ ..HALF => u128::from(eight_digits(small)) << 64,
+            large => u128::from(eight_digits(large / HALF)) | u128::from(eight_digits(large % HALF)) << 64,
+        };
+        let shown = (DIGITS - digits.trailing_zeros() as usize / 8).max(self.places + 1) + usize::from(self.places > 0);
+        let (text, length) = (digits | u128::from_le_bytes([b'0'; _]), shown + usize::from(value < 0));
+        let pointed = (text >> 8) & self.whole | self.mark | text & self.fraction;
+        piece[NUMBER_BYTES - DIGITS..].copy_from_slice(&pointed.to_le_bytes());
+        piece[NUMBER_BYTES - DIGITS - 1] = text as u8;
+        piece[NUMBER_BYTES - shown - 1] = b'-';
+        let start = NUMBER_BYTES - length - 4;
+        piece[start..start + 4].copy_from_slice(&(length as u32).to_be_bytes());
+        start
+    }
 }
 
 /// A digit in each byte, the first in the lowest. Each step halves all the parts at once.
@@ -163,13 +193,17 @@ fn eight_digits(number: u64) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Numeric;
+    use crate::{Numeric, Value};
 
     #[test]
     fn cells_are_what_single_values_write() {
         let edges = (0..19).flat_map(|power| [-1, 0, 1].map(|step| 10_i64.pow(power) + step));
         let spread = (0..30_000_i64).map(|step| step.wrapping_mul(0x1E37_79B9_7F4A_7C15) >> (step % 64));
-        let all = edges.flat_map(|own| [own, -own]).chain(spread).chain(0..10_000).chain([i64::MIN, i64::MAX]);
+        let all = edges
+            .flat_map(|own| [own, -own])
+            .chain(spread)
+            .chain((0..20_000).map(|own| own / 2))
+            .chain([i64::MIN, i64::MAX]);
         let all = Vec::from_iter(all.map(i128::from));
         let decimals = [0, 1, 2, 4, 9, 15, 16, 20].map(|scale| Type::decimal(Some(38), scale));
         let others = [Type::Int2, Type::Int4, Type::Int8, Type::Date, Type::Timestamp, Type::Timestamptz];
@@ -185,17 +219,23 @@ mod tests {
                 [vector(1), vector(3), Vector::constant(value(-12), ty, 3), Vector::constant(Value::Null, ty, 3)]
             {
                 for is_binary in [false, true] {
-                    let mut cells = Cells::new(&vector, is_binary);
-                    for (row, value) in vector.values().enumerate() {
-                        let (mut ours, mut plain) = (vec![], vec![]);
-                        cells.write(row, &mut ours);
+                    let (mut cells, mut ours) = (Cells::default(), vec![]);
+                    for first in (0..vector.len).step_by(7) {
+                        let some = vector.slice(first, (vector.len - first).min(7));
+                        cells.push_column(&some, is_binary);
+                        cells.drain_rows(some.len, &mut ours, |bytes| [bytes as u8]);
+                    }
+                    let mut rest = &ours[..];
+                    for value in vector.values() {
+                        let mut plain = vec![];
                         let has = if is_binary {
                             value.write_binary(ty, &mut plain)
                         } else {
                             value.write_text(ty, &mut plain)
                         };
                         let length = if has { plain.len() as i32 } else { -1 };
-                        assert_eq!(ours, [&length.to_be_bytes()[..], &plain].concat(), "{value:?} as {ty}");
+                        let cell = &rest.split_off(..1 + usize::from(rest[0])).unwrap()[1..];
+                        assert_eq!(cell, [&length.to_be_bytes()[..], &plain].concat(), "{value:?} as {ty}");
                     }
                 }
             }

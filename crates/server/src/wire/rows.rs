@@ -1,6 +1,6 @@
 //! Results, written straight from their vectors into the connection's buffer.
 
-use exact::{Cells, Value, Vector};
+use exact::{Cells, Value};
 use futures::StreamExt;
 use language::Field;
 use pg_catalog::PgType;
@@ -13,8 +13,9 @@ use crate::limits;
 
 /// PostgreSQL's own limit on the columns of a result.
 const FIELDS_MAX: usize = 1664;
-/// A statement can be stopped between the values of a row that is longer.
-const LONG_ROW_BYTES: usize = 64 << 10;
+/// About how much of a result is written before it is seen whether the connection's buffer is full.
+const CELLS_AT_ONCE: usize = 1024;
+const BYTES_AT_ONCE: usize = 32 << 10;
 
 /// Which values are in binary. The protocol gives no code if none is, one for all, or one for each.
 #[derive(Clone, Default)]
@@ -78,12 +79,13 @@ pub struct Cursor {
     pub sent: u64,
     batch: Batch,
     next: usize,
+    rows_at_once: usize,
 }
 
 impl Cursor {
     /// Before the first row.
     pub fn new(rows: Rows, types: Vec<PgType>) -> Cursor {
-        Cursor { rows, types, sent: 0, batch: Batch { rows: 0, columns: vec![] }, next: 0 }
+        Cursor { rows, types, sent: 0, batch: Batch { rows: 0, columns: vec![] }, next: 0, rows_at_once: 1 }
     }
 
     /// Sends at most `limit` rows or, without formats, skips them. Gives the command tag if it came to the end.
@@ -92,75 +94,50 @@ impl Cursor {
         if socket.is_full() {
             socket.flush().await?;
         }
-        let mut count = 0;
+        let (mut count, mut cells) = (0, Cells::default());
         while count < limit {
             if self.next == self.batch.rows {
                 let Some(batch) = socket.attend(self.rows.batches.next()).await? else {
                     return Ok(Some(self.rows.tag.map_or_else(|| format!("SELECT {count}"), str::to_owned)));
                 };
                 self.batch = batch?;
-                self.next = 0;
+                (self.next, self.rows_at_once) = (0, rows_at_once(&self.batch));
                 continue;
             }
-            let rows = (limit - count).min((self.batch.rows - self.next) as u64) as usize;
-            let columns = Vec::from_iter(self.batch.columns.iter().map(|column| column.slice(self.next, rows)));
-            let mut writer = formats.map(|formats| Writer::new(&columns, &self.types, formats));
-            let mut row = 0;
-            while row < rows {
-                let written = writer.as_mut().map_or(rows, |writer| writer.fill(row..rows, socket));
-                (row, self.next) = (row + written, self.next + written);
-                (count, self.sent) = (count + written as u64, self.sent + written as u64);
-                if socket.is_full() {
-                    socket.flush().await?;
-                }
+            let rows = (limit - count).min((self.batch.rows - self.next).min(self.rows_at_once) as u64) as usize;
+            if let Some(formats) = formats {
+                self.write_rows(rows, formats, &mut cells, &mut socket.output);
+            }
+            (self.next, self.sent, count) = (self.next + rows, self.sent + rows as u64, count + rows as u64);
+            if socket.is_full() {
+                socket.flush().await?;
             }
         }
         Ok(None)
     }
-}
 
-/// Makes the `DataRow`s of one batch.
-struct Writer<'a>(Vec<Column<'a>>);
-
-enum Column<'a> {
-    Values(Cells<'a>),
-    BinaryArrays(&'a Vector, PgType),
-}
-
-impl<'a> Writer<'a> {
-    fn new(columns: &'a [Vector], types: &[PgType], formats: &Formats) -> Writer<'a> {
-        let column = |(index, values)| match (formats.is_binary(index), types.get(index).copied()) {
-            (true, Some::<PgType>(array)) if array.member().is_some() => Column::BinaryArrays(values, array),
-            (is_binary, _) => Column::Values(Cells::new(values, is_binary)),
-        };
-        Writer(columns.iter().enumerate().map(column).collect())
-    }
-
-    /// Appends the first of these rows, and more until the socket is full. Tells how many.
-    fn fill(&mut self, rows: std::ops::Range<usize>, socket: &mut Socket) -> usize {
-        governor::checkpoint();
-        for row in rows.clone() {
-            write_message(b'D', &mut socket.output, |out| {
-                let start = out.len();
-                out.extend((self.0.len() as i16).to_be_bytes());
-                for column in &mut self.0 {
-                    match column {
-                        Column::Values(cells) => cells.write(row, out),
-                        Column::BinaryArrays(all, ty) => {
-                            write_with_length(out, |out| write_array(&all.value(row), *ty, out))
-                        }
-                    }
-                    if out.len() - start > LONG_ROW_BYTES {
-                        governor::checkpoint();
+    /// Appends a `DataRow` for each of the next so many rows.
+    fn write_rows(&self, rows: usize, formats: &Formats, cells: &mut Cells, out: &mut Vec<u8>) {
+        for (index, column) in self.batch.columns.iter().map(|column| column.slice(self.next, rows)).enumerate() {
+            match (formats.is_binary(index), self.types.get(index)) {
+                (true, Some(array)) if array.member().is_some() => {
+                    for value in column.values() {
+                        cells.push(|out| write_with_length(out, |out| write_array(&value, *array, out)));
                     }
                 }
-            });
-            if socket.is_full() {
-                return row + 1 - rows.start;
+                (is_binary, _) => cells.push_column(&column, is_binary),
             }
         }
-        rows.len()
+        let [high, low] = (self.batch.columns.len() as i16).to_be_bytes();
+        cells.drain_rows(rows, out, |bytes| {
+            let [a, b, c, d] = (bytes as i32 + 6).to_be_bytes();
+            [b'D', a, b, c, d, high, low]
+        });
     }
+}
+
+fn rows_at_once(batch: &Batch) -> usize {
+    (CELLS_AT_ONCE / batch.columns.len().max(1)).min(batch.rows * BYTES_AT_ONCE / batch.size_bytes().max(1)).max(1)
 }
 
 /// Its count of dimensions, flags and type; its length and first index; then its members. False for NULL.
@@ -175,7 +152,6 @@ fn write_array(array: &Value, ty: PgType, out: &mut Vec<u8>) -> bool {
 }
 
 /// Appends a whole message; or nothing, if the statement is stopped while the body is written.
-#[inline]
 pub fn write_message(tag: u8, out: &mut Vec<u8>, write_body: impl FnOnce(&mut Vec<u8>)) {
     let start = out.len();
     let mut draft = Draft { out, whole_bytes: start };
