@@ -1,5 +1,7 @@
 # Sweeps
 
+This is the first design. [The axis](axis.md) has replaced its limits on terms and on failing queries.
+
 **The goal.** 1,000 price points on `revenue` in under a tenth of the time of 1,000 statements.
 
 **The result.** Met when the `SELECT` asks for the total (a hundredfold) or for totals by region (12 to 14 times). Missed
