@@ -52,7 +52,8 @@ pub enum WindowFunction {
     Fold(Fold),
     /// `value, separator`.
     StringAgg,
-    /// An aggregate of the whole partition, given in its first row. The other rows get NULL.
+    /// An aggregate of the whole partition, given in each row so that the order of peers does not show. A `string_agg` is too
+    /// large for that, and has its peers in order: the rows after its first get NULL.
     OrderedSet(OrderedSet),
 }
 

@@ -35,10 +35,11 @@ impl OrderedSet {
 
     pub(super) fn evaluate(self, rows: &SortedRows, arguments: &[Vector], ty: Type) -> Result<Vector> {
         let results = rows.partitions().map(|group| self.of_group(group, arguments)).collect::<Result<Vec<_>>>()?;
-        let in_first_row = |(group, number): (Range<u32>, u32)| {
-            std::iter::once(Some(number)).chain(std::iter::repeat_n(None, group.len() - 1))
+        let in_its_rows = |(group, number): (Range<u32>, u32)| {
+            let others = (!matches!(self, OrderedSet::StringAgg { .. })).then_some(number);
+            std::iter::once(Some(number)).chain(std::iter::repeat_n(others, group.len() - 1))
         };
-        Ok(pick(&Vector::from_values(&results, ty), rows.partitions().zip(0..).flat_map(in_first_row)))
+        Ok(pick(&Vector::from_values(&results, ty), rows.partitions().zip(0..).flat_map(in_its_rows)))
     }
 
     fn of_group(self, group: Range<u32>, arguments: &[Vector]) -> Result<Value> {

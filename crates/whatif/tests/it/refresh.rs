@@ -221,6 +221,34 @@ fn a_masked_customer_is_on_no_disk_after_a_purge() -> Result<()> {
     Ok(())
 }
 
+/// The first change moves a row behind its peers, and leaves the terms alone.
+#[test]
+fn an_ordered_aggregate_is_followed_though_its_peers_change_places() -> Result<()> {
+    let service = Service::start(WHATIF, 1)?;
+    let mut client = service.connect(0)?;
+    for ordered in [
+        "percentile_disc(0.5) WITHIN GROUP (ORDER BY size)",
+        "mode() WITHIN GROUP (ORDER BY size)",
+        "string_agg(size, '')",
+    ] {
+        let query =
+            format!("SELECT shop, {ordered}, sum(round(weight * price)) FROM sales JOIN goods USING (good) GROUP BY 1");
+        client.execute(
+            "DROP TABLE IF EXISTS sales, goods;
+             CREATE TABLE goods DISTRIBUTED REPLICATED AS SELECT n AS good, n AS price FROM generate_series(0, 4) n;
+             CREATE TABLE sales DISTRIBUTED REPLICATED AS
+             SELECT n / 5 AS shop, n % 5 AS good, 'S' AS size, n * 1.5 AS weight FROM generate_series(0, 99999) n",
+        )?;
+        client.execute(&format!("CREATE OR REPLACE CAPTURE c AS {query} ALLOW (UPDATE goods SET price)"))?;
+        for change in ["UPDATE sales SET size = 'S' WHERE good = 0", "DELETE FROM sales WHERE good = 3"] {
+            client.execute(&format!("{change} AND shop = 7"))?;
+            client.execute("REFRESH CAPTURE c")?;
+            assert!(client.execute("SELECT * FROM c")?.equals(&client.execute(&query)?, false), "{ordered}: {change}");
+        }
+    }
+    Ok(())
+}
+
 #[test]
 fn random_refreshes_equal_new_captures() -> Result<()> {
     let campaign = bench::Campaign { binary: WHATIF.into(), nodes: 1, threads: 3, seeds: 0..36 };
