@@ -139,7 +139,7 @@ impl Capture {
         entry: &Entry,
         scenario: &'a Scenario,
     ) -> Result<Admission<'a>> {
-        crate::exposure::check(call, entry, &self.declaration, &scenario.changes).await?;
+        crate::exposure::check(call, entry, self, &scenario.changes).await?;
         self.fit(scenario)
     }
 

@@ -387,6 +387,8 @@ impl Session {
             }
             // Pools send it, and there is nothing to listen to.
             Command::Needless(tag @ "UNLISTEN") => tag,
+            // `GRANT CONNECT`, which everybody may.
+            Command::Needless(tag @ "GRANT") => tag,
             Command::Cursor(_) => return Err(Error::unsupported("a cursor outside PostgreSQL's protocol")),
             Command::Needless(tag) => {
                 notices(format!(

@@ -203,7 +203,9 @@ impl Found {
 
     /// Whether it is that manifest, or a capture whose layers have been merged since.
     pub fn is_still(&self, old: &Found) -> bool {
-        self.is(old) || old.fingerprint().is_some_and(|old| self.merged_from().contains(&old))
+        self.is(old)
+            || (self.entry.is_annotated_as(&old.entry)
+                && old.fingerprint().is_some_and(|old| self.merged_from().contains(&old)))
     }
 
     /// Whether both are the same committed manifest.

@@ -76,6 +76,9 @@ fn whoever_may_only_ask_a_capture_is_shown_no_source_row() {
             "EXPLAIN CREATE CAPTURE mine AS SELECT name FROM customers",
             "ALTER CAPTURE sales ALLOW (DELETE FROM customers)",
             "SHOW POLYNOMIAL sales",
+            "BACKUP TO 'archive'",
+            "ALTER CAPTURE sales REFRESH EVERY '1h'",
+            "SELECT * FROM trace('sales', 'true')",
             "SELECT * FROM sources('sales', 'customers', 'true')",
             "SELECT * FROM answer('SELECT * FROM customers')",
             "WHAT IF (DELETE FROM customers WHERE id = 1) SELECT * FROM sales",
@@ -219,6 +222,11 @@ fn each_write_needs_its_privilege() {
         ("UPDATE ON customers", "UPDATE customers SET spent = 1"),
         ("SELECT, UPDATE ON customers", "UPDATE customers SET spent = 1 WHERE id = 1"),
         ("SELECT, DELETE ON customers", "DELETE FROM customers WHERE id = 1"),
+        (
+            "SELECT, UPDATE, INSERT ON customers",
+            "MERGE INTO customers USING (VALUES (7)) AS new (n) ON id = n
+            WHEN MATCHED THEN UPDATE SET spent = 0 WHEN NOT MATCHED THEN INSERT VALUES (n)",
+        ),
         ("TRUNCATE ON ALL TABLES IN SCHEMA public", "TRUNCATE customers"),
         ("CREATE ON SCHEMA public", "CREATE TABLE public.t (a integer)"),
     ] {
@@ -396,4 +404,31 @@ fn lists_show_what_a_user_may_see_with_its_grants_and_comments() {
         value(&mut ann, "SELECT relacl FROM pg_class WHERE relname = 'sales'"),
         "{whatif=r/whatif,analysts=r/whatif}"
     );
+}
+
+#[test]
+fn a_capture_that_allows_all_lets_nobody_single_out_a_row() {
+    let Company { mut admin, mut ann, service: _service, .. } = company(1);
+    admin
+        .execute(
+            "CREATE TABLE calls AS SELECT id::bigint AS caller, id * 10 AS seconds FROM customers;
+             CREATE CAPTURE talk AS SELECT sum(seconds) FROM calls JOIN customers ON id = caller
+               ALLOW (ALL; DELETE FROM customers BY (region));
+             GRANT SELECT ON talk TO ann",
+        )
+        .unwrap();
+    for statement in ["DELETE FROM calls WHERE caller <> 2", "UPDATE customers SET id = (id - 2) * 1000 + 2"] {
+        let plain = format!("WHAT IF ({statement}) TABLE talk");
+        assert_eq!(value(&mut admin, &plain), "20");
+        assert_denied(
+            &mut ann,
+            &[&plain, &format!("WHAT IF ({statement}) SELECT * FROM (WHAT IF () TABLE talk) AS q")],
+        );
+    }
+    let mistyped = "WHAT IF (DELETE FROM customers WHERE region = 'wesd') TABLE talk";
+    let is_told = |connection: &mut Connection| {
+        connection.execute(mistyped).unwrap();
+        connection.notices.iter().any(|notice| notice.contains("west"))
+    };
+    assert_eq!([is_told(&mut admin), is_told(&mut ann)], [true, false]);
 }
