@@ -1,34 +1,35 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 566 are mended, 25 are open, and 3 were closed by narrowing a promise. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 574 are mended, 26 are open, and 3 were closed by narrowing a promise. Each page says who found it, where that was recorded.
 
 ## Open
 
 | Bug | Class |
 |---|---|
+| [Setting a join's key to a constant singles out a row](a_constant_key_singles_out_a_row.md) | security |
 | [Values that version 0.2 quoted in a failure stay in the voters' files after `PURGE`](old_failure_texts_stay_in_the_voters_files.md) | security |
 | [Rows that were rolled back outlive a `PURGE` if they were written with a temporary table that remains](purge_misses_rolled_back_rows_beside_a_temporary_table.md) | security |
 | [Under overload a query can go for many minutes without a reply](crowded_query_goes_a_minute_without_a_reply.md) | faults |
 | [A scenario that takes seconds waits more than 2 s longer when nodes are lost](long_scenario_redoes_a_lost_nodes_share.md) | faults |
 | [After a power cut that two of five machines do not survive, a name that was being committed cannot be read](name_unreadable_after_power_cut.md) | faults |
 | [Once every seed has been retired, a new node with the same `--seeds` never joins](no_node_joins_once_the_seeds_are_retired.md) | faults |
-| [Whole folders at new addresses can neither start nor be recovered](no_restore_at_new_addresses.md) | faults |
 | [Reads are refused while something else keeps every disk full, the ballast's room too](reads_stop_while_every_disk_stays_full.md) | faults |
-| [After two losses under load, scans go unanswered while copies are repaired](scans_back_up_during_repair.md) | faults |
+| [After two losses under load, some scans are refused or wait over ten seconds](scans_back_up_during_repair.md) | faults |
 | [A scenario on a capture that is being changed waits over 2 s if the catalog needs two elections](scenario_waits_out_the_catalogs_elections.md) | faults |
 | [Sixty nodes that share 32 cores with their clients do not pass the promise check](sixty_starved_nodes_fail_the_check.md) | faults |
 | [Voters that hold no room ahead all exit, if their disks fill just as a file of their logs ends](voters_without_room_ahead_outgrow_a_log_file.md) | faults |
 | [Writes stall while a zone drops half its packets](writes_stall_beside_a_lossy_zone.md) | faults |
-| [On a node with little memory, a lone statement can be refused for what caches hold](caches_do_not_give_way.md) | refused |
+| [Under many times the capacity, loads starve and some scans go unanswered](writes_starve_under_heavy_overload.md) | faults |
 | [A capture can fail on a row that a `WITH` query has left out, if another such query uses it](captured_query_used_twice_lacks_a_fence.md) | refused |
 | [Trailing spaces beside a `character` are refused where they change nothing](character_refuses_spaces_that_do_not_matter.md) | refused |
 | [More rare requests fail where PostgreSQL answers](more_small_differences_from_postgresql.md) | refused |
+| [A pipeline's first statement is described at one snapshot, and run at another](pipeline_is_described_at_another_snapshot.md) | refused |
 | [A few subqueries still fail on a row that PostgreSQL never computes them for](rare_subqueries_fail_on_unneeded_rows.md) | refused |
 | [A shuffled join or `DISTINCT` aggregate of long values is refused for memory](shuffled_long_rows_do_not_spill.md) | refused |
 | [A few rare requests have another outcome than in PostgreSQL](small_differences_from_postgresql.md) | refused |
 | [A constant fails in the unread column of a subquery that limits or picks its rows](unread_constant_fails_under_a_limit.md) | refused |
 | [Some captures cost over ten times their query, and some scenarios are slower than their rerun](costs_pass_their_bounds.md) | slow |
-| [Long linear sums take about three times as long as in 0.2.3](long_linear_scans_are_slower.md) | slow |
+| [Long linear sums take about half as long again as in 0.2.3](long_linear_scans_are_slower.md) | slow |
 | [Writes wait a second or two when a voter limps](writes_wait_for_a_limping_voter.md) | slow |
 | [A write waits 12 to 19 s when voters are paused](writes_wait_for_successors_of_paused_voters.md) | slow |
 
@@ -86,6 +87,7 @@ The [promise](../../docs/sql.md#how-exact-an-answer-is) now allows these.
 | [A recovery from a log with a damaged record leaves the voters with different databases](recovery_from_a_cut_log_splits_the_voters.md) | If the log was shorter than 10,000 entries, that voter takes snapshots more often until it next starts. |
 | [A recovery goes on from a voter with a damaged database, and gives up the sound one](recovery_goes_on_from_a_damaged_database.md) | One more read of the catalog in a recovery. After such damage the command must be run twice. |
 | [Backups that were tried out at other addresses joined the original, and took its rows with them](restore_drill_takes_the_originals_rows.md) | One small file. A node that moves, and whose seeds are all new, needs a living node among them. It once found its cluster without. |
+| [A restore takes an empty cluster's backup for the latest](restore_takes_another_clusters_backup.md) | A restore without a number reads the record of every backup. |
 | [A retired node joined again when its machine next booted, and took data with it](retired_node_rejoins_at_its_next_boot.md) | Two small files in the folder. A folder that was retired under 0.2 has neither. |
 | [Retirements that were sent together left fewer than three nodes, and shards without holders](retiring_at_once_wrecks_the_map.md) | One more key in the catalog. |
 | [A retiring node whose reads failed for a time left with the only copies](retiring_node_leaves_with_files_that_it_could_not_read.md) | A node cannot retire while it has an unreadable or damaged file that no other node has, until that table is dropped. |
@@ -409,6 +411,10 @@ The [promise](../../docs/sql.md#how-exact-an-answer-is) now allows these.
 
 | Bug | What the fix costs |
 |---|---|
+| [The upgrade gives a demoted administrator her tables back](a_demoted_administrator_gets_her_tables_back.md) | None: no earlier version showed who had made a table. |
+| [A scenario that is refused still tells which rows it picked](a_refused_scenario_tells_its_rows.md) |  |
+| [A temporary view keeps the rights of a group that its user has left](a_temporary_view_outlasts_a_membership.md) |  |
+| [A view shows its hidden rows to whoever can change its filter](a_view_lends_to_whoever_steers_it.md) | A view that joins an answer to a table needs a grant on that table too. |
 | [An analyst can keep every writer from committing](analyst_holds_up_all_writers.md) |  |
 | [One analyst can take every connection, and keep the administrator out](analyst_locks_administrator_out.md) | Analysts have three places fewer. |
 | [An analyst's capture takes the place of a table in an administrator's statement](analyst_shadows_a_table.md) | `42501` in other schemas, and a hidden name has to be written with its schema. |
@@ -488,6 +494,7 @@ The [promise](../../docs/sql.md#how-exact-an-answer-is) now allows these.
 | [When many nodes retired together, the last exited while they were still listed](many_retired_nodes_exit_while_still_listed.md) |  |
 | [A node that was upgraded and moved never joined while its seeds ran version 0.2](moved_node_never_joins_beside_0_2.md) | None. If every voter has been replaced since the folder last ran, it still waits until a seed is upgraded. |
 | [A scenario waited 0.4 s past an election if its node took the new leader for the old one](new_leader_is_taken_for_the_old_one.md) | An old leader whose first answer fails is taken for new too. It is sent the overdue transaction once more, which then waits for the voters in turn. |
+| [Whole folders at new addresses can neither start nor be recovered](no_restore_at_new_addresses.md) |  |
 | [Many nodes that start at once keep the first voter from adding a second](nodes_that_start_at_once_never_form.md) | One more hop on each call to the catalog. |
 | [One stalled disk hung every other node's writes](one_stalled_disk_hangs_every_write.md) | A write can wait about 17 s when a disk first stalls. |
 | [Overload alone takes the answers a second to near nothing](overload_takes_busy_nodes_for_dead.md) | Under overload, reads get `53000`. |
@@ -542,6 +549,7 @@ The [promise](../../docs/sql.md#how-exact-an-answer-is) now allows these.
 |---|---|
 | [`pg_stat_activity` shows a statement without its comments](activity_drops_a_leading_comment.md) |  |
 | [A `SELECT` with neither columns nor `FROM` was a syntax error](bare_select_is_a_syntax_error.md) |  |
+| [On a node with little memory, a lone statement could be refused for what caches held](caches_do_not_give_way.md) |  |
 | [CREATE CAPTURE failed on a NaN in a row that the query's WHERE drops](capture_fails_on_a_row_that_its_query_drops.md) | A plan that fails so for good is tried once more before its error is given. |
 | [An analyst's capture was refused just after she had dropped or replaced others](capture_is_refused_just_after_a_drop.md) | Where an open transaction keeps them, the refusal comes after the work and those 8 s. |
 | [Common queries on `pg_catalog` were refused once its subqueries and privileges were true](catalog_queries_newly_refused.md) | None. [Some subqueries still fail](more_small_differences_from_postgresql.md). To undo the first fix would bring back wrong nulls in their place. |
@@ -593,6 +601,7 @@ The [promise](../../docs/sql.md#how-exact-an-answer-is) now allows these.
 | [A read-only transaction could not write to temporary tables](read_only_refuses_temporary_tables.md) |  |
 | [Layers of subqueries that can fail were refused as too complex](recipes_make_a_plan_too_large.md) | Such a statement is bound twice, and may fail on a row that it drops. Four to six such layers, with several conditions each, still take up to ten times as long to plan as in 0.2.1. |
 | [`whatif cluster recover` told the operator to drop names that no statement knows](recovery_lists_internal_names.md) |  |
+| [A refresh fails on terms that hold a percentile or a mode](refresh_loses_track_of_a_percentile.md) |  |
 | [WHY NOT was refused for a query that had one of the names which relaxed SQL adds](relaxed_sql_takes_the_querys_names.md) |  |
 | [WHY NOT was refused where a subquery had the `*` of a relation that relaxed SQL numbers](relaxed_sql_widens_an_outer_star.md) |  |
 | [With only a named scenario in the search path, no capture was found](scenario_alone_in_search_path_finds_nothing.md) |  |

@@ -1,14 +1,14 @@
-# After two losses under load, scans go unanswered while copies are repaired
+# After two losses under load, some scans are refused or wait over ten seconds
 
 State: open
 Class: faults
 Found by: the working day on 999 machines
 
-**How it shows.** From about 20 s after two neighbours are lost, most scenarios that read shards have no answer in a minute, and some get `WI002`.
-Everyday scenarios go on, nothing is lost, and it ends by itself once the load does. A capture can starve under that load even with no loss.
+**How it shows.** While copies are repaired on nodes that were nearly busy already, about one scan in sixteen gets `53000`, and a few wait long.
+Everyday scenarios go on, and nothing is lost. At first most scans had no answer in a minute, until the load ended.
 
-**Likely cause.** Repair outranks scans on a node of one core, and the door lets in more than is served. [The run](../thousand-machines.md) has the evidence.
+**Cause.** Slow machines kept their full share, and no coordinator knew of their lines. [The journal](../repair-under-load.md) has the runs. What causes the remaining waits is not known.
 
-**Fix.** None yet.
+**Fix.** In part: a late holder gives requests back or refuses them, and repair gives way. That has run on 48 machines, and not on 1,000.
 
-**Test.** None. It needs nodes with gigabytes to repair.
+**Test.** `simulation::shedding` for what is mended. The rest needs nodes with gigabytes to repair.
