@@ -47,7 +47,7 @@ Six local nodes pass a minute of it. They cannot tell what a one-core node with 
 One run of 432020ab, with one copy of each capture and no fault. Quotes, everyday scenarios and new calls were at the rates meant for 1,000 nodes, so each node had twenty times its share of those.
 Scans cost a node the same at any size.
 
-- **The tables could not be filled** by `INSERT … SELECT`, which passes every row through one node. We gave up after seven minutes. The generator now makes `called_id` itself; this run left out `who_calls_whom`.
+- **The tables could not be filled** by `INSERT … SELECT`, which passes every row through one node. We gave up after about eight minutes. The generator now makes `called_id` itself; this run left out `who_calls_whom`.
 - Captures took 2.6 to 57 s. `revenue` took 27, against 17 in the two runs above.
 - **Quotes and new calls alone,** for 45 s: a median of 16 ms and a p99 of 476, where 50 is wanted. A batch of 50,000 calls with its corrections took 5 s, and four captures showed it within 35 s.
   Every refresh of `revenue` crashed, at the line that 3987bb61 has since mended. 200 quotes equalled DuckDB's.
@@ -56,7 +56,7 @@ Scans cost a node the same at any size.
 
 What that leaves to do, by what we saw:
 
-1. People alone send 18 scans a second, and programs 50. A node has 14 ms for each, and a tariff's scan of 15 million terms takes ten times that or more. Scans that wait together must share a pass, as the points of a sweep do.
+1. People alone send 18 scans a second, and programs 50. A node has 14 ms for each, and 15 million terms at even 3 ns take 45. Scans that wait together must share a pass, as the points of a sweep do.
 2. Little of the time went to answers. One busy node gave scans 14% of its core, and messages and its host 46%. It read 9 MB of terms a second from disk.
 3. Quotes and programs are refused by the same line as other work, though a quote reads 200 terms.
 4. Writes starve. Shuffles began, we do not know for which statement, and took busy nodes for unreachable. One node took itself to be cut off from its group.
