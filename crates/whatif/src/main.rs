@@ -5,14 +5,13 @@ mod demo;
 mod generate;
 mod node;
 mod process;
-mod recycling;
 
 use std::process::ExitCode;
 
 use clap::Parser;
 
 #[global_allocator]
-static ALLOCATOR: governor::Counting<recycling::Recycling> = governor::Counting(recycling::Recycling);
+static ALLOCATOR: governor::Counting<mimalloc::MiMalloc> = governor::Counting(mimalloc::MiMalloc);
 
 /// Exact what-if answers over all the data, without a rerun. Clients connect as to PostgreSQL.
 #[derive(Parser)]
