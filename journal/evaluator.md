@@ -102,8 +102,7 @@ Three alternating runs of b3086fd and 818e1967, which also has the level cache a
 ## Not solved
 
 - A patch has a floor of about 4 ms, of which 1 is planning and 1.5 is the request. Plans by shape would lower it.
-- Removed and added terms are searched for apart. Totals by the condition's own columns would spare the removed ones altogether.
-- Each coordinator takes its own samples, from the same eight shards. One node should take them for all, as it does a baseline.
+- Removed terms were read too, and each coordinator took its own samples. See [slices](patching-less.md) and [owners](cache-owners.md).
 - A parameter in a join's condition, and a `FULL JOIN`, mean a scan.
 - `SWEEP` in one plan and `WHY NOT` still scan.
 

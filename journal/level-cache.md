@@ -52,7 +52,7 @@ shows neither a gain nor a loss, and is still to be made on a quiet machine.
   up to four times the limit, and it takes 16 ms.
 - **The cache was swept by the heartbeat's view of the names,** which lags the notices. For a second after a capture, its levels were dropped as stale.
 
-## Found, and not yet mended
+## Found, and [mended later](patching-less.md)
 
 - **A cut from terms is not a cut from tables.** Of ten cached levels, eight had the size of a narrow capture's. Two of `sorting_wages` had 26
   and 220 times as many terms, since a join with one live key of three was not made. A second cut that allows a few rows for each should find it.
