@@ -58,4 +58,4 @@ Nor was the rule timed that keeps a plain query from building on a large product
   socket 7% and switches 11%. Half of a patch is the executor preparing each of 16 frames. Only plans and kernels that are cached by shape would change that.
 - A scattered change below an aggregate with many groups is not sorted for, since that aggregate needs the order.
 - Divisions by 12 or 60, and a measure that is only compared with bounds, still do not [fold](folding.md).
-- In one run of 39 captures, the dearest took 11 and 7 times its query. Two plain queries took over 3 times DuckDB's time.
+- In one run of 44 captures, the dearest took 11 and 7 times its query. Two plain queries took over 3 times DuckDB's time.
