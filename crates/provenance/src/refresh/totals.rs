@@ -51,7 +51,9 @@ pub fn with_totals(
         let keyed = totals.hidden.iter().fold((**input).clone(), |rows, (key, value)| rows.extend(*key, value.clone()));
         let (keys, aggregates) = (totals.all_keys(), totals.measures.clone());
         let definition = Plan::Aggregate { input: Box::new(keyed), keys, aggregates, additive: true };
-        if estimate_rows(&definition, sources) * thresholds.shrink(GAIN_MIN) as f64 > rows as f64 {
+        // Above a union with parts of groups, any key may depend on how those are parted.
+        let are_groups = Groups::of(&definition, &Coefficients::default()).is_some();
+        if !are_groups || estimate_rows(&definition, sources) * thresholds.shrink(GAIN_MIN) as f64 > rows as f64 {
             return Ok(operator);
         }
         let source = define(prune(definition.clone()).renumbered(&mut Fresh::default()));

@@ -250,6 +250,16 @@ fn an_ordered_aggregate_is_followed_though_its_peers_change_places() -> Result<(
 }
 
 #[test]
+fn groups_over_a_union_with_a_folded_branch_are_refreshed() -> Result<()> {
+    let query = "SELECT calls > 3 AS busy, count(*), sum(used) FROM (
+         SELECT count(*) AS calls, sum(seconds) AS used FROM calls GROUP BY customer, day
+         UNION ALL SELECT plan, region FROM customers) items GROUP BY 1";
+    let mut phones = Phones::on(1, &[[query, "DELETE FROM calls", "DELETE FROM calls WHERE id % 5 = 0"]])?;
+    phones.tells("refreshing", &days(DAYS, 1))?;
+    phones.tells("refreshing", "DELETE FROM calls WHERE id < 9; UPDATE customers SET plan = 1 WHERE customer = 5")
+}
+
+#[test]
 fn random_refreshes_equal_new_captures() -> Result<()> {
     let campaign = bench::Campaign { binary: WHATIF.into(), nodes: 1, threads: 3, seeds: 0..36 };
     let tally = bench::fuzz::refreshes::run(&campaign, |seed, script| anyhow::bail!("seed {seed}:\n{script}"))?;
