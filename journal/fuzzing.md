@@ -284,3 +284,42 @@ On one node, `whatif-bench fuzz --wide --cases 1300` from seeds 10400000, 104100
 | 10431098 | An overflow in a pushed-down condition, beside a side of a join that has no rows. PostgreSQL fails so in simpler queries of that shape, but none of the judge's plans did in this one. It is not settled. |
 | 10430084 | `GROUP BY` kept 0.00 and not 0.0000, over a scalar subquery. It was not put to PostgreSQL by hand. |
 | 10400421 | The connection was lost during a scenario that takes half a minute by itself, and is then answered. The judge's limit is a minute, and the machine was busy. |
+
+## Machine code, incremental refreshes and sweeps in one pass
+
+The goals were 100,000 scenarios and 30,000 refreshes. At a load of 100 to 480, the runs that finished came to 75,095 and 10,414. None was on the final code.
+"Mended" is 3987bb61 with the fix of f97db1eb. Each batch begins 100 seeds after the last. Those of `fuzz` take `--bills`, `--wide`, `--with-changes` and `--generous` in turn.
+
+| `whatif-bench` | Build | First seed × batches (cases in each) | Count | Differences |
+|---|---|---|--:|---|
+| `fuzz` | 5980bb38 | 12000000 × 2, 12100100, 12200000 × 2 (100) | 12,605 | none |
+| `fuzz` | 86a8b0e9 | 12000200 × 2, 12100200 × 4, 12200200 × 3 (100) | 22,068 | none |
+| `fuzz` | 432020ab | 12000400 × 5, 12100600 × 4, 12200500 (100) | 28,666 | 7 `XX000`; at 12100962 `max` kept another of two zeros |
+| `fuzz --families` | 432020ab | 12400000 × 2 (40) | 1,580 | none |
+| `fuzz` | mended | 12500000 × 4 (60) | 10,176 | none |
+| `refreshes` | 432020ab | 13000000 × 3, 13100000 × 3 (50) | 7,681 | 12 `XX000` |
+| `refreshes` | mended | 13300000, 13400000 × 3 (24) | 2,588 | none |
+| `refreshes --nodes 3` | mended | 13500000 (6) | 145 | none |
+| `why-not` | 432020ab | 14000000 (400) | 4,724 | none; 74 more were not judged |
+
+About 30% of those refreshes started afresh. Every `XX000` was a `REFRESH` that failed, and no value was wrong. There were three causes:
+
+- A scan's memory was sized by positions that its files lack (seed 13000001; mended by 3987bb61).
+- [A percentile lay in any of several peers](bugs/refresh_loses_track_of_a_percentile.md) (13100026). I first blamed equal numbers with other zeros, and then the masks.
+- [Totals over a union](bugs/refresh_crashes_on_groups_over_a_union.md). `refreshes` never drew that. The random bills below met it once in about a thousand refreshes.
+
+The rest were throwaway scripts, mostly on 432020ab, with random bills over tables of 600 to 200,000 rows.
+
+| What | Held to | Count | Differences |
+|---|---|--:|---|
+| Scenarios | PostgreSQL; on large tables, b3086fd's rerun | 10,049 | one excused |
+| Refreshes, on one node and three | PostgreSQL, in four answers after each | 5,328 | 5 `XX000`, all over a union; one excused |
+| Sweeps over rows, with `draw()` | each point on PostgreSQL; on large tables, asked alone | 1,820 | one excused |
+| `COMPARE SHAPLEY` | its formula over each subset's answer, to the last place but for rounding | 474 | none |
+| Odd sweeps, `SEEK` and `COMPARE` | `fast_paths = off` | 1,128 | none |
+| The counts of `trace()` over all joins, unions, `ROLLUP`, `CUBE` and windows | its definition on PostgreSQL | 891 | none |
+| The verdicts and operators of `WHY NOT` | 1f0d1c4d | 175 | none. An earlier run also compared the example row, which does differ. |
+| 579 MiB of captures on a node of 256 MiB, for three clients | the rerun | 150 | none |
+| Those captures with bits flipped and files cut | the rerun | 120 | none; 89 got `WI002` |
+
+In each excused case PostgreSQL overflowed, as far as I could read on a value that the answer does not need.
