@@ -187,10 +187,13 @@ async fn only_the_files_that_change_are_rewritten() {
     let mut client = node.client();
     client.run("CREATE TABLE t (n int, month int) DISTRIBUTED BY (n) PARTITION BY month").await;
     client.run("INSERT INTO t SELECT n, n % 12 FROM generate_series(1, 12000) n").await;
+    client.run("INSERT INTO t SELECT n, 12 FROM generate_series(20001, 44000) n").await;
     let segments = async || node.engine.cluster().lookup("t").await.unwrap().unwrap().segments().to_vec();
-    for (change, files_gone, files_new) in
-        [("DELETE FROM t WHERE month = 0", 8, 0), ("DELETE FROM t WHERE n = 77", 1, 1)]
-    {
+    for (change, files_gone, files_new) in [
+        ("DELETE FROM t WHERE month = 0", 8, 0),
+        ("DELETE FROM t WHERE n = 77", 0, 0),
+        ("DELETE FROM t WHERE n > 32000", 8, 8),
+    ] {
         let before = segments().await;
         client.run(change).await;
         let after = segments().await;
