@@ -266,3 +266,13 @@ fn random_refreshes_equal_new_captures() -> Result<()> {
     assert!(tally["incrementally"] > 200, "{tally:?}");
     Ok(())
 }
+
+#[test]
+fn why_not_that_is_too_long_for_clues_is_followed() -> Result<()> {
+    let mut phones = Phones::on(1, &[])?;
+    phones.client.execute("SET shrink_thresholds = 1000")?;
+    let query =
+        "SELECT customer, day, sum(seconds) FROM calls WHERE seconds > 9 GROUP BY 1, 2 HAVING sum(seconds) > 490";
+    phones.capture([query, "DELETE FROM calls BY (seconds); WHY NOT", "DELETE FROM calls WHERE seconds = 499"])?;
+    phones.tells("incrementally", &days(DAYS, 1))
+}

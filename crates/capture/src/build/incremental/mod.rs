@@ -198,7 +198,7 @@ fn check_plans_hold(old: &Capture, definition: &Definition, zones: &ZoneRules) -
         != (&definition.query.plan, &definition.query.fields, &definition.declared, &definition.declaration)
     {
         declined("its query reads the time or a view that has changed, or has a subquery that failed")
-    } else if definition.why_not.is_some() && old.why_not.as_ref().is_none_or(|why_not| why_not.baseline.is_none()) {
+    } else if definition.why_not.is_some() && old.why_not.is_none() {
         declined("it lacked terms for WHY NOT")
     } else {
         Ok(())
