@@ -57,7 +57,7 @@ Terms that a product multiplies, as `best_plan`'s, are since kept in one layer. 
 ## What went wrong
 
 - **A removed row costs about twenty times a captured one,** and we had guessed three. A month that lay scattered over all files cost up to 3.2 captures. Reading such rows
-  once, looking for terms by an id, and giving up at one in 24 helped on `tariffs` (0.3 to 2.0), but `cliffs` still took 1.4 to 2.9.
+  once, looking for terms by an id, and giving up at one in 24 helped on `tariffs` (0.3 to 2.0), but `cliffs` still took 1.4 to 2.9. So with over one row in 32 removed from all over a table, it now starts afresh before reading any. That was not timed.
 - One small file that had been written again put a few later rows among an expired month's, which then lay in no range. Small files of large tables are now masked too.
 - A merge noted in the entry which manifests it equals. Any write that copied the entry inherited that, so a slow refresh could have undone a `REVOKE`. A reader found it. The note now holds only in the merge's own manifest.
 - A refresh that a merge overtook named no source for its old layers, and failed.

@@ -125,10 +125,14 @@ impl<'a> Refresh<'a> {
 
     /// The same for rows that are each to be looked for among the stored terms.
     async fn run_if_few(&mut self, plan: Plan) -> Result<Rows> {
-        let read: u64 = self.query.sources().iter().map(|source| self.count(source)).sum();
-        let rows_max = LOOKED_FOR_MIN + read / ROWS_A_LOOKED_FOR_TERM;
+        let rows_max = self.looked_for_max();
         let rows = self.run(plan.first(rows_max)).await?;
         if (rows.count as u64) < rows_max { Ok(rows) } else { declined(TOO_MUCH) }
+    }
+
+    fn looked_for_max(&self) -> u64 {
+        let read: u64 = self.query.sources().iter().map(|source| self.count(source)).sum();
+        LOOKED_FOR_MIN + read / ROWS_A_LOOKED_FOR_TERM
     }
 
     fn count(&self, source: &Source) -> u64 {

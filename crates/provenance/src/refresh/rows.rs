@@ -59,6 +59,8 @@ impl Refresh<'_> {
             if places.count as u64 == count {
                 self.editor.take(Some(&places));
                 return Ok(None);
+            } else if count >= self.looked_for_max() {
+                return declined(super::TOO_MUCH);
             }
         }
         let removed = self.run_if_few(removed).await?;

@@ -156,6 +156,7 @@ fn a_refresh_says_why_it_captures_afresh() -> Result<()> {
     phones.tells("may now be NULL", "INSERT INTO calls VALUES (-1, 7, '2026-02-03', NULL)")?;
     phones.tells("afresh: the changes reach too many", "UPDATE calls SET seconds = seconds + 1")?;
     phones.tells("afresh: its levels were chosen", &days(DAYS, 2 * DAYS))?;
+    phones.tells("afresh: many rows were removed from all over", "DELETE FROM calls WHERE id % 11 = 0")?;
     phones.tells("afresh: its tables have other columns", "ALTER TABLE calls ADD note text")?;
     assert_eq!(phones.number("SELECT count(*) FROM whatif.captures WHERE refreshed LIKE 'afresh%columns'")?, 1.0);
     Ok(())

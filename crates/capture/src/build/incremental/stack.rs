@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Instant;
 
-use algebra::{Distribution, Plan, Source, Sources, estimate_rows, optimize};
+use algebra::{Distribution, Plan, Source, Sources, estimate_rows, join_keys, optimize};
 use cluster::{Segment, Staged, WriteId};
 use dataflow::{Dataflow, Input, Inputs, Output, Stored, Storing, check_budget};
 use exact::{Code, Column, Expr, Result};
@@ -24,7 +24,10 @@ const TRIVIAL_ROWS: u64 = 20_000;
 /// No more rows of each part of a change are netted than this, or than one in so many of those that a reader has to read.
 const NETTED_ROWS_MAX: u64 = 300_000;
 const NETTING_GAIN: u64 = 16;
-const PAIRS_A_TERM_MIN: u64 = 16;
+const TERMS_A_GROUP_MAX: f64 = 16.0;
+/// Removed rows that lie among so many others are gathered first. If they are over one in so many and lie apart, reading them costs
+/// half as much as a new capture, and following them more than the other half.
+const SCATTERED_ONE_IN: u64 = 32;
 const SCATTERED_AMONG_MIN: u64 = 200_000;
 /// A view may have so many terms, and two for each row that it reads or had. With more, a join has begun to multiply rows.
 const TERMS_MIN: u64 = 400_000;
@@ -287,15 +290,19 @@ impl<'a> Stack<'a> {
         Ok(Input::Staged(Arc::new(self.keep(self.dataflow.store_one(&output, &editor.inputs, &self.storing).await?))))
     }
 
-    /// Whether some view pairs each of these terms with many rows. Storing them in order then costs far less than bringing the pairs
+    /// Whether some view pairs each of these terms with many rows, for many groups. Storing them in order then costs far less than bringing the pairs
     /// of several layers together would cost each scenario.
     fn is_multiplied(&self, source: &Source) -> bool {
         let sources =
             Sources::from_iter(self.sources.keys().map(|it| (it.clone(), self.relation(it).statistics.clone())));
+        let pairs = |operator: &Plan| {
+            matches!(operator, Plan::Join { left, on, .. }
+                if join_keys(on, &left.columns()).0.is_empty() && left.sources().contains(source))
+        };
         let multiplies = |operator: &Plan| {
-            matches!(operator, Plan::Join { left, right, on, .. } if on.is_empty()
-                && left.sources().contains(source)
-                && estimate_rows(left, &sources) * estimate_rows(right, &sources) >= (PAIRS_A_TERM_MIN * sources[source].rows) as f64)
+            matches!(operator, Plan::Aggregate { additive: false, .. })
+                && estimate_rows(operator, &sources) * TERMS_A_GROUP_MAX >= sources[source].rows as f64
+                && operator.contains(&pairs)
         };
         self.definitions.values().any(|definition| definition.contains(&multiplies))
     }
@@ -324,6 +331,13 @@ impl<'a> Stack<'a> {
         let masked: u64 = rows.loose_files().iter().map(|file| file.mask.len()).sum();
         if masked < self.dataflow.thresholds.shrink(SCATTERED_AMONG_MIN).max(rows.statistics.rows) {
             return Ok(rows);
+        }
+        let mask_bytes: usize = rows.loose_files().iter().map(|file| file.mask.size_bytes()).sum();
+        let longest = self.sources.values().map(|current| current.rows.rows()).max().unwrap_or(0);
+        if rows.statistics.rows * SCATTERED_ONE_IN > longest.max(SCATTERED_AMONG_MIN)
+            && 2 * mask_bytes as u64 > rows.statistics.rows
+        {
+            return declined("many rows were removed from all over a table");
         }
         let key = if let Distribution::Sharded { key, .. } = rows.statistics.distribution { key } else { None };
         let all = Vec::from_iter(rows.types.iter().zip(0..).map(|(ty, id)| Column { id, ty: *ty }));
