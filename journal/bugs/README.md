@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 574 are mended, 26 are open, and 3 were closed by narrowing a promise. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 575 are mended, 26 are open, and 3 were closed by narrowing a promise. Each page says who found it, where that was recorded.
 
 ## Open
 
@@ -601,6 +601,7 @@ The [promise](../../docs/sql.md#how-exact-an-answer-is) now allows these.
 | [A read-only transaction could not write to temporary tables](read_only_refuses_temporary_tables.md) |  |
 | [Layers of subqueries that can fail were refused as too complex](recipes_make_a_plan_too_large.md) | Such a statement is bound twice, and may fail on a row that it drops. Four to six such layers, with several conditions each, still take up to ten times as long to plan as in 0.2.1. |
 | [`whatif cluster recover` told the operator to drop names that no statement knows](recovery_lists_internal_names.md) |  |
+| [A refresh crashes on a grouping over a `UNION ALL`](refresh_crashes_on_groups_over_a_union.md) |  |
 | [A refresh fails on terms that hold a percentile or a mode](refresh_loses_track_of_a_percentile.md) |  |
 | [WHY NOT was refused for a query that had one of the names which relaxed SQL adds](relaxed_sql_takes_the_querys_names.md) |  |
 | [WHY NOT was refused where a subquery had the `*` of a relation that relaxed SQL numbers](relaxed_sql_widens_an_outer_star.md) |  |
