@@ -59,9 +59,12 @@ One excused more trailing zeros, and no longer does. Four ask for less service t
 ## One lab for both recorders
 
 `bugs/history.py` now starts and breaks its nodes by `promises/lab`. Its clients, judge, limits and the faults that a seed draws are the same. Three things differ:
-each node has an ext4 of 2 GiB, an old disk is an image and not a copy of a folder, and a lossy zone loses half its packets both ways, where it lost only requests. This has had no second reader.
+each node has an ext4 of 2 GiB, an old disk is an image and not a copy of a folder, and a lossy zone loses half its packets both ways, where it lost only requests.
+A second reader (a model) found it as strict, but that a clean stop ended with a kill of the process group, which would hide a voter that was left running. It no longer does.
 
 ## The second recorder under grants
+
+The same reader confirmed both, by reading.
 
 | What changed | Why | Is it as strict? |
 |---|---|---|
