@@ -70,3 +70,21 @@ The same reader confirmed both, by reading.
 |---|---|---|
 | Two probes send `PURGE TABLE nothing` for `DROP TABLE nothing`. | They tell an administrator (`42P01`) from an analyst (`42501`). Analysts may now own tables, and so get `42P01` from the drop, as in PostgreSQL. Seed 70002 failed on that. | The same codes are demanded at the same stages. |
 | The analyst of `rules.py` is in `pg_read_all_data`. | A new user can no longer read. | She has the rights that she had, and must get the same outcomes. |
+
+## From 1f0d1c4d to 645601c8
+
+A tester (a model) who wrote none of these read the lines that were removed or altered in `crates/*/tests`, `crates/bench`, the simulation and `bugs`, and ran none. Unit tests beside the code were not read.
+**None lets a wrong answer or a lost write pass that failed before.**
+
+| Check | What changed | Verdict |
+|---|---|---|
+| Analysts in `access`, `http`, `session` and others | They join `pg_read_all_data`, or get a `GRANT`. `shop.slt` lists that role. | As strict. They have the rights that they had, or fewer, and every refusal is still demanded. |
+| `no_restore_at_new_addresses.py` | The open script gave way to one that backs up and restores. | **Another question.** Folders still cannot all move at once (E43), and no script shows that now. |
+| `no_level_outlives_its_captures_version…` | After `REFRESH` it expects a level that no scenario has read, in place of none. | As strict. The old level was read, so its count would show. A purge and a drop must still leave none. |
+| `only_the_files_that_change_are_rewritten` | One deleted row changes no file. | As strict, since it is masked. A new case demands that half-deleted files are rewritten. |
+| The fuzzer's model of classes | It admits combined lines and `ALL`. | By the new rule. More must be answered without a rerun, and is held to PostgreSQL. |
+| `fuzz --with-changes` | More changes, and thresholds shrunk in four of five other cases | Stricter for refreshes. Few of its cases are left at the default thresholds, and an old seed no longer replays as it was. |
+| The fuzzer's ways | Two more, of which "Did without" is demanded of no run | No old way is excused. Nothing shows that the fuzzer reaches that one. |
+| `whatif-bench refreshes` (new) | Any two errors count as equal, unless the refreshed capture's is a fault. | Looser than the fuzzer: a wrong code would pass, though no error in place of rows. |
+| `stored_names_keep_their_meaning`, `with_psycopg.py` | A misspelt scenario is refused at once. A notice names the nearest value. | Stricter. The old case stays, on a statement that cannot be checked early. |
+| `ties`, `documents`, `shedding`, `contention` | Both engines; a page more; slow nodes; mocks of the new trait | Stricter, or the same. |

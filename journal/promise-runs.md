@@ -2,6 +2,39 @@
 
 [docs/promises.md](../docs/promises.md) says what the check does, and what holds now. These are its runs, the latest first, failed ones too.
 
+## Layers, clones, schedules, grants and backups
+
+By a tester who wrote none of the product. The load on 32 cores was 30 to 510. Runs of `promises/` dealt the named episodes once.
+
+| Program | Seed (nodes) | Episodes | Outcome |
+|---|---|---|---|
+| 1f0d1c4d | 40010 (7) | `bugs/history.py` on [the shared lab](changed-checks.md#one-lab-for-both-recorders): zones given, and one cut off | **Failed**: [a prepared statement was refused twice](bugs/pipeline_is_described_at_another_snapshot.md). That is open. |
+| A draft with backups, unoptimised | 70001 (5) | `bugs/history.py` | **Failed**, but only for what the draft lacked: grants, layers, `trace()` and sweeps over rows |
+| 432020ab | 70002 (5) | `bugs/history.py`, at a load of 500 | **Failed**: a join took 92 s under `shrink_thresholds = 1000`. And [two probes were out of date](changed-checks.md#the-second-recorder-under-grants). |
+| 432020ab | 70003 (5) | An interrupted change; rot; two faults; two down; a blackout that ruins two disks; full disks | Passed |
+| 432020ab | 70004 (5) | `bugs/history.py`: power losses, an empty disk, pauses and a stuttering delegate | Passed. All 21 falsifications of its record are caught. |
+| 432020ab | 70005 (9) | 3 on delegates; a zone lost for good | Passed |
+| 432020ab | 70006 (7) | `bugs/history.py`: zones given, and one wiped, at a load of 300 to 470 | **Failed**: 3 statements took over 60 s. It took 72 s to be whole after one restart, and 95 s after the zone. |
+| 645601c8 | 70007 (7) | With zones: an interrupted change; rot; two faults; two down; a forgetful voter; a delegate cut one way; hostile statements; a large zone lost | **Failed** the check of its own set-up, which wants lists on three captures: this seed merges five of its six. Every promise held. |
+| 645601c8 | 70008 (5) | `bugs/history.py`: a pause, cuts, a stop and a crash in a commit | Passed |
+
+Nothing was lost, stale or wrong in any. Not run: over nine nodes, since the machine was never idle; a whole deck; the planted bugs. None was planted in the new code.
+
+70004 met at least 60 incremental refreshes and 6 merges of layers, and made 14 backups. Its two restores lost power nine times before their commits, and each time left nothing.
+Those cuts go by the clock, so they hardly ever hit a commit.
+
+**Beside the recorders,** by scripts that are not kept:
+
+| Trial | Outcome |
+|---|---|
+| A merge of layers commits during a later `REFRESH` | **`XX000`** on the draft, since no source listed the old layers. By reading, a refresh could also undo an `ALTER` or a `REVOKE` that followed a merge. On 432020ab the first succeeds, and the others give the refresh `40001`. |
+| Three writers, two refreshers, clones, purges and kills on five nodes, with six shapes of query. Each answer is held to the rerun on its own pins. | About 600 incremental refreshes and 4,300 comparisons, 560 of them on 432020ab. None differed. |
+| A restore from 12 shards into 5, 12 and 31, on the draft without layers | The same 292 answers |
+| A restore in lots of four on five nodes, killed and raced by another | No reader saw a part. A user who is created meanwhile makes the next restore refuse, by name. |
+| 20 odd `MERGE`s, on the draft | PostgreSQL's rows and errors |
+
+Wrong guesses, from reading: that a `MERGE` would mix up 1.0 and 1.00 or read a source with a `LIMIT` in two ways, and that a restored capture would look for a key in its old shard.
+
 ## Delegates, zones, lists and caches
 
 By a tester who wrote none of them, but then the two small fixes below. The load on 32 cores was 130 to 680. "Draft" is an unoptimised build with only some of the changes.
