@@ -4,7 +4,7 @@
 
 ## Layers, clones, schedules, grants and backups
 
-By a tester who wrote none of the product. The load on 32 cores was 30 to 510. Runs of `promises/` dealt the named episodes once.
+By a tester who wrote none of the product. The load on 32 cores was 20 to 510. Runs of `promises/` dealt the named episodes once.
 
 | Program | Seed (nodes) | Episodes | Outcome |
 |---|---|---|---|
@@ -17,8 +17,13 @@ By a tester who wrote none of the product. The load on 32 cores was 30 to 510. R
 | 432020ab | 70006 (7) | `bugs/history.py`: zones given, and one wiped, at a load of 300 to 470 | **Failed**: 3 statements took over 60 s. It took 72 s to be whole after one restart, and 95 s after the zone. |
 | 645601c8 | 70007 (7) | With zones: an interrupted change; rot; two faults; two down; a forgetful voter; a delegate cut one way; hostile statements; a large zone lost | **Failed** the check of its own set-up, which wants lists on three captures: this seed merges five of its six. Every promise held. |
 | 645601c8 | 70008 (5) | `bugs/history.py`: a pause, cuts, a stop and a crash in a commit | Passed |
+| ab7bb07e | 70009 (9) | With zones: an interrupted change; two faults; rot; a blackout that ruins two disks; 2 on delegates; a zone lost for good | Passed |
+| ab7bb07e | 70010 (5) | `bugs/history.py`: delegates, a power loss, a crash in a commit and an empty disk | **Failed**: a join took 82 s under `shrink_thresholds = 1000`, across two episodes, at a load of 260 to 460. |
 
-Nothing was lost, stale or wrong in any. Not run: over nine nodes, since the machine was never idle; a whole deck; the planted bugs. None was planted in the new code.
+Nothing was lost, stale or wrong in any. Not run: over nine nodes, for want of idle cores; a whole deck; `make promises`; the planted bugs. None was planted in the new code.
+
+**Three runs missed the bound of 60 s,** by five statements in all. Each had `shrink_thresholds` set, ran on a starved machine, and succeeded. Two were the same join of 300,000 rows. The others were a purge, a large insert
+and a refresh. They were not profiled, so it is not known that the load alone is to blame. No limit was changed, and no seed was run again.
 
 70004 met at least 60 incremental refreshes and 6 merges of layers, and made 14 backups. Its two restores lost power nine times before their commits, and each time left nothing.
 Those cuts go by the clock, so they hardly ever hit a commit.
@@ -27,7 +32,7 @@ Those cuts go by the clock, so they hardly ever hit a commit.
 
 | Trial | Outcome |
 |---|---|
-| A merge of layers commits during a later `REFRESH` | **`XX000`** on the draft, since no source listed the old layers. By reading, a refresh could also undo an `ALTER` or a `REVOKE` that followed a merge. On 432020ab the first succeeds, and the others give the refresh `40001`. |
+| A merge of layers commits during a later `REFRESH` | **`XX000`** on the draft, since no source listed the old layers. By reading, a refresh could also undo an `ALTER` or a `REVOKE` that followed a merge. On 432020ab and ab7bb07e the first succeeds, and the others give the refresh `40001`. |
 | Three writers, two refreshers, clones, purges and kills on five nodes, with six shapes of query. Each answer is held to the rerun on its own pins. | About 600 incremental refreshes and 4,300 comparisons, 560 of them on 432020ab. None differed. |
 | A restore from 12 shards into 5, 12 and 31, on the draft without layers | The same 292 answers |
 | A restore in lots of four on five nodes, killed and raced by another | No reader saw a part. A user who is created meanwhile makes the next restore refuse, by name. |
