@@ -323,3 +323,6 @@ The rest were throwaway scripts, mostly on 432020ab, with random bills over tabl
 | Those captures with bits flipped and files cut | the rerun | 120 | none; 89 got `WI002` |
 
 In each excused case PostgreSQL overflowed, as far as I could read on a value that the answer does not need.
+
+On ab7bb07e, 1,120 more scenarios that lean on `DISTINCT` counts (seeds 9901 and 9902) equalled PostgreSQL's.
+The sweep of `whatif-bench fuzz --seed 5172` times out only under the fuzzer's shrunk thresholds, where one of its points takes 2.6 s. By default the whole takes 0.6 s. Why so long was not found.
