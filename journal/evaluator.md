@@ -137,3 +137,18 @@ on one core of a busy machine, as gains over a DuckDB rerun. They were not repea
 | 90938c1c, which had | 57× | 55× | 6.0× | 1 | 3.2× |
 
 **That is far from 200×.** A rerun here takes 0.2 to 0.4 s for most, so 200× leaves 1 to 2 ms, which is below a patch's floor. The slowest are broad changes to rounded prices, which scan.
+
+## All of it against the release, with a business that nobody tuned on
+
+645601c8 and b3086fd in turn, three times each, on an idle machine: 5 million rows, seed 6401, one core for each capture, and gains over DuckDB on one thread.
+The 24 scenarios of the ride-hailing business were written for this run, by a model that wrote none of the engine's changes. Each pair is old, then new.
+
+| | Median | | Slowest tenth | | First request | |
+|---|--:|--:|--:|--:|--:|--:|
+| **Ride-hailing** | 153, 165, 160 | 155, 160, 172 | 16 to 18 | 28 to 33 | 120 to 138 | 117 to 152 |
+| The five causes | 2.7, 2.8, 2.8 | 48, 41, 47 | 0.3 to 0.4 | 4.3 to 5.0 | 2.6 to 3.4 | 14 to 16 |
+| Tariffs | 40, 42, 43 | 44, 43, 48 | 5.9 to 6.4 | 4.6 to 6.1 | 26 to 36 | 34 to 40 |
+| Larkspur | 141, 133, 135 | **113, 113, 106** | 25 to 26 | **8.9 to 12.5** | 131 to 146 | **100 to 117** |
+
+**The untuned median did not move, and Larkspur lost in every run.** Only the slow end gained. Our guess is that the median scenario had a small level already, and is bound by a request's fixed cost, which has not fallen.
+Nothing was profiled, and no single scenario's time was kept.
