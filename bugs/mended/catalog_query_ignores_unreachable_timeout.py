@@ -16,6 +16,7 @@ AFTER_LEASE += [ANALYSTS := "SELECT a FROM t"]  # whose rights are looked up fir
 with Cluster(n=3) as c, ThreadPoolExecutor(len(UNDER_LEASE + AFTER_LEASE)) as pool:
     sessions = {text: c.connect(0) for text in UNDER_LEASE + AFTER_LEASE}
     must(c.connect(0), "CREATE TABLE t (a integer) DISTRIBUTED REPLICATED; CREATE USER bob PASSWORD 'long enough a secret'")
+    must(c.connect(0), "GRANT SELECT ON t TO bob")
     sessions[ANALYSTS] = c.connect(0, user="bob", password="long enough a secret")
     for session in sessions.values(): must(session, "SET unreachable_timeout = '120s'"), must(session, "SELECT rolname FROM pg_roles")
     c.kill(1, 2, sig=signal.SIGSTOP)
