@@ -88,3 +88,14 @@ A tester (a model) who wrote none of these read the lines that were removed or a
 | `whatif-bench refreshes` (new) | Any two errors count as equal, unless the refreshed capture's is a fault. | Looser than the fuzzer: a wrong code would pass, though no error in place of rows. |
 | `stored_names_keep_their_meaning`, `with_psycopg.py` | A misspelt scenario is refused at once. A notice names the nearest value. | Stricter. The old case stays, on a statement that cannot be checked early. |
 | `ties`, `documents`, `shedding`, `contention` | Both engines; a page more; slow nodes; mocks of the new trait | Stricter, or the same. |
+
+Another model read these later, and ran none.
+
+| Check | Verdict |
+|---|---|
+| `catalog_query_ignores_unreachable_timeout.py` grants its analyst the table | As strict. |
+| `backups::a_cluster_of_any_size…` names its backup | As strict. But the new test of "the latest" would also pass if the lowest number were always taken. |
+| The restored tests and the fuzzer's judge (346b4dea) | Stricter than just before. The judge is still a little looser than before ab659719. That commit also narrows P77, by E47. |
+| The unit tests of `fused/grain.rs` | Stricter, but `look_up` has lost its direct check. |
+| The unit tests of `segment/reading.rs` | **Weaker** on a processor with AVX-512: the portable unpacker is compared only on low, clamped values. |
+| The unit test of `open_terms.rs` | As strict. |
