@@ -102,8 +102,9 @@ impl Job for Fill {
         Ok(FillRequest(self.recipe.with_step(self.recipe.step.request()?)))
     }
 
+    /// Never hedged, since the piece would then lie with a holder that readers do not ask.
     fn latency(&self) -> LatencyClass {
-        self.recipe.step.latency()
+        LatencyClass::Batch
     }
 
     async fn run(&self, _: &Dataflow, shard: Shard) -> Result<Summary> {
