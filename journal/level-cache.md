@@ -73,3 +73,9 @@ resident memory was 3.0 times that with 100, in place of 4.5. What still grows i
 
 A level in which a column is only multiplied by a factor. `SET litres = litres * 0.9` rounds each row to the column's type, so sums cannot be scaled.
 It would be exact only for a `numeric` without a scale, or a whole factor, and none of the three workloads has such a scenario that succeeds.
+
+## Pieces are not hedged
+
+`a_level_beside_its_shards_may_lose_any_node` failed in six of ten runs on a busy machine. Answers were right, but no level was cached. By our reading a hedge made the piece on the second holder,
+and the baseline, which is read next, asked the first. Without hedges it passed 24 of 24, also on a busy machine.
+The cost, not measured: a paused holder now delays a fill by 3 to 4.5 s, and with it any scenario that waits for a sharded baseline which is being made.
