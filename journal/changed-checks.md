@@ -54,7 +54,7 @@ One excused more trailing zeros, and no longer does. Four ask for less service t
 | `histories` (ea4086a3) | A read of a reloaded table may be refused if a captured column's name has passed to another. | **Looser,** by the last sentence of [renames and reloads](../docs/sql.md#renames-and-reloads). It excuses only refusals. It is wider than the product, which refuses only if the text uses that column. | |
 | The fuzzer's judge (ab659719) | Twelve times as many orders of rows, before trailing zeros are a difference | Weaker than it claimed. Any variation of PostgreSQL's in a column excused any spelling of ours there. | The further orders count only where they give our very digits, cell by cell. Seed 616 passes on one, three and five nodes, and so do seeds 0 to 299. |
 | E42 of the list | Overload may refuse a read with `53000`. | **Looser, by design,** and stricter in that nodes may no longer take each other for down. Neither judge uses it: `53000` from a healthy node still breaks P42. | |
-| P77 of the list | It promised that any query is shed. | It said more than [the manual](../docs/operating.md#overload). No check rested on it. | It has the manual's exceptions (E47). |
+| P77 of the list | It promised that any query is shed. | It said more than [the manual](../docs/limits.md#overload). No check rested on it. | It has the manual's exceptions (E47). |
 
 ## One lab for both recorders
 

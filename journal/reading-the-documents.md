@@ -11,7 +11,7 @@ Another [read them again](#the-second-reading) near the end of the round, and a 
   Bounds and defaults were compared with the code's constants and the help texts. A script followed every link and every path of a source file.
 - **The manual.** A lone node was run with TLS off loopback, and given an old `catalog.redb` and none. Five nodes lost two, retired a dead
   one and a living one, lost three, and were recovered. Three nodes on an own etcd met an empty one and an old copy, and accepted that.
-- **Refusals.** Every message in the code that 0.2 did not have was listed. Those that need an operator are in [the manual](../docs/operating.md#when-a-statement-is-refused).
+- **Refusals.** Every message in the code that 0.2 did not have was listed. Those that need an operator are in [the manual](../docs/errors.md#when-a-statement-is-refused).
 - **Promises.** Each sentence that has changed since 0.2 was compared with [the list](../promises/list.md).
 
 ## What the program did not do
