@@ -106,7 +106,7 @@ On paper, in the order in which we expect it:
 4. **The slowest machine.** A capture waits for it, and with 10,000 some are always failing.
 5. **The tree** holds: 28 branches of 28 placement groups, and about 120 warm links a node.
 
-Shuffles are at their limit already: on 200 machines one needed four attempts.
+Shuffles are at their limit already: on 200 machines, where it makes 39,800 TLS connections at once, a small one took 11 s and four attempts. Under faults they were checked on 26 nodes.
 
 ## Version 0.2 on 200 machines
 
