@@ -2,6 +2,7 @@
 
 A second reader, who wrote none of the mended code, read README.md, ARCHITECTURE.md and all of `docs/` against version 0.2.2 (494245d).
 Another [read them again](#the-second-reading) near the end of the round, and a third [read what changed after that](#the-last-reading).
+For 0.4, a reader first [did a job from the manual alone](#a-price-change-from-the-manual-alone), and then [read and split it](#reading-04).
 
 ## How
 
@@ -104,3 +105,62 @@ In neither reading was a measured figure made again; each now names its version.
 a full or slow disk, a dispute between two catalogs, or a node near its memory limit. Those sentences, and the remedies for their refusals, were
 only read against the code. The times that the manual gives were compared with constants, and not measured. The faults of
 [promises.md](../docs/promises.md) were not compared with their code one by one, nor the references of [theory.md](../docs/theory.md) with the papers.
+
+## A price change from the manual alone
+
+A model that had read only README.md and `docs/` did the job of [pricing.md](../docs/pricing.md) on 00dc2947, from Python, on three local nodes.
+
+The bill is a water company's: 3,120,000 weekly readings of 60,000 homes, on 120 tariffs of very unequal use. Each quarter has a standing charge and three tiers, each
+rounded to the cent. Half the tariffs cap that, and the others' cap is NULL. Relief and tax follow, and a second rounding. The capture has a row for each of 58,712 homes, and `ALLOW (ALL; WHY NOT)`.
+
+Times are at the client, with the making of a data frame. They are single runs at a load of about 60 on 32 cores, with the nodes' folders in memory, so they show only the order of size.
+PostgreSQL 15 took 3.2 s for one rerun, on one core.
+
+| Step | Seconds | Held to PostgreSQL |
+|---|--:|---|
+| `cluster up`; loading the readings from Parquet; the capture | 2.2; 1.2; 0.31 | |
+| Winners and losers, three times | 0.40, 0.19, 0.18 | every row, digit for digit |
+| 120 sensitivities, with the steepest bill of each | 0.14 | one point |
+| 600: five prices of each tariff, the cap too | 0.46 | three points |
+| `brentq`, with ten sheets | 0.15 | every row under the last |
+| Four slopes for each home; then two rounds of `linprog` on 480 prices, each billed | 0.53; 0.28, 0.26 | the last gain and steepest bill |
+| `SEEK` on the steepest bill | 1.0 | no |
+| 10,000 draws of churn | 1.0 | three draws, with the reference's `draw` |
+| The same by town; draws that move homes to another tariff | 1.5; 1.2 | no |
+| The bridge | 0.04 | all eight subsets. Two shares end in half a cent, and were rounded as the reference says |
+| The clone; a refresh after one reading | 0.05; 0.17 | both totals |
+| `WHY NOT` for a town whose tariff is not listed | 0.04 | its relaxed query gives the row |
+| `trace()` of a home with disputed readings; of that town | 0.015; 0.05 | the readings in and dropped |
+
+Nothing differed. The stumbles:
+
+| What happened | What became of it |
+|---|---|
+| No page said how to start three local nodes. `cluster up` was named once, on the workbench's page. | The guide begins with it. |
+| The reader chose ports of which one was another program's. `cluster up` said nothing, and took 12 s, until the port was free. Only a node's log had the cause. | The guide says that it takes four ports a node. |
+| `brentq` failed, since the first goal could not be met under the cap. | The page says what that error means. |
+| The page's ceilings need one price for each bill. With tiers it took `linprog`, whose first answer overshot a cap of 3% by 0.015 points. | The page has the method. |
+| Finance, with the clone alone, was refused three times: for the scenario, the sheet and the tariffs. The last hint offers a `BY`, where a `GRANT` was wanted. | The page has the grants, and runs them. |
+| A sweep after `CREATE TABLE AS`, in `COPY` or after `EXPLAIN`, and `COMPARE` in a sweep, are bare syntax errors. | The reference gives the forms that work. |
+| The hint for `random()` does not name `draw`. | The reference does. |
+
+A wrong guess: the reference says that each point is asked by itself if the `SELECT` reads a second capture, so a sweep against the clone was expected to be slow. Its 120 points took 0.25 s.
+
+## Reading 0.4
+
+`operating.md` had 9,300 words for five readers: whoever installs, has met an error, sizes a node, writes alerts, or has lost a cluster. Taking out only the errors would have
+left 7,100 words, so each got a page. The reference had a second table of errors, which is merged into the first, and its rarest cases came before captures, and now come last.
+The manual as a whole did not get shorter: nearly every sentence has a limit or a remedy, and more were missing than could go.
+
+All of this ran on 00dc2947.
+
+- **Examples.** The 48 blocks of seven pages print what is shown, as do the README's questions and the HTTP page's requests on `whatif demo`.
+- **Sentences.** 99 statements tried forms, functions, limits and codes. Flags were compared with `--help`, views and settings with a node, metrics with a node and the code, and most limits with their constants. A script followed every link.
+- **The guide.** A lone node ran with TLS off loopback, and a single founder waited for `cluster init`. Three nodes of 0.2.3 were upgraded. Five nodes in three zones restored a backup of three nodes, lost the zone of one node
+  (a write took 9 s), replaced it, lost two nodes and then a third, and were recovered in 13 s. The signed total was the same whenever it was answered.
+- **What was false.** `UPDATE` and `DELETE` were said to rewrite each file that they touch. They mask rows.
+- **What was missing.** The bounds behind `54001`, such as 2,000 parts of a scenario. That a node uses one core for each 768 MiB. The default number of shards, which cannot be changed later. That paths must be absolute.
+  Limits on records, row groups, partitions and stacked scenarios. Four metrics, and that a counter is absent until it counts. What a voter and a placement group are.
+- **Poor messages.** `pg_class` beside a table "does not exist". A restore names a schema in its way as `"ada."`. A hint says "Capture again" where `ALTER CAPTURE … ALLOW` would do.
+
+Not run: systemd, the packages, S3, an own etcd, the workbench, the clients other than psql, psycopg and pandas, full disks, overload, a node near its memory limit, and most rows of the tables of log messages.

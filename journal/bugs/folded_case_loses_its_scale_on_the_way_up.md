@@ -9,7 +9,7 @@ Two earlier fixes left 64 of 1,912 generated forms wrong, and made three wrong t
 
 **Cause.** PostgreSQL takes the column's type from the top of its plan. Whether a limit gets there depends on which nodes the planner leaves out. No `CASE` is needed: a `UNION ALL` of which it leaves one branch has that branch's limit.
 
-**Fix.** PostgreSQL is followed in the top select list only. A column whose limit could depend on more gets `0A000`, and a hint to cast (`bind/folded_case.rs`). That covers the three. [The numbers](../where-we-stop-following-postgresql.md#the-limits-of-a-new-tables-columns).
+**Fix.** PostgreSQL is followed in the top select list only. A column whose limit could depend on more gets `0A000`, and a hint to cast (`bind/folded_case.rs`). That covers the three. [The numbers](../where-we-stop-following-postgresql.md#the-limits-of-a-new-tables-columns-refused-below-the-top).
 
 **Test.** `golden/declared_types_of_a_new_table.slt`.
 
