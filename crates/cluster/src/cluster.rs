@@ -7,8 +7,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use store::SegmentWriter;
-use tonic::service::Routes;
-use tonic::transport::Channel;
 
 use crate::catalog::migration::ConvertKeys;
 use crate::catalog::record;
@@ -29,6 +27,7 @@ use crate::machine::Machine;
 use crate::node::Node;
 use crate::placement::{losses_survived, voters_for_a_change};
 use crate::replication::given_up;
+use crate::transport::grpc;
 use crate::transport::latency::{LatencyClass, PingTimeout};
 use crate::transport::message::Health;
 use crate::transport::message::{Reply, Request};
@@ -152,14 +151,17 @@ impl Cluster {
         view.map.up().map(|node| (view.map.address(node).into(), replies.remove(&node).and_then(answer))).collect()
     }
 
-    /// Serves more gRPC services on the peer port, if there is one. Only the first call counts.
-    pub fn mount(&self, routes: Routes) {
-        self.machine.mounted.get_or_init(|| routes);
+    /// Starts to answer [`Cluster::call_bulk`], on the network's threads. No answer is silence. Only the first call counts.
+    pub fn serve_bulk<F>(&self, answer: impl Fn(Bytes, Bytes) -> F + Clone + Send + Sync + 'static)
+    where
+        F: Future<Output = Option<Bytes>> + Send + 'static,
+    {
+        self.machine.mounted.get_or_init(|| grpc::bulk_routes(answer));
     }
 
-    /// A connection to a peer, for calling what it has mounted. Bulk that waits on it holds up no ping.
-    pub fn channel(&self, address: &str) -> Result<Channel> {
-        self.machine.bulk_connections.channel(address)
+    /// Calls a peer on a connection where no ping waits behind it, for as long as that takes. The body is not copied.
+    pub async fn call_bulk(&self, address: &str, head: Bytes, body: Bytes) -> Result<Bytes> {
+        self.machine.bulk_connections.call_bulk(address, head, body).await
     }
 
     /// Returns when a peer has not answered for so many ping timeouts. It then comes last among the [`Cluster::holders`].
@@ -258,6 +260,12 @@ impl Cluster {
         let map = self.node.catalog.view().map;
         let holders = self.node.peers.likeliest_first(&map, map.holders(shard).to_vec());
         holders.into_iter().map(|node| map.address(node).into()).collect()
+    }
+
+    /// The number of each shard's placement group.
+    pub fn groups_of_shards(&self) -> Vec<u32> {
+        let map = self.node.catalog.view().map;
+        (0..map.shard_count()).map(|shard| map.group_of(shard)).collect()
     }
 
     /// The shard itself if it is in this node's placement group, or else one there that the whole group takes for it.

@@ -10,13 +10,12 @@ use exact::Result;
 use futures::stream::BoxStream;
 use term_executor::Batch;
 
-use crate::attempts::Attempts;
 use crate::budget::Budget;
 use crate::cache::Cache;
 use crate::crowding::Line;
+use crate::exchange::{DiskFaults, Inboxes};
 use crate::open_terms::OpenTerms;
 use crate::pools::{PriorityPools, Queue};
-use crate::roll::DiskFaults;
 use crate::stand_in::StandIns;
 use crate::warm::Asked;
 
@@ -60,7 +59,7 @@ pub struct Node {
     pub(crate) shuffles: Queue,
     pub(crate) disk_faults: DiskFaults,
     pub(crate) stand_ins: StandIns,
-    pub(crate) attempts: Arc<Attempts>,
+    pub(crate) inboxes: Arc<Inboxes>,
     /// The queries that wait for memory.
     pub(crate) crowded_out: Line,
 }
@@ -87,7 +86,7 @@ impl Node {
             ),
             disk_faults: DiskFaults::default(),
             stand_ins: StandIns::new(share(4)),
-            attempts: Arc::default(),
+            inboxes: Arc::default(),
             crowded_out: Default::default(),
         })
     }

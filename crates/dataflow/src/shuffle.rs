@@ -5,45 +5,38 @@
 //! a node that dies then costs only its shards' work. One that dies during an attempt costs the whole of it, so a scenario
 //! shuffles in `rounds`, and does not rely on a shuffle alone (see `stand_in`).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use algebra::Distribution;
 use async_trait::async_trait;
 use bytes::Bytes;
-use cluster::{LatencyClass, Place, Shard, WriteId};
+use cluster::{Place, Shard, WriteId};
 use exact::{Code, Result, Type};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use tables::{Format, Relation, shards_of};
-use term_executor::{Batch, Encoder, Layout, Terms};
+use term_executor::{Encoder, Layout, Terms};
 
-use crate::exchange::{Exchange, Outgoing};
+use crate::exchange::{Arrival, Exchange, Outbox, Rounds};
 use crate::input::Input;
 use crate::node::Dataflow;
 use crate::pools::Priority;
-use crate::roll::signed;
-use crate::rounds::Rounds;
+use crate::sharded_rows::ShardedRows;
 use crate::staging::{Staging, Written};
-use crate::step::{Step, StepRequest};
+use crate::step::Step;
 use crate::wire::{from_arrow, to_arrow};
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Sending {
-    pub step: StepRequest,
-    pub key: usize,
-    /// Those whose rows go in this round.
-    pub shards: BTreeSet<Shard>,
+    rows: ShardedRows,
+    key: usize,
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Receiving {
-    pub write: WriteId,
-    pub types: Vec<Type>,
-    pub key: usize,
-    pub latency: LatencyClass,
-    /// The nodes that take part. Any other may be in trouble, so these keep the copies.
-    pub present: BTreeSet<String>,
+    write: WriteId,
+    types: Vec<Type>,
 }
 
 impl Dataflow {
@@ -57,11 +50,19 @@ impl Dataflow {
         let scratch = Arc::new(self.cluster.begin_scratch().map_err(has_left)?);
         let types = step.types();
 
-        let (written, nodes) = Rounds::new(&step, key, &scratch).run().await?;
+        let sending = Sending { rows: ShardedRows::of(&step)?, key };
+        let receiving = Receiving { write: scratch.id(), types: types.clone() };
+        let mut rounds = Rounds::<Repartition>::new(self, self, types.clone(), &receiving, step.latency());
+        let mut written = Written::default();
+        let keep = |round: Written| {
+            scratch.keep(round.segments.iter().map(|(staged, _)| staged.segment()));
+            written.append(round);
+        };
+        rounds.all_shards(&sending, sending.rows.read_by_a_shard(), keep).await?;
         metrics::counter!("whatif_shuffled_rows_total").increment(written.summary.rows);
         let distribution = Distribution::Sharded { key: Some(key), split: vec![] };
         let relation = Relation::new(types, Format::Terms, distribution, written.files().collect(), &written.summary);
-        Ok((Input::Shuffled { relation: Arc::new(relation), _scratch: scratch }, nodes))
+        Ok((Input::Shuffled { relation: Arc::new(relation), _scratch: scratch }, rounds.nodes()))
     }
 }
 
@@ -72,38 +73,39 @@ pub(crate) struct Repartition;
 impl Exchange for Repartition {
     const KIND: &'static str = "shuffle";
     const SENDING_MAX: usize = 1;
-    const BATCH_ROWS: usize = table_executor::BATCH_ROWS;
     type Worker = Dataflow;
     type Sending = Sending;
     type Receiving = Receiving;
     type Report = Written;
 
-    async fn send(dataflow: Dataflow, Sending { step, key, shards }: Sending, shard: Shard) -> Result<Outgoing> {
-        if !shards.contains(&shard) {
-            return Ok(stream::empty().boxed());
-        }
-        fail::fail_point!("shuffle::round", shards.len() < dataflow.shards().len(), |_| std::process::abort());
-        let step = step.resolve(&dataflow).await?;
-        let permit = step.pool().permit(false).await?;
-        let batches = step.batches(step.start(&[shard], Some(&permit)).await?);
-        let shards = dataflow.cluster.shard_count();
-        let addressed = batches.map_ok(move |batch| (to_arrow(&batch), shards_of(&batch.columns[key], shards)));
-        let addressed = addressed.map_err(move |error| signed(error, &dataflow.cluster));
-        Ok(step.pool().stream(permit, addressed.boxed()))
+    fn narrowed(sending: &Sending, shards: &[Shard]) -> Option<Sending> {
+        Some(Sending { rows: sending.rows.narrowed(shards)?, key: sending.key })
     }
 
-    async fn receive(dataflow: Dataflow, receiving: Receiving, rows: table_executor::Batches) -> Result<Written> {
-        let write = receiving.write;
-        let written = dataflow.node.pools.of(Priority::Bulk).spawn(stage(dataflow.clone(), receiving, rows)).await;
-        written
-            .inspect_err(|error| dataflow.node.disk_faults.note(write, error))
-            .map_err(|error| signed(error, &dataflow.cluster))
+    async fn send(dataflow: Dataflow, sending: Sending, shard: Shard, outbox: Arc<Outbox>) -> Result<Written> {
+        let Sending { rows, key } = sending;
+        let (pool, shards) = (dataflow.node.pools.of(rows.priority()), dataflow.cluster.shard_count());
+        let mut batches = rows.read(&dataflow, shard).await?;
+        let pushing = async move {
+            while let Some(batch) = batches.try_next().await? {
+                outbox.push(&to_arrow(&batch), shards_of(&batch.columns[key], shards)).await?;
+            }
+            Ok(Written::default())
+        };
+        pool.spawn(pushing).await
+    }
+
+    async fn receive(dataflow: Dataflow, receiving: Receiving, arrival: Arrival) -> Result<Written> {
+        dataflow.node.pools.of(Priority::Bulk).spawn(stage(dataflow.clone(), receiving, arrival)).await
+    }
+
+    fn merge(written: &mut Written, other: Written) {
+        written.append(other);
     }
 }
 
-async fn stage(dataflow: Dataflow, receiving: Receiving, mut rows: table_executor::Batches) -> Result<Written> {
-    let Receiving { write, types, key, latency, present } = receiving;
-    let shards = dataflow.cluster.shard_count();
+async fn stage(dataflow: Dataflow, Receiving { write, types }: Receiving, arrival: Arrival) -> Result<Written> {
+    let Arrival { mut rows, latency, present } = arrival;
     let mut staging = Staging::new(
         Dataflow { cluster: dataflow.cluster.with_latency_class(latency).preferring(present), ..dataflow },
         write,
@@ -113,13 +115,11 @@ async fn stage(dataflow: Dataflow, receiving: Receiving, mut rows: table_executo
         staging.push(Place::Shard(shard), &segment, rows).await
     };
     let mut encoders = BTreeMap::new();
-    while let Some(batch) = rows.try_next().await? {
+    while let Some((shard, batch)) = rows.try_next().await? {
         fail::fail_point!("statement::receive");
-        for (shard, share) in by_shard(&from_arrow(&batch, &types), key, shards) {
-            let encoder = encoders.entry(shard).or_insert_with(|| Encoder::new(&types, &Layout::default()));
-            for segment in encoder.push(&share) {
-                push(shard, segment).await?;
-            }
+        let encoder = encoders.entry(shard).or_insert_with(|| Encoder::new(&types, &Layout::default()));
+        for segment in encoder.push(&from_arrow(&batch, &types)) {
+            push(shard, segment).await?;
         }
     }
     let mut summary = term_executor::Summary::default();
@@ -131,14 +131,4 @@ async fn stage(dataflow: Dataflow, receiving: Receiving, mut rows: table_executo
         }
     }
     staging.finish(summary).await
-}
-
-fn by_shard(batch: &Batch, key: usize, shards: u32) -> Vec<(Shard, Batch)> {
-    let mut rows_by_shard = vec![vec![]; shards as usize];
-    for (shard, row) in shards_of(&batch.columns[key], shards).into_iter().zip(0..) {
-        rows_by_shard[shard as usize].push(row);
-    }
-    let share =
-        |rows: &[u32]| Batch { rows: rows.len(), columns: batch.columns.iter().map(|c| c.take(rows)).collect() };
-    (0..).zip(&rows_by_shard).filter(|(_, rows)| !rows.is_empty()).map(|(shard, rows)| (shard, share(rows))).collect()
 }

@@ -1,6 +1,6 @@
 //! A gather that stands in for a scenario's shuffle.
 //!
-//! A shuffle needs every node's disk and a link between every two nodes, and it is as slow as the worst of
+//! A shuffle needs every node's disk and many links between them, and it is as slow as the worst of
 //! them. A gather needs only one copy of each shard within reach. So when a scenario that shuffles is overdue, or fails
 //! for want of any of those, it is planned again without shuffles, provided that the rows should then fit in memory.
 //! The two plans race. Each has its own receipts, and the first to give a row gives them all.

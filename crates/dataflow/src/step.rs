@@ -508,18 +508,18 @@ fn slices(batch: Batch) -> Batches {
 }
 
 /// A [`Step`] on its way to another node.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct StepRequest {
     plan: Arc<Plan>,
     inputs: Vec<(Source, Sent)>,
     executor: Executor,
-    priority: Priority,
+    pub priority: Priority,
     thresholds: Thresholds,
     /// As the sender has them.
     zones: ZoneRules,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 enum Sent {
     Committed(cluster::Segment, usize),
     Staged(Arc<Relation>),

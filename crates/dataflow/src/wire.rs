@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions};
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, Schema};
 use arrow::ipc::CompressionType;
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::{IpcWriteOptions, StreamWriter};
@@ -42,8 +42,26 @@ pub(crate) fn compacted(array: &ArrayRef) -> ArrayRef {
     }
 }
 
+/// The same for each column.
+pub fn compacted_rows(rows: &RecordBatch) -> RecordBatch {
+    RecordBatch::try_new(rows.schema(), rows.columns().iter().map(compacted).collect()).expect("the rows are the same")
+}
+
+/// As a stream of Arrow's.
+pub(crate) fn encode_rows(
+    schema: &Schema,
+    batches: impl IntoIterator<Item = RecordBatch>,
+    is_compressed: bool,
+) -> Result<Bytes> {
+    let options = IpcWriteOptions::default().try_with_compression(is_compressed.then_some(CompressionType::LZ4_FRAME));
+    let writer = options.and_then(|options| StreamWriter::try_new_with_options(vec![], schema, options));
+    let mut writer = writer.map_err(Error::internal)?;
+    batches.into_iter().try_for_each(|batch| writer.write(&batch)).map_err(Error::internal)?;
+    Ok(writer.into_inner().map_err(Error::internal)?.into())
+}
+
 /// Rows on their way to another node.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Packed {
     types: Vec<Type>,
     ipc: Bytes,
@@ -55,14 +73,8 @@ impl Packed {
         let (batches, segments) = held.contents();
         let types: Vec<_> = batches.iter().take(1).flat_map(|batch| &batch.columns).map(|column| column.ty).collect();
         let is_large = batches.iter().map(|batch| batch.rows).sum::<usize>() >= COMPRESSED_ROWS_MIN;
-        let options = IpcWriteOptions::default().try_with_compression(is_large.then_some(CompressionType::LZ4_FRAME));
-        let schema = table_executor::schema(types.clone());
-        let writer = options.and_then(|options| StreamWriter::try_new_with_options(vec![], &schema, options));
-        let mut writer = writer.map_err(Error::internal)?;
-        for batch in batches {
-            writer.write(&assemble(batch, |column| compacted(&column.to_arrow()))).map_err(Error::internal)?;
-        }
-        Ok(Packed { types, ipc: writer.into_inner().map_err(Error::internal)?.into(), segments })
+        let batches = batches.iter().map(|batch| assemble(batch, |column| compacted(&column.to_arrow())));
+        Ok(Packed { ipc: encode_rows(&table_executor::schema(types.clone()), batches, is_large)?, types, segments })
     }
 
     pub fn unpack(&self, mut into: Held) -> Result<Held> {

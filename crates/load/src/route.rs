@@ -4,14 +4,18 @@
 //! it is looked at for a *heavy* key: one that makes up a large part of its shard. From then on that key's rows are
 //! dealt out instead of hashed, and the table remembers the key as split. The test compares a key with its own shard
 //! and not with the whole load, so it needs no word from the other nodes that load at the same time.
+//!
+//! Rows for the exchange are not taken apart, since among thousands of shards that leaves a row or two in each piece. They wait
+//! in one *window*, which is put to the same test.
 
-use std::collections::HashMap;
+use std::cmp::Reverse;
 
 use dataflow::Batches;
 use exact::{Data, Result, Value, Vector};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
-use tables::{key_hashes, shard_of};
+use itertools::Itertools;
+use tables::{key_hashes, shard_of, shards_of};
 use term_executor::Batch;
 
 use crate::loader::Share;
@@ -21,6 +25,8 @@ const HEAVY_MIN_ROWS: usize = 10_000;
 /// A heavy key has at least one in this many of its shard's rows.
 const HEAVY_ONE_IN: usize = 3;
 const SAMPLE_ROWS: usize = 256;
+/// So a heavy key is seen a hundred times. It is a prime, since keys may come in a cycle.
+const SAMPLE_STEP_MAX: usize = 97;
 /// Each split key makes joins copy the rows that match it to every shard.
 const MAX_SPLIT_KEYS: usize = 64;
 
@@ -39,21 +45,81 @@ pub(crate) enum Routed {
     End { split: Vec<Value> },
 }
 
-pub(crate) struct Router {
+/// Gives rows their shards.
+pub(crate) struct Dealer {
     /// Without one, all rows are dealt out.
     key: Option<usize>,
-    buffers: Vec<Buffer>,
+    shards: u32,
     /// The shards that are dealt to, in turn.
     dealt_to: Vec<u32>,
     deals: usize,
-    split: Vec<Value>,
+    /// The keys whose rows may be in any shard.
+    pub split: Vec<Value>,
+}
+
+impl Dealer {
+    pub fn new(key: Option<usize>, split: Vec<Value>, shards: u32, dealt_to: Vec<u32>) -> Dealer {
+        Dealer { key, shards, dealt_to, deals: 0, split }
+    }
+
+    /// For each row.
+    pub fn shards_of(&mut self, batch: &Batch) -> Vec<u32> {
+        let dealt = self.deal();
+        let Some(key) = self.key else { return vec![dealt; batch.rows] };
+        let keys = &batch.columns[key];
+        let split_hashes = key_hashes(&Vector::from_values(&self.split, keys.ty));
+        let shard = |(row, hash)| match split_hashes.contains(&hash) && self.split.contains(&keys.value(row)) {
+            true => dealt,
+            false => shard_of(hash, self.shards),
+        };
+        key_hashes(keys).into_iter().enumerate().map(shard).collect()
+    }
+
+    fn deal(&mut self) -> u32 {
+        self.deals += 1;
+        self.dealt_to[(self.deals - 1) % self.dealt_to.len()]
+    }
+
+    /// Splits the keys that are heavy among these rows. Tells whether there were any.
+    pub fn split_heavy_keys(&mut self, batches: &[Batch]) -> bool {
+        let rows: usize = batches.iter().map(|batch| batch.rows).sum();
+        let Some(key) = self.key.filter(|_| rows >= HEAVY_MIN_ROWS) else { return false };
+        let step = (rows / SAMPLE_ROWS).min(SAMPLE_STEP_MAX);
+        let (mut sample, mut next) = (vec![], 0);
+        for batch in batches {
+            while next < batch.rows {
+                sample.push(batch.columns[key].value(next));
+                next += step;
+            }
+            next -= batch.rows;
+        }
+        let shards = shards_of(&Vector::from_values(&sample, batches[0].columns[key].ty), self.shards);
+        let mut counts = shards.into_iter().zip(sample).counts();
+        counts.retain(|(_, value), _| !self.split.contains(value));
+        let mut hashed = counts.iter().map(|((shard, _), count)| (*shard, *count)).into_grouping_map().sum();
+        let known = self.split.len();
+        let frequent = counts.into_iter().filter(|(_, count)| count * step >= HEAVY_MIN_ROWS);
+        for ((shard, value), count) in frequent.sorted_by_key(|(_, count)| Reverse(*count)) {
+            let hashed = hashed.entry(shard).or_default();
+            if count * HEAVY_ONE_IN >= *hashed && self.split.len() < MAX_SPLIT_KEYS {
+                *hashed -= count;
+                self.split.push(value);
+            }
+        }
+        self.split.len() > known
+    }
+}
+
+pub(crate) struct Router {
+    dealer: Dealer,
+    buffers: Vec<Buffer>,
     bytes: usize,
 }
 
 impl Router {
     pub fn new(key: Option<usize>, split: Vec<Value>, shards: u32, dealt_to: Vec<u32>) -> Router {
         let buffers = (0..shards).map(|_| Buffer::default()).collect();
-        Router { key, buffers, dealt_to, deals: 0, split, bytes: 0 }
+        Router { dealer: Dealer::new(key, split, shards, dealt_to), buffers, bytes: 0 }
     }
 
     /// Routes all the rows, of which it holds no more than its share.
@@ -69,23 +135,20 @@ impl Router {
             }
             Ok(Some(match router.take_fullest() {
                 Some((shard, rows)) => (Routed::Rows(shard, rows), Some((router, batches, share))),
-                None => (Routed::End { split: router.split }, None),
+                None => (Routed::End { split: router.dealer.split }, None),
             }))
         });
         routed.boxed()
     }
 
     fn push(&mut self, batch: Batch) {
-        let dealt = self.dealt_to[self.deals % self.dealt_to.len()] as usize;
-        self.deals += 1;
-        let Some(key) = self.key else { return self.buffer(dealt, batch) };
-        let keys = &batch.columns[key];
-        let split_hashes = key_hashes(&Vector::from_values(&self.split, keys.ty));
+        if self.dealer.key.is_none() {
+            let dealt = self.dealer.deal();
+            return self.buffer(dealt as usize, batch);
+        }
         let mut rows_by_shard = vec![vec![]; self.buffers.len()];
-        for (row, hash) in key_hashes(keys).into_iter().enumerate() {
-            let split = split_hashes.contains(&hash) && self.split.contains(&keys.value(row));
-            let shard = if split { dealt } else { shard_of(hash, self.buffers.len() as u32) as usize };
-            rows_by_shard[shard].push(row as u32);
+        for (shard, row) in self.dealer.shards_of(&batch).into_iter().zip(0..) {
+            rows_by_shard[shard as usize].push(row);
         }
         for (shard, rows) in rows_by_shard.iter().enumerate().filter(|(_, rows)| !rows.is_empty()) {
             let columns = batch.columns.iter().map(|column| column.take(rows)).collect();
@@ -118,28 +181,11 @@ impl Router {
             let (shard, buffer) = filled.max_by_key(|(_, buffer)| buffer.bytes)?;
             let buffer = std::mem::take(buffer);
             self.bytes -= buffer.bytes;
-            let Some(heavy) = self.heavy_key(&buffer) else { return Some((shard as u32, buffer.batches)) };
-            self.split.push(heavy);
+            if !self.dealer.split_heavy_keys(&buffer.batches) {
+                return Some((shard as u32, buffer.batches));
+            }
             buffer.batches.into_iter().for_each(|batch| self.push(batch));
         }
-    }
-
-    fn heavy_key(&self, buffer: &Buffer) -> Option<Value> {
-        let key = self.key.filter(|_| buffer.rows >= HEAVY_MIN_ROWS && self.split.len() < MAX_SPLIT_KEYS)?;
-        let step = buffer.rows / SAMPLE_ROWS;
-        let mut counts = HashMap::new();
-        let mut next = 0;
-        for batch in &buffer.batches {
-            while next < batch.rows {
-                *counts.entry(batch.columns[key].value(next)).or_insert(0) += step;
-                next += step;
-            }
-            next -= batch.rows;
-        }
-        counts.retain(|value, _| !self.split.contains(value));
-        let hashed_rows: usize = counts.values().sum();
-        let (value, rows) = counts.into_iter().max_by_key(|(_, rows)| *rows)?;
-        (rows >= HEAVY_MIN_ROWS && rows * HEAVY_ONE_IN >= hashed_rows).then_some(value)
     }
 }
 
@@ -176,7 +222,7 @@ mod tests {
                 }));
             }
         }
-        (shards, router.split)
+        (shards, router.dealer.split)
     }
 
     #[test]

@@ -77,9 +77,9 @@ pub(crate) async fn stage(
     if !files.files.is_empty() && !exchange::is_worthwhile(loader, &load, &files) {
         return Ok((directly(load, files).await?, table));
     }
-    let mut loaded = Loaded::default();
+    let (mut loaded, mut rounds) = (Loaded::default(), exchange::rounds(loader, &load));
     for round in files.rounds(cluster.node_count(), cluster.shard_count()) {
-        loaded.append(match exchange::load(loader, &load, &round).await? {
+        loaded.append(match exchange::load(loader, &mut rounds, &load, &round).await? {
             Some(files) => files,
             None => directly(load.clone(), round).await?,
         });

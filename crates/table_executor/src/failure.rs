@@ -8,13 +8,12 @@ use exact::{Code, Error};
 
 use crate::pool::CROWDED_OUT;
 
-/// Between nodes only an error's text survives, so this one's text is all of it, in JSON.
 #[derive(Debug)]
 struct Carried(Error);
 
 impl fmt::Display for Carried {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&serde_json::to_string(&self.0).map_err(|_| fmt::Error)?)
+        self.0.fmt(f)
     }
 }
 
@@ -44,7 +43,7 @@ fn recognise(cause: &(dyn std::error::Error + 'static)) -> Option<Error> {
         return Some(Error::new(if full { Code::DISK_FULL } else { Code::IO }, error.to_string()));
     }
     match cause.downcast_ref()? {
-        DataFusionError::External(carried) => serde_json::from_str(&carried.to_string()).ok(),
+        DataFusionError::External(carried) => carried.downcast_ref().map(|Carried(error)| error.clone()),
         DataFusionError::ResourcesExhausted(why) if why.contains(CROWDED_OUT) => Some(Error::crowded_out()),
         DataFusionError::ResourcesExhausted(_) => Some(
             Error::new(Code::OUT_OF_MEMORY, "the statement needs more memory than the node can spare")

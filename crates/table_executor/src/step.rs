@@ -1,6 +1,5 @@
 //! The one way in which our code becomes an operator of DataFusion's.
 
-use std::any::Any;
 use std::fmt::{self, Debug, Formatter};
 use std::sync::Arc;
 
@@ -21,7 +20,7 @@ use crate::failure::{ours, theirs};
 pub(crate) type Operator = Arc<dyn ExecutionPlan>;
 
 /// Makes one partition of rows from the same partition of each input.
-pub(crate) trait Step: Any + Debug + Send + Sync {
+pub(crate) trait Step: Debug + Send + Sync + 'static {
     fn start(self: Arc<Self>, inputs: Vec<Batches>, context: Arc<TaskContext>) -> exact::Result<Batches>;
 }
 
@@ -42,10 +41,6 @@ impl StepExec {
             Boundedness::Bounded,
         );
         Arc::new(StepExec { step, inputs, properties: Arc::new(properties) })
-    }
-
-    pub fn step<S: Step>(&self) -> Option<&S> {
-        (&*self.step as &dyn Any).downcast_ref()
     }
 }
 

@@ -33,6 +33,7 @@ use super::{CONNECTION_WINDOW_BYTES, STREAM_WINDOW_BYTES};
 use crate::{Error, Result};
 
 const NODE_METHOD: &str = "/whatif.Peer/Node";
+const BULK_METHOD: &str = "/whatif.Peer/Bulk";
 /// The header with a request's [`Envelope`].
 const ENVELOPE: &str = "whatif-to-bin";
 /// The status of a message that could not be decoded, in every version.
@@ -100,6 +101,13 @@ impl Connections {
     /// Calls whichever node listens there.
     pub async fn call_anyone(&self, address: &str, request: Request) -> Result<Reply> {
         self.invoke(address, NODE_METHOD, request).await
+    }
+
+    /// Calls what a node serves by [`bulk_routes`].
+    pub async fn call_bulk(&self, address: &str, head: Bytes, body: Bytes) -> Result<Bytes> {
+        let message = (head, body);
+        let pieces = (message.1.len() > COPIED_BYTES_MAX).then(|| format::encode_around(&message, &message.1));
+        self.send(address, BULK_METHOD, tonic::Request::new(message), pieces).await
     }
 
     /// The `pieces` of an encoded message, if there are any, go in the place of the question's own bytes.
@@ -197,6 +205,13 @@ pub(crate) async fn serve(
     let serving = server.serve_with_incoming_shutdown(routes, incoming, stop.cancelled_owned());
     tokio::spawn(async { serving.await.expect("errors of single connections do not end the server") });
     Ok(())
+}
+
+/// The method for the messages of the layers above, each of which has a head and a body.
+pub(crate) fn bulk_routes<F: Future<Output = Option<Bytes>> + Send + 'static>(
+    answer: impl Fn(Bytes, Bytes) -> F + Clone + Send + Sync + 'static,
+) -> Routes {
+    Routes::from(axum::Router::new().route(BULK_METHOD, method(move |(head, body)| answer(head, body))))
 }
 
 /// A unary gRPC method. If `answer` gives nothing, the caller hears that the node is unavailable.

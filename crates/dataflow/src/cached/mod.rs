@@ -166,7 +166,7 @@ impl CachedTable {
 }
 
 /// A [`CachedTable`] on its way to another node.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct SentTable {
     key: Key,
     relation: Arc<Relation>,

@@ -150,10 +150,15 @@ impl Files {
                 bytes <= ROUND_BYTES_A_NODE * nodes as u64
             });
             let (round, later) = rest.split_at(fitting.count().max(shards as usize).min(rest.len()));
-            rounds.push(Files { bucket: self.bucket.clone(), options: self.options.clone(), files: round.to_vec() });
+            rounds.push(self.with(round.to_vec()));
             rest = later;
         }
         rounds
+    }
+
+    /// Others in the same place.
+    pub fn with(&self, files: Vec<File>) -> Files {
+        Files { bucket: self.bucket.clone(), options: self.options.clone(), files }
     }
 
     /// The rows of the files at these positions, one after the other.

@@ -5,7 +5,6 @@ mod grouping;
 mod naive;
 mod random;
 mod scanning;
-mod shuffling;
 
 use std::sync::LazyLock;
 

@@ -5,29 +5,32 @@
 //! no known cause and all its nodes still answer, they are asked what went wrong. Those at fault are left out of the next
 //! attempt. Their shards have other holders.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use cluster::{AnyTask, Cluster, Fault, LatencyClass, Shard, WriteId};
+use cluster::{AnyTask, Cluster, Fault, LatencyClass, Shard};
 use exact::{Code, Error, Result};
 use futures::future::join_all;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use super::grid::{Grid, ONE_HOP_NODES_MAX};
 use crate::node::Dataflow;
 use crate::tasks::{Job, JobTask, Request};
 
-/// With one more, a shard could be left without a holder.
+/// Of one placement group. With one more, a shard could be left without a holder.
 const LEFT_OUT_MAX: usize = 2;
 const DISK_FAULTS_KEPT: usize = 256;
 
 /// Chooses the nodes for the attempts at one exchange.
-pub struct Roll {
-    write: WriteId,
-    /// Those of the last attempt.
-    present: BTreeSet<String>,
+pub(super) struct Roll {
+    exchange: u64,
+    /// That of the last attempt.
+    grid: Arc<Grid>,
+    /// The placement group of each node that has taken part.
+    groups: BTreeMap<String, u32>,
     /// Whether it is known why that attempt has ended.
     is_explained: bool,
     /// The first to be forgotten first.
@@ -37,35 +40,40 @@ pub struct Roll {
 }
 
 impl Roll {
-    /// For an exchange whose rows are staged by this write.
-    pub fn new(write: WriteId) -> Roll {
-        Roll { write, present: BTreeSet::new(), is_explained: true, faults: VecDeque::new(), full: vec![] }
+    pub fn new(exchange: u64) -> Roll {
+        let (grid, groups, faults, full) = Default::default();
+        Roll { exchange, grid, groups, is_explained: true, faults, full }
     }
 
     /// For each shard, a node that has all of it and has just answered. Unless the roll has been told why the last attempt
     /// has ended, a further call means that it has failed.
-    pub async fn call(&mut self, dataflow: &Dataflow, latency: LatencyClass) -> Result<Vec<String>> {
+    pub async fn call(&mut self, dataflow: &Dataflow, latency: LatencyClass) -> Result<Arc<Grid>> {
         let mut holders = self.holders(dataflow, latency).await?;
-        if !self.is_explained && self.present.iter().all(|node| holders.contains(node)) {
-            let inquiry = Inquiry { write: self.write, present: self.present.clone(), latency };
-            // It only advises, so its failure is passed over.
-            let findings = JobTask::new(dataflow.clone(), inquiry).spread(&dataflow.cluster, &dataflow.shards()).await;
-            self.explain(findings.into_iter().flatten().flatten().collect());
+        if !self.is_explained && BTreeSet::from_iter(self.grid.nodes()).is_subset(&holders.iter().collect()) {
+            self.explain(self.inquire(dataflow, latency).await);
             holders = self.holders(dataflow, latency).await?;
         }
-        self.present = holders.iter().cloned().collect();
+        self.groups.extend(holders.iter().cloned().zip(dataflow.cluster.groups_of_shards()));
+        let holders = Vec::from_iter(holders.into_iter().map(|holder| (self.groups[&holder], holder)));
+        self.grid = Arc::new(Grid::new(&holders, dataflow.thresholds.shrink(ONE_HOP_NODES_MAX)));
         self.is_explained = false;
-        Ok(holders)
+        Ok(self.grid.clone())
     }
 
-    /// The nodes of the last call.
-    pub(crate) fn present(&self) -> &BTreeSet<String> {
-        &self.present
+    /// What is wrong among the nodes of the last attempt. It only advises, so its own failure is passed over.
+    async fn inquire(&self, dataflow: &Dataflow, latency: LatencyClass) -> BTreeSet<Fault> {
+        let (cluster, grid, shards) = (dataflow.cluster.with_latency_class(latency), &self.grid, dataflow.shards());
+        let inquiry = JobTask::new(dataflow.clone(), Inquiry { exchange: self.exchange, grid: grid.clone(), latency });
+        let callees = grid.callees(cluster.address(), 0, 0..grid.nodes().len());
+        let callees = callees.into_iter().map(|(callee, _)| grid.nodes()[callee].clone()).collect();
+        let (findings, unreached) = tokio::join!(inquiry.spread(&cluster, &shards), cluster.unreached(&callees));
+        // To leave this node out would mend none of its links, since it gives the orders all the same.
+        findings.into_iter().flatten().flatten().chain(unreached.into_iter().map(|callee| [callee].into())).collect()
     }
 
     /// Tells the faults that have ended the attempt: none, if it has succeeded. Earlier ones may have been false alarms, and are
     /// forgotten if there are too many.
-    pub(crate) fn explain(&mut self, faults: BTreeSet<Fault>) {
+    pub fn explain(&mut self, faults: BTreeSet<Fault>) {
         self.is_explained = true;
         self.faults.extend(faults);
         while self.left_out().is_none() {
@@ -74,7 +82,7 @@ impl Roll {
     }
 
     /// The same for faults that a watch has found. If there are then too many, those that do not `last` are forgotten first.
-    pub(crate) async fn explain_alarm<F>(&mut self, faults: BTreeSet<Fault>, lasts: impl Fn(Fault) -> F)
+    pub async fn explain_alarm<F>(&mut self, faults: BTreeSet<Fault>, lasts: impl Fn(Fault) -> F)
     where
         F: Future<Output = bool>,
     {
@@ -88,8 +96,8 @@ impl Roll {
     }
 
     /// Tells the error that has ended the attempt, in case it has been [`signed`].
-    pub(crate) fn note(&mut self, error: &Error) {
-        if let Some(node) = self.present.iter().find(|node| error.message.ends_with(&signature(node))) {
+    pub fn note(&mut self, error: &Error) {
+        if let Some(node) = self.grid.nodes().iter().find(|node| error.message.ends_with(&signature(node))) {
             self.full.insert(0, [node.clone()].into());
             self.full.truncate(LEFT_OUT_MAX);
             self.explain(BTreeSet::new());
@@ -97,7 +105,8 @@ impl Roll {
     }
 
     fn left_out(&self) -> Option<Vec<String>> {
-        to_blame(self.full.iter().chain(&self.faults))
+        let faults = || self.full.iter().chain(&self.faults);
+        to_blame(faults()).or_else(|| to_blame_in_groups(faults().collect(), &self.groups))
     }
 
     async fn holders(&mut self, dataflow: &Dataflow, latency: LatencyClass) -> Result<Vec<String>> {
@@ -128,8 +137,23 @@ fn blame_at_most(count: usize, faults: &[&Fault]) -> Option<Vec<String>> {
     })
 }
 
+/// The same where more nodes will do, since they are in several placement groups. Those with the most faults go first.
+fn to_blame_in_groups(mut faults: Vec<&Fault>, groups: &BTreeMap<String, u32>) -> Option<Vec<String>> {
+    let mut blamed: Vec<String> = vec![];
+    while !faults.is_empty() {
+        let may_go = |node: &&String| {
+            blamed.iter().filter(|other| groups.get(*other) == groups.get(*node)).count() < LEFT_OUT_MAX
+        };
+        let counts = faults.iter().copied().flatten().filter(may_go).counts();
+        let (node, _) = counts.into_iter().max_by_key(|(node, count)| (*count, *node))?;
+        faults.retain(|fault| !fault.contains(node));
+        blamed.push(node.clone());
+    }
+    Some(blamed)
+}
+
 /// An error of one end of an exchange. If it is for a full disk, it then names this node.
-pub(crate) fn signed(mut error: Error, cluster: &Cluster) -> Error {
+pub(super) fn signed(mut error: Error, cluster: &Cluster) -> Error {
     if error.code == Code::DISK_FULL {
         error.message += &signature(cluster.address());
     }
@@ -140,16 +164,16 @@ fn signature(node: &str) -> String {
     format!(" (in a shuffle, on node {node})")
 }
 
-/// The latest writes whose rows this node's disk has refused.
+/// The latest exchanges whose rows this node's disk has refused.
 #[derive(Default)]
-pub(crate) struct DiskFaults(Mutex<VecDeque<WriteId>>);
+pub(crate) struct DiskFaults(Mutex<VecDeque<u64>>);
 
 impl DiskFaults {
-    pub fn note(&self, write: WriteId, error: &Error) {
+    pub(super) fn note(&self, exchange: u64, error: &Error) {
         if matches!(error.code, Code::DISK_FULL | Code::IO) {
-            let mut writes = self.0.lock();
-            writes.push_front(write);
-            writes.truncate(DISK_FAULTS_KEPT);
+            let mut exchanges = self.0.lock();
+            exchanges.push_front(exchange);
+            exchanges.truncate(DISK_FAULTS_KEPT);
         }
     }
 }
@@ -197,8 +221,8 @@ impl Job for RollCall {
 /// Asks the nodes of a failed attempt for the faults that they see: their own disk's, and links that are cut.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Inquiry {
-    write: WriteId,
-    present: BTreeSet<String>,
+    exchange: u64,
+    grid: Arc<Grid>,
     latency: LatencyClass,
 }
 
@@ -227,13 +251,11 @@ impl Job for Inquiry {
 
     async fn run(&self, dataflow: &Dataflow, _: Shard) -> Result<Vec<BTreeSet<String>>> {
         let me = dataflow.cluster.address().to_owned();
-        if !self.present.contains(&me) {
-            return Ok(vec![]);
-        }
-        if dataflow.node.disk_faults.0.lock().contains(&self.write) {
+        let Some(node) = self.grid.find(&me) else { return Ok(vec![]) };
+        if dataflow.node.disk_faults.0.lock().contains(&self.exchange) {
             return Ok(vec![[me].into()]);
         }
-        let unreached = dataflow.cluster.with_latency_class(self.latency).unreached(&self.present).await;
+        let unreached = dataflow.cluster.with_latency_class(self.latency).unreached(&self.grid.neighbours(node)).await;
         Ok(unreached.into_iter().map(|other| [me.clone(), other].into()).collect())
     }
 }
@@ -257,8 +279,8 @@ mod tests {
 
     #[test]
     fn a_false_alarm_does_not_bring_back_a_full_disk() {
-        let mut roll = Roll::new(tables::decode(&tables::encode(&1_u64)).unwrap());
-        roll.present = ["a", "b", "c"].map(String::from).into();
+        let mut roll = Roll::new(1);
+        roll.grid = Arc::new(Grid::new(&["a", "b", "c"].map(|node| (0, node.into())), ONE_HOP_NODES_MAX));
         for node in ["a", "b"] {
             roll.note(&Error::new(Code::DISK_FULL, format!("the disk is full{}", signature(node))));
         }
@@ -269,13 +291,23 @@ mod tests {
     #[test]
     fn a_false_alarm_does_not_bring_back_a_stalled_disk() {
         for alarms in ["a", "b", "c", "d"].into_iter().permutations(4) {
-            let mut roll = Roll::new(tables::decode(&tables::encode(&1_u64)).unwrap());
+            let mut roll = Roll::new(1);
             let lasts = |fault: Fault| std::future::ready(fault.contains("a") || fault.contains("b"));
             for node in &alarms {
                 roll.explain_alarm([[node.to_string()].into()].into(), lasts).now_or_never().unwrap();
             }
             assert_eq!(roll.left_out().unwrap().into_iter().sorted().join(""), "ab", "after {alarms:?}");
         }
+    }
+
+    #[test]
+    fn two_nodes_of_each_placement_group_may_be_left_out() {
+        let mut roll = Roll::new(1);
+        roll.groups = "abcxyz".chars().map(|node| (node.into(), u32::from(node > 'c'))).collect();
+        for nodes in ["a", "b", "x", "c", "yz"] {
+            roll.explain([nodes.chars().map(String::from).collect()].into());
+        }
+        assert_eq!(roll.left_out().unwrap().into_iter().sorted().join(""), "bcxz");
     }
 
     #[test]

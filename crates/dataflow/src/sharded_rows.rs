@@ -1,0 +1,50 @@
+//! A stage's rows, which are made where their shards are and go on from there.
+
+use cluster::Shard;
+use exact::Result;
+use serde::{Deserialize, Serialize};
+
+use crate::input::Input;
+use crate::node::{Batches, Dataflow};
+use crate::pools::Priority;
+use crate::step::{Step, StepRequest};
+
+/// Rows that are yet to be made, shard by shard. Whoever has planned them must keep the plan's inputs meanwhile.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ShardedRows {
+    step: StepRequest,
+    has_many_files: bool,
+    read_by_a_shard: u64,
+}
+
+impl ShardedRows {
+    pub(crate) fn of(step: &Step) -> Result<ShardedRows> {
+        let sharded = step.inputs.values().filter(|input| input.relation().is_some_and(|it| !it.is_replicated()));
+        let read_by_a_shard = sharded.map(Input::rows).sum::<u64>() / u64::from(step.dataflow.cluster.shard_count());
+        Ok(ShardedRows { step: step.request()?, has_many_files: step.sends_many_files(), read_by_a_shard })
+    }
+
+    /// How many rows are read to make those of an average shard.
+    pub fn read_by_a_shard(&self) -> u64 {
+        self.read_by_a_shard
+    }
+
+    pub(crate) fn priority(&self) -> Priority {
+        self.step.priority
+    }
+
+    /// The same for only these shards, if that is much less to send.
+    pub fn narrowed(&self, shards: &[Shard]) -> Option<ShardedRows> {
+        let mut narrowed = self.has_many_files.then(|| self.clone())?;
+        narrowed.step.narrow_to(shards);
+        Some(narrowed)
+    }
+
+    /// Those of one shard, on a node that holds it.
+    pub async fn read(self, dataflow: &Dataflow, shard: Shard) -> Result<Batches> {
+        let step = self.step.resolve(dataflow).await?;
+        let permit = step.pool().permit(false).await?;
+        let batches = step.batches(step.start(&[shard], Some(&permit)).await?);
+        Ok(step.pool().stream(permit, batches))
+    }
+}
