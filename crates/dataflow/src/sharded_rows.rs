@@ -1,13 +1,19 @@
 //! A stage's rows, which are made where their shards are and go on from there.
 
+use std::sync::Arc;
+
+use algebra::{Distribution, Goal, Plan, Staged};
 use cluster::Shard;
 use exact::Result;
 use serde::{Deserialize, Serialize};
 
-use crate::input::Input;
+use crate::input::{Input, Inputs, statistics};
 use crate::node::{Batches, Dataflow};
 use crate::pools::Priority;
-use crate::step::{Step, StepRequest};
+use crate::step::{Executor, Step, StepRequest};
+
+/// So many rows pass through one node in about a tenth of a second.
+const GATHERED_ROWS_MAX: u64 = 100_000;
 
 /// Rows that are yet to be made, shard by shard. Whoever has planned them must keep the plan's inputs meanwhile.
 #[derive(Clone, Serialize, Deserialize)]
@@ -15,6 +21,30 @@ pub struct ShardedRows {
     step: StepRequest,
     has_many_files: bool,
     read_by_a_shard: u64,
+}
+
+/// A plan of which only the last stage is left to run.
+pub struct LastStage {
+    pub rows: ShardedRows,
+    /// How the rows lie in the shards that make them.
+    pub distribution: Distribution,
+    _inputs: Arc<Inputs>,
+}
+
+impl Dataflow {
+    /// Runs an optimised plan up to its last stage, for rows that need not come here. If they are few, or must come together
+    /// anyway, it does nothing.
+    pub async fn run_in_shards(&self, plan: Plan, inputs: Inputs) -> Result<Option<LastStage>> {
+        if algebra::estimate_rows(&plan, &statistics(&inputs)) as u64 <= self.thresholds.shrink(GATHERED_ROWS_MAX) {
+            return Ok(None);
+        }
+        let Staged { stages, distribution } = self.stage(plan, &inputs, Goal::Table)?;
+        if distribution == Distribution::Replicated {
+            return Ok(None);
+        }
+        let (step, _) = self.run_to_last(stages, inputs, Executor::Tables, Goal::Table).await?;
+        Ok(Some(LastStage { rows: ShardedRows::of(&step)?, distribution, _inputs: step.inputs }))
+    }
 }
 
 impl ShardedRows {

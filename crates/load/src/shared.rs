@@ -1,7 +1,7 @@
-//! A load that all nodes share: of files, or of a generator's rows.
+//! A load that all nodes share: of files, or of a generator's or a query's rows.
 //!
 //! Rows from files mostly belong on other nodes, and go there through the [`exchange`]. A generator makes its rows in
-//! place, and those of a table without a key can stay anywhere. So these are staged by whoever reads them, and so are the
+//! place, as a query may, and files for a table without a key can stay anywhere. So these are staged by whoever reads them, and so are the
 //! files of a round for which the exchange cannot be had.
 //!
 //! Then the items, files or generated parts, are dealt into as many parts as there are shards, and part `n` is given to a
@@ -13,7 +13,7 @@ use std::sync::Arc;
 use algebra::Distribution;
 use async_trait::async_trait;
 use cluster::{AnyTask, Shard};
-use dataflow::{Batches, Job, JobTask, Priority, Request};
+use dataflow::{Batches, Job, JobTask, Priority, Request, ShardedRows};
 use exact::{Error, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
@@ -42,7 +42,11 @@ pub(crate) struct SharedLoad {
 #[derive(Serialize, Deserialize)]
 enum Origin {
     Files(Files),
-    Generated { url: String },
+    Generated {
+        url: String,
+    },
+    /// Each item is a shard.
+    Query(ShardedRows),
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -88,6 +92,11 @@ pub(crate) async fn stage(
         }
     }
     Ok((loaded, table))
+}
+
+/// Stages a query's rows where they are made.
+pub(crate) async fn stage_in_place(loader: &Loader, load: Load, rows: ShardedRows) -> Result<Loaded> {
+    SharedLoad::new(loader, load, Origin::Query(rows), loader.dataflow.cluster.shard_count()).spread(loader).await
 }
 
 impl SharedLoad {
@@ -138,6 +147,7 @@ impl SharedLoad {
         let target = self.load.target;
         match &*self.origin {
             Origin::Files(files) => files.read(&loader, &files.files[item as usize], target).await,
+            Origin::Query(rows) => rows.clone().read(&loader.dataflow, item).await,
             Origin::Generated { url } => {
                 let (generator, url) = generator(&loader, url).ok_or_else(|| Error::unsupported(url))?;
                 let (origin, mut target) = (format!("part {item}"), Target::clone(&target));
@@ -165,6 +175,11 @@ impl Job for SharedLoad {
 
     fn request(&self) -> Result<SharedLoad> {
         Ok(self.clone())
+    }
+
+    fn request_for(&self, shards: &[Shard]) -> Option<Result<SharedLoad>> {
+        let Origin::Query(rows) = &*self.origin else { return None };
+        Some(Ok(SharedLoad { origin: Arc::new(Origin::Query(rows.narrowed(shards)?)), ..self.clone() }))
     }
 
     async fn run(&self, loader: &Loader, part: Shard) -> Result<Report> {

@@ -10,7 +10,7 @@ use futures::{StreamExt, TryStreamExt};
 use language::{BoundChange, BoundMerge, CreateTableAs, Edit, Effect, Recipient, Step, Table, WhatIf};
 use load::Loader;
 use statement::{Call, Scope};
-use tables::Kind;
+use tables::{Entry, Kind};
 use term_executor::Batch;
 
 use crate::outcome::Outcome;
@@ -33,7 +33,7 @@ pub(crate) async fn change(
     let edit = match bound {
         BoundChange::Plain(change) => change.edit,
         BoundChange::Joined(joined) if joined.effect == Effect::Insert => {
-            let rows = load::insert_rows(call, loader, table, tables.run(joined.rows).await?).await?;
+            let rows = tables.insert(loader, table, joined.rows).await?;
             return Ok(Outcome::Done(format!("INSERT 0 {rows}")));
         }
         BoundChange::Joined(joined) => edits::inline(joined, &tables).await?.edit,
@@ -54,7 +54,7 @@ async fn merge(loader: &Loader, tables: &Tables<'_>, table: &Table, merge: Bound
     }
     matched.check(rows)?;
     for inserted in merge.inserted {
-        rows += load::insert_rows(call, loader, &*latest().await?, tables.run(inserted).await?).await?;
+        rows += tables.insert(loader, &*latest().await?, inserted).await?;
     }
     Ok(rows)
 }
@@ -69,6 +69,11 @@ pub(crate) async fn create_table_as(
     let (query, definition) = create.bind(&mut call.binder(scope))?;
     let created = definition::create_table(call, &definition).await?;
     let Some(table) = created.filter(|_| create.with_data) else { return Ok(Outcome::Done("CREATE TABLE AS".into())) };
+    let tables = Tables { call, scope, what_if, being_changed: None };
+    let plan = || Ok(call.binder(scope).query(&create.select)?.plan);
+    if let Some(rows) = tables.insert_in_shards(loader, &table, plan).await? {
+        return Ok(Outcome::Done(format!("SELECT {rows}")));
+    }
     let cast = |(field, id): (&language::Field, u32)| {
         Expr::from(Column { id, ty: field.ty }).cast(table.table.columns[id as usize].ty)
     };
@@ -97,8 +102,32 @@ struct Tables<'a> {
 }
 
 impl Tables<'_> {
+    fn are_plain(&self) -> bool {
+        self.what_if.is_empty() && query::reads_only_tables(self.scope)
+    }
+
+    /// Adds the plan's rows to the table. Gives their count.
+    async fn insert(&self, loader: &Loader, table: &Entry, plan: Plan) -> Result<u64> {
+        match self.insert_in_shards(loader, table, || Ok(plan.clone())).await? {
+            Some(rows) => Ok(rows),
+            None => load::insert_rows(self.call, loader, table, self.run(plan).await?).await,
+        }
+    }
+
+    async fn insert_in_shards(
+        &self,
+        loader: &Loader,
+        table: &Entry,
+        plan: impl FnOnce() -> Result<Plan>,
+    ) -> Result<Option<u64>> {
+        if !self.are_plain() {
+            return Ok(None);
+        }
+        Box::pin(load::insert_in_shards(self.call, loader, table, &plan()?, self.scope.inputs())).await
+    }
+
     async fn run(&self, plan: Plan) -> Result<Batches> {
-        match self.what_if.is_empty() && query::reads_only_tables(self.scope) {
+        match self.are_plain() {
             true => query::run(self.call, self.scope, plan).await,
             false => Box::pin(ask::rows(self.call, self.scope, self.what_if, plan, self.being_changed)).await,
         }

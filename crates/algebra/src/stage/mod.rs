@@ -34,6 +34,8 @@ pub enum Goal {
     Merge,
     /// They are stored, and may stay in the shards that made them.
     Store,
+    /// As `Store`, but they are a table's, and so just those of `Answer`.
+    Table,
 }
 
 /// A part of a plan that runs without moving a row between shards.
@@ -114,7 +116,7 @@ pub fn stage(
         gathered: vec![],
     };
     let mut part = planner.part(&plan, &wanted, None)?;
-    if goal != Goal::Store {
+    if !matches!(goal, Goal::Store | Goal::Table) {
         part = planner.gather(part, &wanted);
     }
     let distribution = part.distribution(&columns);

@@ -1,10 +1,10 @@
-//! A load from files that sends each row to its shard's node, which makes the shard's files.
+//! A load that sends each row to its shard's node, which makes the shard's files.
 //!
 //! If those who read the rows also wrote them, each would write a little for every shard, and the files would number
 //! the square of the nodes. Here a node buffers only for its own few shards, so a file is large however many nodes read.
 //!
 //! ```text
-//! send      for each shard with files to read:   decode, find heavy keys, route
+//! send      for each shard with rows to give:    read, find heavy keys, route
 //! receive   on each node:                        buffer by shard, encode the fullest, stage it
 //! ```
 //!
@@ -20,7 +20,9 @@ use std::time::Duration;
 use algebra::Distribution;
 use async_trait::async_trait;
 use cluster::{LatencyClass, Shard};
-use dataflow::{Arrival, Batches, Dataflow, Exchange, Grid, ONE_HOP_NODES_MAX, Outbox, Priority, Rounds, to_arrow};
+use dataflow::{
+    Arrival, Batches, Dataflow, Exchange, Grid, ONE_HOP_NODES_MAX, Outbox, Priority, Rounds, ShardedRows, to_arrow,
+};
 use exact::{Code, Error, Result, Type, Value, Vector};
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
@@ -67,12 +69,25 @@ pub(crate) async fn load(
         };
         let readers = readers(grid.shards_by_node(), files.files.len()).into_iter().zip(0..).into_group_map();
         let files = BTreeMap::from_iter(readers.into_iter().map(own));
-        (files.keys().copied().collect(), Sending { load: load.clone(), files })
+        (files.keys().copied().collect(), Sending { load: load.clone(), sources: Sources::Files(files) })
     };
     let outcome = rounds.round(plan).await;
+    unless_avoidable(outcome.map(|(_, loaded)| loaded), rounds, loader)
+}
+
+/// The same for all the rows of a query.
+pub(crate) async fn load_query(loader: &Loader, load: &Load, rows: &ShardedRows) -> Result<Option<Loaded>> {
+    let (mut loaded, mut rounds) = (Loaded::default(), rounds(loader, load));
+    let sending = Sending { load: load.clone(), sources: Sources::Query(rows.clone()) };
+    let outcome = rounds.all_shards(&sending, rows.read_by_a_shard(), |round| loaded.append(round)).await;
+    unless_avoidable(outcome.map(|()| loaded), &rounds, loader)
+}
+
+/// `None` for a failure that a load without the exchange may not meet.
+fn unless_avoidable(outcome: Result<Loaded>, rounds: &Rounds<Loading>, loader: &Loader) -> Result<Option<Loaded>> {
     let is_avoidable = |code| matches!(code, Code::DISK_FULL | Code::OVERLOADED) || rounds.has_given_up();
     match outcome {
-        Ok((_, loaded)) => Ok(Some(loaded)),
+        Ok(loaded) => Ok(Some(loaded)),
         Err(error) if error.code == Code::DECLINED || (is_avoidable(error.code) && readers_may_write(loader)) => {
             tracing::info!(%error, "a load goes on without the exchange");
             Ok(None)
@@ -107,8 +122,15 @@ pub(crate) struct Loading;
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Sending {
     load: Load,
+    sources: Sources,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+enum Sources {
     /// Those that each shard reads, behind the origin of its rows: the place of the first among all files.
-    files: BTreeMap<Shard, (u32, Files)>,
+    Files(BTreeMap<Shard, (u32, Files)>),
+    /// A row's origin is the shard that makes it.
+    Query(ShardedRows),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -127,18 +149,28 @@ impl Exchange for Loading {
     type Receiving = Receiving;
     type Report = Loaded;
 
-    fn narrowed(Sending { load, files }: &Sending, shards: &[Shard]) -> Option<Sending> {
-        Some(Sending { load: load.clone(), files: shards.iter().map(|shard| (*shard, files[shard].clone())).collect() })
+    fn narrowed(Sending { load, sources }: &Sending, shards: &[Shard]) -> Option<Sending> {
+        let sources = match sources {
+            Sources::Files(all) => Sources::Files(shards.iter().map(|shard| (*shard, all[shard].clone())).collect()),
+            Sources::Query(rows) => Sources::Query(rows.narrowed(shards)?),
+        };
+        Some(Sending { load: load.clone(), sources })
     }
 
-    async fn send(loader: Loader, mut sending: Sending, shard: Shard, outbox: Arc<Outbox>) -> Result<Loaded> {
-        let (origin, files) = sending.files.remove(&shard).expect("only shards with files send");
-        for file in &files.files {
-            files.check(&loader, file).await.map_err(decline)?;
-        }
+    async fn send(loader: Loader, sending: Sending, shard: Shard, outbox: Arc<Outbox>) -> Result<Loaded> {
+        let load = sending.load.attempt();
         let _permit = loader.loads.parts.permit().await?;
-        let (load, all) = (sending.load.attempt(), (0..files.files.len()).collect());
-        let rows = Arc::new(files).read_all(loader.clone(), all, load.target.clone());
+        let (origin, rows) = match sending.sources {
+            Sources::Files(mut all) => {
+                let (origin, files) = all.remove(&shard).expect("only shards with files send");
+                for file in &files.files {
+                    files.check(&loader, file).await.map_err(decline)?;
+                }
+                let places = (0..files.files.len()).collect();
+                (origin, Arc::new(files).read_all(loader.clone(), places, load.target.clone()))
+            }
+            Sources::Query(rows) => (shard, rows.read(&loader.dataflow, shard).await?),
+        };
         let pushing = push(load, rows, origin, loader.clone(), outbox);
         loader.dataflow.node.pools.of(Priority::Bulk).spawn(pushing).await
     }

@@ -47,6 +47,7 @@ mod shuffle;
 mod time_zones;
 mod tpch;
 mod trace;
+mod two_hops;
 mod upkeep;
 mod voters;
 mod waiting;
