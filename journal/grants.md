@@ -26,7 +26,7 @@ groups are renewed only then, so a refusal at `Parse` would have outlasted the `
 All were found by reading or by trying the first build.
 
 - 0.3 refused only `SET region = name`. A `CASE` in a new value picks rows as a `WHERE` does, so values are held to the `BY` columns too.
-- A column may be computed from itself, unless it is a join's key: `SET id = (id - 2) * 1000 + 2` leaves one customer with a partner. `SET id = 2` tells as much, but to refuse that would refuse `SET plan_id = 3`, so a join's key that may be set stays open.
+- A column may be computed from itself, unless it is a join's key: `SET id = (id - 2) * 1000 + 2` leaves one customer with a partner. `SET id = 2` tells as much, so [a key is set only under a line that names it](bugs/a_constant_key_singles_out_a_row.md).
   `least` and `greatest` can still build a test of any other column that may be set. To allow one use only would refuse `fee + fee * 0.1`, so the manual says it.
 - A line that combines others lists all their columns in its `BY`, so only written lines count.
 - Anybody can take a free name for a capture. Had `CREATE OR REPLACE` always kept the owner, as in PostgreSQL, an administrator's capture would have become theirs.

@@ -545,6 +545,16 @@ impl CreateCapture {
         Ok(CreateCapture { allow: CreateCapture::parse(&self.definition_with(&all))?.allow, ..self.clone() })
     }
 
+    /// Whether a line lists this column of the table in its `SET`, or without a column, is an `INSERT INTO` it. `ALL` and `SET *` name nothing.
+    pub fn names(&self, table: &str, column: Option<&str>) -> bool {
+        use crate::syntax::ActionLine::{Insert, Update};
+        self.allow.classes.iter().filter(|line| line.table.text == table).any(|line| match (&line.action, column) {
+            (Update(set), Some(column)) => set.iter().any(|(name, _)| name.text == column),
+            (Insert, None) => true,
+            _ => false,
+        })
+    }
+
     /// The names in its `SCENARIO` lines, which have to give way to the lines that they need before it is bound.
     pub fn scenarios(&self) -> &[Name] {
         &self.allow.scenarios

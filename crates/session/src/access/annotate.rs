@@ -180,7 +180,7 @@ impl Granting<'_> {
             entry.annotations.revision += 1;
             self.call.transaction.put(entry, vec![]);
         }
-        self.warn_of_inserts(old).await
+        self.warn_of_joins(old).await
     }
 
     async fn forget_dropped_roles(&self, grants: &mut Grants) -> Result<()> {
@@ -193,16 +193,18 @@ impl Granting<'_> {
     }
 
     /// Tells whoever grants a capture what that gives away of tables that the grantees may not read.
-    async fn warn_of_inserts(&self, entry: &Entry) -> Result<()> {
-        let lines = if self.change.is_revoke { vec![] } else { capture::exposure::lines_that_insert(entry)? };
-        let Some(line) = lines.first() else { return Ok(()) };
+    async fn warn_of_joins(&self, entry: &Entry) -> Result<()> {
+        let lines = if self.change.is_revoke { vec![] } else { capture::exposure::lines_that_join(entry)? };
         for grantee in &self.grantees {
             let user = Arc::new(grantee.clone().unwrap_or_else(|| User::new(PUBLIC, Role::Analyst)));
-            if (Call { user: user.clone(), ..self.call.clone() }).check_shows_all_rows(entry).await.is_err() {
-                self.call.notice(format!(
-                    "{} may not read the tables of {}, but under \"{line}\" can add a row that joins just a few of theirs",
-                    user.name, entry.table.name
-                ));
+            for (line, table) in &lines {
+                if (Call { user: user.clone(), ..self.call.clone() }).check_shows_rows(entry, table).await.is_err() {
+                    self.call.notice(format!(
+                        "{} may not read {table}, but under \"{line}\" can have {} join just a few of its rows",
+                        user.name, entry.table.name
+                    ));
+                    break;
+                }
             }
         }
         Ok(())

@@ -4,39 +4,67 @@
 //! rows only by the columns that the capture's owner has named in a `BY`. A new value picks too, as a `CASE` does, or carries
 //! a column into the answer. So it may read just those columns, and compute with the value that it replaces.
 //! Not if that is a join's key: after `SET id = (id - 7) * 1000000 + 7` only one row has a partner.
+//!
+//! To set a key, or to insert a row, also picks the rows that are then joined: `SET id = 7` leaves only the calls of customer 7.
+//! `SET plan_id = 7` is the same statement, and only the owner can tell the two apart. So that too takes a line which names it.
+
+mod links;
 
 use std::collections::BTreeSet;
 
-use algebra::{Plan, Source};
 use exact::{Code, Error, Expr, Function, Result};
-use language::{Action, Change, Declaration, Edit, quote};
+use language::{Action, Change, CreateCapture, Declaration, Edit, quote, quote_relation};
 use statement::Call;
 use tables::Entry;
 
+use self::links::{Link, links};
 use crate::stored::Capture;
 
 /// Fails if one of the changes picks rows more finely than the user may.
 pub(crate) async fn check(call: &Call, entry: &Entry, capture: &Capture, changes: &[Change]) -> Result<()> {
-    if call.user.reads_all() {
+    if call.user.reads_all() || changes.is_empty() {
         return Ok(());
     }
+    let (declaration, links) = (&capture.declaration, links(capture.query()));
     for change in changes {
-        let Some(column) = first_without_by(&capture.declaration, &change.table, picked_by(change, capture.query()))
-        else {
-            continue;
-        };
-        let refusal = |denied: Error| match denied.code {
+        let refusal = |denied: Error, column: &str, hint: String| match denied.code {
             Code::NOT_PERMITTED => {
                 let message = format!("{}, whose rows the statement picks by \"{column}\"", denied.message);
-                let hint = format!(
-                    "Without SELECT on it, use only the columns that a BY names. The capture's owner can add BY ({}).",
-                    quote(column)
-                );
                 Error::new(denied.code, message).with_hint(hint).at(change.position)
             }
             _ => denied,
         };
-        call.check_shows_rows(entry, &change.table).await.map_err(refusal)?;
+        if let Some(column) = first_without_by(declaration, &change.table, picked_by(change, &links))
+            && let Err(denied) = call.check_shows_rows(entry, &change.table).await
+        {
+            let hint = format!(
+                "Without SELECT on it, use only the columns that a BY names. The capture's owner can add BY ({}).",
+                quote(column)
+            );
+            return Err(refusal(denied, column, hint));
+        }
+        for Link { own: (table, position), other, .. } in
+            Vec::from_iter(links.iter().filter(|it| it.own.0 == change.table))
+        {
+            let key = match &change.edit {
+                Edit::Update { set, .. } if set.iter().any(|(at, _)| at == position) => {
+                    Some(declaration.tables[*table].columns[*position].name.as_str())
+                }
+                Edit::Insert { .. } => None,
+                _ => continue,
+            };
+            if let Some(column) = first_without_by(declaration, other.0, vec![other.1])
+                && let Err(denied) = call.check_shows_rows(entry, other.0).await
+                && !CreateCapture::parse(&entry.origin().expect("it is a capture").over_tables)?.names(table, key)
+            {
+                let table = quote_relation(table);
+                let line =
+                    key.map_or(format!("INSERT INTO {table}"), |key| format!("UPDATE {table} SET {}", quote(key)));
+                let hint =
+                    format!("ALL and SET * do not let you choose a join's key. The capture's owner can add {line}.");
+                return Err(refusal(denied, column, hint));
+            }
+        }
     }
     Ok(())
 }
@@ -55,7 +83,7 @@ pub(crate) fn first_without_by<'a>(
 }
 
 /// The positions of the columns by which a change tells rows apart.
-fn picked_by(change: &Change, query: &Plan) -> Vec<usize> {
+fn picked_by(change: &Change, links: &BTreeSet<Link>) -> Vec<usize> {
     let (set, condition) = match &change.edit {
         Edit::Update { set, condition } => (&set[..], condition),
         Edit::Delete { condition } => (&[][..], condition),
@@ -63,7 +91,8 @@ fn picked_by(change: &Change, query: &Plan) -> Vec<usize> {
     };
     let mut columns = condition.columns();
     for (position, value) in set {
-        let is_plain = only_computes_with(value, *position) && !is_join_key(query, &change.table, *position);
+        let is_key = links.iter().any(|link| link.is_equality && link.own == (&change.table, *position));
+        let is_plain = only_computes_with(value, *position) && !is_key;
         columns.extend(value.columns().into_iter().filter(|column| !is_plain || column.id as usize != *position));
     }
     columns.into_iter().map(|column| column.id as usize).collect()
@@ -105,44 +134,23 @@ fn only_computes_with(value: &Expr, position: usize) -> bool {
     }
 }
 
-/// Whether the query sets the table's column at this position, or a value made of it alone, equal to another column.
-fn is_join_key(query: &Plan, table: &str, position: usize) -> bool {
-    let mut operators = vec![];
-    query.walk(&mut |operator| operators.push(operator));
-    let mut own = BTreeSet::new();
-    loop {
-        let known = own.len();
-        for operator in &operators {
-            match operator {
-                Plan::Scan { source: Source::Named(name), columns } if name == table => {
-                    own.extend(columns.iter().filter(|(at, _)| *at == position).map(|(_, column)| *column));
-                }
-                Plan::Extend { column, value, .. } if value.literal().is_none() && value.columns().is_subset(&own) => {
-                    own.insert(*column);
-                }
-                _ => {}
-            }
-        }
-        if own.len() == known {
-            break;
-        }
-    }
-    let has =
-        |expr: &Expr, is_own| expr.contains(&|part| matches!(part, Expr::Column(it) if own.contains(it) == is_own));
-    let is_key = |part: &Expr| {
-        matches!(part, Expr::Call { function: Function::Equal | Function::Same, .. })
-            && has(part, true)
-            && has(part, false)
-    };
-    operators.iter().flat_map(|operator| operator.exprs()).any(|expr| expr.contains(&is_key))
-}
-
 fn reads(expr: &Expr, position: usize) -> bool {
     expr.contains(&|part| matches!(part, Expr::Column(column) if column.id as usize == position))
 }
 
-/// The `INSERT` lines of a capture. A new row can join those of one customer, and so give them a group of their own.
-pub fn lines_that_insert(entry: &Entry) -> Result<Vec<&str>> {
-    let classes = Capture::of(entry)?.into_iter().flat_map(|capture| &capture.declaration.classes);
-    Ok(classes.filter(|class| class.action == Action::Insert).map(|class| class.text.as_str()).collect())
+/// A capture's lines that insert or that set a join's key, each with a table whose rows that can single out.
+pub fn lines_that_join(entry: &Entry) -> Result<Vec<(&str, &str)>> {
+    let Some(capture) = Capture::of(entry)? else { return Ok(vec![]) };
+    let (written, mut lines) = (CreateCapture::parse(&entry.origin().expect("it is a capture").over_tables)?, vec![]);
+    for Link { own: (table, position), other, .. } in links(capture.query()) {
+        let key = &capture.declaration.tables[table].columns[position].name;
+        for class in capture.declaration.classes.iter().filter(|class| class.table == table) {
+            let is_insert = class.action == Action::Insert;
+            if (is_insert || class.settable().contains(&position)) && written.names(table, (!is_insert).then_some(key))
+            {
+                lines.push((class.text.as_str(), other.0));
+            }
+        }
+    }
+    Ok(lines)
 }

@@ -1,0 +1,99 @@
+//! Which columns of its tables a query compares with each other.
+
+use std::collections::{BTreeSet, HashMap};
+
+use algebra::{Plan, Source};
+use exact::{Column, Expr, Function, Type};
+use itertools::Itertools;
+
+/// A table, and a position among its columns.
+pub(super) type TableColumn<'a> = (&'a str, usize);
+
+/// The query compares a value that is made of `own` with one that is made of `other`. Each link is there both ways.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Link<'a> {
+    pub own: TableColumn<'a>,
+    pub other: TableColumn<'a>,
+    pub is_equality: bool,
+}
+
+/// All equalities, and whatever else decides in a condition which rows go together.
+pub(super) fn links(query: &Plan) -> BTreeSet<Link<'_>> {
+    let mut operators = vec![];
+    query.walk(&mut |operator| operators.push(operator));
+    let mut lineage = Lineage::default();
+    operators.into_iter().rev().for_each(|operator| lineage.take_in(operator));
+    lineage.links
+}
+
+#[derive(Default)]
+struct Lineage<'a> {
+    origins: HashMap<Column, BTreeSet<TableColumn<'a>>>,
+    links: BTreeSet<Link<'a>>,
+}
+
+impl<'a> Lineage<'a> {
+    /// Its inputs come first.
+    fn take_in(&mut self, operator: &'a Plan) {
+        match operator {
+            Plan::Scan { source: Source::Named(table), columns } => {
+                self.origins.extend(columns.iter().map(|(at, column)| (*column, [(table.as_str(), *at)].into())));
+            }
+            Plan::Union { inputs, columns } => {
+                let pairs = inputs.iter().flat_map(|input| columns.iter().zip(input.columns()));
+                pairs.for_each(|(column, theirs)| self.derive(*column, [theirs]));
+            }
+            Plan::Aggregate { keys, aggregates, .. } => {
+                aggregates.iter().for_each(|(column, aggregate)| self.derive(*column, aggregate.argument.columns()));
+                self.group_by(keys);
+            }
+            Plan::Window { window, .. } => {
+                let read = Vec::from_iter(operator.exprs().into_iter().flat_map(Expr::columns));
+                window.calls.iter().for_each(|(column, _)| self.derive(*column, read.clone()));
+                self.group_by(&window.partition);
+            }
+            Plan::Extend { column, .. } | Plan::Series { column, .. } => self.derive(*column, operator.reads()),
+            _ => {}
+        }
+        let is_condition = matches!(operator, Plan::Filter { .. } | Plan::Join { .. });
+        let mut parts = operator.exprs();
+        while let Some(part) = parts.pop() {
+            use Function::*;
+            let Expr::Call { function, args, ty } = part else { continue };
+            parts.extend(args);
+            let is_equality = matches!(function, Equal | NotEqual | Same);
+            if is_equality || (is_condition && *ty == Type::Bool && !matches!(function, And | Or | Case | Coalesce)) {
+                // Not side by side, since `a - b = 0` joins too. `Same` pairs a subquery's outer rows with themselves.
+                let columns = part.columns().into_iter().map(|column| self.of([column])).collect_vec();
+                for (ours, theirs) in columns.iter().tuple_combinations() {
+                    let pairs = ours.iter().cartesian_product(theirs).filter(|(a, b)| a != b || *function != Same);
+                    pairs.for_each(|(a, b)| self.link(*a, *b, is_equality));
+                }
+            }
+        }
+    }
+
+    /// Grouping by a union's column pairs the rows of its branches, as `INTERSECT` does.
+    fn group_by(&mut self, keys: &[Column]) {
+        for key in keys {
+            self.of([*key])
+                .iter()
+                .tuple_combinations()
+                .filter(|(a, b)| a.0 != b.0)
+                .for_each(|(a, b)| self.link(*a, *b, true));
+        }
+    }
+
+    fn link(&mut self, a: TableColumn<'a>, b: TableColumn<'a>, is_equality: bool) {
+        self.links.extend([(a, b), (b, a)].map(|(own, other)| Link { own, other, is_equality }));
+    }
+
+    fn derive(&mut self, column: Column, from: impl IntoIterator<Item = Column>) {
+        let origins = self.of(from);
+        self.origins.entry(column).or_default().extend(origins);
+    }
+
+    fn of(&self, columns: impl IntoIterator<Item = Column>) -> BTreeSet<TableColumn<'a>> {
+        columns.into_iter().filter_map(|column| self.origins.get(&column)).flatten().copied().collect()
+    }
+}
