@@ -1,4 +1,4 @@
-//! Signing in the owners of the captures that refresh themselves.
+//! The accounts for what has no client: captures that refresh themselves, and purges whose node has died.
 
 use std::sync::Arc;
 
@@ -11,6 +11,7 @@ use crate::users::{self, Accounts};
 
 /// No refresh begins once the node is draining.
 pub(crate) fn start(engine: &Engine, draining: CancellationToken) {
+    engine.take_over_purges(Arc::new(Accounts(engine.cluster().clone())));
     let signing_in = engine.clone();
     let sign_in = Box::new(move |entry| session_of_owner(signing_in.clone(), entry).boxed());
     tokio::spawn(draining.run_until_cancelled_owned(engine.clone().keep_refreshing(sign_in)));

@@ -14,7 +14,7 @@ use statement::{Reruns, Settings, User};
 use tables::{Temporary, TemporaryBytes};
 
 use crate::session::Session;
-use crate::{purge, time_zones};
+use crate::time_zones;
 
 /// By default a node takes three quarters of the machine's memory, but no more than this for each core.
 const MAX_BYTES_PER_CORE: usize = 3 << 30;
@@ -106,7 +106,6 @@ impl Engine {
         capture::levels::serve(&dataflow);
         let engine = Engine { reruns: Reruns::serve(&dataflow.cluster), dataflow, loads, held: Arc::default() };
         tokio::spawn(time_zones::keep_agreeing(engine.cluster().clone()));
-        tokio::spawn(purge::keep_taking_over(engine.clone()));
         Ok(engine)
     }
 

@@ -129,14 +129,18 @@ impl<'a> Lookup<'a> {
         }
     }
 
-    /// A named scenario's statement is passed over if nothing reads its table, which then needs no right. It leaves the
-    /// scope, so that nothing can read it.
+    /// A table that nothing here reads needs no right for being changed by a named scenario, whose statement is then passed
+    /// over, or for a question in `FROM`, which has its own names. It leaves the scope, so that nothing can read it.
     fn forget_idle_tables(&mut self, mentioned: &BTreeSet<String>) {
-        if self.written_out.is_empty() || self.resolver.user.reads_all() {
+        let has_question = mentioned.iter().any(|name| Answer::is_question(name));
+        if (self.written_out.is_empty() && !has_question) || self.resolver.user.reads_all() {
             return;
         }
         let steps = self.scenarios.iter().flat_map(|what_if| what_if.steps());
-        let read = steps.flat_map(|step| if step.is_from_named_scenario() { step.relations() } else { step.names() });
+        let read =
+            steps.flat_map(
+                |step| if has_question || step.is_from_named_scenario() { step.relations() } else { step.names() },
+            );
         let read = BTreeSet::from_iter(read.map(|name| self.scope.name_now(&name).to_owned()));
         self.scope
             .stored

@@ -132,11 +132,18 @@ pub fn check_scenario(binder: &mut Binder, scope: &Scope, names: &BTreeSet<Strin
             Some(own) if step.is_setting() && step.is_joined => _ = binder.joined_setting(step, own)?,
             Some(own) if step.is_setting() => _ = binder.setting(step, own)?,
             Some(own) => _ = binder.change(step, &own.tables[&step.target.text])?,
-            None if step.is_from_named_scenario() || step.is_setting() => {}
+            None if may_be_passed_over(scope, names, step) || step.is_setting() => {}
             None => _ = binder.change(step, database::changeable(scope, step)?)?,
         }
     }
     Ok(())
+}
+
+/// Whether a statement need not run if none of these `names` reads its table. A question among them runs it too, and has
+/// the last word on a table that the scope lacks.
+fn may_be_passed_over(scope: &Scope, names: &BTreeSet<String>, step: &language::Step) -> bool {
+    step.is_from_named_scenario()
+        || (!scope.stored.contains_key(&step.target.text) && names.iter().any(|name| Answer::is_question(name)))
 }
 
 /// Refuses a `SET` that neither the captures among these `names` know, nor those that the scenario's subqueries read.

@@ -67,7 +67,8 @@ impl<'a> Asker<'a> {
         let (asked, for_captures) = self.prepare_captures(names, what_if).await?;
         // A statement that affects nothing that is asked still runs, for the sake of its errors.
         let indexes = needed_statements(self.scope, what_if, |index, step| {
-            let no_capture_uses_it = !step.is_from_named_scenario() && !for_captures.contains(&index);
+            let no_capture_uses_it =
+                !super::may_be_passed_over(self.scope, names, step) && !for_captures.contains(&index);
             step.table().is_some_and(|table| names.contains(self.scope.name_now(&table.text)) || no_capture_uses_it)
         });
         let for_tables = needed_statements(self.scope, what_if, |_, step| {

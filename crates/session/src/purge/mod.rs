@@ -20,7 +20,7 @@ use statement::{Call, Scope};
 use tables::{CONFLICT, Entry, Kind, PinnedTable, Transaction, from_cluster, is_pin};
 
 use self::unattended::Announcement;
-pub(crate) use self::unattended::{keep_taking_over, orphaned_captures};
+pub(crate) use self::unattended::orphaned_captures;
 use crate::outcome::Outcome;
 
 pub(crate) async fn purge(call: &Call, loader: &Loader, scope: &Scope, names: &[Name]) -> Result<Outcome> {
@@ -40,7 +40,7 @@ pub(crate) async fn purge(call: &Call, loader: &Loader, scope: &Scope, names: &[
     let outcome = match commit(call, loader, &purged).await {
         Ok(()) => refresh_captures(call, &purged).await,
         Err(error) if error.code == Code::OUTCOME_UNKNOWN => {
-            announcement.finish_unattended(call, purged);
+            announcement.finish_unattended(call, call.user.name.clone(), purged);
             return Err(in_doubt(&error));
         }
         Err(error) => Err(error),

@@ -16,8 +16,8 @@ use cluster::{InterruptedWrite, Write};
 use exact::{Code, Result};
 use futures::future::{join_all, try_join_all};
 use language::{is_temporary, quote};
-use statement::{Call, Canceller, Interrupt, Role, Settings, User};
-use tables::{CONFLICT, Kind, Note, PinnedTable, Purge, decode, encode, from_cluster};
+use statement::{Authority, Call, Canceller, Interrupt, Role, Settings, User};
+use tables::{ADMINISTRATOR, CONFLICT, Kind, Note, PinnedTable, Purge, decode, encode, from_cluster};
 use tokio::time::sleep;
 
 use super::{afresh, begin_second_half, captures_from_before, refresh};
@@ -54,11 +54,11 @@ impl Announcement {
     }
 
     /// Returns at once. From now on the writes outlast a node that stops, since no client would learn of that.
-    pub fn finish_unattended(mut self, call: &Call, purged: Vec<PinnedTable>) {
+    pub fn finish_unattended(mut self, call: &Call, sent_by: String, purged: Vec<PinnedTable>) {
         let writes = std::mem::take(&mut self.0);
         let call = Call { notices: Arc::new(drop), ..afresh(call) };
         scheduler::spawn_detached(async move {
-            finish(call, &purged).await;
+            finish(call, &sent_by, &purged).await;
             discard(writes).await;
         });
     }
@@ -99,8 +99,14 @@ pub(crate) fn orphaned_captures(interrupted: Vec<InterruptedWrite>) -> impl Iter
     orphans(interrupted).flat_map(|orphan| orphan.writes).map(|write| write.name).filter(|name| !name.is_empty())
 }
 
-/// Takes over the purges that nodes leave behind, whenever it is this node's turn.
-pub(crate) async fn keep_taking_over(engine: Engine) {
+impl Engine {
+    /// Has it take over the purges that nodes leave behind, whenever it is this node's turn.
+    pub fn take_over_purges(&self, accounts: Arc<dyn Authority>) {
+        tokio::spawn(keep_taking_over(self.clone(), accounts));
+    }
+}
+
+async fn keep_taking_over(engine: Engine, accounts: Arc<dyn Authority>) {
     let cluster = engine.cluster();
     let watching = async {
         loop {
@@ -112,7 +118,7 @@ pub(crate) async fn keep_taking_over(engine: Engine) {
             // Another node may have been controller since this one last looked.
             let Ok((_, interrupted)) = cluster.pending_and_interrupted().await else { continue };
             for orphan in orphans(interrupted) {
-                if let Err(error) = take_over(&engine, orphan).await {
+                if let Err(error) = take_over(&engine, accounts.clone(), orphan).await {
                     tracing::warn!(%error, "a purge that was interrupted could not be taken over yet");
                 }
             }
@@ -124,8 +130,13 @@ pub(crate) async fn keep_taking_over(engine: Engine) {
     }
 }
 
-/// The commit has checked the user's rights, and what it has begun is finished whatever has become of them.
-async fn take_over(engine: &Engine, Orphan { user, purge, writes }: Orphan) -> Result<()> {
+/// The commit has checked the user's rights, and what it has begun is finished whatever has become of them. Those of the
+/// captures' owners still count.
+async fn take_over(
+    engine: &Engine,
+    accounts: Arc<dyn Authority>,
+    Orphan { user, purge, writes }: Orphan,
+) -> Result<()> {
     let forget = async || engine.cluster().forget_writes(&writes).await.map_err(from_cluster);
     if purge.takeovers >= TAKEOVERS_MAX {
         tracing::error!(user, "a purge keeps being interrupted, so its captures stay unpurged");
@@ -140,12 +151,13 @@ async fn take_over(engine: &Engine, Orphan { user, purge, writes }: Orphan) -> R
     let announcement = Announcement::make(&call, &purge.tables, purge.takeovers + 1).await?;
     // Even if this fails, the old writes may be gone.
     let forgotten = forget().await;
-    announcement.finish_unattended(&call, purge.tables);
+    let call = Call { user: Arc::new(User::new(ADMINISTRATOR, Role::Administrator)), authority: accounts, ..call };
+    announcement.finish_unattended(&call, user, purge.tables);
     forgotten
 }
 
 /// Does the second half of a purge once its commit is settled. A capture that cannot be refreshed stays `unpurged`.
-async fn finish(mut call: Call, purged: &[PinnedTable]) {
+async fn finish(mut call: Call, sent_by: &str, purged: &[PinnedTable]) {
     let unattended = || Interrupt::new(&Canceller::default(), None);
     call.interrupt = unattended();
     let captures = loop {
@@ -160,7 +172,7 @@ async fn finish(mut call: Call, purged: &[PinnedTable]) {
     for name in &captures {
         for _ in 0..REFRESH_TRIES_MAX {
             call.interrupt = unattended();
-            let refreshed = call.interrupt.guard(Box::pin(refresh_if_unpurged(&call, name, purged))).await;
+            let refreshed = call.interrupt.guard(Box::pin(refresh_if_unpurged(&call, sent_by, name, purged))).await;
             if !refreshed.is_err_and(|error| [Code::UNREACHABLE, Code::OUTCOME_UNKNOWN, CONFLICT].contains(&error.code))
             {
                 break;
@@ -194,7 +206,7 @@ async fn made_of(call: &Call, purged: &[PinnedTable]) -> Result<Vec<PinnedTable>
     Ok(purged.iter().filter(is_made).cloned().collect())
 }
 
-async fn refresh_if_unpurged(call: &Call, name: &str, purged: &[PinnedTable]) -> Result<()> {
+async fn refresh_if_unpurged(call: &Call, sent_by: &str, name: &str, purged: &[PinnedTable]) -> Result<()> {
     let now = afresh(call).transaction;
     let found = now.find(name).await?;
     let Some(origin) = found.as_ref().and_then(|found| found.entry.origin()) else { return Ok(()) };
@@ -204,7 +216,7 @@ async fn refresh_if_unpurged(call: &Call, name: &str, purged: &[PinnedTable]) ->
     let refreshed = refresh(call, name, purged).await;
     tracing::info!(
         target: "audit",
-        user = call.user.name,
+        user = sent_by,
         sqlstate = refreshed.as_ref().err().map_or("00000", |error| error.code.as_str()),
         relations = %quote(name),
         "a purge refreshes a capture without its client"

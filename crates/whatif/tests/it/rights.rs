@@ -417,6 +417,10 @@ fn a_capture_that_allows_all_lets_nobody_single_out_a_row() {
              GRANT SELECT ON talk TO ann",
         )
         .unwrap();
+    let nested = "WHAT IF (UPDATE calls SET seconds = seconds * 2)
+        SELECT * FROM (WHAT IF (DELETE FROM customers WHERE region = 'west') SELECT * FROM talk) AS inner_one";
+    ann.describe(nested).unwrap();
+    assert_eq!(value(&mut ann, nested), "60");
     for statement in ["DELETE FROM calls WHERE caller <> 2", "UPDATE customers SET id = (id - 2) * 1000 + 2"] {
         let plain = format!("WHAT IF ({statement}) TABLE talk");
         assert_eq!(value(&mut admin, &plain), "20");
@@ -431,4 +435,59 @@ fn a_capture_that_allows_all_lets_nobody_single_out_a_row() {
         connection.notices.iter().any(|notice| notice.contains("west"))
     };
     assert_eq!([is_told(&mut admin), is_told(&mut ann)], [true, false]);
+}
+
+#[test]
+fn a_joins_key_is_chosen_only_under_a_line_that_names_it() {
+    let Company { mut admin, mut ann, mut bob, service: _service } = company(1);
+    admin.execute("CREATE TABLE calls AS SELECT id::bigint AS caller, id * 10 AS seconds FROM customers").unwrap();
+    admin.execute("GRANT SELECT ON customers TO bob").unwrap();
+    let choices = ["UPDATE customers SET id = 2", "DELETE FROM customers; INSERT INTO customers VALUES (2)"]
+        .map(|statements| format!("WHAT IF ({statements}) TABLE talk"));
+    for from in [
+        "calls WHERE caller IN (SELECT id FROM customers)",
+        "calls WHERE EXISTS (SELECT FROM customers WHERE id - caller = 0)",
+        "calls, customers WHERE caller BETWEEN id AND id",
+        "calls WHERE caller = (SELECT max(id) FROM customers)",
+        "calls JOIN (SELECT id FROM customers UNION SELECT 0) AS ids ON id = caller",
+        "(SELECT sum(seconds) AS seconds FROM (SELECT * FROM calls UNION ALL SELECT id, 0 FROM customers) AS u
+          GROUP BY caller HAVING min(seconds) = 0) AS paired",
+        "calls JOIN customers ON id = caller",
+    ] {
+        admin
+            .execute(&format!("CREATE OR REPLACE CAPTURE talk AS SELECT max(seconds) FROM {from} ALLOW (ALL)"))
+            .unwrap();
+        admin.execute("GRANT SELECT ON talk TO PUBLIC").unwrap();
+        assert_eq!(value(&mut ann, "WHAT IF (UPDATE calls SET seconds = seconds * 2) TABLE talk"), "60", "{from}");
+        for choice in &choices {
+            assert_eq!(value(&mut admin, choice), "20");
+            assert_eq!([refusal(&mut ann, choice), refusal(&mut bob, choice)], ["42501"; 2], "{from}: {choice}");
+        }
+    }
+    admin.execute("GRANT SELECT ON calls TO bob").unwrap();
+    choices.iter().for_each(|choice| assert_eq!(value(&mut bob, choice), "20"));
+    admin.execute("ALTER CAPTURE talk ALLOW (UPDATE customers SET id)").unwrap();
+    assert_eq!([value(&mut ann, &choices[0]), refusal(&mut ann, &choices[1])], ["20", "42501"]);
+    admin.execute("GRANT SELECT ON talk TO ann").unwrap();
+    assert!(admin.notices.iter().any(|notice| notice.contains("UPDATE customers SET id")), "{:?}", admin.notices);
+}
+
+#[test]
+fn a_purge_that_is_taken_over_feeds_nobody_who_has_lost_the_right() {
+    let Company { mut admin, mut bob, mut service, .. } = company(1);
+    admin.execute("GRANT SELECT ON customers TO bob").unwrap();
+    bob.execute("CREATE CAPTURE copy AS SELECT name FROM customers").unwrap();
+    admin.execute("REVOKE SELECT ON customers FROM bob; INSERT INTO customers VALUES (4, 'new')").unwrap();
+    service.kill(0).unwrap();
+    service.restart_with(0, &[("FAILPOINTS", "purge::committed=sleep(600000)")]).unwrap();
+    let unpurged = "SELECT coalesce(string_agg(name, ' ' ORDER BY name), '') FROM whatif.captures WHERE unpurged";
+    let [mut purging, mut admin] = [(); 2].map(|()| service.connect(0).unwrap());
+    let purge = std::thread::spawn(move || purging.execute("PURGE TABLE customers").is_ok());
+    eventually("the purge commits", || value(&mut admin, unpurged) == "copy sales");
+    service.kill(0).unwrap();
+    assert!(!purge.join().unwrap());
+    service.restart(0).unwrap();
+    let mut admin = service.connect(0).unwrap();
+    eventually("the purge is finished", || !value(&mut admin, unpurged).contains("sales"));
+    assert_eq!([value(&mut admin, unpurged), value(&mut admin, "SELECT count(*) FROM copy")], ["copy", "3"]);
 }

@@ -2,6 +2,9 @@ name: subscriptions
 profile: subscriptions
 flags:
   send_anonymous_usage_stats: false
+models:
+  subscriptions:
+    +persist_docs: { relation: true, columns: true }
 seeds:
   subscriptions:
     +schema: raw

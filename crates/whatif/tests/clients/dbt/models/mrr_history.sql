@@ -1,4 +1,4 @@
-{{ config(materialized='incremental', unique_key='month') }}
+{{ config(materialized='incremental', unique_key='month', grants={'select': ['public']}) }}
 
 select month, mrr from {{ ref('mrr_movements') }}
 {% if is_incremental() %}
