@@ -1,6 +1,6 @@
 # Once every seed has been retired, a new node with the same `--seeds` never joins
 
-State: open
+State: mended
 Class: faults
 
 Found by: a tester
@@ -9,10 +9,11 @@ Found by: a tester
 
 **Cause.** An empty node knows only its seeds, and the cluster does not know the node's address. Neither can call the other.
 
-**Fix.** None. The node now logs after 12 s that it needs a living node among its seeds, and with one it joins. To keep the promise, the cluster would have to refuse to retire its
-last seed, which would stop a renewal of machines that works today. That was not tried.
-Nor was having `whatif cluster retire` leave living addresses in the credentials folder. Each machine has its own copy of that, and two clusters may share one, so a node could join the wrong cluster.
+**Fix.** `whatif cluster retire` leaves the voters' addresses in its credentials folder, which is all that a new node gets besides its flags (`cluster/src/etcd/forwarding.rs`). Two clusters may share
+that folder. So a node follows only the lines of its own seeds, only while none of them answers, and only to a cluster with the id that the line names.
 
-**Test.** `bugs/open/faults/no_node_joins_once_the_seeds_are_retired.py`.
+To refuse to retire the last seed would also keep the promise, but would stop a renewal of machines that works today.
 
-**Cost.** None.
+**Test.** `bugs/mended/no_node_joins_once_the_seeds_are_retired.py`.
+
+**Cost.** Such a node joins 6 s later. One whose copy of the credentials is older than the retirements has no way to the cluster, and still logs that it needs a living seed.

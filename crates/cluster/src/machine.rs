@@ -137,6 +137,7 @@ impl Machine {
         if let Some(voter) = &machine.voter {
             node.context.spawn(voter.clone().run());
             node.context.spawn(voter.clone().advise_if_unanswered());
+            node.context.spawn(voter.clone().follow_retired_seeds());
             node.context.spawn(voter.clone().keep_up_database());
         }
         let strangers = OptionFuture::from(machine.voter.as_deref().map(Voter::refusal_by_strangers));

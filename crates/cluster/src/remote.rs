@@ -1,12 +1,13 @@
 //! Asking a running cluster from outside, with its credentials but without joining it.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 
 use crate::context::RETRY_AFTER;
+use crate::etcd::forwarding::{leave_address, whereabouts};
 use crate::etcd::recover::{RECOVER_METHOD, Recovered};
 use crate::founding::{INIT_METHOD, Initialised};
 use crate::transport::credentials::Tls;
@@ -21,13 +22,18 @@ const LISTENS_WITHIN: Duration = Duration::from_secs(15);
 pub struct Remote {
     connections: Arc<Connections>,
     address: String,
+    credentials: Option<PathBuf>,
 }
 
 impl Remote {
     /// Connects when it is first used.
     pub fn new(address: &str, credentials: Option<&Path>) -> Result<Remote> {
         let tls = credentials.map(|folder| Tls::for_host(folder, "localhost")).transpose()?;
-        Ok(Remote { connections: Connections::new(tls), address: address.into() })
+        Ok(Remote {
+            connections: Connections::new(tls),
+            address: address.into(),
+            credentials: credentials.map(Path::to_owned),
+        })
     }
 
     /// Has the nodes found their cluster, unless there is one. See `founding`.
@@ -65,9 +71,16 @@ impl Remote {
 
     /// Has the node at `address`, dead or alive, give up its shards and its vote. A live one then exits.
     pub async fn retire(&self, address: &str) -> Result<()> {
+        let whereabouts = whereabouts(&self.connections, &self.address).await.flatten();
         match self.connections.call_anyone(&self.address, Request::Retire(address.into())).await? {
-            Reply::Done => Ok(()),
-            other => Err(other.into_error(&self.address)),
+            Reply::Done => {}
+            other => return Err(other.into_error(&self.address)),
         }
+        if let Some((credentials, whereabouts)) = self.credentials.as_ref().zip(whereabouts)
+            && let Err(error) = leave_address(credentials, address, whereabouts)
+        {
+            tracing::warn!(%error, "no forwarding address was left in the credentials; keep a living node among --seeds");
+        }
+        Ok(())
     }
 }

@@ -7,6 +7,7 @@ pub(crate) mod acceptance;
 pub(crate) mod catalog;
 mod clients;
 mod election;
+pub(crate) mod forwarding;
 mod host;
 mod log;
 mod process;

@@ -45,7 +45,7 @@ impl Voter {
 
     /// The methods by which voters call each other.
     pub fn router(self: Arc<Self>) -> axum::Router {
-        let router = self.clone().recovery_router();
+        let router = self.clone().recovery_router().merge(self.clone().forwarding_router());
         let answer = move |question| {
             let answer = tokio::spawn(self.clone().answer(question));
             async move { answer.await.ok() }
@@ -128,13 +128,13 @@ impl Voter {
         }
     }
 
-    /// An empty node knows no address but its seeds', and they may all have been retired.
+    /// An empty node knows no address but its seeds', and its credentials may be from before they were retired.
     pub async fn advise_if_unanswered(self: Arc<Self>) {
         sleep(2 * CALLED_WITHIN).await;
         if self.known.lock().is_new() {
             tracing::warn!(
                 "this empty node has found no cluster through its seeds. If it is to join one whose seeds are all down or \
-                 retired, add a living node to --seeds"
+                 retired, add a living node to --seeds, or copy the credentials with which they were retired"
             );
         }
     }

@@ -154,7 +154,7 @@ impl<H: Host> Supervisor<H> {
     }
 
     /// Takes in what these nodes know. Those of another cluster or history count as silent.
-    pub(super) async fn reports(&self, nodes: Vec<String>) -> Reports {
+    pub async fn reports(&self, nodes: Vec<String>) -> Reports {
         let reports = nodes.into_iter().map(async |node| {
             let call = self.known.lock().call();
             let report = self.ask(&node, Question::Report(call)).await?;

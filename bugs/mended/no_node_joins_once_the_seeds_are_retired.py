@@ -1,6 +1,6 @@
 """Once the seeds have all been replaced, a new node with the same `--seeds` waits for ever.
 
-Promise (docs/operating.md): "To add a node, start it with the same `--seeds`". The same page admits the exception.
+Promise (docs/operating.md): "To add a node, start it with the same `--seeds`".
 
 Cause: an empty node knows only its seeds, and the cluster does not know its address.
 """
