@@ -46,6 +46,8 @@ pub struct Transaction {
     named: Mutex<Named>,
     /// What a search path was made from, before there was a snapshot.
     pub(crate) foreseen: Mutex<Option<Names>>,
+    /// Keeps the temporary tables' files where they are.
+    _is_open: Arc<()>,
 }
 
 /// The whole names of all that a statement has found, made or dropped, for the audit log. Its clones are the same set.
@@ -79,7 +81,8 @@ impl Transaction {
             is_block: false,
             snapshot: OnceCell::new(),
             write: LazyWrite::default(),
-            temporary,
+            _is_open: Arc::clone(&temporary.transactions.lock()),
+            temporary: temporary.clone(),
             temporary_write: Default::default(),
             state: Mutex::default(),
             read: Arc::default(),

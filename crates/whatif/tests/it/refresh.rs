@@ -222,6 +222,36 @@ fn a_masked_customer_is_on_no_disk_after_a_purge() -> Result<()> {
     Ok(())
 }
 
+#[test]
+fn rows_that_no_temporary_table_has_leave_the_disk_while_the_session_lasts() -> Result<()> {
+    let service = Service::start(WHATIF, 1)?;
+    let notes = |n| format!("CREATE TEMP TABLE notes{n} AS SELECT g FROM generate_series(1, 100) g");
+    let copy = "CREATE TEMP TABLE copy AS TABLE people";
+    let after_four = |last: &[String]| (0..4).map(notes).chain(last.to_vec()).collect();
+    let (mut operator, mut sessions) = (service.connect(0)?, vec![]);
+    operator.execute("CREATE TABLE people AS SELECT 'Jane Roe' AS name")?;
+    for steps in [
+        vec![format!("BEGIN; {}; SAVEPOINT s; {copy}; ROLLBACK TO s; COMMIT", notes(0))],
+        vec![format!("{}; {copy}", notes(0)), "DROP TABLE copy".into()],
+        after_four(&[format!("BEGIN; {copy}; ROLLBACK")]),
+        after_four(&[copy.into(), "DELETE FROM copy".into()]),
+    ] {
+        let mut session = service.connect(0)?;
+        steps.iter().try_for_each(|step| session.execute(step).map(drop))?;
+        session.execute("SELECT sum(g) FROM notes0")?;
+        sessions.push(session);
+    }
+    assert!(is_in_a_file(service.data(0), "Jane Roe"));
+    operator.execute("DELETE FROM people")?;
+    operator.execute("PURGE TABLE people")?;
+    eventually("she is erased", || !is_in_a_file(&service.data(0).join("store"), "Jane Roe"));
+    for session in &mut sessions {
+        session.execute("INSERT INTO notes0 VALUES (1)")?;
+        assert_eq!(session.execute("SELECT sum(g) FROM notes0")?.scalar(), Some("5051"));
+    }
+    Ok(())
+}
+
 /// The first change moves a row behind its peers, and leaves the terms alone.
 #[test]
 fn an_ordered_aggregate_is_followed_though_its_peers_change_places() -> Result<()> {

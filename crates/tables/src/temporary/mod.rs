@@ -3,8 +3,11 @@
 //! Their entries stay in the memory of the session's node. Their files are staged like any others, under writes that are
 //! never committed, so the cluster keeps a file for as long as its write runs, and collects it when that ends or its node
 //! dies. A write ends when no table has any of its files, so transactions take writes of their own while there are few.
+//! One that is only partly used is ended by a `sweep`.
 //!
 //! A node that is out of touch for a whole lease cannot be told from a dead one, so then the session has to end.
+
+mod sweep;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -32,6 +35,9 @@ pub struct Temporary {
     /// Each entry that the session has made, with its size. A temporary name, a block or a savepoint may still have it.
     made: Mutex<Vec<(Weak<Entry>, usize)>>,
     is_in_doubt: AtomicBool,
+    /// Each of the session's transactions holds a clone.
+    pub(crate) transactions: Mutex<Arc<()>>,
+    is_swept: AtomicBool,
 }
 
 struct Charged {
@@ -60,6 +66,8 @@ impl Temporary {
             users_bytes,
             made: Mutex::default(),
             is_in_doubt: AtomicBool::new(false),
+            transactions: Mutex::default(),
+            is_swept: AtomicBool::new(false),
         }
     }
 
@@ -112,7 +120,15 @@ impl Temporary {
     }
 
     /// The write for a transaction that has staged no temporary file yet.
-    async fn next_write(&self, cluster: &Cluster, table: &str, user: &str) -> Result<WriteId> {
+    async fn next_write(self: &Arc<Self>, cluster: &Cluster, table: &str, user: &str) -> Result<WriteId> {
+        if !self.is_swept.swap(true, Ordering::Relaxed) {
+            tokio::spawn(sweep::keep_sweeping(
+                Arc::downgrade(self),
+                cluster.without_ticket(),
+                table.into(),
+                user.into(),
+            ));
+        }
         self.end_unused_writes().await;
         {
             let writes = self.writes.lock();
