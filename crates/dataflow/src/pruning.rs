@@ -5,6 +5,7 @@ use cluster::Shard;
 use exact::Value;
 use tables::{Relation, shard_of};
 
+use crate::input::Input;
 use crate::step::Step;
 
 impl Step {
@@ -19,6 +20,9 @@ impl Step {
             let Some(relation) = input.relation().filter(|relation| !relation.is_replicated()) else { continue };
             match selected_shards(relation, &Selection::of(&self.plan, source), all.len() as u32) {
                 Some(shards) => needed.extend(shards),
+                None if matches!(input, Input::Staged(_)) && relation.tree().is_none() => {
+                    needed.extend(relation.loose_files().iter().filter_map(tables::File::shard));
+                }
                 None => return all,
             }
         }

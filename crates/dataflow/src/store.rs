@@ -1,6 +1,6 @@
 //! A last stage whose rows become segments of terms, on the nodes that made them.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 
@@ -18,6 +18,7 @@ use tables::{Format, Relation};
 use term_executor::{Batch, Encoder, Layout, Summary, Terms};
 
 use crate::input::{Input, Inputs};
+use crate::layers::is_local;
 use crate::node::{Batches, Dataflow};
 use crate::release::Release;
 use crate::shared_scan::start_together;
@@ -70,6 +71,7 @@ pub struct Stored {
 pub(crate) struct Materialized {
     types: Vec<Type>,
     distribution: Distribution,
+    is_local: bool,
     chosen: Written,
     rest: Written,
 }
@@ -87,13 +89,14 @@ impl Materialized {
 
     fn stored(&self, written: &Written) -> Stored {
         let Materialized { types, distribution, .. } = self;
-        let relation = Relation::new(
+        let mut relation = Relation::new(
             types.clone(),
             Format::Terms,
             distribution.clone(),
             written.files().collect(),
             &written.summary,
         );
+        relation.is_local = self.is_local;
         Stored { relation: Arc::new(relation), staged: written.staged() }
     }
 }
@@ -123,24 +126,28 @@ impl Dataflow {
                 Some(Distribution::Sharded { key, .. }) => staged.sharded_by(key)?,
                 _ => staged.spread_by(&sink.homes),
             };
+            let is_local = is_local(&staged);
             let (step, _) = self.run_to_last(staged.stages, inputs.clone(), executor, goal).await?;
             last_steps.push((step, (*sink).clone()));
-            distributions.push(staged.distribution);
+            distributions.push((staged.distribution, is_local));
         }
         let job = Store::new(last_steps.clone(), storing.clone());
-        let written = match distributions[0] {
+        let written = match distributions[0].0 {
             Distribution::Replicated => job.write(None).await?,
             Distribution::Sharded { .. } => {
-                let reports = JobTask::new(self.clone(), job).spread(&self.cluster, &self.shards()).await?;
+                let shards = BTreeSet::from_iter(last_steps.iter().flat_map(|(step, _)| step.shards_needed()));
+                let reports = JobTask::new(self.clone(), job).spread(&self.cluster, &Vec::from_iter(shards)).await?;
                 Store::merge(reports).remove(0).written
             }
         };
         let files = written.iter().flatten().flat_map(Written::files);
         check_budget(files.map(|file| file.segment.bytes()).sum(), storing.budget_bytes)?;
         let mut materialized = vec![];
-        for (((step, sink), distribution), [chosen, rest]) in last_steps.into_iter().zip(distributions).zip(written) {
+        for (((step, sink), (distribution, is_local)), [chosen, rest]) in
+            last_steps.into_iter().zip(distributions).zip(written)
+        {
             check_rows(chosen.summary.rows + rest.summary.rows, sink.rows_max)?;
-            materialized.push(Materialized { types: step.types(), distribution, chosen, rest });
+            materialized.push(Materialized { types: step.types(), distribution, is_local, chosen, rest });
         }
         Ok(materialized)
     }
@@ -152,7 +159,8 @@ pub fn executor_for(plan: &Plan, inputs: &Inputs) -> Executor {
     if plan.sources().iter().all(is_terms) { Executor::Terms } else { Executor::Tables }
 }
 
-pub(crate) fn check_rows(rows: u64, rows_max: u64) -> Result<()> {
+/// Fails with `Code::DECLINED` if the rows are too many.
+pub fn check_rows(rows: u64, rows_max: u64) -> Result<()> {
     if rows <= rows_max { Ok(()) } else { Err(Error::new(Code::DECLINED, format!("more than {rows_max} terms"))) }
 }
 
@@ -186,12 +194,12 @@ pub struct Report {
 }
 
 impl Store {
-    fn new(steps: Vec<(Step, Sink)>, storing: Storing) -> Store {
+    pub(crate) fn new(steps: Vec<(Step, Sink)>, storing: Storing) -> Store {
         let written_rows = steps.iter().map(|_| Arc::default()).collect();
         Store { steps, storing, written_bytes: Arc::default(), written_rows, shards_done: AtomicU32::new(0) }
     }
 
-    async fn write(&self, shard: Option<Shard>) -> Result<Vec<[Written; 2]>> {
+    pub(crate) async fn write(&self, shard: Option<Shard>) -> Result<Vec<[Written; 2]>> {
         let step = &self.steps[0].0;
         // The permit comes first, so that shards that wait for theirs hold no rows.
         let permit = step.pool().permit(self.steps.iter().any(|(step, _)| step.waits_for_others())).await?;

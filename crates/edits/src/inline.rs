@@ -271,14 +271,26 @@ impl Constants {
 
     /// True if the row's key is there, and otherwise false or NULL.
     pub fn has_key(&self) -> Expr {
-        match &self.key[..] {
-            _ if self.rows.is_empty() => false.into(),
-            [only] if !only.ty().has_synonyms() && self.rows.iter().all(|row| !row[0].is_null()) => {
-                let members = self.rows.iter().map(|row| row[0].clone()).collect();
-                Expr::Call { function: Function::In(members), args: vec![only.clone()], ty: Type::Bool }
-            }
-            _ => self.lookup(|_| Value::Bool(true), Type::Bool),
+        if self.rows.is_empty() {
+            return false.into();
         }
+        let listed = |(place, key): (usize, &Expr)| {
+            let values = || self.rows.iter().map(|row| &row[place]);
+            (!key.ty().has_synonyms() && !values().any(Value::is_null)).then(|| {
+                let mut seen = foldhash::HashSet::default();
+                let members = values().filter(|value| seen.insert(*value)).cloned().collect();
+                Expr::Call { function: Function::In(members), args: vec![key.clone()], ty: Type::Bool }
+            })
+        };
+        if let [only] = &self.key[..]
+            && let Some(list) = listed((0, only))
+        {
+            return list;
+        }
+        // A lookup by several columns skips no shard or file, and a list of one column's values does.
+        let may_skip = !self.key.iter().any(Expr::can_fail);
+        let columns = self.key.iter().enumerate().filter(|(_, key)| may_skip && !key.has_parameter());
+        Expr::all(columns.filter_map(listed).chain([self.lookup(|_| Value::Bool(true), Type::Bool)]))
     }
 
     /// The value at this place after the key, or NULL.
@@ -292,5 +304,21 @@ impl Constants {
         }
         let pairs: Vec<_> = self.rows.iter().map(|row| (row[..self.key.len()].to_vec(), value(row))).collect();
         Expr::Call { function: Function::Lookup(pairs.into()), args: self.key.clone(), ty }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use exact::Bounds;
+
+    use super::*;
+
+    #[test]
+    fn a_key_of_two_columns_rules_out_files_by_their_bounds() {
+        let key = Vec::from_iter((0..2).map(|id| Column { id, ty: Type::Int8 }.into()));
+        let condition = Constants::new(key, vec![vec![Value::Int(5), Value::Int(70)]]).has_key();
+        let among =
+            |greatest| condition.bounds(&|_| Bounds::between(Value::Int(1), Value::Int(greatest), false)).decided();
+        assert_eq!([among(9), among(99)], [Some(false), None]);
     }
 }

@@ -24,12 +24,12 @@ impl Matched {
         let (deleted, updated): (Vec<_>, Vec<_>) = pairs.into_iter().partition(deletes);
         let key = Vec::from_iter(merge.reads.iter().map(|position| Expr::from(table.column(*position))));
         if !deleted.is_empty() {
-            matched.edits.push(Edit::Delete { condition: finding(&key, deleted).0 });
+            matched.edits.push(Edit::Delete { condition: Constants::new(key.clone(), deleted).has_key() });
         }
         if !updated.is_empty() {
-            let (condition, found) = finding(&key, updated);
+            let found = Constants::new(key, updated);
             let set = merge.set.iter().zip(1..).map(|(at, place)| (*at, new_value(merge, table, &found, *at, place)));
-            matched.edits.push(Edit::Update { set: set.collect(), condition });
+            matched.edits.push(Edit::Update { set: set.collect(), condition: found.has_key() });
         }
         Ok(matched)
     }
@@ -42,21 +42,6 @@ impl Matched {
         Err(Error::new(Code::new(b"21000"), "MERGE command cannot affect row a second time")
             .with_hint("Ensure that not more than one source row matches any one target row."))
     }
-}
-
-/// The condition that finds the stored rows of these pairs, and the pairs by their keys.
-fn finding(key: &[Expr], pairs: Vec<Vec<Value>>) -> (Expr, Constants) {
-    // A lookup by several columns skips no shard or file, and a list of one column's values does.
-    let listed = |(place, column): (usize, &Expr)| {
-        let values = || pairs.iter().map(|pair| &pair[place]);
-        (key.len() > 1 && !column.ty().has_synonyms() && !values().any(Value::is_null)).then(|| {
-            let members = foldhash::HashSet::from_iter(values()).into_iter().cloned().collect();
-            Expr::Call { function: Function::In(members), args: vec![column.clone()], ty: Type::Bool }
-        })
-    };
-    let lists = Vec::from_iter(key.iter().enumerate().filter_map(listed));
-    let found = Constants::new(key.to_vec(), pairs);
-    (Expr::all(lists.into_iter().chain([found.has_key()])), found)
 }
 
 /// What an updated row gets at a position of the table. Its pair has that at this place after the key.

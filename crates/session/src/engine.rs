@@ -102,6 +102,7 @@ impl Engine {
         ));
         let mut requests = Requests::default();
         Loader::new(dataflow.clone(), loads.clone()).serve(&mut requests);
+        capture::serve(&dataflow, &mut requests);
         dataflow.serve(requests, capture::prepare);
         capture::levels::serve(&dataflow);
         let engine = Engine { reruns: Reruns::serve(&dataflow.cluster), dataflow, loads, held: Arc::default() };

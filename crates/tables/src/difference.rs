@@ -20,7 +20,7 @@ use crate::file::{File, NumberedFile};
 use crate::relation::Relation;
 
 /// The rows `before` are `kept` and `removed`, and the rows now are `kept` and `added`.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Difference {
     pub before: Arc<Relation>,
     pub kept: Arc<Relation>,

@@ -39,7 +39,10 @@ impl Relation {
         assert!(self.listed.is_none(), "its lists have been read");
         let (mut taken, mut left, none) = (vec![], vec![], RowNumbers::new());
         for (at, file) in self.files.chunk_by(|a, b| a.shard() == b.shard()).flat_map(|files| (0..).zip(files)) {
-            let rows = places.0.get(&FileNumber::loose(file.shard().unwrap_or(0), at)).unwrap_or(&none);
+            let rows = places
+                .0
+                .get(&FileNumber::loose(file.shard().filter(|_| !self.is_replicated()).unwrap_or(0), at))
+                .unwrap_or(&none);
             taken.extend(file.only(rows));
             left.extend(file.without(rows));
         }

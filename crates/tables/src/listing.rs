@@ -16,7 +16,7 @@ use crate::entry::{Entry, Found};
 use crate::errors::{encode, from_cluster};
 use crate::file::File;
 use crate::listed::{Labelled, Listed};
-use crate::relation::Relation;
+use crate::relation::{Format, Relation};
 
 const LOOSE_FILES_MAX: usize = 256;
 /// A table of at most so many bytes may have one more for each shard, or in a large cluster lists would double its files.
@@ -86,7 +86,12 @@ impl Entry {
     }
 
     /// Stages the lists that it needs to be committed under this write. No I/O in the usual case.
-    pub async fn listing(mut self, cluster: &Cluster, write: WriteId) -> Result<Listing> {
+    pub async fn listing(self, cluster: &Cluster, write: WriteId) -> Result<Listing> {
+        self.listing_after(None, cluster, write).await
+    }
+
+    /// The same for a capture that has files from the lists of a `source`. The holders then find them there, and the commit reads no list.
+    pub async fn listing_after(mut self, source: Option<&Entry>, cluster: &Cluster, write: WriteId) -> Result<Listing> {
         let base = if self.kind() == Kind::Table { self.relations[0].tree() } else { None };
         let is_own = |at: &usize| !self.relations[*at].is_replicated() && self.relations[*at].tree() == base;
         let own = Vec::from_iter((0..self.relations.len()).filter(is_own));
@@ -116,7 +121,14 @@ impl Entry {
         if edits.is_empty() {
             return Ok(Listing { entry: self, drafts: vec![] });
         }
-        let draft = cluster.relist(write, base, edits).await.map_err(from_cluster)?;
+        let former =
+            source.and_then(|it| it.relations.iter().filter(|it| it.format == Format::Terms).find_map(|it| it.tree()));
+        if let Some(former) = former {
+            for head in cluster.heads(former).await.map_err(from_cluster)? {
+                edits.entry(head.list.shard().expect("a head is a shard's")).or_default().starts_anew = true;
+            }
+        }
+        let draft = cluster.relist(write, base.or(former), edits).await.map_err(from_cluster)?;
         for (at, label) in labels {
             let relation = Arc::make_mut(&mut self.relations[at]);
             let listed = relation.listed.get_or_insert_with(|| Listed::new(draft.tree(), label));

@@ -186,7 +186,9 @@ pub async fn publish<Checking: Future<Output = Result<crate::Grounds>> + Send>(
     check_rights: impl Fn() -> Checking + Send + Sync,
     may_replace: impl Fn(&[Option<Found>]) -> Result<()> + Send + Sync,
 ) -> Result<()> {
-    let listing = try_join_all(all.iter().map(|each| Box::pin(each.entry.clone().listing(cluster, write.id()))));
+    let listing = try_join_all(all.iter().map(|each| {
+        Box::pin(each.entry.clone().listing_after(each.source.as_ref().map(|it| &*it.entry), cluster, write.id()))
+    }));
     let listings = match listing.await {
         Ok(listings) => listings,
         Err(error) => {

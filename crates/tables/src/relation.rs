@@ -26,6 +26,9 @@ pub struct Relation {
     pub positions: Option<Arc<[usize]>>,
     /// For further layers of a capture's terms.
     pub layout: Option<Arc<Layout>>,
+    /// Whether these are terms of which each shard has just those that its own rows give.
+    #[serde(default)]
+    pub is_local: bool,
     /// The loose files: by shard and partition, and then in the order written. They are later than the listed ones of their group.
     pub(crate) files: Vec<File>,
     pub(crate) listed: Option<Listed>,
@@ -58,6 +61,7 @@ impl Relation {
             statistics,
             positions: None,
             layout: None,
+            is_local: false,
             files,
             listed: None,
             is_numbered: false,
@@ -169,6 +173,18 @@ impl Relation {
             Listed { replaced, added_columns: listed.added_columns.clone(), ..*listed }
         });
         Relation { statistics: self.statistics.clone(), listed, narrowed_to: Some(shards), ..self.with_files(files) }
+    }
+
+    /// What a run for one shard reads, as a relation that is whole. No plan over it is cut into stages.
+    pub async fn only_shard(self: &Arc<Self>, cluster: &Cluster, shard: Shard) -> Result<Arc<Relation>> {
+        let Distribution::Sharded { key, .. } = self.statistics.distribution else { return Ok(self.clone()) };
+        let mut own = self.with_files(self.numbered_files(cluster, shard).await?.into_iter().map(|it| it.1).collect());
+        own.statistics.distribution = Distribution::Replicated;
+        if let Some(key) = key {
+            let share = own.statistics.rows as f64 / self.statistics.rows.max(1) as f64;
+            own.statistics.columns[key].distinct = (self.statistics.columns[key].distinct as f64 * share).ceil() as u64;
+        }
+        Ok(Arc::new(own))
     }
 
     /// How many records of files it has that only their own shards need.

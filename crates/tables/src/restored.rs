@@ -58,6 +58,7 @@ impl Entry {
             relation.listed.iter_mut().for_each(|listed| listed.tree = trees[&listed.tree]);
             if moving.shards_then != moving.shards_now && !relation.is_replicated() {
                 relation.statistics.distribution = Distribution::Sharded { key: None, split: vec![] };
+                relation.is_local = false;
             }
         }
         self

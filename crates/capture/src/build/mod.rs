@@ -25,6 +25,7 @@ use tables::{Body, Encoded, Entry, Format, Found, Kind, Origin, PinnedTable, Pub
 
 use self::artefacts::Artefacts;
 pub use self::incremental::Basis;
+pub(crate) use self::incremental::Patching;
 use self::incremental::{Followed, Previous};
 use crate::doubts::Doubts;
 use crate::stored::Capture;

@@ -161,7 +161,7 @@ impl Load {
             let numbers = Vec::from_iter(numbers_in(node, &files[at as usize..][..2]).await?);
             let merged = node.replicator.stage_bytes(id, place, encode(&numbers)).await?;
             let replaced = [(at, Some(item(merged.segment))), (at + 1, None)].into();
-            let edits = [(place.tag(), Edit { replaced, added: Vec::new() })].into();
+            let edits = [(place.tag(), Edit { replaced, ..Edit::default() })].into();
             let loose = Vec::from_iter(old.iter().flat_map(Snapshot::segments).copied());
             let decision = Decision::of(table, relisting(node, id, old, edits, loose).await?);
             Ok(Decision { staged: vec![merged], promises_only_new: true, ..decision })

@@ -87,7 +87,7 @@ async fn edit(node: &Node, shards: &[Shard], others: BTreeMap<Shard, Edit>) {
 }
 
 fn removing(shard: Shard, positions: std::ops::Range<u64>) -> BTreeMap<Shard, Edit> {
-    [(shard, Edit { replaced: positions.map(|at| (at, None)).collect(), added: Vec::new() })].into()
+    [(shard, Edit { replaced: positions.map(|at| (at, None)).collect(), ..Edit::default() })].into()
 }
 
 async fn commit(node: &Node, name: &str, change: Change) -> Result<()> {

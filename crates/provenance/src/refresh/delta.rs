@@ -18,7 +18,7 @@ use crate::build::{is_empty, renamed};
 
 /// A removed row is computed, looked for and often stored again. So with more than one in so many, the definition is cheaper.
 const CHANGED_ONE_IN: u64 = 3;
-/// A change tells the other side of a join its keys if that has so many rows, and so many times its own.
+/// A change tells the other side of a join its keys if that has so many rows, and on each node so many times its own.
 const NARROWED_ROWS_MIN: u64 = 30_000;
 const NARROWING_GAIN: u64 = 16;
 
@@ -155,6 +155,7 @@ impl Refresh<'_> {
     /// Rows of one side of a join, among which are all that have the keys of a part of the other.
     async fn partners(&mut self, part: &Plan, keys: &[Expr], side: &Plan, own_keys: &[Expr]) -> Result<Plan> {
         let [rows_min, gain] = [NARROWED_ROWS_MIN, NARROWING_GAIN].map(|full| self.thresholds.shrink(full) as f64);
+        let gain = gain * self.editor.nodes().unwrap_or(1) as f64;
         if keys.is_empty() || is_empty(part) || self.estimate(side) < rows_min.max(gain * self.estimate(part)) {
             return Ok(side.clone());
         }

@@ -11,7 +11,8 @@
 //! ```
 //!
 //! So is a sum that comes to nothing, if there is no count to tell zero from NULL, and a sum whose digits depend on its values. Only
-//! the groups in doubt are computed again, from the rows that are kept.
+//! the groups in doubt are computed again, from the rows that are kept. An extreme is in no doubt if an added row reaches it, as a
+//! corrected row does in all but the corrected column.
 
 use std::collections::HashMap;
 
@@ -122,8 +123,8 @@ impl Refresh<'_> {
             return Ok(Plan::Values { columns: self.query.columns(), rows: vec![] });
         }
         let stored = self.editor.left();
-        let takes_all =
-            groups.has_window || groups.keys.is_empty() || self.count(&stored) < self.thresholds.shrink(FEW_GROUPS);
+        let are_few = self.editor.nodes().is_some() && self.count(&stored) < self.thresholds.shrink(FEW_GROUPS);
+        let takes_all = groups.has_window || groups.keys.is_empty() || are_few;
         let mut parts = vec![];
         if !delta.removed.is_empty() {
             self.check_is_little(&delta)?;
@@ -179,7 +180,11 @@ impl Refresh<'_> {
         let removed = self.run_if_few(groups.summed(removed)).await?;
         let keys = self.keys(removed.clone(), groups.key_values())?;
         let stored = self.take(&groups.stored, Some(&keys).filter(|_| !takes_all)).await?;
-        let removed = self.held(removed, &groups.columns())?;
+        let mut removed = self.held(removed, &groups.columns())?;
+        if has_extreme && !delta.added.is_empty() {
+            let added = self.together(delta.added.clone(), &groups.input.columns());
+            removed = self.without_regained(groups, removed, added).await?;
+        }
         let (compared, pairs, has_lost) = self.side_by_side(groups, [stored, removed]);
 
         let bounds = bounds_in(&delta.before, self.editor.sources());
@@ -234,6 +239,27 @@ impl Refresh<'_> {
         }
         let in_doubt = self.keys(in_doubt, groups.key_values())?;
         Ok(vec![in_doubt.others(left), groups.summed(self.among(delta.kept.clone(), &in_doubt))])
+    }
+
+    /// The removed groups, with NULL for each extreme that one of the added rows reaches.
+    async fn without_regained(&mut self, groups: &Groups<'_>, removed: Plan, added: Plan) -> Result<Plan> {
+        let (both, pairs, has_lost) = self.side_by_side(groups, [groups.summed(added), removed]);
+        let mut lost = both.filter(vec![has_lost]);
+        for ((column, aggregate), [added, removed]) in groups.aggregates.iter().zip(pairs) {
+            let mut value = removed.into();
+            if matches!(aggregate.fold, Fold::Min | Fold::Max) && !column.ty.has_synonyms() {
+                let reaches =
+                    if aggregate.fold == Fold::Min { Function::LessOrEqual } else { Function::GreaterOrEqual };
+                value = choose(
+                    is_true(Expr::call(reaches, vec![added.into(), removed.into()])?),
+                    Expr::null(column.ty),
+                    value,
+                );
+            }
+            lost = lost.extend(*column, value);
+        }
+        let lost = self.run(lost.keep(groups.columns())).await?;
+        self.held(lost, &groups.columns())
     }
 
     /// A row for each group of two plans. Also its two columns for each aggregate, and whether the second plan has the group.

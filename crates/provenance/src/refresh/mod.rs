@@ -61,6 +61,9 @@ pub trait Editor: Send + Sync {
     /// What is true of each source's rows.
     fn sources(&self) -> &Sources;
 
+    /// How many nodes a plan over sharded sources is sent to. None if the terms and their sources are those of one shard.
+    fn nodes(&self) -> Option<u64>;
+
     fn changed(&self, source: &Source) -> Option<&Changed>;
 
     /// The plan's rows. `Code::DECLINED` if they are too many for one node.

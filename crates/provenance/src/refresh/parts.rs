@@ -8,9 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use algebra::{Plan, Source};
 use exact::Column;
 use itertools::Itertools;
+use serde::{Deserialize, Serialize};
 
 /// For each source whose rows are parts of groups, the positions of its coefficients.
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Coefficients(BTreeMap<Source, BTreeSet<usize>>);
 
 impl Coefficients {

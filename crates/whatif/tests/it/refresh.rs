@@ -1,5 +1,6 @@
 //! That a refresh follows what has changed, and that the capture then answers as its query does on the new tables.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -98,6 +99,19 @@ impl Phones {
         Ok(())
     }
 
+    fn restart_with(&mut self, failpoints: &str) -> Result<()> {
+        self.service.kill(0)?;
+        self.service.restart_with(0, &[("FAILPOINTS", failpoints)])?;
+        self.client = self.service.connect(0)?;
+        Ok(())
+    }
+
+    /// The names of the first node's files.
+    fn segments(&self) -> Result<BTreeSet<String>> {
+        let files = std::fs::read_dir(self.service.data(0).join("store/segments"))?;
+        Ok(files.flatten().map(|file| file.file_name().to_string_lossy().into_owned()).collect())
+    }
+
     fn number(&mut self, query: &str) -> Result<f64> {
         Ok(self.client.execute(query)?.golden_rows().concat().first().context("it has no row")?.parse()?)
     }
@@ -139,6 +153,39 @@ fn changes_are_followed_on_one_node() -> Result<()> {
 #[test]
 fn changes_are_followed_on_a_cluster() -> Result<()> {
     follows_changes(3)
+}
+
+#[test]
+fn a_customers_changes_are_followed_in_his_own_shard() -> Result<()> {
+    let mut phones = Phones::on(1, &[])?;
+    phones.client.execute("SET merge_limit_terms = 100")?;
+    let folded =
+        "SELECT sum(round(seconds * rate / 7, 2)) FROM calls JOIN customers USING (customer) JOIN plans USING (plan)";
+    phones.capture([folded, "UPDATE plans SET rate", BEST_PLAN[2]])?;
+    for customer in 1..=3 {
+        let (before, his) = (phones.segments()?, format!("WHERE customer = {customer}"));
+        let change = format!("UPDATE customers SET plan = 7 {his}; UPDATE calls SET seconds = 1 {his} AND id < 9000");
+        phones.tells("incrementally", &change)?;
+        let new = &phones.segments()? - &before;
+        let shards = new.iter().filter_map(|name| name.split('-').nth(1)).filter(|shard| *shard != "ffffffff");
+        assert_eq!(BTreeSet::from_iter(shards).len(), 1, "{new:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_feed_is_followed_through_lists() -> Result<()> {
+    let mut phones = Phones::on(1, &[])?;
+    phones.restart_with("listing::loose_files_max=return(0)")?;
+    [REVENUE, ITEMISED, BEST_PLAN].into_iter().try_for_each(|captured| phones.capture(captured))?;
+    for day in DAYS..DAYS + 9 {
+        let moves =
+            format!("UPDATE customers SET plan = {day} % 8 + 1, region = {day} % 5 WHERE customer % 97 = {day} % 97");
+        let corrections =
+            format!("UPDATE calls SET seconds = 500 - seconds WHERE id > 119000 AND id % 200 = {day} % 7");
+        phones.tells("incrementally", &format!("{}; {moves}; {corrections}", days(day, 1)))?;
+    }
+    Ok(())
 }
 
 #[test]
@@ -190,6 +237,27 @@ fn layers_are_merged_behind_the_refreshes() -> Result<()> {
     phones.tells("calls +0 -24000;", "DELETE FROM calls WHERE id < 24000")?;
     eventually("the masked terms are gone", || phones.number(bytes).unwrap() < 0.9 * at_first);
     phones.tells("calls +100 -0;", &days(DAYS, 1))
+}
+
+#[test]
+fn a_merge_of_layers_gives_way_to_whatever_commits_first() -> Result<()> {
+    let by_id = ["SELECT sum(seconds * rate) FROM calls, plans", "UPDATE calls SET seconds BY (id)", DEAREST[2]];
+    for rival in ["REFRESH CAPTURE c0", "PURGE TABLE calls", "DROP CAPTURE c0"] {
+        let mut phones = Phones::on(1, &[by_id])?;
+        phones.restart_with("refresh::merged=1*sleep(15000)")?;
+        phones.tells("calls +0 -24000;", "DELETE FROM calls WHERE id < 24000")?;
+        eventually("the merge runs", || phones.number("SELECT count(*) FROM whatif.pending").unwrap() > 0.0);
+        phones.client.execute("DELETE FROM calls WHERE id < 24100")?;
+        phones.client.execute(rival)?;
+        eventually("the merge gives way", || phones.service.log().contains("layers stay as they are"));
+        if rival.starts_with("DROP") {
+            assert_eq!(phones.number("SELECT count(*) FROM whatif.captures")?, 0.0);
+        } else {
+            assert_eq!(phones.number("SELECT count(*) FROM whatif.captures WHERE unpurged")?, 0.0);
+            phones.tells("nothing that it reads had changed", "SELECT 1")?;
+        }
+    }
+    Ok(())
 }
 
 fn is_in_a_file(folder: &Path, wanted: &str) -> bool {

@@ -6,15 +6,17 @@ use std::time::Instant;
 
 use algebra::{Plan, Source, Sources};
 use async_trait::async_trait;
-use dataflow::{Dataflow, Input, Inputs, executor_for, statistics};
-use exact::{Column, Error, Result, Vector};
+use dataflow::{Dataflow, Held, Input, Inputs, executor_for, positions_read, statistics};
+use exact::{Column, Error, Result, Type, Value, Vector};
 use futures::TryStreamExt;
+use futures::future::try_join;
 use itertools::Itertools;
-use provenance::{Changed, Editor as _, Rows};
-use tables::{Difference, File, Places, Relation};
+use provenance::{Changed, Rows};
+use tables::{Difference, File, FileNumber, Places, Relation};
 use term_executor::Batch;
 
 use super::declined;
+use super::excerpts::Excerpt;
 use crate::ask::rows_of;
 
 /// No more changed rows than this pass through the coordinator at once.
@@ -30,8 +32,12 @@ pub(super) struct Current {
 }
 
 pub(super) struct Editor<'a> {
-    dataflow: &'a Dataflow,
+    pub dataflow: &'a Dataflow,
     pub inputs: Inputs,
+    /// The positions that the query reads of its sources, and so of their parts.
+    pub read: BTreeMap<Source, BTreeSet<usize>>,
+    pub excerpts: Vec<Excerpt>,
+    is_for_one_shard: bool,
     sources: Sources,
     changes: BTreeMap<Source, Changed>,
     /// The stored terms that have been taken out, and those that are left.
@@ -42,14 +48,18 @@ impl<'a> Editor<'a> {
     /// For plans that read what this query does.
     pub fn new(dataflow: &'a Dataflow, query: &Plan, all: &BTreeMap<Source, Current>) -> Editor<'a> {
         let inputs = Inputs::from_iter(query.sources().into_iter().map(|it| (it.clone(), all[&it].rows.clone())));
+        let (sources, (changes, read, excerpts)) = (statistics(&inputs), Default::default());
         let mut editor =
-            Editor { dataflow, sources: statistics(&inputs), inputs, changes: BTreeMap::new(), parts: None };
+            Editor { dataflow, sources, inputs, changes, read, excerpts, is_for_one_shard: false, parts: None };
         for source in query.sources() {
+            let read = positions_read(query, &source);
             if let Some(Difference { before, kept, removed, added }) = all[&source].difference.clone() {
                 let [before, kept, removed, added] =
                     [before, kept, removed, added].map(|part| editor.add(Input::Staged(part)));
-                editor.changes.insert(source, Changed { before, kept, removed, added });
+                editor.read.extend([&before, &kept, &removed, &added].map(|part| (part.clone(), read.clone())));
+                editor.changes.insert(source.clone(), Changed { before, kept, removed, added });
             }
+            editor.read.insert(source, read);
         }
         editor
     }
@@ -57,6 +67,38 @@ impl<'a> Editor<'a> {
     /// For updating these terms.
     pub fn of(self, stored: &Relation) -> Editor<'a> {
         Editor { parts: Some([stored.with_files(vec![]), stored.clone()]), ..self }
+    }
+
+    /// For sources that are [only a shard](Relation::only_shard), whose plans all run here.
+    pub fn for_one_shard(self) -> Editor<'a> {
+        Editor { is_for_one_shard: true, ..self }
+    }
+
+    pub async fn collect(&self, plan: Plan, inputs: &Inputs) -> Result<Held> {
+        if self.is_for_one_shard {
+            return self.dataflow.run_here(plan, inputs).await;
+        }
+        let (began, inputs) = (Instant::now(), self.dataflow.needed_by(&plan, inputs).await?);
+        let (executor, mut held) = (executor_for(&plan, &inputs), self.dataflow.node.transit.hold());
+        let mut batches = self.dataflow.run(plan, inputs, executor).await?.batches;
+        while let Some(batch) = batches.try_next().await? {
+            held.push(batch)?;
+            if held.rows() > ROWS_MAX {
+                return declined(format!("the changes take out more than {ROWS_MAX} terms"));
+            }
+        }
+        tracing::debug!(rows = held.rows(), took = ?began.elapsed(), "followed a change");
+        Ok(held)
+    }
+
+    /// These columns of all its rows, and then their places.
+    async fn numbered(&self, part: &Relation, positions: &BTreeSet<usize>) -> Result<Rows> {
+        let (numbered, width, source) = (part.with_file_numbers(), part.types.len(), Source::Terms(0));
+        let column = |at: usize| (at, Column { id: at as u32, ty: numbered.types[at] });
+        let columns = positions.iter().copied().chain([width, width + 1]).map(column).collect();
+        let scan = Plan::Scan { source: source.clone(), columns };
+        let held = self.collect(scan.clone(), &[(source, Input::Staged(Arc::new(numbered)))].into()).await?;
+        Ok(rows_of(&held, scan.columns().iter().map(|column| column.ty)))
     }
 
     /// Those of them that were taken out, and those that are left.
@@ -72,27 +114,25 @@ impl<'a> Editor<'a> {
         source
     }
 
-    /// The same difference, but that rows which are both removed and added, as far as these columns can tell, are kept.
+    /// The same difference, but that rows which are both removed and added in one shard, as far as these columns can tell, are kept.
     /// It looks at no more than `limit` rows of either part.
-    pub async fn net(&mut self, difference: Difference, positions: &BTreeSet<usize>, limit: u64) -> Result<Difference> {
+    pub async fn net(&self, difference: Difference, positions: &BTreeSet<usize>, limit: u64) -> Result<Difference> {
         let rows_max = LOPSIDED * difference.counts().into_iter().min().expect("there are two");
         let [removed, added] =
             [&difference.removed, &difference.added].map(|part| smallest_files(part, rows_max.min(limit)));
         if removed[0].statistics.rows.min(added[0].statistics.rows) == 0 {
             return Ok(difference);
         }
-        let mut sides = vec![];
-        for part in [&removed[0], &added[0]] {
-            let (numbered, width) = (part.with_file_numbers(), part.types.len());
-            let column = |at: usize| (at, Column { id: at as u32, ty: numbered.types[at] });
-            let columns = positions.iter().copied().chain([width, width + 1]).map(column).collect();
-            let source = self.add(Input::Staged(Arc::new(numbered)));
-            sides.push(self.run(Plan::Scan { source, columns }).await?);
-        }
+        let sides: [Rows; 2] =
+            try_join(self.numbered(&removed[0], positions), self.numbered(&added[0], positions)).await?.into();
         let mut keys = keys::numbering::Keys::new(sides[0].count + sides[1].count);
         for (old, new) in sides[0].columns.iter().zip(&sides[1].columns).take(positions.len()) {
             keys.push_vector(&Vector::concat(&[old.clone(), new.clone()], old.ty));
         }
+        let shard =
+            |file: Value| Value::Int(FileNumber(file.digits().expect("it is an integer") as i64).shard().into());
+        let shards = Vec::from_iter(sides.iter().flat_map(|side| side.columns[positions.len()].values()).map(shard));
+        keys.push_vector(&Vector::from_values(&shards, Type::Int8));
         let numbered = keys.number();
         let (ids, mut gains) = (numbered.ids.split_at(sides[0].count), vec![0_i64; numbered.firsts.len()]);
         ids.0.iter().for_each(|id| gains[*id as usize] -= 1);
@@ -118,23 +158,17 @@ impl provenance::Editor for Editor<'_> {
         &self.sources
     }
 
+    fn nodes(&self) -> Option<u64> {
+        (!self.is_for_one_shard).then(|| self.dataflow.cluster.node_count() as u64)
+    }
+
     fn changed(&self, source: &Source) -> Option<&Changed> {
         self.changes.get(source)
     }
 
     async fn run(&mut self, plan: Plan) -> Result<Rows> {
-        check_columns(&plan)?;
-        let (began, inputs, columns) =
-            (Instant::now(), self.dataflow.needed_by(&plan, &self.inputs).await?, plan.columns());
-        let (executor, mut held) = (executor_for(&plan, &inputs), self.dataflow.node.transit.hold());
-        let mut batches = self.dataflow.run(plan, inputs, executor).await?.batches;
-        while let Some(batch) = batches.try_next().await? {
-            held.push(batch)?;
-            if held.rows() > ROWS_MAX {
-                return declined(format!("the changes take out more than {ROWS_MAX} terms"));
-            }
-        }
-        tracing::debug!(rows = held.rows(), took = ?began.elapsed(), "followed a change");
+        let (inputs, columns) = (self.inputs_for(&plan).await?, plan.columns());
+        let held = self.collect(plan, &inputs).await?;
         Ok(rows_of(&held, columns.iter().map(|column| column.ty)))
     }
 

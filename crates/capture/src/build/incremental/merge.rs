@@ -23,6 +23,9 @@ const LARGEST_RATIO: u64 = 4;
 /// A layer has more than so many terms for each one that is masked, and for each byte of its masks.
 const TERMS_A_MASKED_TERM: u64 = 6;
 const TERMS_A_MASK_BYTE: u64 = 32;
+/// Layers with fewer terms in each file cost a sync more than they cost a scan, so they are merged only so many at a time.
+const THIN_TERMS_A_FILE: u64 = 1000;
+const THIN_LAYERS_MIN: usize = 4;
 /// A merge is long overdue if it would be due with ratios that are so many times smaller.
 const OVERDUE: u64 = 4;
 /// A refresh may store so many terms of each view again, and one in so many of the longest view's.
@@ -36,8 +39,10 @@ fn due(terms: &Relation, terms_max: u64, patience: u64, thresholds: Thresholds) 
         let (layer, smaller) = (&layers[*place], layers[place + 1..].iter().map(|it| it.statistics.rows).sum::<u64>());
         let masks = || layer.loose_files().iter().map(|file| &file.mask);
         let mask_bytes = (masks().map(|mask| mask.size_bytes() as u64).sum::<u64>()).saturating_sub(SMALL_TERMS);
+        let is_thin = layer.statistics.rows + smaller < thresholds.shrink(THIN_TERMS_A_FILE) * layer.file_count();
+        let waits = is_thin && !terms.is_replicated() && layers.len() - place < THIN_LAYERS_MIN;
         let burdens = [
-            smaller * thresholds.shrink(if *place == 0 { LARGEST_RATIO } else { LAYER_RATIO }),
+            u64::from(!waits) * smaller * thresholds.shrink(if *place == 0 { LARGEST_RATIO } else { LAYER_RATIO }),
             masks().map(|mask| mask.len()).sum::<u64>() * thresholds.shrink(TERMS_A_MASKED_TERM),
             mask_bytes * TERMS_A_MASK_BYTE,
         ];
@@ -124,7 +129,7 @@ async fn merge(dataflow: &Dataflow, name: &str) -> Result<()> {
     let mut origin: Origin = old.entry.origin().expect("it is a capture").clone();
     origin.merged = Some((write.id(), old.merged_from().iter().cloned().chain(old.fingerprint()).collect()));
     let entry = Entry { relations, body: Body::Capture(origin, Encoded::new(&capture)), ..Entry::clone(&old.entry) };
-    let listing = Box::pin(entry.listing(cluster, write.id())).await?;
+    let listing = Box::pin(entry.listing_after(Some(&old.entry), cluster, write.id())).await?;
     fail::fail_point!("refresh::merged");
     let decide = async |names: Names| {
         Found::among(&names, name).await?.filter(|now| now.is(&old)).ok_or_else(overtaken)?;

@@ -3,7 +3,7 @@
 //! A capture is tables of terms, each defined over the tables or over earlier terms. So it is a stack of materialised views (`views`),
 //! and is maintained as one. The records of the tables' files tell which rows have come and gone. Each view that reads a changed source
 //! is then updated by [`provenance::Refresh`], and its own change is passed on to those above it (`stack`). Terms that go are masked,
-//! those that come are a further layer, and layers are merged as they add up (`merge`).
+//! those that come are a further layer, and layers are merged as they add up (`merge`). Where it can be, all that is done shard by shard (`local`).
 //!
 //! ```text
 //! calls: one more day ─→ finest terms: a layer is added ─→ by region and month: the day's sums are added
@@ -14,7 +14,10 @@
 //! sizes. If a fact no longer holds, if the sizes have drifted, or if the change is much of the data, this module *declines* with the
 //! reason, and the capture is made afresh. It also leaves every error about the data to that, so a refresh fails as a new capture would.
 
+mod changes;
 mod editor;
+mod excerpts;
+mod local;
 mod merge;
 mod stack;
 mod views;
@@ -30,6 +33,7 @@ use serde::{Deserialize, Serialize};
 use statement::{Call, Scope};
 use tables::{Found, PinnedTable};
 
+pub(crate) use self::local::Patching;
 pub(super) use self::merge::{is_any_due, merge_later};
 use self::stack::Stack;
 use self::views::bytes_of_terms;
@@ -167,10 +171,11 @@ impl Previous {
         let share_bytes = Box::pin(super::share::bytes_max(call, name)).await?;
         let bytes_max = call.settings.capture_budget().unwrap_or(u64::MAX).min(share_bytes);
         stack.limit_bytes(bytes_max);
-        let mut changes = vec![];
+        let (mut changes, mut tables) = (vec![], vec![]);
         for (table, now) in &scope.stored {
-            let before = self.changed.get(table).and_then(Option::as_ref);
-            let [removed, added] = stack.take_in(Source::Named(table.clone()), before, now).await?;
+            tables.push((Source::Named(table.clone()), self.changed.get(table).and_then(Option::as_ref), now));
+        }
+        for ((table, now), [removed, added]) in scope.stored.iter().zip(stack.take_in(&tables).await?) {
             changes.extend((removed + added > 0).then(|| format!("{table} +{added} -{removed}")));
             stack.basis().tables.get_mut(table).expect("it was checked").pinned = now.fingerprint();
         }

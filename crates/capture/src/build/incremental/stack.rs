@@ -4,44 +4,41 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Instant;
 
-use algebra::{Distribution, Plan, Source, Sources, estimate_rows, join_keys, optimize};
+use algebra::{Plan, Source, Sources, estimate_rows, join_keys, optimize};
 use cluster::{Segment, Staged, WriteId};
 use dataflow::{Dataflow, Input, Inputs, Output, Stored, Storing, check_budget};
-use exact::{Code, Column, Expr, Result};
+use exact::{Code, Result};
 use futures::future::{try_join, try_join_all};
 use parking_lot::Mutex;
 use provenance::{Coefficients, Editor as _, Premise, Refresh, with_totals};
 use tables::{Difference, Found, Relation, decode, encode};
 
 use super::editor::{Current, Editor, check_columns};
-use super::views::{self, is_borrowed, lender, view};
+use super::views::{self, is_borrowed, view};
 use super::{BLOAT_MAX, Basis, FEW_BYTES, FEW_ROWS, declined};
 use crate::stored::Capture;
 
 /// A view of so few terms is simply computed again, if no operator of its definition has more than so many rows.
 const TRIVIAL_TERMS: u64 = 2000;
 const TRIVIAL_ROWS: u64 = 20_000;
-/// No more rows of each part of a change are netted than this, or than one in so many of those that a reader has to read.
-const NETTED_ROWS_MAX: u64 = 300_000;
-const NETTING_GAIN: u64 = 16;
 const TERMS_A_GROUP_MAX: f64 = 16.0;
-/// Removed rows that lie among so many others are gathered first. If they are over one in so many and lie apart, reading them costs
-/// half as much as a new capture, and following them more than the other half.
-const SCATTERED_ONE_IN: u64 = 32;
-const SCATTERED_AMONG_MIN: u64 = 200_000;
 /// A view may have so many terms, and two for each row that it reads or had. With more, a join has begun to multiply rows.
 const TERMS_MIN: u64 = 400_000;
+
+pub(super) fn terms_max(terms: &Relation, inputs: &Inputs) -> u64 {
+    TERMS_MIN + 2 * inputs.values().map(Input::rows).fold(terms.statistics.rows, u64::max)
+}
 
 /// A capture on its way to its next version.
 pub(super) struct Stack<'a> {
     pub dataflow: &'a Dataflow,
-    storing: Storing,
+    pub storing: Storing,
     capture: Capture,
     /// By place.
     pub definitions: BTreeMap<usize, Plan>,
     /// A view is as it was stored until it has been updated. New totals are missing until then.
-    sources: BTreeMap<Source, Current>,
-    coefficients: Coefficients,
+    pub sources: BTreeMap<Source, Current>,
+    pub coefficients: Coefficients,
     /// All that has been stored, of which only some is to be kept.
     staged: Mutex<HashMap<Segment, Staged>>,
 }
@@ -82,25 +79,6 @@ impl<'a> Stack<'a> {
         self.definitions.keys().copied().filter(is_own).collect()
     }
 
-    /// Takes note of a table, and tells how many rows it has lost and gained.
-    pub async fn take_in(&mut self, table: Source, before: Option<&Found>, now: &Found) -> Result<[u64; 2]> {
-        let mut current = Current { rows: Input::Committed(now.clone(), 0), difference: None };
-        for (place, definition) in &self.definitions {
-            if is_borrowed(self.relation(&view(*place))) && lender(definition) == table {
-                self.sources.insert(view(*place), current.clone());
-            }
-        }
-        self.sources.insert(table.clone(), current.clone());
-        if let Some(before) = before {
-            let difference = self.dataflow.difference(&before.entry, &now.entry).await?;
-            let presumed_empty = self.presumed_empty();
-            current.difference = self.netted(&table, difference, &presumed_empty).await?;
-        }
-        let counts = current.difference.as_ref().map_or([0; 2], Difference::counts);
-        self.sources.insert(table, current);
-        Ok(counts)
-    }
-
     /// Updates all views, side by side where it can. Tells how many were patched, and how many computed from their definitions.
     pub async fn update(&mut self) -> Result<[usize; 2]> {
         self.read_lists().await?;
@@ -135,12 +113,11 @@ impl<'a> Stack<'a> {
 
     /// Makes all files loose. The views share their lists, so those are all made anew if any view changes.
     pub async fn read_lists(&mut self) -> Result<()> {
-        for place in self.places() {
-            let relation = self.relation(&view(place));
-            if relation.tree().is_some() {
-                let files = self.dataflow.all_files(relation).await?;
-                self.put(place, relation.with_files(files.into_iter().map(|(_, file)| file).collect()));
-            }
+        let listed =
+            Vec::from_iter(self.places().into_iter().filter(|place| self.relation(&view(*place)).tree().is_some()));
+        let relations = Vec::from_iter(listed.iter().map(|place| self.relation(&view(*place)).clone()));
+        for (place, relation) in listed.into_iter().zip(self.dataflow.loosened(relations).await?) {
+            self.put(place, relation);
         }
         Ok(())
     }
@@ -173,7 +150,7 @@ impl<'a> Stack<'a> {
     /// Stores rows that can be a layer of these terms, or take their place.
     pub async fn store(&self, terms: &Relation, plan: &Plan, inputs: &Inputs) -> Result<Relation> {
         check_columns(plan)?;
-        let rows_max = TERMS_MIN + 2 * inputs.values().map(Input::rows).fold(terms.statistics.rows, u64::max);
+        let rows_max = terms_max(terms, inputs);
         let (began, inputs) = (Instant::now(), self.dataflow.needed_by(plan, inputs).await?);
         let mut layer =
             self.keep(Box::pin(self.dataflow.store_layer(terms, plan, rows_max, &inputs, &self.storing)).await?);
@@ -183,11 +160,15 @@ impl<'a> Stack<'a> {
     }
 
     fn keep(&self, Stored { relation, staged }: Stored) -> Relation {
-        self.staged.lock().extend(staged.into_iter().map(|staged| (staged.segment(), staged)));
+        self.note_staged(staged);
         Arc::unwrap_or_clone(relation)
     }
 
-    fn presumed_empty(&mut self) -> Vec<Plan> {
+    pub fn note_staged(&self, staged: Vec<Staged>) {
+        self.staged.lock().extend(staged.into_iter().map(|staged| (staged.segment(), staged)));
+    }
+
+    pub fn presumed_empty(&mut self) -> Vec<Plan> {
         let mut plans = vec![];
         for premise in views::parts(&mut self.capture).into_iter().flat_map(|part| part.premises) {
             if let Premise::Empty(plan) = premise
@@ -265,7 +246,8 @@ impl<'a> Stack<'a> {
             }
         };
         let [removed, kept] = editor.parts().clone();
-        let now = kept.stacked(&added);
+        let mut now = kept.stacked(&added);
+        now.is_local = added.is_local;
         let (kept, added) = (now.with_files(kept.loose_files().into()), before.with_files(vec![]).stacked(&added));
         let [kept, removed, added] = [kept, removed, added].map(Arc::new);
         let difference = self.netted(&source, Difference { before: before.clone(), kept, removed, added }, &[]).await?;
@@ -274,11 +256,21 @@ impl<'a> Stack<'a> {
     }
 
     /// Has the editor take out the terms that go, and stores those that come.
-    async fn patched(&self, query: &Plan, before: &Relation, editor: &mut Editor<'_>) -> Result<Relation> {
-        match Box::pin(Refresh::new(query, editor, &self.coefficients, self.dataflow.thresholds).update()).await? {
-            Some(layer) => self.store(before, &layer, &editor.inputs).await,
-            None => Ok(before.with_files(vec![])),
+    async fn patched(&self, query: &Plan, before: &Arc<Relation>, editor: &mut Editor<'_>) -> Result<Relation> {
+        if let Some(distribution) = self.if_local(query, before, editor) {
+            return Box::pin(self.patched_by_shard(query, before, distribution, editor)).await;
         }
+        let refresh = Refresh::new(query, editor, &self.coefficients, self.dataflow.thresholds);
+        let mut added = match Box::pin(refresh.update()).await? {
+            Some(layer) if before.is_replicated() => {
+                self.store(before, &layer, &editor.inputs_for(&layer).await?).await?
+            }
+            Some(layer) => self.store(before, &layer, &editor.inputs).await?,
+            None => before.with_files(vec![]),
+        };
+        // What is left of a group may be stored in any shard.
+        added.is_local = false;
+        Ok(added)
     }
 
     async fn first_totals(&self, query: &Plan) -> Result<Input> {
@@ -316,7 +308,7 @@ impl<'a> Stack<'a> {
     }
 
     /// Whether running the definition would cost nearly what a new capture does, which also shares its scans and chooses anew.
-    fn is_most_of_the_work(&self, query: &Plan, terms: &Relation) -> bool {
+    pub fn is_most_of_the_work(&self, query: &Plan, terms: &Relation) -> bool {
         let rows =
             |source: &Source| if matches!(source, Source::Named(_)) { self.sources[source].rows.rows() } else { 0 };
         let read: u64 = query.sources().iter().map(rows).sum();
@@ -324,47 +316,5 @@ impl<'a> Stack<'a> {
         read > FEW_ROWS
             && 2 * read > self.sources.keys().map(rows).sum()
             && stored.into_iter().all(|other| other.rows.rows() <= 2 * terms.statistics.rows)
-    }
-
-    /// Some columns of a table's rows, stored by themselves if they are scattered. Every plan would decode all pages that have one.
-    async fn gathered(&self, rows: Arc<Relation>, positions: &BTreeSet<usize>) -> Result<Arc<Relation>> {
-        let masked: u64 = rows.loose_files().iter().map(|file| file.mask.len()).sum();
-        if masked < self.dataflow.thresholds.shrink(SCATTERED_AMONG_MIN).max(rows.statistics.rows) {
-            return Ok(rows);
-        }
-        let mask_bytes: usize = rows.loose_files().iter().map(|file| file.mask.size_bytes()).sum();
-        let longest = self.sources.values().map(|current| current.rows.rows()).max().unwrap_or(0);
-        if rows.statistics.rows * SCATTERED_ONE_IN > longest.max(SCATTERED_AMONG_MIN)
-            && 2 * mask_bytes as u64 > rows.statistics.rows
-        {
-            return declined("many rows were removed from all over a table");
-        }
-        let key = if let Distribution::Sharded { key, .. } = rows.statistics.distribution { key } else { None };
-        let all = Vec::from_iter(rows.types.iter().zip(0..).map(|(ty, id)| Column { id, ty: *ty }));
-        let (columns, unread): (Vec<_>, Vec<_>) =
-            all.iter().copied().enumerate().partition(|(at, _)| positions.contains(at) || key == Some(*at));
-        let scan = Plan::Scan { source: view(0), columns };
-        let plan =
-            unread.into_iter().fold(scan, |plan, (_, column)| plan.extend(column, Expr::null(column.ty))).keep(all);
-        self.store(&rows, &plan, &[(view(0), Input::Staged(rows.clone()))].into()).await.map(Arc::new)
-    }
-
-    /// A source's difference as the views and these `others` are to see it, unless there is none.
-    async fn netted(&self, source: &Source, mut difference: Difference, others: &[Plan]) -> Result<Option<Difference>> {
-        let (mut positions, mut rows_read) = (BTreeSet::new(), 0);
-        let views = self.places().into_iter().map(|place| &self.definitions[&place]);
-        for reader in views.chain(others).filter(|reader| reader.sources().contains(source)) {
-            positions.extend(dataflow::positions_read(reader, source));
-            let read = reader.sources().into_iter().filter_map(|source| self.sources.get(&source));
-            rows_read = rows_read.max(read.map(|current| current.rows.rows()).sum());
-        }
-        if is_borrowed(&difference.removed) && !positions.is_empty() {
-            difference.removed = Box::pin(self.gathered(difference.removed, &positions)).await?;
-        }
-        let limit = NETTED_ROWS_MAX.min(rows_read / self.dataflow.thresholds.shrink(NETTING_GAIN));
-        difference =
-            Box::pin(Editor::new(self.dataflow, &Plan::unit(), &self.sources).net(difference, &positions, limit))
-                .await?;
-        Ok(Some(difference).filter(|difference| difference.counts() != [0; 2]))
     }
 }

@@ -3,7 +3,7 @@
 //! Each shard that changes gets a new head, and new chunks for those that an edit touches. The others are shared. A holder of
 //! the shard does that, since it has the old lists, and the new ones stay within its group. The writer then stages the index.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -28,6 +28,8 @@ pub struct Edit {
     pub replaced: BTreeMap<u64, Option<Item>>,
     /// These come last.
     pub added: Vec<Item>,
+    /// Whether they take the place of all others.
+    pub starts_anew: bool,
 }
 
 impl Edit {
@@ -77,6 +79,8 @@ pub(crate) struct Relisted {
     /// Absent if no item is left.
     head: Option<Link>,
     staged: Vec<Segment>,
+    /// The edit's files, but for those that were met in the old lists.
+    added: BTreeSet<Segment>,
 }
 
 impl Trees {
@@ -86,7 +90,7 @@ impl Trees {
             Some(base) => self.list(base.0).await?,
             None => Default::default(),
         };
-        let added = edits.values().flat_map(Edit::new_items).map(|item| item.segment).collect();
+        let mut added = Vec::new();
         let shards = edits.keys().copied().collect();
         let mut heads = BTreeMap::from_iter(index.links.iter().map(|link| (link.list.place().tag(), Some(*link))));
         let (mut lists, mut round, mut items) = (Vec::new(), Vec::new(), 0);
@@ -98,6 +102,7 @@ impl Trees {
                 for relisted in self.relist_on_holders(write, std::mem::take(&mut round)).await? {
                     heads.insert(relisted.shard, relisted.head);
                     lists.extend(relisted.staged);
+                    added.extend(relisted.added);
                 }
                 items = 0;
             }
@@ -137,18 +142,28 @@ impl Trees {
     }
 
     async fn relist_shard(&self, write: WriteId, Relisting { shard, head, edit }: Relisting) -> Result<Relisted> {
-        let Edit { mut replaced, added } = edit;
-        let old = match head {
+        let mut unmet = BTreeSet::from_iter(edit.new_items().map(|item| item.segment));
+        let mut meet = |list: &List| list.items.iter().for_each(|item| _ = unmet.remove(&item.segment));
+        let Edit { mut replaced, added, starts_anew } = edit;
+        let mut old = match head {
             Some(head) => self.list(head).await?,
             None => Default::default(),
         };
+        meet(&old);
+        if starts_anew {
+            for chunk in &std::mem::take(&mut old).links {
+                meet(&*self.list(chunk.list).await?);
+            }
+        }
         let mut made = Made { write, place: Place::Shard(shard), contents: Vec::new() };
         let (mut links, mut first) = (Vec::new(), 0);
         for chunk in &old.links {
             if replaced.range(first..first + chunk.items).next().is_none() {
                 links.push(*chunk);
             } else {
-                let items = edited(&self.list(chunk.list).await?.items, first, &mut replaced);
+                let list = self.list(chunk.list).await?;
+                meet(&list);
+                let items = edited(&list.items, first, &mut replaced);
                 if !items.is_empty() {
                     links.push(made.add(List::new(Vec::new(), items))?);
                 }
@@ -165,7 +180,7 @@ impl Trees {
         }
         let is_empty = links.is_empty() && rest.is_empty();
         let head = if is_empty { None } else { Some(made.add(List::new(links, rest.to_vec()))?) };
-        Ok(Relisted { shard, head, staged: self.stage(made).await? })
+        Ok(Relisted { shard, head, staged: self.stage(made).await?, added: unmet })
     }
 
     async fn stage(&self, Made { write, place, contents }: Made) -> Result<Vec<Segment>> {
