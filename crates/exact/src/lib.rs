@@ -45,8 +45,8 @@ pub use error::{Code, Error, Result};
 pub use expr::{Column, Expr};
 pub use function::Function;
 pub use fused::{
-    Definition, Digit, Engine, Feed, Floats, Grain, Kernel, Mask, Operand, Outline, Part, SLACK_ROWS, Sieve, TILE_ROWS,
-    Ties, Totals, is_empty, keep, narrow_mut, wide_float,
+    CELL_ROWS, Definition, Digit, Engine, Feed, Floats, Grain, Kernel, Mask, Operand, Outline, Part, SLACK_ROWS, Sieve,
+    TILE_ROWS, Ties, Totals, feed_stretches, find_stretches, is_empty, keep, narrow_mut, wide_float,
 };
 pub use interval::Interval;
 pub use kernel::{MAX_KERNEL_SCALE, lanes};

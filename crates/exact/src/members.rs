@@ -16,6 +16,9 @@ use crate::{Data, Value, Vector};
 const MAX_COMPARED: usize = 8;
 /// The size of a sieve, for each member. About one row in this many is looked up in vain.
 const SIEVE_BITS_PER_MEMBER: u64 = 256;
+/// In values that ascend, as the keys of runs do, a search for one member costs less than sieving so many.
+const ROWS_A_SEARCH: usize = 64;
+const COMPARED_ROWS: usize = 256;
 /// The largest sieve, at 8 MiB.
 const MAX_SIEVE_BITS: u64 = 1 << 26;
 
@@ -123,6 +126,17 @@ impl Sieve {
         if reachable.is_empty() {
             return BooleanBuffer::new_unset(values.len());
         }
+        if reachable.len() * ROWS_A_SEARCH <= values.len() && ascend(values) {
+            let mut found = arrow::array::BooleanBufferBuilder::new(values.len());
+            for member in reachable {
+                let rest = &values[found.len()..];
+                let before = rest.partition_point(|value| value < member);
+                found.append_n(before, false);
+                found.append_n(rest[before..].iter().take_while(|value| *value == member).count(), true);
+            }
+            found.append_n(values.len() - found.len(), false);
+            return found.finish();
+        }
         let (first, factor, shift, words) = (self.sorted[0], self.factor, self.shift, &self.words[..]);
         let last = words.len() - 1;
         let passed = lanes::test(values, move |value| {
@@ -138,6 +152,21 @@ impl Sieve {
         found.append_n(values.len(), false);
         passed.set_indices().for_each(|row| found.set_bit(row, reachable.binary_search(&values[row]).is_ok()));
         found.finish()
+    }
+}
+
+lanes::vectorised! {
+    fn ascend(values: &[i64]) -> bool {
+        for (own, next) in values.chunks(COMPARED_ROWS).zip(values[1..].chunks(COMPARED_ROWS)) {
+            let mut falls = 0;
+            for (own, next) in own.iter().zip(next) {
+                falls |= i64::from(own > next);
+            }
+            if falls != 0 {
+                return false;
+            }
+        }
+        true
     }
 }
 

@@ -7,7 +7,7 @@
 use std::cmp::Ordering;
 use std::fmt;
 
-use num_bigint::BigInt;
+use num_bigint::{BigInt, Sign};
 use num_traits::{Signed, ToPrimitive, Zero};
 use serde::{Deserialize, Serialize};
 
@@ -64,6 +64,17 @@ impl Rounding {
         };
         let step = if negative { -T::one() } else { T::one() };
         quotient + std::hint::select_unpredictable(away, step, T::zero())
+    }
+
+    /// The same, with one division and few copies.
+    pub(crate) fn divide_big(self, dividend: &BigInt, divisor: &BigInt) -> BigInt {
+        let (sign, dividend, divisor) = (dividend.sign() * divisor.sign(), dividend.magnitude(), divisor.magnitude());
+        let magnitude = match (self, sign) {
+            (Rounding::Nearest, _) => ((divisor >> 1_u8) + dividend) / divisor,
+            (Rounding::Floor, Sign::Minus) | (Rounding::Ceil, Sign::Plus) => (dividend + divisor - 1_u8) / divisor,
+            _ => dividend / divisor,
+        };
+        BigInt::from_biguint(sign, magnitude)
     }
 }
 
@@ -192,7 +203,7 @@ impl Numeric {
         let digits = match places - i32::from(self.scale) {
             0 => self.digits.clone(),
             more @ 1.. => &self.digits * big_ten(more as u32),
-            fewer => rounding.divide(&self.digits, &big_ten(fewer.unsigned_abs())),
+            fewer => rounding.divide_big(&self.digits, &big_ten(fewer.unsigned_abs())),
         };
         Numeric::shifted(digits, places)
     }
@@ -262,7 +273,7 @@ impl Numeric {
             return Err(division_by_zero());
         }
         let (dividend, divisor, _) = self.align(divisor);
-        Ok(Numeric { digits: rounding.divide(&(dividend * big_ten(scale.into())), &divisor), scale })
+        Ok(Numeric { digits: rounding.divide_big(&(dividend * big_ten(scale.into())), &divisor), scale })
     }
 
     pub(crate) fn remainder(&self, divisor: &Numeric) -> Result<Numeric> {

@@ -249,7 +249,7 @@ impl Numeric {
 
     /// With as many places.
     fn over_integer(&self, divisor: u32) -> Numeric {
-        Numeric { digits: Rounding::Nearest.divide(&self.digits, &divisor.into()), scale: self.scale }
+        Numeric { digits: Rounding::Nearest.divide_big(&self.digits, &divisor.into()), scale: self.scale }
     }
 
     /// The square root of its magnitude, to the nearest with `scale` places.

@@ -32,6 +32,12 @@ impl Strip {
         self.mask.count_ones() as usize
     }
 
+    /// Those of its rows that lie in a range, if any do.
+    fn within(self, rows: &Range<usize>) -> Option<Strip> {
+        let from = |row: usize| (u64::MAX << row.saturating_sub(self.start as usize).min(STRIP_ROWS)) as u32;
+        Some(Strip { mask: self.mask & from(rows.start) & !from(rows.end), ..self }).filter(|own| own.mask != 0)
+    }
+
     /// From its first row to its last.
     pub fn span(self) -> Range<usize> {
         (self.start + self.mask.trailing_zeros()) as usize..(self.start + self.mask.ilog2() + 1) as usize
@@ -57,6 +63,34 @@ impl RowSet {
             strips[at].mask = strips[at].mask & u32::MAX << (rows.start % STRIP_ROWS) | earlier;
         }
         strips.into()
+    }
+
+    /// The strips that end after a row.
+    fn reaching(&self, row: usize) -> &[Strip] {
+        &self.strips[self.strips.partition_point(|strip| strip.start as usize + STRIP_ROWS <= row)..]
+    }
+
+    pub fn within(&self, rows: &Range<usize>) -> RowSet {
+        let strips = self.reaching(rows.start);
+        match &strips[..strips.partition_point(|strip| (strip.start as usize) < rows.end)] {
+            [first, inner @ .., last] => [first.within(rows).as_slice(), inner, last.within(rows).as_slice()].concat(),
+            few => few.iter().filter_map(|strip| strip.within(rows)).collect(),
+        }
+        .into()
+    }
+
+    /// A range from the first of its rows that is no earlier than `from`, with about so many of them.
+    pub fn next_rows(&self, from: usize, mut room: usize) -> Option<Range<usize>> {
+        let mut rest = self.reaching(from);
+        let mut last = std::iter::from_fn(|| rest.split_off_first()).find_map(|own| own.within(&(from..usize::MAX)))?;
+        let start = last.span().start;
+        while last.count() < room && !rest.is_empty() {
+            // These cannot fill it.
+            room -= last.count();
+            let sure = (rest.len() - 1).min((room - 1) / STRIP_ROWS);
+            (room, last, rest) = (room - count(&rest[..sure]), rest[sure], &rest[sure + 1..]);
+        }
+        Some(start..last.span().end.min(last.span().start + room))
     }
 
     /// The rows that are in both.
@@ -129,59 +163,6 @@ pub fn rows(strips: &[Strip]) -> Vec<u32> {
         }
     }
     rows
-}
-
-/// As many at a time as fill a tile, and how many rows those have.
-pub fn tiles(mut strips: &[Strip]) -> impl Iterator<Item = (&[Strip], usize)> {
-    vectorised! {
-        fn fitting(strips: &[Strip]) -> (usize, usize) {
-            let full = strips.first_chunk::<{ TILE_ROWS / STRIP_ROWS }>();
-            if let Some(full) = full.filter(|full| are_full(*full)) {
-                return (full.len(), TILE_ROWS);
-            }
-            let (mut taken, mut rows) = (0, 0);
-            while taken < strips.len() && rows + strips[taken].mask.count_ones() as usize <= TILE_ROWS {
-                (taken, rows) = (taken + 1, rows + strips[taken].mask.count_ones() as usize);
-            }
-            (taken, rows)
-        }
-    }
-    std::iter::from_fn(move || {
-        let (taken, rows) = Some(fitting(strips)).filter(|(_, rows)| *rows > 0)?;
-        Some((strips.split_off(..taken)?, rows))
-    })
-}
-
-/// Appends those of a tile's rows that are `chosen`.
-pub fn select(tile: &[Strip], chosen: &Mask, selected: &mut Vec<Strip>) {
-    if exact::is_empty(chosen) {
-        return;
-    }
-    let mut at = 0;
-    for strip in tile {
-        let words = [at / 64, at / 64 + 1].map(|word| u128::from(chosen.get(word).copied().unwrap_or(0)));
-        let mask = deposit(((words[0] | words[1] << 64) >> (at % 64)) as u32, strip.mask);
-        selected.extend((mask != 0).then_some(Strip { mask, ..*strip }));
-        at += strip.count();
-    }
-}
-
-/// Moves the low bits to the places of the mask's.
-fn deposit(mut bits: u32, mut mask: u32) -> u32 {
-    if mask == u32::MAX {
-        return bits;
-    }
-    #[cfg(target_arch = "x86_64")]
-    if is_x86_feature_detected!("bmi2") {
-        // SAFETY: the machine has the instruction.
-        return unsafe { std::arch::x86_64::_pdep_u32(bits, mask) };
-    }
-    let mut deposited = 0;
-    while mask != 0 {
-        deposited |= (bits & 1) << mask.trailing_zeros();
-        (bits, mask) = (bits >> 1, mask & (mask - 1));
-    }
-    deposited
 }
 
 /// Writes the values of their rows one after another, where there is room for a strip more. `whole` writes those of all

@@ -164,7 +164,13 @@ impl Emitter {
             (None, Some(_)) => return self.plus(b, a),
             (Some(step), None) => self.lane(Operation::Affine { factor: a.factor, addend: b.factor }, &[step], bounded),
             (Some(left), Some(right)) => {
-                self.lane(Operation::Sum { factors: [a.factor, b.factor] }, &[left, right], bounded)
+                // The one that changes more seldom is multiplied before it is spread.
+                let grain = self.steps.grain(left).max(self.steps.grain(right));
+                let [a, b] = [(a, left), (b, right)].map(|(own, step)| match self.steps.grain(step) < grain {
+                    true => (self.step_of(own), 1.0),
+                    false => (step, own.factor),
+                });
+                self.lane(Operation::Sum { factors: [a.1, b.1] }, &[a.0, b.0], bounded)
             }
         };
         self.with_low(sum, Operation::WordSum { shift: 0 }, None, [a, b])

@@ -54,21 +54,6 @@ pub fn is_empty(mask: &Mask) -> bool {
     mask.iter().fold(0, |any, word| any | word) == 0
 }
 
-/// Which of the `fine` stretches begin a `coarse` one.
-#[inline(always)]
-pub(super) fn starts_among(coarse: &Mask, fine: &Mask) -> Mask {
-    let (mut starts, mut before) = (Mask::default(), 0);
-    for (mut coarse, fine) in coarse.iter().copied().zip(fine) {
-        while coarse != 0 {
-            let place = before + (fine & !(u64::MAX << coarse.trailing_zeros())).count_ones() as usize;
-            starts[place / WORD] |= 1 << (place % WORD);
-            coarse &= coarse - 1;
-        }
-        before += fine.count_ones() as usize;
-    }
-    starts
-}
-
 /// Calls a function of `avx512` if the machine can, and its namesake in `portable` if not.
 macro_rules! quickest {
     ($function:ident$(::<$flag:ident>)?($($arg:expr),*)) => {{
@@ -102,6 +87,16 @@ pub fn keep<T: Copy>(out: &mut [T], values: &[T], mask: &Mask) -> usize {
     quickest!(keep(out, values, mask))
 }
 
+/// Which of the `fine` stretches begin a `coarse` one.
+pub(super) fn starts_among(coarse: &Mask, fine: &Mask) -> Mask {
+    quickest!(starts_among(coarse, fine))
+}
+
+/// Writes each value from one set bit until the next. The first is set. Both slices have room for whole sixteens.
+pub(super) fn repeat(out: &mut [u32], values: &[u32], starts: &Mask) {
+    quickest!(repeat(out, values, starts))
+}
+
 /// The rows whose value differs from the one before, and perhaps the first.
 pub(super) fn changes(values: &[u32]) -> Mask {
     quickest!(changes(values.first_chunk().expect("it is a tile")))
@@ -111,7 +106,7 @@ pub(super) fn changes(values: &[u32]) -> Mask {
 #[inline(always)]
 pub(super) fn boundaries(out: &mut [u32], starts: &Mask, len: usize) {
     let many = |out: &mut [u32]| quickest!(places(out, starts));
-    let count = if count(starts) > 2 * starts.len() { many(out) } else { portable::places(out, starts) };
+    let count = if count(starts) > starts.len() / 4 { many(out) } else { portable::places(out, starts) };
     out[count..][..16].fill(len as u32);
 }
 
@@ -189,6 +184,27 @@ mod portable {
         }
     }
 
+    pub fn starts_among(coarse: &Mask, fine: &Mask) -> Mask {
+        let (mut starts, mut before) = (Mask::default(), 0);
+        for (mut coarse, fine) in coarse.iter().copied().zip(fine) {
+            while coarse != 0 {
+                let place = before + (fine & !(u64::MAX << coarse.trailing_zeros())).count_ones() as usize;
+                starts[place / WORD] |= 1 << (place % WORD);
+                coarse &= coarse - 1;
+            }
+            before += fine.count_ones() as usize;
+        }
+        starts
+    }
+
+    pub fn repeat(out: &mut [u32], values: &[u32], starts: &Mask) {
+        let mut seen = 0;
+        for (at, out) in out.iter_mut().enumerate() {
+            seen += (starts[at / WORD] >> (at % WORD) & 1) as usize;
+            *out = values[seen - 1];
+        }
+    }
+
     /// For each byte and each of its bits, how many are set from the second up to that one.
     static RANKS: [u64; 256] = {
         let (mut ranks, mut at) = ([0; 256], 0_usize);
@@ -253,6 +269,7 @@ mod avx512 {
     pub fn is_present() -> bool {
         is_x86_feature_detected!("avx512bw")
             && is_x86_feature_detected!("avx512dq")
+            && is_x86_feature_detected!("bmi2")
             && is_x86_feature_detected!("popcnt")
     }
 
@@ -287,6 +304,10 @@ mod avx512 {
 
     #[target_feature(enable = "avx512f,popcnt")]
     pub fn places(out: &mut [u32], mask: &Mask) -> usize {
+        if is_x86_feature_detected!("avx512vbmi2") {
+            // SAFETY: the machine has the instructions.
+            return unsafe { places_by_byte(out, mask) };
+        }
         let (mut kept, mut rows) = (0, _mm512_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15));
         for word in mask {
             for bits in [0, 16, 32, 48].map(|first| (word >> first) as u16) {
@@ -306,6 +327,54 @@ mod avx512 {
             before = own;
         }
         bytes.map(u64::from_le_bytes)
+    }
+
+    #[target_feature(enable = "bmi2,popcnt")]
+    pub fn starts_among(coarse: &Mask, fine: &Mask) -> Mask {
+        let (mut starts, mut before, mut pending) = ([0; TILE_ROWS / 64 + 1], 0, 0_u128);
+        for (coarse, fine) in coarse.iter().zip(fine) {
+            let after = before + fine.count_ones() as usize;
+            pending |= u128::from(_pext_u64(*coarse, *fine)) << (before % 64);
+            starts[before / 64] = pending as u64;
+            pending = std::hint::select_unpredictable(after / 64 > before / 64, pending >> 64, pending);
+            before = after;
+        }
+        starts[before / 64] = pending as u64;
+        *starts.first_chunk().expect("it has a word more")
+    }
+
+    #[target_feature(enable = "avx512f,popcnt")]
+    pub fn repeat(out: &mut [u32], values: &[u32], starts: &Mask) {
+        let (mut seen, zeros) = (0, _mm512_setzero_si512());
+        for (at, out) in out.as_chunks_mut::<16>().0.iter_mut().enumerate() {
+            let bits = (starts[at / 4] >> (at % 4 * 16)) as u16;
+            let mut later = _mm512_maskz_set1_epi32(bits & !1, 1);
+            later = _mm512_add_epi32(later, _mm512_alignr_epi32::<15>(later, zeros));
+            later = _mm512_add_epi32(later, _mm512_alignr_epi32::<14>(later, zeros));
+            later = _mm512_add_epi32(later, _mm512_alignr_epi32::<12>(later, zeros));
+            later = _mm512_add_epi32(later, _mm512_alignr_epi32::<8>(later, zeros));
+            store(out, _mm512_permutexvar_epi32(later, load(&values[seen + usize::from(bits & 1) - 1..])));
+            seen += bits.count_ones() as usize;
+        }
+    }
+
+    /// As [`places`], a word at a time.
+    #[target_feature(enable = "avx512bw,avx512vbmi2,popcnt")]
+    fn places_by_byte(out: &mut [u32], mask: &Mask) -> usize {
+        let (mut kept, bits) = (0, load(&std::array::from_fn::<_, 64, _>(|bit| bit as u8)));
+        for (word, first) in mask.iter().zip((0..).step_by(64)) {
+            let (mut chosen, end) = (_mm512_mask_compress_epi8(bits, *word, bits), kept + word.count_ones() as usize);
+            loop {
+                let rows = _mm512_cvtepu8_epi32(_mm512_castsi512_si128(chosen));
+                store(&mut out[kept..kept + 16], _mm512_add_epi32(rows, _mm512_set1_epi32(first)));
+                if kept + 16 >= end {
+                    break;
+                }
+                (kept, chosen) = (kept + 16, _mm512_alignr_epi32::<4>(chosen, chosen));
+            }
+            kept = end;
+        }
+        kept
     }
 
     /// A product with ones sums up the bytes of a word.
@@ -383,6 +452,13 @@ mod tests {
             firsts(picked, &halves, &ends[..count.next_multiple_of(8)]);
             for (at, word) in edges.iter().map(|row| words[*row as usize]).enumerate() {
                 assert_eq!(([wide[0][at], wide[1][at]], [kept[at], picked[at]]), ([word; 2], [word as u32; 2]));
+            }
+
+            let coarse = starts.map(|word| word & rng.random::<u64>());
+            assert_eq!(starts_among(&coarse, &starts), portable::starts_among(&coarse, &starts));
+            for repeat in [repeat, portable::repeat] {
+                repeat(&mut kept[..padded], &halves, &starts);
+                assert!((0..len).all(|row| kept[row] == halves[numbers[row] as usize]));
             }
 
             let [mut helper, mut out, mut twin] = [[0.0; SIZE]; 3];

@@ -116,6 +116,12 @@ impl Floats {
         Some(Floats { outline, parts })
     }
 
+    /// Of numbers below `count`. None if there can be none.
+    pub fn of_codes(codes: &[u32], count: usize) -> Option<Floats> {
+        let outline = Outline::fixed((0, count.checked_sub(1)? as i64), 0);
+        Some(Floats { outline, parts: [lanes::map(codes, f64::from), Vec::new().into(), Vec::new().into()] })
+    }
+
     /// The values at these places.
     pub fn take(&self, places: &[u32]) -> Floats {
         let take =

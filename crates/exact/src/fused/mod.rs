@@ -32,9 +32,11 @@ mod operation;
 mod pass;
 mod program;
 mod quotient;
+mod running;
 mod schedule;
 mod set;
 mod steps;
+mod stretches;
 mod totals;
 
 pub use self::grain::{Grain, Mask, SLACK_ROWS, TILE_ROWS, is_empty, keep, narrow_mut};
@@ -42,7 +44,8 @@ pub use self::input::{Definition, Digit, Feed, Floats, Outline, Part, wide_float
 pub use self::operand::Operand;
 pub(crate) use self::operand::evaluate;
 pub use self::pass::{Kernel, Sieve, Ties};
-pub use self::schedule::Engine;
+pub use self::schedule::{CELL_ROWS, Engine};
+pub use self::stretches::{feed_stretches, find_stretches};
 pub use self::totals::Totals;
 use crate::{Expr, Function, Type};
 

@@ -39,6 +39,10 @@ pub(super) enum Operation {
     Reduce {
         is_sum: bool,
     },
+    /// The sum or the greatest of the words a since b last changed, which may have been in an earlier tile.
+    SoFar {
+        is_sum: bool,
+    },
     /// What one of the program's tables has at the word a.
     LookUp(usize),
     /// Whether one of the program's sets has a.
@@ -197,7 +201,9 @@ impl Operation {
         use Operation::*;
         match self {
             Load(..) | Constant(_) | Numbers | Firsts | Ranks(_) | Spread => unreachable!("it is no function of rows"),
-            Running { .. } | Reduce { .. } | LookUp(_) | Member(_) => unreachable!("it needs more than its arguments"),
+            Running { .. } | Reduce { .. } | SoFar { .. } | LookUp(_) | Member(_) => {
+                unreachable!("it needs more than its arguments")
+            }
             Widen { base, nullable } => {
                 for (out, &distance) in out.iter_mut().zip(narrow(a)) {
                     *out = select(nullable & (distance == u32::MAX), f64::NAN, f64::from(distance) + base);

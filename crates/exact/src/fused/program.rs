@@ -8,6 +8,7 @@ use super::native::Loop;
 use super::operation::Operation;
 use super::set::Set;
 use super::steps::{Step, Verdict};
+use super::{running, stretches};
 use crate::kernel::lanes;
 
 pub(super) enum Pass {
@@ -101,19 +102,20 @@ lanes::vectorised! {
             let (own, len) = (step.grain as usize, lens[step.grain as usize]);
             // Whole vectors are computed, so that no loop has a tail.
             let padded = len.next_multiple_of(SLACK_ROWS);
+            if matches!(step.operation, Firsts) && stretches::divide(narrow_mut(out), a, &starts[own], len) {
+                continue;
+            }
             if matches!(step.operation, Firsts | Reduce { .. }) && !std::mem::replace(&mut has_boundaries[own], true) {
                 boundaries[own].resize(TILE_ROWS + 2 * SLACK_ROWS, 0);
                 grain::boundaries(&mut boundaries[own], &starts[own], rows);
             }
             match step.operation {
+                Load(column, part, Grain::Row) => feed(column, part, out),
                 Load(column, part, grain) => {
-                    feed(column, part, out);
-                    if grain != Grain::Row {
-                        let (own, others) = (grain::changes(narrow(out)), starts[grain as usize]);
-                        let changes = std::array::from_fn(|word| own[word] & all[word] | others[word]);
-                        starts[grain as usize..].fill(changes);
-                        lens[grain as usize..2].fill(grain::count(&changes));
-                    }
+                    let (own, others) = (stretches::load(out, rows, |out| feed(column, part, out)), &starts[grain as usize]);
+                    let changes = std::array::from_fn(|word| own[word] | others[word]);
+                    starts[grain as usize..].fill(changes);
+                    lens[grain as usize..2].fill(grain::count(&changes));
                 }
                 Firsts => grain::firsts(narrow_mut(out), narrow(a), &boundaries[own][..len.next_multiple_of(8)]),
                 Ranks(from) if step.grain == Grain::Row => grain::ranks(out, &starts[from as usize], len),
@@ -121,6 +123,8 @@ lanes::vectorised! {
                 Reduce { is_sum } => grain::reduce(out, a, &boundaries[own][1..=len.next_multiple_of(8)], is_sum),
                 Spread => grain::spread(&mut out[..padded], a, b),
                 Running { is_sum } => grain::running(out, &a[..padded], is_sum),
+                SoFar { is_sum: true } => running::so_far(out, &a[..len], b, u64::wrapping_add),
+                SoFar { .. } => running::so_far(out, &a[..len], b, u64::max),
                 LookUp(table) => grain::look_up(&mut out[..padded], a, &tables[table]),
                 Member(set) => sets[set].test(&mut out[..len], a),
                 operation => operation.apply(&mut out[..padded], [&a[..padded], &b[..padded], &c[..padded]]),

@@ -6,6 +6,9 @@ use super::operation::Operation;
 use super::program::{Pass, Program, Tile};
 use super::steps::{Step, Steps, Verdict};
 
+/// What a cell is taken to have.
+pub const CELL_ROWS: usize = 16;
+
 /// What runs a program's steps.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Engine {
@@ -31,7 +34,8 @@ struct Schedule<'a> {
 impl Steps {
     /// A program for these outputs. It tells which rows are doubtful, and which rejected, by these verdicts.
     pub fn finish(mut self, outputs: &[usize], verdicts: &[Verdict], engine: Engine) -> Program {
-        let bits = Vec::from_iter(verdicts.iter().map(|verdict| self.add_by_row(Operation::Bits, verdict.truths)));
+        let verdicts = self.joined(verdicts);
+        let bits = Vec::from_iter(verdicts.iter().map(|verdict| self.add_by_row(Operation::Bits, &[verdict.truths])));
         let roots = [outputs, &bits].concat();
         let fused = native::is_possible().then(|| self.schedule(&roots, engine));
         let (passes, Schedule { tile_of, tiles, .. }) = fused
@@ -97,7 +101,7 @@ impl Steps {
 }
 
 fn keeps_its_tile(operation: Operation) -> bool {
-    operation.is_fixed() || matches!(operation, Operation::Load(..))
+    operation.is_fixed() || matches!(operation, Operation::Load(..) | Operation::SoFar { .. })
 }
 
 impl Schedule<'_> {
@@ -143,7 +147,7 @@ impl Schedule<'_> {
                 let alike = steps.iter().filter(|own| all[**own].args == all[step].args);
                 let (alike, tables): (Vec<usize>, Vec<_>) =
                     alike.filter_map(|own| Some((*own, self.steps.table(*own)?))).unzip();
-                let values = lowering.look_up(&tables, args[0], if all[step].grain == Grain::Row { rows } else { 0 });
+                let values = lowering.look_up(&tables, args[0], [0, rows / CELL_ROWS, rows][all[step].grain as usize]);
                 alike.into_iter().zip(values).for_each(|(own, value)| found[own] = Some(value));
             }
             args[0] = found[step].unwrap_or(args[0]);

@@ -64,10 +64,10 @@ impl Steps {
         step
     }
 
-    /// Likewise, but it runs for each row even if its argument changes more seldom.
-    pub fn add_by_row(&mut self, operation: Operation, arg: usize) -> usize {
-        let arg = self.spread(arg, Grain::Row);
-        self.add_at(Grain::Row, operation, &[arg])
+    /// Likewise, but it runs for each row even if its arguments change more seldom.
+    pub fn add_by_row(&mut self, operation: Operation, args: &[usize]) -> usize {
+        let args = Vec::from_iter(args.iter().map(|arg| self.spread(*arg, Grain::Row)));
+        self.add_at(Grain::Row, operation, &args)
     }
 
     /// A table's values at the places that a step gives.
@@ -86,7 +86,7 @@ impl Steps {
             let numbers = self.add_at(grain, Operation::Numbers, &[]);
             words = self.add(Operation::WordSum { shift: STRETCH_SHIFT }, &[words, numbers]);
         }
-        let running = self.add_by_row(Operation::Running { is_sum }, words);
+        let running = self.add_by_row(Operation::Running { is_sum }, &[words]);
         self.add_at(grain, Operation::Reduce { is_sum }, &[running])
     }
 
@@ -137,12 +137,21 @@ impl Steps {
         (0..is_needed.len()).filter(|step| is_needed[*step]).filter_map(verdict).collect()
     }
 
-    /// Some words, or zero in the rows that are rejected or doubtful.
-    pub fn kept(&mut self, words: usize, verdicts: &[Verdict]) -> usize {
+    /// Fewer that tell the same of every row.
+    pub fn joined(&mut self, verdicts: &[Verdict]) -> Vec<Verdict> {
+        let join = |alike: &[Verdict]| Some(Verdict { truths: self.all_hold(alike)?, ..alike[0] });
+        verdicts.chunk_by(|a, b| a.rejects == b.rejects).filter_map(join).collect()
+    }
+
+    fn all_hold(&mut self, verdicts: &[Verdict]) -> Option<usize> {
         let mut truths = Vec::from_iter(verdicts.iter().map(|verdict| verdict.truths));
         truths.sort_by_key(|truths| self.grain(*truths));
-        let both = |a, b| self.add(Operation::Extreme { greatest: false, nullable: false }, &[a, b]);
-        let Some(is_kept) = truths.into_iter().reduce(both) else { return words };
+        truths.into_iter().reduce(|a, b| self.add(Operation::Extreme { greatest: false, nullable: false }, &[a, b]))
+    }
+
+    /// Some words, or zero in the rows that are rejected or doubtful.
+    pub fn kept(&mut self, words: usize, verdicts: &[Verdict]) -> usize {
+        let Some(is_kept) = self.all_hold(verdicts) else { return words };
         let zero = self.add(Operation::Constant(0), &[]);
         self.add(Operation::Choose, &[is_kept, words, zero])
     }

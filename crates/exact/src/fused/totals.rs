@@ -25,6 +25,7 @@ use super::operation::Operation;
 use super::pass::Kernel;
 use super::program::Program;
 use super::schedule::Engine;
+use super::steps::Verdict;
 use crate::kernel::{Digits, Number, lanes};
 use crate::{Aggregate, Fold, Numeric, Result, Rounding, Type, Value, Vector};
 
@@ -115,12 +116,22 @@ impl Kernel<'_> {
         let rows = lanes.sum(FloatColumn::integer(1), &mut compiler.emitter)?;
         let aggregates = Vec::from_iter(aggregates.iter().map(|own| Some((lanes.form(own, &mut compiler)?, own.ty))));
 
-        let mut steps = compiler.emitter.steps;
+        let Emitter { mut steps, settles_ties, .. } = compiler.emitter;
         let (grain, mut outputs) = (steps.grain(slot), vec![slot]);
         let mut verdicts = steps.verdicts(&Vec::from_iter(lanes.words.iter().map(|own| own.0).chain([slot])));
+        let is_late = |own: &Verdict| grain != Grain::Row && steps.grain(own.truths) <= grain;
+        let (late, early): (Vec<_>, Vec<_>) = verdicts.iter().copied().partition(is_late);
         for &(step, is_sum, _) in &lanes.words {
-            let kept = steps.kept(step, &verdicts);
-            outputs.push(steps.reduce(kept, is_sum, grain));
+            // A row that is not kept may have any word, which would raise the later cells' maxima too.
+            let (early, late) = if is_sum { (&early, &late[..]) } else { (&verdicts, &[][..]) };
+            let kept = steps.kept(step, early);
+            let reduced = steps.reduce(kept, is_sum, grain);
+            outputs.push(steps.kept(reduced, late));
+        }
+        // A cell that is rejected has no more ties than any other, and exact arithmetic will reject those again.
+        let is_tie = |own: &Verdict| matches!(steps.all[own.truths].operation, Operation::IsAwayFromTie { .. });
+        if !settles_ties && verdicts.iter().all(|own| own.rejects || is_tie(own)) {
+            verdicts.retain(|own| !own.rejects || steps.grain(own.truths) == Grain::Row);
         }
         // Only the doubtful rows are reported, and a filter matters to that only before some doubt.
         while verdicts.pop_if(|verdict| verdict.rejects).is_some() {}

@@ -168,8 +168,12 @@ fn concat_digits(digits: &[Digits], parts: &[Vector]) -> Digits {
             Some(lanes::Lane::Each(values)) => joined.extend_from_slice(values),
             Some(lanes::Lane::Constant(value)) => joined.resize(joined.len() + part.len, value),
             None => {
-                let rows = digits.iter().zip(parts).flat_map(|(digits, part)| (0..part.len).map(|row| digits.at(row)));
-                return Digits::Wide(rows.collect());
+                let mut wide = Vec::with_capacity(joined.capacity());
+                digits
+                    .iter()
+                    .zip(parts)
+                    .for_each(|(digits, part)| wide.extend((0..part.len).map(|row| digits.at(row))));
+                return Digits::Wide(wide.into());
             }
         }
     }

@@ -10,6 +10,7 @@ use crate::context::Context;
 use crate::frame::{Frame, Scan};
 use crate::runs::Runs;
 use crate::strips::{self, RowSet};
+use crate::tiles::Tile;
 
 /// With fewer rows, compiling costs more than it saves.
 const COMPILED_ROWS_MIN: usize = 256;
@@ -78,32 +79,37 @@ fn add_by_kernel(
     if frame.live_rows() < context.thresholds().shrink(COMPILED_ROWS_MIN) {
         return Ok(None);
     }
-    let (digits, live, engine) = (groups.digits(), frame.live(), context.engine(frame.live_rows()));
-    let compile = |aggregates, ties| {
-        frame.compile(&digits, ties, |kernel| kernel.into_totals(&digits, aggregates, live.count, engine))
-    };
+    let (digits, live, engine) = (groups.digits(), frame.live_rows(), context.engine(frame.live_rows()));
+    let compile =
+        |aggregates, ties| frame.compile(&digits, ties, |kernel| kernel.into_totals(&digits, aggregates, live, engine));
     if let Some(mut census) = groups.slots.census() {
         let Some((mut slots, mut sources)) = compile(&[], Ties::Doubtful) else { return Ok(None) };
-        context.claim(live.count, 2)?;
-        strips::tiles(&live.strips).for_each(|(tile, rows)| census.add(slots.slots(rows, &mut sources.feed(tile))));
+        context.claim(live, 2)?;
+        let mut tiles = frame.tiles();
+        while let Some(tile) = tiles.advance() {
+            census.add(slots.slots(tile.rows, &mut sources.feed(&tile)));
+        }
         groups.slots = census.finish();
     }
     'attempt: for ties in [Ties::Doubtful, Ties::Settled] {
         let Some((mut totals, mut sources)) = compile(aggregates, ties) else { break };
         let (mut doubtful, mut doubts, mut seen, mut claimed) = (vec![], 0, 0, 0);
-        for (tile, rows) in strips::tiles(&live.strips) {
-            let own = totals.add(rows, &mut sources.feed(tile), &mut |slots, ids| groups.slots.number(slots, ids));
+        let mut tiles = frame.tiles();
+        while let Some(tile @ Tile { rows, .. }) = tiles.advance() {
+            let own = totals.add(rows, &mut sources.feed(&tile), &mut |slots, ids| groups.slots.number(slots, ids));
             let before = doubtful.len();
-            strips::select(tile, &own, &mut doubtful);
+            tile.select(&own, &mut doubtful);
             (doubts, seen) = (doubts + strips::count(&doubtful[before..]), seen + rows);
-            if ties == Ties::Doubtful && doubts > context.thresholds().shrink(DOUBTS_MIN).max(seen / ROWS_A_DOUBT) {
+            let are_many = doubts > context.thresholds().shrink(DOUBTS_MIN).max(seen / ROWS_A_DOUBT);
+            // A row of a window cannot be computed again without its partition.
+            if (ties == Ties::Doubtful && are_many) || (doubts > 0 && frame.reads_neighbours()) {
                 continue 'attempt;
             }
             context
                 .claim(groups.slots.count() - std::mem::replace(&mut claimed, groups.slots.count()), totals.width())?;
         }
-        context.trace.terms_by_machine_code += if totals.has_machine_code() { live.count as u64 } else { 0 };
-        context.trace.terms_added_by_cell += if totals.is_by_cell() { live.count as u64 } else { 0 };
+        context.trace.terms_by_machine_code += if totals.has_machine_code() { live as u64 } else { 0 };
+        context.trace.terms_added_by_cell += if totals.is_by_cell() { live as u64 } else { 0 };
         return Ok(Some((totals, doubtful.into())));
     }
     Ok(None)

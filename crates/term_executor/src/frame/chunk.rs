@@ -2,6 +2,7 @@
 
 use std::cell::{OnceCell, RefCell};
 use std::ops::Range;
+use std::sync::Arc;
 
 use algebra::SortKey;
 use arrow::buffer::{BooleanBuffer, ScalarBuffer};
@@ -12,7 +13,7 @@ use crate::integers::Integers;
 use crate::numbering::{Keys, add_digits};
 use crate::runs::Runs;
 use crate::sort::{self, Ordinals};
-use crate::strips::{self, Strip};
+use crate::strips::{self, RowSet, Strip};
 use crate::table::{compose, set_rows};
 
 /// The values of shorter runs than this are looked up for each row.
@@ -65,7 +66,7 @@ impl Memo {
 /// Those rows of a chunk that pass the filters.
 pub struct Chunk<'a> {
     scan: &'a Scan,
-    strips: &'a [Strip],
+    strips: Arc<Vec<Strip>>,
     /// The same rows, if they are one range.
     range: Option<Range<usize>>,
     /// Before filtering.
@@ -80,14 +81,13 @@ pub struct Chunk<'a> {
 }
 
 impl<'a> Chunk<'a> {
-    /// All rows of these strips.
-    pub(super) fn new(scan: &'a Scan, strips: &'a [Strip]) -> Chunk<'a> {
+    pub(super) fn new(scan: &'a Scan, RowSet { strips, count }: RowSet) -> Chunk<'a> {
         let dimensions = scan.frame.dimensions.len();
         Chunk {
             scan,
+            range: strips::one_range(&strips),
             strips,
-            range: strips::one_range(strips),
-            len: strips::count(strips),
+            len: count,
             selections: vec![],
             vectors: Memo::default(),
             all_codes: vec![OnceCell::new(); dimensions],
@@ -135,7 +135,7 @@ impl<'a> Chunk<'a> {
                 _ => self.scan.flattened(index, column).take(self.codes(index)),
             },
             None => {
-                self.selections.iter().fold(frame.read(column, self.strips), |vector, selection| selection.of(&vector))
+                self.selections.iter().fold(frame.read(column, &self.strips), |vector, selection| selection.of(&vector))
             }
         })
     }
@@ -229,14 +229,14 @@ impl<'a> Chunk<'a> {
     }
 
     fn unfiltered_runs(&self, all: &Runs) -> Runs {
-        all.within(&self.range.clone().map_or_else(|| strips::ranges(self.strips), |rows| vec![rows]))
+        all.within(&self.range.clone().map_or_else(|| strips::ranges(&self.strips), |rows| vec![rows]))
     }
 
     fn unfiltered_codes(&self, dimension: usize) -> ScalarBuffer<u32> {
         let frame = &self.scan.frame;
         frame
             .runs(dimension)
-            .map_or_else(|| frame.read_codes(dimension, self.strips), |all| self.unfiltered_runs(all).expand())
+            .map_or_else(|| frame.read_codes(dimension, &self.strips), |all| self.unfiltered_runs(all).expand())
     }
 
     /// The rows in which a condition is true.

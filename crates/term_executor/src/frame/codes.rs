@@ -1,17 +1,15 @@
 //! How a frame's rows find their rows in a dimension.
 
 use arrow::buffer::ScalarBuffer;
-use exact::{Digit, Grain};
+use exact::{Digit, Grain, Mask};
 
 use crate::runs::Runs;
 use crate::segment::{Packed, Unpacked};
 use crate::strips::{self, STRIP_ROWS, Strip};
+use crate::tiles::Tile;
 
 /// So many codes in memory tell how often all of them change.
 const SAMPLED_ROWS: usize = 256;
-/// Shorter cells than this cost more to find than they save, and shorter runs than that are taken for cells.
-const CELL_ROWS_MIN: f32 = 6.0;
-const RUN_ROWS_MIN: usize = exact::TILE_ROWS;
 
 /// Cheap to clone.
 #[derive(Clone, Debug)]
@@ -44,11 +42,6 @@ impl From<Runs> for Codes {
     }
 }
 
-/// For values that change at this share of the rows.
-pub(super) fn grain(changes: f32) -> Grain {
-    if changes * CELL_ROWS_MIN <= 1.0 { Grain::Cell } else { Grain::Row }
-}
-
 impl Codes {
     /// The codes, if they are held as runs.
     pub fn runs(&self) -> Option<&Runs> {
@@ -68,15 +61,21 @@ impl Codes {
         }
     }
 
-    pub(super) fn grain(&self) -> Grain {
-        match self {
-            Codes::Runs(runs) if runs.count() * RUN_ROWS_MIN <= runs.rows() => Grain::Run,
-            _ => grain(self.changes()),
+    /// Feeds them to a kernel that takes them at this grain. Not for those that are computed.
+    pub(super) fn feed(&self, grain: Grain, tile: &Tile, out: &mut [f64], cursor: &mut Cursor) {
+        match (self, grain, tile.block) {
+            (Codes::Runs(runs), Grain::Run | Grain::Cell, _) => {
+                exact::feed_stretches(out, |out| stretches(runs, tile, out, &mut cursor.run))
+            }
+            (Codes::Stored(codes), Grain::Cell, Some(block)) if let Some(stretches) = codes.stretches() => {
+                exact::feed_stretches(out, |out| stretches.read(block, out))
+            }
+            _ => self.read(tile.strips, exact::narrow_mut(out), cursor),
         }
     }
 
-    /// Writes the codes of some rows, as [`strips::read`] does. Not for those that are computed.
-    pub(super) fn read(&self, strips: &[Strip], out: &mut [u32], cursor: &mut Cursor) {
+    /// Writes the codes of some rows, as [`strips::read`] does.
+    fn read(&self, strips: &[Strip], out: &mut [u32], cursor: &mut Cursor) {
         if let Codes::Stored(codes) = self {
             return codes.read_narrow(0, strips, out, &mut cursor.unpacked);
         }
@@ -142,5 +141,37 @@ vectorised! {
             }
         }
         *last_run = run;
+    }
+}
+
+vectorised! {
+    /// The runs of a tile's rows, for [`exact::feed_stretches`].
+    fn stretches(runs: &Runs, tile: &Tile<'_>, out: &mut [u32], last_run: &mut usize) -> Mask {
+        let (codes, ends, mut run, mut starts) = (&runs.codes[..], &runs.ends[..], *last_run, Mask::default());
+        if tile.block.is_some() {
+            let start = tile.strips[0].start;
+            run = runs.run_at(start as usize, run);
+            let (mut row, mut count) = (0, 0);
+            while row < tile.rows {
+                starts[row / 64] |= 1 << (row % 64);
+                out[count] = codes[run + count];
+                (row, count) = ((ends[run + count] - start) as usize, count + 1);
+            }
+            *last_run = run + count - 1;
+            return starts;
+        }
+        let (mut before, mut count, mut end) = (0, 0, 0_u32);
+        for &Strip { start, mask } in tile.strips {
+            let from = |end: u32| mask & (u64::MAX << end.saturating_sub(start).min(u32::BITS)) as u32;
+            while let rest @ 1.. = from(end) {
+                let row = (before + (mask ^ rest).count_ones()) as usize;
+                run = runs.run_at((start + rest.trailing_zeros()) as usize, run + count.min(1));
+                starts[row / 64] |= 1 << (row % 64);
+                (out[count], end, count) = (codes[run], ends[run], count + 1);
+            }
+            before += mask.count_ones();
+        }
+        *last_run = run;
+        starts
     }
 }

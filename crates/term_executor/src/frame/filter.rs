@@ -13,6 +13,7 @@ use super::{Codes, Frame, FrameOperator, Plain};
 use crate::context::Context;
 use crate::runs::Runs;
 use crate::strips::{self, RowSet, STRIP_ROWS, Strip};
+use crate::tiles::Tiles;
 
 /// Zone maps are searched for at most one row in this many.
 const SELECTIVE: usize = 32;
@@ -136,29 +137,40 @@ impl Frame {
 
     /// Applies the filters among the steps, if they drop enough. They stay steps if some row is in doubt, and so does that row.
     fn sieve(&mut self, context: &mut Context) -> Option<()> {
-        (self.live_rows() > 0).then_some(())?;
+        (self.live_rows() > 0 && self.has_plain_steps()).then_some(())?;
         let engine = context.engine(self.live_rows());
         let (mut sieve, mut sources) =
             self.compile(&[], exact::Ties::Doubtful, |kernel| Some(kernel.into_sieve(engine)))?;
         let mut is_sure = true;
-        let mut sift = |strips: &[Strip]| {
+        let mut sift = |mut tiles: Tiles| {
             let mut passing = vec![];
             sources.rewind();
-            for (tile, rows) in strips::tiles(strips) {
-                let (passes, doubtful) = sieve.sift(rows, &mut sources.feed(tile));
-                strips::select(tile, &passes, &mut passing);
+            while let Some(tile) = tiles.advance() {
+                let (passes, doubtful) = sieve.sift(tile.rows, &mut sources.feed(&tile));
+                tile.select(&passes, &mut passing);
                 is_sure &= exact::is_empty(&doubtful);
             }
             RowSet::from(passing)
         };
-        let all = self.live().strips;
-        let sample = Vec::from_iter(all.iter().copied().step_by(all.len().div_ceil(SAMPLED_STRIPS)));
-        (sift(&sample).count as f64 <= strips::count(&sample) as f64 * SIEVED_SHARE_MAX).then_some(())?;
-        let passing = sift(&all);
+        let sample = self.sampled_strips();
+        (sift(Tiles::only(&sample)).count as f64 <= strips::count(&sample) as f64 * SIEVED_SHARE_MAX).then_some(())?;
+        let passing = sift(self.tiles());
         self.steps.retain(|step| !(is_sure && matches!(step, FrameOperator::Filter(_))));
         context.trace.sieves += 1;
         self.narrow_to(passing, context);
         Some(())
+    }
+
+    /// Of the rows that are left, of which there are some.
+    fn sampled_strips(&self) -> Vec<Strip> {
+        let count = self.kept.as_ref().map_or(self.rows.div_ceil(STRIP_ROWS), |kept| kept.strips.len());
+        let places = (0..count).step_by(count.div_ceil(SAMPLED_STRIPS));
+        match &self.kept {
+            Some(kept) => places.map(|at| kept.strips[at]).collect(),
+            None => RowSet::of_ranges(places.map(|at| at * STRIP_ROWS..self.rows.min((at + 1) * STRIP_ROWS)))
+                .strips
+                .to_vec(),
+        }
     }
 
     /// Leaves only these of the rows that it has left.
@@ -185,7 +197,7 @@ impl Frame {
         let Some(runs) = self.runs(dimension) else { return false };
         let ranges = runs.ranges(&runs.truths(&self.dimensions[dimension].1.vector(column).truths()));
         let skipped = self.rows - ranges.iter().map(Range::len).sum::<usize>();
-        if skipped == 0 || (skipped < rows_min && self.kept.is_none()) || !self.are_whole_key_ranges(&ranges) {
+        if skipped == 0 || skipped + self.rows - self.live_rows() < rows_min || !self.are_whole_key_ranges(&ranges) {
             return skipped == 0;
         }
         self.keep(RowSet::of_ranges(ranges), context);
@@ -228,7 +240,7 @@ impl Frame {
 
     /// Leaves large dimensions only the rows that are still used.
     fn cut_dimensions(&mut self, context: &Context) {
-        let rows = self.live();
+        let Some(rows) = self.kept.clone() else { return };
         for dimension in 0..self.dimensions.len() {
             let size = self.dimensions[dimension].1.rows;
             if size >= context.thresholds().shrink(CUT_ROWS_MIN)

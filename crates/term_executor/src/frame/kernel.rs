@@ -4,20 +4,32 @@ use std::sync::Arc;
 
 use exact::{Column, Data, Definition, Digit, Floats, Grain, Kernel, Outline, Part, Ties, Type, Vector};
 
-use super::codes::{self, Cursor};
-use super::{ByRow, Codes, Frame, FrameOperator};
+use super::codes::Cursor;
+use super::{ByRow, Codes, Frame, FrameOperator, grains};
 use crate::segment::{StoredColumn, Unpacked};
 use crate::strips::{self, Strip};
+use crate::table::Dimension;
+use crate::tiles::{Tile, Tiles};
 
 /// Digits in memory that are no larger than this are read as they are.
 const NARROW_MAX: u64 = 1 << 50;
+
+/// A kernel reads the rows that have been dropped too, if they are no more than one in this many.
+const GAPS_ONE_IN: usize = 4;
+/// The name by which it knows whether a row is wanted. No plan has so many columns, and no frame so many dimensions.
+const IS_WANTED: Column = Column { id: u32::MAX / 2, ty: Type::Bool };
+
+/// A nested dimension's values are copied to the rows of the outer one if each of those is looked up so often.
+const USES_A_COPY_MIN: f32 = 2.0;
 
 /// The columns that a kernel reads. They are read in ascending strips.
 #[derive(Default)]
 pub struct Sources<'a>(Vec<(Column, Source<'a>)>);
 
 enum Source<'a> {
-    Codes(&'a Codes, Cursor),
+    Codes(&'a Codes, Grain, Cursor),
+    /// With whether all of the last tile's rows were.
+    IsWanted(bool),
     /// These two have the [base](Outline::base) of their digits, if those are narrow.
     Stored(&'a StoredColumn, Option<i64>, [Unpacked; 4]),
     Integers(&'a [i64], Option<i64>),
@@ -30,6 +42,15 @@ fn codes_of(dimension: usize) -> Column {
 }
 
 impl Frame {
+    /// Those of the rows that are left.
+    pub fn tiles(&self) -> Tiles<'_> {
+        match &self.kept {
+            Some(kept) if (self.rows - kept.count) * GAPS_ONE_IN > self.rows => Tiles::only(&kept.strips),
+            Some(kept) if kept.count < self.rows => Tiles::around(&kept.strips, self.rows),
+            _ => Tiles::all(self.rows),
+        }
+    }
+
     /// What `finish` makes of a kernel for all the steps, if floats can do them. `slot` has the digits of the groups.
     pub fn compile<T>(
         &self,
@@ -37,31 +58,64 @@ impl Frame {
         ties: Ties,
         finish: impl FnOnce(Kernel) -> Option<T>,
     ) -> Option<(T, Sources<'_>)> {
-        self.has_plain_steps().then_some(())?;
-        let mut sources = Sources::default();
-        let mut define = |column| self.define(column, slot, &mut sources);
+        let may_do =
+            |step: &_| matches!(step, FrameOperator::Extend(..) | FrameOperator::Filter(_) | FrameOperator::Window(_));
+        self.steps.iter().all(may_do).then_some(())?;
+        let (mut sources, mut nested, grains) = (Sources::default(), vec![], self.grains(slot));
+        let mut define = |column| {
+            self.define_nested(column, &mut nested).or_else(|| self.define(column, (slot, &grains), &mut sources))
+        };
         let mut kernel = Kernel::new(&mut define, ties);
+        if self.tiles().have_gaps() {
+            kernel.filter(&IS_WANTED.into())?;
+        }
         for step in &self.steps {
             match step {
                 FrameOperator::Filter(condition) => kernel.filter(condition)?,
                 FrameOperator::Extend(column, value) if value.can_fail() => kernel.check(*column)?,
+                FrameOperator::Window(windowing) => windowing.compile(&mut kernel)?,
                 _ => {}
             }
         }
         Some((finish(kernel)?, sources))
     }
 
-    /// Whether all of its steps are of the kinds that a kernel may do.
+    /// Whether all of its steps are of the kinds that a kernel may do for any of its rows.
     pub fn has_plain_steps(&self) -> bool {
         self.steps.iter().all(|step| matches!(step, FrameOperator::Extend(..) | FrameOperator::Filter(_)))
     }
 
-    fn define<'a>(&'a self, column: Column, slot: &[Digit], sources: &mut Sources<'a>) -> Option<Definition> {
+    /// A column that is best looked up in two steps, or the codes that the first step finds. Those are named by their places in
+    /// `nested`, which has the numbers of the outer dimension and of the inner one.
+    fn define_nested(&self, column: Column, nested: &mut Vec<(usize, usize)>) -> Option<Definition> {
+        if let Some(&(outer, inner)) = nested.get(column.id.wrapping_sub(IS_WANTED.id + 1) as usize) {
+            let Dimension { codes, table, .. } = &self.dimensions[outer].1.dimensions[inner];
+            return Some(Definition::LookedUp(Arc::new(Floats::of_codes(codes, table.rows)?), codes_of(outer)));
+        }
+        let outer = self.dimension_of(column)?;
+        let (codes, table) = &self.dimensions[outer];
+        let inner = table.dimensions.iter().position(|own| own.table.has(column))?;
+        let uses = self.live_rows() as f32 * codes.changes().max((exact::CELL_ROWS as f32).recip());
+        (uses < table.rows as f32 * USES_A_COPY_MIN).then_some(())?;
+        let place = nested.iter().position(|own| *own == (outer, inner)).unwrap_or(nested.len());
+        nested.extend((place == nested.len()).then_some((outer, inner)));
+        let places = Column { id: IS_WANTED.id + 1 + place as u32, ty: Type::Int8 };
+        Some(Definition::LookedUp(Arc::new(table.dimensions[inner].table.floats(column)?), places))
+    }
+
+    fn define<'a>(
+        &'a self,
+        column: Column,
+        (slot, grains): (&[Digit], &[Grain]),
+        sources: &mut Sources<'a>,
+    ) -> Option<Definition> {
         let (source, outline, grain) = match self.dimensions.get((u32::MAX - column.id) as usize) {
+            _ if column == IS_WANTED => (Source::IsWanted(false), Outline::fixed((0, 1), 0), Grain::Row),
             Some((Codes::Mixed(digits), _)) => return Some(Definition::Mixed(digits.clone())),
             Some((codes, table)) => {
                 let outline = Outline::fixed((0, table.rows.checked_sub(1)? as i64), 0);
-                (Source::Codes(codes, Cursor::default()), outline, codes.grain())
+                let grain = grains[(u32::MAX - column.id) as usize];
+                (Source::Codes(codes, grain, Cursor::default()), outline, grain)
             }
             None if let Some(dimension) = self.dimension_of(column) => {
                 let floats = self.dimensions[dimension].1.floats(column)?;
@@ -79,7 +133,7 @@ impl Frame {
                         .iter()
                         .flat_map(|(codes, _)| if let Codes::Mixed(digits) = codes { &digits[..] } else { &[] });
                     let is_key = mixed.chain(slot).any(|digit| digit.value == column.into());
-                    let grain = if is_key { codes::grain(stored.values.changes()) } else { Grain::Row };
+                    let grain = if is_key { grains::of_key(stored.values.changes()) } else { Grain::Row };
                     let outline = stored.outline()?;
                     (Source::Stored(stored, outline.base(), Default::default()), outline, grain)
                 }
@@ -95,8 +149,7 @@ impl Frame {
                 }
             },
         };
-        let is_narrow =
-            matches!(source, Source::Codes(..) | Source::Stored(_, Some(_), _) | Source::Integers(_, Some(_)));
+        let is_narrow = !matches!(source, Source::Floats(_) | Source::Stored(_, None, _) | Source::Integers(_, None));
         sources.0.push((column, source));
         Some(if is_narrow { Definition::Narrow(outline, grain) } else { Definition::Read(outline) })
     }
@@ -104,9 +157,14 @@ impl Frame {
 
 impl Sources<'_> {
     /// What feeds a kernel the rows of one tile.
-    pub fn feed(&mut self, tile: &[Strip]) -> impl FnMut(Column, Part, &mut [f64]) {
+    pub fn feed(&mut self, whole @ &Tile { strips: tile, .. }: &Tile) -> impl FnMut(Column, Part, &mut [f64]) {
         move |column, part, out| match &mut self.0.iter_mut().find(|own| own.0 == column).expect("it was defined").1 {
-            Source::Codes(codes, cursor) => codes.read(tile, exact::narrow_mut(out), cursor),
+            Source::Codes(codes, grain, cursor) => codes.feed(*grain, whole, out, cursor),
+            Source::IsWanted(true) if whole.wanted.is_none() => {}
+            Source::IsWanted(were_all) => {
+                *were_all = whole.wanted.is_none();
+                whole.mark_wanted(exact::narrow_mut(out));
+            }
             Source::Stored(stored, Some(base), unpacked) if part == Part::Digits => {
                 stored.read_narrow(*base, tile, exact::narrow_mut(out), unpacked)
             }
@@ -124,7 +182,7 @@ impl Sources<'_> {
     /// Makes ready to read from the first row again.
     pub fn rewind(&mut self) {
         for (_, source) in &mut self.0 {
-            if let Source::Codes(_, cursor) = source {
+            if let Source::Codes(.., cursor) = source {
                 *cursor = Cursor::default();
             }
         }

@@ -9,6 +9,7 @@ mod chunk;
 mod codes;
 mod digits;
 mod filter;
+mod grains;
 mod hoist;
 mod kernel;
 mod partitions;
@@ -30,6 +31,7 @@ use crate::table::{Columns, Table};
 pub use chunk::Chunk;
 pub use codes::Codes;
 pub use digits::Factor;
+pub use grains::CELL_ROWS_MIN;
 pub use partitions::KeyRanges;
 use partitions::{Grouping, Windowing};
 pub use scan::Scan;
@@ -159,7 +161,8 @@ impl Frame {
         if self.reads_neighbours() { 1 } else { (most / self.copies).max(1) }
     }
 
-    fn reads_neighbours(&self) -> bool {
+    /// Whether what the steps make of a row depends on the others.
+    pub fn reads_neighbours(&self) -> bool {
         self.steps.iter().any(FrameOperator::reads_neighbours)
     }
 
@@ -319,6 +322,14 @@ impl Frame {
     /// A column with each row's first partner in the index.
     pub fn look_up(&mut self, index: &Arc<Index>, keys: Vec<Column>, context: &mut Context) -> Column {
         let partner = context.fresh.column(Type::Int8);
+        if let [key] = keys[..]
+            && let Some(dimension) = self.dimension_of(key)
+        {
+            let home = self.dimensions[dimension].1.home(&[key].into());
+            home.columns.push((partner, row_vector(&index.firsts(home.rows, &[home.vector(key)]))));
+            context.trace.dimension_joins += 1;
+            return partner;
+        }
         let varying = Vec::from_iter(keys.iter().copied().filter(|key| self.constant(*key).is_none()));
         let constants =
             Vec::from_iter(keys.iter().map(|key| Some(Vector::constant(self.constant(*key)?.clone(), key.ty, 1))));

@@ -65,6 +65,8 @@ pub(super) struct Windowing {
     window: Window,
     /// Whether it is known that each key range is a partition, whose rows are in order and have no peers.
     is_sorted: bool,
+    /// Of the longest key range.
+    rows_max: usize,
 }
 
 impl Frame {
@@ -152,7 +154,8 @@ impl Frame {
         let mut window = window.clone();
         window.partition.retain(|key| !key_ranges.keys.contains(key));
         let is_sorted = window.partition.is_empty() && self.ascends_within(&key_ranges.runs, &window.order);
-        self.steps.push(FrameOperator::Window(Arc::new(Windowing { key_range, window, is_sorted })));
+        let rows_max = (0..key_ranges.count()).map(|run| key_ranges.runs.rows_of(run).len()).max().unwrap_or(0);
+        self.steps.push(FrameOperator::Window(Arc::new(Windowing { key_range, window, is_sorted, rows_max })));
         context.trace.terms_streamed += self.live_rows() as u64;
     }
 
@@ -279,6 +282,15 @@ impl Grouping {
 }
 
 impl Windowing {
+    /// Has a kernel compute it, if one can.
+    pub fn compile(&self, kernel: &mut exact::Kernel) -> Option<()> {
+        self.is_sorted.then_some(())?;
+        self.window
+            .calls
+            .iter()
+            .try_for_each(|(column, call)| kernel.window(*column, call, self.key_range, self.rows_max))
+    }
+
     pub fn apply(&self, chunk: &mut Chunk) -> Result<()> {
         let rows = match self.sorted_rows(chunk)? {
             Some(rows) => rows,

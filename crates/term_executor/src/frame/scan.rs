@@ -14,7 +14,7 @@ use crate::Batch;
 use crate::context::Context;
 use crate::segment::BLOCK_ROWS;
 use crate::sort::Ordinals;
-use crate::strips::{self, STRIP_ROWS, Strip};
+use crate::strips::{self, RowSet, Strip};
 use crate::table::compose;
 
 /// Enough rows to dwarf what each chunk costs, and few enough for several columns to stay in the cache.
@@ -29,8 +29,8 @@ const TESTED_PER_LIVE_ROW_MAX: usize = 4;
 /// A frame, cut into chunks.
 pub struct Scan {
     pub(super) frame: Frame,
-    /// Each chunk's rows.
-    chunks: Vec<Vec<Strip>>,
+    /// Each chunk has the rows that are left in one of these ranges, and those are some.
+    chunks: Vec<Range<usize>>,
     /// Columns of nested dimensions, brought up to the outermost so that a row needs one look-up.
     flattened: RefCell<BTreeMap<Column, Vector>>,
     /// The same as floats, if they can be.
@@ -42,7 +42,7 @@ pub struct Scan {
 impl Scan {
     /// Of the rows that the frame has left.
     pub fn new(frame: Frame, thresholds: Thresholds) -> Scan {
-        let chunks = cut(&frame.live().strips, frame.cuts.as_deref(), thresholds.shrink(frame.chunk_rows()));
+        let chunks = frame.cut(thresholds.shrink(frame.chunk_rows()));
         Scan { frame, chunks, flattened: RefCell::default(), floats: RefCell::default(), ordinals: RefCell::default() }
     }
 
@@ -104,22 +104,26 @@ impl Scan {
     /// The share of the middle chunk's rows that the steps leave.
     pub fn sampled_share(&self, context: &mut Context) -> Result<f64> {
         let middle = self.chunks.len() / 2;
-        let Some(strips) = self.chunks.get(middle) else { return Ok(0.0) };
-        let rows = strips::count(strips);
+        let Some(rows) = self.chunks.get(middle) else { return Ok(0.0) };
+        let rows = self.frame.live_within(rows).count;
         Ok(self.chunk_within(middle, context)?.rows() as f64 / rows as f64)
     }
 
     /// A chunk, if there is memory for it. A key range may make it far larger than chunks should be.
     pub(super) fn chunk_within(&self, index: usize, context: &mut Context) -> Result<Chunk<'_>> {
-        let rows = strips::count(&self.chunks[index]);
-        let excess = rows.saturating_sub(2 * self.frame.chunk_rows());
+        let rows = self.frame.live_within(&self.chunks[index]);
+        let excess = rows.count.saturating_sub(2 * self.frame.chunk_rows());
         context.for_segment(|context| context.claim(excess, self.frame.steps.len()))?;
-        self.chunk(index)
+        self.chunk_of(rows)
     }
 
     /// If it has no rows, then the steps' columns may be missing.
     pub fn chunk(&self, index: usize) -> Result<Chunk<'_>> {
-        let mut chunk = Chunk::new(self, &self.chunks[index]);
+        self.chunk_of(self.frame.live_within(&self.chunks[index]))
+    }
+
+    fn chunk_of(&self, rows: RowSet) -> Result<Chunk<'_>> {
+        let mut chunk = Chunk::new(self, rows);
         let mut steps = self.frame.steps.iter().peekable();
         while let Some(step) = steps.next() {
             match step {
@@ -151,41 +155,26 @@ impl Scan {
     }
 }
 
-/// The same rows, about so many at a time. With `cuts`, a chunk goes on until the next of those.
-fn cut(strips: &[Strip], cuts: Option<&[u32]>, chunk_rows: usize) -> Vec<Vec<Strip>> {
-    let next_cut =
-        |row: usize| cuts.map_or(row, |cuts| cuts[cuts.partition_point(|cut| (*cut as usize) < row)] as usize);
-    let mut chunks: Vec<Vec<Strip>> = vec![];
-    let mut room = 0;
-    // Where the last chunk ends, once that is known.
-    let mut chunk_end = Some(0);
-    let mut rest = strips;
-    while let Some(mut strip) = rest.split_off_first().copied() {
-        while strip.mask != 0 {
-            if chunk_end.take_if(|end| *end <= strip.span().start).is_some() {
-                chunks.push(vec![]);
-                room = chunk_rows;
-            }
-            if chunk_end.is_none() && strip.count() >= room {
-                chunk_end = Some(next_cut(strip.span().start + room));
-            }
-            let rows = chunk_end.map_or(STRIP_ROWS, |end| STRIP_ROWS.min(end - strip.start as usize));
-            let part = Strip { mask: strip.mask & u32::MAX >> (STRIP_ROWS - rows), ..strip };
-            chunks.last_mut().expect("one was begun").push(part);
-            room = room.saturating_sub(part.count());
-            strip.mask ^= part.mask;
-        }
-        // These cannot fill the chunk.
-        let (sure, later) = rest.split_at(rest.len().min(room.saturating_sub(1) / STRIP_ROWS));
-        if chunk_end.is_none() && !sure.is_empty() {
-            chunks.last_mut().expect("one was begun").extend_from_slice(sure);
-            (room, rest) = (room - strips::count(sure), later);
-        }
-    }
-    chunks
-}
-
 impl Frame {
+    /// Ranges that have about so many of the rows that are left. If it has cuts, each goes on until the next of those.
+    fn cut(&self, chunk_rows: usize) -> Vec<Range<usize>> {
+        let (mut chunks, mut from) = (vec![], 0);
+        let next = |from: usize| match &self.kept {
+            Some(kept) => kept.next_rows(from, chunk_rows),
+            None => (from < self.rows).then(|| from..self.rows.min(from + chunk_rows)),
+        };
+        while let Some(Range { start, end }) = next(from) {
+            let cut = self.cuts.as_ref().map(|cuts| cuts[cuts.partition_point(|cut| (*cut as usize) < end)]);
+            from = cut.map_or(end, |cut| cut as usize);
+            chunks.push(start..from);
+        }
+        chunks
+    }
+
+    fn live_within(&self, rows: &Range<usize>) -> RowSet {
+        self.kept.as_ref().map_or_else(|| RowSet::of_ranges([rows.clone()]), |kept| kept.within(rows))
+    }
+
     pub fn is_product(&self) -> bool {
         self.dimensions.iter().any(|(codes, _)| matches!(codes, Codes::Cycle(_)))
     }

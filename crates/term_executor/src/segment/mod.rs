@@ -15,6 +15,7 @@ mod permutation;
 mod prefetch;
 mod reading;
 mod staging;
+mod stretches;
 
 use std::sync::{Arc, OnceLock};
 
@@ -30,6 +31,7 @@ pub use on_disk::{Piece, TermFile};
 pub use packed::{BLOCK_ROWS, Packed, Slopes};
 pub use prefetch::prefetch;
 pub use reading::Unpacked;
+use stretches::Stretches;
 
 use crate::frame::{Codes, Frame, Scan};
 use crate::runs::Runs;
@@ -187,7 +189,10 @@ impl Segment {
         let load_ordered_bytes = terms.load_ordered.as_ref().map_or(0, |(_, load_ordered)| load_ordered.size_bytes());
         let runs_bytes = terms.runs.as_ref().map_or(0, |runs| runs.1.rows * 2 * size_of::<u32>());
         let slopes_bytes = (2 * terms.rows * terms.columns.len()).div_ceil(u8::BITS as usize);
-        blocks * size_of::<packed::Block>() + slopes_bytes + runs_bytes + dimension_bytes(terms) + load_ordered_bytes
+        let truths = terms.columns.iter().filter(|(_, own)| own.ty == Type::Bool).map(|(_, own)| &own.values);
+        let codes = terms.dimensions.iter().map(|(codes, _)| codes).chain(truths);
+        let found_bytes = slopes_bytes + codes.map(Stretches::size_bytes).sum::<usize>();
+        blocks * size_of::<packed::Block>() + found_bytes + runs_bytes + dimension_bytes(terms) + load_ordered_bytes
     }
 
     /// Gives a frame those that it has of the columns at these positions.

@@ -40,17 +40,19 @@ pub trait TermFile: Send + Sync {
 pub struct Piece {
     /// It has only this piece's columns.
     pub(super) segment: Arc<Segment>,
+    /// Theirs, in order.
+    positions: Arc<[usize]>,
     read_bytes: usize,
 }
 
 impl Piece {
     pub fn has(&self, position: usize) -> bool {
-        self.segment.terms.has(position)
+        self.positions.contains(&position)
     }
 
     /// Tells it from the other pieces of its segment.
     pub fn first_position(&self) -> Option<usize> {
-        (0..self.segment.types.len()).find(|position| self.has(*position))
+        self.positions.first().copied()
     }
 
     /// About the most heap that it may come to hold.
@@ -76,7 +78,12 @@ impl Terms {
 impl Segment {
     /// Pieces that have these positions, that of the runs first, and the bytes of those that are not kept.
     pub(super) fn pieces(self: &Arc<Segment>, positions: &[usize]) -> Result<(Vec<Piece>, usize)> {
-        let Some(file) = &self.file else { return Ok((vec![Piece { segment: self.clone(), read_bytes: 0 }], 0)) };
+        let Some(file) = &self.file else {
+            return Ok((
+                vec![Piece { segment: self.clone(), positions: (0..self.types.len()).collect(), read_bytes: 0 }],
+                0,
+            ));
+        };
         let (mut pieces, mut unkept_bytes) = (file.kept(positions), 0);
         for &position in positions {
             if !pieces.iter().any(|piece| piece.has(position)) {
@@ -101,6 +108,11 @@ impl Segment {
         let read = format::read(file.bytes(), &fetch, Some(wanted));
         let read_bytes = outcome.into_inner()?;
         let (types, terms) = read.filter(|(_, terms)| terms.rows == self.terms.rows).ok_or_else(format::damaged)?;
-        Ok(Piece { segment: Arc::new(Segment { types, terms, dimensions: OnceLock::new(), file: None }), read_bytes })
+        let positions = (0..types.len()).filter(|position| terms.has(*position)).collect();
+        Ok(Piece {
+            segment: Arc::new(Segment { types, terms, dimensions: OnceLock::new(), file: None }),
+            positions,
+            read_bytes,
+        })
     }
 }

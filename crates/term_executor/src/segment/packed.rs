@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use super::bits::Bits;
 use super::inverted::Inverted;
 use super::prefetch;
+use super::stretches::Stretches;
 use crate::integers::{self, Bounds};
 
 pub const BLOCK_ROWS: usize = 1024;
@@ -79,6 +80,7 @@ struct Findings {
     slopes: OnceLock<Slopes>,
     changes: OnceLock<f32>,
     is_unique: OnceLock<bool>,
+    stretches: OnceLock<Option<Stretches>>,
 }
 
 /// For each value but the last, whether the next is greater, and whether it is less.
@@ -162,6 +164,11 @@ impl Packed {
             }
             changes as f32 / rows as f32
         })
+    }
+
+    /// Those of a dimension's codes, if they are few.
+    pub fn stretches(&self) -> Option<&Stretches> {
+        self.findings.stretches.get_or_init(|| Stretches::of(self)).as_ref()
     }
 
     /// True only if no value occurs twice. That is found out on first use, unless the values are very sparse.

@@ -1,11 +1,11 @@
 //! Random bills over terms in cells, held equal to the twin: look-ups, bands, rounded charges, quotients, wide sums,
 //! NULLs and failing rows, all in one pass.
 
-use algebra::{Fresh, JoinKind, Plan, Source, Thresholds};
-use exact::{Aggregate, Column, Expr, Fold, Function, Numeric, Type, Value};
+use algebra::{Fresh, JoinKind, Plan, SortKey, Source, Thresholds, Window};
+use exact::{Aggregate, Column, Expr, Fold, Function, Numeric, Type, Value, WindowCall, WindowFunction};
 use proptest::prelude::{ProptestConfig, proptest};
 use rand::prelude::*;
-use term_executor::{Inputs, Layout, Part, Trace};
+use term_executor::{Inputs, Layout, Part, RowNumbers, Terms, Trace};
 
 use crate::twin::{self, Tables};
 use crate::{Rows, answered, call, encode, on_disk, rows, run_within, sorted, stored};
@@ -219,6 +219,34 @@ impl Maker {
         Plan::Union { inputs, columns: TERMS.map(|ty| self.fresh.column(ty)).into() }
     }
 
+    /// An aggregate over each owner's running totals, with filters on both sides of those.
+    fn running(&mut self) -> Plan {
+        use WindowFunction::{Rank, RowNumber};
+        let columns = TERMS.map(|ty| self.fresh.column(ty));
+        let mut plan = Plan::Scan { source: Source::Terms(0), columns: columns.into_iter().enumerate().collect() };
+        let mut read = vec![];
+        for step in 0..self.rng.random_range(2..6) {
+            self.columns = plan.columns();
+            if step % 2 == 0 {
+                plan = if self.rng.random() { plan.filter(vec![self.condition(1)]) } else { plan };
+                continue;
+            }
+            let fold = *[Fold::Sum, Fold::Sum, Fold::Sum, Fold::Count].choose(&mut self.rng).unwrap();
+            let Aggregate { argument, ty, .. } = Aggregate::new(fold, self.number(1), false).unwrap();
+            let call = match [Rank, RowNumber].get(self.rng.random_range(0..10)) {
+                Some(function) => WindowCall::new(*function, vec![], Type::Int8),
+                None => WindowCall::new(WindowFunction::Fold(fold), vec![argument], ty),
+            };
+            let (column, order) = (self.fresh.column(call.ty), vec![SortKey::ascending(columns[9])]);
+            let calls = vec![(column, call)];
+            plan = plan.window(Window { partition: vec![columns[0]], order, tie_breakers: vec![], calls });
+            read.extend([(Fold::Sum, column.into()), (Fold::Count, column.into()), (Fold::Sum, self.number(1))]);
+        }
+        let keys = columns[..6].iter().copied().choose_multiple(&mut self.rng, read.len() / 3);
+        let aggregates = read.into_iter().map(|(fold, argument)| Aggregate::new(fold, argument, false).unwrap());
+        plan.aggregate(keys, aggregates.map(|own| (self.fresh.column(own.ty), own)).collect())
+    }
+
     /// Distinct counts, or the extremes among each row's partners.
     fn summary(&mut self) -> Plan {
         let columns = TERMS.iter().map(|ty| self.fresh.column(*ty)).enumerate().collect();
@@ -254,6 +282,30 @@ impl Maker {
 
 fn check(seed: u64) -> Option<Trace> {
     check_plan(seed, Maker::plan, |terms, layout| stored(terms, &TERMS, layout))
+}
+
+/// A segment that also has some other terms, which are masked.
+fn with_masked(seed: u64, terms: &Rows, layout: &Layout) -> Vec<Part> {
+    let rng = &mut StdRng::seed_from_u64(!seed);
+    let count = terms.len() / *[3, 8, 300, 9000].choose(rng).unwrap();
+    let other = |(term, id): (Vec<Value>, i64)| [&term[..9], &[Value::Int(-id)]].concat();
+    let all = Vec::from_iter(terms.iter().cloned().chain(self::terms(rng).into_iter().zip(1..).take(count).map(other)));
+    let segment = Terms::open(encode(&all, &TERMS, layout).remove(0)).unwrap();
+    let ids = segment.decode(&[9]).flat_map(|batch| rows(&batch.unwrap()));
+    let masked = ids.zip(0_u32..).filter_map(|(id, place)| matches!(id[0], Value::Int(..0)).then_some(place));
+    let masked = RowNumbers::from_iter(masked);
+    vec![Part::Terms(segment.without(masked.into()))]
+}
+
+fn check_running(seed: u64) -> Option<Trace> {
+    let layout = Layout { dimensions: vec![vec![0, 1, 2], vec![3, 5]], runs: vec![0, 9] };
+    check_plan(seed, Maker::running, |terms, _| with_masked(seed, terms, &layout))
+}
+
+#[test]
+fn running_totals_are_often_compiled() {
+    let traces = (0..300).filter_map(check_running);
+    assert!(traces.filter(|trace| trace.terms_streamed > 0 && trace.compiled_aggregates > 0).count() >= 40);
 }
 
 /// Over segments on disk, which have their own owners or share a few.
@@ -347,6 +399,16 @@ proptest! {
     #[test]
     fn a_second_filter_agrees_with_the_twin(seed: u64) {
         check_in_pieces(seed, Maker::twice);
+    }
+
+    #[test]
+    fn so_it_does_under_a_mask(seed: u64) {
+        check_plan(seed, Maker::plan, |terms, layout| with_masked(seed, terms, layout));
+    }
+
+    #[test]
+    fn any_running_total_agrees_with_the_twin(seed: u64) {
+        check_running(seed);
     }
 
     #[test]

@@ -28,8 +28,10 @@ pub(in crate::fused) struct Lowering {
 /// Whether a loop can do it.
 pub(in crate::fused) fn knows(operation: Operation) -> bool {
     use Operation::*;
-    !matches!(operation, Load(..) | Firsts | Ranks(_) | Reduce { .. } | Member(_) | WordQuotient | Leading { .. })
-        && !operation.is_fixed()
+    !matches!(
+        operation,
+        Load(..) | Firsts | Ranks(_) | Reduce { .. } | SoFar { .. } | Member(_) | WordQuotient | Leading { .. }
+    ) && !operation.is_fixed()
 }
 
 impl Lowering {
@@ -121,6 +123,10 @@ impl Lowering {
             Draw => self.draw(a, b),
             Float => self.unary(VCVTQQ2PD, a),
             Affine { factor: -1.0, addend: 1.0 } if let Some(condition) = self.condition(a) => self.untruth(condition),
+            Affine { factor: -1.0, addend } => {
+                let addend = self.float(addend);
+                self.binary(VSUBPD, addend, a)
+            }
             Affine { factor, addend } => {
                 let product = self.times(a, factor);
                 self.plus(product, addend)
