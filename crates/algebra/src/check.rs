@@ -1,8 +1,6 @@
 //! What must hold of any plan, checked before anything relies on it.
 
-use std::collections::BTreeSet;
-
-use exact::{Column, Error, Result};
+use exact::{Column, Columns, Error, Result};
 
 use crate::Plan;
 
@@ -13,7 +11,7 @@ impl Plan {
         self.checked_columns().map(drop)
     }
 
-    fn checked_columns(&self) -> Result<BTreeSet<Column>> {
+    fn checked_columns(&self) -> Result<Columns> {
         let mut inputs = self.inputs().into_iter().map(Plan::checked_columns);
         let mut columns = inputs.next().transpose()?.unwrap_or_default();
         let others = inputs.collect::<Result<Vec<_>>>()?;

@@ -4,9 +4,7 @@
 //! find out again, row by row, that they are the same. Instead the customers are read first and their distinct values
 //! numbered. The join hands on that number, and whoever takes the result has the dictionary that explains it.
 
-use std::collections::BTreeSet;
-
-use exact::{Column, Expr, Function, Type, Value};
+use exact::{Column, Columns, Expr, Function, Type, Value};
 
 use crate::{Fresh, JoinKind, Plan, Source, Sources, estimate_rows};
 
@@ -45,16 +43,16 @@ pub fn defer(
 ) -> (Plan, Vec<Lookup>) {
     let mut deferrer =
         Deferrer { outputs: plan.columns(), deferrable, sources, fits, fresh: Fresh::after([&plan]), lookups: vec![] };
-    deferrer.descend(&mut plan, BTreeSet::new());
+    deferrer.descend(&mut plan, Columns::new());
     let mut columns = deferrer.outputs.clone();
-    deferrer.substitute(&mut columns, &BTreeSet::new());
+    deferrer.substitute(&mut columns, &Columns::new());
     (plan.keep(columns), deferrer.lookups.into_iter().map(|(lookup, _)| lookup).collect())
 }
 
 impl Deferrer<'_> {
     /// Follows the streamed side down. The operators above compute with the columns in `read`.
-    fn descend(&mut self, plan: &mut Plan, read: BTreeSet<Column>) {
-        let mut below: BTreeSet<Column> = plan.exprs().into_iter().flat_map(Expr::columns).collect();
+    fn descend(&mut self, plan: &mut Plan, read: Columns) {
+        let mut below: Columns = plan.exprs().into_iter().flat_map(Expr::columns).collect();
         below.extend(&read);
         match plan {
             Plan::Filter { input, .. } | Plan::Extend { input, .. } => self.descend(input, below),
@@ -82,7 +80,7 @@ impl Deferrer<'_> {
     }
 
     /// Replaces the side by a scan. Returns the number as the scan has it, and as the plan's top will.
-    fn look_up(&mut self, side: &mut Plan, read: &BTreeSet<Column>) -> Option<(Column, Column)> {
+    fn look_up(&mut self, side: &mut Plan, read: &Columns) -> Option<(Column, Column)> {
         let own = side.columns();
         let is_deferred = |column: &Column| own.contains(column) && self.deferrable.contains(column);
         let positions: Vec<usize> = (0..self.outputs.len()).filter(|at| is_deferred(&self.outputs[*at])).collect();
@@ -113,7 +111,7 @@ impl Deferrer<'_> {
     }
 
     /// Puts the numbers found so far in the place of the columns that they stand for, unless those are `read` above.
-    fn substitute(&self, columns: &mut Vec<Column>, read: &BTreeSet<Column>) {
+    fn substitute(&self, columns: &mut Vec<Column>, read: &Columns) {
         for (lookup, number) in &self.lookups {
             columns.retain(|column| {
                 read.contains(column) || lookup.positions.iter().all(|at| self.outputs[*at] != *column)

@@ -5,9 +5,7 @@
 //!
 //! The matches here name every operator, and a column that has not been shown to be safe can fail.
 
-use std::collections::BTreeSet;
-
-use exact::{Column, Expr, Fold, OrderedSet, WindowFunction};
+use exact::{Columns, Expr, Fold, OrderedSet, WindowFunction};
 
 use crate::{JoinKind, Plan};
 
@@ -48,7 +46,7 @@ impl Plan {
 
 /// The columns of a plan that can be left unread without hiding an error.
 #[derive(Default)]
-pub struct SafeColumns(BTreeSet<Column>);
+pub struct SafeColumns(Columns);
 
 impl SafeColumns {
     pub fn of(plan: &Plan) -> SafeColumns {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use exact::{Column, Expr, Result, ZoneRules};
+use exact::{Column, Columns, Expr, Result, ZoneRules};
 
 use crate::{Fresh, JoinKind, Plan, Source, Window};
 
@@ -77,8 +77,8 @@ impl Plan {
     }
 
     /// The columns of its inputs that this operator itself looks at.
-    pub fn reads(&self) -> BTreeSet<Column> {
-        let mut columns = BTreeSet::new();
+    pub fn reads(&self) -> Columns {
+        let mut columns = Columns::new();
         self.add_reads(&mut columns);
         columns
     }

@@ -3,9 +3,9 @@
 //! `WHERE service = 'roaming'`, where the table says `'roam'`, gives the baseline, and looks like a change without
 //! impact. Every scenario is tried for that, so it is done on vectors that are at hand, with no plan.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use exact::{Column, Expr, Function, Result, Type, Value, Vector};
+use exact::{Column, Columns, Expr, Function, Result, Type, Value, Vector};
 use language::{Edit, quote, string_literal};
 
 use crate::Edits;
@@ -51,8 +51,8 @@ impl Block {
 
 impl Edits<'_> {
     /// The columns on which it depends what the edits from this place on pick.
-    pub fn deciding(&self, place: usize) -> BTreeSet<Column> {
-        let mut columns = BTreeSet::new();
+    pub fn deciding(&self, place: usize) -> Columns {
+        let mut columns = Columns::new();
         for edit in self.edits[place..].iter().rev() {
             let read = Vec::from_iter(self.assignments(edit, &columns).flat_map(|(_, value)| value.columns()));
             columns.extend(read.into_iter().chain(edit.condition().into_iter().flat_map(Expr::columns)));
@@ -61,7 +61,7 @@ impl Edits<'_> {
     }
 
     /// What an edit assigns to any of these columns.
-    fn assignments<'e>(&self, edit: &'e Edit, to: &BTreeSet<Column>) -> impl Iterator<Item = (Column, &'e Expr)> {
+    fn assignments<'e>(&self, edit: &'e Edit, to: &Columns) -> impl Iterator<Item = (Column, &'e Expr)> {
         let set = if let Edit::Update { set, .. } = edit { &set[..] } else { &[] };
         set.iter().map(|(position, value)| (self.table.column(*position), value)).filter(|(own, _)| to.contains(own))
     }
@@ -84,7 +84,7 @@ impl Edits<'_> {
         Ok(misses)
     }
 
-    fn apply(&self, edit: &Edit, needed: &BTreeSet<Column>, blocks: &mut Vec<Block>) -> Result<()> {
+    fn apply(&self, edit: &Edit, needed: &Columns, blocks: &mut Vec<Block>) -> Result<()> {
         let choice = |picked: &Expr, new: Expr, old: Column| {
             let args = vec![only_if(ALIVE, picked.clone()), new, old.into()];
             (old, Expr::Call { function: Function::Case, args, ty: old.ty })

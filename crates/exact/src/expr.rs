@@ -1,12 +1,11 @@
 //! Typed expressions.
 
-use std::collections::BTreeSet;
 use std::fmt;
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::{Function, Type, Value};
+use crate::{Columns, Function, Type, Value};
 
 /// A column of a plan. Its number is unique in the plan, so expressions keep their meaning wherever they are moved.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
@@ -100,8 +99,8 @@ impl Expr {
     }
 
     /// The columns that it reads.
-    pub fn columns(&self) -> BTreeSet<Column> {
-        let mut columns = BTreeSet::new();
+    pub fn columns(&self) -> Columns {
+        let mut columns = Columns::new();
         self.walk(&mut |expr| {
             if let Expr::Column(column) = expr {
                 columns.insert(*column);

@@ -4,10 +4,8 @@
 //! They are found further up instead: the largest part of the plan that has no row unless they do, with the subquery and
 //! all that depends on it left out. If that is empty, nothing that the subquery gives can reach the answer.
 
-use std::collections::BTreeSet;
-
 use algebra::{Fresh, JoinKind, Plan, prune};
-use exact::{Aggregate, Column, Expr, Function, Result, Type};
+use exact::{Aggregate, Columns, Expr, Function, Result, Type};
 
 /// The same rows, with a gate in each subquery that can fail.
 pub fn gated(mut plan: Plan) -> Result<Plan> {
@@ -55,7 +53,7 @@ fn is_failing_subquery(plan: &Plan, side: usize) -> bool {
 
 /// Whether the join's conditions can fail on the rows of that side alone.
 fn fails_in_join(join: &Plan, side: usize) -> bool {
-    let own: BTreeSet<Column> = join.inputs()[side].columns().into_iter().collect();
+    let own: Columns = join.inputs()[side].columns().into_iter().collect();
     let fails_on_own = |part: &Expr| part.call_can_fail() && part.columns().is_subset(&own);
     join.exprs().into_iter().any(|condition| condition.contains(&fails_on_own))
 }
@@ -81,9 +79,9 @@ fn asking_rows(plan: &Plan, path: &[usize]) -> Plan {
     let (join, place) = above.pop().expect("a subquery is joined to something");
     let mut rows = if is_failing_subquery(join, 1 - place) { Plan::unit() } else { join.inputs()[1 - place].clone() };
     for (node, place) in above.into_iter().rev() {
-        let mut known: BTreeSet<Column> = rows.columns().into_iter().collect();
+        let mut known: Columns = rows.columns().into_iter().collect();
         // Behind one that is left out, a condition might fail on rows that it would never have seen.
-        let decided = |conditions: &[Expr], known: &BTreeSet<Column>| {
+        let decided = |conditions: &[Expr], known: &Columns| {
             let is_known = |condition: &&Expr| condition.columns().is_subset(known);
             let leading = conditions.iter().take_while(is_known).count();
             let later = conditions[leading..].iter().filter(is_known).filter(|condition| !condition.can_fail());

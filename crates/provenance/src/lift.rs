@@ -7,10 +7,8 @@
 //! A deleted partner then has to leave its row padded with NULLs, not gone. That is right only if it was the row's one
 //! partner, so where rows can be deleted, the key must be known to be unique.
 
-use std::collections::BTreeSet;
-
 use algebra::{Fresh, JoinKind, Plan, Sources, Vary, estimate_rows, join_keys};
-use exact::{Column, Expr, Result, Type};
+use exact::{Column, Columns, Expr, Result, Type};
 
 use crate::build::{is_null, name, not, only_if};
 use crate::classes::parameters_in;
@@ -30,7 +28,7 @@ pub fn lift(plan: Plan, tables: &Sources, is_empty: &mut dyn FnMut(Plan) -> bool
         let (keys, _) = join_keys(on, &left.columns());
         let keys: Vec<Column> =
             keys.iter().filter(|key| !key.nulls_equal).filter_map(|key| plain(&key.right)).collect();
-        let own: BTreeSet<Column> = left.columns().into_iter().chain(side.fixed.columns()).collect();
+        let own: Columns = left.columns().into_iter().chain(side.fixed.columns()).collect();
         let is_fixed = |condition: &Expr| {
             let columns = condition.columns();
             parameters_in(condition).is_empty() && columns.is_disjoint(&varying) && columns.is_subset(&own)
@@ -96,8 +94,8 @@ impl<'a> Side<'a> {
 }
 
 /// The columns whose values a scenario or a parameter can change, as far as row-wise operators show.
-fn varying_columns(plan: &Plan) -> BTreeSet<Column> {
-    let mut varying: BTreeSet<Column> = plan.inputs().into_iter().flat_map(varying_columns).collect();
+fn varying_columns(plan: &Plan) -> Columns {
+    let mut varying: Columns = plan.inputs().into_iter().flat_map(varying_columns).collect();
     let is_varying = |expr: &Expr| !parameters_in(expr).is_empty() || !expr.columns().is_disjoint(&varying);
     if matches!(plan, Plan::Vary { .. }) || plan.exprs().into_iter().any(is_varying) {
         varying.extend(plan.defines());

@@ -8,10 +8,10 @@
 //!
 //! A window's row is fed by its own input row, and not by the others in its frame. Nothing feeds a `NOT EXISTS`.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 
 use algebra::{ColumnStatistics, Fresh, JoinKind, Plan, SortKey, Source, Sources};
-use exact::{Column, Expr, Function, Result, Type};
+use exact::{Column, Columns, Expr, Function, Result, Type};
 use language::{FEEDS_NOTHING, Table};
 
 use crate::twins::Twins;
@@ -44,7 +44,7 @@ pub fn lineage(
         sizes.entry(source.clone()).and_modify(|statistics| statistics.columns.push(twin_numbers));
     }
     let mut tracer = Tracer { source: &source, row: &row, fresh };
-    let branches = tracer.traced(&plan, &BTreeSet::new());
+    let branches = tracer.traced(&plan, &Columns::new());
     let mut fresh = tracer.fresh;
 
     // A row may have fed several, and two rows may be the same. So the traced rows only pick among the table's own.
@@ -133,7 +133,7 @@ impl Tracer<'_> {
     /// of two rows that are alike, without the cost of numbering them.
     fn carried(&mut self, plan: &Plan) -> Option<Plan> {
         let input = match plan {
-            Plan::Scan { .. } => return self.traced(plan, &BTreeSet::new()).pop(),
+            Plan::Scan { .. } => return self.traced(plan, &Columns::new()).pop(),
             Plan::Keep { input, .. } => return self.carried(input),
             Plan::Filter { input, .. }
             | Plan::Extend { input, .. }
@@ -151,8 +151,8 @@ impl Tracer<'_> {
 
     /// For each scan of the table, the plan's rows beside those that fed them through that scan. Each result has the
     /// traced row and those of the plan's columns that are `needed`.
-    fn traced(&mut self, plan: &Plan, needed: &BTreeSet<Column>) -> Vec<Plan> {
-        let with = |more: &mut dyn Iterator<Item = Column>| needed.iter().copied().chain(more).collect::<BTreeSet<_>>();
+    fn traced(&mut self, plan: &Plan, needed: &Columns) -> Vec<Plan> {
+        let with = |more: &mut dyn Iterator<Item = Column>| needed.iter().copied().chain(more).collect::<Columns>();
         let is_needed = plan.defines().iter().any(|column| needed.contains(column));
         match plan {
             Plan::Scan { source, columns } if source == self.source => {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use algebra::{ColumnStatistics, Distribution, Fresh, Plan, Source, Sources, Statistics, estimate_rows, optimize};
-use exact::{Code, Column, Expr, Function, Result};
+use exact::{Code, Column, Columns, Expr, Function, Result};
 use language::Declaration;
 use serde::{Deserialize, Serialize};
 
@@ -114,7 +114,7 @@ impl Registry {
     }
 
     /// Whether grouping the plan's rows by these keys is likely to leave far fewer.
-    pub fn folds(&self, plan: &Plan, keys: &BTreeSet<Column>) -> bool {
+    pub fn folds(&self, plan: &Plan, keys: &Columns) -> bool {
         let estimates = Estimates::of(plan, self);
         let sources = plan.sources();
         let rows = sources.iter().filter_map(|source| Some(self.sources.get(source)?.rows)).max().unwrap_or(0) as f64;

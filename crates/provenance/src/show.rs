@@ -3,11 +3,11 @@
 //! The spelling is itself a plan: the finest residual's expressions are printed with the stored columns left as gaps,
 //! and each term fills the gaps with its own values.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::fmt::Debug;
 
 use algebra::{Fresh, JoinKind, Plan, SortKey, Vary};
-use exact::{Aggregate, Column, Expr, Function, Result, Type, Value};
+use exact::{Aggregate, Column, Columns, Expr, Function, Result, Type, Value};
 use language::{Declaration, Field};
 
 use crate::build::{name, only_if, same};
@@ -126,7 +126,7 @@ impl Speller<'_> {
 
     /// Keeps an operator from failing on the rows that the conditions below it would have dropped.
     fn guard(&self, operator: &mut Plan) {
-        let available: BTreeSet<Column> = operator.inputs().into_iter().flat_map(Plan::columns).collect();
+        let available: Columns = operator.inputs().into_iter().flat_map(Plan::columns).collect();
         let guards = self.guards.iter().filter(|guard| guard.columns().is_subset(&available));
         for expr in operator.exprs_mut().into_iter().filter(|expr| expr.can_fail() && !expr.columns().is_empty()) {
             *expr = guards.clone().rev().fold(expr.clone(), |value, guard| only_if(guard.clone(), value));

@@ -1,13 +1,13 @@
 //! A chain of `Extend`s, `Filter`s and lookups, run on each batch in one go.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::SchemaRef;
 use datafusion::execution::TaskContext;
-use exact::{Column, Expr, Result, Vector};
+use exact::{Column, Columns, Expr, Result, Vector};
 use futures::{StreamExt, TryStreamExt, future};
 
 use crate::frame::Frame;
@@ -63,7 +63,7 @@ pub(crate) struct Chain {
 impl Chain {
     /// The chain that makes the columns `wanted` from batches of `inputs`.
     pub fn new(inputs: Vec<Column>, links: Vec<Link>, wanted: impl IntoIterator<Item = Column>) -> Chain {
-        let mut live: BTreeSet<Column> = wanted.into_iter().collect();
+        let mut live: Columns = wanted.into_iter().collect();
         let mut actions = vec![];
         let mut attached = BTreeMap::<usize, Vec<_>>::new();
         for link in links.into_iter().rev() {

@@ -6,7 +6,6 @@
 //! It is already part of running the plan, because a join reads its right side before it chooses how to join, and before
 //! its left side is lowered (see [`crate::join`]).
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use algebra::{Estimate, Fresh, Plan, Source};
@@ -18,7 +17,7 @@ use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
 use datafusion::physical_plan::limit::GlobalLimitExec;
 use datafusion::physical_plan::repartition::RepartitionExec;
 use datafusion::physical_plan::union::UnionExec;
-use exact::{Code, Column, Error, Expr, Function, Result, Value, Vector};
+use exact::{Code, Column, Columns, Error, Expr, Function, Result, Value, Vector};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 
@@ -34,7 +33,7 @@ use crate::{Input, Inputs, Options, batch, schema};
 /// Fewer rows are not worth a further core.
 const PARTITION_ROWS_MIN: usize = 16_384;
 
-pub(crate) type Wanted = BTreeSet<Column>;
+pub(crate) type Wanted = Columns;
 
 /// What the operators above need of a plan's rows.
 #[derive(Clone, Default)]

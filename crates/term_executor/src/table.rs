@@ -3,8 +3,6 @@
 //! A table has columns of its own, and dimensions: smaller tables, with a code for each row that says which of theirs
 //! goes with it. Every column lives in exactly one table of that tree. A dimension may hold rows that no code reaches.
 
-use std::collections::BTreeSet;
-
 use algebra::Fresh;
 use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use exact::{Column, Data, Expr, Floats, Result, Type, Value, Vector, lanes};
@@ -18,7 +16,7 @@ const FEW_VALUES: usize = 32;
 const COUNTED_SPAN_MAX: usize = 1 << 12;
 const COUNTED_ROWS_MAX: usize = 1 << 17;
 
-pub type Columns = BTreeSet<Column>;
+pub use exact::Columns;
 
 /// Cheap to clone.
 #[derive(Clone, Debug)]

@@ -8,7 +8,7 @@
 use std::collections::{BTreeSet, HashMap};
 
 use algebra::{JoinKind, Plan, Source};
-use exact::{Column, Expr, Fold, Function, Value};
+use exact::{Column, Columns, Expr, Fold, Function, Value};
 
 /// Columns of tables, each by its position.
 type Stored = BTreeSet<(Source, usize)>;
@@ -85,7 +85,7 @@ struct Origins {
     /// What each derives from.
     stored: HashMap<Column, Stored>,
     /// Those that count rows or values.
-    counts: BTreeSet<Column>,
+    counts: Columns,
 }
 
 impl Origins {

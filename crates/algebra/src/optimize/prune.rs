@@ -1,8 +1,6 @@
 //! Dropping what nobody reads.
 
-use std::collections::BTreeSet;
-
-use exact::{Column, Expr};
+use exact::{Column, Columns, Expr};
 
 use crate::{JoinKind, Plan, join_keys};
 
@@ -17,7 +15,7 @@ fn exactly(plan: Plan, columns: Vec<Column>) -> Plan {
 }
 
 /// The plan with at least the `wanted` among its columns.
-fn narrow(mut plan: Plan, mut wanted: BTreeSet<Column>) -> Plan {
+fn narrow(mut plan: Plan, mut wanted: Columns) -> Plan {
     let unwanted = |column: &Column| !wanted.contains(column);
     match &mut plan {
         Plan::Scan { columns, .. } => columns.retain(|(_, column)| !unwanted(column)),
@@ -74,7 +72,7 @@ fn narrow(mut plan: Plan, mut wanted: BTreeSet<Column>) -> Plan {
 }
 
 /// The values that stand in the places of wanted columns.
-fn select<T>(values: Vec<T>, columns: &[Column], wanted: &BTreeSet<Column>) -> Vec<T> {
+fn select<T>(values: Vec<T>, columns: &[Column], wanted: &Columns) -> Vec<T> {
     values.into_iter().zip(columns).filter(|(_, column)| wanted.contains(column)).map(|(value, _)| value).collect()
 }
 

@@ -3,10 +3,10 @@
 //! Its rows are the product of its *leaves*, on which each *item* then acts row by row. An outer, semi, anti or mark
 //! join is one item with its whole right side, since it commutes with all that happens to its left side.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::ops::Range;
 
-use exact::{Column, Expr, Function, Result};
+use exact::{Column, Columns, Expr, Function, Result};
 
 use super::Optimizer;
 use super::conditions::{self, conjuncts, guards_first, reads_only, rejects_nulls, substituted};
@@ -24,7 +24,7 @@ pub(super) enum Action {
 
 pub(super) struct Item {
     pub action: Action,
-    pub reads: BTreeSet<Column>,
+    pub reads: Columns,
     pub defines: Vec<Column>,
     pub can_fail: bool,
     /// The leaves and the items that lay below it.

@@ -12,9 +12,7 @@ mod join;
 mod part;
 mod window;
 
-use std::collections::BTreeSet;
-
-use exact::{Column, Expr, Result, Type, Value};
+use exact::{Column, Columns, Expr, Result, Type, Value};
 use serde::{Deserialize, Serialize};
 
 pub use self::copies::is_steady;
@@ -191,7 +189,7 @@ fn distribution<'a>(source: &Source, sources: &'a Sources) -> Option<(Option<usi
     }
 }
 
-type Wanted = BTreeSet<Column>;
+type Wanted = Columns;
 
 struct Planner<'a> {
     sources: &'a Sources,

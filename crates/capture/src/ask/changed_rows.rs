@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use algebra::{Plan, Source};
 use dataflow::{Executor, Input, Inputs, Key};
 use edits::{Block, Edits, Miss};
-use exact::{Column, Expr, Function, Result, Type, Value};
+use exact::{Column, Columns, Expr, Function, Result, Type, Value};
 use futures::{FutureExt, TryStreamExt};
 use itertools::Itertools;
 use language::{Change, Edit, Relations};
@@ -104,7 +104,7 @@ impl Database<'_> {
 }
 
 /// For each edit, up to one that may bring new words, an edit that changes nothing and has only its conjuncts on `words`.
-fn tests_of_words(edits: &Edits, words: &BTreeSet<Column>) -> Vec<Edit> {
+fn tests_of_words(edits: &Edits, words: &Columns) -> Vec<Edit> {
     let keeps_words = |edit: &&&Edit| match edit {
         Edit::Update { set, .. } => set.iter().all(|(position, _)| !words.contains(&edits.table.column(*position))),
         Edit::Delete { .. } => true,

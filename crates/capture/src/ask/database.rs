@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use algebra::{Plan, SortKey, Source};
 use dataflow::{Executor, Input, Inputs};
 use edits::Edits;
-use exact::{Code, Column, Error, Result, Value};
+use exact::{Code, Columns, Error, Result, Value};
 use futures::{FutureExt, TryStreamExt};
 use language::{BoundChange, Change, Declaration, Declared, Edit, Relations, Scenario, Step, Table, WhatIf};
 use statement::{Call, Renamed, Scope};
@@ -213,7 +213,7 @@ impl<'a> Database<'a> {
     }
 
     /// Where some columns of a table are cheapest to read, if it does not matter how often a row repeats.
-    pub(super) async fn stored(&self, table: &str, columns: &BTreeSet<Column>) -> Result<Option<Stored>> {
+    pub(super) async fn stored(&self, table: &str, columns: &Columns) -> Result<Option<Stored>> {
         let positions = Vec::from_iter(columns.iter().map(|column| column.id as usize));
         let placed = |places: Vec<usize>| columns.iter().copied().zip(places).collect();
         if let Some(((found, capture), name)) = self.captured.zip(self.captured_name(table))

@@ -6,9 +6,9 @@
 //!
 //! PostgreSQL takes a new table's columns from the plan, which has [lost the branches](super::folded_case) that constants rule out.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use exact::{Column, Expr, Function, Type};
+use exact::{Column, Columns, Expr, Function, Type};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use sqlparser::ast;
@@ -49,7 +49,7 @@ impl Declared {
 pub(super) struct Declarations {
     by_column: BTreeMap<Column, Declared>,
     /// Those that `USING` has merged with one declared otherwise. They keep their limit only behind their table's name.
-    pub lifted: BTreeSet<Column>,
+    pub lifted: Columns,
     text_types: BTreeMap<Column, TextType>,
 }
 

@@ -61,7 +61,7 @@ use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use algebra::{Plan, SortKey, Source};
-use exact::{Code, Column, Error, Expr, Result, Type, Value};
+use exact::{Code, Columns, Error, Expr, Result, Type, Value};
 
 pub(crate) use self::call::type_of_present;
 pub(crate) use self::change::{assigned_from_row, column_default, free_constant, partition_key};
@@ -142,7 +142,7 @@ pub struct Binder<'a> {
     /// How many aggregates have had one.
     failing_aggregates: usize,
     /// The output columns of the subqueries in `FROM`.
-    subquery_outputs: BTreeSet<Column>,
+    subquery_outputs: Columns,
     /// Whether a [stable] value has been bound, and whether each is to be held.
     has_stable_values: Cell<bool>,
     holds_stable_values: bool,
@@ -177,7 +177,7 @@ impl<'a> Binder<'a> {
             scalars: BTreeMap::new(),
             failing_constant: None,
             failing_aggregates: 0,
-            subquery_outputs: BTreeSet::new(),
+            subquery_outputs: Columns::new(),
             has_stable_values: Cell::new(false),
             holds_stable_values: false,
             written_costs: WrittenCosts::default(),

@@ -4,9 +4,7 @@
 //! `ROLLUP (k, k + 2)`, the key `k + 2` is NULL in the subtotals, and a sum that is computed from `k` is not. PostgreSQL
 //! checks the expressions as they are written, but looks for the keys [as they are planned](super::planned).
 
-use std::collections::BTreeSet;
-
-use exact::{Column, Expr, Function, Type};
+use exact::{Column, Columns, Expr, Function, Type};
 use itertools::Itertools;
 
 use super::planned::{Connective, Planned};
@@ -34,7 +32,7 @@ pub(super) struct OverGroups<'k> {
     pub may_have_missed_key: bool,
     /// The columns of the keys that stand among the operands of a wider `AND` or `OR`. PostgreSQL accepts such a key, but
     /// then reads its columns from any row of the group.
-    pub merged_columns: BTreeSet<Column>,
+    pub merged_columns: Columns,
 }
 
 /// Where a part of an expression stands, as far as that decides whether PostgreSQL takes it for a key.
@@ -95,7 +93,7 @@ impl<'k> OverGroups<'k> {
             has_factored_key: false,
             stray: None,
             may_have_missed_key: false,
-            merged_columns: BTreeSet::new(),
+            merged_columns: Columns::new(),
         }
     }
 

@@ -7,10 +7,8 @@
 //! Two kinds of key have no name in the `SELECT`: those of a sorted subquery that it does not give, and a row's place in
 //! another window. For those, relaxed SQL numbers the rows of the items of `FROM` (see `relaxable/numbering.rs`).
 
-use std::collections::BTreeSet;
-
 use algebra::{Plan, SortKey, Window};
-use exact::{Column, Exclusion, Expr, Fold, FrameBound, FrameUnit, WindowCall, WindowFunction};
+use exact::{Column, Columns, Exclusion, Expr, Fold, FrameBound, FrameUnit, WindowCall, WindowFunction};
 use itertools::Itertools;
 use sqlparser::ast::{self, helpers::attached_token::AttachedToken};
 
@@ -37,9 +35,9 @@ pub(super) struct BoundSelect<'a> {
     /// That of its `FROM`.
     pub scope: &'a Scope,
     /// The keys by which windows take rows in the order that those inherit.
-    pub inherited: &'a BTreeSet<Column>,
+    pub inherited: &'a Columns,
     /// The output columns of the subqueries that PostgreSQL pulls up.
-    pub pullable: &'a BTreeSet<Column>,
+    pub pullable: &'a Columns,
     /// Whether it has to be sorted in that order: for a `DISTINCT ON`, or since a join may lose it.
     pub picks_inherited: bool,
     /// Whether it has to be if a query further out turns out to inherit an order.

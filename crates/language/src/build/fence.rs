@@ -8,29 +8,27 @@
 //! moves through. That also stops the conditions that would only have saved work, so a fence is put up only where it
 //! can prevent an error.
 
-use std::collections::BTreeSet;
-
 use algebra::Plan;
-use exact::{Column, Expr, Type};
+use exact::{Column, Columns, Expr, Type};
 
 use super::expr::{bigint, fails_on_rows};
 
 /// What the conditions above an operator read of its columns.
 #[derive(Clone, Default)]
 struct Tested {
-    by_any: BTreeSet<Column>,
-    by_failing: BTreeSet<Column>,
+    by_any: Columns,
+    by_failing: Columns,
 }
 
 /// Puts up the fences that are needed. `marks` has the column that is computed at the top of each use of a materialised
 /// query.
-pub(super) fn put_up(plan: &mut Plan, marks: &BTreeSet<Column>) {
+pub(super) fn put_up(plan: &mut Plan, marks: &Columns) {
     if !marks.is_empty() {
         descend(plan, Tested::default(), marks);
     }
 }
 
-fn descend(plan: &mut Plan, mut tested: Tested, marks: &BTreeSet<Column>) {
+fn descend(plan: &mut Plan, mut tested: Tested, marks: &Columns) {
     if let Plan::Extend { input, column, .. } = plan
         && marks.contains(column)
         && may_pass_a_join(input, &tested.by_failing)
@@ -73,12 +71,12 @@ impl Tested {
 }
 
 /// What a branch of a union calls those of its `columns` that are `read`.
-fn in_branch(read: &BTreeSet<Column>, columns: &[Column], branch: &Plan) -> BTreeSet<Column> {
+fn in_branch(read: &Columns, columns: &[Column], branch: &Plan) -> Columns {
     columns.iter().zip(branch.columns()).filter(|(column, _)| read.contains(column)).map(|(_, own)| own).collect()
 }
 
 /// Whether a condition on these columns could be moved below a join of the plan, and so meet rows that the join drops.
-fn may_pass_a_join(plan: &Plan, read: &BTreeSet<Column>) -> bool {
+fn may_pass_a_join(plan: &Plan, read: &Columns) -> bool {
     match plan {
         Plan::Join { .. } => plan.columns().iter().any(|column| read.contains(column)),
         Plan::Limit { .. } => false,

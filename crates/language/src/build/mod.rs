@@ -28,7 +28,7 @@ pub mod window;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use algebra::{Fresh, Plan, Source};
-use exact::{Aggregate, Column, Expr, Result, Type};
+use exact::{Aggregate, Column, Columns, Expr, Result, Type};
 
 use self::expr::{any_value, canonical, size, split_conjuncts};
 use self::recipe::Recipe;
@@ -39,7 +39,7 @@ use crate::limits::{MAX_COPIED_PARTS, MAX_OPTIONAL_COPIED_PARTS, too_complex};
 pub struct PlanBuilder {
     fresh: Fresh,
     /// The output columns of the subqueries that PostgreSQL would pull up.
-    pub pullable: BTreeSet<Column>,
+    pub pullable: Columns,
     /// For those of them that can fail, how they are computed.
     recipes: BTreeMap<Column, Recipe>,
     /// If so, the plan may still have a computation that has given way to a later one.
@@ -52,9 +52,9 @@ pub struct PlanBuilder {
     /// it is known whether its query is materialised.
     pub marks: BTreeMap<Column, Column>,
     /// The columns whose values have to be the same in several copies of a plan.
-    pub computed_twice: BTreeSet<Column>,
+    pub computed_twice: Columns,
     /// The keys by which windows take their rows in the order that those inherit.
-    pub inherited_keys: BTreeSet<Column>,
+    pub inherited_keys: Columns,
     /// The sources whose rows come sorted.
     sorted_sources: BTreeSet<Source>,
     /// Whether the plan is for tracing lineage: see [`PlanBuilder::feeding_nothing`].
@@ -187,19 +187,19 @@ impl PlanBuilder {
 }
 
 /// PostgreSQL drops a subquery's column that is `unmentioned` before it folds constants, unless the subquery itself needs it.
-pub fn without_unread_failures(mut plan: Plan, unmentioned: &BTreeSet<Column>) -> Plan {
+pub fn without_unread_failures(mut plan: Plan, unmentioned: &Columns) -> Plan {
     let fails = |node: &Plan| matches!(node, Plan::Extend { column, value, .. } if unmentioned.contains(column) && value.clone().simplify().is_err());
     if unmentioned.is_empty() || !plan.contains(&fails) {
         return plan;
     }
-    let mut needed = BTreeSet::from_iter(defined_in(&algebra::prune(plan.clone())));
+    let mut needed = Columns::from_iter(defined_in(&algebra::prune(plan.clone())));
     plan.walk(&mut |node| match node {
         Plan::Sort { keys, .. } => needed.extend(keys.iter().map(|key| key.column)),
         Plan::Aggregate { keys, .. } => needed.extend(keys),
         _ => needed.extend(node.exprs().into_iter().flat_map(Expr::columns)),
     });
     // It also keeps one that may give several rows.
-    let mut series = BTreeSet::new();
+    let mut series = Columns::new();
     plan.walk(&mut |node| series.extend(node.defines().into_iter().filter(|_| matches!(node, Plan::Series { .. }))));
     plan.walk_mut(&mut |node| {
         if fails(node)

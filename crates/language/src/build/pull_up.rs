@@ -10,10 +10,10 @@
 //! We do the same, but only where it can be told: for a value that can fail, read in a place that is not always
 //! reached. The column is still defined where it was, and is pruned if that was its last use.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use algebra::{JoinKind, Plan};
-use exact::{Column, Expr, Function, Result};
+use exact::{Column, Columns, Expr, Function, Result};
 
 use super::expr::{is_null_when_padded, size, substitute};
 
@@ -21,9 +21,9 @@ use super::expr::{is_null_when_padded, size, substitute};
 const MAX_PULLED_NODES: usize = 200;
 
 /// `pullable` has the output columns of the subqueries that PostgreSQL pulls up.
-pub(super) fn behind_guards(plan: Plan, pullable: &BTreeSet<Column>) -> Result<Plan> {
+pub(super) fn behind_guards(plan: Plan, pullable: &Columns) -> Result<Plan> {
     plan.rewrite(&mut |mut node| {
-        let mut guarded = BTreeSet::new();
+        let mut guarded = Columns::new();
         node.exprs().into_iter().for_each(|expr| find_guarded(expr, &mut guarded));
         if guarded.is_disjoint(pullable) {
             return Ok(node);
@@ -40,7 +40,7 @@ pub(super) fn behind_guards(plan: Plan, pullable: &BTreeSet<Column>) -> Result<P
 }
 
 /// Fails where a condition reads a stable constant of such a subquery, and [its estimate](Expr::simplify_estimated) fails.
-pub(super) fn estimate_constants(plan: &Plan, pullable: &BTreeSet<Column>) -> Result<()> {
+pub(super) fn estimate_constants(plan: &Plan, pullable: &Columns) -> Result<()> {
     let (mut nodes, mut constants) = (Vec::new(), BTreeMap::<Column, Expr>::new());
     plan.walk(&mut |node| nodes.push(node));
     let reads_one =
@@ -79,7 +79,7 @@ pub(super) fn estimate_constants(plan: &Plan, pullable: &BTreeSet<Column>) -> Re
 }
 
 /// Finds the columns that the expression may leave unread.
-pub(super) fn find_guarded(expr: &Expr, guarded: &mut BTreeSet<Column>) {
+pub(super) fn find_guarded(expr: &Expr, guarded: &mut Columns) {
     expr.walk(&mut |part| {
         if let Expr::Call {
             function: Function::Case | Function::Coalesce | Function::And | Function::Or, args, ..
@@ -91,7 +91,7 @@ pub(super) fn find_guarded(expr: &Expr, guarded: &mut BTreeSet<Column>) {
 }
 
 struct Puller<'a> {
-    pullable: &'a BTreeSet<Column>,
+    pullable: &'a Columns,
     nodes_left: usize,
 }
 

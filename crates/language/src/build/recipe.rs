@@ -12,10 +12,10 @@
 //! A *plain* value that can fail has a recipe too, for where the outer query's own subqueries or its outer joins hide it
 //! from the optimiser and from [`super::pull_up`].
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 
 use algebra::{JoinKind, Plan};
-use exact::{Column, Expr, Result};
+use exact::{Column, Columns, Expr, Result};
 
 use super::decorrelate::SubqueryKind;
 use super::expr::{is_null_when_padded, substitute};
@@ -73,7 +73,7 @@ impl Recipe {
         self.subqueries.is_empty() && plan.contains(&is_there)
     }
 
-    fn columns_read(&mut self) -> BTreeSet<Column> {
+    fn columns_read(&mut self) -> Columns {
         let mut read = self.value.columns();
         for (_, rows, kind) in &mut self.subqueries {
             rows.walk(&mut |node| read.extend(node.exprs().into_iter().flat_map(Expr::columns)));
@@ -112,7 +112,7 @@ impl PlanBuilder {
     /// that the recipe reads.
     pub(super) fn recipe_for(&mut self, plan: &mut Plan, column: Column, usage: Use) -> Result<Option<Recipe>> {
         let Some(recipe) = self.recipes.get(&column) else { return Ok(None) };
-        let spares_rows = hand_on(plan, column, &BTreeSet::new()).is_some_and(|since| match recipe.is_plain {
+        let spares_rows = hand_on(plan, column, &Columns::new()).is_some_and(|since| match recipe.is_plain {
             // On a padded row the column is NULL, so the value has to be too.
             _ if since.pads => recipe.is_plain && recipe.is_strict(plan, column),
             true => usage == Use::InGuardedSubquery || (since.drops_rows && since.tests_existence),
@@ -146,7 +146,7 @@ impl PlanBuilder {
 
 /// Has the plan hand on those columns that are `read` from where it computes `column`. None, if its rows are not the ones
 /// that the column was computed for.
-fn hand_on(plan: &mut Plan, column: Column, read: &BTreeSet<Column>) -> Option<Since> {
+fn hand_on(plan: &mut Plan, column: Column, read: &Columns) -> Option<Since> {
     let dropping = |since: Since| Since { drops_rows: true, ..since };
     match plan {
         Plan::Extend { column: defined, .. } if *defined == column => Some(Since::default()),

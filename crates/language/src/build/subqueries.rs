@@ -11,10 +11,10 @@
 //! is `coalesce(n, 0) + 1` after a left join to the counts `n` by customer. The arithmetic stays in the expression, so
 //! that it sees the count of an empty group, and raises no error in a `CASE` branch that is not taken.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, HashMap};
 
 use algebra::Plan;
-use exact::{Column, Expr, Function, Result, Type, Value};
+use exact::{Column, Columns, Expr, Function, Result, Type, Value};
 use itertools::Itertools;
 
 use super::decorrelate::{Decorrelator, SubqueryKind, depends, find_guards, guard_from_further_out};
@@ -189,7 +189,7 @@ impl Subqueries {
             if builder.recipes_of([column]).next().is_none() {
                 continue;
             }
-            let mut guarded = BTreeSet::new();
+            let mut guarded = Columns::new();
             find_guarded(expr, &mut guarded);
             let usage = if usage == Use::EveryRow && guarded.contains(&column) { Use::Guarded } else { usage };
             if let Some(value) = self.follow(builder, plan, column, usage)? {
@@ -321,7 +321,7 @@ impl Subqueries {
         let guards: Vec<_> = on.iter().filter(is_plain).map(is_true).collect();
         for condition in on {
             for column in self.stand_ins(condition) {
-                let mut read = BTreeSet::new();
+                let mut read = Columns::new();
                 self.visit_subqueries(&column.into(), &mut |expr, _| read.extend(expr.columns()));
                 let reads = |side: &Plan| side.columns().iter().any(|column| read.contains(column));
                 let side = if reads(kept) && !reads(padded) { &mut *kept } else { &mut *padded };

@@ -2,10 +2,10 @@
 //!
 //! Stored terms are otherwise trusted. Each test here errs towards doubt, which costs a rerun and no wrong answer.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use algebra::{JoinKind, Plan, SafeColumns, Source, Vary};
-use exact::{Column, Expr, Fold, Function, Type, Value};
+use exact::{Column, Columns, Expr, Fold, Function, Type, Value};
 use language::{Action, Declaration};
 use provenance::Polynomials;
 
@@ -140,9 +140,8 @@ fn fails_beside_a_null_branch(query: &Plan, can_fail: fn(&Expr) -> bool) -> bool
 
 /// Tells whether an expression has a part that passes the test, also by way of the columns that it reads.
 fn with_columns<T: Fn(&Expr) -> bool>(computed: &BTreeMap<Column, Expr>, test: T) -> impl Fn(&Expr) -> bool + use<T> {
-    let has =
-        move |expr: &Expr, columns: &BTreeSet<Column>| expr.contains(&test) || !expr.columns().is_disjoint(columns);
-    let mut columns = BTreeSet::new();
+    let has = move |expr: &Expr, columns: &Columns| expr.contains(&test) || !expr.columns().is_disjoint(columns);
+    let mut columns = Columns::new();
     loop {
         let known = columns.len();
         for (column, value) in computed {

@@ -1,9 +1,7 @@
 //! What a family's plan would cost, in nanoseconds of one core. It is good to a factor of three, and decides no answer.
 
-use std::collections::BTreeSet;
-
 use algebra::{Plan, estimate_rows};
-use exact::{Column, Expr, Function};
+use exact::{Columns, Expr, Function};
 
 use super::{Family, fixed_parts, is_fixed_part};
 use crate::estimate::Estimates;
@@ -114,14 +112,14 @@ impl Family<'_> {
 /// The fixed rows under an aggregate that will be one kernel over their pairs with the points.
 fn terms_of_kernel(plan: &Plan) -> Option<&Plan> {
     let Plan::Aggregate { input, keys, aggregates, .. } = plan else { return None };
-    let mut open = BTreeSet::new();
+    let mut open = Columns::new();
     let terms = below_steps(input, &mut open)?;
     let suit = aggregates.iter().all(|(_, own)| !own.distinct && suits_kernels(&own.argument, &open));
     (suit && !keys.iter().any(|key| open.contains(key))).then_some(terms)
 }
 
 /// Also finds the columns that are `open`.
-fn below_steps<'a>(plan: &'a Plan, open: &mut BTreeSet<Column>) -> Option<&'a Plan> {
+fn below_steps<'a>(plan: &'a Plan, open: &mut Columns) -> Option<&'a Plan> {
     if is_fixed_part(plan) {
         return Some(plan);
     }
@@ -135,11 +133,11 @@ fn below_steps<'a>(plan: &'a Plan, open: &mut BTreeSet<Column>) -> Option<&'a Pl
     plan.exprs().into_iter().all(|expr| suits_kernels(expr, open)).then_some(terms)
 }
 
-fn differs(expr: &Expr, open: &BTreeSet<Column>) -> bool {
+fn differs(expr: &Expr, open: &Columns) -> bool {
     expr.has_parameter() || !expr.columns().is_disjoint(open)
 }
 
-fn suits_kernels(expr: &Expr, open: &BTreeSet<Column>) -> bool {
+fn suits_kernels(expr: &Expr, open: &Columns) -> bool {
     let Expr::Call { function, args, .. } = expr else { return true };
     let is_known = expr.call_suits_kernels() || matches!(function, Function::Equal | Function::NotEqual);
     !differs(expr, open) || expr.columns().is_empty() || (is_known && args.iter().all(|arg| suits_kernels(arg, open)))

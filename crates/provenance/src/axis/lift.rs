@@ -8,10 +8,8 @@
 //! SELECT p.number, sum(k * round(rate * p.f, 6)) FROM terms, points p GROUP BY p.number
 //! ```
 
-use std::collections::BTreeSet;
-
 use algebra::{Fresh, JoinKey, JoinKind, Plan, SortKey, Source, join_keys};
-use exact::{Column, Expr, Fold, Function, Type};
+use exact::{Column, Columns, Expr, Fold, Function, Type};
 
 use super::outcomes::or_zero;
 use super::{Points, is_fixed, is_fixed_part, varies};
@@ -158,7 +156,7 @@ fn as_partners(kind: JoinKind, left: &Plan, right: &Plan, on: &[Expr]) -> Option
     match kind {
         JoinKind::Inner => Some(right.clone()),
         JoinKind::Semi if rest.is_empty() && !keys.is_empty() => {
-            let columns: BTreeSet<Column> = keys.iter().map(column).collect::<Option<_>>()?;
+            let columns: Columns = keys.iter().map(column).collect::<Option<_>>()?;
             Some(right.clone().aggregate(columns.into_iter().collect(), vec![]))
         }
         _ => None,

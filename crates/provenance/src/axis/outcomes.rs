@@ -14,10 +14,8 @@
 //! These are the conditional tables of Imieliński and Lipski, whose possible worlds are the points. Statements that differ
 //! in their values, and not only in their conditions, have their outcomes listed (`listing`).
 
-use std::collections::BTreeSet;
-
 use algebra::{JoinKind, Plan, Vary, prune};
-use exact::{Aggregate, Column, Expr, Fold, Function, Result, Type, Value};
+use exact::{Aggregate, Column, Columns, Expr, Fold, Function, Result, Type, Value};
 use itertools::Itertools;
 use language::Edit;
 
@@ -46,7 +44,7 @@ pub(super) struct Tagged {
     pub plan: Plan,
     pub tags: Vec<Tag>,
     /// The columns that may differ between the outcomes of one row.
-    pub varying: BTreeSet<Column>,
+    pub varying: Columns,
     /// Whether a row may have no outcome at some point.
     pub may_vanish: bool,
     /// The most outcomes of a row.
@@ -55,7 +53,7 @@ pub(super) struct Tagged {
 
 impl Tagged {
     fn plain(plan: Plan, copies: f64) -> Tagged {
-        Tagged { plan, tags: vec![], varying: BTreeSet::new(), may_vanish: false, copies }
+        Tagged { plan, tags: vec![], varying: Columns::new(), may_vanish: false, copies }
     }
 
     /// The rows that hold at the point.

@@ -3,10 +3,10 @@
 //! `SELECT sum(revenue) FROM revenue` adds up sums by region and month. Without those keys, terms that differ only in
 //! them are like terms, and fold.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use algebra::{Fresh, Plan, prune};
-use exact::{Aggregate, Column, Expr, Type};
+use exact::{Aggregate, Column, Columns, Expr, Type};
 
 pub(super) fn roll_up(plan: Plan) -> Plan {
     // Now every column that is mentioned is needed.
@@ -26,7 +26,7 @@ pub(super) fn roll_up(plan: Plan) -> Plan {
 }
 
 /// The operators above put each of the `added` columns into an aggregate, and look at the `seen` ones.
-fn coarsen(plan: &mut Plan, mut added: Vec<(Column, &Aggregate)>, mut seen: BTreeSet<Column>, fresh: &mut Fresh) {
+fn coarsen(plan: &mut Plan, mut added: Vec<(Column, &Aggregate)>, mut seen: Columns, fresh: &mut Fresh) {
     match plan {
         Plan::Extend { input, column, value: Expr::Column(original) } if !seen.contains(column) => {
             added.iter_mut().filter(|(own, _)| own == column).for_each(|(own, _)| *own = *original);

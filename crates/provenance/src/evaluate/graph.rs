@@ -1,6 +1,5 @@
 //! The walk over a residual. Its equal aggregates, such as the copies of one `WITH`, are one node.
 
-use std::collections::BTreeSet;
 use std::pin::Pin;
 
 use algebra::{Fresh, Plan, Source};
@@ -14,7 +13,7 @@ use crate::build::{is_empty, renamed};
 use crate::lift::PRESENT;
 use crate::repeatable::is_repeatable;
 
-pub(super) type Columns = BTreeSet<Column>;
+pub(super) use exact::Columns;
 
 /// An operator's rows. Its plans are alternatives, and use the same numbers for its columns.
 #[derive(Clone)]

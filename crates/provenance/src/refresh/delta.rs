@@ -6,11 +6,10 @@
 //! | a join | meets only its partners. On the right of any but an inner join, it makes those partners count as changed. |
 //! | another aggregate, or a window | removes the groups that it touches as they were, and adds them as they are |
 
-use std::collections::BTreeSet;
 use std::pin::Pin;
 
 use algebra::{Estimate, JoinKind, Plan, join_keys};
-use exact::{Column, Expr, Result};
+use exact::{Column, Columns, Expr, Result};
 
 use super::keys::Keys;
 use super::{Refresh, declined};
@@ -34,13 +33,13 @@ pub(super) struct Delta {
     /// Values among which are those of all changed rows, if some are at hand.
     known: Option<Keys>,
     /// The columns that take all their values in the changed rows, since those were paired with anything.
-    crossed: BTreeSet<Column>,
+    crossed: Columns,
 }
 
 impl Delta {
     fn none(plan: &Plan) -> Delta {
         let [before, now, kept] = [(); 3].map(|()| plan.clone());
-        Delta { before, now, kept, removed: vec![], added: vec![], share: 0.0, known: None, crossed: BTreeSet::new() }
+        Delta { before, now, kept, removed: vec![], added: vec![], share: 0.0, known: None, crossed: Columns::new() }
     }
 
     fn is_none(&self) -> bool {

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use algebra::{Plan, Source};
-use exact::Column;
+use exact::Columns;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
@@ -23,7 +23,7 @@ impl Coefficients {
     }
 
     /// None if the plan's rows are no parts, but the same bag however its inputs are parted.
-    pub(super) fn of(&self, plan: &Plan) -> Option<BTreeSet<Column>> {
+    pub(super) fn of(&self, plan: &Plan) -> Option<Columns> {
         let mut inputs = Vec::from_iter(plan.inputs().into_iter().map(|input| self.of(input)));
         let reads_one = inputs.iter().flatten().any(|below| !below.is_disjoint(&plan.reads()));
         match plan {

@@ -5,8 +5,6 @@
 //! definitions of stored terms. A row is thought of as having all the columns of the rows that it was made from, and a
 //! further one for the identity of each, so that `calls.customer` determines `plans.rate` by way of columns long dropped.
 
-use std::collections::BTreeSet;
-
 use algebra::{Fresh, JoinKind, Plan, Source};
 use exact::{Bounds, Column, Expr, Function, Type, Value, WindowFunction};
 
@@ -14,7 +12,7 @@ use super::Splitter;
 use crate::build::renamed;
 use crate::unique::plain;
 
-pub type Columns = BTreeSet<Column>;
+pub use exact::Columns;
 
 /// Rows that agree on the first columns agree on the second.
 type Rule = (Columns, Columns);

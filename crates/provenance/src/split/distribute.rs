@@ -10,10 +10,8 @@
 //! Display scales distribute just as the values do. And integer arithmetic must still overflow where a single row's
 //! would, so it is also evaluated at both ends.
 
-use std::collections::BTreeSet;
-
 use algebra::SafeColumns;
-use exact::{Aggregate, Column, Expr, Fold, Function, Result, Type, Value};
+use exact::{Aggregate, Column, Columns, Expr, Fold, Function, Result, Type, Value};
 
 use super::Splitter;
 use super::polynomial::{Monomial, Polynomial, combine, is_lossless_cast, is_piece_of, is_ring_operation};
@@ -30,7 +28,7 @@ const MAX_BRANCHES: usize = 12;
 #[derive(Default)]
 pub struct Distributed {
     /// The columns that tell terms apart.
-    pub keys: BTreeSet<Column>,
+    pub keys: Columns,
     /// Over the part's rows.
     pub coefficients: Vec<(Column, Aggregate)>,
     /// Over the terms.
@@ -58,7 +56,7 @@ pub(super) enum Kind {
 }
 
 impl<'r, 's> Distributor<'r, 's> {
-    pub fn new(region: &'r mut Region, part: usize, keys: BTreeSet<Column>, splitter: &'r mut Splitter<'s>) -> Self {
+    pub fn new(region: &'r mut Region, part: usize, keys: Columns, splitter: &'r mut Splitter<'s>) -> Self {
         let estimates = Estimates::of(&region.parts[part].plan, splitter.registry);
         let ranges = Ranges::of(&region.clone().joined(), &splitter.registry.sources);
         Distributor {

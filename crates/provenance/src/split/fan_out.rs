@@ -11,7 +11,7 @@
 use std::collections::BTreeSet;
 
 use algebra::{JoinKind, Plan, estimate_rows, join_keys};
-use exact::{Column, Expr};
+use exact::{Columns, Expr};
 
 use super::Splitter;
 use super::region::{Action, Region, Step};
@@ -80,7 +80,7 @@ impl Region {
     }
 
     /// The parts that these columns are computed from.
-    pub(super) fn parts_behind(&self, mut columns: BTreeSet<Column>) -> BTreeSet<usize> {
+    pub(super) fn parts_behind(&self, mut columns: Columns) -> BTreeSet<usize> {
         for step in self.steps.iter().rev() {
             if step.action.defines().iter().any(|column| columns.contains(column)) {
                 columns.extend(step.action.reads());

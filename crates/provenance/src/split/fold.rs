@@ -3,10 +3,8 @@
 //! Under an aggregate, the rows of the largest part that agree on all that the live steps read go through those steps
 //! alike. They are grouped into one term, and the aggregates are rewritten to read its coefficients (`distribute`).
 
-use std::collections::BTreeSet;
-
 use algebra::{Fresh, Plan};
-use exact::{Aggregate, Column, Expr, Fold, Result};
+use exact::{Aggregate, Column, Columns, Expr, Fold, Result};
 
 use super::Splitter;
 use super::distribute::Distributor;
@@ -68,7 +66,7 @@ impl Region {
         keys: &[Column],
         aggregates: &mut [(Column, Aggregate)],
         splitter: &mut Splitter,
-    ) -> BTreeSet<Column> {
+    ) -> Columns {
         aggregates.iter_mut().for_each(|(_, aggregate)| self.inline(&mut aggregate.argument));
         let arguments = aggregates.iter().flat_map(|(_, aggregate)| aggregate.argument.columns());
         self.drop_unread(keys.iter().copied().chain(arguments).collect());
@@ -76,7 +74,7 @@ impl Region {
     }
 
     /// About how many terms a part would fold into by its share of these keys.
-    pub fn expected_terms(&self, part: usize, keys: &BTreeSet<Column>, splitter: &Splitter) -> f64 {
+    pub fn expected_terms(&self, part: usize, keys: &Columns, splitter: &Splitter) -> f64 {
         let plan = &self.parts[part].plan;
         Estimates::of(plan, splitter.registry).combinations(self.own_keys(part, keys)).min(splitter.rows(plan))
     }
@@ -95,7 +93,7 @@ impl Region {
         }
     }
 
-    fn drop_unread(&mut self, mut read: BTreeSet<Column>) {
+    fn drop_unread(&mut self, mut read: Columns) {
         self.steps.reverse();
         self.steps.retain(|step| {
             let unread = matches!(step.action, Action::Extend(column, _) if !read.contains(&column));
@@ -108,7 +106,7 @@ impl Region {
     }
 
     /// The columns by which the live steps and the grouping tell rows apart.
-    fn term_keys(&mut self, group_keys: &[Column], splitter: &mut Splitter) -> BTreeSet<Column> {
+    fn term_keys(&mut self, group_keys: &[Column], splitter: &mut Splitter) -> Columns {
         let mut keys = self.variables();
         keys.extend(group_keys);
         self.hoist_steps(&keys, splitter);
@@ -116,7 +114,7 @@ impl Region {
         keys
     }
 
-    pub fn own_keys(&self, part: usize, keys: &BTreeSet<Column>) -> BTreeSet<Column> {
+    pub fn own_keys(&self, part: usize, keys: &Columns) -> Columns {
         self.parts[part].plan.columns().into_iter().filter(|column| keys.contains(column)).collect()
     }
 
@@ -133,7 +131,7 @@ impl Region {
         matches!(&part.plan, Plan::Union { inputs, .. } if inputs.iter().all(|input| is_added_up(input) && is_few(input)))
     }
 
-    fn may_fold(&self, part: usize, keys: &BTreeSet<Column>, splitter: &Splitter) -> bool {
+    fn may_fold(&self, part: usize, keys: &Columns, splitter: &Splitter) -> bool {
         let plan = &self.parts[part].plan;
         self.parts[part].nature != Nature::Live
             && plan.sources().iter().any(|source| splitter.registry.sources.contains_key(source))
@@ -144,7 +142,7 @@ impl Region {
     fn fold(
         &mut self,
         part: usize,
-        keys: &BTreeSet<Column>,
+        keys: &Columns,
         coefficients: Vec<(Column, Aggregate)>,
         splitter: &mut Splitter,
     ) -> Result<()> {

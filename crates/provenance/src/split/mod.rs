@@ -34,10 +34,8 @@ mod region;
 mod share;
 mod twins;
 
-use std::collections::BTreeSet;
-
 use algebra::{Fresh, Plan, Source, Thresholds, optimize, prune};
-use exact::{Column, Expr, Result};
+use exact::{Column, Columns, Expr, Result};
 use language::Declaration;
 
 use crate::classes::{Classes, acting_in, parameters_in};
@@ -116,7 +114,7 @@ struct Splitter<'a> {
     /// Whether such a join has been met.
     could_multiply: bool,
     /// The columns of the likenesses that have been made, which are not taken apart again.
-    likenesses: BTreeSet<Column>,
+    likenesses: Columns,
     fresh: Fresh,
     /// The first table of terms that this cut adds. It and the later ones are not cut again.
     first: u32,
@@ -132,7 +130,7 @@ impl<'a> Splitter<'a> {
             is_finest,
             multiplies,
             could_multiply: false,
-            likenesses: BTreeSet::new(),
+            likenesses: Columns::new(),
             fresh,
             first: registry.len(),
             registry,
@@ -190,11 +188,10 @@ impl<'a> Splitter<'a> {
 
     /// Registers the largest fixed subplans, with only the columns that are `needed` above. Stored rows have no order, so
     /// a sort stays in the residual if `order_matters`.
-    fn store_fixed(&mut self, plan: Plan, needed: &BTreeSet<Column>, order_matters: bool) -> Result<Plan> {
+    fn store_fixed(&mut self, plan: Plan, needed: &Columns, order_matters: bool) -> Result<Plan> {
         let is_fixed = self.is_fixed(&plan);
-        let within = |plan: &Plan, needed: &BTreeSet<Column>| {
-            plan.columns().into_iter().filter(|c| needed.contains(c)).collect()
-        };
+        let within =
+            |plan: &Plan, needed: &Columns| plan.columns().into_iter().filter(|c| needed.contains(c)).collect();
         if is_fixed && !(order_matters && is_sorted(&plan)) {
             let columns: Vec<Column> = within(&plan, needed);
             return if needs_no_storing(&plan) {

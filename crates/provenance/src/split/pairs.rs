@@ -8,9 +8,8 @@
 //! Where scenarios can insert rows into one side, the join is made for each branch of that union. The captured rows'
 //! pairs are then stored, and an inserted row is joined alone.
 
-use std::collections::BTreeSet;
-
 use algebra::{JoinKind, Plan, join_keys};
+use exact::Columns;
 
 use super::Splitter;
 use super::fold::for_each_branch;
@@ -27,7 +26,7 @@ impl Splitter<'_> {
     pub(super) fn is_search(&self, plan: &Plan) -> bool {
         let (Plan::Join { left, right, on, .. }, pairs_max @ 1..) = (plan, self.cut.pairs_max) else { return false };
         let side_max = (pairs_max / self.cut.thresholds.shrink(SIDE_ONE_IN)) as f64;
-        let sides = [left, right].map(|side| BTreeSet::from_iter(side.columns()));
+        let sides = [left, right].map(|side| Columns::from_iter(side.columns()));
         let tests = join_keys(on, &left.columns()).1;
         tests.iter().any(|test| sides.iter().all(|side| !side.is_disjoint(&test.columns())))
             && self.rows(left).max(self.rows(right)) <= side_max

@@ -8,10 +8,10 @@
 //! seen: under a `round`, a cast or a comparison, however many sums and products lie between. A sum whose places can be
 //! seen is folded by `places`.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 
 use algebra::{Fresh, Plan, Sources};
-use exact::{Aggregate, Bounds, Column, Expr, Fold, Function, Numeric, Result, Type, Value};
+use exact::{Aggregate, Bounds, Column, Columns, Expr, Fold, Function, Numeric, Result, Type, Value};
 
 use crate::refresh::{Claim, Origins};
 
@@ -151,7 +151,7 @@ pub fn as_products(plan: Plan, sources: &Sources) -> Result<Plan> {
 }
 
 struct Multiplier<'a> {
-    seen: BTreeSet<Column>,
+    seen: Columns,
     fresh: Fresh,
     sources: &'a Sources,
     ranges: Ranges,
@@ -210,14 +210,14 @@ fn equals_in(plan: &Plan) -> Vec<(Column, Column)> {
 }
 
 /// The columns whose places can show in the plan's rows.
-fn places_seen(plan: &Plan) -> BTreeSet<Column> {
-    fn note(expr: &Expr, are_seen: bool, seen: &mut BTreeSet<Column>) {
+fn places_seen(plan: &Plan) -> Columns {
+    fn note(expr: &Expr, are_seen: bool, seen: &mut Columns) {
         match expr {
             Expr::Column(column) if are_seen => _ = seen.insert(*column),
             _ => expr.args().iter().for_each(|arg| note(arg, sees_places(expr, are_seen), seen)),
         }
     }
-    let mut seen = BTreeSet::from_iter(plan.columns());
+    let mut seen = Columns::from_iter(plan.columns());
     plan.walk(&mut |operator| {
         for (expr, are_seen) in operator.exprs().into_iter().zip(exprs_seen(operator, &seen)) {
             note(expr, are_seen, &mut seen);
@@ -237,7 +237,7 @@ fn places_seen(plan: &Plan) -> BTreeSet<Column> {
 }
 
 /// For each of the operator's expressions, whether its places can show.
-fn exprs_seen(operator: &Plan, seen: &BTreeSet<Column>) -> Vec<bool> {
+fn exprs_seen(operator: &Plan, seen: &Columns) -> Vec<bool> {
     let shows =
         |(column, own): &(Column, Aggregate)| own.distinct || (own.fold != Fold::Count && seen.contains(column));
     match operator {

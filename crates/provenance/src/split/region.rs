@@ -9,7 +9,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
 
 use algebra::{JoinKind, Plan, Vary, estimate_rows};
-use exact::{Column, Expr, Function, Result, Type, Value};
+use exact::{Column, Columns, Expr, Function, Result, Type, Value};
 
 use super::Splitter;
 use crate::build::{is_null, is_true, name, not};
@@ -81,8 +81,8 @@ impl Action {
     }
 
     /// The columns that it needs from the rows that it works on.
-    pub fn reads(&self) -> BTreeSet<Column> {
-        let mut reads: BTreeSet<Column> = self.exprs().iter().flat_map(Expr::columns).collect();
+    pub fn reads(&self) -> Columns {
+        let mut reads: Columns = self.exprs().iter().flat_map(Expr::columns).collect();
         match self {
             Action::Vary(vary) => reads.extend(vary.reads()),
             Action::Attach { right, .. } => right.columns().iter().for_each(|column| _ = reads.remove(column)),
@@ -315,7 +315,7 @@ impl Region {
 
     /// Has the parts compute the expression's fixed pieces, which take fewer values than their inputs do. Pieces that
     /// read only `stored` columns are left, since those are in the terms anyway.
-    pub fn hoist(&mut self, expr: &mut Expr, stored: &BTreeSet<Column>, splitter: &mut Splitter) {
+    pub fn hoist(&mut self, expr: &mut Expr, stored: &Columns, splitter: &mut Splitter) {
         if !matches!(expr, Expr::Call { .. }) || expr.columns().is_subset(stored) {
             return;
         }
@@ -337,7 +337,7 @@ impl Region {
     }
 
     /// The columns that make up variables.
-    pub fn variables(&self) -> BTreeSet<Column> {
+    pub fn variables(&self) -> Columns {
         self.steps
             .iter()
             .filter(|step| matches!(step.action, Action::Vary(_)))
@@ -345,7 +345,7 @@ impl Region {
             .collect()
     }
 
-    pub fn hoist_steps(&mut self, stored: &BTreeSet<Column>, splitter: &mut Splitter) {
+    pub fn hoist_steps(&mut self, stored: &Columns, splitter: &mut Splitter) {
         let mut steps = std::mem::take(&mut self.steps);
         for expr in steps.iter_mut().flat_map(|step| step.action.exprs_mut()) {
             self.hoist(expr, stored, splitter);
@@ -369,7 +369,7 @@ impl Region {
                 *right = match kind {
                     JoinKind::Left => splitter.separate(right.take())?,
                     _ => {
-                        let compared: BTreeSet<Column> = on.iter().flat_map(Expr::columns).collect();
+                        let compared: Columns = on.iter().flat_map(Expr::columns).collect();
                         let keys = right.columns().into_iter().filter(|column| compared.contains(column)).collect();
                         Region::of(right.take(), true, splitter)?.without_repeats(keys, splitter)?
                     }

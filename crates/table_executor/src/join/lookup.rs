@@ -11,13 +11,12 @@
 //! for a call:  its customer's place; the number at that place; the group of (number, month)
 //! ```
 
-use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 
 use algebra::Fresh;
 use arrow::buffer::{BooleanBuffer, ScalarBuffer};
-use exact::{Column, Expr, Type, Vector, lanes};
+use exact::{Column, Columns, Expr, Type, Vector, lanes};
 use keys::index::Index;
 use keys::integers::Integers;
 
@@ -164,7 +163,7 @@ impl Links {
         let mut lookups = vec![];
         for home in 0..self.sides.len() {
             let side = &self.sides[home];
-            let own: BTreeSet<Column> = keys.iter().copied().filter(|key| side.get(*key).is_some()).collect();
+            let own: Columns = keys.iter().copied().filter(|key| side.get(*key).is_some()).collect();
             let is_number_already = own.len() < 2 && own.iter().all(|key| !key.ty.is_held_as_text());
             if is_number_already || side.rows as f64 > grouped_rows {
                 continue;

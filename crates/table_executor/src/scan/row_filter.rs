@@ -1,6 +1,6 @@
 //! What the operators above a scan will demand of its rows.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::fmt::{self, Debug, Display, Formatter};
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
@@ -12,7 +12,7 @@ use arrow::datatypes::{DataType, Schema};
 use datafusion::error::DataFusionError;
 use datafusion::physical_expr::{PhysicalExpr, conjunction_opt};
 use datafusion::physical_plan::ColumnarValue;
-use exact::{Bounds, Column, Expr, Type, Vector};
+use exact::{Bounds, Column, Columns, Expr, Type, Vector};
 use keys::index::Index;
 
 use crate::failure::theirs;
@@ -52,7 +52,7 @@ impl RowTest {
     }
 
     /// The columns that it reads.
-    pub fn columns(&self) -> BTreeSet<Column> {
+    pub fn columns(&self) -> Columns {
         self.value.columns()
     }
 

@@ -1,9 +1,9 @@
 //! A question about a query's rows, as one about the rows at some place inside the query.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 
 use algebra::{Fresh, JoinKind, Plan};
-use exact::{Column, Expr, Function, Type, Value};
+use exact::{Column, Columns, Expr, Function, Type, Value};
 
 /// The rows that would meet some conditions, if they were joined to what those need and nothing dropped them.
 #[derive(Clone, Default)]
@@ -68,8 +68,8 @@ impl Wanted {
     }
 
     /// The partners that these conditions need, and all that either of them read.
-    fn needed_by(&self, conditions: &[Expr]) -> (Vec<&Partner>, BTreeSet<Column>) {
-        let (mut needed, mut read) = (vec![], BTreeSet::from_iter(conditions.iter().flat_map(Expr::columns)));
+    fn needed_by(&self, conditions: &[Expr]) -> (Vec<&Partner>, Columns) {
+        let (mut needed, mut read) = (vec![], Columns::from_iter(conditions.iter().flat_map(Expr::columns)));
         for partner in self.partners.iter().rev() {
             let brought = if let JoinKind::Mark(mark) = partner.kind { vec![mark] } else { partner.rows.columns() };
             if brought.iter().any(|column| read.contains(column)) {
@@ -81,7 +81,7 @@ impl Wanted {
     }
 
     /// The columns on which it depends whether a row is wanted.
-    pub fn reads(&self) -> BTreeSet<Column> {
+    pub fn reads(&self) -> Columns {
         self.needed_by(&self.conditions).1
     }
 

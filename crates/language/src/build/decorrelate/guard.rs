@@ -13,10 +13,8 @@
 //! | both sides | the domain has only rows that pass the guards, and a join tests the guards first |
 //! | only the subquery's rows | a *gate* lets those through only if some outer row passes the guards |
 
-use std::collections::BTreeSet;
-
 use algebra::Plan;
-use exact::{Column, Expr, Function, Result};
+use exact::{Column, Columns, Expr, Function, Result};
 
 use super::{Decorrelator, reads};
 use crate::build::expr::{boolean_call, fails_on_rows, is_null, not};
@@ -43,7 +41,7 @@ pub(super) fn usable(mut guards: Vec<Expr>, outer: &Plan, first_switch: Option<u
 /// Puts what can fail on the row of a query still further out inside the guards that read only that row. No join to
 /// `outer` could test those in time. The subquery must read their columns already, so that it depends on nothing new.
 pub fn guard_from_further_out(rows: &mut Plan, outer: &Plan, guards: &[Expr]) {
-    let mut further_out = BTreeSet::new();
+    let mut further_out = Columns::new();
     rows.walk(&mut |node| further_out.extend(node.exprs().into_iter().flat_map(Expr::columns)));
     rows.walk(&mut |node| node.defines().iter().for_each(|own| _ = further_out.remove(own)));
     outer.columns().iter().for_each(|near| _ = further_out.remove(near));
