@@ -41,13 +41,11 @@ impl Cells {
         let one = |cells: &mut Cells, row| cells.push(|out| write_any(vector, is_binary, row, out));
         match &vector.data {
             Data::Narrow { values, .. } if ty.is_number() && !is_binary && values.iter().all(|own| is_short(*own)) => {
-                let point = Point::before(ty.scale().into());
-                self.bytes.resize(start + values.len() * NUMBER_BYTES, 0);
-                let pieces = self.bytes[start..].as_chunks_mut().0.iter_mut().zip(values.iter()).enumerate();
-                self.spans.extend(pieces.map(|(row, (piece, value))| {
-                    let start = start + row * NUMBER_BYTES;
-                    start + point.write(*value, piece)..start + NUMBER_BYTES
-                }));
+                self.push_numbers(values.iter().copied(), ty.scale())
+            }
+            // Sums are held so, however small they turn out.
+            Data::Wide(values) if !is_binary && values.iter().all(|own| i64::try_from(*own).is_ok_and(is_short)) => {
+                self.push_numbers(values.iter().map(|own| *own as i64), ty.scale())
             }
             Data::Narrow { values, .. } if ty.is_integer() && is_binary => {
                 let bytes = ty.oid_and_size().1 as usize;
@@ -88,6 +86,17 @@ impl Cells {
             self.bytes.extend((-1_i32).to_be_bytes());
             (!&present).set_indices().for_each(|row| self.spans[first + row] = null.clone());
         }
+    }
+
+    /// As text. None has more than [`DIGITS`].
+    fn push_numbers(&mut self, values: impl ExactSizeIterator<Item = i64>, scale: u16) {
+        let (start, point) = (self.bytes.len(), Point::before(scale.into()));
+        self.bytes.resize(start + values.len() * NUMBER_BYTES, 0);
+        let pieces = self.bytes[start..].as_chunks_mut().0.iter_mut().zip(values).enumerate();
+        self.spans.extend(pieces.map(|(row, (piece, value))| {
+            let start = start + row * NUMBER_BYTES;
+            start + point.write(value, piece)..start + NUMBER_BYTES
+        }));
     }
 
     #[inline(always)]
@@ -215,9 +224,14 @@ mod tests {
                 _ => Value::Null,
             };
             let vector = |factor| Vector::from_values(&Vec::from_iter(all.iter().map(|own| value(own * factor))), ty);
-            for vector in
-                [vector(1), vector(3), Vector::constant(value(-12), ty, 3), Vector::constant(Value::Null, ty, 3)]
-            {
+            let wide = matches!(ty, Type::Decimal { .. }).then(|| Vector {
+                ty,
+                len: all.len(),
+                data: Data::Wide(all.clone().into()),
+                nulls: None,
+            });
+            let constants = [value(-12), Value::Null].map(|value| Vector::constant(value, ty, 3));
+            for vector in [vector(1), vector(3)].into_iter().chain(constants).chain(wide) {
                 for is_binary in [false, true] {
                     let (mut cells, mut ours) = (Cells::default(), vec![]);
                     for first in (0..vector.len).step_by(7) {
