@@ -4,6 +4,7 @@
 //! One that would change how values are read or printed is fixed, and any other value for it is refused.
 
 use std::collections::BTreeMap;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use exact::{Code, DateOrder, Error, Result};
@@ -25,7 +26,7 @@ const ISOLATION_LEVELS: &[&str] = &["serializable", "repeatable read", "read com
 const DAY_FIRST: &str = "ISO, DMY";
 
 /// What a scenario does about a level that would suit it better than those which its capture has committed.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum LevelCache {
     Off,
     /// It reads one that is cached, or has it made for the next.
@@ -182,9 +183,58 @@ pub struct Settings {
     pub quotas: Quotas,
     /// Those that differ from the default, by lower-case name.
     changed: BTreeMap<String, String>,
+    /// Follows from those, so they change only through [`Settings::changed_mut`].
+    parsed: OnceLock<Parsed>,
+}
+
+/// The settings that every statement asks for, so that their texts are read once. No quota is in them.
+#[derive(Clone, Debug)]
+struct Parsed {
+    schemas: Vec<String>,
+    is_read_only: bool,
+    is_serializable: bool,
+    wants_notices: bool,
+    counts_changes: bool,
+    fast_paths: bool,
+    level_cache: LevelCache,
+    idle_timeout_ms: u64,
+    queue_timeout_ms: u64,
+    unreachable_timeout_ms: u64,
+    gather_limit_rows: u64,
+    shrink_thresholds: u64,
+    merge_limit_terms: u64,
+    long_scan_terms: u64,
 }
 
 impl Settings {
+    fn changed_mut(&mut self) -> &mut BTreeMap<String, String> {
+        self.parsed.take();
+        &mut self.changed
+    }
+
+    fn parsed(&self) -> &Parsed {
+        self.parsed.get_or_init(|| Parsed {
+            schemas: self.get("search_path").ok().and_then(schemas_in).expect("the value was checked when it was set"),
+            is_read_only: self.get("transaction_read_only") == Ok("on"),
+            is_serializable: self.get("transaction_isolation") == Ok("serializable"),
+            wants_notices: !matches!(self.get("client_min_messages"), Ok("warning" | "error")),
+            counts_changes: self.get("count_changes") == Ok("on"),
+            fast_paths: self.get("fast_paths") == Ok("on"),
+            level_cache: match self.get("level_cache") {
+                Ok("off") => LevelCache::Off,
+                Ok("wait") => LevelCache::Wait,
+                _ => LevelCache::On,
+            },
+            idle_timeout_ms: self.amount("idle_in_transaction_session_timeout", TIME_UNITS),
+            queue_timeout_ms: self.amount("queue_timeout", TIME_UNITS),
+            unreachable_timeout_ms: self.amount("unreachable_timeout", TIME_UNITS),
+            gather_limit_rows: self.amount("gather_limit_rows", COUNT_UNITS),
+            shrink_thresholds: self.amount("shrink_thresholds", COUNT_UNITS),
+            merge_limit_terms: self.amount("merge_limit_terms", COUNT_UNITS),
+            long_scan_terms: self.amount("long_scan_terms", COUNT_UNITS),
+        })
+    }
+
     pub fn get(&self, name: &str) -> Result<&str> {
         let name = name.to_ascii_lowercase();
         let value = match self.changed.get(&name) {
@@ -227,8 +277,8 @@ impl Settings {
         let name = name.to_ascii_lowercase();
         known_or_custom(&name)?;
         match initial.changed.get(&name) {
-            Some(value) => self.changed.insert(name, value.clone()),
-            None => self.changed.remove(&name),
+            Some(value) => self.changed_mut().insert(name, value.clone()),
+            None => self.changed_mut().remove(&name),
         };
         Ok(())
     }
@@ -243,7 +293,7 @@ impl Settings {
     /// Makes the transaction's modes those that `other` has now, whatever becomes of their defaults.
     pub fn take_modes_of(&mut self, other: &Settings) {
         for mode in TRANSACTION_MODES {
-            self.changed.insert(mode.to_owned(), other.get(mode).expect("it is known").to_owned());
+            self.changed_mut().insert(mode.to_owned(), other.get(mode).expect("it is known").to_owned());
         }
     }
 
@@ -299,7 +349,7 @@ impl Settings {
             return Err(Error::new(Code::NOT_PERMITTED, format!("{name} is limited to {quota} for this user"))
                 .with_hint(format!("An administrator can change that: ALTER USER … SET {name} = ….")));
         }
-        self.changed.insert(name, shown);
+        self.changed_mut().insert(name, shown);
         Ok(())
     }
 
@@ -321,18 +371,13 @@ impl Settings {
                 .into_iter()
                 .take(1 + usize::from(language::truncated(schema) != schema))
         };
-        let listed = self.listed_schemas();
-        let schemas = listed.iter().map(String::as_str).flat_map(spellings);
+        let schemas = self.parsed().schemas.iter().map(String::as_str).flat_map(spellings);
         schemas.map(|schema| if schema == "$user" { user } else { schema }.to_owned()).collect()
     }
 
     /// The user's name, if it is in the search path only as `"$user"`.
     pub fn user_schema<'u>(&self, user: &'u str) -> Option<&'u str> {
-        self.listed_schemas().iter().all(|schema| schema != user).then_some(user)
-    }
-
-    fn listed_schemas(&self) -> Vec<String> {
-        self.get("search_path").ok().and_then(schemas_in).expect("the value was checked when it was set")
+        self.parsed().schemas.iter().all(|schema| schema != user).then_some(user)
     }
 
     /// What the session has said of dates such as 01/04/2026.
@@ -346,22 +391,22 @@ impl Settings {
 
     /// Whether writes are refused.
     pub fn is_read_only(&self) -> bool {
-        self.get("transaction_read_only") == Ok("on")
+        self.parsed().is_read_only
     }
 
     /// Whether a commit needs what the transaction read to be unchanged.
     pub fn is_serializable(&self) -> bool {
-        self.get("transaction_isolation") == Ok("serializable")
+        self.parsed().is_serializable
     }
 
     /// Whether the client is to be sent notices.
     pub fn wants_notices(&self) -> bool {
-        !matches!(self.get("client_min_messages"), Ok("warning" | "error"))
+        self.parsed().wants_notices
     }
 
     /// How long a client may be silent inside a transaction.
     pub fn idle_in_transaction_timeout(&self) -> Option<Duration> {
-        let timeout_ms = self.amount("idle_in_transaction_session_timeout", TIME_UNITS);
+        let timeout_ms = self.parsed().idle_timeout_ms;
         (timeout_ms > 0).then(|| Duration::from_millis(timeout_ms))
     }
 
@@ -372,21 +417,22 @@ impl Settings {
 
     /// Whether each statement of a scenario tells how many rows it changes, which takes a scan of its table.
     pub fn counts_changes(&self) -> bool {
-        self.get("count_changes") == Ok("on")
+        self.parsed().counts_changes
     }
 
     pub fn statement_timeout(&self) -> Option<Duration> {
-        Some(self.amount("statement_timeout", TIME_UNITS)).filter(|ms| *ms > 0).map(Duration::from_millis)
+        let may_be_set = self.changed.contains_key("statement_timeout") || !self.quotas.0.is_empty();
+        may_be_set.then(|| self.amount("statement_timeout", TIME_UNITS)).filter(|ms| *ms > 0).map(Duration::from_millis)
     }
 
     /// A query that would wait longer than this for others is refused, unless it is zero.
     pub fn queue_timeout(&self) -> Duration {
-        Duration::from_millis(self.amount("queue_timeout", TIME_UNITS))
+        Duration::from_millis(self.parsed().queue_timeout_ms)
     }
 
     /// How long to wait for a shard or the catalog before giving up with `WI002`.
     pub fn unreachable_timeout(&self) -> Duration {
-        Duration::from_millis(self.amount("unreachable_timeout", TIME_UNITS))
+        Duration::from_millis(self.parsed().unreachable_timeout_ms)
     }
 
     /// The bytes that a capture may take. If absent, what the disks can spare.
@@ -396,36 +442,32 @@ impl Settings {
 
     /// The most rows that are expected to be brought to one node, or copied to all, where a shuffle would do instead.
     pub fn gather_limit_rows(&self) -> u64 {
-        self.amount("gather_limit_rows", COUNT_UNITS)
+        self.parsed().gather_limit_rows
     }
 
     /// The sizes at which plans change their ways. Only tests shrink them.
     pub fn thresholds(&self) -> algebra::Thresholds {
-        algebra::Thresholds::shrunk_by(self.amount("shrink_thresholds", COUNT_UNITS))
+        algebra::Thresholds::shrunk_by(self.parsed().shrink_thresholds)
     }
 
     /// The most terms of a level that a capture merges across shards.
     pub fn merge_limit_terms(&self) -> u64 {
-        self.amount("merge_limit_terms", COUNT_UNITS)
+        self.parsed().merge_limit_terms
     }
 
     /// From how many terms on a scenario looks for a way around reading them as they are.
     pub fn long_scan_terms(&self) -> u64 {
-        self.amount("long_scan_terms", COUNT_UNITS)
+        self.parsed().long_scan_terms
     }
 
     /// Answers are the same in any case.
     pub fn level_cache(&self) -> LevelCache {
-        match self.get("level_cache") {
-            Ok("off") => LevelCache::Off,
-            Ok("wait") => LevelCache::Wait,
-            _ => LevelCache::On,
-        }
+        self.parsed().level_cache
     }
 
     /// Whether scenarios run on the term executor. Answers are the same either way.
     pub fn fast_paths(&self) -> bool {
-        self.get("fast_paths") == Ok("on")
+        self.parsed().fast_paths
     }
 
     fn amount(&self, name: &str, units: &[(&str, u64)]) -> u64 {
