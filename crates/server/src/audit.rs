@@ -49,8 +49,8 @@ pub struct Entry {
     written: BTreeSet<String>,
     /// What its names turn out to stand for. These are logged in full, whatever the text is padded with.
     pub named: Named,
-    /// The relations, as its last announcement had them.
-    announced: Mutex<Option<String>>,
+    /// The relations, as its last announcement had them, and how many were `named` when that was last checked.
+    announced: Mutex<Option<(String, usize)>>,
     pub started: Instant,
     rows: u64,
     outcome: Code,
@@ -92,20 +92,27 @@ impl Entry {
 
     /// Logs that the statement is running, unless the log has all that is known of it.
     fn announce(&self) {
-        let names = self.relations();
-        let mut announced = self.announced.lock();
-        if announced.as_ref() != Some(&names) {
-            tracing::info!(target: TARGET, parent: &self.label.span, names, text = self.text, "running");
-            *announced = Some(names);
+        let (mut announced, count) = (self.announced.lock(), self.named.lock().len());
+        // Names are only ever added.
+        if announced.as_ref().is_some_and(|(_, checked)| *checked == count) {
+            return;
         }
+        let names = self.relations();
+        if announced.as_ref().is_none_or(|(last, _)| *last != names) {
+            tracing::info!(target: TARGET, parent: &self.label.span, names, text = self.text, "running");
+        }
+        *announced = Some((names, count));
     }
 
     /// Those whose names have been resolved, and the others as they are written.
     fn relations(&self) -> String {
         let named = self.named.lock();
-        let own_names: BTreeSet<_> = named.iter().filter_map(|name| name.rsplit('.').next()).collect();
-        let unresolved = self.written.iter().filter(|name| !own_names.contains(name.as_str()));
-        let relations: BTreeSet<_> = named.iter().chain(unresolved).collect();
+        let mut relations = Vec::from_iter(named.iter());
+        if !self.written.iter().all(|name| named.contains(name)) {
+            let own_names: BTreeSet<_> = named.iter().filter_map(|name| name.rsplit('.').next()).collect();
+            relations.extend(self.written.difference(&named).filter(|name| !own_names.contains(name.as_str())));
+            relations.sort();
+        }
         Vec::from_iter(relations.into_iter().map(|name| language::quote(name))).join(", ")
     }
 

@@ -3,6 +3,7 @@
 mod clustering;
 mod demo;
 mod generate;
+mod json_log;
 mod node;
 mod process;
 

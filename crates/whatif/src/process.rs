@@ -11,6 +11,10 @@ use server::Log;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::layer::SubscriberExt;
+use tracing_subscriber::util::SubscriberInitExt;
+
+use crate::json_log::JsonLog;
 
 /// Stored plans are decoded recursively.
 const STACK_BYTES: usize = 16 << 20;
@@ -61,12 +65,11 @@ fn start_runtime() -> Result<Runtime> {
 /// Text for a person at a terminal, and otherwise a JSON object a line.
 fn start_log(default_filter: &str) {
     let filter = EnvFilter::try_from_env("WHATIF_LOG").unwrap_or_else(|_| EnvFilter::new(default_filter));
-    // A failure to write would be reported on the same stream, with a panic. A full disk must not end the node.
-    let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(|| Log).log_internal_errors(false);
     if std::io::stderr().is_terminal() {
-        log.init();
+        // A failure to write would be reported on the same stream, with a panic.
+        tracing_subscriber::fmt().with_env_filter(filter).with_writer(|| Log).log_internal_errors(false).init();
     } else {
-        log.json().flatten_event(true).with_span_list(false).init();
+        tracing_subscriber::registry().with(JsonLog(|| Log)).with(filter).init();
     }
 }
 
