@@ -38,6 +38,7 @@ mod implied;
 mod levels;
 mod lift;
 mod lineage;
+mod memo;
 mod passing;
 mod refresh;
 mod registry;

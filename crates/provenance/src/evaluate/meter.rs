@@ -17,9 +17,9 @@ use super::change::Bounds;
 use super::graph::Node;
 use super::join::LISTED_ROWS_MAX;
 use super::runner::{Rows, Runner, distinct};
+use super::survey::Survey;
 use super::totals::Totals;
 use crate::estimate::Estimates;
-use crate::registry::{Registry, terms_in};
 use crate::sink::CostContext;
 
 /// The executor computes with so many neighbouring terms at once, however few of them a filter has left.
@@ -68,12 +68,11 @@ type FilteredTable = (u32, Vec<Expr>);
 
 pub(super) struct Meter {
     context: CostContext,
-    estimates: Estimates,
-    /// For each column of the residual, the rows and the number of the largest table that it is computed from.
-    homes: HashMap<Column, (u64, u32)>,
-    /// For each column that is a stored one, its table and its position there.
-    stored: HashMap<Column, (u32, usize)>,
-    sources: BTreeMap<u32, Statistics>,
+    /// These four begin as the [`Survey`]'s.
+    estimates: Arc<Estimates>,
+    homes: Arc<HashMap<Column, (u64, u32)>>,
+    stored: Arc<HashMap<Column, (u32, usize)>>,
+    sources: BTreeMap<u32, Arc<Statistics>>,
     samples: BTreeMap<u32, Arc<Rows>>,
     shares: RefCell<HashMap<FilteredTable, [f64; 2]>>,
     /// How many values a small table has at a position.
@@ -86,37 +85,10 @@ pub(super) fn few_rows(context: CostContext) -> f64 {
 }
 
 impl Meter {
-    pub fn new(residual: &Plan, registry: &Registry, context: CostContext) -> Meter {
-        let mut meter = Meter {
-            context,
-            estimates: Estimates::of(residual, registry),
-            homes: HashMap::new(),
-            stored: HashMap::new(),
-            sources: terms_in(residual).map(|id| (id, registry.statistics(id).clone())).collect(),
-            samples: BTreeMap::new(),
-            shares: RefCell::default(),
-            counted: RefCell::default(),
-        };
-        meter.find_homes(residual);
-        meter
-    }
-
-    fn find_homes(&mut self, plan: &Plan) {
-        plan.inputs().into_iter().for_each(|input| self.find_homes(input));
-        match plan {
-            Plan::Scan { source: Source::Terms(id), columns } => {
-                self.stored.extend(columns.iter().map(|(position, column)| (*column, (*id, *position))));
-            }
-            Plan::Extend { column, value: Expr::Column(same), .. } => {
-                self.stored.extend(self.stored.get(same).map(|place| (*column, *place)));
-            }
-            _ => {}
-        }
-        let home = match plan {
-            Plan::Scan { source: Source::Terms(id), .. } => Some((self.sources[id].rows, *id)),
-            _ => plan.reads().iter().filter_map(|column| self.homes.get(column)).max().copied(),
-        };
-        self.homes.extend(home.into_iter().flat_map(|home| plan.defines().into_iter().map(move |own| (own, home))));
+    pub fn new(survey: &Survey, context: CostContext) -> Meter {
+        let Survey { estimates, homes, stored, sources } = survey.clone();
+        let (samples, shares, counted) = Default::default();
+        Meter { context, estimates, homes, stored, sources, samples, shares, counted }
     }
 
     pub async fn take_samples(&mut self, runner: &mut dyn Runner) -> Result<()> {
@@ -127,7 +99,7 @@ impl Meter {
     }
 
     pub fn add_source(&mut self, id: u32, statistics: Statistics) {
-        self.sources.insert(id, statistics);
+        self.sources.insert(id, Arc::new(statistics));
     }
 
     pub fn add_rows(&mut self, id: u32, rows: Rows) {

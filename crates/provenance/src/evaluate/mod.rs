@@ -45,6 +45,7 @@ mod runner;
 mod scan;
 mod shards;
 mod slices;
+mod survey;
 mod swap;
 mod totals;
 
@@ -55,6 +56,7 @@ use self::graph::{Columns, Shared};
 use self::meter::Meter;
 pub(crate) use self::restrict::{Listed, outside, restricted};
 pub use self::runner::{Keeping, Purpose, Rows, Runner};
+pub(crate) use self::survey::Survey;
 pub(crate) use self::totals::Totals;
 use crate::clustering::counted;
 use crate::footprint::Footprint;
@@ -184,7 +186,7 @@ impl Polynomials {
             return Ok(None);
         }
         let residual = &self.levels[*level].residual;
-        let mut meter = Meter::new(residual, &self.registry, context);
+        let mut meter = Meter::new(self.levels[*level].survey.get(|| Survey::of(residual, &self.registry)), context);
         if meter.is_light(meter.size(plain).work) {
             return Ok(None);
         }

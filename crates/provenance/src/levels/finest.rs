@@ -125,7 +125,16 @@ impl<'a> Subject<'a> {
         let live = Footprint::of_classes(acting_in(&residual, self.declaration), self.declaration);
         let unique = unique_keys(&residual, self.tables, self.declaration, is_empty)?;
         Ok((
-            Level { live, bound: Footprint::default(), residual, finer: None, in_chain: true, premises: vec![] },
+            Level {
+                live,
+                bound: Footprint::default(),
+                residual,
+                finer: None,
+                in_chain: true,
+                premises: vec![],
+                terms: Default::default(),
+                survey: Default::default(),
+            },
             unique,
         ))
     }

@@ -15,7 +15,9 @@ use serde::{Deserialize, Serialize};
 
 pub use self::demand::Want;
 pub use self::finest::{Draft, Size, Subject};
+use crate::evaluate::Survey;
 use crate::footprint::Footprint;
+use crate::memo::Memo;
 use crate::refresh::Premise;
 use crate::registry::Registry;
 use crate::split::{Cut, settled};
@@ -39,6 +41,11 @@ pub(crate) struct Level {
     /// What its residual and the definitions of its terms presume.
     #[serde(default)]
     pub premises: Vec<Premise>,
+    /// These two go by the statistics of its terms, and only ever decide what an answer costs.
+    #[serde(skip)]
+    pub terms: Memo<u64>,
+    #[serde(skip)]
+    pub survey: Memo<Survey>,
 }
 
 /// A query's provenance: its levels, the finest first. The terms themselves are with the [`crate::TermSink`].
@@ -63,6 +70,8 @@ impl Level {
             finer: None,
             in_chain: false,
             premises,
+            terms: Memo::default(),
+            survey: Memo::default(),
         })
     }
 
@@ -79,6 +88,7 @@ impl Level {
 
 impl AsMut<Registry> for Polynomials {
     fn as_mut(&mut self) -> &mut Registry {
+        self.levels.iter_mut().for_each(|level| (level.terms, level.survey) = Default::default());
         &mut self.registry
     }
 }
@@ -114,7 +124,8 @@ impl Polynomials {
     }
 
     pub(crate) fn terms(&self, level: usize) -> u64 {
-        self.registry.terms_read(&self.levels[level].residual)
+        let Level { terms, residual, .. } = &self.levels[level];
+        *terms.get(|| self.registry.terms_read(residual))
     }
 
     /// What is live in each level, and how many terms it has, the finest first.
