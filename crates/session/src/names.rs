@@ -71,7 +71,7 @@ impl Names {
             }
         }
         if !lookup.scenarios.is_empty() {
-            ask::match_names(&mut lookup.scope, transaction, &lookup.scenarios).await?;
+            lookup.match_names().await?;
         }
 
         // Like any subquery, a question in parentheses is asked under the scenario around it.
@@ -111,6 +111,8 @@ struct Lookup<'a> {
     /// Those that are not empty.
     scenarios: Vec<WhatIf>,
     written_out: Vec<Arc<Entry>>,
+    /// How many of those scenarios, and of the scope's stored names, have been matched with each other. Both only grow.
+    matched: Option<(usize, usize)>,
 }
 
 impl<'a> Lookup<'a> {
@@ -126,7 +128,17 @@ impl<'a> Lookup<'a> {
             around: BTreeMap::new(),
             scenarios: vec![],
             written_out: vec![],
+            matched: None,
         }
+    }
+
+    async fn match_names(&mut self) -> Result<()> {
+        let counts = Some((self.scenarios.len(), self.scope.stored.len()));
+        if self.matched != counts {
+            ask::match_names(&mut self.scope, self.transaction, &self.scenarios).await?;
+            self.matched = counts;
+        }
+        Ok(())
     }
 
     /// A table that nothing here reads needs no right for being changed by a named scenario, whose statement is then passed
@@ -179,7 +191,7 @@ impl<'a> Lookup<'a> {
     async fn scenario_names(&mut self, asked: &BTreeSet<String>, what_if: &WhatIf) -> Result<BTreeSet<String>> {
         if !what_if.is_empty() {
             self.scenarios.push(what_if.clone());
-            ask::match_names(&mut self.scope, self.transaction, &self.scenarios).await?;
+            self.match_names().await?;
         }
         ask::scenario_names(&self.scope, asked, what_if)
     }
@@ -301,7 +313,7 @@ impl<'a> Lookup<'a> {
         };
         self.add_stored(&capture.text).await?;
         if traced.is_some() {
-            ask::match_names(&mut self.scope, self.transaction, &self.scenarios).await?;
+            self.match_names().await?;
         }
         let table = match traced {
             Some(table) => ask::source_table(&self.scope, capture, table),

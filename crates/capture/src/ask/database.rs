@@ -282,6 +282,10 @@ pub(super) fn needed_statements(
     wanted: impl Fn(usize, &Step) -> bool,
 ) -> BTreeSet<usize> {
     let mut places = BTreeSet::new();
+    if what_if.steps().iter().enumerate().all(|(place, step)| wanted(place, step)) {
+        places.extend(0..what_if.steps().len());
+        return places;
+    }
     let (mut read, mut captures) = (BTreeSet::new(), vec![]);
     for (place, step) in what_if.steps().iter().enumerate().rev() {
         let is_read = step.table().is_some_and(|table| {

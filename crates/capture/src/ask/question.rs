@@ -65,15 +65,18 @@ impl<'a> Asker<'a> {
     pub async fn prepare(&self, names: &BTreeSet<String>, what_if: &WhatIf) -> Result<(Vec<Asked<'a>>, Database<'a>)> {
         check_nothing_is_missed(self.scope, &self.call.transaction, names, what_if).await?;
         let (asked, for_captures) = self.prepare_captures(names, what_if).await?;
+        let mut database = Database::new(self.call, self.scope, None);
+        let is_read = |step: &Step| step.table().is_some_and(|table| names.contains(self.scope.name_now(&table.text)));
+        if for_captures.len() == what_if.steps().len() && !what_if.steps().iter().any(|step| is_read(step)) {
+            return Ok((asked, database));
+        }
         // A statement that affects nothing that is asked still runs, for the sake of its errors.
         let indexes = needed_statements(self.scope, what_if, |index, step| {
             let no_capture_uses_it =
                 !super::may_be_passed_over(self.scope, names, step) && !for_captures.contains(&index);
             step.table().is_some_and(|table| names.contains(self.scope.name_now(&table.text)) || no_capture_uses_it)
         });
-        let for_tables = needed_statements(self.scope, what_if, |_, step| {
-            step.table().is_some_and(|table| names.contains(self.scope.name_now(&table.text)))
-        });
+        let for_tables = needed_statements(self.scope, what_if, |_, step| is_read(step));
         // A question in `FROM` has been given the statements before it too, and tells what it makes of them.
         let has_question = names.iter().any(|name| Answer::is_question(name));
         let asks = |step: &Arc<Step>| step.relations().iter().any(|name| Answer::is_question(name));
@@ -83,7 +86,6 @@ impl<'a> Asker<'a> {
         for notice in unread.map(|at| self.no_effect(&what_if.steps()[at], names)).unique() {
             self.call.notice(notice);
         }
-        let mut database = Database::new(self.call, self.scope, None);
         database.apply(what_if, &indexes, self).await?;
         Ok((asked, database))
     }
@@ -120,20 +122,16 @@ impl<'a> Asker<'a> {
             } else if let Some(found) = self.scope.stored.get(name)
                 && let Some(capture) = Capture::of(&found.entry)?
             {
-                used.extend(statements_affecting(self.scope, (found, capture), what_if));
-                asked.push(self.under(name, (found, capture), what_if).await?);
+                let places =
+                    needed_statements(self.scope, what_if, |_, step| is_for(self.scope, (found, capture), step));
+                let mut database = Database::new(self.call, self.scope, Some((found, capture)));
+                database.apply(what_if, &places, self).await?;
+                let (source, database) = (Source::Named(name.clone()), database.named_as_captured());
+                asked.push(Asked { source, found, capture, database, traced: None });
+                used.extend(places);
             }
         }
         Ok((asked, used))
-    }
-
-    /// The capture under the scenario.
-    pub async fn under(&self, name: &str, captured: (&'a Found, &'a Capture), what_if: &WhatIf) -> Result<Asked<'a>> {
-        let (found, capture) = captured;
-        let mut database = Database::new(self.call, self.scope, Some(captured));
-        database.apply(what_if, &statements_affecting(self.scope, captured, what_if), self).await?;
-        let database = database.named_as_captured();
-        Ok(Asked { source: Source::Named(name.to_owned()), found, capture, database, traced: None })
     }
 
     /// Boxed, since it and [`Asker::prepare`] call each other.
@@ -156,11 +154,6 @@ impl<'a> Asker<'a> {
         }
         Ok(asked)
     }
-}
-
-/// The indexes of the statements that can change the capture's answer.
-fn statements_affecting(scope: &Scope, (found, capture): (&Found, &Capture), what_if: &WhatIf) -> BTreeSet<usize> {
-    needed_statements(scope, what_if, |_, step| is_for(scope, (found, capture), step))
 }
 
 impl Subqueries for Asker<'_> {
