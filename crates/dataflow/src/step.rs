@@ -9,6 +9,7 @@ use arrow::array::RecordBatch;
 use cluster::{LatencyClass, Shard};
 use exact::{Error, Result, Type, Value, Vector, ZoneRules};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use scheduler::OnTheSpot;
 use serde::{Deserialize, Serialize};
 use tables::{Format, Found, Relation, from_cluster, hashes_of};
 use term_executor::{Answer, Batch, Limits, Outcome, Part, Remainder, Terms, Trace};
@@ -25,6 +26,8 @@ use crate::wire::{Packed, compacted, from_arrow, to_arrow};
 /// How many rows each executor gets through on one node in about ten milliseconds.
 const INTERACTIVE_TERMS: u64 = 500_000;
 const INTERACTIVE_TABLE_ROWS: u64 = 50_000;
+/// To hand a stage with no more terms to another thread would take a good part of its time.
+const BRIEF_TERMS: u64 = 100_000;
 /// However far the thresholds shrink, the term executor has this much memory. Most plans over tiny tables then fit it.
 const JOB_BYTES_MIN: usize = 8 << 10;
 const BATCH_ROWS: usize = 8192;
@@ -262,6 +265,10 @@ impl Step {
         builds_hash_tables && rows(false) * shards as u64 <= rows_here
     }
 
+    fn is_brief(&self) -> bool {
+        self.priority == Priority::Interactive && self.inputs.values().map(Input::rows).sum::<u64>() <= BRIEF_TERMS
+    }
+
     pub fn waits_for_others(&self) -> bool {
         self.inputs.values().any(|input| matches!(input, Input::Waves(_)))
     }
@@ -284,11 +291,15 @@ impl Step {
                 Some(permit) => permit.clone(),
                 None => self.pool().permit(false).await?,
             };
-            let running = self.pool().compute(permit, move || {
+            let work = move || {
                 fail::fail_point!("statement::terms");
                 term_executor::run(&plan, &inputs, limits)
-            });
-            return Ok(match running.await? {
+            };
+            let outcome = match (shards.is_empty() && self.is_brief()).then(OnTheSpot::claim).flatten() {
+                Some(here) => here.compute(work),
+                None => self.pool().compute(permit, work).await,
+            };
+            return Ok(match outcome? {
                 Outcome::Answered(answer) => Started::Terms(answer),
                 Outcome::Declined(Remainder { plan, inputs, trace }) => {
                     tracing::debug!(%trace, "the term executor leaves some operators to the table executor");

@@ -29,6 +29,8 @@ pub struct Account {
     id: u64,
     pub(crate) meter: Arc<Meter>,
     cpu_us: AtomicU64,
+    /// How often it has claimed [`crate::OnTheSpot`].
+    pub(crate) on_the_spot: AtomicU64,
     /// Held while it is stopped, so a statement that is committing never is, and one that was stopped never commits.
     phase: Mutex<Phase>,
     stop_reason: OnceLock<Error>,
@@ -73,6 +75,7 @@ impl Account {
             id,
             meter: Arc::default(),
             cpu_us: AtomicU64::new(0),
+            on_the_spot: AtomicU64::new(0),
             phase: Mutex::default(),
             stop_reason: OnceLock::new(),
             reword: OnceLock::new(),

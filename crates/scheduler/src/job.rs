@@ -117,6 +117,27 @@ pub fn spawn<T: Send + 'static>(
     account.spawn(priority, work)
 }
 
+/// The right to do a short computation on the caller's thread, which spares handing it over and back.
+pub struct OnTheSpot(Arc<Job>);
+
+impl OnTheSpot {
+    /// Only an interactive statement has it, and only for its first few, so that one with many still gets all the cores.
+    pub fn claim() -> Option<OnTheSpot> {
+        const EACH_STATEMENT_MAX: u64 = 8;
+        let account = Job::current()?.account.clone();
+        let is_prompt =
+            pool::is_own_thread() && pool::current_priority().max(account.ceiling()) == Priority::Interactive;
+        (is_prompt && account.on_the_spot.fetch_add(1, Relaxed) < EACH_STATEMENT_MAX)
+            .then(|| OnTheSpot(Job::new(account)))
+    }
+
+    /// It is a job of its own. So if it turns out long, it is demoted and stopped like any other, and its caller is not charged.
+    pub fn compute<T>(self, work: impl FnOnce() -> Result<T>) -> Result<T> {
+        self.0.account.stop_if_late();
+        self.0.enter(work).flatten()
+    }
+}
+
 impl Account {
     /// Starts a job on this account, at just this priority. To be called within a Tokio runtime, whose timers and sockets the job will use.
     pub fn spawn<T: Send + 'static>(

@@ -94,13 +94,24 @@ impl Queue {
     }
 
     async fn wait(&self, shares: bool) -> Result<Permit> {
-        let permit = self.join(Account::current(), shares)?;
+        let account = Account::current();
+        if !shares && let Some(permit) = self.at_once(&account) {
+            return Ok(permit);
+        }
+        let permit = self.join(account, shares)?;
         self.admit();
         tokio::select! {
             biased;
             permit = permit => permit.map_err(Error::internal),
             never = self.look_out() => never,
         }
+    }
+
+    /// A permit, if one is free and nobody waits.
+    fn at_once(&self, account: &Arc<Account>) -> Option<Permit> {
+        let mut state = self.0.state.lock();
+        (state.waiters.is_empty() && state.holders.len() < self.0.running_max)
+            .then(|| self.grant(&mut state, account.clone()))
     }
 
     fn join(&self, account: Arc<Account>, shares: bool) -> Result<oneshot::Receiver<Permit>> {
@@ -149,9 +160,13 @@ impl Queue {
 
         let waiter = state.waiters.remove(place);
         state.round = state.round.max(waiter.round);
+        let permit = self.grant(&mut state, waiter.account.clone());
+        Some((waiter, permit))
+    }
+
+    fn grant(&self, state: &mut State, account: Arc<Account>) -> Permit {
         state.permits_given += 1;
         let number = state.permits_given;
-        let account = waiter.account.clone();
         let lease = Arc::new(Lease { queue: self.clone(), number });
         state.holders.push(Holder {
             number,
@@ -160,7 +175,7 @@ impl Queue {
             cpu_time_before: account.cpu_time(),
             account,
         });
-        Some((waiter, Permit { _lease: lease }))
+        Permit { _lease: lease }
     }
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use exact::{Code, Result};
 use futures::FutureExt;
 use futures::future::{join_all, select_all};
-use scheduler::{Account, Canceller, Priority, Queue, spawn};
+use scheduler::{Account, Canceller, OnTheSpot, Priority, Queue, spawn};
 use tokio::sync::{mpsc, oneshot};
 
 const NEVER: Duration = Duration::from_secs(3600);
@@ -26,6 +26,20 @@ async fn a_job_that_is_abandoned_leaves_its_loop() {
     held.recv().await;
     drop(job);
     assert_eq!(held.recv().await, None);
+}
+
+#[tokio::test]
+async fn work_on_the_spot_is_rationed_lets_others_pass_and_can_be_stopped() {
+    let claims = || async { Ok(std::iter::from_fn(OnTheSpot::claim).take(100).count()) };
+    assert_eq!(spawn(Priority::Scan, claims()).await, Ok(0));
+
+    let (account, (began, has_begun)) = (Account::current(), oneshot::channel());
+    let endless = async { OnTheSpot::claim().unwrap().compute(|| began.send(()).map(|()| spin()).unwrap()) };
+    let endless = account.clone().spawn(Priority::Interactive, endless);
+    has_begun.await.unwrap();
+    assert_eq!(spawn(Priority::Interactive, claims()).await, Ok(8));
+    account.set_timeout(Duration::ZERO);
+    assert_eq!(endless.await.unwrap_err().code, Code::CANCELED);
 }
 
 #[tokio::test]
