@@ -21,9 +21,9 @@ use statement::{Call, LevelCache};
 use super::compose::{CapturePlan, compose};
 use super::database::Database;
 use super::question::Asked;
-use super::rerun;
 use super::runner::{Done, Runner};
 use super::validate::validate;
+use super::{narrow, rerun};
 use crate::cost_context;
 use crate::levels::{self, Levels, Standing, Wanted};
 
@@ -222,6 +222,11 @@ impl BoundSelect<'_> {
 
     /// What came of running the plan, and whether all of it was plain. The outer error is of planning, and is final.
     async fn attempt(&self, verdicts: &[Verdict<'_>]) -> Result<(Result<Answered>, bool)> {
+        if let Some((mut evaluation, inputs)) = self.narrow(verdicts) {
+            let plan = evaluation.plan.take();
+            let method = Method::Terms { evaluation: Box::new(evaluation), done: vec![], standing: Standing::NARROW };
+            return Ok((self.answer(plan, inputs, vec![method], false, true).await, true));
+        }
         let (mut methods, mut parts, mut is_plain) = (vec![], vec![], true);
         let mut is_light = self.tables.is_empty();
         // Held until the plan has run, so that making a missing level or baseline does not delay it.
@@ -251,9 +256,27 @@ impl BoundSelect<'_> {
             parts.push(CapturePlan { source: &asked.source, plan, inputs });
         }
         let (plan, inputs) = compose(self.plan, self.tables, parts)?;
+        Ok((self.answer(plan, inputs, methods, is_light, is_plain).await, is_plain))
+    }
+
+    fn narrow(&self, verdicts: &[Verdict<'_>]) -> Option<(Evaluation, Inputs)> {
+        let ([asked], [verdict], Care::None) = (self.asked, verdicts, self.care) else { return None };
+        (self.tables.is_empty() && self.call.settings.level_cache() != LevelCache::Wait).then_some(())?;
+        // The usual way meets any error again, and knows what to make of it.
+        narrow::plan(self.plan, asked, verdict.valuation()?).ok()?
+    }
+
+    async fn answer(
+        &self,
+        plan: Plan,
+        inputs: Inputs,
+        methods: Vec<Method>,
+        is_light: bool,
+        is_plain: bool,
+    ) -> Result<Answered> {
         let (kept, began) = (self.keeps_plan.then(|| (plan.clone(), inputs.clone())), Instant::now());
-        let flow = self.run(Dataflow { is_light, ..self.call.dataflow.clone() }, plan, inputs, is_plain).await;
-        Ok((flow.map(|flow| Answered { flow, methods, plan: kept, began }), is_plain))
+        let flow = self.run(Dataflow { is_light, ..self.call.dataflow.clone() }, plan, inputs, is_plain).await?;
+        Ok(Answered { flow, methods, plan: kept, began })
     }
 
     async fn evaluate(

@@ -1,6 +1,6 @@
 //! One plan from a `SELECT` and the plans of the captures that it reads.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 
 use algebra::{ColumnStatistics, Distribution, Fresh, Plan, Source, Statistics};
 use dataflow::{Inputs, statistics};
@@ -59,13 +59,15 @@ impl CapturePlan<'_> {
         Statistics { rows, distribution: Distribution::Replicated, columns }
     }
 
-    /// Its plan, with its sources added to `inputs` under names that nothing else there has.
+    /// Its plan, with its sources added to `inputs` under names that nothing else there has. The first terms keep theirs.
     fn with_sources_among(mut self, inputs: &mut Inputs) -> Plan {
-        let mut renamed = HashMap::new();
+        let after = |source: &Source| if let Source::Terms(id) = source { id + 1 } else { 0 };
+        let (mut renamed, first) = (BTreeMap::new(), inputs.keys().map(after).max().unwrap_or(0));
         for (source, input) in self.inputs {
             let new = match &source {
                 Source::Named(table) => Source::Named(format!("{table} as captured, #{}", inputs.len())),
-                _ => Source::Terms(inputs.len() as u32),
+                Source::Terms(id) => Source::Terms(first + id),
+                _ => unreachable!("a capture's plan reads only tables and terms"),
             };
             inputs.insert(new.clone(), input);
             renamed.insert(source, new);

@@ -5,6 +5,7 @@
 //! | Find the captures that the `SELECT` reads, each with its own scenario | `question` |
 //! | Bind the scenario's statements, and run their subqueries | `database` |
 //! | Choose for each capture a plan over its terms, or else a `rerun` | `attempts` |
+//! | Send a question about a few customers straight to their shards | `narrow` |
 //! | Run what the evaluator asks for on the way to that plan | `runner` |
 //! | Put those plans in the place of the captures' names | `compose`, `push_down` |
 //!
@@ -18,6 +19,7 @@ pub mod describe;
 mod explain;
 mod fault;
 mod naming;
+mod narrow;
 pub mod polynomial;
 mod push_down;
 mod question;

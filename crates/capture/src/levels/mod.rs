@@ -78,6 +78,7 @@ pub(crate) struct Levels<'a> {
 enum Own {
     NotYet,
     NotWorthMaking,
+    Needless,
 }
 
 /// What the cache has done for a scenario, as `EXPLAIN` tells it.
@@ -202,11 +203,17 @@ impl Levels<'_> {
     }
 }
 
+impl Standing {
+    /// Of a question that has not looked in the cache, since it names the few keys that it reads.
+    pub const NARROW: Standing = Standing { is_cached: false, own: Some(Own::Needless) };
+}
+
 impl fmt::Display for Standing {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(if self.is_cached { "A cached level covers it" } else { "A committed level covers it" })?;
         f.write_str(match self.own {
             None => "",
+            Some(Own::Needless) => "; only the keys that are asked for are read",
             Some(Own::NotYet) => "; one for just this shape is not cached yet",
             Some(Own::NotWorthMaking) => "; one for just this shape is not worth making",
         })

@@ -3,39 +3,51 @@
 //! A stage goes only to the shards of the values that its filters list for the distribution key. But terms that were made by a join
 //! may have that key twice, as the calls' customer and as the customer's own number, and only one of those is known to be it.
 
-use algebra::{Distribution, JoinKind, Plan, Source};
+use algebra::{Distribution, Fresh, JoinKind, Plan, Source};
 use exact::Column;
 
 use super::Evaluator;
+use crate::levels::Polynomials;
 use crate::passing::{equal_columns, listing};
 use crate::registry::Registry;
 
 impl Evaluator<'_> {
-    /// Where a scan's filter lists values of a twin of the distribution key, has it list them for that key too.
     pub(super) fn name_shards(&mut self, plan: &mut Plan) {
-        plan.walk_mut(&mut |node| {
-            let Plan::Filter { input, conditions } = node else { return };
-            let Plan::Scan { source: Source::Terms(id), columns } = &mut **input else { return };
-            let statistics = (*id < self.registry.len()).then(|| self.registry.statistics(*id));
-            let Some(&Distribution::Sharded { key: Some(position), .. }) = statistics.map(|own| &own.distribution)
-            else {
-                return;
-            };
-            let stored = self.registry.get(*id).definition.columns();
-            let scanned = columns.iter().find(|(own, _)| *own == position).map(|(_, key)| *key);
-            let key = scanned.unwrap_or_else(|| self.fresh.column(stored[position].ty));
-            let is_twin = |at: usize| at != position && are_equal(*id, [at, position], self.registry);
-            let listed = |(at, twin): &(usize, Column)| {
-                conditions.iter().find_map(|condition| listing(condition, *twin, key)).filter(|_| is_twin(*at))
-            };
-            if let Some(list) = columns.iter().find_map(listed) {
-                let own = columns.iter().map(|(_, column)| *column).collect();
-                columns.extend(scanned.is_none().then_some((position, key)));
-                conditions.push(list);
-                *node = node.take().keep(own);
-            }
-        });
+        name_shards(plan, self.registry, &mut self.fresh);
     }
+}
+
+impl Polynomials {
+    /// Has a plan over these terms show which shards it needs, as far as its filters tell.
+    pub fn name_shards(&self, plan: &mut Plan) {
+        let mut fresh = Fresh::after([&*plan]);
+        name_shards(plan, &self.registry, &mut fresh);
+    }
+}
+
+/// Where a scan's filter lists values of a twin of the distribution key, has it list them for that key too.
+fn name_shards(plan: &mut Plan, registry: &Registry, fresh: &mut Fresh) {
+    plan.walk_mut(&mut |node| {
+        let Plan::Filter { input, conditions } = node else { return };
+        let Plan::Scan { source: Source::Terms(id), columns } = &mut **input else { return };
+        let statistics = (*id < registry.len()).then(|| registry.statistics(*id));
+        let Some(&Distribution::Sharded { key: Some(position), .. }) = statistics.map(|own| &own.distribution) else {
+            return;
+        };
+        let stored = registry.get(*id).definition.columns();
+        let scanned = columns.iter().find(|(own, _)| *own == position).map(|(_, key)| *key);
+        let key = scanned.unwrap_or_else(|| fresh.column(stored[position].ty));
+        let is_twin = |at: usize| at != position && are_equal(*id, [at, position], registry);
+        let listed = |(at, twin): &(usize, Column)| {
+            conditions.iter().find_map(|condition| listing(condition, *twin, key)).filter(|_| is_twin(*at))
+        };
+        if let Some(list) = columns.iter().find_map(listed) {
+            let own = columns.iter().map(|(_, column)| *column).collect();
+            columns.extend(scanned.is_none().then_some((position, key)));
+            conditions.push(list);
+            *node = node.take().keep(own);
+        }
+    });
 }
 
 /// Whether each of a table's terms has the same value at these two positions.
