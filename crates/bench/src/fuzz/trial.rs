@@ -18,8 +18,9 @@ use crate::{Agreement, Connection, Failure, Outcome, Service};
 /// Cases are small, so a node that takes this long is stuck.
 const TIMEOUT: Duration = Duration::from_secs(60);
 /// What `EXPLAIN WHAT IF` says of the ways to an answer. They are counted, to show that each is tested.
-pub const WAYS: [&str; 18] = [
+pub const WAYS: [&str; 19] = [
     "Read directly",
+    "only the keys that are asked for",
     "Factorised",
     "Patched",
     "Compared a side",

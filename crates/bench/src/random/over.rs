@@ -14,6 +14,8 @@ impl Random {
         self.sources = vec![self.outputs(&capture.query, Source::Named(capture.name.clone()), CAPTURE_ROWS)];
         if self.sources[0].operands("").is_empty() {
             return None;
+        } else if self.bills && self.chance(50) {
+            return Some(self.quote(capture));
         } else if !self.wide {
             return Some(self.query(0, true).0);
         }
@@ -33,6 +35,17 @@ impl Random {
     fn filtered_rows(&mut self, capture: &Capture) -> Query {
         let (mut select, scope) = self.all_of(&capture.query, Source::Named(capture.name.clone()));
         select.filter = self.several(1..=1, |this| this.condition(&scope, 0));
+        Query::of(select)
+    }
+
+    /// The rows with a few values of one column, which may be what the terms are distributed by.
+    fn quote(&mut self, capture: &Capture) -> Query {
+        let (mut select, scope) = self.all_of(&capture.query, Source::Named(capture.name.clone()));
+        let Operand { expr, samples } = if self.chance(60) { &scope[0] } else { self.pick(&scope) };
+        let template = *self.pick(&["({x} = {x})", "({x} IN ({x}, {x}, {x}))"]);
+        let mut arguments = vec![expr.clone()];
+        arguments.resize_with(template.matches('{').count(), || self.constant(expr.kind, samples));
+        select.filter.push(Expr::call(Kind::Boolean, template, arguments));
         Query::of(select)
     }
 

@@ -20,8 +20,12 @@ fn agrees_with_postgresql(nodes: usize, threads: usize, seeds: Range<u64>, shape
     assert!(!shapes.with_changes || changes >= report.cases, "too few changes were made:\n{report}");
     // One scenario in 400 loses an extreme, and only a few cases repeat an aggregate. `evaluator` has a test of that.
     // A baseline that a scenario did without is mostly there by the time that it is explained.
-    let is_rare =
-        |way: &str| way.contains("once") || way.contains("without") || (way.contains("extreme") && report.cases < 600);
+    let is_rare = |way: &str| {
+        way.contains("once")
+            || way.contains("only the keys")
+            || way.contains("without")
+            || (way.contains("extreme") && report.cases < 600)
+    };
     let mut expected = WAYS.iter().filter(|way| !is_rare(way)).filter(|way| !shapes.bills || !way.contains("ranking"));
     assert!(expected.all(|way| report.ways.contains_key(way)), "a way was never taken:\n{report}");
 }
