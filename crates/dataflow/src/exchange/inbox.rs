@@ -3,7 +3,7 @@
 //! A parcel that nobody takes is not refused at once. Its node's order may be yet to come. Or that node's part has failed, and
 //! the coordinator is to hear why from there, and not of a refusal from elsewhere.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,7 +20,9 @@ use tokio_util::sync::CancellationToken;
 
 use super::broken;
 
-const UNTAKEN_FOR_MAX: Duration = Duration::from_secs(30);
+/// An order may be long on its way, since it can carry a join's whole side. A failed attempt is ended sooner, by its coordinator.
+const UNTAKEN_FOR_MAX: Duration = Duration::from_secs(300);
+const SUCCESSES_KEPT: usize = 1024;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct AttemptId {
@@ -63,7 +65,11 @@ impl Cargo {
 
 /// One node's, for all attempts in which it has a part.
 #[derive(Default)]
-pub(crate) struct Inboxes(watch::Sender<HashMap<AttemptId, Arc<Inbox>>>);
+pub(crate) struct Inboxes {
+    open: watch::Sender<HashMap<AttemptId, Arc<Inbox>>>,
+    /// The latest that have taken all their parcels. A sender may not have heard so.
+    succeeded: parking_lot::Mutex<VecDeque<AttemptId>>,
+}
 
 struct Inbox {
     /// By hop and sender.
@@ -99,7 +105,7 @@ impl Inboxes {
             lanes.extend(sources.into_iter().map(lane));
         }
         let superseded = CancellationToken::new();
-        let is_latest = self.0.send_if_modified(|all| {
+        let is_latest = self.open.send_if_modified(|all| {
             let others = || all.iter().filter(|(other, _)| other.exchange == attempt.exchange);
             if others().any(|(other, _)| other.number >= attempt.number) {
                 return false;
@@ -113,10 +119,9 @@ impl Inboxes {
 
     /// Returns when the parcel has been taken. One that comes twice counts once.
     pub(super) async fn deliver(&self, label: Label, cargo: Cargo) -> Result<()> {
-        let mut all = self.0.subscribe();
-        let opened =
-            async { Some(all.wait_for(|all| all.contains_key(&label.attempt)).await.ok()?[&label.attempt].clone()) };
-        let inbox = timeout(UNTAKEN_FOR_MAX, opened).await.ok().flatten().ok_or_else(given_up)?;
+        let Some(inbox) = timeout(UNTAKEN_FOR_MAX, self.of(label.attempt)).await.map_err(|_| given_up())? else {
+            return Ok(());
+        };
         let lane = inbox.lanes.get(&(label.hop, label.from)).ok_or_else(|| broken("some came along no lane"))?;
         let mut lane = lane.lock().await;
         if label.number > lane.taken {
@@ -131,11 +136,27 @@ impl Inboxes {
         }
         Ok(())
     }
+
+    /// Waits for the attempt's inbox. There is none if it has taken all.
+    async fn of(&self, attempt: AttemptId) -> Option<Arc<Inbox>> {
+        let mut open = self.open.subscribe();
+        let known = open.wait_for(|open| open.contains_key(&attempt) || self.succeeded.lock().contains(&attempt));
+        known.await.expect("the inboxes are there").get(&attempt).cloned()
+    }
+}
+
+impl Open<'_> {
+    /// Closes it once all its rows have been read.
+    pub fn succeed(self) {
+        let mut succeeded = self.inboxes.succeeded.lock();
+        succeeded.push_front(self.attempt);
+        succeeded.truncate(SUCCESSES_KEPT);
+    }
 }
 
 impl Drop for Open<'_> {
     fn drop(&mut self) {
-        self.inboxes.0.send_modify(|all| drop(all.remove(&self.attempt)));
+        self.inboxes.open.send_modify(|all| drop(all.remove(&self.attempt)));
     }
 }
 

@@ -61,6 +61,7 @@ impl Part {
         };
         let all = try_join3(receiving, OptionFuture::from(relaying).map(Option::transpose), sending);
         let (received, _, sent) = open.superseded.run_until_cancelled(all).await.ok_or_else(given_up)??;
+        open.succeed();
         Ok([sent, (received, rows_received.load(Relaxed))])
     }
 

@@ -36,7 +36,7 @@ enum Fault {
 struct Network {
     inboxes: Vec<Arc<Inboxes>>,
     fault: Fault,
-    failed: parking_lot::Mutex<Vec<(usize, usize, usize)>>,
+    failed: parking_lot::Mutex<Vec<(usize, usize, usize, bool)>>,
 }
 
 #[async_trait]
@@ -49,8 +49,8 @@ impl Post for Network {
             _ => {}
         }
         let answer = self.inboxes[to].deliver(label, Cargo::Encoded(cargo)).await;
-        let (mut failed, lane) = (self.failed.lock(), (label.hop, label.from, to));
-        if self.fault == Fault::AnswersAreLost && !label.is_last && !failed.contains(&lane) {
+        let (mut failed, lane) = (self.failed.lock(), (label.hop, label.from, to, label.is_last));
+        if self.fault == Fault::AnswersAreLost && !failed.contains(&lane) {
             failed.push(lane);
             return Err(broken("reset"));
         }
