@@ -6,9 +6,10 @@
 //! and not with the whole load, so it needs no word from the other nodes that load at the same time.
 //!
 //! Rows for the exchange are not taken apart, since among thousands of shards that leaves a row or two in each piece. They wait
-//! in one *window*, which is put to the same test.
+//! in one *window*, and the same test is put to all that their reader has seen.
 
 use std::cmp::Reverse;
+use std::collections::HashMap;
 
 use dataflow::Batches;
 use exact::{Data, Result, Value, Vector};
@@ -27,6 +28,8 @@ const HEAVY_ONE_IN: usize = 3;
 const SAMPLE_ROWS: usize = 256;
 /// So a heavy key is seen a hundred times. It is a prime, since keys may come in a cycle.
 const SAMPLE_STEP_MAX: usize = 97;
+/// A key with less than one in this many of its shard's rows is no longer counted.
+const COUNTED_ONE_IN: usize = 12;
 /// Each split key makes joins copy the rows that match it to every shard.
 const MAX_SPLIT_KEYS: usize = 64;
 
@@ -43,6 +46,13 @@ pub(crate) enum Routed {
     Rows(u32, Vec<Batch>),
     /// The last item, with the keys whose rows may be in any shard.
     End { split: Vec<Value> },
+}
+
+/// About how many rows have been hashed to each shard, and how many of those had each of its most frequent keys.
+#[derive(Default)]
+pub(crate) struct Census {
+    shard_rows: HashMap<u32, usize>,
+    key_rows: HashMap<(u32, Value), usize>,
 }
 
 /// Gives rows their shards.
@@ -80,11 +90,11 @@ impl Dealer {
         self.dealt_to[(self.deals - 1) % self.dealt_to.len()]
     }
 
-    /// Splits the keys that are heavy among these rows. Tells whether there were any.
-    pub fn split_heavy_keys(&mut self, batches: &[Batch]) -> bool {
+    /// Adds these rows to the census, and splits the keys that are then heavy. Tells whether there were any.
+    pub fn split_heavy_keys(&mut self, batches: &[Batch], Census { shard_rows, key_rows }: &mut Census) -> bool {
         let rows: usize = batches.iter().map(|batch| batch.rows).sum();
-        let Some(key) = self.key.filter(|_| rows >= HEAVY_MIN_ROWS) else { return false };
-        let step = (rows / SAMPLE_ROWS).min(SAMPLE_STEP_MAX);
+        let Some(key) = self.key.filter(|_| rows > 0) else { return false };
+        let step = (rows / SAMPLE_ROWS).clamp(1, SAMPLE_STEP_MAX);
         let (mut sample, mut next) = (vec![], 0);
         for batch in batches {
             while next < batch.rows {
@@ -94,18 +104,20 @@ impl Dealer {
             next -= batch.rows;
         }
         let shards = shards_of(&Vector::from_values(&sample, batches[0].columns[key].ty), self.shards);
-        let mut counts = shards.into_iter().zip(sample).counts();
-        counts.retain(|(_, value), _| !self.split.contains(value));
-        let mut hashed = counts.iter().map(|((shard, _), count)| (*shard, *count)).into_grouping_map().sum();
+        for (shard, value) in shards.into_iter().zip(sample).filter(|(_, value)| !self.split.contains(value)) {
+            *shard_rows.entry(shard).or_default() += step;
+            *key_rows.entry((shard, value)).or_default() += step;
+        }
         let known = self.split.len();
-        let frequent = counts.into_iter().filter(|(_, count)| count * step >= HEAVY_MIN_ROWS);
-        for ((shard, value), count) in frequent.sorted_by_key(|(_, count)| Reverse(*count)) {
-            let hashed = hashed.entry(shard).or_default();
-            if count * HEAVY_ONE_IN >= *hashed && self.split.len() < MAX_SPLIT_KEYS {
-                *hashed -= count;
-                self.split.push(value);
+        let frequent = key_rows.iter_mut().filter(|(_, rows)| **rows >= HEAVY_MIN_ROWS);
+        for ((shard, value), rows) in frequent.sorted_by_key(|(_, rows)| Reverse(**rows)) {
+            let all_rows = shard_rows.entry(*shard).or_default();
+            if *rows * HEAVY_ONE_IN >= *all_rows && self.split.len() < MAX_SPLIT_KEYS {
+                *all_rows -= std::mem::take(rows);
+                self.split.push(value.clone());
             }
         }
+        key_rows.retain(|(shard, _), rows| *rows * COUNTED_ONE_IN > shard_rows[shard]);
         self.split.len() > known
     }
 }
@@ -181,7 +193,7 @@ impl Router {
             let (shard, buffer) = filled.max_by_key(|(_, buffer)| buffer.bytes)?;
             let buffer = std::mem::take(buffer);
             self.bytes -= buffer.bytes;
-            if !self.dealer.split_heavy_keys(&buffer.batches) {
+            if buffer.rows < HEAVY_MIN_ROWS || !self.dealer.split_heavy_keys(&buffer.batches, &mut Census::default()) {
                 return Some((shard as u32, buffer.batches));
             }
             buffer.batches.into_iter().for_each(|batch| self.push(batch));
@@ -230,6 +242,18 @@ mod tests {
         let (shards, split) = route(|number| number % 1000);
         assert!(split.is_empty());
         assert!(shards.iter().all(|numbers| numbers.is_sorted()));
+    }
+
+    #[test]
+    fn a_key_that_is_heavy_in_no_single_window_is_split() {
+        let (mut dealer, mut census) = (Dealer::new(Some(0), vec![], 400, vec![0]), Census::default());
+        for start in (0..2_000_000).step_by(100_000) {
+            let keys = (start..start + 100_000).map(|number| if number % 100 == 0 { 7 } else { number }).collect_vec();
+            let window = Batch { rows: 100_000, columns: vec![Vector::narrow(keys.into(), Type::Int8, None)] };
+            dealer.split_heavy_keys(&[window], &mut census);
+        }
+        assert_eq!(dealer.split, [Value::Int(7)]);
+        assert!(census.key_rows.len() < 400 * COUNTED_ONE_IN);
     }
 
     #[test]

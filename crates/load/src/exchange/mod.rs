@@ -34,7 +34,7 @@ use crate::append::Load;
 use crate::files::Files;
 use crate::loader::{Loader, MAX_CORES, Share};
 use crate::remarks::Loaded;
-use crate::route::{Dealer, dealt_to};
+use crate::route::{Census, Dealer, dealt_to};
 
 /// A lone file of this size fits in one node's buffers, and so makes one file for each shard as it is.
 const SMALL_BYTES: u64 = 8 << 20;
@@ -194,7 +194,7 @@ async fn push(load: Load, rows: Batches, origin: u32, loader: Loader, outbox: Ar
     };
     let shards = loader.dataflow.cluster.shard_count();
     let mut dealer = Dealer::new(key, split, shards, dealt_to(None, shards));
-    let (mut rows, share) = (rows.fuse(), Share::new(&loader.loads));
+    let (mut rows, mut census, share) = (rows.fuse(), Census::default(), Share::new(&loader.loads));
     while !rows.is_done() {
         let (mut window, mut bytes) = (vec![], 0);
         while bytes <= share.bytes().min(WINDOW_BYTES_MAX)
@@ -206,7 +206,7 @@ async fn push(load: Load, rows: Batches, origin: u32, loader: Loader, outbox: Ar
             // The source may never have to wait, and other work shares this thread.
             tokio::task::yield_now().await;
         }
-        dealer.split_heavy_keys(&window);
+        dealer.split_heavy_keys(&window, &mut census);
         for mut batch in window {
             let shards = dealer.shards_of(&batch);
             batch.columns.push(Vector::constant(Value::Int(origin.into()), ORIGIN, batch.rows));
