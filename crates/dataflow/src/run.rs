@@ -105,7 +105,9 @@ impl Dataflow {
 
     pub(crate) fn stage(&self, plan: Plan, inputs: &Inputs, goal: Goal) -> Result<Staged> {
         fail::fail_point!("statement::plan");
-        algebra::stage(plan, &statistics(inputs), goal, self.gather_limit_rows, self.thresholds)
+        // A scenario would rather copy a side, since a gather loses no time to a silent node.
+        let nodes = if self.is_awaited || self.fills_cache { 1 } else { self.cluster.node_count() };
+        algebra::stage(plan, &statistics(inputs), goal, self.gather_limit_rows, nodes, self.thresholds)
     }
 
     /// Runs all stages but the last, which it returns ready to run.

@@ -52,7 +52,7 @@ impl Dataflow {
         inputs: Inputs,
         executor: Executor,
     ) -> Result<Flow> {
-        let gathering = algebra::stage(plan, &statistics(&inputs), Goal::Answer, u64::MAX, self.thresholds)?.stages;
+        let gathering = algebra::stage(plan, &statistics(&inputs), Goal::Answer, u64::MAX, 1, self.thresholds)?.stages;
         let (rows, bytes) = estimate_gathered(&gathering, &inputs);
         let (stand_ins, mib) = (&self.node.stand_ins, (bytes >> 20) as usize);
         if mib > stand_ins.limit_mib {

@@ -14,6 +14,13 @@ use super::{Planner, Wanted, reads_a_stage};
 use crate::estimate::Estimate;
 use crate::{JoinKey, JoinKind, Plan, estimate_rows, join_keys};
 
+/// A side with at most one in this many of the rows that may be gathered is always copied, since a shuffle needs every node's disk.
+const COPIED_ONE_IN: f64 = 4.0;
+/// A row that a node shuffles costs it as much as this many that it is sent a copy of.
+const COPIES_A_SHUFFLED_ROW: f64 = 2.0;
+/// No more nodes are counted on to share a shuffle, since nothing tells whether one value has most of the rows.
+const SHARING_NODES_MAX: f64 = 16.0;
+
 /// A join apart from its inputs.
 #[derive(Clone, Copy)]
 struct Join<'a> {
@@ -163,22 +170,24 @@ impl Planner<'_> {
         }
     }
 
-    /// If both sides are too large to gather: the key that moves the fewest rows, and then spreads them best.
+    /// If the smaller side is too large to gather, or dearer to copy to every node than a shuffle is: the key that moves the fewest rows, and then spreads them best.
     fn key_to_shuffle_by(&self, join: Join, left: &Part, right: &Part) -> Option<JoinKey> {
         if left.is_replicated() || right.is_replicated() {
             return None;
         }
         let ours = Estimate::of(join.left, self.sources);
         let theirs = Estimate::of(join.right, self.sources);
-        let moved = |part: &Part, value, estimate: &Estimate| {
+        let moved = |part: &Part, value: &Expr, estimate: &Estimate| {
             if part.key(value).is_some() { 0 } else { estimate.rows as u64 }
         };
         let (keys, _) = join_keys(join.on, &join.left.columns());
-        let best = keys.iter().min_by_key(|key| {
-            let spread = ours.distinct(&key.left).min(theirs.distinct(&key.right));
-            (moved(left, &key.left, &ours).saturating_add(moved(right, &key.right, &theirs)), Reverse(spread as u64))
-        });
-        best.filter(|_| ours.rows.min(theirs.rows) > self.gather_rows_max).cloned()
+        let moved = |key: &JoinKey| moved(left, &key.left, &ours).saturating_add(moved(right, &key.right, &theirs));
+        let spread = |key: &JoinKey| ours.distinct(&key.left).min(theirs.distinct(&key.right));
+        let best = keys.iter().min_by_key(|key| (moved(key), Reverse(spread(key) as u64)))?;
+        let copied = ours.rows.min(theirs.rows);
+        let nodes = self.nodes.min(SHARING_NODES_MAX).min(spread(best));
+        let is_cheaper = nodes > 1.0 && moved(best) as f64 / nodes * COPIES_A_SHUFFLED_ROW < copied;
+        (copied > self.gather_rows_max / if is_cheaper { COPIED_ONE_IN } else { 1.0 }).then(|| best.clone())
     }
 
     /// The part with this value as a key, shuffled unless it is one already.

@@ -86,12 +86,13 @@ pub struct Staged {
 }
 
 /// Cuts an optimised plan, without parameters or `Vary`, into stages. An input that is thought to have more than
-/// `gather_rows_max` rows is shuffled, if that spares gathering it.
+/// `gather_rows_max` rows is shuffled, if that spares gathering it. So may a join's be with fewer, if `nodes` share that work.
 pub fn stage(
     mut plan: Plan,
     sources: &Sources,
     goal: Goal,
     gather_rows_max: u64,
+    nodes: usize,
     thresholds: Thresholds,
 ) -> Result<Staged> {
     if goal != Goal::Store {
@@ -107,6 +108,7 @@ pub fn stage(
     let mut planner = Planner {
         sources,
         gather_rows_max: gather_rows_max as f64,
+        nodes: nodes as f64,
         few_rows: thresholds.shrink(FEW_ROWS) as f64,
         few_groups: goal == Goal::Merge,
         fresh: Fresh::after([&plan]),
@@ -194,6 +196,7 @@ type Wanted = Columns;
 struct Planner<'a> {
     sources: &'a Sources,
     gather_rows_max: f64,
+    nodes: f64,
     few_rows: f64,
     /// Whether that is known of the next aggregate down.
     few_groups: bool,

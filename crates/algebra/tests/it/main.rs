@@ -53,7 +53,7 @@ impl Table {
     }
 }
 
-fn stages(query: &str) -> Result<String> {
+fn stages(query: &str, nodes: usize) -> Result<String> {
     let mut tables = BTreeMap::new();
     let mut sources = Sources::new();
     for table in TABLES {
@@ -66,7 +66,7 @@ fn stages(query: &str) -> Result<String> {
     }
     let Command::Select { select, .. } = parse(query)?.remove(0).command else { panic!("a script has a query") };
     let plan = optimize(Binder::new(&tables, &[]).query(&select)?.plan, &sources)?;
-    Ok(stage(plan, &sources, Goal::Answer, GATHER_ROWS_MAX, Thresholds::FULL)?.to_string())
+    Ok(stage(plan, &sources, Goal::Answer, GATHER_ROWS_MAX, nodes, Thresholds::FULL)?.to_string())
 }
 
 #[test]
@@ -76,7 +76,7 @@ fn plans_are_as_recorded() {
         let path = entry.unwrap().path();
         let script = std::fs::read_to_string(&path).unwrap();
         let (query, recorded) = script.split_once("----\n").expect("a query ends in a line of four dashes");
-        let current = stages(query).unwrap();
+        let current = stages(query, 1).unwrap();
         // Saves writing the expected plans by hand. Off, since the test then checks nothing. Set it after a change that
         // was meant, and read the diff. The gain was not measured, and it has no journal entry.
         if std::env::var_os("UPDATE_GOLDEN").is_some() {
@@ -89,6 +89,23 @@ fn plans_are_as_recorded() {
 }
 
 #[test]
+fn a_side_that_may_be_gathered_is_copied_unless_a_shuffle_costs_a_node_less() {
+    for (nodes, calls, customers, is_shuffled) in [
+        (12, 10_000_000, 3_000_000, true),
+        (3, 10_000_000, 3_000_000, false),
+        (1000, 500_000_000, 3_000_000, false),
+        (12, 1_000_000, 500_000, false),
+    ] {
+        let query = format!(
+            "SELECT region, count(*) FROM calls JOIN customers ON callee = customers.customer
+             WHERE id < {calls} AND plan < {} GROUP BY 1",
+            customers / 50_000
+        );
+        assert_eq!(stages(&query, nodes).unwrap().contains("shuffled"), is_shuffled, "{query} on {nodes}");
+    }
+}
+
+#[test]
 fn a_plan_that_reads_a_missing_column_fails_before_it_runs() {
     let column = Fresh::default().column(Type::Bool);
     let right = Plan::unit().extend(column, true.into());
@@ -97,5 +114,5 @@ fn a_plan_that_reads_a_missing_column_fails_before_it_runs() {
 
     let (broken, sources) = (joined(JoinKind::Semi), Sources::new());
     assert_eq!(optimize(broken.clone(), &sources).unwrap_err().code, Code::INTERNAL);
-    assert_eq!(stage(broken, &sources, Goal::Answer, 0, Thresholds::FULL).unwrap_err().code, Code::INTERNAL);
+    assert_eq!(stage(broken, &sources, Goal::Answer, 0, 1, Thresholds::FULL).unwrap_err().code, Code::INTERNAL);
 }

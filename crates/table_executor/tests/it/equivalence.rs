@@ -47,7 +47,7 @@ proptest! {
         let plan = fill_in(case.plan.take());
         let plan = if seed.is_multiple_of(3) { plan } else { optimize(plan, &case.sources)? };
         let goal = if store { Goal::Store } else { Goal::Answer };
-        let staged = stage(plan.clone(), &case.sources, goal, if shuffle { 1 } else { u64::MAX }, Thresholds::FULL)?;
+        let staged = stage(plan.clone(), &case.sources, goal, if shuffle { 1 } else { u64::MAX }, 1, Thresholds::FULL)?;
         staged.stages.iter().for_each(|stage| is_well_formed(&stage.plan));
         prop_assert!(store || staged.distribution == Distribution::Replicated);
 
