@@ -2,8 +2,8 @@
 //!
 //! An [`Exchange`] moves the rows, and each node stages those of its shards as segments of a [`cluster::Scratch`] write,
 //! which needs no catalog. The next stage reads them like any sharded relation, so it keeps its receipts and hedging, and
-//! a node that dies then costs only its shards' work. One that dies during an attempt costs the whole of it, so a scenario
-//! shuffles in `rounds`, and does not rely on a shuffle alone (see `stand_in`).
+//! a node that dies then costs only its shards' work. One that dies during an attempt costs the whole of it, so a shuffle
+//! goes in [`Rounds`], and a scenario does not rely on a shuffle alone (see `stand_in`).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
