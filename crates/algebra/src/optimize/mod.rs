@@ -12,6 +12,7 @@ mod ahead;
 mod aliases;
 mod conditions;
 mod order;
+mod percentiles;
 mod prune;
 mod region;
 mod share;
@@ -30,7 +31,7 @@ pub fn optimize(plan: Plan, sources: &Sources) -> Result<Plan> {
     let columns = plan.columns();
     let mut fresh = Fresh::after([&plan]);
     let careful = plan.contains(&|plan| matches!(plan, Plan::Scan { source: Source::Terms(_), .. }));
-    let plan = prune(plan).rewrite(&mut simplify)?;
+    let plan = prune(plan).rewrite(&mut |plan| percentiles::counted_first(simplify(plan)?, &mut fresh))?;
     plan.check()?;
     let plan = Optimizer { sources, careful }.filtered(plan, vec![])?;
     let plan = prune(plan.keep(columns.clone())).rewrite(&mut |plan| Ok(share::share(plan, &mut fresh)))?;

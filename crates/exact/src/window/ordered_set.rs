@@ -11,9 +11,9 @@ use crate::{Code, Error, Result, Type, Value, Vector};
 /// The first argument is the value, by which the rows are sorted unless it is joined as text. NULLs are left out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum OrderedSet {
-    /// `value, fraction`.
+    /// `value, fraction`, and perhaps how many rows each stands for.
     PercentileDisc,
-    /// `value, fraction`. The result is an interval or a double.
+    /// Likewise. The result is an interval or a double.
     PercentileCont,
     Mode,
     /// `value, separator`. If it is `distinct`, the rows are sorted by both.
@@ -60,11 +60,19 @@ impl OrderedSet {
             OrderedSet::PercentileDisc | OrderedSet::PercentileCont => {
                 let fraction = fraction(&arguments[1], group.start)?;
                 let Some(fraction) = fraction.filter(|_| !rows.is_empty()) else { return Ok(Value::Null) };
-                let at = |place: f64| values.value(rows[place as usize] as usize);
+                let mut count = 0;
+                let mut end_of = |counts: &Vector, row: u32| {
+                    count += counts.value(row as usize).digits().expect("a count is an integer") as usize;
+                    count
+                };
+                let ends = arguments.get(2).map(|counts| Vec::from_iter(rows.iter().map(|row| end_of(counts, *row))));
+                let count = count.max(rows.len());
+                let nth = |place: usize| ends.as_ref().map_or(place, |ends| ends.partition_point(|end| *end <= place));
+                let at = |place: f64| values.value(rows[nth(place as usize)] as usize);
                 if self == OrderedSet::PercentileDisc {
-                    return Ok(at((fraction * rows.len() as f64).ceil().max(1.0) - 1.0));
+                    return Ok(at((fraction * count as f64).ceil().max(1.0) - 1.0));
                 }
-                let place = fraction * (rows.len() - 1) as f64;
+                let place = fraction * (count - 1) as f64;
                 interpolated([at(place.floor()), at(place.ceil())], place.fract(), values.ty)
             }
         }
