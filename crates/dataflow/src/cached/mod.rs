@@ -27,7 +27,7 @@ use exact::{Code, Error, Result};
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use tables::{Format, Relation};
-use term_executor::{Encoder, Layout, Part, Summary, Terms};
+use term_executor::{Answer, Encoder, Layout, Part, Summary, Terms};
 
 pub(crate) use self::merged::Merge;
 pub(crate) use self::owned::{Errand, OwnedRequest, obtain};
@@ -36,13 +36,16 @@ use crate::cache::{Cache, Key};
 use crate::input::{Input, Inputs};
 use crate::node::Dataflow;
 use crate::outputs::Output;
-use crate::step::Step;
+use crate::step::{Started, Step};
 use crate::store::{check_rows, executor_for};
 
 /// A node lacks its piece of a cached table. No client is to hear of it.
 pub const LOST: Code = Code::new(b"WI901");
 /// What was only to be fetched is not there. Nor is a client to hear of that.
 pub const NOT_MADE: Code = Code::new(b"WI902");
+
+/// What so many terms come to shows whether the whole table would be too large.
+const SAMPLE_TERMS_MIN: u64 = 200_000;
 
 /// How far to go for a cached table that takes a scan of the shards.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -92,8 +95,6 @@ struct Recipe<S = Step> {
 struct Tally {
     rows: AtomicU64,
     bytes: AtomicUsize,
-    pieces: AtomicU64,
-    rows_in_pieces: AtomicU64,
 }
 
 impl Dataflow {
@@ -254,6 +255,7 @@ impl Recipe {
     async fn piece(&self, shards: &[Shard], tally: Arc<Tally>) -> Made {
         let Recipe { step, layout, rows_max, .. } = self.clone();
         let bytes_max = self.cache().value_bytes_max();
+        let all_terms: u64 = step.inputs.values().map(Input::rows).sum();
         let count = move |rows: u64, bytes: usize| {
             check_rows(tally.rows.fetch_add(rows, Relaxed) + rows, rows_max)?;
             let fits = tally.bytes.fetch_add(bytes, Relaxed) + bytes <= bytes_max;
@@ -261,11 +263,25 @@ impl Recipe {
         };
         let permit = step.pool().permit(step.waits_for_others()).await?;
         count(0, 0)?;
-        let mut batches = step.batches(step.start(shards, Some(&permit)).await?);
+        let started = step.start(shards, Some(&permit)).await?;
+        let (mut rows, terms) = match &started {
+            Started::Terms(Answer { batch, trace }) => (batch.rows as u64, trace.terms_read + trace.terms_skipped),
+            Started::Remainder(_, trace) => (0, trace.terms_read + trace.terms_skipped),
+            Started::Tables(_) => (0, 0),
+        };
+        // A tenth is added, since shards differ.
+        let share = if terms < SAMPLE_TERMS_MIN { 1.0 } else { 1.1 * terms as f64 / all_terms as f64 };
+        let (mut batches, mut encoded_rows) = (step.batches(started), 0);
         let mut encoder = Encoder::new(&step.types(), &layout);
         let encoding = async move {
             let mut segments = vec![];
             while let Some(batch) = batches.try_next().await? {
+                encoded_rows += batch.rows as u64;
+                rows = rows.max(encoded_rows);
+                if rows as f64 > rows_max as f64 * share {
+                    // This stops the node's other pieces too.
+                    count(rows_max.saturating_add(1), 0)?;
+                }
                 let filled = encoder.push(&batch);
                 count(batch.rows as u64, filled.iter().map(Bytes::len).sum())?;
                 segments.extend(filled);

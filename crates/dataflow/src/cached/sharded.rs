@@ -6,7 +6,6 @@
 //! A node that asks again has found a piece lost. It then asks the shards itself, since it may reach other holders than the owner.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use algebra::{Goal, Runs, Stage, Staged};
 use async_trait::async_trait;
@@ -21,10 +20,6 @@ use crate::node::Dataflow;
 use crate::step::{Step, StepRequest};
 use crate::store::check_rows;
 use crate::tasks::{Job, JobTask, Request};
-
-/// So much of a table shows whether the whole would be too large.
-const SAMPLE_PIECES_MIN: u64 = 2;
-const SAMPLE_ROWS_MIN: u64 = 200_000;
 
 /// In the cache of a node that has had the table.
 struct Had;
@@ -77,22 +72,6 @@ struct Fill {
     tally: Arc<Tally>,
 }
 
-impl Fill {
-    async fn piece(&self, shard: Shard) -> Made {
-        let Fill { recipe, tally } = self;
-        let piece = recipe.piece(&[shard], tally.clone()).await?;
-        let own_rows = piece.encoded.summary.rows;
-        let (pieces, rows) =
-            (tally.pieces.fetch_add(1, Relaxed) + 1, tally.rows_in_pieces.fetch_add(own_rows, Relaxed) + own_rows);
-        if pieces >= SAMPLE_PIECES_MIN && rows >= SAMPLE_ROWS_MIN {
-            // A fifth is taken off, since shards differ.
-            let foreseen_rows = rows / pieces * u64::from(recipe.step.dataflow.cluster.shard_count()) / 5 * 4;
-            check_rows(foreseen_rows, recipe.rows_max)?;
-        }
-        Ok(piece)
-    }
-}
-
 #[async_trait]
 impl Job for Fill {
     type Request = FillRequest;
@@ -108,7 +87,8 @@ impl Job for Fill {
     }
 
     async fn run(&self, _: &Dataflow, shard: Shard) -> Result<Summary> {
-        let (recipe, making) = (&self.recipe, async { to_keep(self.piece(shard).await, Piece::bytes) });
+        let Fill { recipe, tally } = self;
+        let making = async { to_keep(recipe.piece(&[shard], tally.clone()).await, Piece::bytes) };
         let made = recipe.cache().get_or_make(recipe.key.part(&shard), making).await?;
         Ok(Made::clone(&made)?.encoded.summary.clone())
     }
