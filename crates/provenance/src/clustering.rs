@@ -28,6 +28,8 @@ const HOME_VALUES_MIN: u64 = 32;
 
 /// Columns that pick rows lead the runs only if a shard has so many terms for each of their values.
 const PICKED_TERMS_MIN: u64 = 4;
+/// The same for those that only may.
+const LIKELY_PICKED_TERMS_MIN: u64 = 256;
 
 /// How a table of terms had best be laid out, by the positions of its columns. Only speed and size depend on it.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -54,7 +56,7 @@ impl Clustering {
         Clustering::with_picks(id, columns, residual, cached_groups_max).0
     }
 
-    /// The same for so many `terms`, but sorted first by the columns that statements only read. None if that cannot pay.
+    /// The same for so many `terms`, but sorted first by the columns that a change picks them by. None if that cannot pay.
     pub(crate) fn by_picks(
         id: u32,
         columns: &[ColumnEstimate],
@@ -62,29 +64,41 @@ impl Clustering {
         residual: &Plan,
         context: CostContext,
     ) -> Option<Clustering> {
-        let (mut clustering, mut picks) =
+        let (mut clustering, mut both) =
             Clustering::with_picks(id, columns, residual, context.thresholds.shrink(CACHED_GROUPS_MAX));
-        picks.retain(|at| columns[*at].distinct > 1.0 && columns[*at].origin.is_some());
+        both.iter_mut().for_each(|own| own.retain(|at| columns[*at].distinct > 1.0 && columns[*at].origin.is_some()));
+        let terms_min = |picks: &[usize], each: u64| {
+            let values = combinations(picks.iter().unique().map(|at| &columns[*at]));
+            (values * context.thresholds.shrink(each * context.partitions) as f64) as u64
+        };
+        let [mut picks, mut likely] = both;
+        likely.sort_by_key(|at| columns[*at].distinct as u64);
+        for at in likely {
+            picks.push(at);
+            if terms_min(&picks, LIKELY_PICKED_TERMS_MIN) > terms {
+                picks.pop();
+            }
+        }
         picks.sort_by_key(|at| columns[*at].origin);
-        let values = combinations(picks.iter().map(|at| &columns[*at]));
-        let terms_min = values * context.thresholds.shrink(PICKED_TERMS_MIN * context.partitions) as f64;
         clustering.runs = picks.iter().chain(&clustering.runs).copied().unique().collect();
-        (!picks.is_empty() && terms >= context.long_scan_terms.max(terms_min as u64)).then_some(clustering)
+        (!picks.is_empty() && terms >= context.long_scan_terms.max(terms_min(&picks, PICKED_TERMS_MIN)))
+            .then_some(clustering)
     }
 
-    /// Also gives the columns that statements only read, unless a window or an aggregate needs the runs for itself.
+    /// Also gives the columns that statements only read, and then others by which a change may pick: the codes that they set, and
+    /// those that meet an edited table. There are none if a window or an aggregate needs the runs for itself.
     fn with_picks(
         id: u32,
         columns: &[ColumnEstimate],
         residual: &Plan,
         cached_groups_max: u64,
-    ) -> (Clustering, Vec<usize>) {
+    ) -> (Clustering, [Vec<usize>; 2]) {
         let mut path = path_from(id, residual).unwrap_or_default().into_iter();
-        let Some(Plan::Scan { columns: scanned, .. }) = path.next() else { return Default::default() };
+        let Some(mut below @ Plan::Scan { columns: scanned, .. }) = path.next() else { return Default::default() };
         let mut positions: Positions = scanned.iter().map(|(position, column)| (*column, *position)).collect();
         let mut varying = BTreeSet::new();
         let mut keys = BTreeSet::new();
-        let (mut runs, mut picks) = (vec![], vec![]);
+        let (mut runs, mut picks, mut likely) = (vec![], vec![], vec![]);
         for operator in path {
             let stored = |read: &mut dyn Iterator<Item = Column>| -> Vec<usize> {
                 read.filter_map(|column| positions.get(&column).copied()).collect()
@@ -99,6 +113,7 @@ impl Clustering {
                     varying.extend(stored(&mut vary.reads()));
                     let unset = vary.before.iter().filter(|(at, _)| vary.after.iter().all(|(set, _)| set != at));
                     picks.extend(stored(&mut unset.map(|(_, column)| *column)));
+                    likely.extend(stored(&mut vary.reads().filter(|column| !column.ty.is_numeric())));
                 }
                 Plan::Aggregate { keys: own, aggregates, .. } => {
                     let own = stored(&mut own.iter().copied().chain(counted(aggregates)));
@@ -113,6 +128,9 @@ impl Clustering {
                     runs.extend(stored(&mut window.order.iter().chain(&window.tie_breakers).map(|key| key.column)));
                 }
                 Plan::Filter { conditions, .. } | Plan::Join { on: conditions, .. } => {
+                    if operator.inputs().into_iter().any(|side| !std::ptr::eq(side, below) && side.contains(&is_edit)) {
+                        likely.extend(stored(&mut operator.reads().into_iter()));
+                    }
                     for condition in conditions {
                         let read = if parameters_in(condition).is_empty() { &mut keys } else { &mut varying };
                         read.extend(stored(&mut condition.columns().into_iter()));
@@ -121,6 +139,7 @@ impl Clustering {
                 _ => {}
             }
             follow_aliases(operator, &mut positions);
+            below = operator;
         }
 
         let largest = columns.iter().map(|column| column.origin).max().flatten();
@@ -144,12 +163,16 @@ impl Clustering {
         if runs.is_empty() {
             runs = outer.concat();
         } else {
-            picks.clear();
+            (picks, likely) = Default::default();
         }
         let mut seen = BTreeSet::new();
         runs.retain(|position| seen.insert(*position));
-        (Clustering { dimensions: [outer, vec![inner]].concat(), runs, homes: vec![] }, picks)
+        (Clustering { dimensions: [outer, vec![inner]].concat(), runs, homes: vec![] }, [picks, likely])
     }
+}
+
+fn is_edit(operator: &Plan) -> bool {
+    matches!(operator, Plan::Vary { .. } | Plan::Scan { source: Source::Inserted(_), .. })
 }
 
 /// The [`Clustering::homes`] of about so many `terms`: the keys of the first window or aggregate that reads them.

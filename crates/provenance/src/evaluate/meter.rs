@@ -203,12 +203,17 @@ impl Meter {
 
     /// Whether to fetch these rows, rather than compute them twice.
     pub fn is_worth_holding(&self, size: Size) -> bool {
-        self.may_be_few(size.rows) && self.is_cheaper(size.rows * GROUP_WORK / 2.0, size.work)
+        self.may_be_few(size.rows) && self.discounted(size.rows * GROUP_WORK / 2.0 + 4.0 * self.round()) <= size.work
     }
 
     /// Whether to merge changes into all the kept totals, rather than find those that they touch.
     pub fn is_merged_whole(&self, kept: u64, changes: u64) -> bool {
         kept as f64 <= few_rows(self.context) / 4.0 + 8.0 * changes as f64
+    }
+
+    /// Whether to list the keys of so many rows, rather than join them to a plan's.
+    pub fn are_few_of_many(&self, rows: usize, plan: &Plan) -> bool {
+        self.discounted(rows as f64 * LIST_WORK + self.round() / 4.0) < self.size(plan).rows * GROUP_WORK
     }
 
     fn may_be_few(&self, rows: f64) -> bool {

@@ -54,7 +54,7 @@ impl Evaluator<'_> {
         let mut keepable = None;
         for hides_distinct in [true, false] {
             if keepable.is_none() && (hides_distinct || aggregates.iter().any(|(_, aggregate)| aggregate.distinct)) {
-                let totals = Totals::of(keys, aggregates, hides_distinct, &mut self.fresh)?;
+                let totals = Totals::of(keys, aggregates, hides_distinct, &mut self.fresh)?.map(Totals::each_once);
                 keepable =
                     totals.and_then(|totals| Some((self.meter.work_of_keeping(&totals, &input.before)?, totals)));
             }
@@ -69,8 +69,8 @@ impl Evaluator<'_> {
         let mut ways = self.ways(&totals, input);
         ways.retain(|(patch, summing)| {
             let is_whole = patch.replaces == Some(vec![]) && !patch.computes.contains(&false);
-            let is_beyond =
-                totals.measures.iter().zip(&patch.computes).any(|((_, own), computes)| own.distinct && *computes);
+            let is_beyond = patch.replaces.as_ref().is_none_or(Vec::is_empty)
+                && totals.measures.iter().zip(&patch.computes).any(|((_, own), computes)| own.distinct && *computes);
             !is_whole && !is_beyond && self.meter.is_cheaper(reading + summing, work)
         });
         if (ways.is_empty() && !input.is_unchanged()) || !self.meter.is_cheaper(reading, work) {
@@ -110,7 +110,6 @@ impl Evaluator<'_> {
             let purpose = if patch.replaces.is_some() { Purpose::Replace } else { Purpose::Subtract };
             let rows_max = self.context.merge_limit_terms.saturating_mul(2);
             let Some(changes) = self.run(plan, rows_max, purpose(altered, aggregates.len())).await? else { break };
-            let changes = self.hold(changes)?;
             let Some(patched) = self.apply(&totals, (kept, at_hand.rows), (&patch, changes), input).await? else {
                 break;
             };
@@ -209,10 +208,12 @@ impl Evaluator<'_> {
         &mut self,
         totals: &Totals,
         (all, groups): (Plan, u64),
-        (patch, changes): (&Patch, AtHand),
+        (patch, changes): (&Patch, super::Rows),
         input: &Node,
     ) -> Result<Option<(Plan, Change)>> {
-        let [touched, untouched] = match &patch.replaces {
+        let lists = patch.replaces.is_none().then(|| self.around(&changes, &totals.keys, &all)).flatten();
+        let changes = self.hold(changes)?;
+        let [touched, untouched] = match patch.replaces.as_ref().or(lists.as_ref()) {
             Some(bounds) => [restricted(all.clone(), bounds.clone()), outside(all.clone(), bounds)],
             None => [JoinKind::Semi, JoinKind::Anti].map(|kind| self.matched(all.clone(), kind, changes, &totals.keys)),
         };
@@ -235,11 +236,21 @@ impl Evaluator<'_> {
         let [now, kept, removed, added] =
             [now, untouched, touched, merged].map(|own| totals.finished(own, &mut self.fresh));
         let mut delta = Delta::none(kept?);
-        let bounds =
-            if let Change::Some(below) = &input.change { below.bounds.within(&totals.keys) } else { vec![].into() };
+        let bounds = match (&input.change, lists) {
+            (Change::Some(below), None) => below.bounds.within(&totals.keys),
+            (_, lists) => lists.unwrap_or_default().into(),
+        };
         delta.extend(vec![removed?], vec![added?], bounds);
         let is_all = totals.keys.is_empty() || patch.replaces == Some(vec![]);
         Ok(Some((now?, if is_all { Change::All } else { Change::Some(delta) })))
+    }
+
+    /// Lists of the keys of a few changes, if those leave few of `all` groups. They find them far sooner than a join does.
+    fn around(&self, changes: &super::Rows, keys: &[Column], all: &Plan) -> Option<Vec<Expr>> {
+        self.meter.are_few_of_many(changes.count, all).then_some(())?;
+        let lists = self.lists(keys.iter().copied().zip(&changes.columns).filter(|(key, _)| !key.ty.has_synonyms()));
+        let left = self.meter.size(&restricted(all.clone(), lists.clone())).rows;
+        (!lists.is_empty() && self.meter.is_far_fewer(left, all)).then_some(lists)
     }
 
     /// The merged totals, with the groups that have these keys computed anew.

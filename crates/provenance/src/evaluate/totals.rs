@@ -81,6 +81,16 @@ impl Totals {
         totals
     }
 
+    /// For totals that have each group in one row. If those have just one hidden key, no value of it comes twice.
+    pub fn each_once(mut self) -> Totals {
+        if let [(hidden, _)] = &self.hidden[..]
+            && !hidden.ty.has_synonyms()
+        {
+            self.results.iter_mut().for_each(|(_, result)| result.distinct = false);
+        }
+        self
+    }
+
     fn measure(&mut self, aggregate: Aggregate, fresh: &mut Fresh) -> Column {
         column_for(&mut self.measures, aggregate.ty, aggregate, fresh)
     }
