@@ -5,12 +5,13 @@
 //! class would let it read. So a level says which columns its classes may set and read, and serves the scenarios whose
 //! footprint lies within its own.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use language::{Action, Declaration};
 use serde::{Deserialize, Serialize};
 
 use crate::classes::{Classes, Line, on_table};
+use crate::resolution::Resolution;
 
 /// A use of a column, given by its position in its table, by the statements of one class.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -31,6 +32,9 @@ pub(crate) enum Access {
 pub struct Footprint {
     pub(crate) classes: Classes,
     pub(crate) accesses: BTreeSet<Access>,
+    /// Of the reads that do not tell all values apart. No committed level has any.
+    #[serde(skip)]
+    pub(crate) resolutions: BTreeMap<Access, Resolution>,
 }
 
 impl Footprint {
@@ -56,8 +60,21 @@ impl Footprint {
         self.accesses.extend(reads.into_iter().chain(sets).map(|position| Access::Reads { class, position }));
     }
 
+    /// At full resolution.
     pub(crate) fn union(&self, other: &Footprint) -> Footprint {
-        Footprint { classes: &self.classes | &other.classes, accesses: &self.accesses | &other.accesses }
+        let (classes, accesses) = (&self.classes | &other.classes, &self.accesses | &other.accesses);
+        Footprint { classes, accesses, resolutions: BTreeMap::new() }
+    }
+
+    /// How finely a class's statements look at a column, if they do.
+    pub(crate) fn resolution(&self, class: usize, position: usize) -> Option<Resolution> {
+        let read = Access::Reads { class, position };
+        self.accesses.contains(&read).then(|| self.resolutions.get(&read).copied().unwrap_or(Resolution::Full))
+    }
+
+    /// Tells it from all others.
+    pub fn identity(&self) -> impl Serialize {
+        (self, Vec::from_iter(&self.resolutions))
     }
 
     /// The part that concerns these classes.
@@ -69,12 +86,18 @@ impl Footprint {
         Footprint {
             classes: &self.classes & classes,
             accesses: self.accesses.iter().filter(is_within).copied().collect(),
+            resolutions: self.resolutions.clone().into_iter().filter(|(read, _)| is_within(&read)).collect(),
         }
     }
 
     /// Whether it has all that the other has.
     pub fn covers(&self, other: &Footprint) -> bool {
-        self.classes.is_superset(&other.classes) && self.accesses.is_superset(&other.accesses)
+        let is_fine_enough = |(read, own): (&Access, &Resolution)| {
+            !other.accesses.contains(read) || other.resolutions.get(read).is_some_and(|theirs| own.and(*theirs) == *own)
+        };
+        self.classes.is_superset(&other.classes)
+            && self.accesses.is_superset(&other.accesses)
+            && self.resolutions.iter().all(is_fine_enough)
     }
 
     pub(crate) fn is_disjoint(&self, other: &Footprint) -> bool {
@@ -106,7 +129,8 @@ impl Footprint {
         let (set, by): (Vec<_>, Vec<_>) =
             read.partition(|&position| self.accesses.contains(&Access::Sets { class, position }));
         let list = |positions: Vec<usize>| {
-            positions.iter().map(|position| &*table.columns[*position].name).collect::<Vec<_>>().join(", ")
+            let text = |at: usize| Some(self.resolution(class, at)?.text(&table.columns[at].name));
+            positions.into_iter().filter_map(text).collect::<Vec<_>>().join(", ")
         };
         match declared.action {
             Action::Update(_) => format!("UPDATE {} SET {} BY ({})", table.name, list(set), list(by)),

@@ -27,6 +27,7 @@
 
 mod admit;
 mod axis;
+mod bracket;
 mod build;
 mod classes;
 mod clustering;
@@ -43,6 +44,7 @@ mod passing;
 mod refresh;
 mod registry;
 mod repeatable;
+mod resolution;
 mod show;
 mod sink;
 mod specialise;

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::build::{is_null, not};
 use crate::classes::acting_in;
+use crate::clustering::counted;
 use crate::registry::NEAR_UNIQUE;
 
 /// It is dear to count in a larger table, so only its likeliest single column is tried.
@@ -24,7 +25,7 @@ pub struct UniqueKey {
     pub positions: BTreeSet<usize>,
 }
 
-/// The keys that matter under the plan's inner aggregates, windows and left joins. `is_empty` is asked about plans that give repeats.
+/// The keys that matter under the plan's inner aggregates, `DISTINCT`s, windows and left joins. `is_empty` is asked about plans that give repeats.
 pub fn unique_keys(
     plan: &Plan,
     tables: &Sources,
@@ -54,6 +55,7 @@ fn inner_groupings(plan: &Plan, is_inner: bool) -> Vec<&Plan> {
     match plan {
         Plan::Window { window, .. } if !window.partition.is_empty() => vec![plan],
         Plan::Aggregate { keys, .. } if is_inner && !keys.is_empty() => vec![plan],
+        Plan::Aggregate { aggregates, .. } if counted(aggregates).next().is_some() => vec![plan],
         Plan::Join { kind: JoinKind::Left, right, .. } if is_inner && right.contains(&is_varied) => vec![plan],
         Plan::Aggregate { input, .. } => inner_groupings(input, true),
         _ => plan.inputs().into_iter().flat_map(|input| inner_groupings(input, is_inner)).collect(),

@@ -8,8 +8,9 @@ use language::{Declaration, Edit, Table};
 
 use crate::build::{choose, is_true, name, not, union};
 use crate::classes::{Line, parameters_in};
-use crate::footprint::Footprint;
+use crate::footprint::{Access, Footprint};
 use crate::lift::PRESENT;
+use crate::resolution::Resolution;
 use crate::vary::{Row, fresh_row, over, positions};
 
 /// An admitted scenario.
@@ -48,7 +49,21 @@ impl<'a> Valuation<'a> {
                 Edit::Delete { condition } => footprint.add_edit(*class, vec![], positions(condition)),
                 Edit::Insert { .. } => footprint.add_edit(*class, vec![], []),
             }
+            let (set, condition) = match edit {
+                Edit::Update { set, condition } => (&set[..], condition),
+                Edit::Delete { condition } => (&[][..], condition),
+                Edit::Insert { .. } => continue,
+            };
+            let mut note = |position: usize, own: Resolution| {
+                let known = footprint.resolutions.entry(Access::Reads { class: *class, position }).or_insert(own);
+                *known = known.and(own);
+            };
+            set.iter().for_each(|(position, _)| note(*position, Resolution::Full));
+            for read in set.iter().map(|(_, value)| value).chain([condition]) {
+                Resolution::of_uses(read, &mut |column, own| note(column.id as usize, own));
+            }
         }
+        footprint.resolutions.retain(|_, own| *own != Resolution::Full);
         footprint
     }
 

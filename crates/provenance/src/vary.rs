@@ -11,6 +11,7 @@ use crate::build::{is_true, name, only_if};
 use crate::classes::{Classes, Line, inserting, on_table};
 use crate::footprint::{Access, Footprint};
 use crate::lift::PRESENT;
+use crate::resolution::Resolution;
 
 /// A table's columns in a plan, by position.
 pub type Row = BTreeMap<usize, Column>;
@@ -131,9 +132,9 @@ fn with_inserted(table: &Table, row: &Row, fresh: &mut Fresh) -> (Plan, Option<C
 ///
 /// Also returns what was taken out: the plan is no longer right for a scenario that does any of that.
 pub fn bind_to_baseline(plan: Plan, live: &Footprint, declaration: &Declaration) -> Result<(Plan, Footprint)> {
-    let mut bound = Footprint::default();
+    let (mut bound, mut fresh) = (Footprint::default(), Fresh::after([&plan]));
     let plan = plan.rewrite(&mut |node| {
-        let Plan::Vary { input, mut vary } = node else { return Ok(node) };
+        let Plan::Vary { mut input, mut vary } = node else { return Ok(node) };
         let acting: Classes = vary.classes.iter().map(|(class, _)| Line::Edit(*class)).collect();
         let allowed = Footprint::of_classes(acting.clone(), declaration);
         let kept = live.within(&acting);
@@ -150,11 +151,17 @@ pub fn bind_to_baseline(plan: Plan, live: &Footprint, declaration: &Declaration)
             PRESENT => deletes,
             _ => classes().any(|class| kept.accesses.contains(&Access::Sets { class, position })),
         };
-        let is_read = |position| {
-            position == PRESENT || classes().any(|class| kept.accesses.contains(&Access::Reads { class, position }))
+        let resolution = |position| match position {
+            PRESENT => Some(Resolution::Full),
+            _ => classes().filter_map(|class| kept.resolution(class, position)).reduce(Resolution::and),
         };
         let captured: Row = vary.before.iter().copied().collect();
-        let before = vary.before.iter().copied().filter(|(position, _)| is_read(*position)).collect();
+        let mut before = vec![];
+        for &(position, column) in &vary.before {
+            if let Some(resolution) = resolution(position) {
+                before.push((position, name(&mut input, resolution.stand_in(column)?, &mut fresh)));
+            }
+        }
         let (after, unchanged): (Vec<_>, Vec<_>) = vary.after.iter().partition(|(position, _)| is_set(*position));
         let plan = Plan::Vary { input, vary: Vary { before, after, deletes: vary.deletes && deletes, ..vary } };
         Ok(unchanged.into_iter().fold(plan, |plan, (position, column)| plan.extend(column, captured[&position].into())))

@@ -18,7 +18,7 @@ use crate::{Agreement, Connection, Failure, Outcome, Service};
 /// Cases are small, so a node that takes this long is stuck.
 const TIMEOUT: Duration = Duration::from_secs(60);
 /// What `EXPLAIN WHAT IF` says of the ways to an answer. They are counted, to show that each is tested.
-pub const WAYS: [&str; 19] = [
+pub const WAYS: [&str; 22] = [
     "Read directly",
     "only the keys that are asked for",
     "Factorised",
@@ -38,6 +38,9 @@ pub const WAYS: [&str; 19] = [
     "A cached level",
     "kept baseline in slices",
     "Did without",
+    "Bracketed",
+    "the day of",
+    "the hour of",
 ];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -9,7 +9,7 @@ use super::expr::Operand;
 use super::from::{Body, column_name};
 use super::query::MAX_JOINED_ROWS;
 use super::templates::Templates;
-use crate::sql::{Expr, Item, Join, Query, Relation, Select, Source};
+use crate::sql::{Expr, Form, Item, Join, Kind, Query, Relation, Select, Source};
 
 /// The largest table that is joined to the bills again.
 const MAX_TABLE_ROWS: usize = 500;
@@ -31,9 +31,46 @@ pub(super) const CHARGES: Templates = &[
     (1, "greatest({n} / 50, {n})"),
 ];
 
+/// Aggregates of plain columns that fold only by rules of their own.
+const REPORTED: Templates = &[
+    (4, "round(sum({n} * {n} / 12), 2)"),
+    (2, "round(sum({n} + {i} * {n} / 60 - {n} / 7), 1)"),
+    (2, "round(avg({n} * {i} / 3), 3)"),
+    (2, "CAST(sum({n} * {n} / {N}) AS numeric(9,2))"),
+    (1, "floor(sum({i} * {i} / 6.0 / {I}))"),
+    (1, "round(sum(CASE WHEN {b} THEN {n} / 3 ELSE coalesce({n} / 7, {n}) END), 2)"),
+    (1, "round(100 * sum({n} * {n} / 12) / nullif(sum({n} / 3), 0), 1)"),
+    (1, "round(CASE WHEN sum({n} / 3) >= 1 THEN greatest(sum({n} * {n} / 7), 0) END, 2)"),
+    (4, "CAST(count(DISTINCT {i}) AS numeric(9,0))"),
+    (3, "CAST(sum({i} * {i} - {i} * {i} + {i}) AS numeric(30,0))"),
+    (1, "CASE WHEN bool_and({n} * {n} < {n}) THEN 1.0 END"),
+    (1, "max(least({n} * {n}, {n}))"),
+    (1, "percentile_disc(0.3) WITHIN GROUP (ORDER BY {i} * {n})"),
+    (1, "CAST(percentile_cont(0.3) WITHIN GROUP (ORDER BY {i}) AS numeric(30,2))"),
+];
+
+/// Conditions that cannot tell all values apart, and some that just can.
+pub(super) const COARSE: Templates = &[
+    (3, "({i} % 3 = 1)"),
+    (1, "({i} % 2 < 0)"),
+    (2, "({s} >= TIMESTAMP '2024-02-29')"),
+    (1, "({s} > TIMESTAMP '2024-02-29')"),
+    (1, "(TIMESTAMP '2024-02-29 12:00' > {s})"),
+    (1, "({s} < DATE '2024-03-01')"),
+    (1, "(CAST({s} AS date) = DATE '2024-01-31')"),
+    (2, "(extract(hour FROM {s}) < 9)"),
+    (1, "(extract(dow FROM {s}) < 4)"),
+];
+
 impl Random {
     pub(super) fn total_of_bills(&mut self) -> Query {
         let Body { mut select, scope, .. } = self.body(0, MAX_JOINED_ROWS / 10);
+        if self.chance(30) {
+            select.group_by = self.several(0..=1, |this| this.pick(&scope).expr.clone());
+            select.group_by.retain(|key| key.kind != Kind::Number);
+            let shown = [select.group_by.clone(), self.several(1..=2, |this| this.reported(&scope))].concat();
+            return self.showing(select, shown);
+        }
         if self.chance(25) {
             return self.total(select, &scope);
         }
@@ -82,10 +119,15 @@ impl Random {
         Query { with: vec![(name, bills)], ..self.total(select, &scope) }
     }
 
+    fn reported(&mut self, scope: &[Operand]) -> Expr {
+        let template = self.weighted(REPORTED);
+        let arguments = self.arguments(scope, template, Kind::Number, 0);
+        Expr { kind: Kind::Number, form: Form::Aggregate { template: template.into(), arguments } }
+    }
+
     fn total(&mut self, mut select: Select, scope: &[Operand]) -> Query {
         let mut shown = Vec::from_iter(self.group(&mut select, scope, 0).into_iter().map(|output| output.expr));
-        for number in shown.iter_mut().filter(|it| it.kind == crate::sql::Kind::Number && !select.group_by.contains(it))
-        {
+        for number in shown.iter_mut().filter(|it| it.kind == Kind::Number && !select.group_by.contains(it)) {
             if self.chance(40) {
                 *number = Expr::call(number.kind, *self.pick(&["round({n}, 2)", "round({n}, 25)"]), [number.clone()]);
             }

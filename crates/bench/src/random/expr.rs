@@ -214,7 +214,7 @@ impl Random {
         Some(Expr { kind: ty.kind(), form: Form::Parameter(name) })
     }
 
-    fn arguments(&mut self, scope: &[Operand], template: &str, result: Kind, depth: usize) -> Vec<Expr> {
+    pub(super) fn arguments(&mut self, scope: &[Operand], template: &str, result: Kind, depth: usize) -> Vec<Expr> {
         let holes = Expr::pieces(template).filter_map(|(_, hole)| hole);
         holes
             .map(|hole| {

@@ -127,6 +127,10 @@ impl Random {
         if self.tariff && may_read(&table.columns[0].name) && self.chance(60) {
             filter = vec![self.few_rows(table)];
         }
+        if self.bills && self.chance(25) {
+            let template = self.weighted(super::bills::COARSE);
+            filter = vec![Expr::call(Kind::Boolean, template, self.arguments(&scope, template, Kind::Boolean, 0))];
+        }
 
         let readable = |bound: &Expr| !bound.has(|form| matches!(form, Form::Column { name, .. } if !may_read(name)));
         let mut bound = class.scope.clone().filter(|bound| readable(bound) && self.chance(92));

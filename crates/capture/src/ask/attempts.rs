@@ -137,7 +137,9 @@ pub(crate) async fn admit<'a>(call: &Call, asked: &'a Asked<'_>) -> Result<Optio
 }
 
 fn may_be_the_evaluators(error: &Error) -> bool {
-    error.code.may_depend_on_rows() || (error.code == Code::OUT_OF_MEMORY && !error.is_crowded_out())
+    error.code.may_depend_on_rows()
+        || error.code == Code::DECLINED
+        || (error.code == Code::OUT_OF_MEMORY && !error.is_crowded_out())
 }
 
 /// What can be told from the scenario's text and the columns' ranges, before any validation query has run.

@@ -76,6 +76,7 @@ fn method_lines(asked: &Asked<'_>, method: &Method) -> Vec<String> {
             let live = evaluation.live.text(&asked.capture.declaration);
             let how = match evaluation.form {
                 Form::Plain => "Read directly",
+                Form::Bracketed => "Bracketed: read directly, unless a rounding or an overflow is in doubt",
                 Form::Factorised => "Factorised: summed up into a coarser level's terms first",
                 Form::Patched => "Patched: only what changes is computed",
             };

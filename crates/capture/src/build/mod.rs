@@ -306,6 +306,7 @@ fn announce(call: &Call, names: &[String]) {
     names
         .iter()
         .for_each(|name| crate::ask::prepare_later(call.dataflow.detached(), crate::cost_context(call), name.clone()));
+    names.iter().for_each(|name| crate::levels::make_ahead(call, name));
     call.notice(match call.dataflow.cluster.losses_survived() {
         0 => "committed and synced; with so few nodes it does not survive the loss of one".to_owned(),
         1 => "committed; with so few nodes it survives the loss of one, not of two".to_owned(),

@@ -13,6 +13,7 @@
 //! A level is known by its capture's manifest and its footprint. That names lines of the manifest's own `ALLOW`, and so
 //! their scopes and domains, and no value of any scenario. Its terms are [cached tables](dataflow::CachedTable).
 
+mod ahead;
 mod chore;
 mod making;
 mod renewal;
@@ -33,6 +34,7 @@ use statement::{Call, LevelCache};
 use tables::Found;
 use tokio::runtime::Handle;
 
+pub(crate) use self::ahead::make_ahead;
 pub(crate) use self::chore::{Attempt, Chore, Wanted, in_background};
 use self::making::{Order, Pending};
 pub use self::survey::{Listed, Usage, serve, survey};
@@ -99,7 +101,7 @@ pub(crate) async fn for_scenario<'a>(
 ) -> Levels<'a> {
     let mut levels = Levels { found, capture, cached: None, own: None, pending: None };
     let (committed, context, mode) = (&capture.polynomials.content, cost_context(call), call.settings.level_cache());
-    let needed = committed.needed_by(valuation);
+    let needed = committed.needed_by(valuation, context);
     let Some(snapshot) = &found.snapshot else { return levels };
     if mode == LevelCache::Off || !committed.might_gain(&needed, context) {
         return levels;
@@ -171,7 +173,7 @@ pub(crate) fn forget_sharded(cache: &Cache, found: &Found) {
 
 /// One session's settings must not decide what is worth making for another.
 fn key_of(manifest: Segment, live: &Footprint, context: provenance::CostContext) -> Key {
-    Key::new(manifest, &(live, context.merge_limit_terms, context.thresholds))
+    Key::new(manifest, &(live.identity(), context.merge_limit_terms, context.thresholds))
 }
 
 fn count(outcome: &'static str) {

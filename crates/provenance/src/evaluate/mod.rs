@@ -88,6 +88,8 @@ pub struct Evaluation {
 pub enum Form {
     /// The scenario is filled in, and no more. Only this form's errors are surely the scenario's own.
     Plain,
+    /// Likewise, but its quotients or overflows are only [bracketed](crate::bracket). It may fail with `Code::DECLINED`.
+    Bracketed,
     /// A scan that first sums the terms up into a coarser level's.
     Factorised,
     /// Some of its operators have kept or patched rows in their place.
@@ -118,8 +120,15 @@ struct Evaluator<'a> {
 }
 
 impl Polynomials {
-    /// The residual of the smallest level that serves the scenario, with that filled in.
+    /// The residual of the smallest level that has just the scenario's own errors, with that filled in.
     pub fn plain(&self, valuation: &Valuation) -> Result<Evaluation> {
+        match self.is_bracketed {
+            true => self.plain_at(self.smallest_committed(&valuation.footprint()), valuation),
+            false => self.filled(valuation),
+        }
+    }
+
+    fn filled(&self, valuation: &Valuation) -> Result<Evaluation> {
         self.plain_at(self.smallest(&valuation.footprint()), valuation)
     }
 
@@ -128,7 +137,7 @@ impl Polynomials {
         let live = self.levels[level].live.clone();
         Ok(Evaluation {
             plan,
-            form: Form::Plain,
+            form: if self.is_bracketed && self.cached == Some(level) { Form::Bracketed } else { Form::Plain },
             is_light: false,
             want: Want::LessWork,
             level,
@@ -144,7 +153,7 @@ impl Polynomials {
         context: CostContext,
         runner: &mut dyn Runner,
     ) -> Result<Evaluation> {
-        let mut plain = self.plain(valuation)?;
+        let mut plain = self.filled(valuation)?;
         if let Some((plan, is_light)) = self.patched(&mut plain, valuation, context, runner).await? {
             return Ok(Evaluation { plan, form: Form::Patched, is_light, ..plain });
         }
@@ -155,7 +164,7 @@ impl Polynomials {
 
     /// What [`Polynomials::evaluate`] gives if nothing can be spared.
     pub fn scan(&self, valuation: &Valuation, context: CostContext) -> Result<Evaluation> {
-        self.as_scan(self.plain(valuation)?, valuation, context)
+        self.as_scan(self.filled(valuation)?, valuation, context)
     }
 
     fn as_scan(&self, plain: Evaluation, valuation: &Valuation, context: CostContext) -> Result<Evaluation> {

@@ -13,8 +13,10 @@ use exact::{Code, Expr, Result};
 use language::Declaration;
 
 use super::{Level, NEGLIGIBLE_TERMS, Polynomials};
+use crate::bracket::{Bracketed, bracketed};
 use crate::clustering::Clustering;
-use crate::footprint::Footprint;
+use crate::estimate::{ColumnEstimate, Estimates};
+use crate::footprint::{Access, Footprint};
 use crate::registry::{Registry, terms_in};
 use crate::repeatable::is_repeatable;
 use crate::sink::{CostContext, TermSink};
@@ -28,6 +30,11 @@ const GAIN_PERCENT: u64 = 60;
 const LONG_GAIN: u64 = 4;
 /// See [`Cut::fan_out_max`].
 const FAN_OUT_MAX: f64 = 8.0;
+/// A column with fewer values is kept at full [resolution](crate::resolution), so that one level serves all that read it.
+const COARSENED_VALUES_MIN: u64 = 4000;
+/// A bracketed level is read in vain after a doubt, so it must have so many times fewer terms; and with reciprocals, so many.
+const BRACKETED_GAIN: u64 = 16;
+const RECIPROCAL_GAIN: u64 = 128;
 
 /// A level may turn out small enough to be merged if it is thought to have up to so many times the terms.
 const OVERESTIMATE_MAX: u64 = 4;
@@ -35,6 +42,8 @@ const OVERESTIMATE_MAX: u64 = 4;
 /// What a scenario has shown that it could gain from a level for just its shape. Each makes more levels worth having than the last.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Want {
+    /// None has been asked yet, so the level has to be sure to be small.
+    Nothing,
     /// It reads little already, so a long level would never repay its making.
     FewTerms,
     #[default]
@@ -45,8 +54,26 @@ pub enum Want {
 
 impl Polynomials {
     /// What must be live in a level for it to answer the scenario.
-    pub fn needed_by(&self, valuation: &Valuation) -> Footprint {
-        valuation.footprint().within(&self.levels[0].live.classes)
+    pub fn needed_by(&self, valuation: &Valuation, context: CostContext) -> Footprint {
+        let mut needed = valuation.footprint().within(&self.levels[0].live.classes);
+        let values_min = context.thresholds.shrink(COARSENED_VALUES_MIN) as f64;
+        needed.resolutions.retain(|read, _| self.estimate_of(*read).is_some_and(|own| own.distinct >= values_min));
+        needed
+    }
+
+    /// What is known of a column that statements use.
+    pub(super) fn estimate_of(&self, access: Access) -> Option<ColumnEstimate> {
+        let (Access::Reads { class, position } | Access::Sets { class, position }) = access;
+        let mut found = None;
+        self.levels[0].residual.walk(&mut |node| {
+            if let Plan::Vary { input, vary } = node
+                && vary.classes.iter().any(|(own, _)| *own == class)
+                && let Some((_, column)) = vary.before.iter().find(|(at, _)| *at == position)
+            {
+                found = Some(Estimates::of(input, &self.registry).column(*column).clone());
+            }
+        });
+        found
     }
 
     /// Whether a level for just this footprint might be quicker than the one that serves it.
@@ -93,12 +120,23 @@ impl Polynomials {
             let cut =
                 Cut { preserves_errors, is_final: true, ..Cut::new(declaration, &live.classes, context.thresholds) };
             let (mut level, mut registry) = self.best_cut(finer, live, cut)?;
+            let terms = registry.terms_read(&level.residual).min(self.terms_serving(live));
+            if !preserves_errors
+                && let Some(found) = self.with_brackets(live, cut, (&level, terms), context, sink).await?
+            {
+                return Ok(Some(found));
+            }
             let is_long = registry.terms_read(&level.residual) / OVERESTIMATE_MAX
                 > context.merge_limit_terms.max(context.long_scan_terms);
-            if (want == Want::FewTerms && is_long) || names_terms(&level.residual, &registry, context) {
+            let is_unsure = want == Want::Nothing && terms > context.merge_limit_terms;
+            if is_unsure || names_terms(&level.residual, &registry, context) {
                 break;
             }
             let mut terms_max = terms_max(&finer.residual, &level.residual, &registry, context);
+            if want == Want::FewTerms && is_long {
+                // It is short after all where one key determines another only in the data.
+                terms_max = terms_max.min(context.merge_limit_terms / OVERESTIMATE_MAX);
+            }
             if has_shortcut {
                 terms_max = terms_max.min(context.long_scan_terms.max(self.terms_serving(live) / long_gain));
             }
@@ -113,11 +151,7 @@ impl Polynomials {
             }
             match registry.store(first, Some(&level.residual), terms_max, declaration, context, sink).await {
                 Ok(()) if registry.terms_read(&level.residual) <= terms_max => {
-                    let mut levels = self.levels.clone();
-                    levels.truncate(self.cached.unwrap_or(levels.len()));
-                    let cached = Some(levels.len());
-                    levels.push(level.optimized(&registry)?);
-                    return Ok(Some(Polynomials { registry, levels, cached }));
+                    return self.with_cached(level, registry).map(Some);
                 }
                 // If the query fails at this baseline, scenarios that mend it are still answered from finer levels.
                 Err(error) if error.code.may_depend_on_rows() => {}
@@ -126,6 +160,50 @@ impl Polynomials {
             }
         }
         Ok(None)
+    }
+
+    /// The same with a [bracketed](crate::bracket) level, if that has far fewer `terms` than the `other` would.
+    async fn with_brackets(
+        &self,
+        live: &Footprint,
+        cut: Cut<'_>,
+        (other, terms): (&Level, u64),
+        context: CostContext,
+        sink: &mut impl TermSink,
+    ) -> Result<Option<Polynomials>> {
+        if terms < context.thresholds.shrink(context.merge_limit_terms / 4) {
+            return Ok(None);
+        }
+        let (mut finer, mut gain) = (self.levels[self.smallest(live)].clone(), BRACKETED_GAIN);
+        if let Some(Bracketed { plan, has_reciprocals }) = bracketed(&finer.residual) {
+            (finer.residual, gain) = (plan, if has_reciprocals { RECIPROCAL_GAIN } else { gain });
+        }
+        let terms_max = terms / context.thresholds.shrink(gain);
+        let making = async {
+            let (level, mut registry) = self.best_cut(&finer, live, Cut { may_doubt: true, ..cut })?;
+            if level.residual == other.residual || registry.terms_read(&level.residual) / OVERESTIMATE_MAX > terms_max {
+                return Ok(None);
+            }
+            let first = self.registry.len();
+            if !(first..registry.len()).all(|id| is_repeatable(&registry.get(id).definition)) {
+                return Ok(None);
+            }
+            registry.store(first, Some(&level.residual), terms_max, cut.declaration, context, sink).await?;
+            let is_small = registry.terms_read(&level.residual) <= terms_max;
+            is_small.then(|| self.with_cached(level, registry)).transpose()
+        };
+        match making.await {
+            Err(error) if error.code.may_depend_on_rows() || error.code == Code::DECLINED => Ok(None),
+            made => Ok(made?.map(|own| Polynomials { is_bracketed: true, ..own })),
+        }
+    }
+
+    fn with_cached(&self, level: Level, registry: Registry) -> Result<Polynomials> {
+        let mut levels = self.levels.clone();
+        levels.truncate(self.cached.unwrap_or(levels.len()));
+        let cached = Some(levels.len());
+        levels.push(level.optimized(&registry)?);
+        Ok(Polynomials { registry, levels, cached, is_bracketed: self.is_bracketed })
     }
 
     /// A capture cannot afford a join that gives a few rows for each, such as one for each kind of day that a date could be

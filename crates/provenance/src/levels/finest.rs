@@ -280,7 +280,7 @@ impl<'a> Draft<'a> {
             self.registry.record(query, statistics, self.subject.context, sink).await?;
         }
         let levels = vec![self.finest.optimized(&self.registry)?];
-        let polynomials = Polynomials { registry: self.registry, levels, cached: None };
+        let polynomials = Polynomials { registry: self.registry, levels, cached: None, is_bracketed: false };
         let roll_up = RollUp::new(polynomials, self.subject, rows, sink);
         let mut polynomials = roll_up.store_levels(&self.uncut.residual).await?;
         polynomials.registry.forget_tables();

@@ -8,6 +8,7 @@
 mod committed;
 mod demand;
 mod finest;
+mod likely;
 
 use algebra::Plan;
 use exact::Result;
@@ -56,6 +57,9 @@ pub struct Polynomials {
     /// The level that was added on demand, if one was. It is the last.
     #[serde(skip)]
     pub(crate) cached: Option<usize>,
+    /// Whether that one may fail where the query does not. See [`crate::bracket`].
+    #[serde(skip)]
+    pub(crate) is_bracketed: bool,
 }
 
 impl Level {
@@ -112,10 +116,14 @@ impl Polynomials {
     /// The level with the fewest terms that covers the footprint; of equals, the coarser.
     pub(crate) fn smallest(&self, footprint: &Footprint) -> usize {
         let needed = footprint.within(&self.levels[0].live.classes);
-        if let Some(cached) = self.cached.filter(|cached| self.levels[*cached].live.covers(&needed)) {
-            return cached;
-        }
-        let serving = (0..self.levels.len()).filter(|level| self.levels[*level].live.covers(&needed));
+        let cached = self.cached.filter(|cached| self.levels[*cached].live.covers(&needed));
+        cached.unwrap_or_else(|| self.smallest_committed(footprint))
+    }
+
+    pub(crate) fn smallest_committed(&self, footprint: &Footprint) -> usize {
+        let needed = footprint.within(&self.levels[0].live.classes);
+        let serving =
+            (0..self.cached.unwrap_or(self.levels.len())).filter(|level| self.levels[*level].live.covers(&needed));
         let cost = |level: &usize| {
             let own = &self.levels[*level];
             (!own.is_baseline(), self.terms(*level), own.live.classes.len())

@@ -8,6 +8,7 @@
 
 use algebra::{Plan, prune};
 use exact::{Aggregate, Column, Expr, Result};
+use itertools::Itertools;
 
 use super::Splitter;
 use super::distribute::Distributor;
@@ -22,6 +23,8 @@ const TERMS_MIN: u64 = 20_000;
 const APART_GAIN: f64 = 2.0;
 /// Finding families takes time by the square of this.
 const AGGREGATES_MAX: usize = 24;
+/// A term costs so many times as much under `DISTINCT`s of several values, whose combinations all have to meet on one node.
+const SEVERAL_DISTINCT_COST: f64 = 16.0;
 
 type Family = Vec<(Column, Aggregate)>;
 
@@ -84,8 +87,10 @@ impl Splitter<'_> {
         Ok(pays.then(|| families.into_iter().map(|(family, _)| family).collect()))
     }
 
-    /// About how many terms a scenario would read for these aggregates. Infinite if others lie below them.
+    /// About what a scenario would spend on these aggregates, in ordinary terms. Infinite if others lie below them.
     fn terms_for(&mut self, input: &Plan, keys: &[Column], mut family: Family) -> Result<f64> {
+        let mut values = family.iter().filter(|(_, own)| own.distinct).map(|(_, own)| &own.argument);
+        let cost = if values.all_equal() { 1.0 } else { SEVERAL_DISTINCT_COST };
         let plan = prune(input.clone().aggregate(keys.to_vec(), family.clone()));
         if self.is_fixed(&plan) {
             return Ok(0.0);
@@ -108,6 +113,6 @@ impl Splitter<'_> {
             return Ok(unfolded);
         }
         term_keys = Distributor::new(&mut region, largest, term_keys, self).distribute(&family, false)?.keys;
-        Ok(unfolded - self.rows(&region.parts[largest].plan) + region.expected_terms(largest, &term_keys, self))
+        Ok(unfolded - self.rows(&region.parts[largest].plan) + region.expected_terms(largest, &term_keys, self) * cost)
     }
 }

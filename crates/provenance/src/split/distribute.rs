@@ -14,7 +14,7 @@ use algebra::SafeColumns;
 use exact::{Aggregate, Column, Columns, Expr, Fold, Function, Result, Type, Value};
 
 use super::Splitter;
-use super::polynomial::{Monomial, Polynomial, combine, is_lossless_cast, is_piece_of, is_ring_operation};
+use super::polynomial::{Monomial, Polynomial, combine, exact, is_lossless_cast, is_piece_of, is_ring_operation};
 use super::quotients::Ranges;
 use super::region::Region;
 use crate::build::{choose, is_null, not, only_if, substituted};
@@ -255,11 +255,12 @@ impl<'r, 's> Distributor<'r, 's> {
             _ => return Ok(Polynomial::constant(self.opaque(expr))),
         };
         if expr.ty().is_integer() && expr.call_can_fail() && !is_guarded && !self.ranges.is_safe(expr) {
-            if !self.is_monotone(expr) {
-                return Ok(Polynomial::constant(self.opaque(expr)));
-            }
-            let ends = self.at_ends(expr)?;
-            self.guards.extend(ends);
+            let guards = match self.is_monotone(expr) {
+                true => self.at_ends(expr)?.into(),
+                false if self.splitter.cut.may_doubt => vec![self.at_its_largest(expr)?],
+                false => return Ok(Polynomial::constant(self.opaque(expr))),
+            };
+            self.guards.extend(guards);
             is_guarded = true;
         }
         let first = self.expand(&args[0], is_guarded)?;
@@ -290,13 +291,43 @@ impl<'r, 's> Distributor<'r, 's> {
         let varying: Vec<usize> = (0..args.len()).filter(|index| self.kind(&args[*index]) != Kind::Constant).collect();
         let [index] = varying[..] else { return false };
         let keeps_order = match function {
+            Function::Less | Function::LessOrEqual | Function::Greater | Function::GreaterOrEqual => {
+                return args[index].ty().is_number() && self.is_monotone(&args[index]);
+            }
             Function::Add | Function::Subtract | Function::Multiply | Function::Negate | Function::Cast => true,
             Function::Round | Function::Truncate | Function::Ceil | Function::Floor => index == 0,
+            // They pass over a NULL, for which neither end stands.
+            Function::Greatest | Function::Least => !ty.has_synonyms() && !self.has_nullable_piece(&args[index]),
             // The places of a numeric quotient depend on its size, so neighbours can round past each other.
             Function::Divide => index == 0 && ty.is_integer(),
             _ => false,
         };
         keeps_order && ty.is_number() && args[index].ty().is_number() && self.is_monotone(&args[index])
+    }
+
+    /// As large as the expression can be in any of a term's rows. It overflows if one of those does, and perhaps if none does.
+    fn at_its_largest(&mut self, expr: &Expr) -> Result<Expr> {
+        let size = |value: Expr| Expr::call(Function::Abs, vec![exact(value)?]);
+        match (self.kind(expr), expr) {
+            (Kind::Fixed, _) => Ok(self.coefficient(Aggregate::new(Fold::Max, size(expr.clone())?, false)?)),
+            (Kind::Mixed, Expr::Call { function, args, ty }) if is_ring_operation(expr) => {
+                let function = if *function == Function::Multiply { Function::Multiply } else { Function::Add };
+                let mut largest = None;
+                for arg in args {
+                    largest = combine(function.clone(), largest, Some(self.at_its_largest(arg)?))?;
+                }
+                largest.expect("it has an operand").cast(*ty)
+            }
+            _ => size(self.opaque(expr)),
+        }
+    }
+
+    fn has_nullable_piece(&self, expr: &Expr) -> bool {
+        match self.kind(expr) {
+            Kind::Constant => false,
+            Kind::Fixed => self.estimates.expr(expr).nullable,
+            Kind::Mixed => expr.args().iter().any(|arg| self.has_nullable_piece(arg)),
+        }
     }
 
     /// A monotone expression at the two ends of its fixed piece.
@@ -336,7 +367,10 @@ fn intern(aggregates: &mut Vec<(Column, Aggregate)>, aggregate: Aggregate, split
 
 /// Tests of which one is true just where a piece is NULL. `AND` and `OR` stop at the test that decides, whereas a sum or
 /// a product computes all its operands. So the pieces that can fail share the first test, which computes each of them.
-fn null_tests(pieces: impl IntoIterator<Item = Expr>, can_fail: impl Fn(&Expr) -> bool) -> Result<Vec<Expr>> {
+pub(super) fn null_tests(
+    pieces: impl IntoIterator<Item = Expr>,
+    can_fail: impl Fn(&Expr) -> bool,
+) -> Result<Vec<Expr>> {
     let (mut tests, infallible): (Vec<_>, Vec<_>) = pieces.into_iter().map(is_null).partition(can_fail);
     if tests.len() > 1 {
         tests = vec![Expr::call(Function::Greatest, tests)?];

@@ -25,6 +25,12 @@ impl Region {
         additive: bool,
         splitter: &mut Splitter,
     ) -> Result<Plan> {
+        if splitter.cut.is_final
+            && aggregates.iter().any(|(_, aggregate)| aggregate.distinct)
+            && let Some(plan) = self.clone().counted_in_advance(&keys, &aggregates, splitter)?
+        {
+            return Ok(plan);
+        }
         let columns = keys.iter().copied().chain(aggregates.iter().map(|(column, _)| *column)).collect();
         let mut term_keys = self.prepare(&keys, &mut aggregates, splitter);
 

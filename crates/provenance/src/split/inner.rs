@@ -41,7 +41,13 @@ impl Splitter<'_> {
             Plan::Window { window, .. } => region.clone().whole_partitions(part, window, self),
             _ => None,
         };
-        let opened = whole.or_else(|| to_fold.then(|| region.like_rows(part, plan.clone(), self))?);
+        let mut opened = whole.or_else(|| to_fold.then(|| region.like_rows(part, plan.clone(), self))?);
+        if opened.is_none() && to_fold && self.cut.pairs_max > 0 {
+            // Rows that have been paired with their rules are no longer one to a group.
+            let pairs_max = std::mem::take(&mut self.cut.pairs_max);
+            opened = self.opened(&mut plan.clone(), to_fold)?;
+            self.cut.pairs_max = pairs_max;
+        }
         Ok(opened.map(|opened| opened.keep(plan.columns())))
     }
 

@@ -4,7 +4,7 @@
 
 use exact::{Expr, Function, Numeric, Result, Type, Value};
 
-use super::distribute::{Distributor, Kind, is_condition};
+use super::distribute::{Distributor, Kind, is_condition, null_tests};
 use super::polynomial::{factors, is_ring_operation, product};
 use super::quotients::is_quotient;
 use crate::build::{choose, is_null};
@@ -50,6 +50,10 @@ impl Distributor<'_, '_> {
                 let [first, second] = as_before()?.try_into().expect("there are two");
                 Ok(choose(is_null, second, first))
             }
+            // A finer level counts an average's values by this.
+            IsNull if is_ring_operation(&args[0]) => {
+                Ok(Expr::any(null_tests(self.operands(&args[0]).into_iter().cloned(), Expr::can_fail)?))
+            }
             Cast if *ty == Type::Numeric => args[0].clone().cast(*ty),
             Add | Subtract | Multiply | Negate if args != *old && ty.is_numeric() => Expr::call(function.clone(), args),
             _ => Ok(Expr::Call { function: function.clone(), args: as_before()?, ty: *ty }),
@@ -61,6 +65,14 @@ impl Distributor<'_, '_> {
         let all = args.iter().flat_map(|arg| factors(arg, &|factor| self.kind(factor) != Kind::Mixed));
         let (fixed, others): (Vec<_>, Vec<_>) = all.partition(|factor| self.kind(factor) == Kind::Fixed);
         if fixed.len() > 1 { product([fixed, others].concat()) } else { Ok(None) }
+    }
+
+    /// Those of a mixed sum or product that cannot overflow.
+    fn operands<'e>(&self, expr: &'e Expr) -> Vec<&'e Expr> {
+        match self.kind(expr) == Kind::Mixed && is_ring_operation(expr) && !expr.call_can_fail() {
+            true => expr.args().iter().flat_map(|arg| self.operands(arg)).collect(),
+            false => vec![expr],
+        }
     }
 
     /// Whether the expression is NULL, asked of each of its pieces. None if that would skip something that can fail.

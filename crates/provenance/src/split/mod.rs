@@ -9,7 +9,7 @@
 //! sides are stored apart, and its key stays in each term as that term's condition (`fan_out`).
 //!
 //! Further rules remove what would keep terms apart, or have a scenario repeat fixed work: a division by a constant
-//! (`quotients`, `places`), an inner aggregate or window (`inner`, `alike`), aggregates that need different keys (`apart`), a join
+//! (`quotients`, `places`), an inner aggregate or window (`inner`, `alike`), aggregates that need different keys (`apart`, `counted`), a join
 //! that searches (`pairs`), and the copies of a `WITH` query (`share`).
 //!
 //! Doing fixed work early means doing it for rows that a live condition might have kept from it, and `x / y` may fail
@@ -18,6 +18,7 @@
 
 mod alike;
 mod apart;
+mod counted;
 mod dependencies;
 mod distribute;
 mod fan_out;
@@ -40,6 +41,7 @@ use language::Declaration;
 
 use crate::classes::{Classes, acting_in, parameters_in};
 use crate::registry::{Registry, terms_in};
+pub(crate) use polynomial::{is_lossless_cast, is_ring_operation};
 use region::Region;
 
 /// By how much making a join that multiplies rows must shrink the terms, once they are folded, to be worth it.
@@ -60,6 +62,8 @@ pub struct Cut<'a> {
     pub pairs_max: u64,
     /// Whether no scenario will recompute the terms, so that only live classes can insert rows.
     pub is_final: bool,
+    /// Whether the residual may fail where the plan would not. See [`crate::bracket`].
+    pub may_doubt: bool,
     pub thresholds: Thresholds,
 }
 
@@ -73,6 +77,7 @@ impl<'a> Cut<'a> {
             keeps_tables_apart: false,
             pairs_max: 0,
             is_final: false,
+            may_doubt: false,
             thresholds,
         }
     }

@@ -170,7 +170,9 @@ impl Merger<'_> {
                 Plan::Aggregate { keys: others, aggregates: theirs, additive: is_additive, .. },
             ) => {
                 self.unite(aggregates, theirs);
-                *additive == is_additive && keys.iter().sorted().eq(others.iter().sorted())
+                // `DISTINCT`s of several values cost far more together than apart.
+                let mut distinct = aggregates.iter().filter(|(_, own)| own.distinct).map(|(_, own)| &own.argument);
+                distinct.all_equal() && *additive == is_additive && keys.iter().sorted().eq(others.iter().sorted())
             }
             (Plan::Window { window, .. }, Plan::Window { window: mut other, .. }) => {
                 self.unite(&mut window.calls, std::mem::take(&mut other.calls));

@@ -26,7 +26,11 @@ fn agrees_with_postgresql(nodes: usize, threads: usize, seeds: Range<u64>, shape
             || way.contains("without")
             || (way.contains("extreme") && report.cases < 600)
     };
-    let mut expected = WAYS.iter().filter(|way| !is_rare(way)).filter(|way| !shapes.bills || !way.contains("ranking"));
+    // Only many cases with bills are sure to reach the last three. `level_cache` has tests of them.
+    let mut expected = WAYS[..WAYS.len() - 3]
+        .iter()
+        .filter(|way| !is_rare(way))
+        .filter(|way| !shapes.bills || !way.contains("ranking"));
     assert!(expected.all(|way| report.ways.contains_key(way)), "a way was never taken:\n{report}");
 }
 

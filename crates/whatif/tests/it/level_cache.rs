@@ -121,3 +121,79 @@ fn terms_that_cannot_fold_are_sorted_by_what_a_scattered_change_picks() -> Resul
     });
     Ok(())
 }
+
+#[test]
+fn a_rounded_sum_of_quotients_folds_and_a_tie_is_left_to_the_rows() -> Result<()> {
+    let mut star = wide(1, "wait")?;
+    let query =
+        "SELECT round(sum(id * w / 12), 2), round(avg(x * id / (w + 3)), 4) FROM f JOIN tags USING (b) WHERE tag = 0";
+    star.capture(query, "UPDATE tags SET w; DELETE FROM f")?;
+    assert!(star.ask(query, "UPDATE tags SET w = nullif(w + 0.01, 2.01)")?.contains("Bracketed"));
+    let by_zero = star.client.run("WHAT IF (UPDATE tags SET w = w - 4) SELECT * FROM c")?;
+    assert_eq!(by_zero.err().map(|failure| failure.code).as_deref(), Some("22012"));
+
+    // Each third is rounded down, so that the sum stays below the whole number that it would be.
+    let query = "SELECT floor(sum((3 * id + 1) * w / 3)) FROM f JOIN tags USING (b) WHERE tag = 0";
+    star.capture(query, "UPDATE tags SET w; DELETE FROM f")?;
+    assert!(star.ask(query, "UPDATE tags SET w = 1")?.contains("level 0"));
+    eventually("it has the level", || cached(&mut star, "terms") == ["7"]);
+    Ok(())
+}
+
+#[test]
+fn integers_fold_and_still_overflow_just_where_a_row_does() -> Result<()> {
+    let mut star = wide(1, "wait")?;
+    let query = "SELECT sum(id * m + (60000 - id) * m) FROM f JOIN b USING (b)";
+    star.capture(query, "UPDATE b SET m")?;
+    assert!(star.ask(query, "UPDATE b SET m = m + 1")?.contains("Bracketed"));
+    star.ask(query, "UPDATE b SET m = 35000")?;
+    let too_large = star.client.run("WHAT IF (UPDATE b SET m = 36000) SELECT * FROM c")?;
+    assert_eq!(too_large.err().map(|failure| failure.code).as_deref(), Some("22003"));
+    Ok(())
+}
+
+#[test]
+fn a_level_tells_apart_only_the_times_and_ids_that_its_statements_can() -> Result<()> {
+    let mut star = wide(1, "wait")?;
+    star.client.execute(
+        "CREATE TABLE g AS SELECT id - 99 AS id, x, TIMESTAMP '1999-12-20' + id * INTERVAL '1 minute' AS t FROM f",
+    )?;
+    let query = "SELECT sum(x), max(t) FROM g";
+    star.capture(query, "DELETE FROM g")?;
+    for (condition, level) in [
+        ("id % 10 = -3", "19 terms, for DELETE FROM g BY (id % 10)"),
+        ("t < '1999-12-25'", "42 terms, for DELETE FROM g BY (the day of t)"),
+        ("extract(hour FROM t) > 17", "24 terms, for DELETE FROM g BY (the hour of t)"),
+        ("extract(hour FROM t) > 17 AND extract(dow FROM t) = 0", "BY (the day and hour of t)"),
+        ("t <= '1999-12-25'", "60000 terms"),
+        ("id % 10 = 3 OR id % 7 = 1", "60000 terms"),
+    ] {
+        let explained = star.ask(query, &format!("DELETE FROM g WHERE {condition}"))?;
+        assert!(explained.contains(level), "{condition}: {explained}");
+    }
+    Ok(())
+}
+
+#[test]
+fn distinct_values_are_counted_in_advance_if_each_lies_in_one_term() -> Result<()> {
+    let mut star = wide(1, "wait")?;
+    let query = "SELECT h, count(DISTINCT f.a), sum(x) FROM f JOIN a USING (a) JOIN b ON b.b < 3 AND m < k GROUP BY 1";
+    star.capture(query, "UPDATE a SET k; DELETE FROM f")?;
+    star.ask(query, "UPDATE a SET k = k - 2")?;
+    assert_eq!(cached(&mut star, "(terms < 500)::text"), ["true"]);
+    star.ask(query, "UPDATE a SET k = k - 2; DELETE FROM f WHERE id % 2 = 0").map(drop)
+}
+
+#[test]
+fn a_percentile_and_a_capped_extreme_fold() -> Result<()> {
+    let mut star = wide(1, "off")?;
+    for aggregates in [
+        "percentile_cont(0.3) WITHIN GROUP (ORDER BY h * w), count(*)",
+        "max(least(id * w, 99999)), bool_or(id * w > 9)",
+    ] {
+        let query = format!("SELECT b % 2, {aggregates} FROM f JOIN tags USING (b) WHERE tag = 0 GROUP BY 1");
+        assert!(star.capture(&query, "UPDATE tags SET w BY ()")?[0] < 3000, "{query}");
+        star.ask(&query, "UPDATE tags SET w = nullif(w - 2, 1)")?;
+    }
+    Ok(())
+}
