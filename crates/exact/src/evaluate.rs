@@ -103,6 +103,11 @@ impl Batch<'_, '_> {
                     args.insert(0, apply(&Function::Divide, &operands, Type::Numeric)?);
                     apply(function, &args, *ty)
                 }
+                _ if let Some(duration) = kernel::Duration::of(function, args)
+                    && let Some(values) = duration.apply(&self.each(duration.ends)?, *ty) =>
+                {
+                    Ok(values)
+                }
                 _ => apply(function, &self.each(args)?, *ty),
             },
         }

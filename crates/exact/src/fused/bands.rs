@@ -11,6 +11,8 @@ const WIDTH_MAX: usize = 4;
 const PARTS: usize = 8;
 /// While groups are no more than this, each of those parts has its own copy of them. It is odd, to spread them in the cache.
 const COPIED_GROUPS: usize = 65;
+/// So many groups stay in the first-level cache while their words are taken apart.
+const SPLIT_GROUPS: usize = 256;
 
 /// Some words of each group, all of which begin at zero.
 pub(super) struct Bands {
@@ -82,7 +84,11 @@ impl Bands {
 }
 
 fn split<const N: usize>(band: &[i64], words: usize) -> Vec<Vec<i64>> {
-    (0..words).map(|word| band.as_chunks::<N>().0.iter().map(|group| group[word % N]).collect()).collect()
+    let mut all = Vec::from_iter((0..words).map(|_| Vec::with_capacity(band.len() / N)));
+    for groups in band.as_chunks::<N>().0.chunks(SPLIT_GROUPS) {
+        all.iter_mut().enumerate().for_each(|(word, own)| own.extend(groups.iter().map(|group| group[word % N])));
+    }
+    all
 }
 
 fn add<const N: usize, const RAISES: bool>(

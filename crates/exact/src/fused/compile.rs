@@ -66,7 +66,7 @@ impl<'a> Compiler<'a> {
     }
 
     pub fn number(&mut self, expr: &Expr) -> Option<Number> {
-        (knows(expr) && self.depth < DEPTH_MAX && self.emitter.steps.len() < STEPS_MAX).then_some(())?;
+        (self.depth < DEPTH_MAX && self.emitter.steps.len() < STEPS_MAX).then_some(())?;
         let reached = self.emitter.reached;
         self.depth += 1;
         let number = self.known_number(expr);
@@ -77,6 +77,7 @@ impl<'a> Compiler<'a> {
 
     fn known_number(&mut self, expr: &Expr) -> Option<Number> {
         let number = match expr {
+            _ if !knows(expr) => self.temporal(expr)?,
             Expr::Column(column) => self.column(*column)?,
             Expr::Literal(Value::Null, ty) => Number::fixed(FloatColumn::NULL, ty.scale().into()),
             Expr::Literal(Value::Bool(truth), _) => Number::fixed(FloatColumn::integer((*truth).into()), 0),

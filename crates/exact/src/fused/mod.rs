@@ -37,6 +37,7 @@ mod schedule;
 mod set;
 mod steps;
 mod stretches;
+mod temporal;
 mod totals;
 
 pub use self::grain::{Grain, Mask, SLACK_ROWS, TILE_ROWS, is_empty, keep, narrow_mut};

@@ -7,6 +7,7 @@ mod bucket;
 pub(crate) mod compress;
 mod digits;
 mod divide;
+mod duration;
 pub mod lanes;
 mod number;
 mod runs;
@@ -16,6 +17,7 @@ use arrow::buffer::{BooleanBuffer, NullBuffer};
 
 pub(crate) use self::digits::Digits;
 pub(crate) use self::divide::{FLOAT_EXACT, float, whole};
+pub(crate) use self::duration::Duration;
 pub use self::number::MAX_KERNEL_SCALE;
 pub(crate) use self::number::Number;
 pub(crate) use self::runs::{fold_interleaved, fold_runs, sum_groups};

@@ -256,6 +256,18 @@ fn integer_at(integers: &Vector, row: u32) -> Option<i64> {
 }
 
 fn shifted(rows: &SortedRows, values: &Vector, offsets: &Vector, direction: i64) -> Vector {
+    if let (crate::Data::Constant(Value::Int(offset)), None) = (&offsets.data, &offsets.nulls) {
+        let (distance, is_back) = (values.len.min(offset.unsigned_abs() as usize), direction * offset < 0);
+        let mut found = arrow::array::BooleanBufferBuilder::new(values.len);
+        found.append_n(values.len, true);
+        for partition in rows.partitions() {
+            let first = if is_back { 0 } else { partition.len().saturating_sub(distance) };
+            partition.skip(first).take(distance).for_each(|row| found.set_bit(row as usize, false));
+        }
+        let middle = if is_back { values.len - distance } else { distance };
+        let turned = Vector::concat(&[values.slice(middle, values.len - middle), values.slice(0, middle)], values.ty);
+        return turned.masked(Some(&found.finish().into()));
+    }
     let others = rows.map(|at| {
         let other = i64::from(at.row) + direction * integer_at(offsets, at.row)?;
         u32::try_from(other).ok().filter(|other| at.partition().contains(other))

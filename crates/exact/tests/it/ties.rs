@@ -220,3 +220,24 @@ fn a_date_is_compared_with_a_timestamp_at_its_midnight() {
         assert!(truths.values().eq((first..first + 99).map(|day| Value::Bool(day % 3 == 2))));
     }
 }
+
+#[test]
+fn durations_of_vectors_are_those_of_their_rows() {
+    let rng = &mut StdRng::seed_from_u64(1);
+    let ends = [0, 1].map(|id| Column { id, ty: Type::Timestamp });
+    let between = call(Function::Subtract, ends.map(Expr::from));
+    let month = Expr::Literal(Value::Interval(exact::Interval::parse("1 mon -1 day").unwrap()), Type::Interval);
+    let epoch = call(Function::Extract, [Expr::Literal(Value::Text("epoch".into()), Type::Text), between.clone()]);
+    let legal = Type::Timestamp.digit_range().unwrap();
+    // The second pair is too far apart for an interval.
+    for moments in [[0, 29 * 86_400_000_000, -1], [*legal.start() as i64, *legal.end() as i64, 0]] {
+        let moment =
+            |rng: &mut StdRng| moments.get(rng.random_range(0..4)).map_or(Value::Null, |own| Value::Timestamp(*own));
+        let vectors = ends.map(|end| Vector::from_values(&Vec::from_iter((0..ROWS).map(|_| moment(rng))), end.ty));
+        for expr in [&epoch, &call(Function::LessOrEqual, [between.clone(), month.clone()])] {
+            let by_row = (0..ROWS).map(|row| expr.evaluate_row(&|end| vectors[end.id as usize].value(row)).ok());
+            let at_once = expr.evaluate(ROWS, &|end| vectors[end.id as usize].clone());
+            assert_eq!(at_once.ok().map(|all| Vec::from_iter(all.values())), by_row.collect());
+        }
+    }
+}

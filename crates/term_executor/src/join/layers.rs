@@ -17,8 +17,8 @@ use crate::table::{Columns, Table};
 
 /// So many rows are given their layers at a time.
 const LAYERED_ROWS: usize = 1024;
-/// Testing a combination against a partner costs as much as a layer spends on this many rows.
-const ROWS_A_PAIR: usize = 8;
+/// Testing a combination against its partners costs as much as their layers spend on this many rows.
+const ROWS_A_PAIR: usize = 32;
 
 pub struct Layers {
     /// Columns of one dimension with each row's first candidate, its second, and so on.

@@ -2,7 +2,7 @@
 //! NULLs and failing rows, all in one pass.
 
 use algebra::{Fresh, JoinKind, Plan, SortKey, Source, Thresholds, Window};
-use exact::{Aggregate, Column, Expr, Fold, Function, Numeric, Type, Value, WindowCall, WindowFunction};
+use exact::{Aggregate, Column, Expr, Fold, Function, Interval, Numeric, Type, Value, WindowCall, WindowFunction};
 use proptest::prelude::{ProptestConfig, proptest};
 use rand::prelude::*;
 use term_executor::{Inputs, Layout, Part, RowNumbers, Terms, Trace};
@@ -98,9 +98,10 @@ impl Maker {
             return if self.rng.random_bool(0.8) { self.column(Type::is_number).into() } else { self.literal() };
         }
         let (a, b) = (self.number(depth - 1), self.number(depth - 1));
-        match self.rng.random_range(0..19) {
+        match self.rng.random_range(0..21) {
+            19.. => self.temporal(),
             // Often at a tie. A kernel can settle that after one division, and not after two.
-            17.. => {
+            17 | 18 => {
                 let units = call(Divide, [self.column(|ty| ty == Type::Int4).into(), Expr::number("60.0").unwrap()]);
                 let units = if self.rng.random() { call(Divide, [units, self.literal()]) } else { units };
                 let rounding = [Round, Round, Floor, Ceil, Truncate].choose(&mut self.rng).unwrap().clone();
@@ -120,6 +121,43 @@ impl Maker {
             10 => a.cast(decimal(9, 2)).unwrap(),
             11 => call(Case, [self.condition(depth - 1), a, b]),
             _ => call([Add, Subtract, Greatest, Least, Coalesce].choose(&mut self.rng).unwrap().clone(), [a, b]),
+        }
+    }
+
+    fn interval(&mut self) -> Expr {
+        let texts =
+            ["0", "1 hour", "-3 days 00:00:00.000001", "20000 days 23:59:59", "-70 days", "30000 days", "1 mon"];
+        Expr::Literal(Value::Interval(Interval::parse(texts.choose(&mut self.rng).unwrap()).unwrap()), Type::Interval)
+    }
+
+    fn unit(&mut self, units: &[&str]) -> Expr {
+        Expr::Literal(Value::Text((*units.choose(&mut self.rng).unwrap()).into()), Type::Text)
+    }
+
+    fn moment(&mut self, day: Column) -> Expr {
+        let mut moment = Expr::from(day);
+        for _ in 0..self.rng.random_range(0..4) {
+            moment = match self.rng.random_range(0..5) {
+                0 | 1 => call(Function::Add, [moment, self.interval()]),
+                2 => call(Function::Subtract, [moment, self.interval()]),
+                3 => call(Function::DateTrunc, [self.unit(&["second", "hour", "day", "week", "month"]), moment]),
+                _ => moment.cast(Type::Date).unwrap(),
+            };
+        }
+        moment
+    }
+
+    /// A number that is made of moments.
+    fn temporal(&mut self) -> Expr {
+        use Function::*;
+        let Some(&day) = self.columns.iter().find(|column| column.ty == Type::Date) else { return self.literal() };
+        let (moment, other) = (self.moment(day), self.moment(day).cast(Type::Timestamp).unwrap());
+        let between = call(Subtract, [moment.clone(), other.clone()]);
+        match self.rng.random_range(0..4) {
+            0 => call(Extract, [self.unit(&["epoch"]), between]),
+            1 => call(Case, [call(LessOrEqual, [between, self.interval()]), self.literal(), self.literal()]),
+            2 => call(Extract, [self.unit(&["epoch", "hour", "minute", "second"]), other]),
+            _ => call(Extract, [self.unit(&["epoch", "day", "dow", "month", "year"]), moment]),
         }
     }
 
