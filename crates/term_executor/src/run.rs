@@ -18,7 +18,7 @@ use crate::separate::{Gathered, Partitioned};
 use crate::sort::{Contenders, sort};
 use crate::table::{Columns, Table};
 use crate::window::WindowOperator;
-use crate::{Batch, Terms, sifted};
+use crate::{Batch, Terms, leaders, sifted};
 
 /// Copying this many rows costs about as much as taking one more frame through a plan.
 const FEW_ROWS: usize = 2048;
@@ -128,6 +128,18 @@ impl Run<'_> {
         }
     }
 
+    /// The same, or fewer rows of which the same pass these conditions.
+    fn frames_under(&mut self, conditions: &[Expr], plan: &Plan, needed: &Columns, sink: Sink) -> Result<()> {
+        match plan {
+            Plan::Keep { input, .. } => self.frames_under(conditions, input, needed, sink),
+            Plan::Window { input, window } if let leaders @ Some(_) = leaders::wanted(window, conditions) => {
+                let window = WindowOperator { window, read: within(&(needed | &plan.reads()), input), leaders };
+                self.at_least_one(plan, needed, sink, |run, sink| run.window(input, &window, sink))
+            }
+            _ => self.frames(plan, needed, sink),
+        }
+    }
+
     fn at_least_one(
         &mut self,
         plan: &Plan,
@@ -186,7 +198,11 @@ impl Run<'_> {
                 Table::flat(rows.len(), columns.iter().enumerate().map(vector).collect::<Result<Vec<_>>>()?)
             }
             Plan::Window { input, window } => {
-                return self.window(input, &WindowOperator { window, read: within(&and_reads(), input) }, sink);
+                return self.window(
+                    input,
+                    &WindowOperator { window, read: within(&and_reads(), input), leaders: None },
+                    sink,
+                );
             }
             Plan::Series { input, column, series } => {
                 let rows = self.table(input, &within(&and_reads(), input))?;
@@ -226,7 +242,7 @@ impl Run<'_> {
         sink: Sink,
     ) -> Result<()> {
         let (number, mut place, mut picked) = (self.context.sifted.number(input, conditions), 0, vec![]);
-        self.frames(input, read, &mut |mut frame, context| {
+        self.frames_under(conditions, input, read, &mut |mut frame, context| {
             let rows = frame.live_rows();
             sifted::filter(&mut frame, conditions, number, place, context);
             place += 1;

@@ -1,10 +1,9 @@
 //! Sorting, often for only the first few rows.
 //!
 //! Each key is first turned into *ordinals*: integers that order as its values do. Those of several keys are packed
-//! into one word, so that the sort itself compares nothing else.
+//! into one word, so that the sort itself compares nothing else. Only rows that tie there are sorted by the further bits.
 
 use std::cmp::Ordering;
-use std::ops::{BitOr, Shl};
 
 use algebra::SortKey;
 use arrow::buffer::{NullBuffer, ScalarBuffer};
@@ -102,40 +101,38 @@ pub fn order(rows: usize, keys: &[Ordinals]) -> Vec<u32> {
     }
     digits.retain(|digit| digit.bits > 0);
     let place_bits = usize::BITS - rows.leading_zeros();
-    let mut order: Vec<u32> = (0..rows as u32).collect();
-    // If one word cannot hold them all, the last keys go first, as in a radix sort.
-    while !digits.is_empty() {
-        let mut bits = place_bits;
-        let mut first = digits.len();
-        while first > 0 && bits + digits[first - 1].bits <= u128::BITS {
-            first -= 1;
-            bits += digits[first].bits;
+    let mut words = Vec::from_iter(0..rows as u64);
+    let mut unsorted = vec![(&mut words[..], 0, 0)];
+    while let Some((words, digit, used_bits)) = unsorted.pop() {
+        let (digit, used_bits) = pack(words, place_bits, &digits, (digit, used_bits));
+        words.sort_unstable();
+        if digit < digits.len() {
+            let ties = words.chunk_by_mut(|a, b| (a ^ b) >> place_bits == 0).filter(|tie| tie.len() > 1);
+            unsorted.extend(ties.map(|tie| (tie, digit, used_bits)));
         }
-        let digits = digits.split_off(first);
-        order = match bits {
-            ..=u64::BITS => sort_words(&order, &digits, place_bits, |word: u64| word as u32),
-            _ => sort_words(&order, &digits, place_bits, |word: u128| word as u32),
-        };
     }
-    order
+    words.into_iter().map(|word| (word % (1 << place_bits)) as u32).collect()
 }
 
-/// Sorts words that hold each row's digits, and below them its place among the `rows`.
-fn sort_words<W>(rows: &[u32], digits: &[Digit], place_bits: u32, low_bits: impl Fn(W) -> u32) -> Vec<u32>
-where
-    W: Copy + Ord + From<u64> + Shl<u32, Output = W> + BitOr<Output = W>,
-{
-    let mut words: Vec<W> = (0..rows.len() as u64).map(W::from).collect();
-    let mut shift = place_bits;
-    for Digit { ordinals, least, bits } in digits.iter().rev() {
-        for (word, row) in words.iter_mut().zip(rows) {
-            *word = *word | W::from(ordinals[*row as usize].abs_diff(*least)) << shift;
+/// Each word has a row in its low bits. The others get that row's digits, from so far into one. Tells where they end.
+fn pack(
+    words: &mut [u64],
+    place_bits: u32,
+    digits: &[Digit],
+    (mut digit, mut used_bits): (usize, u32),
+) -> (usize, u32) {
+    let (places, mut room) = ((1 << place_bits) - 1, u64::BITS - place_bits);
+    words.iter_mut().for_each(|word| *word &= places);
+    while let Some(Digit { ordinals, least, bits }) = digits.get(digit).filter(|_| room > 0) {
+        let (taken, above) = (room.min(bits - used_bits), u64::BITS - bits + used_bits);
+        room -= taken;
+        for word in words.iter_mut() {
+            let own = ordinals[(*word & places) as usize].abs_diff(*least) << above >> (u64::BITS - taken);
+            *word |= own << (place_bits + room);
         }
-        shift += bits;
+        (digit, used_bits) = if used_bits + taken == *bits { (digit + 1, 0) } else { (digit, used_bits + taken) };
     }
-    words.sort_unstable();
-    let mask = ((1_u64 << place_bits) - 1) as u32;
-    words.into_iter().map(|word| rows[(low_bits(word) & mask) as usize]).collect()
+    (digit, used_bits)
 }
 
 fn order_of_few(table: &Table, keys: &[SortKey]) -> Vec<u32> {
@@ -190,5 +187,29 @@ impl Contenders {
             floats.part(exact::Part::Digits),
             move |digits| if digits.is_nan() { null } else { digits * unit },
         ))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn keys_of_any_widths_order_the_rows() {
+        let rng = &mut StdRng::seed_from_u64(1);
+        for rows in 0..400 {
+            let key = |_| {
+                let (shift, base) = (rng.random_range(0..64), rng.random::<i64>());
+                let values = [base, base ^ 1 << shift, !base, base >> shift];
+                let count = rng.random_range(1..5);
+                (0..rows).map(|_| values[rng.random_range(0..count)]).collect()
+            };
+            let keys: Vec<Ordinals> = (0..rows % 7).map(key).collect();
+            let mut expected = Vec::from_iter(0..rows as u32);
+            expected.sort_by_key(|row| Vec::from_iter(keys.iter().map(|key| key[*row as usize])));
+            assert_eq!(order(rows, &keys), expected);
+        }
     }
 }

@@ -30,8 +30,7 @@ impl<'a> Duration<'a> {
             }
             _ => return None,
         };
-        let Expr::Call { function: Function::Subtract, args: ends, .. } = difference else { return None };
-        ends.iter().all(|end| end.ty().is_moment()).then_some(Duration { ends: ends.first_chunk()?, test })
+        Some(Duration { ends: ends_of(difference)?, test })
     }
 
     /// The call's values, from those of the ends.
@@ -46,5 +45,18 @@ impl<'a> Duration<'a> {
             Some((test, span)) => Some(Vector::booleans(between.compare(test, &Digits::Constant(*span), len), nulls)),
             None => finish(Number::fixed(between, Duration::PLACES), ty, len, nulls, true),
         }
+    }
+}
+
+fn ends_of(difference: &Expr) -> Option<&[Expr; 2]> {
+    let Expr::Call { function: Function::Subtract, args, ty: Type::Interval } = difference else { return None };
+    args.first_chunk().filter(|ends| ends.iter().all(|end| end.ty().is_moment()))
+}
+
+impl Expr {
+    /// If it is the interval between two moments, its seconds. Those are far quicker to compute, and fail in the same rows.
+    pub fn seconds_between(&self) -> Option<Expr> {
+        ends_of(self)?;
+        Expr::call(Function::Extract, vec![Expr::Literal(Value::Text("epoch".into()), Type::Text), self.clone()]).ok()
     }
 }

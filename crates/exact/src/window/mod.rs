@@ -118,6 +118,13 @@ impl SortedRows {
         self.partitions.windows(2).map(|ends| ends[0]..ends[1])
     }
 
+    /// For each row, where another one stands in its partition, counted from 1.
+    fn places_of(&self, others: &[u32]) -> Vector {
+        let places =
+            crate::lanes::map_pairs(others, &first_rows(&self.partitions), |row, first| i64::from(row - first + 1));
+        Vector::narrow(places, Type::Int8, None)
+    }
+
     /// A value for each row, made from where it stands.
     fn map<T>(&self, mut value: impl FnMut(&PlaceInPartition) -> T) -> Vec<T> {
         let mut values = Vec::with_capacity(self.len());
@@ -133,6 +140,11 @@ impl SortedRows {
         }
         values
     }
+}
+
+/// For each row, the last of these boundaries that is no later.
+fn first_rows(boundaries: &[u32]) -> arrow::buffer::ScalarBuffer<u32> {
+    crate::lanes::repeated(&boundaries[..boundaries.len() - 1], &boundaries[1..])
 }
 
 /// Where a row stands in its partition.
@@ -209,8 +221,8 @@ impl WindowCall {
             Vector::from_values(&shares, Type::Float8)
         };
         Ok(match self.function {
-            RowNumber => count(&|at| at.row - at.partition().start + 1),
-            Rank => count(&|at| at.peers().start - at.partition().start + 1),
+            RowNumber => rows.places_of(&Vec::from_iter(0..rows.len() as u32)),
+            Rank => rows.places_of(&first_rows(&rows.peers)),
             DenseRank => count(&|at| at.group as u32 + 1),
             PercentRank => share(&|at| [at.peers().start - at.partition().start, at.partition().len() as u32 - 1]),
             CumeDist => share(&|at| [at.peers().end - at.partition().start, at.partition().len() as u32]),

@@ -99,6 +99,8 @@ impl Frame {
                     }
                     Codes::Runs(runs) => {
                         let ranges = runs.ranges(&runs.truths(&table.vector(column).truths()));
+                        let rows: usize = ranges.iter().map(Range::len).sum();
+                        (rows <= self.indexed_max() * STRIP_ROWS).then_some(())?;
                         let strips =
                             Some(RowSet::of_ranges(ranges).strips).filter(|own| own.len() <= self.indexed_max())?;
                         return Some(strips.iter().map(|strip| i64::from(strip.start) / STRIP_ROWS as i64).collect());

@@ -60,8 +60,8 @@ pub struct Frame {
     plain: Vec<(Column, Plain)>,
     pub dimensions: Vec<(Codes, Table)>,
     steps: Vec<FrameOperator>,
-    /// Columns that are quotients, and have no step yet. Written into an expression that rounds them, they cost far
-    /// less.
+    /// Columns that are quotients or durations, and have no step yet. Written into an expression that rounds or compares
+    /// them, they cost far less.
     deferred: Vec<(Column, Expr)>,
     /// Expressions that already have a column in some dimension.
     hoisted: Vec<(Expr, Column)>,
@@ -113,11 +113,11 @@ impl FrameOperator {
     }
 }
 
-/// Whether an expression is a quotient that can be left uncomputed, and is short enough to be written out again.
-fn may_defer(value: &Expr) -> bool {
+/// Whether an expression is short enough to be written out again.
+fn is_short(value: &Expr) -> bool {
     let mut parts = 0;
     value.walk(&mut |_| parts += 1);
-    value.is_quotient() && !value.can_fail() && parts <= DEFERRED_PARTS_MAX
+    parts <= DEFERRED_PARTS_MAX
 }
 
 fn row_vector(rows: &[u32]) -> Vector {
@@ -290,7 +290,13 @@ impl Frame {
             Expr::Column(same) if let Some(index) = self.dimension_of(same) => {
                 self.dimensions[index].1.alias(same, column)
             }
-            value if may_defer(&value) => self.deferred.push((column, value)),
+            value if let Some(seconds) = value.seconds_between().filter(|_| is_short(&value)) => {
+                self.steps.push(FrameOperator::Extend(context.fresh.column(seconds.ty()), seconds));
+                self.deferred.push((column, value));
+            }
+            value if value.is_quotient() && !value.can_fail() && is_short(&value) => {
+                self.deferred.push((column, value))
+            }
             value => self.steps.push(FrameOperator::Extend(column, value)),
         }
     }

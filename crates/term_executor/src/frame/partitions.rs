@@ -24,6 +24,7 @@ use exact::{Aggregate, Column, Result, SortedRows, Type, Vector, lanes};
 
 use super::{ByRow, Chunk, Codes, Frame, FrameOperator};
 use crate::context::Context;
+use crate::leaders;
 use crate::numbering::{Keys, Numbered};
 use crate::runs::Runs;
 use crate::segment::Slopes;
@@ -32,6 +33,8 @@ use crate::table::{Columns, Table, set_rows};
 
 /// A key range is held in memory all at once.
 const KEY_RANGE_ROWS_MAX: usize = 1 << 22;
+/// Unless some key range has so many rows for each leader, all are sorted.
+const ROWS_A_LEADER_MIN: usize = 8;
 
 /// The ranges of a frame's rows that agree in some keys. No two ranges do.
 pub struct KeyRanges {
@@ -67,6 +70,7 @@ pub(super) struct Windowing {
     is_sorted: bool,
     /// Of the longest key range.
     rows_max: usize,
+    leaders: Option<usize>,
 }
 
 impl Frame {
@@ -147,15 +151,16 @@ impl Frame {
         table.classes(&own).ids.is_none().then_some((table.rows, own))
     }
 
-    /// Adds the columns of a window, all of whose partitions lie within the key ranges.
-    pub fn window(&mut self, key_ranges: &KeyRanges, window: &Window, context: &mut Context) {
+    /// Adds the columns of a window, all of whose partitions lie within the key ranges. It may drop all but so many
+    /// [leaders] of each.
+    pub fn window(&mut self, key_ranges: &KeyRanges, window: &Window, leaders: Option<usize>, context: &mut Context) {
         self.compute_deferred(&self.deferred.iter().map(|(column, _)| *column).collect());
         let key_range = self.number_key_ranges(key_ranges, context);
         let mut window = window.clone();
         window.partition.retain(|key| !key_ranges.keys.contains(key));
         let is_sorted = window.partition.is_empty() && self.ascends_within(&key_ranges.runs, &window.order);
         let rows_max = (0..key_ranges.count()).map(|run| key_ranges.runs.rows_of(run).len()).max().unwrap_or(0);
-        self.steps.push(FrameOperator::Window(Arc::new(Windowing { key_range, window, is_sorted, rows_max })));
+        self.steps.push(FrameOperator::Window(Arc::new(Windowing { key_range, window, is_sorted, rows_max, leaders })));
         context.trace.terms_streamed += self.live_rows() as u64;
     }
 
@@ -229,6 +234,19 @@ impl<'a> Ties<'a> {
     }
 }
 
+/// Numbers a chunk's rows by their key ranges and these further keys.
+fn number(chunk: &Chunk, key_range: Option<Column>, others: &[Column]) -> Numbered {
+    let mut keys = Keys::new(chunk.rows());
+    if let Some(key_range) = key_range {
+        let Runs { codes, ends, .. } = chunk.runs_of(key_range).expect("key ranges are runs");
+        let (least, most) = lanes::extremes(codes);
+        let numbers = lanes::repeated(&lanes::map(codes, move |code| code - least), ends);
+        keys.push_ids(&numbers, (most - least) as usize + 1);
+    }
+    others.iter().for_each(|key| chunk.push_key(*key, &mut keys));
+    keys.number()
+}
+
 impl Grouping {
     pub fn apply(&self, chunk: &mut Chunk) -> Result<()> {
         let arguments = self.aggregates.iter().map(|(_, aggregate)| chunk.evaluate(&aggregate.argument));
@@ -247,15 +265,7 @@ impl Grouping {
             chunk.keep(&lasts);
             folds.map(|(aggregate, values)| aggregate.of_runs(values, &ends)).collect()
         } else {
-            let mut keys = Keys::new(chunk.rows());
-            if let Some(key_range) = self.key_range {
-                let Runs { codes, ends, .. } = chunk.runs_of(key_range).expect("key ranges are runs");
-                let (least, most) = lanes::extremes(codes);
-                let numbers = lanes::repeated(&lanes::map(codes, move |code| code - least), ends);
-                keys.push_ids(&numbers, (most - least) as usize + 1);
-            }
-            self.keys.iter().for_each(|key| chunk.push_key(*key, &mut keys));
-            let Numbered { ids, firsts } = keys.number();
+            let Numbered { ids, firsts } = number(chunk, self.key_range, &self.keys);
             chunk.keep(&lanes::set_only(&firsts, chunk.rows()));
             folds.map(|(aggregate, values)| aggregate.of_groups(values, &ids, firsts.len())).collect()
         };
@@ -292,6 +302,13 @@ impl Windowing {
     }
 
     pub fn apply(&self, chunk: &mut Chunk) -> Result<()> {
+        if let Some(wanted) =
+            self.leaders.filter(|wanted| !self.is_sorted && self.rows_max > ROWS_A_LEADER_MIN * wanted)
+        {
+            let Numbered { ids, firsts } = number(chunk, Some(self.key_range), &self.window.partition);
+            let found = leaders::find(&ids, firsts.len(), &chunk.ordinals(&self.window.order[0])?, wanted);
+            found.inspect(|found| chunk.keep(found));
+        }
         let rows = match self.sorted_rows(chunk)? {
             Some(rows) => rows,
             None => {

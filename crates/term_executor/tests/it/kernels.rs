@@ -34,6 +34,7 @@ fn value(ty: Type, digits: i128) -> Value {
     match ty {
         Type::Text => Value::Text(format!("kind {digits}").into()),
         Type::Bool => Value::Bool(digits % 2 == 1),
+        Type::Interval => Value::Interval(Interval { days: digits as i32, ..Interval::default() }),
         Type::Date => Value::Date(digits as i32),
         // Some are as a division by 100 leaves them.
         Type::Numeric if digits > 50 => Value::Numeric(Numeric::new(digits * 10_i128.pow(18), 20)),
@@ -152,7 +153,8 @@ impl Maker {
         use Function::*;
         let Some(&day) = self.columns.iter().find(|column| column.ty == Type::Date) else { return self.literal() };
         let (moment, other) = (self.moment(day), self.moment(day).cast(Type::Timestamp).unwrap());
-        let between = call(Subtract, [moment.clone(), other.clone()]);
+        let known = self.columns.iter().find(|column| column.ty == Type::Interval);
+        let between = known.map_or_else(|| call(Subtract, [moment.clone(), other.clone()]), |own| (*own).into());
         match self.rng.random_range(0..4) {
             0 => call(Extract, [self.unit(&["epoch"]), between]),
             1 => call(Case, [call(LessOrEqual, [between, self.interval()]), self.literal(), self.literal()]),
@@ -218,6 +220,10 @@ impl Maker {
             });
             let count = self.rng.random_range(1..3);
             plan = plan.filter(vec![Expr::any(listed.into_iter().choose_multiple(&mut self.rng, count))]);
+        }
+        if self.rng.random_bool(0.15) {
+            let ends = [0; 2].map(|_| self.moment(plan.columns()[4]).cast(Type::Timestamp).unwrap());
+            plan = plan.extend(self.fresh.column(Type::Interval), call(Function::Subtract, ends));
         }
         for step in 0..self.rng.random_range(0..6) {
             self.columns = plan.columns();

@@ -168,6 +168,28 @@ fn windows_are_streamed() {
 }
 
 #[test]
+fn the_first_rows_of_each_partition_are_those_that_a_sort_finds() {
+    let plan = |hotel: &mut Hotel, rng: &mut StdRng| {
+        let leading = SortKey { column: hotel.minutes, descending: rng.random(), nulls_first: rng.random() };
+        let order = [leading, SortKey::ascending(hotel.day)][..rng.random_range(1..3)].to_vec();
+        let functions = [WindowFunction::Rank, WindowFunction::RowNumber, WindowFunction::Lead];
+        let window_call = |function: &WindowFunction| {
+            let arguments =
+                if *function == WindowFunction::Lead { vec![hotel.id.into(), Expr::integer(1)] } else { vec![] };
+            (hotel.fresh.column(Type::Int8), WindowCall::new(*function, arguments, Type::Int8))
+        };
+        let calls = Vec::from_iter(functions[..rng.random_range(2..4)].iter().map(window_call));
+        let test = [Function::Less, Function::LessOrEqual, Function::Equal].choose(rng).unwrap().clone();
+        let is_early = call(test, [calls[rng.random_range(0..2)].0.into(), Expr::integer(rng.random_range(1..5))]);
+        let count = rng.random_range(0..3);
+        let partition = [hotel.guest, hotel.room].choose_multiple(rng, count).copied().collect();
+        let window = Window { partition, order, tie_breakers: vec![SortKey::ascending(hotel.id)], calls };
+        hotel.visits(rng).window(window).filter(vec![is_early.simplify().unwrap()])
+    };
+    assert!((5..35).contains(&count_of(40, is_streamed, plan)));
+}
+
+#[test]
 fn a_ranking_writes_few_rows_to_memory() {
     let plan = |hotel: &mut Hotel, rng: &mut StdRng| {
         let leading = *[hotel.minutes, hotel.id].choose(rng).unwrap();
