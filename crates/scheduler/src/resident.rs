@@ -68,7 +68,6 @@ pub(crate) fn release() {
 pub fn join_release() {
     let releases = RELEASES.load(Relaxed);
     if RELEASES_JOINED.replace(releases) != releases {
-        governor::release_recycled();
         // SAFETY: as above.
         unsafe { mi_collect(false) };
     }
@@ -76,7 +75,6 @@ pub fn join_release() {
 
 /// Gives back at once the free blocks of the process, and those that the calling thread keeps for itself.
 pub fn release_memory() {
-    governor::release_recycled();
     // SAFETY: as above.
     unsafe { mi_collect(true) };
 }

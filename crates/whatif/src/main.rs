@@ -11,10 +11,8 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
-// SAFETY: the program has no other.
 #[global_allocator]
-static ALLOCATOR: governor::Counting<governor::Recycling<mimalloc::MiMalloc>> =
-    governor::Counting(unsafe { governor::Recycling::new(&mimalloc::MiMalloc) });
+static ALLOCATOR: governor::Counting<mimalloc::MiMalloc> = governor::Counting(mimalloc::MiMalloc);
 
 /// Exact what-if answers over all the data, without a rerun. Clients connect as to PostgreSQL.
 #[derive(Parser)]
