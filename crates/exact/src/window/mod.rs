@@ -192,6 +192,13 @@ impl WindowCall {
         }
     }
 
+    /// Whether it may raise an error at the values of [its expressions](WindowCall::exprs).
+    pub fn may_refuse(&self) -> bool {
+        use WindowFunction::*;
+        let is_count = |offset: &Expr| matches!(offset.literal(), Some(Value::Int(0..)));
+        matches!(self.function, Ntile | NthValue | OrderedSet(_)) || !self.frame.offsets().all(is_count)
+    }
+
     /// Its arguments, and its frame's offsets.
     pub fn exprs(&self) -> impl Iterator<Item = &Expr> {
         self.arguments.iter().chain(self.frame.offsets())

@@ -128,12 +128,14 @@ impl Frame {
     /// Whether a filter may be applied before the steps. They will then see only the rows that pass, so they must have
     /// no error to raise on the others.
     fn can_filter_first(&self) -> bool {
+        let can_fail = |value: &Expr| value.can_fail() && self.bounds(value).can_fail;
         self.steps.iter().all(|step| match step {
-            FrameOperator::Extend(_, value) | FrameOperator::Filter(value) => {
-                !value.can_fail() || !self.bounds(value).can_fail
+            FrameOperator::Extend(_, value) | FrameOperator::Filter(value) => !can_fail(value),
+            FrameOperator::Window(windowing) => {
+                !windowing.calls().any(|call| call.may_refuse() || call.exprs().any(can_fail))
             }
             FrameOperator::Group(grouping) => grouping.aggregates.iter().all(|(_, own)| !own.argument.can_fail()),
-            FrameOperator::Sift(..) | FrameOperator::LookUp(..) | FrameOperator::Window(_) => true,
+            FrameOperator::Sift(..) | FrameOperator::LookUp(..) => true,
         })
     }
 

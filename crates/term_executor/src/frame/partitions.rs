@@ -33,7 +33,7 @@ use crate::table::{Columns, Table, set_rows};
 
 /// A key range is held in memory all at once.
 const KEY_RANGE_ROWS_MAX: usize = 1 << 22;
-/// Unless some key range has so many rows for each leader, all are sorted.
+/// Unless key ranges have so many rows for each leader, all are sorted.
 const ROWS_A_LEADER_MIN: usize = 8;
 
 /// The ranges of a frame's rows that agree in some keys. No two ranges do.
@@ -159,6 +159,9 @@ impl Frame {
         let mut window = window.clone();
         window.partition.retain(|key| !key_ranges.keys.contains(key));
         let is_sorted = window.partition.is_empty() && self.ascends_within(&key_ranges.runs, &window.order);
+        let leaders = leaders.filter(|wanted| {
+            !is_sorted && key_ranges.count() * wanted * context.thresholds().shrink(ROWS_A_LEADER_MIN) <= self.rows
+        });
         let rows_max = (0..key_ranges.count()).map(|run| key_ranges.runs.rows_of(run).len()).max().unwrap_or(0);
         self.steps.push(FrameOperator::Window(Arc::new(Windowing { key_range, window, is_sorted, rows_max, leaders })));
         context.trace.terms_streamed += self.live_rows() as u64;
@@ -292,6 +295,10 @@ impl Grouping {
 }
 
 impl Windowing {
+    pub fn calls(&self) -> impl Iterator<Item = &exact::WindowCall> {
+        self.window.calls.iter().map(|(_, call)| call)
+    }
+
     /// Has a kernel compute it, if one can.
     pub fn compile(&self, kernel: &mut exact::Kernel) -> Option<()> {
         self.is_sorted.then_some(())?;
@@ -302,9 +309,7 @@ impl Windowing {
     }
 
     pub fn apply(&self, chunk: &mut Chunk) -> Result<()> {
-        if let Some(wanted) =
-            self.leaders.filter(|wanted| !self.is_sorted && self.rows_max > ROWS_A_LEADER_MIN * wanted)
-        {
+        if let Some(wanted) = self.leaders {
             let Numbered { ids, firsts } = number(chunk, Some(self.key_range), &self.window.partition);
             let found = leaders::find(&ids, firsts.len(), &chunk.ordinals(&self.window.order[0])?, wanted);
             found.inspect(|found| chunk.keep(found));

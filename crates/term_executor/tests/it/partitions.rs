@@ -190,6 +190,22 @@ fn the_first_rows_of_each_partition_are_those_that_a_sort_finds() {
 }
 
 #[test]
+fn a_filter_above_a_window_spares_it_no_error() {
+    let (mut fresh, types) = (Fresh::default(), [Type::Int4; 2]);
+    let [guest, minutes] = types.map(|ty| fresh.column(ty));
+    let visits: Rows = (0..3000).map(|row| [row % 3, row].map(Value::Int).into()).collect();
+    let inputs = Inputs::from([(Source::Terms(0), stored(&visits, &types, &crate::layout(&[&[0]], 1)))]);
+    let share = call(Function::Divide, [minutes.into(), guest.into()]);
+    for (function, argument) in [(WindowFunction::Fold(Fold::Max), share), (WindowFunction::Ntile, guest.into())] {
+        let calls = vec![(fresh.column(Type::Int4), WindowCall::new(function, vec![argument], Type::Int4))];
+        let plan = Plan::Scan { source: Source::Terms(0), columns: vec![(0, guest), (1, minutes)] }
+            .window(Window { partition: vec![guest], order: vec![], tie_breakers: vec![], calls })
+            .filter(vec![call(Function::Greater, [guest.into(), Expr::integer(0)])]);
+        assert!(run(&plan, &inputs).is_err_and(|error| error.code.is_about_data()), "{plan}");
+    }
+}
+
+#[test]
 fn a_ranking_writes_few_rows_to_memory() {
     let plan = |hotel: &mut Hotel, rng: &mut StdRng| {
         let leading = *[hotel.minutes, hotel.id].choose(rng).unwrap();
