@@ -3,6 +3,9 @@
 //! The [`scheduler`] shares out the cores. What is bounded here is memory: a job is at most a node's share of one stage,
 //! and needs a permit from the pool of its priority.
 //!
+//! Short scans have permits and a line of their own, so they neither wait behind long ones nor are refused for their sake. Nor does a small
+//! write wait behind a capture (see [`scheduler::HEAD_START`]).
+//!
 //! By niceness alone, scans that never end would leave a capture a thirtieth of a core. So scans that have had to wait in line
 //! start none of their work in the first part of each second, while there is bulk work. That is the same part on every node.
 
@@ -33,32 +36,42 @@ const BULK_OF_A_SECOND: Duration = Duration::from_millis(200);
 const LONG_WAIT: Duration = Duration::from_millis(250);
 
 /// A node's pool for each priority.
-pub struct PriorityPools([PriorityPool; 3]);
+pub struct PriorityPools {
+    by_priority: [PriorityPool; 3],
+    pub(crate) short_scans: PriorityPool,
+}
 
 impl PriorityPools {
     /// The scans that run at once share `scans_bytes`. The other priorities' jobs are sized to match.
     pub(crate) fn new(cores: usize, scans_bytes: usize) -> PriorityPools {
         let job_bytes = (scans_bytes / (cores + 1)).min(JOB_BYTES_MAX);
         // Each quantum is well above what a job of that priority usually takes.
-        let bulk = PriorityPool::new(Priority::Bulk, cores, job_bytes, Duration::from_secs(2));
-        let scan = PriorityPool::new(Priority::Scan, cores + 1, job_bytes, Duration::from_millis(500));
-        PriorityPools([
-            // Far more jobs than cores, so that those that were wrongly thought cheap do not hold up the others.
-            PriorityPool::new(Priority::Interactive, cores + 15, job_bytes / 4, Duration::from_millis(10)),
-            PriorityPool { shares_with: Some(bulk.jobs.clone()), ..scan },
-            bulk,
-        ])
+        let bulk = PriorityPool::new(Priority::Bulk, 3, cores, job_bytes, Duration::from_secs(2));
+        bulk.jobs.let_newcomers_pass();
+        let scan = PriorityPool::new(Priority::Scan, 2, cores + 1, job_bytes, Duration::from_millis(500));
+        let short = PriorityPool::new(Priority::Scan, 1, cores + 1, job_bytes, Duration::from_millis(50));
+        PriorityPools {
+            short_scans: PriorityPool { shares_with: Some(bulk.jobs.clone()), ..short },
+            by_priority: [
+                // Far more jobs than cores, so that those that were wrongly thought cheap do not hold up the others.
+                PriorityPool::new(Priority::Interactive, 0, cores + 15, job_bytes / 4, Duration::from_millis(10)),
+                PriorityPool { shares_with: Some(bulk.jobs.clone()), ..scan },
+                bulk,
+            ],
+        }
     }
 
     /// The pool for jobs of this priority.
     pub fn of(&self, priority: Priority) -> &PriorityPool {
-        &self.0[priority as usize]
+        &self.by_priority[priority as usize]
     }
 }
 
 /// The permits of one priority.
 pub struct PriorityPool {
     priority: Priority,
+    /// At the door.
+    pub(crate) lane: Lane,
     jobs: Queue,
     /// Jobs that wait for other jobs. In the same queue they could take every permit, and wait for ever.
     waiters: Queue,
@@ -70,11 +83,12 @@ pub struct PriorityPool {
 }
 
 impl PriorityPool {
-    fn new(priority: Priority, max_jobs: usize, job_bytes: usize, quantum: Duration) -> PriorityPool {
+    fn new(priority: Priority, lane: Lane, max_jobs: usize, job_bytes: usize, quantum: Duration) -> PriorityPool {
         let queue = |max_running| Queue::new("statements", max_running, MAX_WAITING_JOBS, quantum);
         let streams = queue(MAX_STREAMS.max(max_jobs));
         PriorityPool {
             priority,
+            lane,
             jobs: queue(max_jobs),
             waiters: queue(MAX_WAITERS),
             streams,
@@ -156,14 +170,14 @@ impl Dataflow {
     /// Runs a stage on this node alone. A scan waits in the same line as other nodes' requests, and may be refused like those.
     pub(crate) async fn past_door<T>(
         &self,
-        priority: Priority,
+        pool: &PriorityPool,
         stage: impl Future<Output = Result<T>> + Send,
     ) -> Result<T> {
-        if priority != Priority::Scan {
+        if pool.priority != Priority::Scan {
             return stage.await;
         }
-        self.cluster.admit(priority as Lane).map_err(from_cluster)?;
-        self.cluster.in_lane(priority as Lane, stage.boxed()).await
+        self.cluster.admit(pool.lane).map_err(from_cluster)?;
+        self.cluster.in_lane(pool.lane, stage.boxed()).await
     }
 }
 
@@ -207,6 +221,15 @@ mod tests {
         };
         assert!(tokio::join!(scans.permit(false), leaving).0.is_ok());
         assert!(now() >= second + BULK_OF_A_SECOND);
+    }
+
+    #[tokio::test]
+    async fn a_short_scan_waits_for_no_long_one() {
+        let pools = PriorityPools::new(1, 1 << 30);
+        let long = pools.of(Priority::Scan);
+        let _ahead = (long.permit(false).await, long.permit(false).await);
+        assert!(long.permit(false).now_or_never().is_none());
+        assert!(pools.short_scans.permit(false).now_or_never().is_some());
     }
 
     #[tokio::test]

@@ -37,9 +37,19 @@ impl Step {
 
 /// The shards of a table or of terms that may have a selected row. None stands for all.
 pub(crate) fn selected_shards(relation: &Relation, selection: &Selection, shard_count: u32) -> Option<Vec<Shard>> {
-    let Distribution::Sharded { key, split } = &relation.statistics.distribution else { return None };
-    let values = selection.values_at((*key)?)?;
+    let (_, values) = listed_keys(relation, selection)?;
+    Some(values.iter().map(|value| shard_of(value.stable_hash(), shard_count)).collect())
+}
+
+/// About which share of its rows is selected, if that is by listed values of its key, none of them heavy.
+pub(crate) fn selected_share(relation: &Relation, selection: &Selection) -> Option<f64> {
+    let (key, values) = listed_keys(relation, selection)?;
+    Some(values.len() as f64 / relation.statistics.columns[key].distinct.max(1) as f64)
+}
+
+fn listed_keys(relation: &Relation, selection: &Selection) -> Option<(usize, Vec<Value>)> {
+    let Distribution::Sharded { key: Some(key), split } = &relation.statistics.distribution else { return None };
+    let values = selection.values_at(*key)?;
     let is_split = |value: &Value| split.iter().any(|heavy| heavy.compare(value).is_eq());
-    (!values.iter().any(is_split))
-        .then(|| values.iter().map(|value| shard_of(value.stable_hash(), shard_count)).collect())
+    (!values.iter().any(is_split)).then_some((*key, values))
 }

@@ -74,7 +74,8 @@ impl Dataflow {
 
     pub(crate) async fn run_stages(&self, stages: Vec<Stage>, inputs: Inputs, executor: Executor) -> Result<Flow> {
         let (last, mut report) = self.run_to_last(stages, inputs, executor, Goal::Answer).await?;
-        let (batches, trace) = self.past_door(last.priority, last.on_all_cores().stream()).await?;
+        let last = last.on_all_cores();
+        let (batches, trace) = self.past_door(last.pool(), last.stream()).await?;
         report.traces.push(trace);
         Ok(Flow { batches, report })
     }
@@ -131,11 +132,12 @@ impl Dataflow {
             let source = Source::Stage(report.traces.len() as u32);
             let (result, trace) = match runs {
                 Runs::Once => {
-                    let (rows, trace) = self.past_door(step.priority, step.on_all_cores().collect(&[])).await?;
+                    let step = step.on_all_cores();
+                    let (rows, trace) = self.past_door(step.pool(), step.collect(&[])).await?;
                     (Input::Rows(Arc::new(rows)), trace)
                 }
                 Runs::Shuffled { key } => {
-                    self.cluster.admit(step.priority as cluster::Lane).map_err(tables::from_cluster)?;
+                    self.cluster.admit(self.node.pools.of(step.priority).lane).map_err(tables::from_cluster)?;
                     let (result, nodes) = self.shuffle(step, key).await?;
                     report.nodes = report.nodes.max(nodes);
                     (result, None)

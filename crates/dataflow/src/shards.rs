@@ -231,7 +231,7 @@ impl cluster::Task for ShardTask {
     }
 
     fn lane(&self) -> Option<cluster::Lane> {
-        self.step.is_awaited().then_some(self.step.priority as cluster::Lane)
+        self.step.is_awaited().then(|| self.step.pool().lane)
     }
 
     async fn run(&self, shard: Shard) -> cluster::Result<Output> {

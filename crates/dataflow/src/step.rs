@@ -21,11 +21,9 @@ use crate::node::{Batches, Dataflow};
 use crate::open_terms::Reason;
 use crate::pools::{Permit, Priority, PriorityPool};
 use crate::table_file::TableFile;
+use crate::weight::{Weight, weigh};
 use crate::wire::{Packed, compacted, from_arrow, to_arrow};
 
-/// How many rows each executor gets through on one node in about ten milliseconds.
-const INTERACTIVE_TERMS: u64 = 500_000;
-const INTERACTIVE_TABLE_ROWS: u64 = 50_000;
 /// To hand a stage with no more terms to another thread would take a good part of its time.
 const BRIEF_TERMS: u64 = 100_000;
 /// However far the thresholds shrink, the term executor has this much memory. Most plans over tiny tables then fit it.
@@ -53,6 +51,8 @@ pub(crate) struct Step {
     pub inputs: Arc<Inputs>,
     pub executor: Executor,
     pub priority: Priority,
+    /// Whether, if it is a scan, it is a short one.
+    is_short: bool,
     /// Whether the table executor may use several cores for one run.
     is_parallel: bool,
 }
@@ -78,8 +78,16 @@ impl Step {
     pub fn new(dataflow: Dataflow, plan: Plan, inputs: &Inputs, executor: Executor) -> Step {
         let input = |source: Source| inputs.get(&source).cloned().map(|input| (source, input));
         let inputs: Inputs = plan.sources().into_iter().filter_map(input).collect();
-        let priority = priority(&plan, &inputs, executor, &dataflow);
-        Step { dataflow, plan: Arc::new(plan), inputs: Arc::new(inputs), executor, priority, is_parallel: false }
+        let Weight { priority, is_short } = weigh(&plan, &inputs, executor, &dataflow);
+        Step {
+            dataflow,
+            plan: Arc::new(plan),
+            inputs: Arc::new(inputs),
+            executor,
+            priority,
+            is_short,
+            is_parallel: false,
+        }
     }
 
     /// The same step, for work that no analyst waits for.
@@ -96,12 +104,13 @@ impl Step {
     }
 
     pub fn pool(&self) -> &PriorityPool {
-        self.dataflow.node.pools.of(self.priority)
+        let pools = &self.dataflow.node.pools;
+        if self.priority == Priority::Scan && self.is_short { &pools.short_scans } else { pools.of(self.priority) }
     }
 
     /// The pool for the table executor. It is slower than the term executor, so the same rows may get a lower priority.
     fn table_pool(&self) -> &PriorityPool {
-        let priority = priority(&self.plan, &self.inputs, Executor::Tables, &self.dataflow);
+        let priority = weigh(&self.plan, &self.inputs, Executor::Tables, &self.dataflow).priority;
         self.dataflow.node.pools.of(self.priority.max(priority))
     }
 
@@ -410,6 +419,7 @@ impl Step {
             inputs: inputs.collect::<Result<_>>()?,
             executor: self.executor,
             priority: self.priority,
+            is_short: self.is_short,
             thresholds: self.dataflow.thresholds,
             zones: self.plan.zone_rules(ZoneRules::default()),
         })
@@ -443,40 +453,6 @@ pub(crate) fn scans(plan: &Plan, wanted: &Source) -> usize {
     let mut count = 0;
     plan.walk(&mut |plan| count += usize::from(matches!(plan, Plan::Scan { source, .. } if source == wanted)));
     count
-}
-
-fn priority(plan: &Plan, inputs: &Inputs, executor: Executor, dataflow: &Dataflow) -> Priority {
-    let nodes = dataflow.cluster.node_count();
-    let interactive_rows = dataflow.thresholds.shrink(if executor == Executor::Terms {
-        INTERACTIVE_TERMS
-    } else {
-        INTERACTIVE_TABLE_ROWS
-    });
-    let is_sharded = |input: &Input| input.relation().is_some_and(|relation| !relation.is_replicated());
-    let share = |input: &Input| input.rows() / if is_sharded(input) { nodes.max(1) as u64 } else { 1 };
-    let mut rows: u64 = inputs.values().map(share).sum();
-    if executor == Executor::Terms {
-        // A term costs as much as its pairs with a vector's worth of points.
-        rows *= inputs.get(&Source::points()).map_or(1, |points| points.rows().div_ceil(exact::SLACK_ROWS as u64));
-        return if rows <= interactive_rows || dataflow.is_light { Priority::Interactive } else { Priority::Scan };
-    }
-    if rows <= interactive_rows {
-        // Small tables can have a large product.
-        let sources = statistics(inputs);
-        plan.walk(&mut |plan| {
-            if matches!(plan, Plan::Join { .. }) {
-                rows = rows.max(algebra::estimate_rows(plan, &sources) as u64);
-            }
-        });
-    }
-    let is_terms = |input: &Input| input.relation().is_some_and(|relation| relation.format == Format::Terms);
-    if rows <= interactive_rows {
-        Priority::Interactive
-    } else if inputs.values().any(is_terms) {
-        Priority::Scan
-    } else {
-        Priority::Bulk
-    }
 }
 
 impl Opened {
@@ -525,6 +501,7 @@ pub(crate) struct StepRequest {
     inputs: Vec<(Source, Sent)>,
     executor: Executor,
     pub priority: Priority,
+    is_short: bool,
     thresholds: Thresholds,
     /// As the sender has them.
     zones: ZoneRules,
@@ -562,13 +539,14 @@ impl StepRequest {
             };
             inputs.insert(source, input);
         }
-        let StepRequest { plan, executor, priority, thresholds, .. } = self;
+        let StepRequest { plan, executor, priority, is_short, thresholds, .. } = self;
         Ok(Step {
             dataflow: Dataflow { thresholds, ..dataflow.clone() },
             plan,
             inputs: Arc::new(inputs),
             executor,
             priority,
+            is_short,
             is_parallel: false,
         })
     }

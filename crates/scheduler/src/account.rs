@@ -115,7 +115,7 @@ impl Account {
         F: Future<Output = Result<T, E>>,
     {
         let account = self.clone();
-        let work = Job::new(self.clone()).run(work);
+        let work = Job::new(self.clone(), false).run(work);
         async move {
             tokio::select! {
                 biased;

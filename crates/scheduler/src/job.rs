@@ -21,15 +21,20 @@ thread_local! {
     static CURRENT: RefCell<Option<Arc<Job>>> = const { RefCell::new(None) };
 }
 
+/// For so much of a node's time, a statement's bulk work has the priority of a scan. A small write or refresh needs no more, and so
+/// is not held up by scans that leave no core idle.
+pub const HEAD_START: Duration = Duration::from_millis(300);
+
 pub(crate) struct Job {
     pub account: Arc<Account>,
+    is_bulk: bool,
     scope: Scope,
     cpu_us: AtomicU64,
 }
 
 impl Job {
-    pub fn new(account: Arc<Account>) -> Arc<Job> {
-        Arc::new(Job { scope: Scope::new(account.meter.clone()), account, cpu_us: AtomicU64::new(0) })
+    pub fn new(account: Arc<Account>, is_bulk: bool) -> Arc<Job> {
+        Arc::new(Job { scope: Scope::new(account.meter.clone()), account, is_bulk, cpu_us: AtomicU64::new(0) })
     }
 
     pub fn current() -> Option<Arc<Job>> {
@@ -44,6 +49,9 @@ impl Job {
     /// The highest priority that it may still have. That goes by its own time and not its statement's, so a job that only
     /// coordinates others stays prompt. It holds locks and keeps timers on which other statements depend.
     pub fn ceiling(&self) -> Priority {
+        if self.is_bulk && !self.account.has_head_start() {
+            return Priority::Bulk;
+        }
         Priority::after(Duration::from_micros(self.cpu_us.load(Relaxed)))
     }
 
@@ -139,13 +147,19 @@ impl OnTheSpot {
 }
 
 impl Account {
-    /// Starts a job on this account, at just this priority. To be called within a Tokio runtime, whose timers and sockets the job will use.
+    /// Whether it has used less than its [`HEAD_START`].
+    pub fn has_head_start(&self) -> bool {
+        self.cpu_time() < HEAD_START
+    }
+
+    /// Starts a job on this account, at no lower priority than this. To be called within a Tokio runtime, whose timers and sockets the job will use.
     pub fn spawn<T: Send + 'static>(
         self: Arc<Self>,
         priority: Priority,
         work: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Spawned<T> {
-        let job = Job::new(self);
+        let job = Job::new(self, priority == Priority::Bulk);
+        let priority = priority.min(Priority::Scan).max(job.ceiling());
         // The work's destructors run outside the job, and can panic too.
         let outcome = fail_on_panic(job.clone().run(work).map(Result::flatten));
         Spawned { task: pool::start(priority, outcome), job }
@@ -162,14 +176,12 @@ pub fn spawn_detached(work: impl Future<Output = ()> + Send + 'static) {
 pub fn adopt<T: Send + 'static>(
     work: impl Future<Output = T> + Send + 'static,
 ) -> impl Future<Output = Result<T>> + Send + 'static {
-    if Job::current().is_none() {
-        return work.map(Ok).left_future();
-    }
+    let Some(job) = Job::current() else { return work.map(Ok).left_future() };
     let is_contained = is_containing();
     let work = async move {
         if is_contained { contain_panics(work).await.ok_or_else(Error::crashed) } else { Ok(work.await) }
     };
-    spawn(pool::current_priority(), work).right_future()
+    spawn(if job.is_bulk { Priority::Bulk } else { pool::current_priority() }, work).right_future()
 }
 
 impl<T> Future for Spawned<T> {

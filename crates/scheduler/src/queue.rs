@@ -20,6 +20,8 @@ use crate::Account;
 /// How often in a quantum a queue with waiters looks for overdue permits.
 const LOOKS_A_QUANTUM: u32 = 4;
 const LOOK_EVERY_MAX: Duration = Duration::from_millis(100);
+/// How many more jobs than its bound a queue may run for newcomers' sake.
+const PASSING_MAX: usize = 2;
 
 /// Lets some jobs in, keeps some waiting, and turns the rest away.
 #[derive(Clone)]
@@ -42,6 +44,7 @@ struct State {
     waiters: Vec<Waiter>,
     round: u64,
     permits_given: u64,
+    newcomers_pass: bool,
 }
 
 struct Holder {
@@ -76,6 +79,11 @@ impl Queue {
     pub fn new(what: &'static str, running_max: usize, waiting_max: usize, quantum: Duration) -> Queue {
         let state = Mutex::default();
         Queue(Arc::new(Shared { what, running_max, waiting_max, quantum, state, lookout: Default::default() }))
+    }
+
+    /// From now on, statements that have their [head start](crate::HEAD_START) may together run one job without waiting their turn.
+    pub fn let_newcomers_pass(&self) {
+        self.0.state.lock().newcomers_pass = true;
     }
 
     /// Waits for the [current](Account::current) statement's turn.
@@ -153,13 +161,17 @@ impl Queue {
             return Some((state.waiters.remove(place), Permit { _lease: lease }));
         }
         let overdue: Vec<_> = state.holders.iter().filter(|holder| holder.is_overdue(self.0.quantum)).collect();
-        let free = self.0.running_max.checked_sub(state.holders.len() - overdue.len()).filter(|free| *free > 0)?;
+        let running = state.holders.len() - overdue.len();
+        let free = self.0.running_max.saturating_sub(running);
         let own_overdue =
             |waiter: &Waiter| overdue.iter().filter(|holder| Arc::ptr_eq(&holder.account, &waiter.account)).count();
-        let place = state.waiters.iter().position(|waiter| own_overdue(waiter) < free)?;
+        let in_turn = (free > 0).then(|| state.waiters.iter().position(|waiter| own_overdue(waiter) < free)).flatten();
+        let place = in_turn.or_else(|| state.next_to_pass().filter(|_| running < self.0.running_max + PASSING_MAX))?;
 
         let waiter = state.waiters.remove(place);
-        state.round = state.round.max(waiter.round);
+        if in_turn.is_some() {
+            state.round = state.round.max(waiter.round);
+        }
         let permit = self.grant(&mut state, waiter.account.clone());
         Some((waiter, permit))
     }
@@ -180,6 +192,13 @@ impl Queue {
 }
 
 impl State {
+    fn next_to_pass(&self) -> Option<usize> {
+        if !self.newcomers_pass || self.holders.iter().any(|holder| holder.account.has_head_start()) {
+            return None;
+        }
+        self.waiters.iter().position(|waiter| waiter.account.has_head_start())
+    }
+
     /// The place of a waiter that can share a permit of its statement's, and that permit's lease.
     fn next_to_share(&self) -> Option<(usize, Arc<Lease>)> {
         self.waiters.iter().enumerate().filter(|(_, waiter)| waiter.shares).find_map(|(place, waiter)| {

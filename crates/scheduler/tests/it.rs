@@ -175,6 +175,35 @@ async fn statements_take_turns() {
 }
 
 #[tokio::test]
+async fn one_newcomer_at_a_time_passes_a_statement_that_has_used_its_head_start() {
+    let queue = Queue::new("tests", 1, 10, NEVER);
+    queue.let_newcomers_pass();
+    let hog = Account::current();
+    let _running = hog.govern(queue.permit()).await.unwrap();
+    assert!(queue.permit().now_or_never().is_none());
+    let _endless = hog.clone().spawn(Priority::Bulk, async { spin() });
+    let passing = queue.permit().await.unwrap();
+    assert!(queue.permit().now_or_never().is_none());
+    drop(passing);
+    assert!(hog.govern(queue.permit()).now_or_never().is_none());
+}
+
+#[tokio::test]
+async fn bulk_work_is_as_nice_as_a_scan_until_its_head_start_is_used() {
+    let niceness = || {
+        let stat = std::fs::read_to_string("/proc/thread-self/stat").unwrap();
+        stat.rsplit_once(") ").unwrap().1.split(' ').nth(16).unwrap().parse::<i32>().unwrap()
+    };
+    let of_a_scan = spawn(Priority::Scan, async move { Ok(niceness()) }).await;
+    let at_first = spawn(Priority::Bulk, async move {
+        let at_first = niceness();
+        while niceness() < 19 {}
+        Ok(at_first)
+    });
+    assert_eq!(at_first.await, of_a_scan);
+}
+
+#[tokio::test]
 async fn an_endless_job_keeps_out_only_its_own_statement() {
     let queue = Queue::new("tests", 1, 10, Duration::from_millis(20));
     let hog = Account::current();

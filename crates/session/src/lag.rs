@@ -1,7 +1,7 @@
 //! How far captures are behind their tables, and behind each other.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use exact::Result;
 use tables::{Entry, Origin, Transaction, UNREADABLE, is_pin};
@@ -19,11 +19,6 @@ pub struct Lag {
     pub rows: u64,
 }
 
-pub(crate) fn age(origin: &Origin) -> Duration {
-    let made_at = Duration::from_micros(origin.captured_at.digits().expect("it is a timestamp") as u64);
-    (SystemTime::UNIX_EPOCH + made_at).elapsed().unwrap_or_default()
-}
-
 impl Lag {
     /// A table or a version that is gone counts for no rows.
     pub(crate) async fn of(transaction: &Transaction, capture: &Entry, origin: &Origin) -> Result<Lag> {
@@ -31,7 +26,7 @@ impl Lag {
         if !transaction.is_stale(origin).await? {
             return Ok(lag);
         }
-        lag.time = age(origin);
+        lag.time = origin.age();
         for pinned in &origin.tables {
             let now = transaction.find_by_id(pinned.id, &pinned.name).await?;
             let Some(now) = now.filter(|now| !pinned.is(&now.entry)) else { continue };

@@ -23,7 +23,6 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 use crate::engine::Engine;
-use crate::lag::age;
 use crate::purge::afresh;
 use crate::session::Session;
 
@@ -136,7 +135,7 @@ impl Keeper {
             return Ok(());
         };
         let Upkeep::Every { period, error, .. } = &origin.upkeep else { return Ok(()) };
-        if let Some(left) = Duration::from_micros(period.span() as u64).checked_sub(age(origin)) {
+        if let Some(left) = Duration::from_micros(period.span() as u64).checked_sub(origin.age()) {
             wait.until = Some(Instant::now() + left);
             return Ok(());
         }

@@ -1,6 +1,7 @@
 //! What the entries of tables, captures and views record about themselves.
 
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use exact::{Expr, Interval, Value};
 use language::Argument;
@@ -67,6 +68,13 @@ pub struct Origin {
     pub merged: Option<(cluster::WriteId, Vec<String>)>,
     #[serde(default)]
     pub upkeep: Upkeep,
+}
+
+impl Origin {
+    pub fn age(&self) -> Duration {
+        let made_at = Duration::from_micros(self.captured_at.digits().expect("it is a timestamp") as u64);
+        (SystemTime::UNIX_EPOCH + made_at).elapsed().unwrap_or_default()
+    }
 }
 
 /// What refreshes a capture.

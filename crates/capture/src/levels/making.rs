@@ -10,7 +10,7 @@ use dataflow::{Dataflow, Effort, Input, Key, LOST, NOT_MADE, Output};
 use exact::{Code, Error, Result};
 use futures::future::OptionFuture;
 use provenance::{CostContext, Footprint, TermQuery, TermSink, Want};
-use tables::{Found, from_cluster};
+use tables::{Found, Upkeep, from_cluster};
 use tokio::runtime::Handle;
 
 use super::{CachedLevel, Chore, Levels, Listed, NotWorthMaking, count, forget_sharded, smallest_covering};
@@ -22,6 +22,8 @@ use crate::stored::{Capture, terms_among};
 const SENT_BYTES_MAX: usize = 256 << 10;
 /// Plans take about so many times their encoded size.
 const DECODED_TIMES: usize = 4;
+/// A core makes a level from so many terms in about a twentieth of a second.
+const TERMS_A_SECOND_OF_LIFE: u64 = 150_000;
 
 /// A level to be made.
 #[derive(Clone)]
@@ -55,6 +57,19 @@ impl Order {
     /// Whether the level is known not to be worth making, for all that is wanted of it.
     pub fn is_refused(&self) -> bool {
         self.dataflow.node.cache.get::<NotWorthMaking>(&self.key).is_some_and(|refused| refused.0 >= self.want)
+    }
+
+    /// Whether its capture's schedule will replace this version before the level has paid for its making.
+    pub fn is_fleeting(&self) -> bool {
+        let (Some(origin), Ok(Some(capture))) = (self.found.entry.origin(), Capture::of(&self.found.entry)) else {
+            return false;
+        };
+        let Upkeep::Every { period, .. } = &origin.upkeep else { return false };
+        let Dataflow { cluster, node, thresholds, .. } = &self.dataflow;
+        let life_s = origin.age().as_secs().max((period.span() / 1_000_000) as u64);
+        let terms =
+            capture.polynomials.content.terms_serving(&self.live) / (cluster.node_count() * node.cores).max(1) as u64;
+        terms > thresholds.shrink(TERMS_A_SECOND_OF_LIFE).saturating_mul(life_s)
     }
 
     pub fn chore(self) -> Chore {

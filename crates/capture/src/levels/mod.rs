@@ -79,6 +79,7 @@ pub(crate) struct Levels<'a> {
 #[derive(Clone, Copy)]
 enum Own {
     NotYet,
+    Fleeting,
     NotWorthMaking,
     Needless,
 }
@@ -109,6 +110,7 @@ pub(crate) async fn for_scenario<'a>(
     let (cache, manifest) = (&call.dataflow.node.cache, snapshot.id());
     let key = key_of(manifest, &needed, context);
     let is_refused = || cache.get::<NotWorthMaking>(&key).is_some();
+    let mut lack = Own::NotYet;
     let mut own = cache.get::<CachedLevel>(&key);
     if own.is_none() {
         let order = Order {
@@ -123,6 +125,7 @@ pub(crate) async fn for_scenario<'a>(
         let may_be_elsewhere = call.dataflow.cluster.node_count() > 1 && committed.needs_shards(&needed);
         match (mode, cache.get::<Attempt>(&key)) {
             (LevelCache::Wait, _) if !order.is_refused() => order.chore().begin().cancelled().await,
+            _ if order.is_fleeting() => lack = Own::Fleeting,
             (_, Some(attempt)) if !attempt.may_be_repeated() => attempt.wait_a_little().boxed().await,
             _ => {
                 if may_be_elsewhere && !is_refused() {
@@ -136,7 +139,7 @@ pub(crate) async fn for_scenario<'a>(
         own = cache.get(&key);
     }
     let own = own.filter(|level| may_be_sharded || !level.is_sharded);
-    levels.own = own.is_none().then(|| if is_refused() { Own::NotWorthMaking } else { Own::NotYet });
+    levels.own = own.is_none().then(|| if is_refused() { Own::NotWorthMaking } else { lack });
     levels.cached = own.or_else(|| smallest_covering(cache, manifest, committed, &needed, may_be_sharded));
     if let Some(level) = &levels.cached {
         level.uses.fetch_add(1, Relaxed);
@@ -217,6 +220,7 @@ impl fmt::Display for Standing {
             None => "",
             Some(Own::Needless) => "; only the keys that are asked for are read",
             Some(Own::NotYet) => "; one for just this shape is not cached yet",
+            Some(Own::Fleeting) => "; one for just this shape would not pay before the next refresh",
             Some(Own::NotWorthMaking) => "; one for just this shape is not worth making",
         })
     }

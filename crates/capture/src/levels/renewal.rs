@@ -50,7 +50,10 @@ impl Renewal {
         });
         if manifest != self.manifest && found.entry.id == self.id && has_same_plans {
             let key = key_of(manifest, &live, context);
-            Order { dataflow, found, manifest, key, live, context, want }.chore().begin();
+            let order = Order { dataflow, found, manifest, key, live, context, want };
+            if !order.is_fleeting() {
+                order.chore().begin();
+            }
         }
         Ok(())
     }

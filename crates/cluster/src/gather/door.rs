@@ -51,24 +51,31 @@ const LATE_BY: Duration = Duration::from_millis(100);
 /// A line that stays late holds up each piece of work that gives way to it for so long.
 const WAY_GIVEN_FOR: Duration = Duration::from_millis(500);
 
-/// Tasks of one lane wait for each other on a node, and pass those of the others. Those of lane 0 are so light that their
-/// statement may still be refused at another.
+/// Tasks of one lane wait for each other on a node, and pass those of the others. Those of lanes 0 and 1 are so light that their
+/// statement may still be refused at a higher one.
 pub type Lane = u8;
+
+const LIGHT_LANES: usize = 2;
 
 /// One statement's claim to be let in.
 pub struct Ticket {
     pub(super) user: u64,
     patience: Duration,
     made: Instant,
-    /// For the first lane, and for all others.
-    verdicts: [OnceLock<Result<()>>; 2],
+    /// For each light lane, and for all others.
+    verdicts: [OnceLock<Result<()>>; LIGHT_LANES + 1],
 }
 
 impl Ticket {
     /// For a statement that would rather be refused than wait in line for longer than `patience`, unless that is zero.
     pub fn new(user: &str, patience: Duration) -> Ticket {
         let verdict = if patience.is_zero() { OnceLock::from(Ok(())) } else { OnceLock::new() };
-        Ticket { user: checksum(user, &[]), patience, made: Instant::now(), verdicts: [OnceLock::new(), verdict] }
+        Ticket {
+            user: checksum(user, &[]),
+            patience,
+            made: Instant::now(),
+            verdicts: [OnceLock::new(), OnceLock::new(), verdict],
+        }
     }
 
     pub(crate) fn refusable_since(&self) -> Option<Instant> {
@@ -77,11 +84,17 @@ impl Ticket {
 
     /// Its statement begins work that joins no line, and which a refusal would waste.
     pub(super) fn let_in(&self) {
-        self.verdicts[1].get_or_init(|| Ok(()));
+        self.verdicts[LIGHT_LANES].get_or_init(|| Ok(()));
+    }
+
+    /// Those that hold for the lane, its own first.
+    fn verdicts_for(&self, lane: Lane) -> &[OnceLock<Result<()>>] {
+        &self.verdicts[usize::from(lane).min(LIGHT_LANES)..]
     }
 
     fn verdict(&self, lane: Lane, judge: impl FnOnce() -> Result<()>) -> Result<()> {
-        self.verdicts[1].get().unwrap_or_else(|| self.verdicts[usize::from(lane > 0)].get_or_init(judge)).clone()
+        let verdicts = self.verdicts_for(lane);
+        verdicts.iter().rev().find_map(OnceLock::get).unwrap_or_else(|| verdicts[0].get_or_init(judge)).clone()
     }
 }
 
@@ -132,7 +145,7 @@ impl Door {
     /// Holds back a new statement while the effect of those before it is unknown, unless it would be refused even now.
     /// Tells whether it is new.
     pub(super) async fn approach(&self, lane: Lane, ticket: &Ticket) -> bool {
-        let is_judged = || ticket.verdicts[usize::from(lane > 0)..].iter().any(|verdict| verdict.get().is_some());
+        let is_judged = || ticket.verdicts_for(lane).iter().any(|verdict| verdict.get().is_some());
         if is_judged() {
             return false;
         }

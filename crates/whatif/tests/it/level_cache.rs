@@ -63,6 +63,18 @@ fn the_first_of_a_shape_does_not_wait_and_other_values_find_its_level() -> Resul
 }
 
 #[test]
+fn no_long_pass_is_made_for_a_version_that_its_schedule_will_soon_replace() -> Result<()> {
+    let mut star = wide(1, "on")?;
+    star.client.execute("SET shrink_thresholds = 100000")?;
+    for (period, verdict) in [("1 minute", "would not pay before the next refresh"), ("30 days", "is not cached yet")] {
+        star.client.execute(&format!("ALTER CAPTURE c REFRESH EVERY '{period}'"))?;
+        let told = star.client.execute("EXPLAIN WHAT IF (DELETE FROM f WHERE b < 90) SELECT * FROM c")?;
+        assert!(told.golden_rows().concat().concat().contains(verdict), "{told}");
+    }
+    Ok(())
+}
+
+#[test]
 fn no_level_outlives_its_captures_version_on_any_node() -> Result<()> {
     let mut star = wide(3, "wait")?;
     let mut other = star.service.connect(2)?;
