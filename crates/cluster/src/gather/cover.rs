@@ -413,7 +413,7 @@ impl Gather<'_> {
     /// The `unreachable_timeout` of a request. One that insists has what is left of the gather's, if someone is waiting.
     fn timeout(&self, history: &History) -> Duration {
         let whole = self.peers.context.unreachable_timeout();
-        let deadline = history.deadline.filter(|_| history.desperate && self.latency == LatencyClass::Interactive);
+        let deadline = history.deadline.filter(|_| history.desperate && self.latency != LatencyClass::Batch);
         deadline.map_or(whole, |deadline| whole.min(SECOND_OPINION_TIMEOUT.max(deadline - Instant::now())))
     }
 

@@ -63,7 +63,7 @@ pub(crate) struct CancelGuard {
 
 impl Drop for CancelGuard {
     fn drop(&mut self) {
-        if self.latency == LatencyClass::Interactive {
+        if self.latency != LatencyClass::Batch {
             return;
         }
         let retention = self.retention.clone();

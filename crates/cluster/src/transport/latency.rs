@@ -18,12 +18,14 @@ pub enum LatencyClass {
     Interactive,
     /// The work is dear: only when a node seems dead.
     Batch,
+    /// Someone is waiting, but the work should be done where the shard is usually asked for: only when a node is silent.
+    Unhedged,
 }
 
 impl LatencyClass {
     pub(crate) fn ping_timeout(self) -> PingTimeout {
         match self {
-            LatencyClass::Interactive => PingTimeout::Short,
+            LatencyClass::Interactive | LatencyClass::Unhedged => PingTimeout::Short,
             LatencyClass::Batch => PingTimeout::Long,
         }
     }

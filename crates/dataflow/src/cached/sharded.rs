@@ -83,7 +83,7 @@ impl Job for Fill {
 
     /// Never hedged, since the piece would then lie with a holder that readers do not ask.
     fn latency(&self) -> LatencyClass {
-        LatencyClass::Batch
+        LatencyClass::Unhedged
     }
 
     async fn run(&self, _: &Dataflow, shard: Shard) -> Result<Summary> {
