@@ -39,6 +39,8 @@ const LONG_WAIT: Duration = Duration::from_millis(250);
 pub struct PriorityPools {
     by_priority: [PriorityPool; 3],
     pub(crate) short_scans: PriorityPool,
+    /// For bulk work that only fills the cache. Many may be wanted at once, and no write is to wait behind them.
+    pub(crate) chores: PriorityPool,
 }
 
 impl PriorityPools {
@@ -52,6 +54,7 @@ impl PriorityPools {
         let short = PriorityPool::new(Priority::Scan, 1, cores + 1, job_bytes, Duration::from_millis(50));
         PriorityPools {
             short_scans: PriorityPool { shares_with: Some(bulk.jobs.clone()), ..short },
+            chores: PriorityPool::new(Priority::Bulk, 3, cores, job_bytes, Duration::from_secs(10)),
             by_priority: [
                 // Far more jobs than cores, so that those that were wrongly thought cheap do not hold up the others.
                 PriorityPool::new(Priority::Interactive, 0, cores + 15, job_bytes / 4, Duration::from_millis(10)),

@@ -105,13 +105,21 @@ impl Step {
 
     pub fn pool(&self) -> &PriorityPool {
         let pools = &self.dataflow.node.pools;
-        if self.priority == Priority::Scan && self.is_short { &pools.short_scans } else { pools.of(self.priority) }
+        match self.priority {
+            Priority::Scan if self.is_short => &pools.short_scans,
+            Priority::Bulk if self.dataflow.fills_cache => &pools.chores,
+            priority => pools.of(priority),
+        }
     }
 
     /// The pool for the table executor. It is slower than the term executor, so the same rows may get a lower priority.
     fn table_pool(&self) -> &PriorityPool {
         let priority = weigh(&self.plan, &self.inputs, Executor::Tables, &self.dataflow).priority;
-        self.dataflow.node.pools.of(self.priority.max(priority))
+        if self.priority == Priority::Bulk {
+            self.pool()
+        } else {
+            self.dataflow.node.pools.of(self.priority.max(priority))
+        }
     }
 
     /// The same step, for rows whose order does not matter. Its runs on a node then share out all the cores.

@@ -136,7 +136,7 @@ impl OnTheSpot {
         let is_prompt =
             pool::is_own_thread() && pool::current_priority().max(account.ceiling()) == Priority::Interactive;
         (is_prompt && account.on_the_spot.fetch_add(1, Relaxed) < EACH_STATEMENT_MAX)
-            .then(|| OnTheSpot(Job::new(account)))
+            .then(|| OnTheSpot(Job::new(account, false)))
     }
 
     /// It is a job of its own. So if it turns out long, it is demoted and stopped like any other, and its caller is not charged.

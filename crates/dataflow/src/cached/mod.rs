@@ -50,7 +50,7 @@ const SAMPLE_TERMS_MIN: u64 = 200_000;
 /// How far to go for a cached table that takes a scan of the shards.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub enum Effort {
-    /// Unless its owner has it or is making it for an analyst, fail at once with [`NOT_MADE`].
+    /// Unless its owner has it or is making it for an analyst, fail at once with [`NOT_MADE`], and otherwise after a second.
     Fetch,
     Make,
 }

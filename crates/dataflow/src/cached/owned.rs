@@ -5,6 +5,7 @@
 //! in its own placement group, which is picked in the same way, and only the relays ask the owner. All three keep what they get.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use cluster::{AnyTask, LatencyClass, Shard};
@@ -19,6 +20,9 @@ use crate::pools::Priority;
 use crate::stand_in::reads_shards;
 use crate::step::{Step, StepRequest};
 use crate::tasks::{Job, JobTask, Request};
+
+/// On busy nodes, what is being made may take a minute, and its reader can do without.
+const FETCHED_WITHIN: Duration = Duration::from_secs(1);
 
 /// What an owner does with a step.
 #[async_trait]
@@ -55,7 +59,12 @@ pub(crate) type OwnedRequest<E> = Owned<E, StepRequest>;
 pub(crate) async fn obtain<E: Errand>(key: Key, step: Step, errand: E, effort: Effort) -> Result<Arc<E::Value>> {
     // What is made from merged terms takes no other node, and little time.
     let (role, effort) = if reads_shards(&step.inputs) { (Role::Reader, effort) } else { (Role::Owner, Effort::Make) };
-    Owned { key, step, errand, effort, role }.obtain().await
+    let owned = Owned { key, step, errand, effort, role };
+    if effort == Effort::Make {
+        return owned.obtain().await;
+    }
+    let fetched = tokio::time::timeout(FETCHED_WITHIN, owned.obtain()).await;
+    fetched.unwrap_or_else(|_| Err(Error::new(NOT_MADE, "its owner is still making it")))
 }
 
 impl<E: Errand, S> Owned<E, S> {
