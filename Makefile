@@ -10,7 +10,7 @@ JOBS := 1
 BUG_JOBS = $(shell echo $$(($$(nproc) / 4 + 1)))
 REQUIREMENTS := crates/whatif/tests/clients/requirements.txt promises/requirements.txt bugs/requirements.txt scripts/requirements.txt
 # These clients pin packages against each other, so each has an environment of its own.
-CLIENT_REQUIREMENTS := $(foreach name,drivers dbt superset,target/$(name)/requirements.txt)
+CLIENT_REQUIREMENTS := $(foreach name,drivers dbt lakes superset,target/$(name)/requirements.txt)
 AS_ROOT := $(if $(filter 0,$(shell id -u)),,sudo)
 
 .PHONY: build dist demo test superset promises bugs speed lint build-tools test-tools
@@ -69,7 +69,7 @@ build-tools:
 	@scripts/install cc protoc
 
 # PostgreSQL is the oracle. The rest are the real clients that the tests drive.
-test-tools: $(PYTHON)/requirements.txt target/drivers/requirements.txt target/dbt/requirements.txt
+test-tools: $(PYTHON)/requirements.txt target/drivers/requirements.txt target/dbt/requirements.txt target/lakes/requirements.txt
 	@scripts/install etcd postgresql jdbc chromium
 
 $(PYTHON)/requirements.txt: $(REQUIREMENTS)

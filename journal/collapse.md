@@ -121,7 +121,7 @@ From the code, with paths in `cluster/src`. *P* is the polling interval, 10 ms f
 | `replication/copies.rs` | Places copies, and looks again with a heartbeat. | 100 ms | *T* |
 | `replication/repair.rs`, `replication/scratch.rs`, `dataflow/src/warm.rs` | Passes that fetch or ask. | 0.5 s after a change, 2.5 s if unfinished; 1 s; 0.2 s after a change | never |
 | `dataflow/src/rounds.rs`, `load/src/exchange.rs` | Runs a shuffle again. | 100 ms more each time; 200 ms | *T* and 5 failures; 4 attempts |
-| `commit/write.rs`, `dataflow/src/crowding.rs`, `load/src/files/bucket.rs` | A lost swap, a statement crowded out, a throttled bucket. | up to 5 ms more each time; doubling to 2 s; to 5 s | each its own way |
+| `commit/write.rs`, `dataflow/src/crowding.rs`, `lake/src/files/bucket.rs` | A lost swap, a statement crowded out, a throttled bucket. | up to 5 ms more each time; doubling to 2 s; to 5 s | each its own way |
 
 ## What the rebuild must change
 

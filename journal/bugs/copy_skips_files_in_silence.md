@@ -10,7 +10,7 @@ Found by: the readers of version 0.2
 **Cause.** Every name with `_` or `.` in front counted as a marker, and `object_store`'s local listing hides what looks
 like its own uploads, and broken links.
 
-**Fix.** `load/src/files/selection.rs` leaves out only dot names, known markers, a `_` folder that gives no value, and a
+**Fix.** `lake/src/files/selection.rs` leaves out only dot names, known markers, a `_` folder that gives no value, and a
 `_` file that ends otherwise than the data beside it, and names them in a notice. Local folders are walked by our own
 code, which fails on whatever it cannot look at and the path may name. The first fix loaded every unknown `_` folder,
 and a second reader showed that this doubles the rows of a job's work folder.

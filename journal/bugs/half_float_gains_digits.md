@@ -8,6 +8,6 @@ Found by: a second reader
 
 **Cause.** It was widened first, and so got the shortest digits of a float of 32 bits.
 
-**Fix.** It is read as the number with the fewest decimal places that stands for it (`widened` in `load/src/files/conventions.rs`). Whole numbers stay exact.
+**Fix.** It is read as the number with the fewest decimal places that stands for it (`widened` in `lake/src/parquet_file/conventions.rs`). Whole numbers stay exact.
 
 **Test.** `load_parquet::a_half_float_gains_no_digits`.

@@ -9,6 +9,6 @@ Found by: trials with other programs' files
 **Cause.** The file's zone was ignored.
 
 **Fix.** A `date` or a `timestamp` gets what that zone's clocks show. The zone is read from the footer by
-`load/src/files/conventions.rs`, since the library drops it for a column of seconds.
+`lake/src/parquet_file/conventions.rs`, since the library drops it for a column of seconds.
 
 **Test.** `load_parquet::a_zone_holds_though_the_unit_was_changed`.

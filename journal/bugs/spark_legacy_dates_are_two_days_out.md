@@ -8,7 +8,7 @@ Found by: trials with other programs' files
 
 **Cause.** The footer's note of the Julian calendar was ignored.
 
-**Fix.** `load/src/files/conventions.rs` rebases dates and timestamps. A timestamp before 1900 in a zone other than UTC
+**Fix.** `lake/src/parquet_file/conventions.rs` rebases dates and timestamps. A timestamp before 1900 in a zone other than UTC
 is refused, since its offset was Java's. The test's files are made by hand, and not by Spark.
 
 **Test.** `load_parquet::sparks_legacy_days_are_those_that_spark_reads`.

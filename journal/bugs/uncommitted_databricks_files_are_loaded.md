@@ -8,7 +8,7 @@ Found by: trials with other programs' files
 
 **Cause.** The `_started_` and `_committed_` markers were skipped, and never read.
 
-**Fix.** `load/src/files/commits.rs` leaves out the files of failed jobs and tasks, and replaced ones. It follows the
+**Fix.** `lake/src/files/commits.rs` leaves out the files of failed jobs and tasks, and replaced ones. It follows the
 maker's description, and has met no real Databricks folder.
 
 **Test.** `load_folders::only_what_databricks_has_committed_is_loaded`.

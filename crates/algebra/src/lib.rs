@@ -34,6 +34,6 @@ pub use pairing::Pairing;
 pub use plan::{Fresh, JoinKind, Plan, SortKey, Vary, Window};
 pub use selection::Selection;
 pub use source::{ColumnStatistics, Distribution, Source, Sources, Statistics};
-pub use stage::{Goal, Runs, Stage, Staged, is_steady, stage};
+pub use stage::{Goal, Runs, Stage, Staged, is_steady, stage, stage_towards};
 pub use subsume::{Subsumption, subsume};
 pub use thresholds::Thresholds;

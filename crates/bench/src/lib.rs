@@ -18,4 +18,4 @@ pub mod why_not;
 pub use campaign::Campaign;
 pub use connection::{Connection, Login};
 pub use outcome::{Agreement, Answer, Failure, Outcome};
-pub use service::{Service, free_ports};
+pub use service::{Service, free_ports, reserve_ports};

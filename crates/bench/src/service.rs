@@ -308,7 +308,7 @@ pub fn free_ports(count: usize) -> Result<u16> {
 }
 
 /// Keeps ports from other tests even while no node listens on them: each holds the UDP ports of its numbers.
-fn reserve_ports(count: usize) -> Result<(u16, Vec<UdpSocket>)> {
+pub fn reserve_ports(count: usize) -> Result<(u16, Vec<UdpSocket>)> {
     let count = u16::try_from(count)?;
     let reserve = |port| UdpSocket::bind(("127.0.0.1", port)).ok().filter(|_| is_free(([127, 0, 0, 1], port).into()));
     std::iter::repeat_with(|| rand::random_range(PORTS.start..PORTS.end - count))

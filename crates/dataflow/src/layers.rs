@@ -24,6 +24,9 @@ impl Dataflow {
         let versions = before.version().zip(now.version());
         let question = Differences { keeps_places: versions.is_some_and(|(then, now)| now.moved_in() <= then.number) };
         let (before, now) = (&before.relations[0], &now.relations[0]);
+        if now.external.is_some() {
+            return Difference::of_external(before, now);
+        }
         let shards = self.shards().into_iter().collect();
         let differences = survey(&self.cluster, vec![before.clone(), now.clone()], shards, question).await?;
         Ok(Difference::new(before, now, differences))

@@ -8,6 +8,8 @@ use algebra::Thresholds;
 use cluster::{Cluster, Shard};
 use exact::Result;
 use futures::stream::BoxStream;
+use lake::Lakes;
+use lake::files::Stores;
 use term_executor::Batch;
 
 use crate::budget::Budget;
@@ -53,6 +55,7 @@ pub struct Node {
     /// For the results of stages, between the stage that makes them and the one that reads them.
     pub transit: Arc<Budget>,
     pub cache: Cache,
+    pub lakes: Arc<Lakes>,
     pub(crate) asked: Asked,
     pub(crate) table_executor: table_executor::Executor,
     pub(crate) open_terms: OpenTerms,
@@ -66,7 +69,7 @@ pub struct Node {
 
 impl Node {
     /// Queries spill into `scratch`.
-    pub fn new(cores: usize, memory_bytes: usize, scratch: &Path) -> Result<Node> {
+    pub fn new(cores: usize, memory_bytes: usize, scratch: &Path, stores: Stores) -> Result<Node> {
         // Each share is a ceiling for one use, and they add up to more than the whole. Only open terms and the cache
         // keep theirs filled, and they give way to statements.
         let share = |sixteenths: usize| memory_bytes / 16 * sixteenths;
@@ -75,6 +78,7 @@ impl Node {
             pools: PriorityPools::new(cores, share(6)),
             transit: Budget::new(share(4)),
             cache: Cache::new(share(2)),
+            lakes: Arc::new(Lakes::new(stores, share(1))),
             asked: Asked::default(),
             table_executor: table_executor::Executor::new(share(5), scratch)?,
             open_terms: OpenTerms::new(share(6)),

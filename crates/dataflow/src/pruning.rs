@@ -18,7 +18,11 @@ impl Step {
         }
         for (source, input) in self.inputs.iter() {
             let Some(relation) = input.relation().filter(|relation| !relation.is_replicated()) else { continue };
-            match selected_shards(relation, &Selection::of(&self.plan, source), all.len() as u32) {
+            let selected = match &relation.external {
+                Some(external) => self.shards_of_external(source, external),
+                None => selected_shards(relation, &Selection::of(&self.plan, source), all.len() as u32),
+            };
+            match selected {
                 Some(shards) => needed.extend(shards),
                 None if matches!(input, Input::Staged(_)) && relation.tree().is_none() => {
                     needed.extend(relation.loose_files().iter().filter_map(tables::File::shard));

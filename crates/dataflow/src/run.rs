@@ -108,7 +108,18 @@ impl Dataflow {
         fail::fail_point!("statement::plan");
         // A scenario would rather copy a side, since a gather loses no time to a silent node.
         let nodes = if self.is_awaited || self.fills_cache { 1 } else { self.cluster.node_count() };
-        algebra::stage(plan, &statistics(inputs), goal, self.gather_limit_rows, nodes, self.thresholds)
+        let homes = inputs
+            .iter()
+            .filter_map(|(source, input)| Some((source.clone(), input.relation()?.external.as_ref()?.home?)));
+        algebra::stage_towards(
+            &homes.collect(),
+            plan,
+            &statistics(inputs),
+            goal,
+            self.gather_limit_rows,
+            nodes,
+            self.thresholds,
+        )
     }
 
     /// Runs all stages but the last, which it returns ready to run.

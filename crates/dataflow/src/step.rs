@@ -211,6 +211,15 @@ impl Step {
         match (self.executor, self.priority) {
             (_, Priority::Interactive) => shards.max(1),
             _ if self.reads_terms_anew(shards) => 1,
+            // One run decodes a lake's files on one core.
+            _ if self
+                .inputs
+                .values()
+                .filter_map(Input::relation)
+                .any(|it| it.external.is_some() && !it.is_replicated()) =>
+            {
+                shards.div_ceil(self.dataflow.node.cores).max(1)
+            }
             (Executor::Terms, _) if !self.is_better_by_shard(shards) => {
                 shards.div_ceil(self.dataflow.node.cores).max(1)
             }
@@ -384,6 +393,9 @@ impl Step {
         let Dataflow { cluster, node, .. } = &self.dataflow;
         if let Input::Committed(found, _) = input {
             node.asked.note(&found.entry);
+        }
+        if relation.external.is_some() {
+            return self.scan_external(source, relation, shards).map(Opened::Scan);
         }
         let mut files = relation.files_for(cluster, shards).await?;
         Ok(match relation.format {

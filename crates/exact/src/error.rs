@@ -79,6 +79,10 @@ impl Code {
 impl Error {
     /// Its message, as it may be stored. One about data is cut off before any value that it quotes, which may be erased later.
     pub fn without_values(&self) -> &str {
+        // A path may have the values of a partition.
+        if self.code == Code::new(b"58P01") {
+            return "a file could not be read";
+        }
         let may_quote = self.code.is_about_data() || [Code::UNSUPPORTED, Code::INTERNAL].contains(&self.code);
         if may_quote { Error::before_any_value(&self.message) } else { &self.message }
     }

@@ -44,6 +44,8 @@ pub struct AlterTable {
 pub enum Alteration {
     /// `RENAME TO` or `SET SCHEMA`: the whole new name.
     Rename(Name),
+    /// `REFRESH COLUMNS`, by which an external table takes those that its lake has now.
+    RefreshColumns,
     AddColumn {
         column: TableColumn,
         if_not_exists: bool,

@@ -10,6 +10,7 @@ mod bind;
 mod build;
 mod combination;
 mod declaration;
+mod external;
 mod limits;
 mod mention;
 mod name_list;
@@ -33,6 +34,7 @@ pub use bind::{
     fallback_column_name, own_column_name, refuses_a_misreading,
 };
 pub use declaration::{Action, Class, Declaration, Definition, Domain, Parameter};
+pub use external::{CreateExternalTable, StoredAs};
 pub use mention::{Mention, Qualifier, Rewritten, Role};
 pub use name_list::split_names;
 pub use parse::{

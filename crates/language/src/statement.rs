@@ -29,6 +29,7 @@ pub struct Statement {
 #[derive(Clone, Debug)]
 pub enum Command {
     CreateTable(CreateTable),
+    CreateExternalTable(crate::CreateExternalTable),
     CreateView(CreateView),
     CreateSchema {
         name: Name,

@@ -7,10 +7,9 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use dataflow::{Dataflow, Queue};
-use object_store::aws::AmazonS3Builder;
+use lake::files::Stores;
 use parking_lot::Mutex;
 
-use crate::files::Buckets;
 use crate::generator::Generator;
 use crate::precedence::Claims;
 use crate::turns::Reservations;
@@ -43,28 +42,27 @@ impl Loader {
         Loader { gathered, ..self }
     }
 
+    pub(crate) fn stores(&self) -> &Stores {
+        &self.dataflow.node.lakes.stores
+    }
+
     pub fn new(dataflow: Dataflow, loads: Arc<Loads>) -> Loader {
         Loader { dataflow, loads, has_precedence: false, gathered: None }
     }
 }
 
-/// Where `COPY … FROM` may get rows, besides from its client.
+/// Where rows may come from and go to, besides a client and the node's [`Stores`].
 pub struct Origins {
-    /// The only local folders under which it may read.
-    pub import_folders: Vec<PathBuf>,
-    /// The only ones under which `COPY … TO` may write.
+    /// The only local folders under which `COPY … TO` may write.
     pub export_folders: Vec<PathBuf>,
     /// The only ones under which archives of backups may be.
     pub backup_folders: Vec<PathBuf>,
-    /// The endpoint and credentials for `s3://`.
-    pub s3: AmazonS3Builder,
     pub generators: Vec<Arc<dyn Generator>>,
 }
 
 /// What the loads on one node share.
 pub struct Loads {
     pub(crate) origins: Origins,
-    pub(crate) buckets: Buckets,
     pub(crate) statements: Queue,
     /// The parts of loads that all nodes share.
     pub(crate) parts: Queue,
@@ -81,7 +79,6 @@ impl Loads {
     pub fn new(origins: Origins, cores: usize, buffer_bytes: usize) -> Loads {
         Loads {
             origins,
-            buckets: Buckets::default(),
             statements: Queue::new("loads", MAX_LOADS, MAX_WAITING_LOADS, QUANTUM),
             parts: Queue::new("loads", cores.min(MAX_CORES), MAX_WAITING_PARTS, QUANTUM),
             buffer_bytes,

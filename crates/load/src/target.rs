@@ -6,12 +6,12 @@ use std::ops::Range;
 use arrow::array::RecordBatch;
 use exact::{Code, DateOrder, Error, Expr, Function, Result, Vector};
 use itertools::Itertools;
+use lake::places_of;
 use language::{Table, TableColumn};
 use serde::{Deserialize, Serialize};
 use term_executor::Batch;
 
 use crate::delimited::BAD_ENCODING;
-use crate::names::places_of;
 use crate::remarks::SharedRemarks;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

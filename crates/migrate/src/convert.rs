@@ -87,5 +87,5 @@ fn version(old: v1::Version, columns: Vec<Id>) -> Version {
 
 /// A purge needs no columns.
 fn pinned_table(v1::PinnedTable { name, id, number, .. }: v1::PinnedTable) -> PinnedTable {
-    PinnedTable { name, id: Id(id.0), number, columns: vec![] }
+    PinnedTable { name, id: Id(id.0), number, in_lake: None, columns: vec![] }
 }

@@ -255,6 +255,9 @@ fn loggable(statement: &Statement) -> String {
         Command::CopyFrom(copy) if copy.path.as_ref().is_some_and(|path| could_hold_secret(path)) => {
             format!("COPY {} FROM (withheld)", copy.table.text)
         }
+        Command::CreateExternalTable(create) if could_hold_secret(&create.location) => {
+            format!("CREATE EXTERNAL TABLE {} (withheld)", create.name.text)
+        }
         Command::CopyTo(copy) if copy.path.as_ref().is_some_and(|path| could_hold_secret(path)) => {
             "COPY … TO (withheld)".to_owned()
         }

@@ -60,6 +60,9 @@ async fn apply_together(call: &Call, loader: &Loader, old: Entry, alterations: &
     if old.kind() != Kind::View || !matches!(alterations, [Alteration::Rename(_)]) {
         old.expect(Kind::Table)?;
     }
+    if old.external().is_some() || alterations.iter().any(|it| matches!(it, Alteration::RefreshColumns)) {
+        return Box::pin(crate::external::alter(call, old, alterations)).await;
+    }
     let mut ordered: Vec<_> = alterations.iter().map(|it| (Pass::of(it, &old.table), it)).collect();
     ordered.sort_by_key(|(pass, _)| *pass);
     let (reshaping, rest) = ordered.split_at(ordered.partition_point(|(pass, _)| *pass < Pass::Rest));
@@ -177,7 +180,7 @@ impl Shape<'_> {
 }
 
 /// Fails if a view or the partition key needs the column to stay as it is.
-async fn check_unused(call: &Call, entry: &Entry, position: usize) -> Result<()> {
+pub(crate) async fn check_unused(call: &Call, entry: &Entry, position: usize) -> Result<()> {
     let (column, id) = entry.column_ids().nth(position).expect("it has the column");
     for view in call.transaction.views_over(entry.id).await? {
         let mut inputs = view.view().into_iter().flat_map(|view| &view.inputs);
@@ -214,6 +217,7 @@ async fn apply(call: &Call, entry: Entry, alteration: &Alteration) -> Result<Ent
             }
             column_mut(&mut table, column)?.not_null = *not_null;
         }
+        Alteration::RefreshColumns => unreachable!("it is for external tables"),
         Alteration::AddColumn { .. } | Alteration::DropColumn { .. } | Alteration::SetType { .. } => {
             unreachable!("it belongs to an earlier pass")
         }

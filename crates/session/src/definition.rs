@@ -23,7 +23,12 @@ pub(crate) async fn create_table(call: &Call, create: &CreateTable) -> Result<Op
 }
 
 /// What something new of this name starts with, if it can have the name. That it is taken is an error, or else a notice.
-async fn claim_name(call: &Call, kind: Kind, name: &str, if_not_exists: bool) -> Result<Option<Annotations>> {
+pub(crate) async fn claim_name(
+    call: &Call,
+    kind: Kind,
+    name: &str,
+    if_not_exists: bool,
+) -> Result<Option<Annotations>> {
     let annotations = Box::pin(call.admit_new(kind, name)).await?;
     let Some(found) = call.transaction.find(name).await? else { return Ok(Some(annotations)) };
     if !if_not_exists {
@@ -55,7 +60,7 @@ pub(crate) async fn rename(call: &Call, entry: Entry, to: &Name) -> Result<Entry
     Ok(entry.renamed(&to.text))
 }
 
-fn distribution(table: &Table, layout: Option<Layout>) -> Result<Distribution> {
+pub(crate) fn distribution(table: &Table, layout: Option<Layout>) -> Result<Distribution> {
     let can_be_key = |position: &usize| table.columns.get(*position).is_some_and(|column| !column.ty.is_float());
     let key = match layout {
         Some(Layout::Replicated) => return Ok(Distribution::Replicated),

@@ -20,7 +20,7 @@ use crate::names::{Names, Resolver};
 use crate::outcome::{Description, Outcome};
 use crate::resolve::{Resolved, without_position};
 use crate::upkeep::despite_schedule;
-use crate::{alter, change, date_style, definition, drop, purge, query};
+use crate::{alter, change, date_style, definition, drop, external, purge, query};
 
 /// How many statements may stand in each other's `FROM`. Through named scenarios they could go on for ever.
 const INNER_DEPTH_MAX: usize = 8;
@@ -191,6 +191,7 @@ pub(crate) fn run<'a>(
         let search_path = call.settings.search_path(&call.user.name);
         let resolver = Resolver {
             cluster: &call.dataflow.cluster,
+            lakes: &call.dataflow.node.lakes,
             transaction: &call.transaction,
             user: &call.user,
             authority: &*call.authority,
@@ -242,7 +243,7 @@ async fn run_resolved(
     if depth == 0 && !matches!(statement.command, Command::RefreshCapture(_)) {
         tell_of_different_ages(call, resolver, &names).await;
     }
-    let Names { mut scope, what_if, inner, repeated, .. } = names;
+    let Names { mut scope, mentioned, what_if, inner, repeated, .. } = names;
     if call.settings.is_serializable() {
         let read = scope.stored.keys().filter(|name| !access::only_appends_to(&statement.command, name));
         read.for_each(|name| call.transaction.note_read(name));
@@ -250,6 +251,9 @@ async fn run_resolved(
     if !call.is_autocommit && scope.views.is_empty() {
         // A block's snapshot dates from its first query, even one that reads nothing.
         call.transaction.open(&BTreeSet::new()).await?;
+    }
+    if scope.stored.values().any(|found| found.entry.external().is_some()) {
+        external::prepare(call, &mut scope, &mentioned, &statement.command).boxed().await?;
     }
     for (name, question) in inner.iter().map(|(name, question)| (name, question)).chain(&repeated) {
         scope.results.insert(name.clone(), shape_of(call, resolver, question, depth).boxed().await);
@@ -293,6 +297,7 @@ async fn carry_out(
         Command::CreateTable(create) => {
             definition::create_table(call, create).await.map(|_| Outcome::Done("CREATE TABLE".into()))
         }
+        Command::CreateExternalTable(create) => external::create(call, create).boxed().await,
         Command::CreateTableAs(create) => change::create_table_as(call, loader, scope, what_if, create).boxed().await,
         Command::AlterTable(table) => alter::alter(call, loader, table).boxed().await,
         Command::Change(step) => change::change(call, loader, scope, what_if, step).boxed().await,

@@ -25,7 +25,7 @@ const MIN_BYTES_PER_CORE: usize = 768 << 20;
 pub struct Options {
     /// Where queries spill. It is emptied at the start.
     pub scratch: PathBuf,
-    /// The only local folders under which `COPY … FROM` may read.
+    /// The only local folders under which `COPY … FROM` and external tables may read.
     pub import_folders: Vec<PathBuf>,
     /// The only ones under which `COPY … TO` may write.
     pub export_folders: Vec<PathBuf>,
@@ -83,7 +83,7 @@ impl Engine {
     pub fn open(cluster: Cluster, options: Options) -> Result<Engine> {
         let Options { scratch, import_folders, export_folders, backup_folders, s3, memory_bytes, generators } = options;
         let cores = (memory_bytes / MIN_BYTES_PER_CORE).clamp(1, machine_cores());
-        let node = Arc::new(Node::new(cores, memory_bytes, &scratch)?);
+        let node = Arc::new(Node::new(cores, memory_bytes, &scratch, lake::files::Stores::new(import_folders, s3))?);
         scheduler::add_caches(Arc::downgrade(&node) as _);
         let dataflow = Dataflow {
             cluster,
@@ -95,11 +95,8 @@ impl Engine {
             is_light: false,
             is_part_of_attempt: false,
         };
-        let loads = Arc::new(Loads::new(
-            Origins { import_folders, export_folders, backup_folders, s3, generators },
-            cores,
-            memory_bytes / 8,
-        ));
+        let loads =
+            Arc::new(Loads::new(Origins { export_folders, backup_folders, generators }, cores, memory_bytes / 8));
         let mut requests = Requests::default();
         Loader::new(dataflow.clone(), loads.clone()).serve(&mut requests);
         capture::serve(&dataflow, &mut requests);
@@ -113,6 +110,10 @@ impl Engine {
     /// This node's part in the cluster.
     pub fn cluster(&self) -> &Cluster {
         &self.dataflow.cluster
+    }
+
+    pub(crate) fn lakes(&self) -> &lake::Lakes {
+        &self.dataflow.node.lakes
     }
 
     /// A new conversation with a user who has signed in.

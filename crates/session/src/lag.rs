@@ -20,7 +20,7 @@ pub struct Lag {
 }
 
 impl Lag {
-    /// A table or a version that is gone counts for no rows.
+    /// A table or a version that is gone counts for no rows, and so does an external table.
     pub(crate) async fn of(transaction: &Transaction, capture: &Entry, origin: &Origin) -> Result<Lag> {
         let mut lag = Lag::default();
         if !transaction.is_stale(origin).await? {
@@ -29,7 +29,7 @@ impl Lag {
         lag.time = origin.age();
         for pinned in &origin.tables {
             let now = transaction.find_by_id(pinned.id, &pinned.name).await?;
-            let Some(now) = now.filter(|now| !pinned.is(&now.entry)) else { continue };
+            let Some(now) = now.filter(|now| pinned.in_lake.is_none() && !pinned.is(&now.entry)) else { continue };
             lag.versions += now.entry.version().map_or(0, |version| version.number.abs_diff(pinned.number));
             if let Ok(then) = transaction.pinned_unchecked(capture, &pinned.name).await {
                 lag.rows += now.entry.relations[0].statistics.rows.abs_diff(then.entry.relations[0].statistics.rows);
@@ -44,6 +44,7 @@ impl Engine {
     pub async fn lags(&self, user: &statement::User) -> Result<Vec<(String, Lag)>> {
         let cluster = self.cluster();
         let now = Transaction::reading(cluster).for_listing().await?;
+        Box::pin(now.ask_lakes(self.lakes())).await?;
         let mut lags = vec![];
         for (name, _) in cluster.known_manifests() {
             if is_pin(&name) || !cluster.answers_for(&name) {
@@ -68,7 +69,7 @@ pub(crate) fn notice_of_different_ages<'a>(read: impl Iterator<Item = &'a Entry>
             // A reload keeps a table's name, and a rename its id.
             for key in [Ok(ours.id), Err(&ours.name)] {
                 let (other, theirs) = *seen.entry(key).or_insert((capture, ours));
-                if (theirs.id, theirs.number) != (ours.id, ours.number) {
+                if (theirs.id, theirs.number, theirs.in_lake) != (ours.id, ours.number, ours.in_lake) {
                     return Some(format!(
                         "captures \"{other}\" and \"{capture}\" were made from different versions of \"{}\"; \
                          one REFRESH CAPTURE that names both would bring them to the same",

@@ -20,6 +20,7 @@ use crate::views::Views;
 #[derive(Clone, Copy)]
 pub(crate) struct Resolver<'a> {
     pub cluster: &'a Cluster,
+    pub lakes: &'a lake::Lakes,
     pub transaction: &'a Transaction,
     pub user: &'a User,
     pub authority: &'a dyn Authority,
@@ -141,11 +142,12 @@ impl<'a> Lookup<'a> {
         Ok(())
     }
 
-    /// A table that nothing here reads needs no right for being changed by a named scenario, whose statement is then passed
+    /// A table that nothing here reads needs no right or lake for being changed by a named scenario, whose statement is then passed
     /// over, or for a question in `FROM`, which has its own names. It leaves the scope, so that nothing can read it.
     fn forget_idle_tables(&mut self, mentioned: &BTreeSet<String>) {
         let has_question = mentioned.iter().any(|name| Answer::is_question(name));
-        if (self.written_out.is_empty() && !has_question) || self.resolver.user.reads_all() {
+        let has_lake = || self.scope.stored.values().any(|found| found.entry.external().is_some());
+        if (self.written_out.is_empty() && !has_question) || (self.resolver.user.reads_all() && !has_lake()) {
             return;
         }
         let steps = self.scenarios.iter().flat_map(|what_if| what_if.steps());

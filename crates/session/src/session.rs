@@ -318,6 +318,7 @@ impl Session {
         let settings = self.statement_settings();
         let resolver = Resolver {
             cluster: &self.dataflow().cluster,
+            lakes: &self.dataflow.node.lakes,
             transaction: &self.transaction(),
             user: &self.current_user,
             authority: &*self.authority,

@@ -32,6 +32,9 @@ const REFRESHES_AT_ONCE: usize = 2;
 const FIRST_PAUSE: Duration = Duration::from_secs(1);
 /// After a failure that is the cluster's, and after one that is the capture's own.
 const PAUSES_MAX: [Duration; 2] = [Duration::from_secs(8), Duration::from_secs(600)];
+/// Nobody tells us of a write to a lake, so a capture that is old enough has it asked this often.
+const LAKE_LOOKS_A_PERIOD: u32 = 10;
+const LAKE_GAP_MAX: Duration = Duration::from_secs(30);
 /// How often a statement is tried while the schedule's refreshes come between.
 const ASKED_TRIES_MAX: u32 = 5;
 
@@ -144,7 +147,15 @@ impl Keeper {
             wait.note(&pinned.name, now.find(&pinned.name).await?.as_ref());
             let table = now.find_by_id(pinned.id, &pinned.name).await?;
             table.iter().for_each(|table| wait.note(&table.entry.table.name, Some(table)));
-            is_due |= table.is_none_or(|table| !pinned.is(&table.entry));
+            let mut in_lake = None;
+            if let Some(external) = table.as_ref().and_then(|table| table.entry.external()) {
+                let gap = (Duration::from_micros(period.span() as u64) / LAKE_LOOKS_A_PERIOD)
+                    .clamp(FIRST_PAUSE, LAKE_GAP_MAX);
+                wait.until = Some(Instant::now() + gap);
+                // If the lake fails, so will the refresh, and that is recorded.
+                in_lake = self.engine.lakes().fingerprint(&external.location).boxed().await.ok();
+            }
+            is_due |= table.is_none_or(|table| !pinned.is_with(&table.entry, in_lake));
         }
         let checked = build::check_names_mean_the_same(&now, origin).await;
         drop(now);

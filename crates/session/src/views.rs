@@ -74,6 +74,8 @@ const TABLES: Columns = &[
     ("version", Type::Int8),
     ("pinned_bytes", Type::Int8),
     ("pending", Type::Bool),
+    ("stored_as", Type::Text),
+    ("location", Type::Text),
 ];
 const NODES: Columns = &[
     ("id", Type::Int4),
@@ -101,6 +103,7 @@ const HEALTH: Columns = &[
 /// The system views of one cluster.
 pub(crate) struct Views<'a> {
     pub cluster: &'a Cluster,
+    lakes: &'a lake::Lakes,
     pub transaction: &'a Transaction,
     /// Who asks, and is shown only what they have a privilege on.
     user: &'a User,
@@ -108,8 +111,8 @@ pub(crate) struct Views<'a> {
 }
 
 impl<'a> Views<'a> {
-    pub(crate) fn of(&Resolver { cluster, transaction, user, authority, .. }: &Resolver<'a>) -> Views<'a> {
-        Views { cluster, transaction, user, authority }
+    pub(crate) fn of(&Resolver { cluster, lakes, transaction, user, authority, .. }: &Resolver<'a>) -> Views<'a> {
+        Views { cluster, lakes, transaction, user, authority }
     }
 
     fn visible(&self, mut entries: Vec<Arc<Entry>>) -> Vec<Arc<Entry>> {
@@ -145,6 +148,7 @@ impl<'a> Views<'a> {
         let mut rows = vec![];
         // A copy, since the tables that it looks at are not named by the statement.
         let seen = self.transaction.frozen().await?;
+        Box::pin(seen.ask_lakes(self.lakes)).await?;
         for entry in self.visible(seen.entries().await?) {
             let Some(origin) = entry.origin() else { continue };
             // The files of a table that it keeps for its variables take no more room than they did.
@@ -242,13 +246,25 @@ impl<'a> Views<'a> {
             let Some(version) = entry.version() else { continue };
             let table = &entry.table;
             let relation = &entry.relations[0];
+            let by = |key: usize| format!("by ({})", language::quote(&table.columns[key].name));
             let (distribution, split_keys) = match &relation.statistics.distribution {
                 Distribution::Replicated => ("replicated".to_owned(), 0),
-                Distribution::Sharded { key: None, .. } => ("randomly".to_owned(), 0),
-                Distribution::Sharded { key: Some(key), split } => {
-                    (format!("by ({})", language::quote(&table.columns[*key].name)), split.len() as u64)
+                Distribution::Sharded { key: None, .. } => {
+                    (entry.external().and_then(|it| it.home).map_or("randomly".to_owned(), by), 0)
                 }
+                Distribution::Sharded { key: Some(key), split } => (by(*key), split.len() as u64),
             };
+            if let Some(external) = entry.external() {
+                // Only the lake knows its size.
+                let mut row = vec![text(&table.name), text(&distribution)];
+                row.resize(TABLES.len() - 3, Value::Null);
+                let is_owner = self.user.check_may_remove(&entry, Kind::Table).is_ok();
+                row.push(Value::Bool(listing.is_pending(&table.name).await?));
+                row.push(text(&external.location.stored_as.to_string().to_lowercase()));
+                row.push(if is_owner { text(&external.location.path) } else { Value::Null });
+                rows.push(row);
+                continue;
+            }
             let counts = [split_keys, relation.statistics.rows, relation.bytes(), relation.file_count()];
             let pinned = listing.pinned_versions(entry.id).await?;
             let older = pinned.iter().map(|found| found.entry.relations[0].clone()).collect();
@@ -268,10 +284,11 @@ impl<'a> Views<'a> {
         {
             let mut row = vec![text(&entry.table.name)];
             if rows.iter().all(|listed| listed[0] != row[0]) {
-                row.resize(TABLES.len() - 1, Value::Null);
+                row.resize(TABLES.len() - 3, Value::Null);
                 rows.push([row, vec![Value::Bool(true)]].concat());
             }
         }
+        rows.iter_mut().for_each(|row| row.resize(TABLES.len(), Value::Null));
         Ok(rows)
     }
 

@@ -102,6 +102,25 @@ impl Scope {
     }
 }
 
+impl crate::Call {
+    /// Gives the external tables of the scope their rows, but for the `idle` ones. Errors name paths, so the user's rights must
+    /// have been checked.
+    pub async fn ask_lakes(&self, scope: &mut Scope, idle: &[String]) -> Result<()> {
+        let read = scope.stored.iter_mut().filter(|(name, _)| !idle.contains(name)).map(|(_, found)| found);
+        for found in read.filter(|found| found.entry.external().is_some()) {
+            let lacked;
+            (*found, lacked) = Box::pin(self.transaction.with_rows(&self.dataflow.node.lakes, found.clone())).await?;
+            if !lacked.is_empty() && self.user.check_may_remove(&found.entry, Kind::Table).is_ok() {
+                let (name, lacked) = (language::quote_relation(&found.entry.table.name), lacked.join(", "));
+                self.notice(format!(
+                    "the lake has new columns, which ALTER TABLE {name} REFRESH COLUMNS brings in: {lacked}"
+                ));
+            }
+        }
+        Ok(())
+    }
+}
+
 impl language::Relations for Scope {
     fn relation(&self, name: &str) -> Option<&Table> {
         let stored = self.stored.get(name).map(|found| &found.entry.table);

@@ -39,6 +39,7 @@ impl PinnedTable {
             name: entry.table.name.clone(),
             id: entry.id,
             number: version.number,
+            in_lake: entry.lake_fingerprint(),
             columns: entry.column_ids().map(|(name, id)| (name.to_owned(), id)).collect(),
         })
     }
@@ -50,7 +51,13 @@ impl PinnedTable {
 
     /// Whether the entry is that very version.
     pub fn is(&self, entry: &Entry) -> bool {
-        entry.id == self.id && entry.version().is_some_and(|version| version.number == self.number)
+        self.is_with(entry, entry.lake_fingerprint())
+    }
+
+    /// The same, if an external table's lake has the snapshot with this fingerprint.
+    pub fn is_with(&self, entry: &Entry, in_lake: Option<u64>) -> bool {
+        (entry.id, in_lake) == (self.id, self.in_lake)
+            && entry.version().is_some_and(|version| version.number == self.number)
     }
 
     /// Any version of the table, under the names that the capture has for it and for its columns. A later column keeps
@@ -115,11 +122,12 @@ impl Transaction {
         Ok(false)
     }
 
-    /// Whether one of a capture's tables has changed since it was made.
+    /// Whether one of a capture's tables has changed since it was made. An external one has, unless
+    /// [`Transaction::ask_lakes`] has shown otherwise.
     pub async fn is_stale(&self, origin: &Origin) -> Result<bool> {
         for table in &origin.tables {
             match self.find(&table.name).await {
-                Ok(Some(found)) if table.is(&found.entry) => {}
+                Ok(Some(found)) if table.is_with(&found.entry, self.lake_fingerprint(table.id)) => {}
                 Err(error) if error.code != UNREADABLE => return Err(error),
                 _ => return Ok(true),
             }
@@ -166,9 +174,12 @@ impl Publication {
                         Error::new(CONFLICT, message).with_hint("Nothing was changed. It is safe to try again.")
                     );
                 }
-                let version = table.snapshot.clone().expect("a capture reads only what is committed");
+                let pin = match table.snapshot.clone() {
+                    None if table.entry.external().is_some() => table.entry.as_pin().manifest([])?,
+                    version => Change::Alias(version.expect("a capture reads only what is committed")),
+                };
                 changes.insert(now.entry.table.name.clone(), Change::Keep);
-                changes.insert(pin_name(id, name), Change::Alias(version));
+                changes.insert(pin_name(id, name), pin);
             }
         }
         Ok(current)

@@ -102,6 +102,9 @@ pub struct PinnedTable {
     pub name: String,
     pub id: Id,
     pub number: u64,
+    /// For an external table, the fingerprint of its snapshot.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub in_lake: Option<u64>,
     /// In order, by the names that the capture has for them.
     pub columns: Vec<(String, Id)>,
 }

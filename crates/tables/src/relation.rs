@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use term_executor::{Layout, Summary, Terms};
 
 use crate::errors::from_cluster;
+use crate::external::External;
 use crate::file::{File, FileNumber, NumberedFile};
 use crate::listed::Listed;
 
@@ -32,6 +33,9 @@ pub struct Relation {
     /// The loose files: by shard and partition, and then in the order written. They are later than the listed ones of their group.
     pub(crate) files: Vec<File>,
     pub(crate) listed: Option<Listed>,
+    /// Where its rows are, if it has no files of ours.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub external: Option<Arc<External>>,
     /// See [`Relation::with_file_numbers`].
     #[serde(default)]
     is_numbered: bool,
@@ -64,6 +68,7 @@ impl Relation {
             is_local: false,
             files,
             listed: None,
+            external: None,
             is_numbered: false,
             narrowed_to: None,
         }
@@ -139,6 +144,8 @@ impl Relation {
 
     /// The same for one shard, with their numbers.
     pub async fn numbered_files(&self, cluster: &Cluster, shard: Shard) -> Result<Vec<NumberedFile>> {
+        let has_rows_elsewhere = self.external.as_ref().is_some_and(|external| external.has_rows());
+        assert!(!has_rows_elsewhere, "nobody looks for a lake's rows in files of ours");
         let loose = (0..).zip(self.loose_in(shard)).map(|(at, file)| (FileNumber::loose(shard, at), file.clone()));
         let loose = Vec::from_iter(loose);
         let Some(listed) = &self.listed else { return Ok(loose) };
@@ -172,7 +179,14 @@ impl Relation {
             let replaced = replaced.map(|(at, file)| (*at, file.clone())).collect();
             Listed { replaced, added_columns: listed.added_columns.clone(), ..*listed }
         });
-        Relation { statistics: self.statistics.clone(), listed, narrowed_to: Some(shards), ..self.with_files(files) }
+        let external = self.external.as_ref().map(|external| Arc::new(external.narrowed(shards.iter().copied())));
+        Relation {
+            statistics: self.statistics.clone(),
+            listed,
+            external,
+            narrowed_to: Some(shards),
+            ..self.with_files(files)
+        }
     }
 
     /// What a run for one shard reads, as a relation that is whole. No plan over it is cut into stages.
@@ -190,7 +204,8 @@ impl Relation {
     /// How many records of files it has that only their own shards need.
     pub fn narrowable_files(&self) -> usize {
         let replaced = self.listed.as_ref().map_or(0, |listed| listed.replaced.len());
-        if self.is_replicated() { 0 } else { self.files.len() + replaced }
+        let external = self.external.iter().flat_map(|it| it.snapshot()).map(|it| it.file_count()).sum::<usize>();
+        if self.is_replicated() { 0 } else { self.files.len() + replaced + external }
     }
 
     /// Only these of its files, which are in order. What is known of its columns still holds.
@@ -206,6 +221,7 @@ impl Relation {
             layout: self.layout.clone(),
             files,
             listed: None,
+            external: None,
             narrowed_to: None,
             ..*self
         }

@@ -56,6 +56,7 @@ impl Entry {
             relation.files = relation.files.iter().map(|file| file.moved(moving)).collect();
             relation.files.sort_by(File::compare_groups);
             relation.listed.iter_mut().for_each(|listed| listed.tree = trees[&listed.tree]);
+            relation.external.iter_mut().for_each(|external| Arc::make_mut(external).shard_count = moving.shards_now);
             if moving.shards_then != moving.shards_now && !relation.is_replicated() {
                 relation.statistics.distribution = Distribution::Sharded { key: None, split: vec![] };
                 relation.is_local = false;
@@ -68,7 +69,7 @@ impl Entry {
     pub fn to_be_placed_anew(&self) -> Option<Entry> {
         let Body::Table(version) = &self.body else { return None };
         let distribution = self.relations[0].statistics.distribution.clone();
-        (distribution != Distribution::Replicated)
+        (distribution != Distribution::Replicated && self.external().is_none())
             .then(|| self.restructured(self.table.clone(), &[], distribution, version.partition_by.clone()))
     }
 }

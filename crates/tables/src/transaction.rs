@@ -39,6 +39,7 @@ pub struct Transaction {
     pub(crate) temporary_write: tokio::sync::Mutex<Option<TemporaryWrite>>,
     pub(crate) state: Mutex<State>,
     pub(crate) read: Arc<Mutex<Reads>>,
+    pub(crate) lakes: Arc<Mutex<crate::external::LakesSeen>>,
     /// See [`Transaction::names_at_stake`].
     pub(crate) at_stake: Mutex<Vec<String>>,
     pub(crate) needs: Mutex<Vec<crate::Need>>,
@@ -86,6 +87,7 @@ impl Transaction {
             temporary_write: Default::default(),
             state: Mutex::default(),
             read: Arc::default(),
+            lakes: Arc::default(),
             at_stake: Mutex::default(),
             needs: Mutex::default(),
             named: Mutex::default(),
@@ -103,7 +105,14 @@ impl Transaction {
         let snapshot = OnceCell::from(Mutex::new(self.snapshot().await?));
         let state = Mutex::new(State { changes: self.state.lock().changes.clone(), staged: vec![] });
         let new = Transaction::new(self.cluster.clone(), &self.user, self.temporary.clone());
-        Ok(Transaction { began_at: self.began_at, snapshot, state, read: self.read.clone(), ..new })
+        Ok(Transaction {
+            began_at: self.began_at,
+            snapshot,
+            state,
+            read: self.read.clone(),
+            lakes: self.lakes.clone(),
+            ..new
+        })
     }
 
     /// Has it note there what is named from now on.

@@ -173,6 +173,7 @@ impl Entry {
         let next = self.next_alteration();
         let mut version = Version { purged_in: next.number, ..next };
         let mut relation = self.relations[0].with_files(files);
+        relation.external.clone_from(&self.relations[0].external);
         for position in 0..relation.types.len() {
             version.summary.narrow(position, relation.files.iter().map(|file| file.bounds(position).range));
         }
@@ -182,7 +183,7 @@ impl Entry {
         self.with_files(version, relation, &NewFiles::default())
     }
 
-    fn next_alteration(&self) -> Version {
+    pub(crate) fn next_alteration(&self) -> Version {
         let number = self.table_version().number + 1;
         Version { number, rewritten_in: number, altered_in: number, ..self.table_version().clone() }
     }
@@ -230,6 +231,7 @@ impl Entry {
     }
 
     pub(crate) fn with_files(&self, mut version: Version, mut kept: Relation, new: &NewFiles) -> Entry {
+        assert!(kept.external.is_none() || new.files.is_empty(), "an external table is not written to");
         let is_empty = kept.file_count() == 0;
         if let Distribution::Sharded { split, .. } = &mut kept.statistics.distribution {
             if is_empty {

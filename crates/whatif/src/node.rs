@@ -40,7 +40,7 @@ pub struct NodeFlags {
     /// A file with the password of the administrator `whatif`, which holds until ALTER USER sets another
     #[arg(long, value_name = "FILE")]
     pub password_file: Option<PathBuf>,
-    /// A local folder that COPY may read from (repeatable)
+    /// A local folder that COPY and external tables may read from (repeatable)
     // Off, since it lets clients read the node's files. Give it when the data to load is on the nodes and not on S3. No
     // gain was measured. See journal/bugs/import_folder_tells_of_links_that_leave_it.md.
     #[arg(long = "import-folder", value_name = "DIR")]

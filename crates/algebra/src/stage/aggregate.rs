@@ -18,6 +18,9 @@ impl Planner<'_> {
             part.keys.iter_mut().for_each(|spread| spread.retain(|key| keys.contains(&key.column)));
             part.map(|input| grouped(input, keys.clone(), aggregates.clone(), *additive))
         };
+        if let Some(home) = self.home_away(&input, keys) {
+            return self.phases(input, keys, aggregates)?.shuffled(home, self);
+        }
         let key = keys.iter().filter_map(|key| input.key(&(*key).into())).min_by_key(|key| key.split.len()).cloned();
         match key {
             _ if input.is_replicated() || *additive => Ok(local(input)),

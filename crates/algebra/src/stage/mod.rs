@@ -8,6 +8,7 @@
 
 mod aggregate;
 mod copies;
+mod home;
 mod join;
 mod part;
 mod window;
@@ -88,6 +89,19 @@ pub struct Staged {
 /// Cuts an optimised plan, without parameters or `Vary`, into stages. An input that is thought to have more than
 /// `gather_rows_max` rows is shuffled, if that spares gathering it. So may a join's be with fewer, if `nodes` share that work.
 pub fn stage(
+    plan: Plan,
+    sources: &Sources,
+    goal: Goal,
+    gather_rows_max: u64,
+    nodes: usize,
+    thresholds: Thresholds,
+) -> Result<Staged> {
+    stage_towards(&home::Homes::new(), plan, sources, goal, gather_rows_max, nodes, thresholds)
+}
+
+/// The same, but that rows which are to be stored end up in shards by these columns of their sources, if they still have one.
+pub fn stage_towards(
+    homes: &home::Homes,
     mut plan: Plan,
     sources: &Sources,
     goal: Goal,
@@ -111,6 +125,7 @@ pub fn stage(
         nodes: nodes as f64,
         few_rows: thresholds.shrink(FEW_ROWS) as f64,
         few_groups: goal == Goal::Merge,
+        homes: if goal == Goal::Store && !homes.is_empty() { home::columns(&plan, homes) } else { Wanted::new() },
         fresh: Fresh::after([&plan]),
         stages: vec![],
         gathered: vec![],
@@ -118,6 +133,8 @@ pub fn stage(
     let mut part = planner.part(&plan, &wanted, None)?;
     if !matches!(goal, Goal::Store | Goal::Table) {
         part = planner.gather(part, &wanted);
+    } else if let Some(home) = planner.home_away(&part, &columns) {
+        part = planner.shuffle(part.narrowed(&wanted), home);
     }
     let distribution = part.distribution(&columns);
     let runs = if part.is_replicated() { Runs::Once } else { Runs::PerShard { combine: None } };
@@ -200,6 +217,8 @@ struct Planner<'a> {
     few_rows: f64,
     /// Whether that is known of the next aggregate down.
     few_groups: bool,
+    /// The columns by which rows that are to be stored should be spread.
+    homes: Wanted,
     fresh: Fresh,
     stages: Vec<Stage>,
     /// Those whose results are replicated, by number and in their [canonical](Stage::canonical) form.

@@ -12,6 +12,9 @@ impl Planner<'_> {
     pub(super) fn window(&mut self, rows: &Plan, window: &Window, wanted: &Wanted) -> Result<Part> {
         let input = self.part(rows, wanted, None)?;
         let local = |part: Part| part.map(|input| input.window(window.clone()));
+        if let Some(home) = self.home_away(&input, &window.partition) {
+            return Ok(local(self.shuffle(input.narrowed(wanted), home)));
+        }
         let keys = window.partition.iter().filter_map(|key| input.key(&(*key).into()));
         match keys.min_by_key(|key| key.split.len()).cloned() {
             _ if input.is_replicated() => Ok(local(input)),

@@ -176,14 +176,16 @@ impl<'a> Database<'a> {
         Ok(inputs)
     }
 
-    /// The plan and what it reads. Where a version that the capture pinned is gone, it reads that table's variables if
-    /// they will do.
+    /// The plan and what it reads. Where a version that the capture pinned is gone, or is a lake's and may be, it reads that
+    /// table's variables if they will do.
     pub async fn readable(&self, mut plan: Plan) -> Result<(Plan, Inputs)> {
+        let is_external =
+            |input: Option<Input>| input.iter().filter_map(Input::relation).any(|it| it.external.is_some());
         let mut stand_ins = Inputs::new();
         for table in plan.sources() {
             if let (Source::Named(name), Some((found, capture))) = (&table, self.captured)
                 && let Some(captured_name) = self.captured_name(name)
-                && self.input(name).await.is_err_and(|error| error.code == Code::UNDECLARED)
+                && self.input(name).await.map_or_else(|error| error.code == Code::UNDECLARED, is_external)
             {
                 let source = Source::Named(format!("whatif.variables of {name}"));
                 plan = algebra::prune(plan);
@@ -201,7 +203,13 @@ impl<'a> Database<'a> {
                 Ok(Some(Input::Committed(self.call.transaction.pinned_unchecked(&found.entry, name).await?, 0)))
             }
             Some(((found, _), name)) => Ok(Some(Input::Committed(self.call.pinned(&found.entry, name).await?, 0))),
-            None => Ok(self.scope.input(name)),
+            None => match self.scope.input(name) {
+                Some(Input::Committed(found, _)) if found.entry.external().is_some() => {
+                    let asking = self.call.transaction.with_rows(&self.call.dataflow.node.lakes, found);
+                    Ok(Some(Input::Committed(asking.boxed().await?.0, 0)))
+                }
+                input => Ok(input),
+            },
         }
     }
 

@@ -8,6 +8,7 @@ mod accept;
 mod artefacts;
 mod clone;
 mod explain;
+mod external;
 mod incremental;
 mod refresh;
 mod sample;
@@ -56,9 +57,9 @@ pub async fn create(
         let lines = crate::scenarios::lines_needed(call, create.scenarios(), reads).await?;
         return Box::pin(self::create(call, scope, &create.allowing(&lines)?, &written.allowing(&lines)?)).await;
     } else if create.explain {
-        return Box::pin(explain::sizes(call, &bind(call, scope, create, &now(call))?, &scope.inputs()))
-            .await
-            .map(Some);
+        let definition = bind(call, scope, create, &now(call))?;
+        let scope = Box::pin(external::sampled(call, scope, &definition)).await?;
+        return Box::pin(explain::sizes(call, &definition, &scope.inputs())).await.map(Some);
     }
     let annotations = call.admit_new(Kind::Capture, &create.name.text).await?;
     let by = call.owner_of_new(&create.name.text).await?;
@@ -151,6 +152,7 @@ async fn prepare(call: Call, scope: Scope, create: CreateCapture, made: Made) ->
     let (definition, consulted) = ZoneRules::consulted_by(|| bind(&call, &scope, &create, &made.at));
     let definition = definition?;
     let zones = definition.query.plan.zone_rules(consulted);
+    let scope = Box::pin(external::to_be_pinned(&call, scope)).await?;
     let current = call.transaction.find(&create.name.text).await?;
     let pinned: Vec<_> = scope.stored.values().filter_map(|found| PinnedTable::of(&found.entry)).collect();
     let superseded = match current.as_ref().and_then(|found| found.entry.origin()) {
@@ -227,6 +229,7 @@ async fn afresh(
     mut definition: Definition,
     zones: ZoneRules,
 ) -> Result<(Capture, Vec<Stored>)> {
+    let scope = &Box::pin(external::sampled(call, scope, &definition)).await?;
     let tables = statistics(&scope.inputs());
     let name = &create.name.text;
     let Artefacts { polynomials, variables, why_not, stored } =

@@ -3,7 +3,7 @@
 //! Statistics cannot tell how far terms fold, since keys depend on each other, nor what a join or a filter keeps. Rows
 //! drawn one by one would not either: they break up the groups. So the sample is a whole shard of a query's largest table.
 //! Long tables of terms stay in their shards, and grow with the rows. For a merged one, a second shard shows how fast
-//! new terms still come.
+//! new terms still come. No shard has whole groups of an external table, so all of that is read.
 
 use std::sync::Arc;
 
@@ -36,8 +36,11 @@ async fn terms(call: &Call, tables: &Inputs, query: &TermQuery) -> Result<f64> {
     let sources = query.plan.sources();
     let inputs = Inputs::from_iter(tables.clone().into_iter().filter(|(source, _)| sources.contains(source)));
     let largest = inputs.iter().max_by_key(|(_, input)| input.rows());
-    let is_sampled =
-        |table: &Relation| !table.is_replicated() && (table.statistics.rows > COUNTED_ROWS_MAX || !query.replicated);
+    let is_sampled = |table: &Relation| {
+        !table.is_replicated()
+            && table.external.is_none()
+            && (table.statistics.rows > COUNTED_ROWS_MAX || !query.replicated)
+    };
     let Some((source, table)) =
         largest.and_then(|(source, input)| Some((source, input.relation().filter(|it| is_sampled(it))?)))
     else {

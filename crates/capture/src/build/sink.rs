@@ -127,7 +127,8 @@ impl ArtefactSink<'_> {
     /// Lets a table of terms stand for a table's own files.
     pub fn borrow(&mut self, id: u32, table: &str) -> Option<Statistics> {
         let relation = self.builder.tables.get(&Source::Named(table.into()))?.relation()?.clone();
-        Some(self.put(id, Stored { relation, staged: vec![] }, Instant::now()))
+        // A capture must answer without the lake.
+        relation.external.is_none().then(|| self.put(id, Stored { relation, staged: vec![] }, Instant::now()))
     }
 
     /// Ends the artefact, which has turned out to need so many of the tables that it asked for.

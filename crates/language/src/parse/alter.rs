@@ -28,6 +28,9 @@ impl Reader<'_> {
     }
 
     fn alteration(&mut self) -> Result<Vec<Alteration>> {
+        if self.words(&["refresh", "columns"]) {
+            return Ok(vec![Alteration::RefreshColumns]);
+        }
         let position = self.position();
         let Some(verb) = self.one_of(&["add", "drop", "rename", "alter"]) else {
             let hint = "Columns can be added, dropped, renamed and altered, and the table can be renamed.";

@@ -10,7 +10,9 @@ use sqlparser::tokenizer::{Location, Span, Token};
 
 use super::Reader;
 use crate::alteration::Storage;
-use crate::{Command, CreateTable, CreateTableAs, Layout, Name, Select, Table, TableColumn, bind};
+use crate::{
+    Command, CreateExternalTable, CreateTable, CreateTableAs, Layout, Name, Select, StoredAs, Table, TableColumn, bind,
+};
 
 impl Reader<'_> {
     pub(super) fn create_table(&mut self, is_temporary: bool) -> Result<Command> {
@@ -47,6 +49,29 @@ impl Reader<'_> {
         let with_data = self.words(&["with", "data"]) || !self.words(&["with", "no", "data"]);
         let storage = self.storage(storage)?;
         Ok(CreateTableAs { name, what_if, select, if_not_exists, with_data, columns, storage })
+    }
+
+    pub(super) fn create_external_table(&mut self) -> Result<CreateExternalTable> {
+        let if_not_exists = self.words(&["if", "not", "exists"]);
+        let name = self.new_relation(false)?;
+        if !self.words(&["stored", "as"]) {
+            return Err(self.unexpected("STORED AS").with_hint("An external table brings its own columns."));
+        }
+        let stored_as = match self.one_of(&["parquet", "iceberg", "delta"]) {
+            Some("parquet") => StoredAs::Parquet,
+            Some("iceberg") => StoredAs::Iceberg,
+            Some(_) => StoredAs::Delta,
+            None => return Err(self.unexpected("parquet, iceberg or delta")),
+        };
+        self.expect_word("location")?;
+        let location = self.string()?;
+        let position = self.position();
+        let storage = self.storage(Storage::default())?;
+        if storage.partition_by.is_some() {
+            let hint = "An external table brings its own partitions.";
+            return Err(Error::unsupported("PARTITION BY on an external table").with_hint(hint).at(position));
+        }
+        Ok(CreateExternalTable { name, if_not_exists, stored_as, location, storage })
     }
 
     pub(super) fn storage(&mut self, mut storage: Storage) -> Result<Storage> {

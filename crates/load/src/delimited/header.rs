@@ -5,6 +5,7 @@
 
 use exact::{Error, Result};
 use itertools::Itertools;
+use lake::places_of;
 use language::Header;
 use serde::de::IgnoredAny;
 
@@ -12,7 +13,7 @@ use super::chunks::Chunk;
 use super::diagnosis;
 use super::dialect::Dialect;
 use super::fields::{Reader, malformed};
-use crate::names::{has_words, places_of, resemblance};
+use crate::names::{has_words, resemblance};
 use crate::paths::with_folder_values;
 use crate::target::Target;
 

@@ -9,14 +9,14 @@ use dataflow::Priority;
 use exact::{Code, Error, Result, Type};
 use futures::TryStreamExt;
 use itertools::Itertools;
+use lake::files::folder_values;
+use lake::{ParquetFile, Shape, common_type, places_of};
 use language::{CopyFrom, Format, Header, Name, Table, TableColumn};
 
-use super::{Files, parquet_file};
+use super::Files;
 use crate::delimited;
 use crate::loader::Loader;
-use crate::names::places_of;
-use crate::paths::{folder_values, with_folder_values};
-use crate::shape::Shape;
+use crate::paths::with_folder_values;
 use crate::target::{Rules, Target};
 
 /// The table to create, and the statement that loads it.
@@ -94,22 +94,20 @@ async fn of_parquet(loader: &Loader, files: &Files, listed: &[Name]) -> Result<V
     let mut columns = listed.iter().map(|name| (name.text.clone(), None::<Type>)).collect_vec();
     for file in &files.files {
         let in_file = |error: Error| Error { message: format!("{}: {}", files.origin(file), error.message), ..error };
-        let found = parquet_file::columns(files.open(loader, file).await?, file).await.map_err(in_file)?;
-        let (names, types): (Vec<_>, Vec<_>) = found.into_iter().unzip();
+        let found = ParquetFile::open(files.open(loader, file).await?, file.bytes).await.map_err(in_file)?;
+        let (names, types): (Vec<_>, Vec<_>) =
+            found.fields().iter().map(|field| (field.name.clone(), field.ty.clone())).unzip();
         let known = columns.iter().flat_map(|(name, _)| places_of(name, &names)).collect_vec();
         let new = (0..names.len()).filter(|place| listed.is_empty() && !known.contains(place));
         columns.extend(new.map(|place| (names[place].clone(), None)));
         for (name, so_far) in &mut columns {
             let Some(&place) = places_of(name, &names).first() else { continue };
             let Some(ty) = types[place].clone().map_err(in_file)? else { continue };
+            let ty = if ty == Type::Uuid { Type::Text } else { ty };
             let earlier = so_far.unwrap_or(ty);
             let message = || format!("column \"{name}\" is of type {ty}, and in another file of type {earlier}");
-            let common = if earlier == ty {
-                Some(ty)
-            } else {
-                earlier.common(ty).map(|ty| if ty.is_number() && !ty.is_integer() { Type::Numeric } else { ty })
-            };
-            *so_far = Some(common.ok_or_else(|| in_file(Error::new(Code::TYPE_MISMATCH, message())))?);
+            *so_far =
+                Some(common_type(earlier, ty).ok_or_else(|| in_file(Error::new(Code::TYPE_MISMATCH, message())))?);
         }
     }
     Ok(columns.iter().map(|(name, ty)| column(name, ty.unwrap_or(Type::Text))).collect())

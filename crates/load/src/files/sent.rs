@@ -27,18 +27,20 @@ pub(crate) fn read_parquet(mut pieces: BoxStream<'static, Result<Bytes>>, target
             whole.extend_from_slice(&piece);
         }
         let file = File { bytes: whole.len() as u64, ..File::default() };
-        parquet_file::read(Arc::new(Bytes::from(whole)), &file, target, "the file".into()).await
+        parquet_file::read(Arc::new(Sent(whole.into())), &file, target, "the file".into()).await
     };
     stream::once(reading).try_flatten().boxed()
 }
 
+struct Sent(Bytes);
+
 #[async_trait]
-impl Content for Bytes {
+impl Content for Sent {
     fn stream(self: Arc<Self>) -> BoxStream<'static, Result<Bytes>> {
-        stream::iter([Ok((*self).clone())]).boxed()
+        stream::iter([Ok(self.0.clone())]).boxed()
     }
 
     async fn ranges(self: Arc<Self>, ranges: Vec<Range<u64>>) -> Result<Vec<Bytes>> {
-        Ok(ranges.into_iter().map(|range| self.slice(range.start as usize..range.end as usize)).collect())
+        Ok(ranges.into_iter().map(|range| self.0.slice(range.start as usize..range.end as usize)).collect())
     }
 }

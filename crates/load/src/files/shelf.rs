@@ -8,10 +8,8 @@ use std::path::{Component, Path, PathBuf};
 use bytes::Bytes;
 use exact::{Code, Error, Result};
 use futures::{StreamExt, stream};
+use lake::files::{Bucket, allowed, blocking, not_opened, on_s3, unreadable};
 
-use super::bucket::Bucket;
-use super::local::{allowed, blocking, not_opened};
-use super::on_s3;
 use super::writing::{EXISTS, failed, upload, write_locally};
 use crate::loader::Loader;
 
@@ -34,13 +32,13 @@ impl Shelf {
             return Ok(Shelf(Place::Folder(path.into(), loader.loads.origins.backup_folders.clone())));
         };
         let slash = if prefix.is_empty() || prefix.ends_with('/') { "" } else { "/" };
-        Ok(Shelf(Place::Bucket(Bucket::new(loader, bucket)?, format!("{prefix}{slash}"))))
+        Ok(Shelf(Place::Bucket(Bucket::new(loader.stores(), bucket)?, format!("{prefix}{slash}"))))
     }
 
     /// The name and the size of each file in a folder.
     pub async fn sizes_in(&self, folder: &str) -> Result<HashMap<String, u64>> {
         if let Place::Bucket(bucket, prefix) = &self.0 {
-            return bucket.sizes_in(&format!("{prefix}{folder}")).await.map_err(super::unreadable);
+            return bucket.sizes_in(&format!("{prefix}{folder}")).await.map_err(unreadable);
         }
         let list = |path: PathBuf| {
             let size = |entry: fs::DirEntry| {

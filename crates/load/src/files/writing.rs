@@ -10,14 +10,12 @@ use dataflow::Priority;
 use exact::{Code, Error, Result};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
+use lake::files::{Bucket, allowed, blocking, on_s3};
 use object_store::buffered::BufWriter;
 use tokio::io::AsyncWriteExt;
 use tokio_util::either::Either;
 use tokio_util::io::{ReaderStream, StreamReader};
 
-use super::bucket::Bucket;
-use super::local::{allowed, blocking};
-use super::on_s3;
 use crate::loader::Loader;
 
 type Content = BoxStream<'static, Result<Bytes>>;
@@ -35,7 +33,7 @@ pub async fn write_file(loader: &Loader, path: &str, content: Content, overwrite
     let _permit = loader.loads.statements.permit().await?;
     let (pool, content) = (loader.dataflow.node.pools.of(Priority::Bulk), compressed(name, content));
     if let Some((bucket, key)) = on_s3(path)? {
-        let bucket = Bucket::new(loader, bucket)?;
+        let bucket = Bucket::new(loader.stores(), bucket)?;
         if !overwrites && bucket.has(key).await.map_err(|cause| failed(cause).with_hint(UNSEEN))? {
             return Err(exists(path));
         }

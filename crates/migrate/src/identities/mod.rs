@@ -107,7 +107,7 @@ impl<'a> Identities<'a> {
         let pinned = |old: &v1::PinnedTable| {
             let (id, number) = (Id(old.id.0), old.number);
             let columns = self.columns_then(id, number, declaration.tables.get(&old.name)?);
-            Some(PinnedTable { name: old.name.clone(), id, number, columns })
+            Some(PinnedTable { name: old.name.clone(), id, number, in_lake: None, columns })
         };
         Ok(origin.tables.iter().filter_map(pinned).collect())
     }

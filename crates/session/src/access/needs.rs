@@ -61,6 +61,7 @@ impl Check<'_> {
             Command::Backup { .. } | Command::ShowBackups(_) | Command::Restore { .. } => {
                 Err(refusal("make, list or restore backups"))
             }
+            Command::CreateExternalTable(_) => Err(refusal("create an external table")),
             Command::Purge(_) => Err(refusal("purge a table")),
             Command::CopyTo(CopyTo { path: Some(_), .. }) => {
                 Err(refusal("COPY to a file").with_hint("Use COPY … TO STDOUT, or psql's \\copy."))

@@ -17,6 +17,7 @@ impl Writes {
     pub fn of(command: &Command) -> Writes {
         match command {
             Command::CreateTable(_)
+            | Command::CreateExternalTable(_)
             | Command::CreateView(_)
             | Command::CreateSchema { .. }
             | Command::Drop(DropNames { kind: Kind::Table | Kind::View | Kind::Schema, .. })

@@ -51,7 +51,7 @@ pub fn python() -> PathBuf {
 }
 
 /// That of one of the environments which `make` installs.
-fn python_of(environment: &str) -> PathBuf {
+pub fn python_of(environment: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../target/{environment}/bin/python"))
 }
 

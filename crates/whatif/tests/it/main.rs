@@ -21,6 +21,7 @@ mod governing;
 mod histories;
 mod hostile;
 mod http;
+mod lakes;
 mod level_cache;
 mod load;
 mod load_dates;

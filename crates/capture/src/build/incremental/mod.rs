@@ -96,7 +96,8 @@ impl Previous {
     pub async fn of(call: &Call, found: &Found, scope: &Scope) -> Result<Previous> {
         let mut changed = BTreeMap::new();
         for pinned in found.entry.origin().into_iter().flat_map(|origin| &origin.tables) {
-            if scope.stored.get(&pinned.name).is_some_and(|now| !pinned.is(&now.entry)) {
+            // A lake's file may have been written again, and its snapshot be the same.
+            if scope.stored.get(&pinned.name).is_some_and(|now| !pinned.is(&now.entry) || pinned.in_lake.is_some()) {
                 let version = match call.transaction.pinned_unchecked(&found.entry, &pinned.name).await {
                     Err(error) if concerns_only_the_old(&error) => None,
                     version => Some(version?),
@@ -151,7 +152,8 @@ impl Previous {
             let Some(planned) = basis.tables.get(name).filter(|_| pinned.iter().any(is_ancestor)) else {
                 return declined(format!("\"{name}\" was altered, purged or replaced"));
             };
-            if self.changed.get(name).is_some_and(|then| then.as_ref().and_then(Found::fingerprint) != planned.pinned) {
+            let is_as_pinned = |then: &Found| then.entry.external().is_some() || then.fingerprint() == planned.pinned;
+            if self.changed.get(name).is_some_and(|then| !then.as_ref().is_some_and(is_as_pinned)) {
                 return declined(format!("the version of \"{name}\" that it was made from is gone or was restored"));
             }
             let (then, Statistics { rows, columns, .. }) = (planned.rows, &now.entry.relations[0].statistics);

@@ -59,7 +59,7 @@ pub(super) fn type_of(read: &Field, stored: &Stored) -> Result<Option<Type>> {
         }
         UInt64 | Decimal32(..) | Decimal64(..) | Decimal128(..) | Decimal256(..) => Type::Numeric,
         Utf8 | LargeUtf8 | Utf8View | Binary | LargeBinary | BinaryView => Type::Text,
-        FixedSizeBinary(_) if is_uuid(stored) => Type::Text,
+        FixedSizeBinary(_) if is_uuid(stored) => Type::Uuid,
         Date32 | Date64 => Type::Date,
         Time32(_) | Time64(_) => Type::Time,
         Timestamp(_, None) => Type::Timestamp,
@@ -69,6 +69,12 @@ pub(super) fn type_of(read: &Field, stored: &Stored) -> Result<Option<Type>> {
                 .with_hint("To leave it out, list the others: COPY table (a, b) FROM …"));
         }
     }))
+}
+
+/// The type of a column that has these two in different files.
+pub fn common_type(one: Type, other: Type) -> Option<Type> {
+    let widened = |ty: Type| if ty.is_number() && !ty.is_integer() { Type::Numeric } else { ty };
+    if one == other { Some(one) } else { one.common(other).map(widened) }
 }
 
 impl<'a> Footer<'a> {
@@ -117,13 +123,14 @@ impl<'a> Footer<'a> {
 }
 
 impl Convention {
+    /// Whether the least stored value stands for the least one. Days that only one calendar has do not keep their order.
+    pub fn keeps_order(&self) -> bool {
+        self.julian_in.is_none()
+    }
+
     pub fn apply(&self, array: &ArrayRef) -> Result<ArrayRef> {
         let array: ArrayRef = match (array.data_type(), &self.julian_in) {
-            (DataType::FixedSizeBinary(16), _) if self.is_uuid => {
-                let texts =
-                    array.as_fixed_size_binary().iter().map(|bytes| Some(Uuid::from_slice(bytes?).ok()?.to_string()));
-                Arc::new(StringArray::from_iter(texts))
-            }
+            (DataType::FixedSizeBinary(16), _) if self.is_uuid => uuids_as_text(array),
             (DataType::Float16, _) => Arc::new(array.as_primitive::<Float16Type>().unary::<_, Float32Type>(widened)),
             (DataType::Date32, Some(_)) => from_julian(array, 1, "UTC")?,
             (DataType::Timestamp(TimeUnit::Millisecond, _), Some(zone)) => from_julian(array, 86_400_000, zone)?,
@@ -138,6 +145,12 @@ impl Convention {
             _ => Ok(array),
         }
     }
+}
+
+/// Of an array of 16 bytes each.
+pub(crate) fn uuids_as_text(array: &dyn Array) -> ArrayRef {
+    let texts = array.as_fixed_size_binary().iter().map(|bytes| Some(Uuid::from_slice(bytes?).ok()?.to_string()));
+    Arc::new(StringArray::from_iter(texts))
 }
 
 type Half = <Float16Type as ArrowPrimitiveType>::Native;

@@ -9,7 +9,7 @@ const BIGINT_DIGITS: usize = 18;
 
 /// What all the values of a column have been so far.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) enum Shape {
+pub enum Shape {
     Unseen,
     Of(Type),
 }

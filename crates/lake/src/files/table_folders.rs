@@ -39,7 +39,8 @@ pub(super) fn table_of(key: &str) -> Option<(String, Error)> {
         let is_its = |format: &&LakeFormat| format.metadata_folder == folder && (format.is_metadata)(&key[slash + 1..]);
         let format = FORMATS.iter().find(is_its).map(|format| format.name);
         if let Some(format) = format.or(is_of_hive_transaction(folder).then_some("transactional Hive")) {
-            let hint = "They may hold rows that were deleted. Export the table's current rows, and load those.";
+            let hint = "They may hold rows that were deleted. Export the table's current rows, and load those. \
+                        CREATE EXTERNAL TABLE … STORED AS iceberg, or delta, reads such a table where it lies.";
             let what = format!("loading the files of the {format} table at \"/{root}\"");
             return Some((key[..slash - folder.len()].to_owned(), Error::unsupported(what).with_hint(hint)));
         }

@@ -10,10 +10,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use exact::{Code, Error, Result};
 use itertools::Itertools;
 
-use super::{File, Listing, commits, lake};
-use crate::paths::Glob;
+use super::{File, Glob, Listing, commits, table_folders};
 
-const MAX_FILES: usize = 100_000;
+pub(crate) const MAX_FILES: usize = 100_000;
 /// Of Hadoop and Spark.
 const MARKERS: [&str; 3] = ["_SUCCESS", "_metadata", "_common_metadata"];
 const TEMPORARY: &str = "_tmp.";
@@ -22,7 +21,7 @@ const UNFINISHED: &str = "._COPYING_";
 const FRAMED: [&str; 7] = ["gz", "gzip", "zst", "zstd", "bz2", "xz", "parquet"];
 const NAMES_SHOWN: usize = 5;
 
-pub(super) fn is_never_empty(key: &str) -> bool {
+pub fn is_never_empty(key: &str) -> bool {
     key.rsplit_once('.').is_some_and(|(_, ending)| FRAMED.iter().any(|framed| framed.eq_ignore_ascii_case(ending)))
 }
 
@@ -68,7 +67,7 @@ impl Selection {
     pub fn add(&mut self, file: File) -> Result<bool> {
         let below = self.below(&file.key);
         let is_named = self.glob.as_ref().is_none_or(|glob| glob.covers(below));
-        match lake::table_of(&file.key) {
+        match table_folders::table_of(&file.key) {
             Some((_, refusal)) if is_named => return Err(refusal),
             lake => self.lakes.extend(lake),
         }

@@ -10,8 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 
 use super::selection::some_names;
-use super::{File, Files};
-use crate::loader::Loader;
+use super::{File, Stores};
 
 const STARTED: &str = "_started_";
 const COMMITTED: &str = "_committed_";
@@ -28,16 +27,21 @@ fn job_of(file: &File) -> Option<&str> {
 }
 
 /// Leaves out the files that the markers disown, and gives the notice of that.
-pub(super) async fn keep_committed(files: &mut Files, markers: &[File], loader: &Loader) -> Result<Option<String>> {
+pub(super) async fn keep_committed(
+    stores: &Stores,
+    bucket: Option<&str>,
+    files: &mut Vec<File>,
+    markers: &[File],
+) -> Result<Option<String>> {
     // Whether each has a job's files.
     let mut folders = BTreeMap::<&str, bool>::new();
-    for file in &files.files {
+    for file in files.iter() {
         *folders.entry(file.folder()).or_default() |= job_of(file).is_some();
     }
     let commits =
         markers.iter().filter(|marker| marker.name().starts_with(COMMITTED) && folders.contains_key(marker.folder()));
     let mut commits =
-        stream::iter(commits.map(|marker| read(files, marker, loader)).collect_vec()).buffered(MARKERS_AT_ONCE);
+        stream::iter(commits.map(|marker| read(stores, bucket, marker)).collect_vec()).buffered(MARKERS_AT_ONCE);
     let (mut added, mut removed) = (BTreeSet::new(), BTreeSet::new());
     while let Some((marker, commit)) = commits.try_next().await? {
         match commit {
@@ -58,17 +62,21 @@ pub(super) async fn keep_committed(files: &mut Files, markers: &[File], loader: 
     let is_disowned = |file: &mut File| {
         removed.contains(&file.key) || (jobs.contains(&(file.folder(), job_of(file))) && !added.contains(&file.key))
     };
-    let disowned = files.files.extract_if(.., is_disowned).collect_vec();
+    let disowned = files.extract_if(.., is_disowned).collect_vec();
     let names = some_names(disowned.iter().map(File::name), disowned.len());
     Ok(names.map(|names| format!("never committed by their job, or since replaced, and not loaded: {names}")))
 }
 
 /// The keys of the added files and of the removed ones, if the marker has such lists.
-async fn read<'a>(files: &Files, marker: &'a File, loader: &Loader) -> Result<(&'a File, Option<[Vec<String>; 2]>)> {
+async fn read<'a>(
+    stores: &Stores,
+    bucket: Option<&str>,
+    marker: &'a File,
+) -> Result<(&'a File, Option<[Vec<String>; 2]>)> {
     if marker.bytes > MAX_MARKER_BYTES {
         return Ok((marker, None));
     }
-    let pieces: Vec<_> = files.open(loader, marker).await?.stream().try_collect().await?;
+    let pieces: Vec<_> = stores.open(bucket, marker).await?.stream().try_collect().await?;
     let commit: serde_json::Value = serde_json::from_slice(&pieces.concat()).unwrap_or_default();
     let keys = |list: &str| -> Option<Vec<String>> {
         commit[list].as_array()?.iter().map(|name| Some(format!("{}{}", marker.folder(), name.as_str()?))).collect()

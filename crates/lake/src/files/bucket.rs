@@ -2,12 +2,12 @@
 
 use std::collections::HashMap;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use exact::Result;
+use exact::{Error, Result};
 use futures::future::try_join_all;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -25,9 +25,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::selection::Selection;
-use super::{Content, File, Listing, lake, unreadable};
-use crate::loader::Loader;
-use crate::paths::Glob;
+use super::{Content, File, Glob, Listing, NO_SUCH_FILE, Stores, table_folders, unreadable};
 
 const MAX_CLIENTS: usize = 64;
 /// S3 asks its clients to slow down while it scales up, for far longer than the library's ten tries last.
@@ -40,15 +38,15 @@ const MAX_PAUSE: Duration = Duration::from_secs(5);
 pub(crate) struct Buckets(Mutex<HashMap<String, AmazonS3>>);
 
 #[derive(Clone)]
-pub(super) struct Bucket(AmazonS3);
+pub struct Bucket(AmazonS3);
 
 impl Bucket {
-    pub fn new(loader: &Loader, name: &str) -> Result<Bucket> {
-        let mut clients = loader.loads.buckets.0.lock();
+    pub fn new(stores: &Stores, name: &str) -> Result<Bucket> {
+        let mut clients = stores.buckets.0.lock();
         if let Some(client) = clients.get(name) {
             return Ok(Bucket(client.clone()));
         }
-        let store = loader.loads.origins.s3.clone().with_bucket_name(name).with_http_connector(StrictConnector);
+        let store = stores.s3.clone().with_bucket_name(name).with_http_connector(StrictConnector);
         let client = store.build().map_err(unreadable)?;
         if clients.len() == MAX_CLIENTS {
             clients.clear();
@@ -58,7 +56,7 @@ impl Bucket {
     }
 
     /// A last slash means a folder. Without one, an object of that name is meant, if there is one and it is not empty.
-    pub async fn list(&self, written: &str, glob: Option<Glob>) -> Result<Listing> {
+    pub(super) async fn list(&self, written: &str, glob: Option<Glob>) -> Result<Listing> {
         if written.starts_with('/') {
             return Err(unreadable("a key cannot start with a slash"));
         }
@@ -84,7 +82,7 @@ impl Bucket {
     }
 
     async fn list_folder(&self, folder: &Key, glob: Option<Glob>) -> Result<Listing> {
-        let above = lake::metadata_folders_above(folder.as_ref());
+        let above = table_folders::metadata_folders_above(folder.as_ref());
         let notices = try_join_all(above.iter().map(|folder| self.probe(folder))).await?;
         let mut selection = Selection::new(folder.as_ref(), glob);
         let mut under = self.0.list(Some(folder));
@@ -101,10 +99,21 @@ impl Bucket {
 
     async fn probe(&self, metadata_folder: &str) -> Result<Option<String>> {
         let files = self.0.list(Some(&Key::parse(metadata_folder).map_err(unreadable)?));
-        match files.take(lake::MAX_PROBED_FILES).map_ok(|file| file.location.to_string()).try_collect().await {
+        match files.take(table_folders::MAX_PROBED_FILES).map_ok(|file| file.location.to_string()).try_collect().await {
             Err(cause) if !is_closed_to_us(&cause) => Err(unreadable(cause)),
-            files => lake::judge(metadata_folder, files.ok()),
+            files => table_folders::judge(metadata_folder, files.ok()),
         }
+    }
+
+    pub(super) async fn files_in(&self, folder: &str, is_wanted: fn(&str) -> bool) -> Result<Vec<File>> {
+        let found = self.0.list(Some(&Key::parse(folder).map_err(unreadable)?)).map_ok(|found| describe(&found));
+        let is_taken = |file: &File| file.folder().strip_suffix('/') == Some(folder) && is_wanted(file.name());
+        found.try_filter(|file| std::future::ready(is_taken(file))).try_collect().await.map_err(unreadable)
+    }
+
+    pub(super) async fn find(&self, key: &str) -> Result<File> {
+        let found = self.0.head(&Key::parse(key).map_err(unreadable)?).await;
+        found.map(|found| describe(&found)).map_err(|cause| not_got(key, cause))
     }
 
     pub async fn has(&self, key: &str) -> object_store::Result<bool> {
@@ -154,8 +163,13 @@ impl Bucket {
         Ok(BufWriter::new(Arc::new(self.0), Key::parse(key)?).with_max_concurrency(PARTS_AT_ONCE))
     }
 
-    pub fn object(self, file: &File) -> Result<Object> {
-        Ok(Object { store: self.0, key: Key::parse(&file.key).map_err(unreadable)?, listed: file.clone() })
+    pub(super) fn object(self, file: &File) -> Result<Object> {
+        Ok(Object {
+            store: self.0,
+            key: Key::parse(&file.key).map_err(unreadable)?,
+            listed: file.clone(),
+            settled: OnceLock::new(),
+        })
     }
 }
 
@@ -163,6 +177,15 @@ impl Bucket {
 fn is_closed_to_us(error: &object_store::Error) -> bool {
     use object_store::Error::{NotFound, PermissionDenied};
     matches!(error, NotFound { .. } | PermissionDenied { .. }) || error.to_string().contains("403 Forbidden")
+}
+
+fn not_got(key: &str, cause: object_store::Error) -> Error {
+    match cause {
+        object_store::Error::NotFound { .. } => {
+            Error::new(NO_SUCH_FILE, format!("could not read \"/{key}\": the bucket has no such object"))
+        }
+        cause => unreadable(cause),
+    }
 }
 
 fn describe(found: &ObjectMeta) -> File {
@@ -180,6 +203,8 @@ pub(super) struct Object {
     store: AmazonS3,
     key: Key,
     listed: File,
+    /// By the first response.
+    settled: OnceLock<File>,
 }
 
 /// How far a read has got.
@@ -194,13 +219,15 @@ impl Object {
     async fn ask(&self, range: Range<u64>) -> Result<BoxStream<'static, object_store::Result<Bytes>>> {
         let is_whole = range == (0..self.listed.bytes);
         let options = GetOptions { range: (!is_whole).then(|| range.into()), ..GetOptions::default() };
-        let response = self.store.get_opts(&self.key, options).await.map_err(unreadable)?;
+        let response =
+            self.store.get_opts(&self.key, options).await.map_err(|cause| not_got(&self.listed.key, cause))?;
         let mut found = describe(&response.meta);
+        let listed = self.settled.get_or_init(|| self.listed.settled_by(&found));
         // A header gives the time in whole seconds, if at all.
-        if found.modified_us == 0 || found.modified_us.abs_diff(self.listed.modified_us) < 1_000_000 {
-            found.modified_us = self.listed.modified_us;
+        if found.modified_us == 0 || found.modified_us.abs_diff(listed.modified_us) < 1_000_000 {
+            found.modified_us = listed.modified_us;
         }
-        self.listed.expect(&found).map(|()| response.into_stream())
+        listed.expect(&found).map(|()| response.into_stream())
     }
 
     /// The library bounds a request's whole time. A read that is still making progress then goes on with another.

@@ -17,14 +17,12 @@ use futures::{StreamExt, stream};
 use itertools::Itertools;
 
 use super::selection::Selection;
-use super::{Content, File, Listing, NO_SUCH_FILE, lake};
-use crate::loader::Loader;
-use crate::paths::Glob;
+use super::{Content, File, Glob, Listing, NO_SUCH_FILE, Stores, table_folders};
 
 const PIECE_BYTES: u64 = 256 << 10;
 
-pub(super) async fn list(loader: &Loader, path: &str, glob: Option<Glob>) -> Result<Listing> {
-    let (folders, written) = (loader.loads.origins.import_folders.clone(), PathBuf::from(path));
+pub(super) async fn list(stores: &Stores, path: &str, glob: Option<Glob>) -> Result<Listing> {
+    let (folders, written) = (stores.import_folders.clone(), PathBuf::from(path));
     blocking(move || {
         let real = allowed(&folders, &written)?;
         let found = fs::metadata(&real).map_err(|cause| not_opened(&written, cause))?;
@@ -44,12 +42,43 @@ pub(super) async fn list(loader: &Loader, path: &str, glob: Option<Glob>) -> Res
     .await
 }
 
+pub(super) async fn files_in(stores: &Stores, folder: &str, is_wanted: fn(&str) -> bool) -> Result<Vec<File>> {
+    let (folders, folder) = (stores.import_folders.clone(), Path::new("/").join(folder));
+    blocking(move || {
+        let entries: io::Result<Vec<_>> = fs::read_dir(allowed(&folders, &folder)?).and_then(Iterator::collect);
+        let mut files = vec![];
+        for name in entries.map_err(|cause| not_opened(&folder, cause))?.iter().map(fs::DirEntry::file_name) {
+            let path = folder.join(&name);
+            match name.to_str().is_some_and(is_wanted).then(|| look_for(&folders, &path)) {
+                // Writers clear old metadata away while others list it.
+                Some(Err(_)) if path.symlink_metadata().is_err_and(|cause| cause.kind() == ErrorKind::NotFound) => {}
+                found => files.extend(found.transpose()?.map(|(_, file)| file)),
+            }
+        }
+        Ok(files)
+    })
+    .await
+}
+
+pub(super) async fn find(stores: &Stores, key: &str) -> Result<File> {
+    let (folders, path) = (stores.import_folders.clone(), Path::new("/").join(key));
+    blocking(move || Ok(look_for(&folders, &path)?.1)).await
+}
+
+/// A regular file that may be read, and its real path.
+fn look_for(folders: &[PathBuf], path: &Path) -> Result<(PathBuf, File)> {
+    let real = allowed(folders, path)?;
+    let found = describe(path, &real, &fs::metadata(&real).map_err(|cause| not_opened(path, cause))?)?;
+    Ok((real, found))
+}
+
 /// Of a folder that may be a lake table's metadata.
 fn first_files(folder: &str) -> Option<Vec<String>> {
     match fs::read_dir(Path::new("/").join(folder)) {
-        Ok(entries) => {
-            entries.take(lake::MAX_PROBED_FILES).map(|entry| Some(key(&entry.ok()?.path()))).collect::<Option<_>>()
-        }
+        Ok(entries) => entries
+            .take(table_folders::MAX_PROBED_FILES)
+            .map(|entry| Some(key(&entry.ok()?.path())))
+            .collect::<Option<_>>(),
         Err(cause) => matches!(cause.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory).then(Vec::new),
     }
 }
@@ -104,9 +133,9 @@ impl Walk<'_> {
     }
 
     fn refuse_within_lake(&mut self, path: &Path) -> Result<()> {
-        for folder in lake::metadata_folders_above(&key(path)) {
+        for folder in table_folders::metadata_folders_above(&key(path)) {
             if self.probed.insert(folder.clone()) {
-                self.doubt = self.doubt.take().or(lake::judge(&folder, first_files(&folder))?);
+                self.doubt = self.doubt.take().or(table_folders::judge(&folder, first_files(&folder))?);
             }
         }
         Ok(())
@@ -137,13 +166,14 @@ pub(super) struct OpenFile {
     handle: fs::File,
 }
 
-pub(super) async fn open(loader: &Loader, file: &File) -> Result<OpenFile> {
-    let (folders, listed) = (loader.loads.origins.import_folders.clone(), file.clone());
+pub(super) async fn open(stores: &Stores, file: &File) -> Result<OpenFile> {
+    let (folders, listed) = (stores.import_folders.clone(), file.clone());
     blocking(move || {
         let path = Path::new("/").join(&listed.key);
-        let real = allowed(&folders, &path)?;
         // Opening a pipe would wait for its writer.
-        listed.expect(&describe(&path, &real, &fs::metadata(&real).map_err(|cause| not_opened(&path, cause))?)?)?;
+        let (real, found) = look_for(&folders, &path)?;
+        let listed = listed.settled_by(&found);
+        listed.expect(&found)?;
         let handle = fs::File::open(&real).map_err(|cause| not_opened(&path, cause))?;
         // A link may have been put in the way since the path was checked. Linux tells what was really opened.
         if fs::read_link(format!("/proc/self/fd/{}", handle.as_raw_fd())).is_ok_and(|opened| opened != real) {
@@ -156,8 +186,11 @@ pub(super) async fn open(loader: &Loader, file: &File) -> Result<OpenFile> {
 
 impl OpenFile {
     fn read(&self, range: Range<u64>) -> Result<Bytes> {
-        let mut bytes = vec![0; (range.end - range.start) as usize];
-        let read = self.handle.read_exact_at(&mut bytes, range.start);
+        self.fill(room_for(&range), range.start)
+    }
+
+    fn fill(&self, mut bytes: Vec<u8>, start: u64) -> Result<Bytes> {
+        let read = self.handle.read_exact_at(&mut bytes, start);
         // Afterwards, so that no write in the meantime is missed.
         let found = self.handle.metadata().map_err(|cause| not_opened(&self.path, cause))?;
         self.listed.expect(&describe(&self.path, &self.path, &found)?)?;
@@ -177,12 +210,18 @@ impl Content for OpenFile {
     }
 
     async fn ranges(self: Arc<Self>, ranges: Vec<Range<u64>>) -> Result<Vec<Bytes>> {
-        blocking(move || ranges.into_iter().map(|range| self.read(range)).collect()).await
+        // Allocated here, they count as the statement's memory.
+        let buffers = ranges.iter().map(|range| (room_for(range), range.start)).collect_vec();
+        blocking(move || buffers.into_iter().map(|(bytes, start)| self.fill(bytes, start)).collect()).await
     }
 }
 
+fn room_for(range: &Range<u64>) -> Vec<u8> {
+    vec![0; (range.end - range.start) as usize]
+}
+
 /// The path with its links followed, if that lies under an allowed folder. Whether one outside exists is not told.
-pub(super) fn allowed(folders: &[PathBuf], path: &Path) -> Result<PathBuf> {
+pub fn allowed(folders: &[PathBuf], path: &Path) -> Result<PathBuf> {
     let is_inside =
         |real: &Path| folders.iter().filter_map(|folder| folder.canonicalize().ok()).any(|it| real.starts_with(it));
     let stops_inside = || {
@@ -205,11 +244,11 @@ pub(super) fn allowed(folders: &[PathBuf], path: &Path) -> Result<PathBuf> {
     }
 }
 
-pub(super) fn not_opened(path: &Path, cause: impl std::fmt::Display) -> Error {
+pub fn not_opened(path: &Path, cause: impl std::fmt::Display) -> Error {
     Error::new(NO_SUCH_FILE, format!("could not read \"{}\": {cause}", path.display()))
 }
 
-pub(super) async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
     tokio::task::spawn_blocking(work).await.map_err(Error::internal)?
 }
 

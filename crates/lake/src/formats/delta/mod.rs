@@ -1,0 +1,228 @@
+//! A Delta table. `delta_kernel` replays its log, decodes its deletion vectors, and refuses the features that it lacks.
+//!
+//! The bounds in the log are cut short or rounded to floats, so those of the files' footers are taken in their place.
+
+mod engine;
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+
+use delta_kernel::scan::state::ScanFile;
+use delta_kernel::schema::{DataType, PrimitiveType};
+use delta_kernel::table_features::ColumnMappingMode;
+use delta_kernel::{Engine, KernelError, KernelResult, SnapshotRef};
+use exact::{Error, Result, Type, Value};
+use itertools::Itertools;
+use percent_encoding::percent_decode_str;
+use roaring::RoaringTreemap;
+use tokio::sync::{Semaphore, oneshot};
+use url::Url;
+
+use super::{Contents, Location, bucket_named, child, identity_of, several_at_once};
+use crate::columns::{Columns, LakeColumn, Place};
+use crate::files::{File, MAX_FILES, NO_SUCH_FILE, Stores, unreadable};
+use crate::lakes::Reading;
+use crate::parquet_file::{unless_it_panics, value_of};
+use crate::snapshot::{DataFile, Object, exactly};
+use crate::statistics::spanning;
+
+/// How many threads may be in the kernel at once.
+static IN_KERNEL: Semaphore = Semaphore::const_new(16);
+
+pub(crate) struct State {
+    /// The commits and the checkpoints.
+    log: Vec<File>,
+    last: File,
+}
+
+/// A partition column.
+struct Partitioning {
+    position: usize,
+    /// What the log calls it.
+    name: String,
+    own: PrimitiveType,
+}
+
+impl State {
+    pub(super) async fn of(stores: &Stores, location: &Location) -> Result<State> {
+        let (bucket, root) = location.root()?;
+        let log = stores.files_in(bucket, &child(root, "_delta_log"), |name| version_of(name).is_some()).await?;
+        // A checkpoint that is written later makes no other state.
+        let last =
+            log.iter().max_by_key(|file| (version_of(file.name()), file.name().split('.').count() == 2)).cloned();
+        Ok(State { last: last.ok_or_else(|| Error::new(NO_SUCH_FILE, format!("{location} has no log")))?, log })
+    }
+
+    pub(super) fn identity(&self) -> String {
+        identity_of(&self.last)
+    }
+
+    pub(super) async fn read(
+        self,
+        stores: &Arc<Stores>,
+        location: &Location,
+        earlier: Option<&Reading>,
+    ) -> Result<Contents> {
+        let (root, version) = (url_of(location)?, version_of(self.last.name()).expect("it was listed for that"));
+        let (engine, url) = (engine::over(stores.clone(), &root, self.log), root.clone());
+        let replaying = move || {
+            let snapshot = delta_kernel::Snapshot::builder_for(url).at_version(version).build(&engine)?;
+            Ok((columns(&snapshot), files(&snapshot, &engine)?))
+        };
+        let ((contents, partitionings), files) = in_kernel(location, replaying).await?;
+        location.check_file_count(files.len())?;
+        let columns = &contents.columns;
+        let earlier = earlier.map(|earlier| &earlier.snapshot).filter(|earlier| *earlier.columns == *columns);
+        let known: HashMap<_, _> =
+            earlier.iter().flat_map(|it| it.data_files()).map(|it| (&it.object, &**it)).collect();
+        let describe = async |(file, deleted): (ScanFile, RoaringTreemap)| {
+            let url = root.join(&file.path).map_err(unreadable)?;
+            let key = percent_decode_str(url.path().trim_start_matches('/')).decode_utf8().map_err(unreadable)?;
+            let bucket = bucket_named(location, url.scheme(), url.host_str().unwrap_or_default())?;
+            let object = Object { bucket, file: File::of_any_version(key.into_owned(), file.size.max(0) as u64) };
+            let unknown = || location.refusal(format_args!("the partition of \"{}\" is not understood", file.path));
+            let constant = |it: &Partitioning| Some((it.position, it.value_in(&file, columns.all[it.position].ty)?));
+            let constants =
+                partitionings.iter().map(constant).collect::<Option<BTreeMap<_, _>>>().ok_or_else(unknown)?;
+            let described = match known.get(&object).filter(|known| known.constants == constants) {
+                Some(known) => DataFile::clone(known),
+                None => by_its_footer(stores, object, columns, constants).await?,
+            };
+            if file.stats.is_some_and(|stats| stats.num_records != described.rows) {
+                return Err(described.object.file.changed());
+            }
+            described.without(&deleted)
+        };
+        let files = several_at_once(files.into_iter().map(describe).collect()).await?;
+        Ok(Contents { files, ..contents })
+    }
+}
+
+/// Of `00000000000000000012.json`, or of a checkpoint.
+fn version_of(name: &str) -> Option<u64> {
+    let (digits, rest) = name.split_once('.')?;
+    digits.parse().ok().filter(|_| digits.len() == 20 && (rest == "json" || rest.starts_with("checkpoint.")))
+}
+
+fn url_of(location: &Location) -> Result<Url> {
+    let (bucket, root) = location.root()?;
+    let mut url =
+        Url::parse(&bucket.map_or("file:///".into(), |bucket| format!("s3://{bucket}/"))).map_err(unreadable)?;
+    let names = root.split('/').filter(|name| !name.is_empty());
+    url.path_segments_mut().expect("it has a path").pop_if_empty().extend(names).push("");
+    Ok(url)
+}
+
+async fn by_its_footer(
+    stores: &Stores,
+    object: Object,
+    columns: &Columns,
+    constants: BTreeMap<usize, Value>,
+) -> Result<DataFile> {
+    let parquet = object.open(stores).await?;
+    let file = DataFile::new(object, parquet.rows(), constants, vec![]);
+    let bounds = |(position, column): (usize, &LakeColumn)| {
+        file.place_of(columns, position, &parquet).map(|place| match place {
+            Place::Constant(value) => exactly(&value),
+            Place::Stored(field) => spanning(parquet.bounds(field, column.ty)),
+        })
+    };
+    let bounds = columns.all.iter().enumerate().map(bounds).try_collect()?;
+    Ok(DataFile::new(file.object, file.rows, file.constants, bounds))
+}
+
+/// The current columns, and as yet no files.
+fn columns(snapshot: &SnapshotRef) -> (Contents, Vec<Partitioning>) {
+    let configuration = snapshot.table_configuration();
+    let mode = configuration.column_mapping_mode();
+    let (mut contents, mut partitionings) = (Contents::default(), vec![]);
+    contents.columns.table = configuration.metadata().id().to_owned();
+    for field in snapshot.schema().fields() {
+        let own = if let DataType::Primitive(own) = field.data_type() { Some(own) } else { None };
+        let Some((own, ty)) = own.and_then(|own| Some((own, type_of(own)?))) else {
+            contents.leave_out(&field.name, field.data_type());
+            continue;
+        };
+        let name = field.physical_name(mode).to_owned();
+        if configuration.logical_partition_columns().contains(&field.name) {
+            partitionings.push(Partitioning {
+                position: contents.columns.all.len(),
+                name: name.clone(),
+                own: own.clone(),
+            });
+        }
+        let is_by_id = mode == ColumnMappingMode::Id;
+        contents.columns.all.push(LakeColumn {
+            field_id: field.column_mapping_id().filter(|_| is_by_id).map(|id| id as i32),
+            stored_names: if is_by_id { vec![] } else { vec![name] },
+            ..LakeColumn::named(&field.name, ty)
+        });
+    }
+    (contents, partitionings)
+}
+
+/// Each with its deleted rows. It stops once they are too many.
+fn files(snapshot: &SnapshotRef, engine: &dyn Engine) -> KernelResult<Vec<(ScanFile, RoaringTreemap)>> {
+    let mut files = vec![];
+    for batch in snapshot.clone().scan_builder().build()?.scan_metadata(engine)? {
+        files = batch?.visit_scan_files(files, Vec::push)?;
+        if files.len() > MAX_FILES {
+            break;
+        }
+    }
+    let with_deleted = |file: ScanFile| {
+        let deleted = file.dv_info.get_row_indexes(engine, snapshot.table_root())?;
+        Ok((file, deleted.into_iter().flatten().collect()))
+    };
+    files.into_iter().map(with_deleted).collect()
+}
+
+impl Partitioning {
+    fn value_in(&self, file: &ScanFile, ty: Type) -> Option<Value> {
+        let Some(text) = file.partition_values.get(&self.name) else { return Some(Value::Null) };
+        value_of(&self.own.parse_scalar(text).ok()?.to_array(1).ok()?, ty)
+    }
+}
+
+fn type_of(own: &PrimitiveType) -> Option<Type> {
+    use PrimitiveType::*;
+    Some(match own {
+        Boolean => Type::Bool,
+        Byte | Short => Type::Int2,
+        Integer => Type::Int4,
+        Long => Type::Int8,
+        Float => Type::Float4,
+        Double => Type::Float8,
+        Decimal(decimal) => Type::Decimal { precision: Some(decimal.precision()), scale: decimal.scale().into() },
+        Date => Type::Date,
+        Timestamp => Type::Timestamptz,
+        TimestampNtz => Type::Timestamp,
+        String => Type::Text,
+        _ => return None,
+    })
+}
+
+/// On a thread of its own. Tokio's are for our disk, and a store that does not answer would use them up.
+async fn in_kernel<T: Send + 'static>(
+    location: &Location,
+    work: impl FnOnce() -> KernelResult<T> + Send + 'static,
+) -> Result<T> {
+    let (permit, (done, outcome)) = (IN_KERNEL.acquire().await.map_err(Error::internal)?, oneshot::channel());
+    let contained = move || {
+        _ = done.send(unless_it_panics(work));
+        drop(permit);
+    };
+    std::thread::Builder::new().name("delta".into()).spawn(contained).map_err(unreadable)?;
+    match outcome.await.map_err(Error::internal)? {
+        None => Err(location.refusal("its log is damaged")),
+        Some(outcome) => outcome.map_err(|cause| {
+            let cause = if let KernelError::Backtraced { source, .. } = cause { *source } else { cause };
+            let refusal = location.refusal(&cause);
+            match cause {
+                KernelError::EmptyLog | KernelError::FileNotFound(_) => Error { code: NO_SUCH_FILE, ..refusal },
+                KernelError::ObjectStore(_) | KernelError::IOError(_) => Error { code: NO_SUCH_FILE, ..refusal },
+                _ => refusal,
+            }
+        }),
+    }
+}

@@ -1,0 +1,166 @@
+//! A folder of Parquet files. Its state is its listing, and its columns are all that any file or folder name has.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+
+use exact::{Bounds, DateOrder, Result, Type, Value};
+use itertools::Itertools;
+use parking_lot::Mutex;
+
+use super::{Contents, Location, identity_of, several_at_once};
+use crate::columns::{Columns, LakeColumn, Place, is_lossless};
+use crate::files::{Stores, bucket_of, folder_value, folder_values};
+use crate::lakes::Reading;
+use crate::names::places_of;
+use crate::parquet_file::{ParquetFile, StoredField, common_type};
+use crate::shape::Shape;
+use crate::snapshot::{DataFile, Object, exactly};
+use crate::statistics::spanning;
+
+pub(crate) struct State {
+    files: Vec<Object>,
+    notices: Vec<String>,
+}
+
+/// What a footer says, before the table's columns are known.
+pub(crate) struct Outline {
+    rows: u64,
+    /// Shared with other files, as far as they agree.
+    fields: Arc<[StoredField]>,
+    /// For each field.
+    bounds: Vec<Bounds>,
+}
+
+/// The next snapshot need not read these again.
+pub(crate) type Outlines = HashMap<Object, Arc<Outline>>;
+
+impl State {
+    pub(super) async fn of(stores: &Stores, location: &Location) -> Result<State> {
+        let ((files, notices), bucket) = (stores.list(&location.path).await?, bucket_of(&location.path)?);
+        let files = files.into_iter().map(|file| Object { bucket: bucket.map(str::to_owned), file }).collect();
+        Ok(State { files, notices })
+    }
+
+    pub(super) fn identity(&self) -> String {
+        self.files.iter().map(|object| identity_of(&object.file)).join("\n")
+    }
+
+    pub(super) async fn read(
+        self,
+        stores: &Stores,
+        location: &Location,
+        earlier: Option<&Reading>,
+    ) -> Result<Contents> {
+        let last_fields = &Mutex::default();
+        let outline = async |file| match earlier.and_then(|earlier| earlier.outlines.get(file)) {
+            Some(known) => Ok(known.clone()),
+            None => Object::open(file, stores).await.map(|parquet| Arc::new(Outline::of(&parquet, last_fields))),
+        };
+        let outlines = several_at_once(self.files.iter().map(outline).collect()).await?;
+        let mut contents = Contents { notices: self.notices, ..Contents::default() };
+        let schemas = outlines.iter().map(|it| &*it.fields).unique_by(|fields| fields.as_ptr()).collect_vec();
+        add_stored_columns(&mut contents, &schemas, location)?;
+        add_columns_of_folders(&mut contents.columns, &self.files);
+        for (object, outline) in self.files.iter().zip(&outlines) {
+            contents.files.push(outline.describe(object, &contents.columns).map_err(|error| object.blame(error))?);
+        }
+        Ok(Contents { outlines: self.files.into_iter().zip(outlines).collect(), ..contents })
+    }
+}
+
+fn add_stored_columns(contents: &mut Contents, schemas: &[&[StoredField]], location: &Location) -> Result<()> {
+    let mut untyped = Columns::default();
+    for fields in schemas {
+        let known = (0..untyped.all.len()).flat_map(|position| untyped.candidates(position, fields)).collect_vec();
+        let new = fields.iter().enumerate().filter(|(number, _)| !known.contains(number));
+        untyped.all.extend(new.map(|(_, field)| LakeColumn::named(&field.name, Type::Text)));
+    }
+    for (position, column) in untyped.all.iter().enumerate() {
+        let of_schema = |fields: &&[StoredField]| {
+            Vec::from_iter(untyped.candidates(position, fields).into_iter().map(|at| fields[at].clone()))
+        };
+        let fields = schemas.iter().flat_map(of_schema).filter(|field| !matches!(field.ty, Ok(None))).collect_vec();
+        let types = fields.iter().filter_map(|field| field.ty.clone().ok().flatten()).collect_vec();
+        // A writer that saw only NULLs in a column may have given it no type.
+        let first = types.first().copied().unwrap_or(Type::Text);
+        let common = types.iter().try_fold(first, |common, ty| common_type(common, *ty));
+        let named = fields.iter().map(|field| &field.read_as).unique().join(" and ");
+        match common.filter(|common| types.len() == fields.len() && types.iter().all(|ty| is_lossless(*ty, *common))) {
+            Some(ty) => contents.columns.all.push(LakeColumn { ty, ..column.clone() }),
+            None if types.is_empty() => contents.leave_out(&column.name, named),
+            None => {
+                return Err(
+                    location.refusal(format_args!("column \"{}\" has the types {named} in its files", column.name))
+                );
+            }
+        }
+    }
+    Ok(())
+}
+
+/// One for each name that only folders have, outermost first.
+fn add_columns_of_folders(columns: &mut Columns, files: &[Object]) {
+    let (stored, mut shapes) = (columns.all.len(), BTreeMap::new());
+    for (name, text) in files.iter().flat_map(|it| folder_values(&it.file.key).collect_vec().into_iter().rev()).unique()
+    {
+        if !name.is_empty() && position_of(columns, &name).is_none() {
+            columns.all.push(LakeColumn::named(&name, Type::Text));
+        }
+        if let Some(position) = position_of(columns, &name).filter(|position| *position >= stored && text != "NULL") {
+            let shape = shapes.entry(position).or_insert(Shape::Unseen);
+            *shape = shape.with(|| folder_value(&name, text, Type::Text, DateOrder::Undeclared).unwrap_or(Value::Null));
+        }
+    }
+    shapes.into_iter().for_each(|(position, shape)| columns.all[position].ty = shape.ty());
+}
+
+/// That of the column which a folder's name stands for.
+fn position_of(columns: &Columns, name: &str) -> Option<usize> {
+    let exact = columns.all.iter().position(|column| column.name == name);
+    exact.or_else(|| columns.all.iter().position(|column| !places_of(&column.name, &[name]).is_empty()))
+}
+
+impl Outline {
+    fn of(parquet: &ParquetFile, last_fields: &Mutex<Arc<[StoredField]>>) -> Outline {
+        let bounds = |(number, field): (usize, &StoredField)| match field.ty {
+            Ok(Some(ty)) => spanning(parquet.bounds(number, ty)),
+            _ => Bounds::ANY,
+        };
+        let bounds = parquet.fields().iter().enumerate().map(bounds).collect();
+        let essence = |field: &StoredField| (field.name.clone(), field.read_as.clone(), field.ty.clone().ok());
+        let mut fields = last_fields.lock();
+        if fields.iter().map(essence).ne(parquet.fields().iter().map(essence)) {
+            *fields = parquet.fields().into();
+        }
+        Outline { rows: parquet.rows(), fields: fields.clone(), bounds }
+    }
+
+    fn describe(&self, object: &Object, columns: &Columns) -> Result<DataFile> {
+        let mut constants = BTreeMap::new();
+        // Of folders for one column, the first path's innermost counts.
+        for (name, text) in object.file.paths().iter().flat_map(|path| folder_values(path)) {
+            if let Some(position) = position_of(columns, &name)
+                && !constants.contains_key(&position)
+                && columns.candidates(position, &self.fields).is_empty()
+            {
+                constants.insert(position, folder_value(&name, text, columns.all[position].ty, DateOrder::Undeclared)?);
+            }
+        }
+        let bounds = |(position, column): (usize, &LakeColumn)| {
+            let is_alike = |ty: Type| ty == column.ty || (ty.is_integer() && column.ty.is_integer());
+            Result::<_>::Ok(match columns.place_in(position, &self.fields)? {
+                Place::Stored(at) if matches!(self.fields[at].ty, Ok(Some(ty)) if is_alike(ty)) => {
+                    self.bounds[at].clone()
+                }
+                Place::Stored(_) => Bounds::ANY,
+                Place::Constant(value) => exactly(&value),
+            })
+        };
+        Ok(DataFile::new(
+            object.clone(),
+            self.rows,
+            constants,
+            columns.all.iter().enumerate().map(bounds).try_collect()?,
+        ))
+    }
+}

@@ -1,0 +1,138 @@
+//! From each format's own account of a table to a [`Snapshot`].
+
+mod delta;
+mod folder;
+mod iceberg;
+
+use std::fmt::{self, Display};
+use std::sync::Arc;
+
+use exact::{Code, Error, Result};
+use futures::{StreamExt, TryStreamExt, stream};
+use language::StoredAs;
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::folder::Outlines;
+use crate::columns::Columns;
+use crate::files::{File, MAX_FILES, Stores};
+use crate::lakes::Reading;
+use crate::snapshot::{DataFile, Snapshot};
+
+/// How many manifests or footers are read at once.
+const READ_AT_ONCE: usize = 32;
+
+/// `STORED AS … LOCATION '…'`. It holds no credentials: each node has its own.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Location {
+    pub stored_as: StoredAs,
+    pub path: String,
+}
+
+impl Location {
+    /// The error for a table that we would read wrongly.
+    fn refusal(&self, reason: impl Display) -> Error {
+        Error::new(Code::UNSUPPORTED, format!("{self} cannot be read: {reason}"))
+    }
+
+    fn check_file_count(&self, files: usize) -> Result<()> {
+        if files <= MAX_FILES {
+            return Ok(());
+        }
+        Err(Error::new(Code::LIMIT_EXCEEDED, format!("{self} has more than {MAX_FILES} files"))
+            .with_hint("Compact it."))
+    }
+
+    /// Its bucket, and its key without a slash at either end.
+    fn root(&self) -> Result<(Option<&str>, &str)> {
+        match crate::files::on_s3(&self.path)? {
+            Some((bucket, key)) => Ok((Some(bucket), key.trim_end_matches('/'))),
+            None if self.path.starts_with('/') => Ok((None, self.path.trim_matches('/'))),
+            None => Err(Error::new(Code::NOT_PERMITTED, format!("\"{}\" is not an absolute path", self.path))),
+        }
+    }
+}
+
+impl Display for Location {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "the {} table at \"{}\"", self.stored_as, self.path)
+    }
+}
+
+/// Which snapshot is a table's current one.
+pub(crate) enum State {
+    Folder(folder::State),
+    Iceberg(Box<iceberg::State>),
+    Delta(delta::State),
+}
+
+/// What a format tells of it.
+#[derive(Default)]
+struct Contents {
+    columns: Columns,
+    files: Vec<DataFile>,
+    notices: Vec<String>,
+    outlines: Outlines,
+}
+
+impl Contents {
+    fn leave_out(&mut self, column: &str, ty: impl Display) {
+        self.notices.push(format!("column \"{column}\" is left out, since its type {ty} is not supported"));
+    }
+}
+
+impl State {
+    /// As of now.
+    pub async fn of(stores: &Stores, location: &Location) -> Result<State> {
+        Ok(match location.stored_as {
+            StoredAs::Parquet => State::Folder(folder::State::of(stores, location).await?),
+            StoredAs::Iceberg => State::Iceberg(Box::new(iceberg::State::of(stores, location).await?)),
+            StoredAs::Delta => State::Delta(delta::State::of(stores, location).await?),
+        })
+    }
+
+    /// That of its snapshot. Captures store it, and would all be stale if the way to it changed.
+    pub fn fingerprint(&self) -> u64 {
+        let identity = match self {
+            State::Folder(state) => state.identity(),
+            State::Iceberg(state) => state.identity(),
+            State::Delta(state) => state.identity(),
+        };
+        u64::from_le_bytes(*blake3::hash(identity.as_bytes()).as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    }
+
+    /// What an `earlier` reading knows of a file is not read again.
+    pub async fn read(self, stores: &Arc<Stores>, location: &Location, earlier: Option<&Reading>) -> Result<Reading> {
+        let fingerprint = self.fingerprint();
+        let Contents { columns, files, notices, outlines } = match self {
+            State::Folder(state) => state.read(stores, location, earlier).await?,
+            State::Iceberg(state) => state.read(stores, location).await?,
+            State::Delta(state) => state.read(stores, location, earlier).await?,
+        };
+        if columns.all.is_empty() {
+            return Err(location.refusal("it has no column of a type that we have"));
+        }
+        Ok(Reading { snapshot: Snapshot::new(fingerprint, columns, files), notices, outlines })
+    }
+}
+
+fn identity_of(file: &File) -> String {
+    format!("{} {} {}", file.key, file.bytes, file.version.clone().unwrap_or(file.modified_us.to_string()))
+}
+
+/// The key of what has this name in a folder.
+fn child(folder: &str, name: &str) -> String {
+    if folder.is_empty() { name.to_owned() } else { format!("{folder}/{name}") }
+}
+
+/// The bucket of a file that a table's metadata names. Whoever may write to a bucket must not get at a node's own files.
+fn bucket_named(location: &Location, scheme: &str, host: &str) -> Result<Option<String>> {
+    match scheme {
+        "s3" | "s3a" | "s3n" if !host.contains(['@', ':']) => Ok(Some(host.to_owned())),
+        "file" if ["", "localhost"].contains(&host) && location.root()?.0.is_none() => Ok(None),
+        _ => Err(location.refusal(format_args!("it names a file in another store, at {scheme}://…"))),
+    }
+}
+
+pub(crate) async fn several_at_once<T>(reads: Vec<impl Future<Output = Result<T>>>) -> Result<Vec<T>> {
+    stream::iter(reads).buffered(READ_AT_ONCE).try_collect().await
+}

@@ -1,0 +1,76 @@
+//! One node's access to lakes, and what it remembers of them.
+
+use std::sync::Arc;
+
+use exact::Result;
+use parking_lot::Mutex;
+
+use crate::files::Stores;
+use crate::formats::{Location, Outlines, State};
+use crate::snapshot::Snapshot;
+
+/// For how many tables a node remembers the last snapshot.
+const REMEMBERED_MAX: usize = 1024;
+
+/// What all statements on a node share.
+pub struct Lakes {
+    pub stores: Arc<Stores>,
+    remembered_bytes_max: usize,
+    /// The one that was used last comes last.
+    remembered: Mutex<Vec<Remembered>>,
+}
+
+struct Remembered {
+    location: Location,
+    /// Held while the next is read, so that statements which come together read it once.
+    last: Arc<tokio::sync::Mutex<Option<Arc<Reading>>>>,
+    bytes: usize,
+}
+
+/// What has come of reading a table's metadata.
+pub struct Reading {
+    pub snapshot: Snapshot,
+    /// Of the files and the columns that are left out.
+    pub notices: Vec<String>,
+    pub(crate) outlines: Outlines,
+}
+
+impl Lakes {
+    pub fn new(stores: Stores, remembered_bytes_max: usize) -> Lakes {
+        Lakes { stores: Arc::new(stores), remembered_bytes_max, remembered: Mutex::default() }
+    }
+
+    /// That of the table's current snapshot. It is much cheaper to learn than what that holds.
+    pub async fn fingerprint(&self, location: &Location) -> Result<u64> {
+        Ok(State::of(&self.stores, location).await?.fingerprint())
+    }
+
+    /// The table as it is now.
+    pub async fn read(&self, location: &Location) -> Result<Arc<Reading>> {
+        let state = State::of(&self.stores, location).await?;
+        let last = self.note_use(location, None);
+        let mut last = last.lock().await;
+        if let Some(last) = last.as_ref().filter(|last| last.snapshot.fingerprint == state.fingerprint()) {
+            return Ok(last.clone());
+        }
+        let reading = Arc::new(state.read(&self.stores, location, last.as_deref()).await?);
+        // A folder's outlines take as much again.
+        self.note_use(location, Some(reading.snapshot.size_bytes() * if reading.outlines.is_empty() { 1 } else { 2 }));
+        Ok(last.insert(reading).clone())
+    }
+
+    fn note_use(&self, location: &Location, bytes: Option<usize>) -> Arc<tokio::sync::Mutex<Option<Arc<Reading>>>> {
+        let mut remembered = self.remembered.lock();
+        let known = remembered.iter().position(|it| it.location == *location).map(|place| remembered.remove(place));
+        let (last, known_bytes): (Arc<_>, _) = known.map(|it| (it.last, it.bytes)).unwrap_or_default();
+        let bytes = bytes.unwrap_or(known_bytes);
+        if bytes <= self.remembered_bytes_max {
+            remembered.push(Remembered { location: location.clone(), last: last.clone(), bytes });
+        }
+        let mut all_bytes: usize = remembered.iter().map(|it| it.bytes).sum();
+        while remembered.len() > REMEMBERED_MAX || all_bytes > self.remembered_bytes_max {
+            all_bytes -= remembered.remove(0).bytes;
+        }
+        last
+    }
+}

@@ -1,0 +1,177 @@
+//! Another program's Parquet file. Loads and external tables both read it here.
+//!
+//! Its values come as its writer meant them, and all of them come or there is an error. An error that is not the store's does
+//! not name the file, which is left to the caller.
+
+mod bounds;
+mod conventions;
+mod pages;
+mod ranges;
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
+use arrow::datatypes::{Field, Schema};
+use exact::{Code, Error, Result, Type};
+use futures::FutureExt;
+use itertools::Itertools;
+use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ParquetRecordBatchReader};
+use parquet::arrow::async_reader::AsyncFileReader;
+use parquet::arrow::{ParquetRecordBatchStreamBuilder, ProjectionMask};
+use parquet::errors::Result as ParquetResult;
+use parquet::file::metadata::{ColumnChunkMetaData, RowGroupMetaData};
+
+pub(crate) use self::bounds::{noted_bounds, value_of};
+pub use self::conventions::common_type;
+pub(crate) use self::conventions::uuids_as_text;
+use self::conventions::{Convention, Footer, type_of};
+use self::ranges::Ranges;
+use crate::files::Content;
+
+const BATCH_BYTES: u64 = 1 << 20;
+const MAX_BATCH_ROWS: u64 = 16 << 10;
+/// A row group is fetched whole.
+const MAX_ROW_GROUP_BYTES: u64 = 512 << 20;
+
+/// One whose footer has been read.
+pub struct ParquetFile {
+    ranges: Ranges,
+    footer: ArrowReaderMetadata,
+    fields: Vec<StoredField>,
+    /// For each field.
+    conventions: Vec<Convention>,
+}
+
+/// One of a file's outermost columns.
+#[derive(Clone, Debug)]
+pub struct StoredField {
+    pub name: String,
+    /// The type that holds its values. One of only NULLs has none.
+    pub ty: Result<Option<Type>>,
+    pub(crate) id: Option<i32>,
+    pub(crate) read_as: arrow::datatypes::DataType,
+}
+
+impl ParquetFile {
+    /// Reads the footer of a file of so many bytes.
+    pub async fn open(content: Arc<dyn Content>, bytes: u64) -> Result<Arc<ParquetFile>> {
+        contain(async {
+            let mut ranges = Ranges::new(content, bytes);
+            let footer = ranges.footer().await?;
+            let notes = Footer::of(footer.metadata().file_metadata());
+            let both = footer.schema().fields().iter().zip(footer.parquet_schema().root_schema().get_fields());
+            let described = both.map(|(read, stored)| {
+                let id = stored.get_basic_info().has_id().then(|| stored.get_basic_info().id());
+                let (name, read_as) = (read.name().clone(), read.data_type().clone());
+                (
+                    StoredField { name, ty: type_of(read, stored), id, read_as },
+                    notes.convention(stored, read.data_type()),
+                )
+            });
+            let (fields, conventions) = described.unzip();
+            Ok(Arc::new(ParquetFile { ranges, footer, fields, conventions }))
+        })
+        .await
+    }
+
+    pub fn fields(&self) -> &[StoredField] {
+        &self.fields
+    }
+
+    pub fn row_groups(&self) -> &[RowGroupMetaData] {
+        self.footer.metadata().row_groups()
+    }
+
+    pub(crate) fn rows(&self) -> u64 {
+        self.footer.metadata().file_metadata().num_rows() as u64
+    }
+
+    /// The sum of some size over these fields of a row group.
+    pub(crate) fn bytes_of(&self, group: usize, fields: &[usize], size: fn(&ColumnChunkMetaData) -> i64) -> u64 {
+        let is_read =
+            |leaf: usize| fields.binary_search(&self.footer.parquet_schema().get_column_root_idx(leaf)).is_ok();
+        let read = self.row_groups()[group].columns().iter().enumerate().filter(|(leaf, _)| is_read(*leaf));
+        read.fold(0, |sum: u64, (_, column)| sum.saturating_add(size(column).max(0) as u64))
+    }
+
+    /// Whole columns for another reader, whose pages have been checked as they are for ours.
+    pub(crate) async fn checked(&self, columns: Vec<std::ops::Range<u64>>) -> Result<Vec<bytes::Bytes>> {
+        contain(self.ranges.of(self.row_groups()).get_byte_ranges(columns)).await
+    }
+
+    /// Fetches these fields of a row group. They must ascend.
+    pub async fn fetch(self: Arc<Self>, group: usize, fields: Vec<usize>) -> Result<Decoder> {
+        if self.bytes_of(group, &fields, ColumnChunkMetaData::compressed_size) > MAX_ROW_GROUP_BYTES {
+            let message = format!("the file has a row group of more than {} MiB", MAX_ROW_GROUP_BYTES >> 20);
+            return Err(Error::new(Code::LIMIT_EXCEEDED, message).with_hint("Write it with smaller row groups."));
+        }
+        let rows = self.row_groups()[group].num_rows() as u64;
+        let row_bytes = self.bytes_of(group, &fields, ColumnChunkMetaData::uncompressed_size) / rows.max(1);
+        let fetching = async {
+            if rows == 0 {
+                return Ok(None);
+            }
+            let ranges = self.ranges.of(&self.row_groups()[group..=group]);
+            let builder = ParquetRecordBatchStreamBuilder::new_with_metadata(ranges, self.footer.clone())
+                .with_row_groups(vec![group])
+                .with_projection(ProjectionMask::roots(self.footer.parquet_schema(), fields.iter().copied()))
+                .with_batch_size((BATCH_BYTES / row_bytes.max(1)).clamp(1, MAX_BATCH_ROWS) as usize);
+            builder.build()?.next_row_group().await
+        };
+        Ok(Decoder { reader: contain(fetching).await?, file: self, fields, rows_left: rows })
+    }
+}
+
+/// The batches of a row group whose bytes are at hand. After an error it yields nothing more.
+pub struct Decoder {
+    file: Arc<ParquetFile>,
+    fields: Vec<usize>,
+    reader: Option<ParquetRecordBatchReader>,
+    rows_left: u64,
+}
+
+impl Decoder {
+    fn decode(&mut self) -> Result<Option<RecordBatch>> {
+        let decoded = unless_it_panics(|| self.reader.as_mut().and_then(Iterator::next).transpose());
+        let stored = match decoded.ok_or_else(|| malformed("the file is damaged"))?.map_err(malformed)? {
+            None if self.rows_left == 0 => return Ok(None),
+            Some(stored) if stored.num_rows() as u64 <= self.rows_left => stored,
+            _ => return Err(malformed("its pages do not have as many rows as its footer says")),
+        };
+        self.rows_left -= stored.num_rows() as u64;
+        let as_meant = |(array, field): (&ArrayRef, &usize)| self.file.conventions[*field].apply(array);
+        batch_of(stored.columns().iter().zip(&self.fields).map(as_meant).try_collect()?, stored.num_rows()).map(Some)
+    }
+}
+
+impl Iterator for Decoder {
+    type Item = Result<RecordBatch>;
+
+    fn next(&mut self) -> Option<Result<RecordBatch>> {
+        self.decode().inspect_err(|_| (self.reader, self.rows_left) = (None, 0)).transpose()
+    }
+}
+
+pub(crate) fn batch_of(columns: Vec<ArrayRef>, rows: usize) -> Result<RecordBatch> {
+    let fields = columns.iter().map(|array| Field::new("", array.data_type().clone(), true)).collect_vec();
+    let options = RecordBatchOptions::new().with_row_count(Some(rows));
+    RecordBatch::try_new_with_options(Arc::new(Schema::new(fields)), columns, &options).map_err(Error::internal)
+}
+
+/// The Parquet reader panics on some damaged files, and those are only bad input. What it has touched must be dropped after an error.
+async fn contain<T>(reading: impl Future<Output = ParquetResult<T>>) -> Result<T> {
+    scheduler::contain_panics(reading).await.ok_or_else(|| malformed("the file is damaged"))?.map_err(|cause| {
+        let ours = std::error::Error::source(&cause).and_then(|source| source.downcast_ref::<Error>()).cloned();
+        ours.unwrap_or_else(|| malformed(cause))
+    })
+}
+
+/// The same for any decoder that does not wait.
+pub(crate) fn unless_it_panics<T>(decode: impl FnOnce() -> T) -> Option<T> {
+    scheduler::contain_panics(async { decode() }).now_or_never().flatten()
+}
+
+/// The error for a file that is there, and makes no sense.
+pub(crate) fn malformed(cause: impl std::fmt::Display) -> Error {
+    Error::new(Code::BAD_COPY, cause.to_string())
+}
