@@ -44,7 +44,8 @@ impl Dataflow {
         self.loosened_in(relations, self.shards().into_iter().collect()).await
     }
 
-    async fn loosened_in(&self, relations: Vec<Arc<Relation>>, shards: BTreeSet<Shard>) -> Result<Vec<Relation>> {
+    /// The same with only the files of these shards.
+    pub async fn loosened_in(&self, relations: Vec<Arc<Relation>>, shards: BTreeSet<Shard>) -> Result<Vec<Relation>> {
         let mut files = vec![vec![]; relations.len()];
         if !relations.is_empty() {
             for (place, (_, file)) in survey(&self.cluster, relations.clone(), shards, AllFiles).await? {

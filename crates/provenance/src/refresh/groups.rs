@@ -12,15 +12,16 @@
 //!
 //! So is a sum that comes to nothing, if there is no count to tell zero from NULL, and a sum whose digits depend on its values. Only
 //! the groups in doubt are computed again, from the rows that are kept. An extreme is in no doubt if an added row reaches it, as a
-//! corrected row does in all but the corrected column.
+//! corrected row does in all but the corrected column. Nor if a kept row does, which is first looked for in a few shards.
 
 use std::collections::HashMap;
 
-use algebra::{Fresh, JoinKind, Plan, Source, Sources};
+use algebra::{Fresh, JoinKind, Plan, Source, Sources, prune};
 use exact::{Aggregate, Bounds, Column, Expr, Fold, Function, Result, Type, Value};
 use itertools::Itertools;
 
 use super::delta::Delta;
+use super::keys::Keys;
 use super::rows::RANGE_ROWS_MIN;
 use super::{Coefficients, Refresh, declined};
 use crate::build::{choose, is_null, is_true, not};
@@ -185,7 +186,21 @@ impl Refresh<'_> {
             let added = self.together(delta.added.clone(), &groups.input.columns());
             removed = self.without_regained(groups, removed, added).await?;
         }
-        let (compared, pairs, has_lost) = self.side_by_side(groups, [stored, removed]);
+        let (mut left, mut in_doubt) = self.compare(groups, delta, [stored.clone(), removed.clone()]).await?;
+        if let Some(keys) = in_doubt.as_ref().filter(|_| has_extreme)
+            && let rows = self.among(delta.kept.clone(), keys)
+            && let Some(witnesses) = self.editor.some_of(prune(rows)).await?
+        {
+            removed = self.without_regained(groups, removed, witnesses).await?;
+            (left, in_doubt) = self.compare(groups, delta, [stored, removed]).await?;
+        }
+        let Some(in_doubt) = in_doubt else { return Ok(vec![left]) };
+        Ok(vec![in_doubt.others(left), groups.summed(self.among(delta.kept.clone(), &in_doubt))])
+    }
+
+    /// What is left of the stored groups without the removed ones, and those of them that are in doubt.
+    async fn compare(&mut self, groups: &Groups<'_>, delta: &Delta, sides: [Plan; 2]) -> Result<(Plan, Option<Keys>)> {
+        let (compared, pairs, has_lost) = self.side_by_side(groups, sides);
 
         let bounds = bounds_in(&delta.before, self.editor.sources());
         let coefficients = self.coefficients.of(groups.input);
@@ -228,30 +243,29 @@ impl Refresh<'_> {
         }
         let left = left.filter(stays.clone());
         if doubts.is_empty() {
-            return Ok(vec![left]);
+            return Ok((left, None));
         }
         let in_doubt = compared.filter([vec![has_lost, Expr::any(doubts)], stays].concat());
         let in_doubt = self.run(in_doubt.keep(groups.keys.to_vec())).await?;
         if in_doubt.count == 0 {
-            return Ok(vec![left]);
+            return Ok((left, None));
         } else if groups.keys.is_empty() {
             return declined("the removed rows cannot be subtracted from a total");
         }
-        let in_doubt = self.keys(in_doubt, groups.key_values())?;
-        Ok(vec![in_doubt.others(left), groups.summed(self.among(delta.kept.clone(), &in_doubt))])
+        Ok((left, Some(self.keys(in_doubt, groups.key_values())?)))
     }
 
-    /// The removed groups, with NULL for each extreme that one of the added rows reaches.
-    async fn without_regained(&mut self, groups: &Groups<'_>, removed: Plan, added: Plan) -> Result<Plan> {
-        let (both, pairs, has_lost) = self.side_by_side(groups, [groups.summed(added), removed]);
+    /// The removed groups, with NULL for each extreme that one of these rows of today reaches.
+    async fn without_regained(&mut self, groups: &Groups<'_>, removed: Plan, rows: Plan) -> Result<Plan> {
+        let (both, pairs, has_lost) = self.side_by_side(groups, [groups.summed(rows), removed]);
         let mut lost = both.filter(vec![has_lost]);
-        for ((column, aggregate), [added, removed]) in groups.aggregates.iter().zip(pairs) {
+        for ((column, aggregate), [found, removed]) in groups.aggregates.iter().zip(pairs) {
             let mut value = removed.into();
             if matches!(aggregate.fold, Fold::Min | Fold::Max) && !column.ty.has_synonyms() {
                 let reaches =
                     if aggregate.fold == Fold::Min { Function::LessOrEqual } else { Function::GreaterOrEqual };
                 value = choose(
-                    is_true(Expr::call(reaches, vec![added.into(), removed.into()])?),
+                    is_true(Expr::call(reaches, vec![found.into(), removed.into()])?),
                     Expr::null(column.ty),
                     value,
                 );

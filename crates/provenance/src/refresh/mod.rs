@@ -69,6 +69,9 @@ pub trait Editor: Send + Sync {
     /// The plan's rows. `Code::DECLINED` if they are too many for one node.
     async fn run(&mut self, plan: Plan) -> Result<Rows>;
 
+    /// A plan for those of its rows that lie in a few shards, if these can tell them.
+    async fn some_of(&mut self, plan: Plan) -> Result<Option<Plan>>;
+
     /// Lets later plans read these rows.
     fn hold(&mut self, rows: Rows) -> Result<Source>;
 

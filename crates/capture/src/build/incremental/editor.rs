@@ -23,6 +23,9 @@ use crate::ask::rows_of;
 const ROWS_MAX: u64 = 4 << 20;
 /// Of the larger part of a change, no more than so many times the other part is netted.
 const LOPSIDED: u64 = 8;
+/// A sample has one shard in so many, and at most so many.
+const SAMPLED_ONE_IN: u32 = 12;
+const SAMPLED_MAX: u32 = 16;
 
 /// A source as it is now, and how it came to be so if it has changed.
 #[derive(Clone)]
@@ -170,6 +173,25 @@ impl provenance::Editor for Editor<'_> {
         let (inputs, columns) = (self.inputs_for(&plan).await?, plan.columns());
         let held = self.collect(plan, &inputs).await?;
         Ok(rows_of(&held, columns.iter().map(|column| column.ty)))
+    }
+
+    async fn some_of(&mut self, mut plan: Plan) -> Result<Option<Plan>> {
+        if self.dataflow.local_distribution(&plan, &self.inputs).is_none() {
+            return Ok(None);
+        }
+        let count = self.dataflow.cluster.shard_count();
+        let shards =
+            BTreeSet::from_iter((0..count).rev().take(SAMPLED_MAX.min(count.div_ceil(SAMPLED_ONE_IN)) as usize));
+        for source in plan.sources() {
+            let Some(all) = self.inputs[&source].relation().filter(|it| !it.is_replicated()).cloned() else { continue };
+            let some = self.dataflow.loosened_in(vec![all], shards.clone()).await?.remove(0);
+            let some = self.add(Input::Staged(Arc::new(some)));
+            plan.walk_mut(&mut |operator| match operator {
+                Plan::Scan { source: own, .. } if *own == source => *own = some.clone(),
+                _ => {}
+            });
+        }
+        Ok(Some(plan))
     }
 
     fn hold(&mut self, rows: Rows) -> Result<Source> {

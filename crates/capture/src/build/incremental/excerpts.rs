@@ -49,7 +49,8 @@ impl Editor<'_> {
             .relation()
             .filter(|it| it.format == Format::Parquet && it.statistics.rows >= among_min)?;
         let selection = Selection::of(plan, source);
-        self.read[source]
+        self.read
+            .get(source)?
             .iter()
             .filter(|at| table.types[**at].is_integer() || table.types[**at] == Type::Text)
             .find_map(|at| {
