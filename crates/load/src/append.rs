@@ -12,6 +12,7 @@ use statement::Call;
 use tables::{Entry, NewFiles};
 
 use crate::allowance::Allowance;
+use crate::delivery::Delivery;
 use crate::loader::{Loader, Share};
 use crate::remarks::SharedRemarks;
 use crate::route::{Routed, Router, dealt_to};
@@ -90,14 +91,26 @@ impl Load {
             Distribution::Sharded { key, split } => Router::new(key, split, shards, dealt_to(part, shards)),
         };
         let mut routed = router.route(batches, Share::new(&loader.loads));
-        let mut writer = self.writer(&loader);
+        let (mut writer, mut delivery, mut delivered) =
+            (self.writer(&loader), Delivery::new(&self), NewFiles::default());
+        let may_deliver = part.is_none() && self.allowance.is_none();
         loop {
             match routed.try_next().await?.expect("routed rows close with an end") {
                 Routed::Rows(_, batches) if self.distribution == Distribution::Replicated => {
                     writer.push(Place::Replicated, batches).await?
                 }
+                Routed::Rows(shard, batches) if may_deliver && Delivery::is_for(&loader, &batches) => {
+                    if delivery.add(shard, batches) {
+                        delivered.append(delivery.send(&loader, &mut writer).await?);
+                    }
+                }
                 Routed::Rows(shard, batches) => writer.push(Place::Shard(shard), batches).await?,
-                Routed::End { split } => return Ok(NewFiles { split, ..writer.finish().await? }),
+                Routed::End { split } => {
+                    delivered.append(delivery.send(&loader, &mut writer).await?);
+                    let mut all = writer.finish().await?;
+                    all.append(delivered);
+                    return Ok(NewFiles { split, ..all });
+                }
             }
         }
     }

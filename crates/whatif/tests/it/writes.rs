@@ -279,3 +279,19 @@ fn a_session_ends_if_a_change_of_its_temporary_tables_is_in_doubt() {
     assert_eq!(last_but_one("BEGIN; INSERT INTO booked SELECT * FROM waiting; DELETE FROM waiting; COMMIT"), "E 40003");
     assert_eq!(client.exchange(&[crate::raw::query("SELECT * FROM waiting")], b'E'), ["E 57P01"]);
 }
+
+#[test]
+fn a_batch_for_many_shards_is_made_into_files_by_their_holders() {
+    let mut service = Service::start(WHATIF, 5).unwrap();
+    let mut client = service.connect(0).unwrap();
+    let rows = "SELECT n, nullif(repeat(n::text, n % 9), '') AS note, n / 7.0 AS share, n % 3 AS part FROM generate_series(1, 3000) n";
+    client.execute("CREATE TABLE t (n int, note text, share numeric, part int) PARTITION BY part").unwrap();
+    client.execute(&format!("SET shrink_thresholds = 100; INSERT INTO t {rows}")).unwrap();
+    service.kill(4).unwrap();
+    client.execute(&format!("INSERT INTO t {rows}")).unwrap();
+    for condition in ["true", "n = 8", "n IN (17, 2999) AND part = 2"] {
+        let stored = client.execute(&format!("SELECT * FROM t WHERE {condition}")).unwrap();
+        let sent = client.execute(&format!("SELECT * FROM ({rows} UNION ALL {rows}) t WHERE {condition}")).unwrap();
+        assert!(stored.equals(&sent, false), "{condition}");
+    }
+}

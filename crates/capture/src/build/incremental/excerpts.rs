@@ -8,12 +8,14 @@ use std::sync::Arc;
 
 use algebra::{Plan, Selection, Source};
 use dataflow::{Input, Inputs};
-use exact::{Column, Expr, Function, Result, Type, Value};
+use exact::{Code, Column, Expr, Function, Result, Type, Value};
+use provenance::Editor as _;
 use tables::{Format, Relation};
 
 use super::editor::{Editor, check_columns};
 
-const ROWS_MAX: u64 = 100_000;
+/// On all the nodes together that they are sent to.
+const ROWS_MAX: u64 = 500_000;
 const VALUES_MAX: usize = 1000;
 /// They are kept if they lie among so many others, and are likely to be no more than one in so many.
 const AMONG_MIN: u64 = 100_000;
@@ -42,6 +44,10 @@ impl Editor<'_> {
         Ok(inputs)
     }
 
+    fn rows_max(&self) -> u64 {
+        ROWS_MAX / self.nodes().unwrap_or(1).max(1)
+    }
+
     /// A position, and the values there of all the rows that the plan can use.
     fn few_values(&self, plan: &Plan, source: &Source) -> Option<(usize, Vec<Value>)> {
         let [among_min, one_in] = [AMONG_MIN, ONE_IN_MIN].map(|full| self.dataflow.thresholds.shrink(full));
@@ -56,7 +62,8 @@ impl Editor<'_> {
             .find_map(|at| {
                 let (values, distinct) = (selection.values_at(*at)?, table.statistics.columns[*at].distinct.max(1));
                 let count = values.len() as u64;
-                let are_few = count * one_in <= distinct && table.statistics.rows / distinct * count <= ROWS_MAX / 2;
+                let are_few =
+                    count * one_in <= distinct && table.statistics.rows / distinct * count <= self.rows_max() / 2;
                 (are_few && (1..=VALUES_MAX).contains(&values.len()) && !values.iter().any(Value::is_null))
                     .then_some((*at, values))
             })
@@ -72,9 +79,11 @@ impl Editor<'_> {
         let table = self.inputs[source].relation().expect("it is stored");
         let args = vec![Column { id: position as u32, ty: table.types[position] }.into()];
         let is_listed = Expr::Call { function: Function::In(values.iter().cloned().collect()), args, ty: Type::Bool };
-        let plan = padded_scan(source, table, &self.read[source], vec![is_listed]).first(ROWS_MAX);
-        let held = self.collect(plan, &self.inputs).await?;
-        let rows = (held.rows() < ROWS_MAX).then(|| Input::Rows(Arc::new(held)));
+        let plan = padded_scan(source, table, &self.read[source], vec![is_listed]).first(self.rows_max());
+        let rows = match self.collect(plan, &self.inputs).await {
+            Err(error) if error.code == Code::OUT_OF_MEMORY => None,
+            held => Some(held?).filter(|held| held.rows() < self.rows_max()).map(|held| Input::Rows(Arc::new(held))),
+        };
         self.excerpts.push(Excerpt { source: source.clone(), position, values, rows: rows.clone() });
         Ok(rows)
     }
