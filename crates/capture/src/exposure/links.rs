@@ -17,7 +17,7 @@ pub(super) struct Link<'a> {
     pub is_equality: bool,
 }
 
-/// All equalities, and whatever else decides in a condition which rows go together.
+/// All equalities, all comparisons of two tables, and whatever else decides in a condition which rows go together.
 pub(super) fn links(query: &Plan) -> BTreeSet<Link<'_>> {
     let mut operators = vec![];
     query.walk(&mut |operator| operators.push(operator));
@@ -62,11 +62,12 @@ impl<'a> Lineage<'a> {
             let Expr::Call { function, args, ty } = part else { continue };
             parts.extend(args);
             let is_equality = matches!(function, Equal | NotEqual | Same);
-            if is_equality || (is_condition && *ty == Type::Bool && !matches!(function, And | Or | Case | Coalesce)) {
+            if *ty == Type::Bool && !matches!(function, And | Or | Not | Case | Coalesce) {
                 // Not side by side, since `a - b = 0` joins too. `Same` pairs a subquery's outer rows with themselves.
                 let columns = part.columns().into_iter().map(|column| self.of([column])).collect_vec();
                 for (ours, theirs) in columns.iter().tuple_combinations() {
                     let pairs = ours.iter().cartesian_product(theirs).filter(|(a, b)| a != b || *function != Same);
+                    let pairs = pairs.filter(|(a, b)| is_equality || is_condition || a.0 != b.0);
                     pairs.for_each(|(a, b)| self.link(*a, *b, is_equality));
                 }
             }

@@ -448,6 +448,7 @@ fn a_joins_key_is_chosen_only_under_a_line_that_names_it() {
         "calls WHERE caller IN (SELECT id FROM customers)",
         "calls WHERE EXISTS (SELECT FROM customers WHERE id - caller = 0)",
         "calls, customers WHERE caller BETWEEN id AND id",
+        "(SELECT CASE WHEN caller BETWEEN id AND id THEN seconds END AS seconds FROM calls, customers) AS banded",
         "calls WHERE caller = (SELECT max(id) FROM customers)",
         "calls JOIN (SELECT id FROM customers UNION SELECT 0) AS ids ON id = caller",
         "(SELECT sum(seconds) AS seconds FROM (SELECT * FROM calls UNION ALL SELECT id, 0 FROM customers) AS u
