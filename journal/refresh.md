@@ -66,4 +66,4 @@ Terms that a product multiplies, as `best_plan`'s, are since kept in one layer. 
 
 - Baselines and cached levels are made again, and not patched, even if nothing has changed.
 - A new price whose rate is part of the finest terms starts afresh. Version 0.3 relabelled those.
-- Removed terms' places, and the records of all of a capture's files, pass through the coordinator. Past four million places it starts afresh.
+- The records of all of a capture's files pass through the coordinator. So do removed terms' places, unless the refresh goes [shard by shard](feed.md). Past four million places it starts afresh.

@@ -20,9 +20,10 @@ use super::views::{is_borrowed, view};
 /// Each layer has more than so many times the terms of all smaller ones together, and the largest more than so many.
 const LAYER_RATIO: u64 = 2;
 const LARGEST_RATIO: u64 = 4;
-/// A layer has more than so many terms for each one that is masked, and for each byte of its masks.
+/// A layer has more than so many terms for each one that is masked, and for each byte of its masks beyond a few.
 const TERMS_A_MASKED_TERM: u64 = 6;
 const TERMS_A_MASK_BYTE: u64 = 32;
+const FEW_MASK_BYTES: u64 = 256 << 10;
 /// Layers with fewer terms in each file cost a sync more than they cost a scan, so they are merged only so many at a time.
 const THIN_TERMS_A_FILE: u64 = 1000;
 const THIN_LAYERS_MIN: usize = 4;
@@ -38,7 +39,7 @@ fn due(terms: &Relation, terms_max: u64, patience: u64, thresholds: Thresholds) 
     let is_due = |place: &usize| {
         let (layer, smaller) = (&layers[*place], layers[place + 1..].iter().map(|it| it.statistics.rows).sum::<u64>());
         let masks = || layer.loose_files().iter().map(|file| &file.mask);
-        let mask_bytes = (masks().map(|mask| mask.size_bytes() as u64).sum::<u64>()).saturating_sub(SMALL_TERMS);
+        let mask_bytes = (masks().map(|mask| mask.size_bytes() as u64).sum::<u64>()).saturating_sub(FEW_MASK_BYTES);
         let is_thin = layer.statistics.rows + smaller < thresholds.shrink(THIN_TERMS_A_FILE) * layer.file_count();
         let waits = is_thin && !terms.is_replicated() && layers.len() - place < THIN_LAYERS_MIN;
         let burdens = [
