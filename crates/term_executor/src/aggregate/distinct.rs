@@ -91,6 +91,24 @@ impl Aggregation<'_> {
         Aggregation::new(&Vec::from_iter(self.keys.iter().copied()), &sums, &mut context.fresh).merge(counted, context)
     }
 
+    /// A [part](Partitioned::part) in which a row has a value of only one `DISTINCT` aggregate. The combinations of several
+    /// would be about as many as the rows.
+    pub(super) fn part_by_argument(&self, frame: &Frame, context: &mut Context) -> Result<Table> {
+        let mut parts = vec![];
+        for (place, (_, value)) in self.distinct.iter().enumerate() {
+            let keys = Vec::from_iter(self.keys.iter().copied().chain([*value]));
+            let alone = Aggregation::new(&keys, if place == 0 { &self.ordinary } else { &[] }, &mut context.fresh);
+            context.for_segment(|context| {
+                let mut part = completed(alone.part(frame.clone(), context)?, &self.ordinary);
+                let others = self.distinct.iter().map(|(_, other)| *other).filter(|other| other != value);
+                part.columns
+                    .extend(others.map(|other| (other, Vector::constant(exact::Value::Null, other.ty, part.rows))));
+                context.hold(part, &mut parts)
+            })?;
+        }
+        context.concat(parts, &self.part_columns())
+    }
+
     /// Tables that add up to its rows for one frame, in which a column numbers so many values.
     fn count_alone(
         &self,

@@ -163,6 +163,12 @@ impl Partitioned for Aggregation<'_> {
         if self.parts_are_single(&frame) {
             return self.row_by_row(frame, context)?.settle(&self.part_columns(), context);
         }
+        if self.distinct.iter().any(|((_, own), _)| own.argument != self.distinct[0].0.1.argument)
+            && frame.live_rows() >= context.thresholds().shrink(CHUNKED_ROWS_MIN)
+            && frame.combinations_max(&self.part_keys).is_none_or(|count| count > frame.live_rows())
+        {
+            return self.part_by_argument(&frame, context);
+        }
         frame.factor_keys(&self.part_keys, context)?;
         if frame.live_rows() < context.thresholds().shrink(CHUNKED_ROWS_MIN) || self.has_digits(&frame) {
             return fold(frame, &self.part_keys, &self.ordinary, context);

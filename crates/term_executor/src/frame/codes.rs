@@ -68,7 +68,7 @@ impl Codes {
                 exact::feed_stretches(out, |out| stretches(runs, tile, out, &mut cursor.run))
             }
             (Codes::Stored(codes), Grain::Cell, Some(block)) if let Some(stretches) = codes.stretches() => {
-                exact::feed_stretches(out, |out| stretches.read(block, out))
+                stretches.feed(block, out)
             }
             _ => self.read(tile.strips, exact::narrow_mut(out), cursor),
         }

@@ -35,6 +35,8 @@ use crate::table::{Columns, Table, set_rows};
 const KEY_RANGE_ROWS_MAX: usize = 1 << 22;
 /// Unless key ranges have so many rows for each leader, all are sorted.
 const ROWS_A_LEADER_MIN: usize = 8;
+/// That rows are not sorted mostly shows within so many.
+const GLANCED_ROWS: usize = 256;
 
 /// The ranges of a frame's rows that agree in some keys. No two ranges do.
 pub struct KeyRanges {
@@ -210,14 +212,37 @@ impl<'a> Ties<'a> {
             if self.with_next.count_set_bits() == 0 {
                 break;
             }
-            let ordinals = self.chunk.ordinals(&key)?;
-            let (rows, next) = (&ordinals[..ordinals.len() - 1], &ordinals[1..]);
-            if (&self.with_next & &lanes::test_pairs(rows, next, |row, next| row > next)).count_set_bits() > 0 {
+            if !self.break_by_ordinals(&self.chunk.ordinals(&key)?) {
                 return Ok(false);
             }
-            self.with_next = &self.with_next & &lanes::test_pairs(rows, next, |row, next| row == next);
         }
         Ok(true)
+    }
+
+    /// Likewise, if they are sorted by those keys in any order.
+    fn break_by_all(&mut self, keys: &[Column]) -> Result<bool> {
+        if self.with_next.count_set_bits() == 0 {
+            return Ok(true);
+        }
+        let mut left =
+            keys.iter().map(|key| self.chunk.ordinals(&SortKey::ascending(*key))).collect::<Result<Vec<_>>>()?;
+        while let Some(next) = left.iter().position(|ordinals| self.break_by_ordinals(ordinals)) {
+            left.remove(next);
+        }
+        Ok(left.is_empty())
+    }
+
+    fn break_by_ordinals(&mut self, ordinals: &[i64]) -> bool {
+        let (rows, next) = (&ordinals[..ordinals.len() - 1], &ordinals[1..]);
+        let falls_within = |len: usize| {
+            let falls = lanes::test_pairs(&rows[..len], &next[..len], |row, next| row > next);
+            (&self.with_next.slice(0, len) & &falls).count_set_bits() > 0
+        };
+        let ascends = !falls_within(rows.len().min(GLANCED_ROWS)) && !falls_within(rows.len());
+        if ascends {
+            self.with_next = &self.with_next & &lanes::test_pairs(rows, next, |row, next| row == next);
+        }
+        ascends
     }
 
     /// The last row of each range of ties.
@@ -242,6 +267,10 @@ fn number(chunk: &Chunk, key_range: Option<Column>, others: &[Column]) -> Number
     let mut keys = Keys::new(chunk.rows());
     if let Some(key_range) = key_range {
         let Runs { codes, ends, .. } = chunk.runs_of(key_range).expect("key ranges are runs");
+        if others.is_empty() && codes.is_sorted_by(|own, next| own < next) {
+            let ids = lanes::repeated(&Vec::from_iter(0..ends.len() as u32), ends).into();
+            return Numbered { ids, firsts: [&[0], &ends[..ends.len() - 1]].concat() };
+        }
         let (least, most) = lanes::extremes(codes);
         let numbers = lanes::repeated(&lanes::map(codes, move |code| code - least), ends);
         keys.push_ids(&numbers, (most - least) as usize + 1);
@@ -290,7 +319,7 @@ impl Grouping {
         let Some(mut ties) = key_range.and_then(|key_range| Ties::in_key_ranges(chunk, key_range)) else {
             return Ok(None);
         };
-        Ok(ties.break_by(self.keys.iter().copied().map(SortKey::ascending))?.then(|| ties.lasts()))
+        Ok(ties.break_by_all(&self.keys)?.then(|| ties.lasts()))
     }
 }
 

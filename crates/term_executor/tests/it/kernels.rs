@@ -307,6 +307,9 @@ impl Maker {
             (Fold::Sum, self.number(1), false),
             (Fold::Count, self.number(0), false),
         ];
+        if self.rng.random_bool(0.3) {
+            all[2] = (*[Fold::Count, Fold::Sum].choose(&mut self.rng).unwrap(), self.columns[6].into(), true);
+        }
         if !counts {
             plan = self.join(plan);
             self.columns = plan.columns().split_off(TERMS.len() - 1);
