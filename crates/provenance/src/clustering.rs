@@ -11,7 +11,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use algebra::{Plan, Source};
-use exact::{Column, Expr};
+use exact::{Column, Expr, Function};
 use itertools::Itertools;
 
 use crate::classes::parameters_in;
@@ -98,6 +98,8 @@ impl Clustering {
         let mut positions: Positions = scanned.iter().map(|(position, column)| (*column, *position)).collect();
         let mut varying = BTreeSet::new();
         let mut keys = BTreeSet::new();
+        // The stored moments that days, months and the like are made of.
+        let mut periods = Positions::new();
         let (mut runs, mut picks, mut likely) = (vec![], vec![], vec![]);
         for operator in path {
             let stored = |read: &mut dyn Iterator<Item = Column>| -> Vec<usize> {
@@ -116,11 +118,22 @@ impl Clustering {
                     likely.extend(stored(&mut vary.reads().filter(|column| !column.ty.is_numeric())));
                 }
                 Plan::Aggregate { keys: own, aggregates, .. } => {
+                    let moment = own.iter().find_map(|key| periods.get(key));
                     let own = stored(&mut own.iter().copied().chain(counted(aggregates)));
                     keys.extend(&own);
                     if runs.is_empty() && combinations(own.iter().map(|at| &columns[*at])) > cached_groups_max as f64 {
                         runs = finest_first(own);
+                        runs.extend(moment);
                     }
+                }
+                Plan::Extend {
+                    column,
+                    value: Expr::Call { function: Function::Cast | Function::DateTrunc, args, ty },
+                    ..
+                } if let Some(Expr::Column(moment)) =
+                    args.last().filter(|arg| ty.is_moment() && arg.ty().is_moment()) =>
+                {
+                    periods.extend(positions.get(moment).or(periods.get(moment)).map(|position| (*column, *position)));
                 }
                 Plan::Window { window, .. } if runs.is_empty() => {
                     runs = finest_first(stored(&mut window.partition.iter().copied()));

@@ -7,6 +7,8 @@ use crate::{Data, Fold, Type, Vector};
 
 /// So many rows are summed at a time, so that their running totals stay in the first-level cache.
 const SUMMED_ROWS: usize = 1024;
+/// For shorter runs than this, one running total is quicker than a vector of them.
+const SHORT_RUN_ROWS: usize = 6;
 
 /// The sum, least or greatest of each run, which is NULL if all its values are. `ends` has the row after each run's
 /// last, and no run is empty. A sum's type has no precision.
@@ -43,6 +45,16 @@ fn sums(digits: &Digits, ends: &[u32]) -> Option<Digits> {
     let Digits::Narrow { values, .. } = digits else { return None };
     if digits.magnitude() * values.len() as u128 > i64::MAX as u128 {
         return None;
+    }
+    if ends.len() * SHORT_RUN_ROWS > values.len() {
+        let mut total = 0;
+        let totals = Vec::from_iter(values.iter().map(|value| {
+            total += value;
+            total
+        }));
+        let mut before = 0;
+        let sum = |end: &u32| totals[*end as usize - 1] - std::mem::replace(&mut before, totals[*end as usize - 1]);
+        return Some(Digits::from_narrow(Vec::from_iter(ends.iter().map(sum)).into()));
     }
     let mut sums = vec![0; ends.len()];
     let mut totals = vec![];
