@@ -212,7 +212,9 @@ impl Store {
             let layouts = [&sink.layout, sink.rest.as_ref().unwrap_or(&sink.layout)];
             writers.push(Writer {
                 choice: sink.rest.as_ref().map(|_| narrow.types().len() - dictionaries.len() - 1),
-                encoders: layouts.map(|layout| Encoder::factored(&step.types(), layout, dictionaries.clone())),
+                encoders: layouts.map(|layout| {
+                    Encoder::factored(&step.types(), layout, dictionaries.clone()).within(step.pool().job_bytes)
+                }),
                 stagings: [(); 2].map(|()| Staging::new(step.dataflow.clone(), self.storing.write)),
                 place: shard.map_or(Place::Replicated, Place::Shard),
                 written_bytes: self.written_bytes.clone(),

@@ -17,6 +17,7 @@ use crate::table::Table;
 
 /// So few are compared as values sooner than their keys are made ready for a fast sort.
 const FEW_ROWS: usize = 12;
+const MERGED_STRETCHES_MAX: usize = 16;
 /// Far more than the share of itself by which a score can be off, for values of no more places than this.
 const SCORE_ERROR: f64 = 1e-9;
 const SCORED_SCALE_MAX: u16 = 100;
@@ -105,7 +106,13 @@ pub fn order(rows: usize, keys: &[Ordinals]) -> Vec<u32> {
     let mut unsorted = vec![(&mut words[..], 0, 0)];
     while let Some((words, digit, used_bits)) = unsorted.pop() {
         let (digit, used_bits) = pack(words, place_bits, &digits, (digit, used_bits));
-        words.sort_unstable();
+        // The stable sort merges the stretches that are in order, such as the rows of each of a shard's segments.
+        let is_shuffled = words.windows(2).filter(|pair| pair[0] > pair[1]).nth(MERGED_STRETCHES_MAX).is_some();
+        if is_shuffled {
+            words.sort_unstable()
+        } else {
+            words.sort()
+        }
         if digit < digits.len() {
             let ties = words.chunk_by_mut(|a, b| (a ^ b) >> place_bits == 0).filter(|tie| tie.len() > 1);
             unsorted.extend(ties.map(|tie| (tie, digit, used_bits)));

@@ -272,7 +272,7 @@ impl Recipe {
         // A tenth is added, since shards differ.
         let share = if terms < SAMPLE_TERMS_MIN { 1.0 } else { 1.1 * terms as f64 / all_terms as f64 };
         let (mut batches, mut encoded_rows) = (step.batches(started), 0);
-        let mut encoder = Encoder::new(&step.types(), &layout);
+        let mut encoder = Encoder::new(&step.types(), &layout).within(step.pool().job_bytes);
         let encoding = async move {
             let mut segments = vec![];
             while let Some(batch) = batches.try_next().await? {

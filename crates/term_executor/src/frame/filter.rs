@@ -186,11 +186,12 @@ impl Frame {
     /// One of some parts that together have all rows: those for which a condition on runs is true. Since each row is in
     /// some part, no error is lost by dropping the others first.
     pub fn part_where(&self, condition: &Expr, context: &mut Context) -> Frame {
-        let mut part = self.clone();
+        let (mut part, counts) = (self.clone(), (context.trace.terms_read, context.trace.terms_skipped));
         match part.hoist(condition, context) {
             Expr::Column(column) if part.skip_runs(column, 0, context) => {}
             condition => part.filter_hoisted(condition, context),
         }
+        (context.trace.terms_read, context.trace.terms_skipped) = counts;
         part
     }
 

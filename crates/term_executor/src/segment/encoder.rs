@@ -42,8 +42,10 @@ const INDEXED_VALUES_MIN: u64 = 256;
 const INDEXES_MAX: usize = 2;
 /// The dimension of the runs nests one deeper for each group of keys, and the format bounds that.
 const RUN_LEVELS_MAX: usize = 8;
-/// Wide rows fill a segment before [`SEGMENT_ROWS_MAX`] does. Sorting one within its runs takes 12 bytes a term more.
-const STAGED_BYTES_MAX: usize = 64 << 20;
+/// What fills a segment, by the memory that there is. Narrower rows count as having so many bytes, since sorting them within
+/// their runs takes 12 a term more.
+const STAGED_BYTES_MAX: std::ops::RangeInclusive<usize> = 64 << 20..=SEGMENT_ROWS_MAX * ROW_BYTES_MIN;
+const ROW_BYTES_MIN: usize = 16;
 /// How many rows are staged between looks at that bound.
 const PUSH_ROWS_MAX: usize = 1 << 14;
 
@@ -75,6 +77,7 @@ pub struct Encoder {
     /// Those columns, and then each dictionary's numbers.
     columns: Vec<Staging>,
     summary: Summary,
+    staged_bytes_max: usize,
 }
 
 impl Encoder {
@@ -89,10 +92,25 @@ impl Encoder {
         let summary = Summary::of_width(types.len());
         let mut layout = layout.clone();
         layout.dimensions.iter_mut().chain([&mut layout.runs]).for_each(|own| own.retain(|at| *at < types.len()));
-        let mut encoder =
-            Encoder { types: types.to_vec(), layout, dictionaries, positions, rows: 0, columns: vec![], summary };
+        let mut encoder = Encoder {
+            types: types.to_vec(),
+            layout,
+            dictionaries,
+            positions,
+            rows: 0,
+            columns: vec![],
+            summary,
+            staged_bytes_max: *STAGED_BYTES_MAX.start(),
+        };
         encoder.columns = encoder.empty_columns();
         encoder
+    }
+
+    /// Lets it make larger segments, if about so much memory allows. A window or an aggregate by customer takes several times
+    /// as long once each customer's terms lie in two.
+    pub fn within(self, memory_bytes: usize) -> Encoder {
+        let wanted = if self.layout.runs.is_empty() { 0 } else { memory_bytes / 2 };
+        Encoder { staged_bytes_max: wanted.clamp(self.staged_bytes_max, *STAGED_BYTES_MAX.end()), ..self }
     }
 
     fn empty_columns(&self) -> Vec<Staging> {
@@ -103,16 +121,16 @@ impl Encoder {
     /// Takes rows, and returns the segments that they filled: mostly none.
     pub fn push(&mut self, batch: &Batch) -> Vec<Bytes> {
         assert_eq!(batch.columns.len(), self.columns.len());
-        let (mut segments, mut start) = (vec![], 0);
+        let (mut segments, mut start, rows_max) = (vec![], 0, self.staged_bytes_max / ROW_BYTES_MIN);
         while start < batch.rows {
-            let len = (batch.rows - start).min(SEGMENT_ROWS_MAX - self.rows).min(PUSH_ROWS_MAX);
+            let len = (batch.rows - start).min(rows_max - self.rows).min(PUSH_ROWS_MAX);
             self.columns
                 .iter_mut()
                 .zip(&batch.columns)
                 .for_each(|(column, vector)| column.push(&vector.slice(start, len)));
             (self.rows, start) = (self.rows + len, start + len);
             let bytes: usize = self.columns.iter().map(Staging::size_bytes).sum();
-            if self.rows == SEGMENT_ROWS_MAX || bytes >= STAGED_BYTES_MAX {
+            if self.rows == rows_max || bytes >= self.staged_bytes_max {
                 segments.push(self.seal());
             }
         }

@@ -30,7 +30,7 @@ const MAGIC: &[u8; 4] = b"WIT5";
 const MAGIC_WITH_NUMBERS: &[u8; 4] = b"WIT6";
 
 /// The encoder starts a new segment here, which bounds its memory.
-pub const SEGMENT_ROWS_MAX: usize = 1 << 22;
+pub const SEGMENT_ROWS_MAX: usize = 1 << 23;
 /// Dimensions nest no deeper than this.
 pub const DEPTH_MAX: usize = 16;
 

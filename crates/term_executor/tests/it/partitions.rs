@@ -276,7 +276,9 @@ fn segments_with_the_same_keys_are_merged_in_slices() {
     hotel.inputs.entry(visits.clone()).and_modify(|parts| *parts = vec![parts.clone(); copies].concat());
     hotel.tables.entry(visits).and_modify(|rows| *rows = vec![rows.clone(); copies].concat());
     let daily = hotel.aggregate(hotel.scan(), vec![hotel.guest, hotel.day], hotel.minutes.into());
-    assert!(hotel.check(&daily).slices_merged > 1);
+    let trace = hotel.check(&daily);
+    assert!(trace.slices_merged > 1);
+    assert_eq!(trace.terms_skipped, 0);
     let rank = (hotel.fresh.column(Type::Int8), WindowCall::new(WindowFunction::Rank, vec![], Type::Int8));
     let order = vec![SortKey::ascending(hotel.day)];
     hotel.check(&hotel.scan().window(Window {

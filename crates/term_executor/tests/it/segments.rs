@@ -230,3 +230,23 @@ fn summaries_merge() {
     assert_eq!((all.rows, statistics.distinct, statistics.nullable), (6, 4, true));
     assert_eq!(statistics.range, Some((Value::Int(-2), Value::Int(7))));
 }
+
+#[test]
+fn more_memory_makes_larger_segments() {
+    let rows = (1 << 22) + 5000;
+    let column = |value: fn(i64) -> i64| exact::Vector::narrow((0..rows as i64).map(value).collect(), Type::Int8, None);
+    let batch =
+        term_executor::Batch { rows, columns: vec![column(|row| row % 1000), column(|row| -row), column(|row| row)] };
+    let layout = Layout { dimensions: vec![vec![0]], runs: vec![0, 1] };
+    let encoder = |memory_bytes| term_executor::Encoder::new(&[Type::Int8; 3], &layout).within(memory_bytes);
+    assert_eq!(encoder(1 << 20).push(&batch).len(), 1);
+    let mut roomy = encoder(1 << 40);
+    assert!(roomy.push(&batch).is_empty());
+    let mut expected = (0..1000).flat_map(|key| (key..rows).step_by(1000).rev().map(|row| row as i64));
+    for own in Terms::open(roomy.finish().0.unwrap()).unwrap().decode(&[1, 2]) {
+        let own = own.unwrap();
+        let pairs = expected.by_ref().take(own.rows).map(|row| (Value::Int(-row), Value::Int(row)));
+        assert!(own.columns[0].values().zip(own.columns[1].values()).eq(pairs));
+    }
+    assert_eq!(expected.next(), None);
+}
