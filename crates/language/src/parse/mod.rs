@@ -192,6 +192,9 @@ impl<'a> Reader<'a> {
         }
         let analyzes = explain && self.one_of(&["analyze", "analyse"]).is_some();
         let what_if = self.what_if()?;
+        if explain {
+            self.refuse_question()?;
+        }
         if self.at_query() {
             let explain = explain.then_some(if analyzes { crate::Explain::Analyze } else { crate::Explain::Plan });
             return Ok(Command::Select { explain, what_if, select: self.select()? });
@@ -301,10 +304,20 @@ impl<'a> Reader<'a> {
             && matches!(name, Token::Word(name) if name.keyword == Keyword::NoKeyword)
             && matches!(end, Token::SemiColon | Token::EOF);
         if !is_bare {
+            self.refuse_question()?;
             return self.tree().map(Select::of);
         }
         (0..3).for_each(|_| self.parser.advance_token());
         self.name().map(|name| Select(Form::Bare(name)))
+    }
+
+    /// Where only a query may stand.
+    fn refuse_question(&self) -> Result<()> {
+        let Some(verb) = ["compare", "sweep", "seek"].into_iter().find(|verb| self.at_word(verb)) else {
+            return Ok(());
+        };
+        let verb = verb.to_uppercase();
+        Err(self.unexpected(&format!("a query, such as SELECT * FROM (WHAT IF (…) {verb} …) AS answer")))
     }
 
     fn tree(&mut self) -> Result<Box<ast::Query>> {
