@@ -8,7 +8,7 @@ use std::ops::Range;
 use arrow::buffer::NullBuffer;
 
 use crate::kernel::text::MAX_INLINE;
-use crate::{Data, SmallNumeric, Type, Vector};
+use crate::{Data, SmallNumeric, Type, Vector, lanes};
 
 /// Numbers with so many digits are written in one piece.
 const DIGITS: usize = 16;
@@ -16,6 +16,11 @@ const HALF: u64 = 10_u64.pow(DIGITS as u32 / 2);
 const NUMBER_BYTES: usize = 24;
 /// How many of a column's last moments are remembered, since they often repeat.
 const REMEMBERED: usize = 61;
+/// The years 1 to 9999.
+const USUAL_DAYS: Range<i64> = -719_162..2_932_897;
+
+/// A cell at the start of a piece, and the length of its value.
+type Short = ([u8; 16], usize);
 
 /// The bytes of some cells, with gaps between them.
 #[derive(Default)]
@@ -50,7 +55,12 @@ impl Cells {
             Data::Narrow { values, .. } if ty.is_integer() && is_binary => {
                 let bytes = ty.oid_and_size().1 as usize;
                 let piece = |value: &i64| (bytes as u128) << 96 | u128::from((*value as u64) << (64 - 8 * bytes)) << 32;
-                values.iter().for_each(|value| self.push_piece(piece(value).to_be_bytes(), 4 + bytes));
+                self.push_short(values.iter().map(|value| (piece(value).to_be_bytes(), bytes)));
+            }
+            Data::Narrow { values, min, max }
+                if ty == Type::Date && !is_binary && USUAL_DAYS.contains(min) && USUAL_DAYS.contains(max) =>
+            {
+                self.push_short(lanes::map(values, date_digits).iter().map(|digits| date_piece(*digits)))
             }
             Data::Narrow { values, .. } if ty.is_moment() && nulls.is_none() => {
                 let mut last_rows = [0; REMEMBERED];
@@ -63,16 +73,12 @@ impl Cells {
                     }
                 }
             }
+            Data::Text(texts) if ty == Type::Text && texts.views().iter().all(is_inline) => {
+                self.push_short(texts.views().iter().map(text_piece))
+            }
             Data::Text(texts) if ty == Type::Text || !is_binary => {
-                for (row, (view, bytes)) in texts.views().iter().map(|view| (view, *view as u32)).enumerate() {
-                    // A short text lies in its view, behind its length.
-                    match bytes as usize <= MAX_INLINE {
-                        true => self.push_piece(
-                            (view ^ u128::from(bytes ^ bytes.swap_bytes())).to_le_bytes(),
-                            4 + bytes as usize,
-                        ),
-                        false => one(self, row),
-                    }
+                for (row, view) in texts.views().iter().enumerate() {
+                    if is_inline(view) { self.push_piece(text_piece(view)) } else { one(self, row) }
                 }
             }
             Data::Constant(_) if vector.len > 0 && nulls.is_none() => {
@@ -89,20 +95,43 @@ impl Cells {
     }
 
     /// As text. None has more than [`DIGITS`].
-    fn push_numbers(&mut self, values: impl ExactSizeIterator<Item = i64>, scale: u16) {
-        let (start, point) = (self.bytes.len(), Point::before(scale.into()));
-        self.bytes.resize(start + values.len() * NUMBER_BYTES, 0);
+    fn push_numbers(&mut self, values: impl ExactSizeIterator<Item = i64> + Clone, scale: u16) {
+        let halves = |value: i64| [value.unsigned_abs() / HALF, value.unsigned_abs() % HALF].map(|half| half as u32);
+        let digits = lanes::map(Vec::from_iter(values.clone().map(halves)).as_flattened(), eight_digits);
+        let point = Point::before(scale.into());
+        self.push_pieces(values.zip(digits.as_chunks::<2>().0), |(value, [high, low]), piece| {
+            point.write(u128::from(*high) | u128::from(*low) << 64, value < 0, piece)..NUMBER_BYTES
+        });
+    }
+
+    /// A cell for each value, which `write` puts somewhere in a piece of its own.
+    #[inline(always)]
+    fn push_pieces<T, const N: usize>(
+        &mut self,
+        values: impl ExactSizeIterator<Item = T>,
+        write: impl Fn(T, &mut [u8; N]) -> Range<usize>,
+    ) {
+        let start = self.bytes.len();
+        self.bytes.resize(start + values.len() * N, 0);
         let pieces = self.bytes[start..].as_chunks_mut().0.iter_mut().zip(values).enumerate();
         self.spans.extend(pieces.map(|(row, (piece, value))| {
-            let start = start + row * NUMBER_BYTES;
-            start + point.write(value, piece)..start + NUMBER_BYTES
+            let (start, span) = (start + row * N, write(value, piece));
+            start + span.start..start + span.end
         }));
     }
 
     #[inline(always)]
-    fn push_piece(&mut self, piece: [u8; 16], bytes: usize) {
-        self.spans.push(self.bytes.len()..self.bytes.len() + bytes);
-        self.bytes.extend_from_slice(&piece);
+    fn push_short(&mut self, cells: impl ExactSizeIterator<Item = Short>) {
+        self.push_pieces(cells, |(cell, bytes), piece| {
+            *piece = cell;
+            0..4 + bytes
+        });
+    }
+
+    #[inline(always)]
+    fn push_piece(&mut self, (cell, bytes): Short) {
+        self.spans.push(self.bytes.len()..self.bytes.len() + 4 + bytes);
+        self.bytes.extend_from_slice(&cell);
     }
 
     /// Appends its columns' so many rows, and forgets them. Each follows the `head` for a row of its length.
@@ -132,6 +161,35 @@ impl Cells {
         self.bytes.clear();
         self.spans.clear();
     }
+}
+
+fn is_inline(view: &u128) -> bool {
+    *view as u32 as usize <= MAX_INLINE
+}
+
+/// A short text lies in its view, behind its length.
+#[inline(always)]
+fn text_piece(view: &u128) -> Short {
+    let bytes = *view as u32;
+    ((view ^ u128::from(bytes ^ bytes.swap_bytes())).to_le_bytes(), bytes as usize)
+}
+
+/// The [`eight_digits`] of one of the [`USUAL_DAYS`]. It has no branch, so that many are made at once.
+#[inline(always)]
+fn date_digits(days: i64) -> u64 {
+    // In quarters of days, and in years that begin in March, so that a leap day comes last.
+    let quarters = 4 * (days + 719_468) as u32 + 3;
+    let (century, in_century) = (quarters / 146_097, (quarters % 146_097) | 3);
+    let (year, fifths) = (100 * century + in_century / 1461, in_century % 1461 / 4 * 5 + 2);
+    let (month, day) = (fifths / 153 + 3, fifths % 153 / 5 + 1);
+    eight_digits(year * 10_000 + month * 100 + day + u32::from(month > 12) * (10_000 - 1200))
+}
+
+#[inline(always)]
+fn date_piece(digits: u64) -> Short {
+    let [year, month, day] = [digits & 0xFFFF_FFFF, (digits >> 32) & 0xFFFF, digits >> 48].map(u128::from);
+    let blank = u128::from_le_bytes(*b"\0\0\0\x0A0000-00-00\0\0");
+    ((blank | year << 32 | month << 72 | day << 96).to_le_bytes(), 10)
 }
 
 /// It writes nothing for NULL.
@@ -170,15 +228,11 @@ impl Point {
         }
     }
 
-    /// Writes a cell that ends with the piece, and tells where it begins.
+    /// Writes a cell that ends with the piece, and tells where it begins. The `digits` are two of [`eight_digits`].
     #[inline(always)]
-    fn write(&self, value: i64, piece: &mut [u8; NUMBER_BYTES]) -> usize {
-        let digits = match value.unsigned_abs() {
-            small @ ..HALF => u128::from(eight_digits(small)) << 64,
-            large => u128::from(eight_digits(large / HALF)) | u128::from(eight_digits(large % HALF)) << 64,
-        };
+    fn write(&self, digits: u128, is_negative: bool, piece: &mut [u8; NUMBER_BYTES]) -> usize {
         let shown = (DIGITS - digits.trailing_zeros() as usize / 8).max(self.places + 1) + usize::from(self.places > 0);
-        let (text, length) = (digits | u128::from_le_bytes([b'0'; _]), shown + usize::from(value < 0));
+        let (text, length) = (digits | u128::from_le_bytes([b'0'; _]), shown + usize::from(is_negative));
         let pointed = (text >> 8) & self.whole | self.mark | text & self.fraction;
         piece[NUMBER_BYTES - DIGITS..].copy_from_slice(&pointed.to_le_bytes());
         piece[NUMBER_BYTES - DIGITS - 1] = text as u8;
@@ -191,8 +245,8 @@ impl Point {
 
 /// A digit in each byte, the first in the lowest. Each step halves all the parts at once.
 #[inline(always)]
-fn eight_digits(number: u64) -> u64 {
-    let fours = (number / 10_000) | ((number % 10_000) << 32);
+fn eight_digits(number: u32) -> u64 {
+    let fours = u64::from(number / 10_000) | (u64::from(number % 10_000) << 32);
     let hundreds = ((fours * 10_486) >> 20) & 0x7F_0000_007F;
     let twos = hundreds | ((fours - hundreds * 100) << 16);
     let tens = ((twos * 103) >> 10) & 0xF_000F_000F_000F;
@@ -203,6 +257,15 @@ fn eight_digits(number: u64) -> u64 {
 mod tests {
     use super::*;
     use crate::{Numeric, Value};
+
+    #[test]
+    fn every_usual_date_is_written_as_its_value_is() {
+        for days in USUAL_DAYS {
+            let ((cell, bytes), mut plain) = (date_piece(date_digits(days)), vec![0, 0, 0, 10]);
+            Value::from_digits(days.into(), Type::Date).write_text(Type::Date, &mut plain);
+            assert_eq!(cell[..4 + bytes], plain);
+        }
+    }
 
     #[test]
     fn cells_are_what_single_values_write() {

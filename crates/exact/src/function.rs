@@ -237,7 +237,7 @@ impl Function {
         }
         let refusal = Error::unsupported(format_args!("function {name}"));
         Err(if VOLATILE.contains(&name) {
-            refusal.with_hint("Its result changes from run to run. Use a literal or a parameter.")
+            refusal.with_hint("Its result changes from run to run. Use a literal, a parameter or draw(seed, key).")
         } else {
             let names: Vec<&str> = NAMES.iter().map(|(name, _)| *name).collect();
             let unknown = Error::new(Code::UNKNOWN_FUNCTION, format!("function {name} does not exist"));
