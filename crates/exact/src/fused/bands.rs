@@ -9,18 +9,25 @@ const WIDTH_MAX: usize = 4;
 /// Each addition to a group must wait for the last, and neighbours are often of one group. So rows are taken from so many
 /// parts of a tile in turn.
 const PARTS: usize = 8;
+/// While groups are no more than this, each of those parts has its own copy of them. It is odd, to spread them in the cache.
+const COPIED_GROUPS: usize = 65;
+/// So many groups stay in the first-level cache while their words are taken apart.
+const SPLIT_GROUPS: usize = 256;
 
 /// Some words of each group, all of which begin at zero.
 pub(super) struct Bands {
     /// By word: whether rows add to it, or else raise it.
     are_sums: Vec<bool>,
     by_group: Vec<Vec<i64>>,
+    /// The copies, one after another.
+    by_part: Vec<Vec<i64>>,
     by_row: Vec<i64>,
 }
 
 impl Bands {
     pub fn new(are_sums: Vec<bool>) -> Bands {
-        Bands { by_group: vec![vec![]; are_sums.len().div_ceil(WIDTH_MAX)], are_sums, by_row: vec![] }
+        let by_group = vec![vec![]; are_sums.len().div_ceil(WIDTH_MAX)];
+        Bands { by_part: by_group.clone(), by_group, are_sums, by_row: vec![] }
     }
 
     pub fn width(&self) -> usize {
@@ -32,7 +39,6 @@ impl Bands {
         for (band, (are_sums, by_group)) in self.are_sums.chunks(WIDTH_MAX).zip(&mut self.by_group).enumerate() {
             let width = are_sums.len().next_power_of_two();
             by_group.resize(by_group.len().max(count * width), 0);
-            self.by_row.resize(self.by_row.len().max(groups.len() * width), 0);
             let own = |at: usize| at.min(are_sums.len() - 1);
             let words = std::array::from_fn(|at| (word(band * WIDTH_MAX + own(at)), are_sums[own(at)]));
             let add = match (width, are_sums.contains(&false)) {
@@ -43,7 +49,7 @@ impl Bands {
                 (2, true) => add::<2, true>,
                 (_, true) => add::<4, true>,
             };
-            add(by_group, &mut self.by_row, &words, groups);
+            add([by_group, &mut self.by_part[band], &mut self.by_row], &words, groups);
         }
     }
 
@@ -58,6 +64,17 @@ impl Bands {
 
     /// Each word's value by group, for the groups that it has known. It forgets them.
     pub fn take(&mut self) -> impl Iterator<Item = Vec<i64>> {
+        for ((are_sums, by_group), by_part) in
+            self.are_sums.chunks(WIDTH_MAX).zip(&mut self.by_group).zip(&self.by_part)
+        {
+            let width = are_sums.len().next_power_of_two();
+            for copy in by_part.chunks(COPIED_GROUPS * width) {
+                for (at, (own, word)) in by_group.iter_mut().zip(copy).enumerate() {
+                    let raised = -i64::from(are_sums.get(at & (width - 1)) == Some(&false));
+                    combine::<1, true>(std::array::from_mut(own), [*word], [raised]);
+                }
+            }
+        }
         self.are_sums.chunks(WIDTH_MAX).zip(self.by_group.drain(..)).flat_map(|(own, band)| match own.len() {
             1 => vec![band],
             2 => split::<2>(&band, 2),
@@ -67,19 +84,44 @@ impl Bands {
 }
 
 fn split<const N: usize>(band: &[i64], words: usize) -> Vec<Vec<i64>> {
-    (0..words).map(|word| band.as_chunks::<N>().0.iter().map(|group| group[word % N]).collect()).collect()
+    let mut all = Vec::from_iter((0..words).map(|_| Vec::with_capacity(band.len() / N)));
+    for groups in band.as_chunks::<N>().0.chunks(SPLIT_GROUPS) {
+        all.iter_mut().enumerate().for_each(|(word, own)| own.extend(groups.iter().map(|group| group[word % N])));
+    }
+    all
 }
 
 fn add<const N: usize, const RAISES: bool>(
-    by_group: &mut [i64],
-    by_row: &mut [i64],
+    [by_group, by_part, by_row]: [&mut Vec<i64>; 3],
     words: &[(&[f64], bool); WIDTH_MAX],
     groups: &[u32],
 ) {
+    let is_copied = by_group.len() <= COPIED_GROUPS * N && groups.len() > COPIED_GROUPS;
+    if !RAISES && (N == 1 || (N == 2 && !is_copied)) {
+        return add_each_word::<N>(by_group.as_chunks_mut().0, std::array::from_fn(|at| words[at].0), groups);
+    }
+    by_row.resize(by_row.len().max(groups.len() * N), 0);
     let by_row = &mut by_row.as_chunks_mut::<N>().0[..groups.len()];
     interleave(by_row, words[0].0, words[1].0, words[2].0, words[3].0);
     let raised = std::array::from_fn(|at| i64::from(words[at].1) - 1);
-    scatter::<N, RAISES>(by_group.as_chunks_mut().0, by_row, groups, raised);
+    if is_copied {
+        by_part.resize(PARTS * COPIED_GROUPS * N, 0);
+        scatter::<N, RAISES, COPIED_GROUPS>(by_part.as_chunks_mut().0, by_row, groups, raised);
+    } else {
+        scatter::<N, RAISES, 0>(by_group.as_chunks_mut().0, by_row, groups, raised);
+    }
+}
+
+/// A core hands a word from a store to the next load far sooner than a vector, so this is never compiled for those.
+#[inline(never)]
+fn add_each_word<const N: usize>(by_group: &mut [[i64; N]], words: [&[f64]; N], groups: &[u32]) {
+    let words = words.map(|own| &own[..groups.len()]);
+    for (row, group) in groups.iter().enumerate() {
+        for (own, words) in by_group[*group as usize].iter_mut().zip(words) {
+            // SAFETY: it is a reference, and there is a word for each row.
+            unsafe { std::ptr::write_volatile(own, own.wrapping_add_unsigned(words.get_unchecked(row).to_bits())) };
+        }
+    }
 }
 
 lanes::vectorised! {
@@ -98,7 +140,7 @@ lanes::vectorised! {
         }
     }
 
-    fn scatter<const N: usize, const RAISES: bool>(
+    fn scatter<const N: usize, const RAISES: bool, const STRIDE: usize>(
         by_group: &mut [[i64; N]],
         by_row: &[[i64; N]],
         groups: &[u32],
@@ -109,7 +151,7 @@ lanes::vectorised! {
             for at in 0..PARTS {
                 // SAFETY: the parts are no longer than both.
                 let (group, words) = unsafe { (groups.get_unchecked(at * part + first), by_row.get_unchecked(at * part + first)) };
-                combine::<N, RAISES>(&mut by_group[*group as usize], *words, raised);
+                combine::<N, RAISES>(&mut by_group[at * STRIDE + *group as usize], *words, raised);
             }
         }
         for (group, words) in groups.iter().zip(by_row).skip(part * PARTS) {
