@@ -189,6 +189,13 @@ impl Expr {
         let zero = || Value::Int(0).cast(Type::Int4, ty).ok();
         match function {
             Add | Subtract | Multiply | Negate | Sign if ordered => self.corners(ranges),
+            // Months would not keep the order, since a day that a month lacks becomes its last.
+            Add | Subtract
+                if first.is_moment()
+                    && matches!(self.args()[1].literal(), Some(Value::Interval(span)) if span.months == 0) =>
+            {
+                self.corners(ranges)
+            }
             Round | Truncate | Floor | Ceil if fixed(1) => self.corners(ranges),
             Cast if (first.is_number() && ty.is_number()) || (first.is_moment() && ty.is_moment()) => {
                 self.corners(ranges)
