@@ -265,7 +265,7 @@ impl BoundSelect<'_> {
         let ([asked], [verdict], Care::None) = (self.asked, verdicts, self.care) else { return None };
         (self.tables.is_empty() && self.call.settings.level_cache() != LevelCache::Wait).then_some(())?;
         // The usual way meets any error again, and knows what to make of it.
-        narrow::plan(self.plan, asked, verdict.valuation()?).ok()?
+        narrow::plan(self.plan, asked, verdict.valuation()?, self.call.dataflow.thresholds).ok()?
     }
 
     async fn answer(

@@ -3,7 +3,7 @@
 //! Its filter leads to their shards, and there to their terms. No sample, baseline or cached level could make that quicker, and
 //! to fetch one would involve other nodes. So it is answered from the capture's manifest alone, in one round.
 
-use algebra::{Distribution, Plan, Selection, Source};
+use algebra::{Distribution, Plan, Selection, Source, Thresholds};
 use dataflow::{Input, Inputs};
 use exact::{Expr, Function, Result};
 use provenance::{Evaluation, Valuation};
@@ -15,7 +15,12 @@ use super::question::Asked;
 const TERMS_MAX: u64 = 50_000;
 
 /// The whole statement's plan and what it reads, if the committed level lies in shards and the `select` picks little of it.
-pub(super) fn plan(select: &Plan, asked: &Asked, valuation: &Valuation) -> Result<Option<(Evaluation, Inputs)>> {
+pub(super) fn plan(
+    select: &Plan,
+    asked: &Asked,
+    valuation: &Valuation,
+    thresholds: Thresholds,
+) -> Result<Option<(Evaluation, Inputs)>> {
     let Asked { source, found, capture, .. } = asked;
     let (polynomials, lists) = (&capture.polynomials, |part: &Expr| {
         matches!(part, Expr::Call { function: Function::Equal | Function::In(_), .. })
@@ -32,8 +37,11 @@ pub(super) fn plan(select: &Plan, asked: &Asked, valuation: &Valuation) -> Resul
     let part = CapturePlan { source, plan: algebra::without_aliases(evaluation.plan.take()), inputs };
     let (mut plan, inputs) = compose(select, &Inputs::new(), vec![part])?;
     polynomials.content.name_shards(&mut plan);
-    let terms: Option<u64> = inputs.iter().map(|(source, input)| terms_read(&plan, source, input)).sum();
-    Ok(terms.is_some_and(|terms| terms <= TERMS_MAX).then_some((Evaluation { plan, ..evaluation }, inputs)))
+    // To ask every shard counts as too much by itself, unless a test has shrunk the thresholds.
+    let of_all = |input: &Input| input.rows() + thresholds.shrink(TERMS_MAX);
+    let terms: u64 =
+        inputs.iter().map(|(source, input)| terms_read(&plan, source, input).unwrap_or(of_all(input))).sum();
+    Ok((terms < TERMS_MAX).then_some((Evaluation { plan, ..evaluation }, inputs)))
 }
 
 /// About how many of a table's terms the plan reads. None if it needs every shard.
