@@ -12,7 +12,7 @@ use crate::parquet_file::StoredField;
 /// Those of a lake's table for which we have a type.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Columns {
-    /// Tells the table from an earlier one in its place, whose field ids meant other columns.
+    /// Tells the table from an earlier one in its place, whose field ids meant other columns. A plain folder has none.
     pub(crate) table: String,
     pub(crate) all: Vec<LakeColumn>,
 }
@@ -61,7 +61,17 @@ impl Columns {
             (None, None) => ours.stored_names == theirs.stored_names,
             (id, same) => id == same,
         };
-        self.all.iter().map(|ours| other.all.iter().position(|theirs| is_same(ours, theirs))).collect()
+        // A folder's column is spelled as its first file has it, and another file may come first.
+        let is_respelled = |ours: &LakeColumn, theirs: &LakeColumn| {
+            self.table.is_empty()
+                && ours.name.eq_ignore_ascii_case(&theirs.name)
+                && self.all.iter().all(|it| it.name != theirs.name)
+        };
+        let place = |ours| {
+            let same = other.all.iter().position(|theirs| is_same(ours, theirs));
+            same.or_else(|| other.all.iter().position(|theirs| is_respelled(ours, theirs)))
+        };
+        self.all.iter().map(place).collect()
     }
 
     /// The fields that may be the column at this position, whatever their types.

@@ -176,7 +176,7 @@ impl Entry {
         let unchanged = |(ours, place): (&TableColumn, Option<usize>)| {
             let change = match place.map(|place| (place, &now[place])) {
                 None => "been dropped",
-                Some((_, now)) if now.name != ours.name => "been renamed",
+                Some((_, now)) if !now.name.eq_ignore_ascii_case(&ours.name) => "been renamed",
                 Some((_, now)) if now.ty != ours.ty => "another type",
                 Some((place, _)) => return Ok(place),
             };

@@ -107,12 +107,14 @@ pub trait Content: Send + Sync {
 
 /// What a path names.
 #[derive(Default)]
-struct Listing {
-    files: Vec<File>,
+pub(crate) struct Listing {
+    pub files: Vec<File>,
     /// The markers among which [`commits`] looks.
     markers: Vec<File>,
     /// What the user must know of it.
-    notices: Vec<String>,
+    pub notices: Vec<String>,
+    /// The key of a file that was left out only for being empty.
+    pub unfinished: Option<String>,
 }
 
 impl Stores {
@@ -123,8 +125,12 @@ impl Stores {
 
     /// One file, or those that are under a folder or match a pattern, by name. Also gives the notices that are due.
     pub async fn list(&self, path: &str) -> Result<(Vec<File>, Vec<String>)> {
+        self.listing(path).await.map(|listing| (listing.files, listing.notices))
+    }
+
+    pub(crate) async fn listing(&self, path: &str) -> Result<Listing> {
         let ((folder, glob), bucket) = (Glob::split(path)?, bucket_of(path)?);
-        let Listing { mut files, markers, mut notices } = match on_s3(folder)? {
+        let Listing { mut files, markers, mut notices, unfinished } = match on_s3(folder)? {
             Some((bucket, key)) => Bucket::new(self, bucket)?.list(key, glob).await?,
             None => local::list(self, folder, glob).await?,
         };
@@ -134,7 +140,7 @@ impl Stores {
             let error = Error::new(NO_SUCH_FILE, format!("there are no files at \"{path}\""));
             return Err(Error { hint: notices.into_iter().next(), ..error });
         }
-        Ok((files, notices))
+        Ok(Listing { files, markers, notices, unfinished })
     }
 
     /// By name, the files directly in a folder whose names are wanted, whether or not they look like data.

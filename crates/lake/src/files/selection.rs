@@ -43,6 +43,7 @@ pub(super) struct Selection {
     /// Some of the names.
     left_out: Vec<String>,
     left_out_count: usize,
+    empty: BTreeSet<String>,
 }
 
 impl Selection {
@@ -56,6 +57,7 @@ impl Selection {
             lakes: BTreeMap::new(),
             left_out: vec![],
             left_out_count: 0,
+            empty: BTreeSet::new(),
         }
     }
 
@@ -81,6 +83,9 @@ impl Selection {
             return Ok(false);
         }
         if file.bytes == 0 || self.is_no_data(below) {
+            if !self.is_no_data(below) {
+                self.empty.insert(file.key.clone());
+            }
             self.leave_out(&file.key);
             return Ok(false);
         }
@@ -148,8 +153,17 @@ impl Selection {
             return Err(refusal.clone());
         }
         drop(folders);
+        // On S3, an empty object may stand for a folder.
+        let is_folder =
+            |key: &str| files.iter().any(|file| file.key.strip_prefix(key).is_some_and(|rest| rest.starts_with('/')));
+        self.empty.retain(|key| !is_folder(key));
         let names = some_names(self.left_out.iter().map(String::as_str), self.left_out_count);
         let notice = names.map(|names| format!("not taken for data, and not loaded: {names}"));
-        Ok(Listing { files, markers: self.markers, notices: notice.into_iter().collect() })
+        Ok(Listing {
+            files,
+            markers: self.markers,
+            notices: notice.into_iter().collect(),
+            unfinished: self.empty.pop_first(),
+        })
     }
 }

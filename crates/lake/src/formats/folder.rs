@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
-use exact::{Bounds, DateOrder, Result, Type, Value};
+use exact::{Bounds, DateOrder, Error, Result, Type, Value};
 use itertools::Itertools;
 use parking_lot::Mutex;
 
 use super::{Contents, Location, identity_of, several_at_once};
 use crate::columns::{Columns, LakeColumn, Place, is_lossless};
-use crate::files::{Stores, bucket_of, folder_value, folder_values};
+use crate::files::{Listing, NO_SUCH_FILE, Stores, bucket_of, folder_value, folder_values, path_of};
 use crate::lakes::Reading;
 use crate::names::places_of;
 use crate::parquet_file::{ParquetFile, StoredField, common_type};
@@ -36,7 +36,13 @@ pub(crate) type Outlines = HashMap<Object, Arc<Outline>>;
 
 impl State {
     pub(super) async fn of(stores: &Stores, location: &Location) -> Result<State> {
-        let ((files, notices), bucket) = (stores.list(&location.path).await?, bucket_of(&location.path)?);
+        let (Listing { files, notices, unfinished, .. }, bucket) =
+            (stores.listing(&location.path).await?, bucket_of(&location.path)?);
+        // A load tells of it once. A table would go on giving fewer rows to those who were never told.
+        if let Some(key) = unfinished {
+            return Err(Error::new(NO_SUCH_FILE, format!("file {} is empty", path_of(bucket, &key)))
+                .with_hint("Wait until it is written, or remove it."));
+        }
         let files = files.into_iter().map(|file| Object { bucket: bucket.map(str::to_owned), file }).collect();
         Ok(State { files, notices })
     }

@@ -173,7 +173,14 @@ impl ObjectStore for LogStore {
     }
 
     fn list(&self, _: Option<&Key>) -> BoxStream<'static, StoreResult<ObjectMeta>> {
-        stream::iter(Vec::from_iter(self.log.iter().map(meta_of))).boxed()
+        self.list_with_offset(None, &Key::default())
+    }
+
+    /// The kernel makes a URL of each key without encoding it, and then decodes that.
+    fn list_with_offset(&self, _: Option<&Key>, offset: &Key) -> BoxStream<'static, StoreResult<ObjectMeta>> {
+        let later = self.log.iter().filter(|file| file.key.as_str() > offset.as_ref());
+        let encoded = later.map(|file| meta_of(&File { key: file.key.replace('%', "%25"), ..file.clone() }));
+        stream::iter(Vec::from_iter(encoded)).boxed()
     }
 
     async fn list_with_delimiter(&self, _: Option<&Key>) -> StoreResult<ListResult> {

@@ -202,6 +202,14 @@ class ParquetFolders(lake.LakeTest):
         self.run_sql(f"COPY twin FROM '{table.location}' (FORMAT parquet, INFER)")
         self.assertEqual(self.rows("SELECT * FROM t WHERE born = '1000-01-01'"), self.rows("TABLE twin"))
 
+    def test_a_file_may_spell_a_name_otherwise_and_may_not_be_empty(self):
+        table = Parquet(FOLDER, pa.table({"Fee": [1]}))
+        self.attach("t", table)
+        pq.write_table(pa.table({"fee": [2]}), f"{table.path}/-first.parquet")
+        self.assertEqual(self.rows('SELECT sum("Fee") FROM t'), [(3,)])
+        Path(table.path, "-first.parquet").write_bytes(b"")
+        self.assert_fails("TABLE t", "58P01", "-first.parquet is empty")
+
     def test_a_page_with_a_wrong_checksum_is_an_error(self):
         table = Parquet(FOLDER, numbers(1))
         (file,) = map(Path, table.data_files())
@@ -425,6 +433,12 @@ class DeltaTables(lake.LakeTest):
             vector = {"storageType": "p", "pathOrInlineDv": place, "offset": 1, "sizeInBytes": 34, "cardinality": 1}
             self.commit(table, remove={"path": add["path"], "dataChange": True}, add=add | {"deletionVector": vector})
             self.assert_fails(f"CREATE EXTERNAL TABLE t STORED AS delta LOCATION '{table.location}'", sqlstate, reason)
+
+    def test_a_location_is_taken_as_it_is_written(self):
+        for name, count in (("dA #?", 1), ("d%41 #?", 2)):
+            shutil.copytree(Delta(FOLDER, numbers(count)).path, f"{FOLDER}/{name}")
+        self.run_sql(f"CREATE EXTERNAL TABLE t STORED AS delta LOCATION '{FOLDER}/d%41 #?'")
+        self.assertEqual(self.rows("SELECT count(n) FROM t"), [(2,)])
 
     def test_mapped_columns_keep_their_values_when_renamed(self):
         table = Delta(FOLDER, pa.table({"a": [1], "b": [2], "part": ["x"]}), "part")
