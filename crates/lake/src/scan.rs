@@ -4,7 +4,7 @@ use std::cell::OnceCell;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, BooleanArray, BooleanBufferBuilder, RecordBatch};
+use arrow::array::{ArrayRef, AsArray, BooleanArray, BooleanBufferBuilder, RecordBatch, StringViewArray};
 use arrow::datatypes::DataType;
 use exact::{Bounds, Error, Result, Type, Vector};
 use futures::stream::BoxStream;
@@ -184,9 +184,22 @@ impl OpenFile {
 fn converted(array: &ArrayRef, ty: Type) -> Result<ArrayRef> {
     match array.data_type() {
         same if *same == ty.arrow() && (ty.is_integer() || ty == Type::Bool) => Ok(array.clone()),
+        DataType::Utf8View if ty == Type::Text && !may_have_nul(array.as_string_view()) => Ok(array.clone()),
         DataType::FixedSizeBinary(16) => converted(&uuids_as_text(array), ty),
         _ => Ok(Vector::from_foreign(array, ty)?.to_arrow()),
     }
+}
+
+/// Short texts lie in their views, where all their bytes are tested at once.
+fn may_have_nul(texts: &StringViewArray) -> bool {
+    const ONES: u128 = u128::MAX / 0xff;
+    texts.views().iter().enumerate().any(|(row, view)| match *view as u32 {
+        bytes @ ..=12 => {
+            let padded = view >> 32 | ONES << (8 * bytes);
+            padded.wrapping_sub(ONES) & !padded & ONES << 7 != 0
+        }
+        _ => memchr::memchr(0, texts.value(row).as_bytes()).is_some(),
+    })
 }
 
 impl RowGroup {
@@ -206,5 +219,21 @@ impl RowGroup {
             });
             adopted.map_err(|error| file.file.object.blame(error))
         })))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_nul_is_found_at_any_place_of_any_text() {
+        for bytes in 0..20 {
+            let text = "\u{1}".repeat(bytes);
+            assert!(!may_have_nul(&StringViewArray::from(vec![text.as_str(), "é"])));
+            for at in 0..=bytes {
+                assert!(may_have_nul(&StringViewArray::from(vec![format!("{}\0{}", &text[..at], &text[at..])])));
+            }
+        }
     }
 }
