@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use exact::{Bounds, Error, Result, Value};
+use exact::{Bounds, Code, Error, Result, Value};
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 
@@ -61,7 +61,9 @@ impl Object {
         if !is_its_own || error.message.contains(&self.file.key) {
             return error;
         }
-        Error { message: format!("file {}: {}", self.path(), error.message), ..error }
+        // A path may have a partition's values. A stored message is cut off at its first quote, but not that of a limit.
+        let code = if error.code == Code::LIMIT_EXCEEDED { Code::UNSUPPORTED } else { error.code };
+        Error { code, message: format!("could not read the file \"{}\": {}", self.path(), error.message), ..error }
     }
 
     /// The same path, with the version that it has now.

@@ -38,7 +38,7 @@ impl Location {
         if files <= MAX_FILES {
             return Ok(());
         }
-        Err(Error::new(Code::LIMIT_EXCEEDED, format!("{self} has more than {MAX_FILES} files"))
+        Err(Error::new(Code::LIMIT_EXCEEDED, format!("the {} table has more than {MAX_FILES} files", self.stored_as))
             .with_hint("Compact it."))
     }
 

@@ -116,6 +116,7 @@ class EveryFormat:
             self.run_sql("DELETE FROM twin_calls WHERE customer_id = 17")
 
     def test_its_rows_can_be_stored_and_its_terms_estimated(self):
+        self.run_sql("SET shrink_thresholds = 100000")
         self.run_sql("CREATE TABLE copied DISTRIBUTED BY (customer_id) AS SELECT * FROM calls")
         query = "SELECT call_id FROM @ WHERE customer_id IN (7, 8) ORDER BY 1"
         self.assertEqual(self.rows(query.replace("@", "copied")), self.rows(query.replace("@", "twin_calls")))

@@ -183,6 +183,21 @@ class Upkeep(lake.LakeTest):
         self.assertEqual(self.rows(RERUN), [(7,)])
         self.assertEqual(self.rows("SELECT count(*) FROM t"), [(4,)])
 
+    def test_a_failed_refresh_is_recorded_without_its_path(self):
+        table = Parquet(FOLDER, pa.table({"n": [1], "name": ["hidden"]}), "name")
+        self.attach("t", table)
+        self.run_sql("CREATE CAPTURE total AS SELECT sum(n) FROM t")
+        Path(table.data_files()[0]).write_bytes(b"no Parquet at all")
+        self.run_sql("ALTER CAPTURE total REFRESH EVERY '1 second'")
+        recorded = (
+            f"SELECT refresh_error FROM whatif.captures WHERE name = '{self.schema}.total' AND refresh_error > ''"
+        )
+        deadline = time.time() + 60
+        while not self.rows(recorded):
+            self.assertLess(time.time(), deadline)
+            time.sleep(0.1)
+        self.assertEqual(self.rows(recorded), [("could not read the file (22P04)",)])
+
     def test_why_not_and_the_catalog_see_it_as_any_table(self):
         self.attach("t", Iceberg(FOLDER, numbers(9)))
         self.run_sql("CREATE CAPTURE large AS SELECT n FROM t WHERE n > 5 ALLOW (WHY NOT)")
