@@ -63,3 +63,4 @@ and taking the groups through the plan. No part of that has a tenth. In 0.2.3 ea
 ## Not built
 
 Stored cells, sorted measures with a search for each bound, and rule tables as bit masks. Windows and groups that are streamed still go by chunks, at 12 to 30 ns a term.
+[What came next](long-scans.md).

@@ -21,8 +21,6 @@ use crate::strips::Strip;
 /// Shorter runs than this, on average, are no quicker to work with than a code for each row.
 pub const LONG_RUN_ROWS: usize = 4;
 
-const NEAR_RUNS: usize = 16;
-
 /// Ranges of rows: ascending, apart, and none empty.
 pub type RowRanges = Vec<Range<usize>>;
 
@@ -121,13 +119,7 @@ impl Runs {
     /// The run that a row lies in, which is no earlier than `from`. Near runs are found soonest.
     pub fn run_at(&self, row: usize, from: usize) -> usize {
         let ends = &self.ends[from..];
-        // Counting takes no branch that could be mispredicted.
-        let passed =
-            |near: &[u32; NEAR_RUNS]| near.iter().map(|end| u32::from(*end <= row as u32)).sum::<u32>() as usize;
-        if let Some(passed @ ..NEAR_RUNS) = ends.first_chunk().map(passed) {
-            return from + passed;
-        }
-        let mut bound = 4 * NEAR_RUNS;
+        let mut bound = 1;
         while bound < ends.len() && ends[bound - 1] as usize <= row {
             bound *= 4;
         }

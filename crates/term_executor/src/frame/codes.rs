@@ -10,6 +10,8 @@ use crate::tiles::Tile;
 
 /// So many codes in memory tell how often all of them change.
 const SAMPLED_ROWS: usize = 256;
+/// The runs of strips that have fewer rows left are quicker to find row by row.
+const DENSE_STRIP_ROWS_MIN: usize = 16;
 
 /// Cheap to clone.
 #[derive(Clone, Debug)]
@@ -64,7 +66,9 @@ impl Codes {
     /// Feeds them to a kernel that takes them at this grain. Not for those that are computed.
     pub(super) fn feed(&self, grain: Grain, tile: &Tile, out: &mut [f64], cursor: &mut Cursor) {
         match (self, grain, tile.block) {
-            (Codes::Runs(runs), Grain::Run | Grain::Cell, _) => {
+            (Codes::Runs(runs), Grain::Run | Grain::Cell, _)
+                if tile.strips.len() * DENSE_STRIP_ROWS_MIN <= tile.rows =>
+            {
                 exact::feed_stretches(out, |out| stretches(runs, tile, out, &mut cursor.run))
             }
             (Codes::Stored(codes), Grain::Cell, Some(block)) if let Some(stretches) = codes.stretches() => {
