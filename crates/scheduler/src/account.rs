@@ -31,6 +31,8 @@ pub struct Account {
     cpu_us: AtomicU64,
     /// How often it has claimed [`crate::OnTheSpot`].
     pub(crate) on_the_spot: AtomicU64,
+    /// In the place of [`crate::HEAD_START`].
+    pub(crate) head_start: OnceLock<Duration>,
     /// Held while it is stopped, so a statement that is committing never is, and one that was stopped never commits.
     phase: Mutex<Phase>,
     stop_reason: OnceLock<Error>,
@@ -76,6 +78,7 @@ impl Account {
             meter: Arc::default(),
             cpu_us: AtomicU64::new(0),
             on_the_spot: AtomicU64::new(0),
+            head_start: OnceLock::new(),
             phase: Mutex::default(),
             stop_reason: OnceLock::new(),
             reword: OnceLock::new(),

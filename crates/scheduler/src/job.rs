@@ -149,7 +149,12 @@ impl OnTheSpot {
 impl Account {
     /// Whether it has used less than its [`HEAD_START`].
     pub fn has_head_start(&self) -> bool {
-        self.cpu_time() < HEAD_START
+        self.cpu_time() < *self.head_start.get().unwrap_or(&HEAD_START)
+    }
+
+    /// For work that is known to be bounded, and that many nodes wait for.
+    pub fn lengthen_head_start(&self, to: Duration) {
+        self.head_start.get_or_init(|| to);
     }
 
     /// Starts a job on this account, at no lower priority than this. To be called within a Tokio runtime, whose timers and sockets the job will use.

@@ -124,13 +124,15 @@ impl Refresh<'_> {
         for side in [&left, &right].into_iter().filter(|side| ours.is_empty() && side.is_none()) {
             crossed.extend(side.now.columns());
         }
+        let mut met = None;
         if kind != JoinKind::Inner && !right.is_none() {
             let keys = self.changed_keys(&right, theirs.clone()).await?.of(ours.clone());
             right.share = self.share_of(&keys, &left.now);
             let partners = self.among(left.kept.clone(), &keys);
             left.kept = keys.others(left.kept);
             left.removed.push(partners.clone());
-            left.added.push(partners);
+            left.added.push(partners.clone());
+            met = Some((partners, keys.of(theirs.clone())));
             (right.removed, right.added) = (vec![], vec![]);
         }
         let join = |left: Plan, right: Plan| left.join(kind, right, on.to_vec());
@@ -138,7 +140,10 @@ impl Refresh<'_> {
         let sides = [(left.removed, &right.before, right.removed), (left.added, &right.now, right.added)];
         for ((from_left, whole_right, from_right), parts) in sides.into_iter().zip(&mut parts) {
             for part in from_left {
-                let partners = self.partners(&part, &ours, whole_right, &theirs).await?;
+                let partners = match &met {
+                    Some((partners, keys)) if *partners == part => self.around(whole_right.clone(), keys),
+                    _ => self.partners(&part, &ours, whole_right, &theirs).await?,
+                };
                 parts.push(join(part, partners));
             }
             for part in from_right {
