@@ -3,7 +3,7 @@
 //! A level remembers how its terms were summed up from a finer one's. So a scenario that changes most of the finer terms can
 //! sum them up in the same way first, and do the rest of the query's work on far fewer.
 
-use algebra::{Distribution, Fresh, Plan};
+use algebra::{Distribution, Fresh, Plan, Thresholds, estimate_rows, join_keys};
 use exact::Result;
 
 use crate::footprint::Footprint;
@@ -21,6 +21,9 @@ const DESCENT_READS_MAX: f64 = 1.25;
 impl Polynomials {
     /// The polynomial in Horner's form: the residual of a coarser level, over the definitions of its terms.
     pub(super) fn factorised(&self, start: usize, valuation: &Valuation, context: CostContext) -> Result<Option<Plan>> {
+        if context.thresholds == Thresholds::FULL && self.is_one_pass(&self.levels[start].residual) {
+            return Ok(None);
+        }
         let touched = valuation.footprint();
         let terms_expanded =
             |level: usize| self.registry.terms_expanded(&self.levels[level].residual, &touched.classes) as f64;
@@ -40,6 +43,24 @@ impl Polynomials {
         let residual = self.levels[last].residual.clone();
         let mut fresh = Fresh::after([&residual]);
         valuation.apply(self.registry.expand(residual, &touched.classes, &mut fresh)?).map(Some)
+    }
+
+    /// Whether the executor makes one kernel of it, which is quicker than any two.
+    fn is_one_pass(&self, residual: &Plan) -> bool {
+        let rows = |plan: &Plan| estimate_rows(plan, &self.registry.sources);
+        let mut passes = 0;
+        residual.walk(&mut |operator| {
+            passes += match operator {
+                Plan::Aggregate { aggregates, .. } => 1 + usize::from(aggregates.iter().any(|(_, own)| own.distinct)),
+                Plan::Window { .. } => 1,
+                Plan::Join { left, right, on, .. } => {
+                    let searches = !join_keys(on, &left.columns()).1.is_empty();
+                    usize::from(searches || rows(operator) > DESCENT_READS_MAX * rows(left).max(rows(right)))
+                }
+                _ => 0,
+            }
+        });
+        passes <= 1
     }
 
     /// The level that sums up this one, if it can be recomputed for a scenario with this footprint.

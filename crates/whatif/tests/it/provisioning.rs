@@ -228,7 +228,7 @@ fn each_scenario_takes_the_shortest_way_and_gets_the_same_answer() -> Result<()>
     larkspur.finest(&revenue(), allow)?;
     let ways = [
         ("UPDATE plans SET rate = rate * 0.9", "for UPDATE plans SET rate", "Read directly"),
-        ("UPDATE calls SET discount = 0.5 WHERE seconds < 100", "level 0", "Factorised"),
+        ("UPDATE calls SET discount = 0.5 WHERE seconds < 100", "level 0", "Read directly"),
         ("UPDATE calls SET discount = 0.5 WHERE call_id IN (7, 4711)", "level 0", "Patched"),
         ("UPDATE calls SET discount = 0.5 WHERE call_id BETWEEN 300000 AND 300900", "level 0", "skipped"),
         ("UPDATE calls SET discount = 0.5 WHERE seconds > 9 AND call_id IN (7, 4711)", "level 0", "skipped"),
