@@ -31,7 +31,7 @@ pub fn optimize(plan: Plan, sources: &Sources) -> Result<Plan> {
     let columns = plan.columns();
     let mut fresh = Fresh::after([&plan]);
     let careful = plan.contains(&|plan| matches!(plan, Plan::Scan { source: Source::Terms(_), .. }));
-    let plan = prune(plan).rewrite(&mut |plan| percentiles::counted_first(simplify(plan)?, &mut fresh))?;
+    let plan = prune(plan).rewrite(&mut |plan| percentiles::counted_first(simplify(plan)?, sources, &mut fresh))?;
     plan.check()?;
     let plan = Optimizer { sources, careful }.filtered(plan, vec![])?;
     let plan = prune(plan.keep(columns.clone())).rewrite(&mut |plan| Ok(share::share(plan, &mut fresh)))?;

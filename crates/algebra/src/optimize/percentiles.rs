@@ -3,12 +3,15 @@
 //! A percentile needs its group's values on one node, and in order. Values repeat, so they are counted first, wherever they
 //! lie, and each is sorted once. In a capture that count also folds like any other aggregate.
 
-use exact::{Aggregate, Expr, Fold, Function, OrderedSet, Result, Type, Value, WindowCall, WindowFunction};
+use exact::{Aggregate, Column, Expr, Fold, Function, OrderedSet, Result, Type, Value, WindowCall, WindowFunction};
 
-use crate::{Fresh, Plan};
+use crate::{Estimate, Fresh, Plan, Sources};
+
+/// In groups of so many rows, a value is taken to repeat if it does among all rows.
+const LARGE_GROUP_ROWS: f64 = 1000.0;
 
 /// The same rows, from counted values if the plan is an aggregate with percentiles of rows that are not groups already.
-pub(super) fn counted_first(plan: Plan, fresh: &mut Fresh) -> Result<Plan> {
+pub(super) fn counted_first(plan: Plan, sources: &Sources, fresh: &mut Fresh) -> Result<Plan> {
     let Plan::Aggregate { input, keys, aggregates, additive: false } = &plan else { return Ok(plan) };
     let (mut rows, mut windows, mut aliases) = (&**input, vec![], vec![]);
     while let Plan::Extend { input, column, value: value @ Expr::Column(_) } = under_keep(rows) {
@@ -50,6 +53,9 @@ pub(super) fn counted_first(plan: Plan, fresh: &mut Fresh) -> Result<Plan> {
     if values.is_empty() || renames_own || !values.iter().all(|value| own.contains(value)) {
         return Ok(plan);
     }
+    if !repeat(&values, keys, &Estimate::of(rows, sources)) {
+        return Ok(plan);
+    }
     let mut counted = rows.clone().aggregate(values, partials);
     for mut window in windows.into_iter().rev() {
         window.calls.iter_mut().for_each(|(_, call)| call.arguments.push(count.into()));
@@ -58,6 +64,13 @@ pub(super) fn counted_first(plan: Plan, fresh: &mut Fresh) -> Result<Plan> {
     let counted = aliases.into_iter().rev().fold(counted, |rows, (column, value)| rows.extend(column, value.clone()));
     let groups = counted.aggregate(keys.clone(), merges);
     Ok(counts.into_iter().fold(groups, |groups, (column, value)| groups.extend(column, value)).keep(plan.columns()))
+}
+
+/// Counting values that do not repeat takes as long again as sorting them.
+fn repeat(values: &[Column], keys: &[Column], estimate: &Estimate) -> bool {
+    let combinations = |own: &[Column]| own.iter().map(|own| estimate.distinct(&(*own).into())).product::<f64>();
+    let are_few = |own: &[Column]| 2.0 * combinations(own) <= estimate.rows;
+    are_few(values) || (values.chunks(1).all(are_few) && combinations(keys) * LARGE_GROUP_ROWS <= estimate.rows)
 }
 
 fn under_keep(plan: &Plan) -> &Plan {
