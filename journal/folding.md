@@ -64,6 +64,8 @@ one that no live class reaches is stored as its result.
 
 ## Not folded
 
+The second and third were [folded later](levels-that-may-doubt.md), in cached levels.
+
 - A measure that is only compared with a few live bounds, as in that query. It would have to be ranked among the bounds for each scenario.
 - A division by 12 or 60. The remainder could be a key, but the places at which PostgreSQL rounds depend on the scenario.
 - Integers such as `quantity * price + fee`, where no two rows can stand for all that might overflow.
