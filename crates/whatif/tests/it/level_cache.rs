@@ -201,7 +201,7 @@ fn a_percentile_and_a_capped_extreme_fold() -> Result<()> {
     let mut star = wide(1, "off")?;
     for aggregates in [
         "percentile_cont(0.3) WITHIN GROUP (ORDER BY h * w), count(*)",
-        "max(least(id * w, 99999)), bool_or(id * w > 9)",
+        "max(least(id * w, 99999.00)), bool_or(id * w > 9)",
     ] {
         let query = format!("SELECT b % 2, {aggregates} FROM f JOIN tags USING (b) WHERE tag = 0 GROUP BY 1");
         assert!(star.capture(&query, "UPDATE tags SET w BY ()")?[0] < 3000, "{query}");
