@@ -201,7 +201,15 @@ class EveryFormat:
         self.assertEqual(listed, [("by (customer_id)", self.calls.location)])
 
 
-class ParquetOnS3(EveryFormat, lake.LakeTest):
+class Briefly(EveryFormat):
+    """moto is slow, so only one format has all its tests on S3."""
+
+    test_a_capture_stands_for_its_snapshot_until_it_is_refreshed = None
+    test_it_can_be_renamed_and_not_written_to = None
+    test_its_rows_can_be_stored_and_its_terms_estimated = None
+
+
+class ParquetOnS3(Briefly, lake.LakeTest):
     Format, root, customers_distributed = Parquet, S3, "DISTRIBUTED BY (customer_id)"
 
 
@@ -209,7 +217,7 @@ class IcebergOnS3(EveryFormat, lake.LakeTest):
     Format, root, customers_distributed = Iceberg, S3, "DISTRIBUTED REPLICATED"
 
 
-class DeltaOnS3(EveryFormat, lake.LakeTest):
+class DeltaOnS3(Briefly, lake.LakeTest):
     Format, root, customers_distributed = Delta, S3, ""
 
 
