@@ -83,6 +83,39 @@ def layers_story() -> Story:
     ]
 
 
+def clone_story() -> Story:
+    """A clone still shares its first layer with its source when both are purged. The secret's row adds to no total."""
+
+    def rows(condition: str, secret: str = "'z'") -> str:
+        note = f"CASE id WHEN 101 THEN {secret} ELSE left(note, 8) END AS note"
+        return f"SELECT id, item, units, {note} FROM big WHERE {condition}"
+
+    def totals(table: str) -> str:
+        return f"SELECT item, sum(units) AS total, max(note) FROM {table} GROUP BY 1"
+
+    def asked(name: str, made: int, refreshed: int) -> Probe:
+        """`PURGE` refreshes the source."""
+
+        def theirs(stage: int) -> Expected:
+            most = 20000 if stage < refreshed else 20100
+            kept = f"SELECT item, sum(units) FROM big WHERE id <= {most} AND id NOT IN (5, 77, 20050) GROUP BY 1"
+            return GONE if stage < made else kept
+
+        return Probe("P82", f"WHAT IF (DELETE FROM @s WHERE id IN (5, 77, 20050)) SELECT item, total FROM {name}", theirs)
+
+    ours, first = "'z' || md5('@')", "id <= 20000"
+    return [
+        Step(f"CREATE TABLE @s AS {rows(first, ours)}", ""),
+        Step(f"CREATE CAPTURE @ AS {totals('@s')} ALLOW (DELETE FROM @s)", ""),
+        Step("CREATE CAPTURE @k CLONE @", ""),
+        Step(f"INSERT INTO @s {rows('id BETWEEN 20001 AND 20100')}", ""),
+        Step("REFRESH CAPTURE @k", ""),
+        Step("DELETE FROM @s WHERE id = 101", ""),
+        HALFWAY,
+        Step("PURGE TABLE @s", ""),
+    ], [asked("@", made=2, refreshed=8), asked("@k", made=3, refreshed=5)]
+
+
 def grant_story() -> Story:
     """A user gets a capture through a role, and for a time its tables too."""
 

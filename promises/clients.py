@@ -11,7 +11,7 @@ from . import hostile, workload
 from .chains import Chains
 from .imports import Importer
 from .lab.strain import repeating
-from .record import SCALE_FROM_SEED, UNSENT, now
+from .record import AIMED_FROM_SEED, SCALE_FROM_SEED, UNSENT, now
 from .session import DEFAULT_TIMEOUT_S, Session
 from .stock import Warehouse
 from .warmth import ask_warmly
@@ -321,7 +321,10 @@ class Clients:
         insist(workload.load(table, 0, workload.sales_rows(0, 1000, self._rng)))
         self._tables, self._loads = [table], 1
         for name in [*CONTESTED, self._name("kept"), self._name("kept")]:
-            insist(workload.create_capture(name, next(self._serial), table, True, self._rng))
+            call = workload.create_capture(name, next(self._serial), table, True, self._rng)
+            if name in CONTESTED and self._seed >= AIMED_FROM_SEED:
+                call.facts["settings"]["merge_limit_terms"] = 0
+            insist(call)
             self._captures[name] = table
         for guest in self._guests:
             for call in guest.opening():

@@ -4,7 +4,7 @@ import signal
 import time
 from contextlib import ExitStack
 
-from ..record import ANSWERING, PROMPT, SAFE, SCALE_FROM_SEED
+from ..record import AIMED_FROM_SEED, ANSWERING, PROMPT, SAFE, SCALE_FROM_SEED
 from ..session import VOTERS
 from . import catalogs, delegates, faults, identities, instants, machines, members, own_etcd, relays, strain, zones
 from .faults import AILMENTS, OUTAGES
@@ -491,6 +491,7 @@ OWN_ETCD_DECK = [
 ]
 DECKS = [DECK, CELLS_DECK, LATER_DECK, STRAIN_DECK, MISHAP_DECK, IDENTITY_DECK, OWN_ETCD_DECK]
 DECKS += [relays.DECK, instants.DECK, identities.BY_NAME_DECK, delegates.DECK, delegates.GROUPS_DECK, zones.DECK]
+DECKS += [zones.LATER_DECK]
 BY_NAME = {episode.__name__: episode for deck in DECKS for episode in deck}
 
 
@@ -502,5 +503,5 @@ def deck_for(seed, cells, size):
     latest += instants.DECK * (seed >= INSTANT_DECK_FROM_SEED)
     if seed >= SCALE_FROM_SEED:
         latest += delegates.DECK + delegates.GROUPS_DECK * (cells > 1)
-        latest += zones.DECK * (size >= zones.NODES_MIN)
+        latest += (zones.DECK + zones.LATER_DECK * (seed >= AIMED_FROM_SEED)) * (size >= zones.NODES_MIN)
     return DECK + CELLS_DECK * (cells > 1) + later + strains + mishaps + latest

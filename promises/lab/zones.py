@@ -14,7 +14,7 @@ from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, nullcontext
 from typing import TYPE_CHECKING
 
-from ..record import ANSWERING, CALM, PROMPT
+from ..record import ANSWERING, CALM, COPIES, PROMPT
 from ..session import ask
 from . import faults, members
 from .cluster import Node
@@ -137,4 +137,27 @@ def zone_drops_half_its_packets(stage: Stage, rng: random.Random) -> None:
         time.sleep(LOSSY_S)
 
 
+def load_without_two_holders(stage: Stage, rng: random.Random) -> None:
+    """Only the largest zone still has a holder of some shard, and its substitutes must not all be there too."""
+    cluster = stage.cluster
+    _any_zone(stage, rng)
+    stage.await_zones()
+    *silent, left = sorted(cluster.holders_of_one_shard(rng), key=lambda node: node in _zones(stage)[0])
+    with stage.lone_load(left, rng) as load:
+        earlier = set(cluster.copies(cluster.nodes))
+        stage.phase(ANSWERING, silent)
+        stage.note("silent holder", silent)
+        for node in silent:
+            node.signal_alone(signal.SIGSTOP)
+        is_acknowledged = load().ok
+        copies = [cluster.copies(zone) for zone in _zones(stage)]
+        for node in silent:
+            node.signal_alone(signal.SIGCONT)
+    crowded = {name for zone in copies for name in zone if zone[name] >= COPIES} - earlier
+    if is_acknowledged and (exposed := [name for name in crowded if sum(name in zone for zone in copies) == 1]):
+        stage.breach(f"{len(exposed)} files of an acknowledged load are in one zone only: {min(exposed)}")
+
+
+# A card more changes every shuffle, so lower seeds go without.
+LATER_DECK = [load_without_two_holders]
 DECK = [zone_lost_for_good, large_zone_lost_for_good, zone_down_and_back, zone_cut_off, zone_drops_half_its_packets]
