@@ -10,10 +10,11 @@ Expected = Statements | list[list[str]]
 
 
 class Step(NamedTuple):
-    """A write. `theirs` is for PostgreSQL, if that needs another text."""
+    """A write. `theirs` is for PostgreSQL, if that needs another text. After a hasty one the next is sent at once."""
 
     ours: Statements | None
     theirs: Statements | None = None
+    is_hasty: bool = False
 
 
 class Probe(NamedTuple):

@@ -5,16 +5,16 @@ from story import HALFWAY, Expected, Probe, Step, Story
 GONE, DENIED = "ERROR 42P01", "ERROR 42501"
 
 
-def layers_story() -> Story:
+def layers_story(placement: str = "") -> Story:
     """Two captures are refreshed together. The secret ends up masked, both in a first layer and in a later one."""
 
     def rows(condition: str, secret: str) -> str:
         note = f"CASE WHEN id IN (7, 30007) THEN {secret} ELSE left(note, 8) END AS note"
         return f"SELECT id, id % 600 AS customer, item, units, {note} FROM big WHERE {condition}"
 
-    def tables(secret: str) -> list[str]:
-        customers = "CREATE TABLE @c AS SELECT i AS customer, i % 7 AS region FROM generate_series(0, 599) i"
-        return [f"CREATE TABLE @t AS {rows('id <= 30000', secret)}", customers]
+    def tables(secret: str, placed: str = "") -> list[str]:
+        customers = f"CREATE TABLE @c {placed} AS SELECT i AS customer, i % 7 AS region FROM generate_series(0, 599) i"
+        return [f"CREATE TABLE @t {placed} AS {rows('id <= 30000', secret)}", customers]
 
     def more(secret: str) -> str:
         """So many that their layer is merged in the background."""
@@ -48,7 +48,7 @@ def layers_story() -> Story:
     )
     allow = "ALLOW (UPDATE prices SET rate; DELETE FROM @t"
     steps = [
-        Step(tables(ours), tables(theirs)),
+        Step(tables(ours, placement), tables(theirs)),
         Step(
             f"CREATE CAPTURE @ AS {totals()} {allow}; UPDATE @c SET region)",
             f"{copies('@pin')}; CREATE VIEW @ AS {totals('@pin')}",
@@ -83,6 +83,23 @@ def layers_story() -> Story:
     ]
 
 
+def keyed_story() -> Story:
+    """The same with each customer in one shard, so that a question which names some goes to theirs alone."""
+
+    def asked(change: str, select: str) -> Probe:
+        theirs = f"{change.format('@pin')}; {select}"
+        return Probe("P79", f"WHAT IF ({change.format('@')}) {select}", lambda stage: GONE if stage < 3 else theirs)
+
+    (steps, probes), named = layers_story("DISTRIBUTED BY (customer)"), "WHERE customer IN (5, 197, 400)"
+    return steps, [
+        *probes,
+        Probe("P79", f"SELECT customer, count(*), sum(units) FROM @t {named} GROUP BY 1"),
+        asked("UPDATE prices SET rate = rate * 1.1", f"SELECT * FROM @b {named}"),
+        asked("DELETE FROM {}t WHERE item = 4", "SELECT * FROM @b WHERE customer = 5"),
+        asked(f"DELETE FROM {{}}t {named}", "SELECT region, n, total FROM @"),
+    ]
+
+
 def clone_story() -> Story:
     """A clone still shares its first layer with its source when both are purged. The secret's row adds to no total."""
 
@@ -114,6 +131,28 @@ def clone_story() -> Story:
         HALFWAY,
         Step("PURGE TABLE @s", ""),
     ], [asked("@", made=2, refreshed=8), asked("@k", made=3, refreshed=5)]
+
+
+def overtaken_story() -> Story:
+    """Three times, a capture is put back to its clone while its new layer is being merged."""
+
+    def rows(condition: str) -> str:
+        return f"SELECT id, item, units FROM big WHERE {condition}"
+
+    def theirs(stage: int) -> Expected:
+        most = 52000 if stage in (5, 7, 9) else 40000
+        return GONE if stage < 2 else f"SELECT sum(units) FROM big WHERE id <= {most} AND id % 3 <> 0"
+
+    texts = [
+        f"CREATE TABLE @s AS {rows('id <= 40000')}",
+        "CREATE CAPTURE @ AS SELECT item, sum(units) AS total FROM @s GROUP BY 1 ALLOW (DELETE FROM @s)",
+        "CREATE CAPTURE @k CLONE @",
+        f"INSERT INTO @s {rows('id BETWEEN 40001 AND 52000')}",
+    ]
+    race = [Step("REFRESH CAPTURE @", "", is_hasty=True), Step("CREATE OR REPLACE CAPTURE @ CLONE @k", "")]
+    return [Step(text, "") for text in texts] + race * 3, [
+        Probe("P80", "WHAT IF (DELETE FROM @s WHERE id % 3 = 0) SELECT sum(total) FROM @", theirs)
+    ]
 
 
 def grant_story() -> Story:

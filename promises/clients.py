@@ -190,7 +190,7 @@ class Clients:
         def read(make, seed):
             session, rng = Session(self._addresses, self._recorder), random.Random(seed)
             while not ended.wait(rng.uniform(0, 1)):
-                session.send(make(rng), rng.choice(nodes))
+                session.send(self._relayed(make(rng), rng), rng.choice(nodes))
 
         readers = [
             lambda _: workload.shuffled_join(small),
@@ -223,7 +223,7 @@ class Clients:
         session, rng = Session(self._addresses, self._recorder), random.Random(self._name("reader"))
 
         def read():
-            session.send(workload.regrouped_join(self._large, rng), rng.choice(self._nodes))
+            session.send(self._relayed(workload.regrouped_join(self._large, rng), rng), rng.choice(self._nodes))
 
         with repeating(read, every_s=0.5):
             yield session
@@ -329,6 +329,12 @@ class Clients:
         for guest in self._guests:
             for call in guest.opening():
                 insist(call)
+
+    def _relayed(self, call, rng):
+        """Mostly has its rows take two hops, as in a large cluster."""
+        if self._seed >= AIMED_FROM_SEED:
+            call.facts["settings"]["shrink_thresholds"] = rng.choice([1, 16, 16])
+        return call
 
     def _name(self, stem):
         """Names carry the seed, so that a run with another seed can follow on the same cluster."""

@@ -26,7 +26,7 @@ DUTIES = [SAFE, ANSWERING, PROMPT, BESET, CALM]
 COPIES = 3
 # From this seed up tables have lists, scenarios read caches, and delegates and zones fail.
 SCALE_FROM_SEED = 40_000
-# From this one up the first captures are sure to have lists, and a load meets silent holders in two zones.
+# From this one up the first captures are sure to have lists, shuffles take two hops, and the deck has two more cards.
 AIMED_FROM_SEED = 80_000
 
 _EPOCH = time.time() - time.monotonic()

@@ -28,6 +28,8 @@ STUTTERS_S = [0.8, 1.5, 3.2, 6.5, 7.5]
 # A node that has had no reader for so long gets fewer notices.
 QUIET_S = 122
 MEMBERS_WATCHED = 3
+# Together they are less than a heartbeat's timeout.
+OVER_A_HEARTBEAT_S, LATE_S = 1.6, 6.5
 
 
 @dataclass
@@ -130,6 +132,24 @@ def member_wakes_to_its_delegates_old_answer(stage: Stage, rng: random.Random) -
             time.sleep(OUTAGE_S / 3)
 
 
+def members_last_answer_comes_late(stage: Stage, rng: random.Random) -> None:
+    """Unlike the old answer, this one is still awaited, and no writer's warning waits beside it."""
+    cluster = stage.cluster
+    with _amid_commits(stage, rng) as aim:
+        member = aim.members[0]
+        stage.phase(ANSWERING, [aim.delegate, member])
+        stage.note("late answer of a delegate", [aim.delegate, member])
+        with _parted(cluster, [member], cluster.others(aim.delegate, member)):
+            aim.delegate.signal_alone(signal.SIGSTOP)
+            time.sleep(OVER_A_HEARTBEAT_S)
+            member.signal(signal.SIGSTOP)
+            aim.delegate.signal_alone(signal.SIGCONT)
+            time.sleep(LATE_S)
+            with _parted(cluster, [member], [aim.delegate]):
+                member.signal(signal.SIGCONT)
+                time.sleep(OUTAGE_S / 2)
+
+
 def idle_members_are_asked(stage: Stage, rng: random.Random) -> None:
     """Each has its first reader for minutes just after a write in another group, while its delegate stutters."""
     writers, (delegate, *members) = rng.sample(stage.cluster.cells(), 2)
@@ -143,6 +163,8 @@ def idle_members_are_asked(stage: Stage, rng: random.Random) -> None:
 
 # These need several placement groups.
 GROUPS_DECK = [idle_members_are_asked]
+# A card more changes every shuffle, so lower seeds go without.
+LATER_DECK = [members_last_answer_comes_late]
 DECK = [
     delegate_and_its_stand_in_down,
     delegate_cut_one_way,

@@ -491,7 +491,7 @@ OWN_ETCD_DECK = [
 ]
 DECKS = [DECK, CELLS_DECK, LATER_DECK, STRAIN_DECK, MISHAP_DECK, IDENTITY_DECK, OWN_ETCD_DECK]
 DECKS += [relays.DECK, instants.DECK, identities.BY_NAME_DECK, delegates.DECK, delegates.GROUPS_DECK, zones.DECK]
-DECKS += [zones.LATER_DECK]
+DECKS += [delegates.LATER_DECK, zones.LATER_DECK]
 BY_NAME = {episode.__name__: episode for deck in DECKS for episode in deck}
 
 
@@ -502,6 +502,6 @@ def deck_for(seed, cells, size):
     latest = (IDENTITY_DECK + relays.DECK * (cells > 1)) * (seed >= IDENTITY_DECK_FROM_SEED)
     latest += instants.DECK * (seed >= INSTANT_DECK_FROM_SEED)
     if seed >= SCALE_FROM_SEED:
-        latest += delegates.DECK + delegates.GROUPS_DECK * (cells > 1)
+        latest += delegates.DECK + delegates.GROUPS_DECK * (cells > 1) + delegates.LATER_DECK * (seed >= AIMED_FROM_SEED)
         latest += (zones.DECK + zones.LATER_DECK * (seed >= AIMED_FROM_SEED)) * (size >= zones.NODES_MIN)
     return DECK + CELLS_DECK * (cells > 1) + later + strains + mishaps + latest
