@@ -86,9 +86,9 @@ def layers_story(placement: str = "") -> Story:
 def keyed_story() -> Story:
     """The same with each customer in one shard, so that a question which names some goes to theirs alone."""
 
-    def asked(change: str, select: str) -> Probe:
+    def asked(change: str, select: str, made: int = 3) -> Probe:
         theirs = f"{change.format('@pin')}; {select}"
-        return Probe("P79", f"WHAT IF ({change.format('@')}) {select}", lambda stage: GONE if stage < 3 else theirs)
+        return Probe("P79", f"WHAT IF ({change.format('@')}) {select}", lambda stage: GONE if stage < made else theirs)
 
     (steps, probes), named = layers_story("DISTRIBUTED BY (customer)"), "WHERE customer IN (5, 197, 400)"
     return steps, [
@@ -96,7 +96,7 @@ def keyed_story() -> Story:
         Probe("P79", f"SELECT customer, count(*), sum(units) FROM @t {named} GROUP BY 1"),
         asked("UPDATE prices SET rate = rate * 1.1", f"SELECT * FROM @b {named}"),
         asked("DELETE FROM {}t WHERE item = 4", "SELECT * FROM @b WHERE customer = 5"),
-        asked(f"DELETE FROM {{}}t {named}", "SELECT region, n, total FROM @"),
+        asked(f"DELETE FROM {{}}t {named}", "SELECT region, n, total FROM @", made=2),
     ]
 
 
@@ -152,6 +152,34 @@ def overtaken_story() -> Story:
     race = [Step("REFRESH CAPTURE @", "", is_hasty=True), Step("CREATE OR REPLACE CAPTURE @ CLONE @k", "")]
     return [Step(text, "") for text in texts] + race * 3, [
         Probe("P80", "WHAT IF (DELETE FROM @s WHERE id % 3 = 0) SELECT sum(total) FROM @", theirs)
+    ]
+
+
+def lake_story(folder: str) -> Story:
+    """The cluster writes files, and then reads them where they lie."""
+
+    def written(number: int) -> str:
+        rows = f"SELECT id, item, units FROM big WHERE id % 20 = {number}"
+        return f"COPY ({rows}) TO '{folder}/@-{number}.parquet' (FORMAT parquet)"
+
+    def asked(promise: str, ours: str, total: str, made: int, doubled: int) -> Probe:
+        def theirs(stage: int) -> Expected:
+            return GONE if stage < made else f"SELECT {total} FROM big WHERE id % 20 <= {int(stage >= doubled)}"
+
+        return Probe(promise, ours, theirs)
+
+    texts = [
+        written(0),
+        f"CREATE EXTERNAL TABLE @e STORED AS parquet LOCATION '{folder}/@-*.parquet' DISTRIBUTED BY (id)",
+        "CREATE CAPTURE @ AS SELECT item, sum(units) AS total FROM @e GROUP BY 1 ALLOW (DELETE FROM @e BY (id))",
+        written(1),
+        "REFRESH CAPTURE @",
+    ]
+    select = "SELECT sum(total) FROM @"
+    return [Step(text, "") for text in texts], [
+        asked("P93", "SELECT sum(units) FROM @e", "sum(units)", 2, 4),
+        asked("P94", f"WHAT IF (DELETE FROM @e WHERE id < 999) {select}", "sum(units) FILTER (WHERE id >= 999)", 3, 5),
+        asked("P94", f"WHAT IF (UPDATE @e SET units = id % 5) {select}", "sum(id % 5)", 3, 5),
     ]
 
 

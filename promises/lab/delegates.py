@@ -10,11 +10,12 @@ import random
 import signal
 import time
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, closing, contextmanager
 from dataclasses import dataclass
 from typing import TYPE_CHECKING
 
 from ..record import ANSWERING, PROMPT
+from ..session import connect
 from . import faults
 from .cluster import Cluster, Node
 
@@ -29,7 +30,7 @@ STUTTERS_S = [0.8, 1.5, 3.2, 6.5, 7.5]
 QUIET_S = 122
 MEMBERS_WATCHED = 3
 # Together they are less than a heartbeat's timeout.
-OVER_A_HEARTBEAT_S, LATE_S = 1.6, 6.5
+UNSUSPECTED_S, ANSWERED_S, LATE_S = 0.2, 1, 5.5
 
 
 @dataclass
@@ -133,19 +134,24 @@ def member_wakes_to_its_delegates_old_answer(stage: Stage, rng: random.Random) -
 
 
 def members_last_answer_comes_late(stage: Stage, rng: random.Random) -> None:
-    """Unlike the old answer, this one is still awaited, and no writer's warning waits beside it."""
+    """Unlike the old answer, this one is still awaited, and no writer's warning waits beside it.
+
+    An unknown name has the member send its heartbeat at once, before it can suspect the delegate.
+    """
     cluster = stage.cluster
     with _amid_commits(stage, rng) as aim:
         member = aim.members[0]
         stage.phase(ANSWERING, [aim.delegate, member])
         stage.note("late answer of a delegate", [aim.delegate, member])
-        with _parted(cluster, [member], cluster.others(aim.delegate, member)):
+        with closing(connect(member.address)) as connection, _parted(cluster, [member], cluster.others(aim.delegate, member)):
             aim.delegate.signal_alone(signal.SIGSTOP)
-            time.sleep(OVER_A_HEARTBEAT_S)
+            connection.pgconn.send_query(b"TABLE unknown_name")
+            time.sleep(UNSUSPECTED_S)
             member.signal(signal.SIGSTOP)
             aim.delegate.signal_alone(signal.SIGCONT)
-            time.sleep(LATE_S)
+            time.sleep(ANSWERED_S)
             with _parted(cluster, [member], [aim.delegate]):
+                time.sleep(LATE_S)
                 member.signal(signal.SIGCONT)
                 time.sleep(OUTAGE_S / 2)
 
