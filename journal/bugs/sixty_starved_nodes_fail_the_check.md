@@ -12,7 +12,8 @@ cluster was whole. Nothing was lost, and no answer was wrong.
 scenarios waited up to 11 s before any fault. A node that starves misses its pings, and counts as down.
 
 **Fix.** The first such run also refused 18 reads. That led to [a fix](silent_holder_is_never_asked_again.md), and the
-second refused none. Since then [a late node suspects nobody](../overload.md), but this check has not been run again.
+second refused none. Since then [a late node suspects nobody](../overload.md). With delegates, [seed 80060](../promise-runs.md#sixty-nodes-the-exchange-and-lakes) failed as before,
+at a load of up to 360. Its captures [starved](writes_starve_under_heavy_overload.md) before any fault.
 
 **Test.** `python -m promises run --nodes 60 --node-cores 1 --seed 41060 --once --episodes two_relays_down
 two_relays_cut_off_from_their_group two_relays_cut_off_from_other_groups` is expected to fail on 32 cores. It needs all
