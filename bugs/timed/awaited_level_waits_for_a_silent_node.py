@@ -2,7 +2,7 @@
 
 docs/promises.md: "With two down no declared scenario waits 2 s longer."
 
-Cause: the pieces of such a level are not hedged, and so have the patience of a capture. Only `level_cache = wait` waits for them.
+Cause: the pieces of such a level are not hedged, and had the patience of a capture. Only `level_cache = wait` waits for them.
 """
 import signal
 import time
