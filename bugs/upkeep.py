@@ -3,6 +3,12 @@
 from story import HALFWAY, Expected, Probe, Step, Story
 
 GONE, DENIED = "ERROR 42P01", "ERROR 42501"
+WORN = [
+    "CREATE TABLE worn AS SELECT id, item, units FROM big WHERE id <= 30000",
+    "CREATE CAPTURE wear AS SELECT item, sum(units) AS total FROM worn GROUP BY 1 ALLOW (DELETE FROM worn)",
+    "DELETE FROM worn WHERE id % 199 = 0",
+    "REFRESH CAPTURE wear",
+]
 
 
 def layers_story(placement: str = "") -> Story:
@@ -180,6 +186,15 @@ def lake_story(folder: str) -> Story:
         asked("P93", "SELECT sum(units) FROM @e", "sum(units)", 2, 4),
         asked("P94", f"WHAT IF (DELETE FROM @e WHERE id < 999) {select}", "sum(units) FILTER (WHERE id >= 999)", 3, 5),
         asked("P94", f"WHAT IF (UPDATE @e SET units = id % 5) {select}", "sum(id % 5)", 3, 5),
+    ]
+
+
+def worn_story() -> Story:
+    """After `WORN`, every fault and backup meets masks, however slowly the other stories go."""
+    left = "SELECT sum(units) FROM big WHERE id <= 30000 AND id % 199 <> 0"
+    return [], [
+        Probe("P84", "SELECT sum(units) FROM worn", left),
+        Probe("P80", "WHAT IF (DELETE FROM worn WHERE id % 3 = 0) SELECT sum(total) FROM wear", f"{left} AND id % 3 <> 0"),
     ]
 
 

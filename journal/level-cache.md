@@ -78,4 +78,4 @@ It would be exact only for a `numeric` without a scale, or a whole factor, and n
 
 `a_level_beside_its_shards_may_lose_any_node` failed in six of ten runs on a busy machine. Answers were right, but no level was cached. By our reading a hedge made the piece on the second holder,
 and the baseline, which is read next, asked the first. Without hedges it passed 24 of 24, also on a busy machine.
-The cost, not measured: a paused holder now delays a fill by 3 to 4.5 s, and with it any scenario that waits for a sharded baseline which is being made.
+At first that also had a fill [wait 4.5 s for a paused holder](bugs/awaited_level_waits_for_a_silent_node.md).
