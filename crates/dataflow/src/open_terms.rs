@@ -29,6 +29,8 @@ const GIVES_WAY_AFTER: Duration = Duration::from_secs(30);
 const GROWTH_MAX: usize = 3;
 /// Pieces that do not stay open may together take one in so many parts of the limit, on top of it.
 const ROOM_ONE_IN: usize = 3;
+/// A run that needs less than one in so many parts of the limit does not wait for those that need more.
+const LITTLE_ONE_IN: usize = 128;
 
 /// Why terms are read.
 #[derive(Clone, Copy, PartialEq)]
@@ -96,6 +98,7 @@ impl OpenTerms {
 
     /// Waits until a run may hold that much. Long runs share a core, so without this each would hold a copy.
     pub async fn room_for(&self, bytes: usize) -> Result<SemaphorePermit<'_>> {
+        let bytes = if bytes < self.limit_bytes / LITTLE_ONE_IN { 0 } else { bytes };
         self.room_mib.acquire_many((bytes >> 20).min(room_mib(self.limit_bytes)) as u32).await.map_err(Error::internal)
     }
 
@@ -246,11 +249,11 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn a_run_that_needs_no_room_waits_for_nobody() {
-        let terms = OpenTerms::new(4 << 20);
-        let _all = terms.room_mib.acquire().await.unwrap();
-        let mut waiting = terms.room_mib.acquire().boxed();
+    async fn a_run_that_needs_little_room_waits_for_nobody() {
+        let terms = OpenTerms::new(1 << 30);
+        let _all = terms.room_for(1 << 30).await.unwrap();
+        let mut waiting = terms.room_for(8 << 20).boxed();
         assert!((&mut waiting).now_or_never().is_none());
-        assert!(terms.room_for(0).now_or_never().is_some());
+        assert!(terms.room_for(7 << 20).now_or_never().is_some());
     }
 }

@@ -44,7 +44,7 @@ pub struct PriorityPools {
 }
 
 impl PriorityPools {
-    /// The scans that run at once share `scans_bytes`. The other priorities' jobs are sized to match.
+    /// The long scans that run at once share `scans_bytes`. The other pools' jobs are sized to match.
     pub(crate) fn new(cores: usize, scans_bytes: usize) -> PriorityPools {
         let job_bytes = (scans_bytes / (cores + 1)).min(JOB_BYTES_MAX);
         // Each quantum is well above what a job of that priority usually takes.

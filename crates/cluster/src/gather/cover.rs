@@ -203,7 +203,10 @@ impl Gather<'_> {
             let mut attempts: FuturesUnordered<_> =
                 requests.into_iter().map(attempt).map(FutureExt::left_future).collect();
             let half = attempts.len() / 2;
-            let mut lag_at = None;
+            // A request without siblings can be seen to lag only if it is known to be light.
+            let is_lone_and_light =
+                attempts.len() == 1 && are_first_tries && self.turnout.is_some_and(|turnout| turnout.lane == 0);
+            let mut lag_at = is_lone_and_light.then(|| began + self.asks.lags_after(LAG_FLOOR * 2));
             let mut whole = Partial::default();
             loop {
                 let next = tokio::select! {
