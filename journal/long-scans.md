@@ -43,13 +43,17 @@ Together, `itemised.cut_prices` on its finest level went 58/44, 69/44, 64/46, an
 **So bills fit their time, and rounded calls take twice theirs.** The machine code is now a third of that scan, unpacking an eighth, and moves between grains a fifth.
 
 **The linear sums lost by their plan.** Summing up into a coarser level first was quicker before there were kernels. Against one direct pass it took 11.7/7.6 on `revenue.everything`,
-and 13.8/11.4 on `revenue_fine.touch_every_term`. A residual that is one kernel had best not be factorised.
+and 13.8/11.4 on `revenue_fine.touch_every_term`. So a residual that is one kernel is no longer factorised.
+
+Against 0.2.3, by whole requests in turn, 4439ecf1 still took 1.41 and 1.25 times as long on those two, 1.14 on `lose_listed_customers` and 1.10 on `itemised.refund_listed_calls`. It had neither that rule nor the
+mend for scattered terms. No other scenario of Larkspur or its tariffs was more than 3% slower. `with_demand` took 0.89, and `reprice_every_plan` 0.90, where it had taken 1.66.
 
 ## A shard in two segments
 
 With 5 million calls a shard in place of 3.75, `one_kind_is_free` took 1,430 ms for 150, and `cap_every_call` 750 for 110, both before these changes. Every customer then lies in two segments,
 whose rows are brought together a slice at a time. Interleaving their runs would spare only a third of that, we estimate. So a segment may now be twice as large where a job has the memory. That moves the cliff to
 128 MiB or 8 million terms a shard, and does not remove it. Splitting a shard's segments by key would, for a second pass over them. It is untried.
+With all other changes, whole requests on two segments and on one took 602/62 and 527/63 for the first scenario, and 429/176 and 408/203 for the second, whose one segment was also sorted by the moment.
 
 ## What did not help
 
