@@ -1,7 +1,7 @@
 # Cached levels that may doubt, and other folding
 
 **The problem.** We timed 242 scenarios on 00dc2947. The median gained 61 times over a DuckDB rerun, and 22 times on its first request; the aims are 200 and 50.
-Of those, 82 were written for this survey, in 25 idioms on a parcel carrier's tables. They found the cliffs, which the eight older businesses no longer had.
+Of those, 82 were written for this survey, in 25 idioms on a parcel carrier's tables. They found the cliffs, which the seven older businesses no longer had.
 
 | A node's time, ms | Scenarios under 200× | Mostly |
 |---|--:|---|
@@ -56,11 +56,21 @@ they added up to 370 ms after a capture, mostly under 100, which `CREATE CAPTURE
 | | |
 |---|---|
 | Sorting a level also by the keys that join an edited table | Built, and it showed no gain. The two scenarios that it was meant for read long runs already, so they order no level. |
+| Storing a fixed quotient's dividend in its place (in 46b897ef, and out again) | Narrower terms, but such levels no longer seemed worth making. Ending a subscription's discounts went from 20 ms to 32 and more. |
 | Bins of a measure that is only compared with bounds, with the straddled ones read in full | Estimated at 8 ms and 2 s to make. Such scans take 9 to 35 ms. |
 | Sorting by picks below an aggregate with many groups | A changed group costs 150 to 300 ns, so by our estimates a patch would save a tenth of the scan. |
 | Keeping a level's pieces across a refresh | It needs pieces by layer, and a lineage in the manifest that a `PURGE` ends. Levels and baselines are still made again in full. |
 
 ## Not solved
+
+With these rules, some quicker kernels and a cheaper request, in one run each at different loads:
+
+| Gain over DuckDB, before and after | Median | Slowest tenth | Worst | First request |
+|---|--:|--:|--:|--:|
+| All 242 | 61; 74 | 9; 13 | 0.3; 2.3 | 22; 37 |
+| The 160 older ones | **68; 68** | 10; 12 | 2.3; 3.3 | 21; 33 |
+
+The first requests came after a restart in the first run, and after a new capture in the second, which flatters it.
 
 The roofline of a rounded term is about 1 ns, and scans here took 2 to 10. Against a rerun of 330 ms, 200 times leaves 1.65 ms, which only a folded level and a cheap request can meet.
 A second batch of 45 scenarios, in 19 further idioms, had a median gain of 22 after most of these rules. Its slowest, in one run:

@@ -12,7 +12,6 @@ use algebra::{JoinKind, Plan, Vary, estimate_rows};
 use exact::{Column, Columns, Expr, Function, Result, Type, Value};
 
 use super::Splitter;
-use super::quotients::is_quotient;
 use crate::build::{is_null, is_true, name, not};
 use crate::classes::Line;
 use crate::levels::is_aggregate;
@@ -322,8 +321,7 @@ impl Region {
         }
         // A cast to a number of any places tells no fewer rows apart, and is dearer to group by and to store.
         let only_widens = matches!(expr, Expr::Call { function: Function::Cast, ty: Type::Numeric, args } if args[0].ty().is_number());
-        // So is a quotient by a constant.
-        if let Some(home) = self.home_of(expr, splitter).filter(|_| !only_widens && !is_quotient(expr)) {
+        if let Some(home) = self.home_of(expr, splitter).filter(|_| !only_widens) {
             let plan = &mut self.parts[home].plan;
             *expr = computed(plan, expr).unwrap_or_else(|| name(plan, expr.clone(), &mut splitter.fresh)).into();
             return;
