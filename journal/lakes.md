@@ -59,6 +59,9 @@ tested within their views. That came after the table above, and was timed only i
 and 1,013, and one customer from 1,211, 1,200 and 1,133 to 1,080, 1,179 and 1,013. So it gains about a tenth, and **most of the gap stays**. The next thing to try is a row filter: a lake's scan
 decodes every column of each row group that its bounds let through.
 
+Optimised builds, nine runs each in turn at a load of 280, agree. From 4439ecf1 to b6ad5b20, between which other things changed too, revenue went from 511–682 to 377–570
+(DuckDB 167–269), and one customer from 694–897 to 592–927 (DuckDB 229–334). That leaves 2.2 and 2.7 times DuckDB's medians.
+
 A wrong guess: `count(*)` over a subquery with `LIMIT 10` took 1.5 s against 6 ms, and looked like the scan's fault. Such a limit is sorted to make it repeatable, over any table.
 
 Nothing was timed on S3 or on a cluster.
