@@ -99,3 +99,14 @@ Another model read these later, and ran none.
 | The unit tests of `fused/grain.rs` | Stricter, but `look_up` has lost its direct check. |
 | The unit tests of `segment/reading.rs` | **Weaker** on a processor with AVX-512: the portable unpacker is compared only on low, clamped values. |
 | The unit test of `open_terms.rs` | As strict. |
+
+## From 645601c8 to 00dc2947
+
+A tester (a model) who wrote none of these read them. **None lets a wrong answer or a lost write pass that failed before.**
+
+| Check | Verdict |
+|---|---|
+| A clean stop in `bugs/history.py` | Stricter, since no kill follows. |
+| `only_the_files_that_change_are_rewritten`, `shop.slt`, `catalog_query_ignores_unreachable_timeout.py` | As strict, for the reasons above. |
+| `refresh.rs`, `rights.rs` | Only additions. Two new tests of refreshes would also pass if those started afresh. |
+| `a_level_beside_its_shards_may_lose_any_node` | Unchanged: 790c9f31 changed the product. That gave no wrong answer, but [a long wait](bugs/awaited_level_waits_for_a_silent_node.md). |

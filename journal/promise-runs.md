@@ -2,6 +2,28 @@
 
 [docs/promises.md](../docs/promises.md) says what the check does, and what holds now. These are its runs, the latest first, failed ones too.
 
+## Sixty nodes, the exchange and lakes
+
+By a tester who wrote none of the product. The load on 32 cores was 15 to 460, and all runs but the first were confined to between three and seven of them. Runs of `promises/` dealt the named episodes once.
+
+| Program | Seed (nodes) | Episodes | Outcome |
+|---|---|---|---|
+| 00dc2947 | 80060 (60) | The 6 on delegates, of which only the first was reached | **Failed**: not whole in 120 s, 15 captures without a reply in 60 s, and 2 refusals with nothing broken |
+| 00dc2947 | 80001 (5) | `bugs/history.py`: a stop, and a backup that is cut short | Passed |
+| 00dc2947 | 80002 (7) | A load without two holders | Passed |
+| 00dc2947 | 80003 (7) | A draft of the late answer, which gave it no occasion | Passed |
+| 4439ecf1 | 81001 (5) | `bugs/history.py`: delegates, a crash in a commit, and a cut backup | Passed. All 21 falsifications of its record are caught. |
+| b6ad5b20 | 81002 (7) | With zones: 3 on shuffles; an interrupted change; a late answer; a load without two holders; a blackout that ruins two disks; a large zone lost | Passed, with 8,778 answers. Exchanges were tried again 75 times. |
+| b6ad5b20 | 81003 (5) | `bugs/history.py`: crashes in commits, cuts, a power loss and a cut backup | **Failed**: [a join took 68 s](bugs/waves_repeat_a_joins_copied_side.md) under `shrink_thresholds = 1000`, across two episodes |
+| b6ad5b20 | 81004 (7) | | **No verdict.** It was stopped after half a minute, for want of cores. |
+| b6ad5b20 | 81005 (5) | A delegate and its stand-in down; two ailing under shuffles; two faults; rot | Passed |
+
+Nothing was lost, stale or wrong in any. Not run: the second recorder on 60 nodes or with zones, a lossy zone, hostile statements, and a whole deck. The runs with [planted bugs](planted-bugs.md) were unoptimised.
+Four of those also missed the 60 s, and in one a scenario took 5.5 s where 4.6 were allowed. Early ones drew false complaints from a new probe that expected its capture a stage late.
+
+**On 60 nodes the captures starved before any fault.** One of 1,000 rows took 1.3 s, and from 25 s to over a minute once 60 analysts were asking, at a load of 200 to 360.
+The median scenario took about half a second, and only four reads got `53000`. Nodes were marked down 11 times.
+
 ## Layers, clones, schedules, grants and backups
 
 By a tester who wrote none of the product. The load on 32 cores was 20 to 510. Runs of `promises/` dealt the named episodes once.
