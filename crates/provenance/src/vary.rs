@@ -131,8 +131,13 @@ fn with_inserted(table: &Table, row: &Row, fresh: &mut Fresh) -> (Plan, Option<C
 /// left whole: it goes into a term query, from which a scenario can still recompute the terms.
 ///
 /// Also returns what was taken out: the plan is no longer right for a scenario that does any of that.
-pub fn bind_to_baseline(plan: Plan, live: &Footprint, declaration: &Declaration) -> Result<(Plan, Footprint)> {
-    let (mut bound, mut fresh) = (Footprint::default(), Fresh::after([&plan]));
+pub fn bind_to_baseline(
+    plan: Plan,
+    live: &Footprint,
+    declaration: &Declaration,
+    fresh: &mut Fresh,
+) -> Result<(Plan, Footprint)> {
+    let mut bound = Footprint::default();
     let plan = plan.rewrite(&mut |node| {
         let Plan::Vary { mut input, mut vary } = node else { return Ok(node) };
         let acting: Classes = vary.classes.iter().map(|(class, _)| Line::Edit(*class)).collect();
@@ -159,7 +164,7 @@ pub fn bind_to_baseline(plan: Plan, live: &Footprint, declaration: &Declaration)
         let mut before = vec![];
         for &(position, column) in &vary.before {
             if let Some(resolution) = resolution(position) {
-                before.push((position, name(&mut input, resolution.stand_in(column)?, &mut fresh)));
+                before.push((position, name(&mut input, resolution.stand_in(column)?, fresh)));
             }
         }
         let (after, unchanged): (Vec<_>, Vec<_>) = vary.after.iter().partition(|(position, _)| is_set(*position));

@@ -161,7 +161,10 @@ impl Family<'_> {
     /// Leaves only the `Vary`s and the parameters that differ among the points.
     fn with_fixed_filled_in(&mut self, plan: Plan) -> Result<Plan> {
         let (points, valuation) = (self.points, self.valuation);
-        let (plan, _) = crate::vary::bind_to_baseline(plan, &valuation.footprint(), valuation.declaration)?;
+        // The level has any stand-ins already.
+        let mut touched = valuation.footprint();
+        touched.resolutions.clear();
+        let (plan, _) = crate::vary::bind_to_baseline(plan, &touched, valuation.declaration, &mut self.fresh)?;
         let setting = |part: &Expr| {
             let Expr::Parameter(index, _) = part else { return None };
             points.settings.iter().find(|(own, _)| own == index).map(|(_, column)| points.parameter(*column))

@@ -10,7 +10,7 @@ mod demand;
 mod finest;
 mod likely;
 
-use algebra::Plan;
+use algebra::{Fresh, Plan};
 use exact::Result;
 use serde::{Deserialize, Serialize};
 
@@ -65,7 +65,8 @@ pub struct Polynomials {
 impl Level {
     /// The coarser level in which only this much is `live`. Its term queries are added to the registry.
     fn cut(&self, live: &Footprint, cut: Cut, registry: &mut Registry) -> Result<Level> {
-        let (plan, bound) = bind_to_baseline(self.residual.clone(), live, cut.declaration)?;
+        let fresh = &mut Fresh::after([&self.residual]);
+        let (plan, bound) = bind_to_baseline(self.residual.clone(), live, cut.declaration, fresh)?;
         let (residual, premises) = Premise::proved_by(|| cut.split(plan, registry));
         Ok(Level {
             live: live.clone(),

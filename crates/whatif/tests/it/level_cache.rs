@@ -209,3 +209,12 @@ fn a_percentile_and_a_capped_extreme_fold() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn a_sweep_may_have_a_statement_that_reads_only_a_remainder() -> Result<()> {
+    let mut star = wide(1, "on")?;
+    star.capture("SELECT m FROM b", "UPDATE b SET m; SET $p integer DEFAULT 0")?;
+    let swept = "WHAT IF (UPDATE b SET m = b % 28; SET $p = $i) SWEEP ($i) IN (VALUES (0), (1), (2), (3), (4), (5), (6), (7), (8))";
+    assert_eq!(star.client.execute(&format!("{swept} SELECT * FROM c"))?.golden_rows().len(), 9 * 200);
+    Ok(())
+}
