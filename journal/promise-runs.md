@@ -17,8 +17,9 @@ By a tester who wrote none of the product. The load on 32 cores was 15 to 460, a
 | b6ad5b20 | 81003 (5) | `bugs/history.py`: crashes in commits, cuts, a power loss and a cut backup | **Failed**: [a join took 68 s](bugs/waves_repeat_a_joins_copied_side.md) under `shrink_thresholds = 1000`, across two episodes |
 | b6ad5b20 | 81004 (7) | | **No verdict.** It was stopped after half a minute, for want of cores. |
 | b6ad5b20 | 81005 (5) | A delegate and its stand-in down; two ailing under shuffles; two faults; rot | Passed |
+| b6ad5b20 | 81006 (7) | With zones: one that drops half its packets; hostile statements | Passed |
 
-Nothing was lost, stale or wrong in any. Not run: the second recorder on 60 nodes or with zones, a lossy zone, hostile statements, and a whole deck. The runs with [planted bugs](planted-bugs.md) were unoptimised.
+Nothing was lost, stale or wrong in any. Not run: the second recorder on 60 nodes or with zones, and a whole deck. The runs with [planted bugs](planted-bugs.md) were unoptimised.
 Four of those also missed the 60 s, and in one a scenario took 5.5 s where 4.6 were allowed. Early ones drew false complaints from a new probe that expected its capture a stage late.
 
 **On 60 nodes the captures starved before any fault.** One of 1,000 rows took 1.3 s, and from 25 s to over a minute once 60 analysts were asking, at a load of 200 to 360.
