@@ -84,8 +84,8 @@ impl Generator {
     /// The statement that makes a service generate a table's rows where they belong.
     pub fn copy(&self, table: Table) -> String {
         let Generator { calls, seed, hot_key, called, padding_bytes } = self;
-        let query =
-            format!("calls={calls}&seed={seed}&hot_key={hot_key}&called={called}&padding_bytes={padding_bytes}");
+        let called = if *called { "&called=true" } else { "" };
+        let query = format!("calls={calls}&seed={seed}&hot_key={hot_key}{called}&padding_bytes={padding_bytes}");
         format!("COPY {table} FROM 'larkspur://{table}?{query}'")
     }
 
