@@ -326,3 +326,71 @@ In each excused case PostgreSQL overflowed, as far as I could read on a value th
 
 On ab7bb07e, 1,120 more scenarios that lean on `DISTINCT` counts (seeds 9901 and 9902) equalled PostgreSQL's.
 The sweep of `whatif-bench fuzz --seed 5172` times out only under the fuzzer's shrunk thresholds, where one of its points takes 2.6 s. By default the whole takes 0.6 s. Why so long was not found.
+
+## Longer scans, levels that may doubt, quotes, and refreshes on each shard's holder
+
+The goals were again 100,000 scenarios and 30,000 refreshes. Ten shared cores gave `whatif-bench` 53,359 and 6,176 in 25 minutes, at a load of 25 to 460.
+All are on b6ad5b20, optimised, which lacks 777f5764 and b4210059. No value was wrong. Batches begin 100 seeds apart, or 200 where there is a †.
+
+| `whatif-bench` | First seed × batches (cases in each) | Count |
+|---|---|--:|
+| `fuzz --bills` | 21000000 × 3 (60); 21700000 × 4 (40); 21010000 × 4, 21710000 × 4, 21810000 × 4 (50) | 18,779 |
+| … `--with-changes` | 21100000 (60); 21110000 × 3 (20); 21800000 (40) | 10,672 |
+| … `--with-changes --nodes 3` | 21600000 (30) | 1,992 |
+| … `--generous` | 21200000 (60); 21210000 × 3† (40) | 3,580 |
+| … `--outer-percent 60` | 21200100 (60); 21210100 × 2† (40) | 2,795 |
+| … `--families` | 21500000 (30); 21510000 × 3† (20) | 1,779 |
+| `fuzz --wide` | 21300000 (60); 21310000 (30) | 1,799 |
+| … `--with-changes` | 21300100 (60) | 3,834 |
+| `fuzz` | 21410100 × 2† (40) | 1,579 |
+| … `--outer-percent 50` | 21400000 × 2† (60); 21410000 × 3† (40) | 4,751 |
+| … `--generous` | 21400100 (60) | 1,199 |
+| … `--families` | 21500200 (30) | 600 |
+| `refreshes` | 22000000, 22100000 (40); 22200000, 22300000 (25); 22010000 × 2, 22110000, 22210000 × 2, 22310000 × 3 (10) | 5,793 |
+| … `--nodes 3` | 21610000 × 4 (4) | 383 |
+| `why-not` | 21500100 (30); 21510100 × 2† (20) | 840, and 12 not judged |
+
+Besides, 3,848 sweeps and 2,507 `COMPARE SHAPLEY` agreed. Of the refreshes, 1,073 started afresh and 1,017 found nothing changed. Two cases differed, and do so on 00dc2947 too:
+
+- **21400056.** `SELECT k * id, generate_series(1, id % 4)` raises no overflow for a row whose series is empty, and PostgreSQL does. The manual allows that.
+- **21300152 is the judge's mistake**, and is still reported. The scenario reads a table that only an unused view mentions, between a `DELETE` from it and the refresh.
+  We read it as it is now, as the manual says of a table that is not the capture's. The judge expects it as it was.
+
+The fuzzer's tables are small, so a throwaway script aimed eleven shapes at the new rules, on 1,500 to 70,000 calls with NULLs and skew: running sums, `DISTINCT ON`, top rows, `lag` of a time,
+several `DISTINCT`s, groups by customer and day, rounded quotients, percentiles, joins on a shifted day, and first matching rules in two forms. A fifth of the questions named a few customers.
+Scenarios were held to PostgreSQL's text, and sweeps to their points asked alone.
+
+| Build | Seeds | Scenarios | Refreshes between them | Sweeps | Differences |
+|---|---|--:|--:|--:|---|
+| b6ad5b20 | from 23000000, 23100000, 23200000 (three nodes), 23300000, 23400000 | 14,490 | 3,105 | 1,009 | 3 sweeps got `XX000`: 23300002, 23400034, 23400052 |
+| a6d76302 | from each of those three; from 23500000, 23600000, 23700000 | 3,178 | 681 | 1,492 | none |
+
+Each of the three read only the day of a timestamp, which is what b4210059 had mended meanwhile. In 26 questions about a few customers we answered, while PostgreSQL, which was made to compute
+every customer, failed. They were not looked into.
+
+### Other checks of b6ad5b20
+
+The acceptance checks all passed. Their seeds on one node and on twelve: `exact` 375991136, 513098196; `ask` 654193545, 804231180; `refresh` 286645613, 710201238; `why-not` 721339159, 604273160.
+
+Of the 173 original scripts for version 0.2's bugs, 165 passed. The other eight:
+
+| Script | |
+|---|---|
+| `name_unreadable_after_power_cut`, `foreign_folder_stops_the_catalog_for_good` | They show, as on 818e1967. |
+| `materialized_is_no_fence` | Its third query shows, as on 818e1967. That is an unraised error which the manual allows. |
+| `first_node_resumes_alone_from_an_old_disk`, `full_etcd_quota_kills_cluster`, `wiped_seed_founds_a_second_cluster` | They break off at an assertion, as on 818e1967. Their versions in bugs/mended pass. |
+| `cancelled_shuffle_runs_on`, `window_keyed_by_outer_column_kills_every_node` | They lack a grant and get `42501`, so they tested nothing. |
+
+### What the analyst's statements cost
+
+A node's processor milliseconds on b6ad5b20, on one core of the busy machine, with 15 million calls. Every run is given, each with fresh values. These answers were not checked.
+The first three ask for the total, and their captures also allow `DELETE FROM customers`. For the last three the queries group by customer and month, and allow `WHY NOT` too.
+
+| | `invoices` | `itemised` | Aim |
+|---|--:|--:|---|
+| One scenario on all rates | 6.9, 5.2, 5.8, 5.8, 5.7, 6.0 | 30, 14, 15, 16, 15, 15 | |
+| 200 sensitivities | 12, 14, 16, 11 | 48, 29, 28, 28 | five of those: met |
+| 10,000 draws of churn | 454, 419, 423, 413 | 506, 391, 427, 435 | 5,000: met |
+| The plain query, summed | 480, 833, 757 | 925, 943, 870 | |
+| `WHY NOT` about one customer | 94, 90, 86, 93 | 32, 36, 34, 32 | a twentieth: **an eighth** and a 28th, by medians |
+| `trace()` of one customer | 41, 42, 48, 46 | 20, 21, 21, 18 | a twentieth: **a 17th** and a 45th |
