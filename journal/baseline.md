@@ -70,3 +70,50 @@ were checked against reruns and were right.
 
 A rehearsal at 29bcea5, halfway between the two, had one run each. It was no better than the baseline in the mix (44 CPU-ms against 40), and worse in the day's everyday p99
 (29 ms against 21) and flat out (4,899 a second against 5,659).
+
+## a6d7630 against b3086fd and the baseline, in turn
+
+**On this day a6d7630 is slower than b3086fd, and it answers more slowly than the baseline too.** It beats the baseline only in capturing.
+
+    make build target/speed/python/requirements.txt
+    for commit in b3086fd a6d7630 b17ffdd; do
+      git worktree add --detach ../$commit $commit && (cd ../$commit && cargo build --release --locked --bin whatif)
+    done
+    (cd ../b3086fd && cargo build --release --locked --bin whatif --bin whatif-bench)
+    for seed in 1 2 3; do for commit in b3086fd a6d7630 b17ffdd; do
+      timeout -s INT 175 target/speed/python/bin/python -m speed day --rounds $seed --seconds 45 \
+        --binary ../$commit/target/release/whatif --driver ../b3086fd/target/release/whatif-bench
+    done; done
+
+The nodes, data and kind of machine are as above. These are all the runs. The baseline's third reached the limit of 175 s before it reported its day;
+its other two took 160 and 147 s. In the other eight runs no request was missed, and 18 to 21 answers each were checked against reruns and were right.
+The last two columns compare a6d7630's median with the others'. A star means that the ranges overlap.
+
+| Rounds 1, 2, 3 | b17ffdd | b3086fd | a6d7630 | Against b17ffdd | Against b3086fd |
+|---|---|---|---|---|---|
+| **Capture** of `revenue` with `WHY NOT`, s | 23.5, 22.5, 22.6 | 5.8, 5.2, 5.8 | 7.4, 5.3, 7.6 | 3.0× better | 1.3× worse\* |
+| `revenue_fine` | 6.2, 5.0, 4.7 | 4.5, 3.7, 4.3 | 6.2, 4.2, 4.7 | no difference | 1.1× worse\* |
+| `rated` with `WHY NOT` | 10.7, 9.3, 10.3 | 4.1, 3.6, 3.9 | 6.9, 4.2, 4.9 | 2.1× better | 1.3× worse |
+| `invoices` | 2.1, 1.8, 2.1 | 1.5, 1.5, 1.7 | 1.9, 1.2, 1.6 | 1.3× better\* | no difference |
+| All four, MB of one copy | 4,161 | 1,529 | 1,839 | 2.3× better | 1.2× worse |
+| Largest heap while loading and capturing, MiB | 513, 531, 516 | 568, 567, 604 | 602, 609, 601 | 1.2× worse | 1.1× worse\* |
+| **The day's mix** from one analyst, CPU-ms a request | 47, 36, 39 | 26, 22, 26 | 121, 66, 79 | 2.0× worse | 3.0× worse |
+| … p50 of `touch_every_term`, ms | 166, 125, 123 | 71, 59, 62 | 194, 174, 194 | 1.5× worse | 3.1× worse |
+| **Everyday scenarios flat out**, a second | 8,484, 10,189, 10,357 | 10,221, 11,000, 9,956 | 6,136, 7,564, 7,267 | 1.4× worse | 1.4× worse |
+| … CPU-ms each | 1.30, 1.11, 1.09 | 1.10, 1.03, 1.13 | 1.90, 1.54, 1.60 | 1.4× worse | 1.5× worse |
+| … p99, ms | 7.3, 6.2, 6.3 | 5.7, 5.2, 5.7 | 13.2, 10.7, 11.6 | 1.8× worse | 2.0× worse |
+| **Working day:** p50 of 168 to 215 everyday scenarios, ms | 2.6, 2.8, – | 2.6, 2.3, 2.3 | 5.8, 2.4, 2.9 | no difference | 1.3× worse\* |
+| … the longest of them | 42, 22, – | 25, 13, 15 | 89, 20, 45 | 1.4× worse\* | 3.0× worse\* |
+| p50 of 36 to 45 others, ms | 49, 36, – | 36, 26, 32 | 94, 32, 63 | 1.5× worse\* | 2.0× worse\* |
+| … the longest of them | 206, 165, – | 118, 113, 133 | 565, 105, 437 | 2.4× worse\* | 3.7× worse\* |
+| The longest of 1 to 4 `touch_every_term`, ms | 474, 201, – | 136, 45, 146 | 470, 128, 441 | 1.3× worse\* | 3.3× worse\* |
+| The longest of up to 6 why-not questions, ms | 34, 8, – | 24, none, 16 | 88, none, 9 | too few | too few |
+| Captures made beside the day | 4, 4, – | 10, 10, 12 | 5, 11, 8 | 2.0× better | 1.3× worse\* |
+| Largest heap during the day, MiB | 708, 671, – | 993, 1,006, 996 | 1,070, 1,104, 1,079 | 1.6× worse | 1.1× worse |
+
+- **Round 1 missed two targets:** a6d7630's everyday p99 was 66 ms against a target of 50 (b3086fd 21, the baseline 15), and one of the others took 565 ms against 500.
+  The host held the machine's cores back for 55 s in all during that run and the baseline's, and for under a second in each of the rest. Rounds 2 and 3 met the targets.
+- **The host does not explain the loss.** The mix and the flat-out rate lost to both programs in every round.
+- **The cause has not been found.** The mix is the first 8 s after capturing, and flat out the next 8, so both may include the filling of
+  [the cache of levels](level-cache.md). That is a guess: no warm cluster was timed. `revenue_fine` also grew, from 1,081 to 1,461 MB.
+- In round 2 the baseline's day had 245 requests and the others' 205, though the seed was the same.
