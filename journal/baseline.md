@@ -116,4 +116,4 @@ The last two columns compare a6d7630's median with the others'. A star means tha
 - **The host does not explain the loss.** The mix and the flat-out rate lost to both programs in every round.
 - **The cause has not been found.** The mix is the first 8 s after capturing, and flat out the next 8, so both may include the filling of
   [the cache of levels](level-cache.md). That is a guess: no warm cluster was timed. `revenue_fine` also grew, from 1,081 to 1,461 MB.
-- In round 2 the baseline's day had 245 requests and the others' 205, though the seed was the same.
+- Bursts follow the wall clock, not the seed. In round 2 the baseline's day had one more, and so 245 requests against the others' 205.
