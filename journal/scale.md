@@ -212,3 +212,52 @@ could, on other machines and with one copy of each capture ([raw](../scale/resul
 | The others in the day, median | 304 ms | 83 ms |
 | Longest wait while machines pause and die | 4.2 s | 1.2 s |
 | Forty `touch_every_term` at once, longest | 17.7 s | 3.0 s |
+
+## Version 0.2 on 200 machines, as the manual had it
+
+Version 0.2, at 3c6c529 ([raw](../scale/results/200-3c6c529)), with a day of four minutes. The last column is version 0.1 **on other machines**, whose
+speed differs by up to twice, so it is no fair comparison. [The journal](#the-runs-of-version-01-on-200-machines) has those runs.
+
+| | Target | 3c6c529 | | 0.1, two runs |
+|---|--:|--:|---|--:|
+| Everyday scenarios, p99 of 1,029 | 50 ms | 36 ms (median 4) | met | 41; 59 ms |
+| The others, longest of 178 | p99 500 ms | **945 ms** (51) | **missed** | p99 406; 426 ms |
+| `touch_every_term`, longest of 11 | 2 s | 1.03 s | met | 0.51; 0.74 s |
+| Why not, longest of 24 | 2 s | 31 ms | met | 39; 68 ms |
+| Forty `touch_every_term` at once, longest of 120 | 2 s | **2.39 s** (1.91) | **missed** | 2.97; 3.39 s |
+| Longest wait while one node pauses and two are destroyed, of 2,389 | 2 s | 0.98 s | met | 1.22 s |
+| Three copies again after that | 2 minutes | 40 s | met | 51 s |
+| Capture against the plain query, time | 3×; 5× with `WHY NOT` | 2.1× to **9.4×** | **missed** | 1.4× to 6.7× |
+| Busiest node against the median: CPU in all; from outside, one reading | 1.5× | 1.15×; 1.3× | met | 1.2× to 1.8× |
+| A node's resident memory, at most | 3 GiB | 2.0 GiB | met | 2.2 GiB |
+
+No request was refused. 70 answers were compared with full reruns that use no provenance, and were right. None was held to another engine.
+The two victims shared a placement group, and bursts came every 2 s. The driver counted no failover, so no wait
+includes a client's finding out that its own node is gone. In 0.1's 1.22 s, it did.
+
+| Seconds | Plain query | Capture, in three copies (five runs) | |
+|---|--:|--:|--:|
+| `revenue`, with `WHY NOT` | 0.99 | 7.8 to 9.3 | 7.9× to 9.4× |
+| `revenue_fine` | 1.30 | 7.4 to 8.4 | 5.7× to 6.5× |
+| `rated`, with `WHY NOT` | 0.95 | 4.2 to 5.0 | 4.4× to 5.2× |
+| `invoices` | 0.93 | 1.9 to 2.3 | 2.1× to 2.5× |
+
+Captures take fewer seconds than they did, but the plain queries gained more. No node was profiled, so the cause of these misses is not known.
+
+**From files.** Each node had the same Parquet file of 15 million calls on its own disk, under as many names as there are nodes. Their
+totals were those of one file, times that number.
+
+| Nodes | Rows | Load | Segments |
+|--:|--:|--:|--:|
+| 12 ([raw](../scale/results/12-3c6c529)) | 180 million | 20 s | 280 |
+| 198 | 3 billion | 61 s | 4,915 |
+
+Not run on version 0.2: a capture's memory on fresh nodes (0.1 missed its 3×, with 4.4×), an object store, a join off the key, the hot key, flat out, a refresh beside the day, and faults during a load.
+
+Up to 200 machines, at 7408678 and with the same rows on each, `revenue`'s capture took 9.6, 8.1 and 10.4 s:
+
+![Waits, capture time and CPU time against the number of machines](../docs/scale-sizes.png)
+
+The runs on 12 and 50 machines stored one copy of each capture and lasted 150 s. Where there are fewer than 200 requests,
+the longest wait stands for the p99. CPU time grows with the cluster because the data does: a sixth of the mix reads
+every shard, at about 8 ms a node.

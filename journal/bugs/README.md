@@ -1,35 +1,37 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 575 are mended, 26 are open, and 3 were closed by narrowing a promise. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 582 are mended, 28 are open, and 3 were closed by narrowing a promise. Each page says who found it, where that was recorded.
 
 ## Open
 
 | Bug | Class |
 |---|---|
-| [Setting a join's key to a constant singles out a row](a_constant_key_singles_out_a_row.md) | security |
 | [Values that version 0.2 quoted in a failure stay in the voters' files after `PURGE`](old_failure_texts_stay_in_the_voters_files.md) | security |
-| [Rows that were rolled back outlive a `PURGE` if they were written with a temporary table that remains](purge_misses_rolled_back_rows_beside_a_temporary_table.md) | security |
 | [Under overload a query can go for many minutes without a reply](crowded_query_goes_a_minute_without_a_reply.md) | faults |
 | [A scenario that takes seconds waits more than 2 s longer when nodes are lost](long_scenario_redoes_a_lost_nodes_share.md) | faults |
 | [After a power cut that two of five machines do not survive, a name that was being committed cannot be read](name_unreadable_after_power_cut.md) | faults |
-| [Once every seed has been retired, a new node with the same `--seeds` never joins](no_node_joins_once_the_seeds_are_retired.md) | faults |
 | [Reads are refused while something else keeps every disk full, the ballast's room too](reads_stop_while_every_disk_stays_full.md) | faults |
 | [After two losses under load, some scans are refused or wait over ten seconds](scans_back_up_during_repair.md) | faults |
 | [A scenario on a capture that is being changed waits over 2 s if the catalog needs two elections](scenario_waits_out_the_catalogs_elections.md) | faults |
 | [Sixty nodes that share 32 cores with their clients do not pass the promise check](sixty_starved_nodes_fail_the_check.md) | faults |
 | [Voters that hold no room ahead all exit, if their disks fill just as a file of their logs ends](voters_without_room_ahead_outgrow_a_log_file.md) | faults |
 | [Writes stall while a zone drops half its packets](writes_stall_beside_a_lossy_zone.md) | faults |
-| [Under many times the capacity, loads starve and some scans go unanswered](writes_starve_under_heavy_overload.md) | faults |
+| [Under many times the capacity, a large cluster's writes starve, and it is slow to recover](writes_starve_under_heavy_overload.md) | faults |
 | [A capture can fail on a row that a `WITH` query has left out, if another such query uses it](captured_query_used_twice_lacks_a_fence.md) | refused |
+| [A change fails on a row that its guard leaves out, if the guard's branches share a condition](change_tests_a_guard_with_or_too_late.md) | refused |
 | [Trailing spaces beside a `character` are refused where they change nothing](character_refuses_spaces_that_do_not_matter.md) | refused |
 | [More rare requests fail where PostgreSQL answers](more_small_differences_from_postgresql.md) | refused |
+| [Beside a table, `pg_class` is said not to exist](pg_class_beside_a_table_does_not_exist.md) | refused |
 | [A pipeline's first statement is described at one snapshot, and run at another](pipeline_is_described_at_another_snapshot.md) | refused |
 | [A few subqueries still fail on a row that PostgreSQL never computes them for](rare_subqueries_fail_on_unneeded_rows.md) | refused |
 | [A shuffled join or `DISTINCT` aggregate of long values is refused for memory](shuffled_long_rows_do_not_spill.md) | refused |
 | [A few rare requests have another outcome than in PostgreSQL](small_differences_from_postgresql.md) | refused |
 | [A constant fails in the unread column of a subquery that limits or picks its rows](unread_constant_fails_under_a_limit.md) | refused |
 | [Some captures cost over ten times their query, and some scenarios are slower than their rerun](costs_pass_their_bounds.md) | slow |
+| [A join off the key that takes 18 s on 24 machines did not end in 150 s on 999](join_off_the_key_is_slow_on_a_thousand_nodes.md) | slow |
 | [Long linear sums take about half as long again as in 0.2.3](long_linear_scans_are_slower.md) | slow |
+| [A percentile of a large group is found on one node](percentile_of_a_large_group_is_on_one_node.md) | slow |
+| [A join whose result comes in waves pays for its copied side in each](waves_repeat_a_joins_copied_side.md) | slow |
 | [Writes wait a second or two when a voter limps](writes_wait_for_a_limping_voter.md) | slow |
 | [A write waits 12 to 19 s when voters are paused](writes_wait_for_successors_of_paused_voters.md) | slow |
 
@@ -166,6 +168,7 @@ The [promise](../../docs/sql.md#how-exact-an-answer-is) now allows these.
 | [An explanation did not hold in PostgreSQL where a window had ties, or string_agg no order](explanation_fails_on_rerun_with_tied_window.md) |  |
 | [An explanation did not hold in PostgreSQL where a window with PARTITION BY read a subquery sorted by a column that it does not give](explanation_fails_where_a_window_inherits_a_hidden_order.md) |  |
 | [On `pg_catalog`, an expression without an alias had another name than in PostgreSQL](expression_on_pg_catalog_has_another_name.md) | The query is parsed once more. |
+| [A filter above a window hides that window's error](filter_hides_a_windows_error.md) |  |
 | [A constant that fails in an aggregate's order raised no error under a filter that is never true](filter_hides_the_error_of_a_constant_order.md) | It [also failed](unneeded_aggregate_fails_on_a_constant.md) where nothing reads the aggregate, until that was mended. |
 | [A float parameter with a large range gave wrong answers, even with no scenario](float_parameter_range_is_clamped_wrongly.md) | Such a capture has a term for each float beyond the range too. For what 0.2 made in this way, see `captures_of_0_2_keep_wrong_terms`. |
 | [Some floats were printed with other digits than PostgreSQL's](floats_are_printed_with_other_digits.md) | A float is formatted twice and read back once. |
@@ -364,6 +367,7 @@ The [promise](../../docs/sql.md#how-exact-an-answer-is) now allows these.
 | Bug | What the fix costs |
 |---|---|
 | [A bug in one statement ended its node, or every node](a_panic_in_one_statement_ends_the_node.md) | None. The check under faults now kills a worker in mid-task with `gather::task=return`, since a panic there no longer does. |
+| [A sweep crashed if a statement read a column only by its remainder, day or hour](a_sweep_that_reads_a_remainder_crashes.md) |  |
 | [While others insert single rows, a transaction that updates the table cannot commit](appends_starve_a_commit.md) | Other writers of those tables wait meanwhile, and for up to 10 s if the reserving node dies. There is a new broadcast, which a node of 0.2 ignores. |
 | [A stream of inserts keeps `ALTER TABLE` and `PURGE` from ever committing](appends_starve_an_alter.md) | Other writers of those names wait for such a statement: for about as long as it runs, or two seconds if its node dies. |
 | [One `Bind` took a node to many times its memory](bind_passes_memory_limit.md) | A `Bind` of more than 128 bytes opens one more account. That was not measured. |
@@ -411,7 +415,9 @@ The [promise](../../docs/sql.md#how-exact-an-answer-is) now allows these.
 
 | Bug | What the fix costs |
 |---|---|
+| [Setting a join's key to a constant singles out a row](a_constant_key_singles_out_a_row.md) | Under `ALL`, a reader without the right to `plans` cannot move customers until the owner adds `UPDATE customers SET plan_id`. An owner who writes `SET id` still gives that row away, as with `BY (id)`. |
 | [The upgrade gives a demoted administrator her tables back](a_demoted_administrator_gets_her_tables_back.md) | None: no earlier version showed who had made a table. |
+| [A purge that was taken over refreshed a capture whose owner had lost the right to its table](a_purge_that_is_taken_over_ignores_owners_rights.md) |  |
 | [A scenario that is refused still tells which rows it picked](a_refused_scenario_tells_its_rows.md) |  |
 | [A temporary view keeps the rights of a group that its user has left](a_temporary_view_outlasts_a_membership.md) |  |
 | [A view shows its hidden rows to whoever can change its filter](a_view_lends_to_whoever_steers_it.md) | A view that joins an answer to a table needs a grant on that table too. |
@@ -449,6 +455,7 @@ The [promise](../../docs/sql.md#how-exact-an-answer-is) now allows these.
 | [An erased value stays in the catalog, in a failed capture's reason](purge_leaves_value_in_failed_capture.md) | The stored reason says less. |
 | [The files of a temporary table that was rolled back outlived a `PURGE`](purge_misses_a_rolled_back_temporary_copy.md) |  |
 | [After a catalog was restored from a backup, `PURGE` left the erased rows on the disks](purge_misses_files_after_a_restore.md) | A new key, `renounced`, which older versions pass over. A node with such files reads the catalog once more in each pass of repair. |
+| [Rows that were rolled back outlive a `PURGE` if they were written with a temporary table that remains](purge_misses_rolled_back_rows_beside_a_temporary_table.md) | The copying, for at most a fifth of a session's time, and the room for a second copy meanwhile. A session that never pauses, or keeps a cursor on a temporary table, is not swept. |
 | [`PURGE` succeeded and left the erased rows, while another table had lost a list](purge_overlooks_a_lost_list.md) |  |
 | [A damaged copy kept purged rows on the disk for ever](purge_skips_quarantine.md) |  |
 | [`PURGE` succeeded and erased nothing while another table's manifest was lost](purge_succeeds_beside_a_lost_manifest.md) | No purge succeeds until what is unreadable has been restored or dropped. |
@@ -494,6 +501,7 @@ The [promise](../../docs/sql.md#how-exact-an-answer-is) now allows these.
 | [When many nodes retired together, the last exited while they were still listed](many_retired_nodes_exit_while_still_listed.md) |  |
 | [A node that was upgraded and moved never joined while its seeds ran version 0.2](moved_node_never_joins_beside_0_2.md) | None. If every voter has been replaced since the folder last ran, it still waits until a seed is upgraded. |
 | [A scenario waited 0.4 s past an election if its node took the new leader for the old one](new_leader_is_taken_for_the_old_one.md) | An old leader whose first answer fails is taken for new too. It is sent the overdue transaction once more, which then waits for the voters in turn. |
+| [Once every seed has been retired, a new node with the same `--seeds` never joins](no_node_joins_once_the_seeds_are_retired.md) | Such a node joins 6 s later. One whose copy of the credentials is older than the retirements has no way to the cluster, and still logs that it needs a living seed. |
 | [Whole folders at new addresses can neither start nor be recovered](no_restore_at_new_addresses.md) |  |
 | [Many nodes that start at once keep the first voter from adding a second](nodes_that_start_at_once_never_form.md) | One more hop on each call to the catalog. |
 | [One stalled disk hung every other node's writes](one_stalled_disk_hangs_every_write.md) | A write can wait about 17 s when a disk first stalls. |
@@ -646,6 +654,7 @@ The [promise](../../docs/sql.md#how-exact-an-answer-is) now allows these.
 
 | Bug | What the fix costs |
 |---|---|
+| [A scenario that waits for its level waits over 4 s for a silent node](awaited_level_waits_for_a_silent_node.md) |  |
 | [A query with very many subqueries that can fail ran for a long time on a few rows](gated_plan_of_many_subqueries_is_slow.md) |  |
 | [A query with nested subqueries that could fail never ended](gates_of_nested_subqueries_multiply.md) | Such a subquery may fail though no row asks for it. |
 | [Loads from S3 fetched too much, and gave up within seconds](s3_loads_waste_requests_and_give_up_early.md) |  |

@@ -9,6 +9,6 @@ Everyday scenarios go on, and nothing is lost. At first most scans had no answer
 
 **Cause.** Slow machines kept their full share, and no coordinator knew of their lines. [The journal](../repair-under-load.md) has the runs. What causes the remaining waits is not known.
 
-**Fix.** In part: a late holder gives requests back or refuses them, and repair gives way. That has run on 48 machines, and not on 1,000.
+**Fix.** In part: a late holder gives requests back or refuses them, and repair gives way. On [953 machines](../operators-hour.md#on-999-machines), one scan in six was still missed.
 
 **Test.** `simulation::shedding` for what is mended. The rest needs nodes with gigabytes to repair.
