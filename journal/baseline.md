@@ -64,7 +64,7 @@ were checked against reruns and were right.
 - **The gains are in capture and in the heavy scenarios.** The everyday p99, which matters most, did not move here: it was within its target already.
   The baseline's 132 ms on real machines does not appear on one machine. [docs/scale.md](../docs/scale.md) has the later runs on real ones.
 - **Worse runs:** the new commit lost round 2's everyday p99, round 1's `invoices` capture and why-not, and `everything` in rounds 1 and 3. That scenario
-  became quicker on the Xeon where it was tuned, but not on this processor; see [docs/speed.md](../docs/speed.md#against-the-targets-and-against-7c01512).
+  became quicker on the Xeon where it was tuned, but not on this processor; see [the figures](speed-of-0.2.md#against-the-targets-and-against-7c01512).
 - **The flat-out rate may be the driver's.** The nodes were two-thirds busy, and 5394e7b later removed a limit of about 7,500 a second from the driver.
 - The day's own CPU-seconds a request (1.7 to 2.1 for both) tell nothing, because the capture that runs throughout takes all that is spare.
 

@@ -70,3 +70,15 @@ A node that is cut off answers `53000`, since `WI002` promises that the timeout 
 - Captures keep their share against scans, but not against a flood of gathers that are each light: one took 30 s beside 26 such analysts.
 - Nodes that share a starved core take themselves for limping, and step aside.
 - A shuffle that lacks a shard makes five attempts, of one timeout each.
+
+## On a shared machine, at 00dc2947
+
+One run each, on ten cores of a machine with a load of 20 to 150.
+
+| | Measured | Aim |
+|---|--:|--:|
+| Processor time an answer with 1,040 analysts against 4, on 26 starved nodes (33 requests got `WI002`) | 1.98 | 2 |
+| Heavy scenarios answered in time under four times the capacity, against the best rate | **0.34** | 0.8 |
+| The longest wait for `WI002`, in timeouts | 1.02 | 1.2 |
+| The longest wait after two losses: a scenario; a write | **3.9 s; 20 s** | 2 s; 10 s |
+| A zone is lost: scenarios in time; the longest write | all; 29 s | 95%; 30 s |

@@ -18,6 +18,9 @@ By a tester who wrote none of the product. The load on 32 cores was 15 to 460, a
 | b6ad5b20 | 81004 (7) | | **No verdict.** It was stopped after half a minute, for want of cores. |
 | b6ad5b20 | 81005 (5) | A delegate and its stand-in down; two ailing under shuffles; two faults; rot | Passed |
 | b6ad5b20 | 81006 (7) | With zones: one that drops half its packets; hostile statements | Passed |
+| 973c85a7 | 1 | `make promises` | Passed |
+| 973c85a7 | 81011 (7) | As 81002, on all cores | Passed, with 9,610 checks of answers |
+| 973c85a7 | 81012 (5) | `bugs/history.py`, on all cores: marooned and stuttering nodes, a crash in a commit, an empty disk and a power loss | Passed. What failed 81003 is not mended. |
 
 Nothing was lost, stale or wrong in any. Not run: the second recorder on 60 nodes or with zones, and a whole deck. The runs with [planted bugs](planted-bugs.md) were unoptimised.
 Four of those also missed the 60 s, and in one a scenario took 5.5 s where 4.6 were allowed. Early ones drew false complaints from a new probe that expected its capture a stage late.
