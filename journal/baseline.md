@@ -117,3 +117,15 @@ The last two columns compare a6d7630's median with the others'. A star means tha
 - **The cause has not been found.** The mix is the first 8 s after capturing, and flat out the next 8, so both may include the filling of
   [the cache of levels](level-cache.md). That is a guess: no warm cluster was timed. `revenue_fine` also grew, from 1,081 to 1,461 MB.
 - Bursts follow the wall clock, not the seed. In round 2 the baseline's day had one more, and so 245 requests against the others' 205.
+
+## Cold or warm?
+
+One further run of each, on another quiet machine, sent the mix for 8 s four times over before the rest. The two had drivers of different commits.
+
+| | b3086fd | 973c85a7 |
+|---|--:|--:|
+| The mix, CPU-ms a request | 21, 22, 20, 20 | 33, 24, 25, 23 |
+| `touch_every_term`; `everything`, CPU-ms | 436; 207 | 452; 250 |
+| Everyday scenarios flat out, a second; p99 | 10,669; 5.3 ms | 10,364; 6.3 ms |
+
+So warm, the mix costs about 15% more, and the first seconds after a capture half as much again. This machine did not show the threefold loss above, which stays unexplained.

@@ -82,3 +82,6 @@ One run each, on ten cores of a machine with a load of 20 to 150.
 | The longest wait for `WI002`, in timeouts | 1.02 | 1.2 |
 | The longest wait after two losses: a scenario; a write | **3.9 s; 20 s** | 2 s; 10 s |
 | A zone is lost: scenarios in time; the longest write | all; 29 s | 95%; 30 s |
+
+At 973c85a7, once each on a quiet machine: the share under four times the capacity was **0.71**. After two losses a scenario waited up to **6.7 s** and a write **17 s**, and up to a fifth of the heavy scenarios were refused.
+384 nodes formed in 15 s, and refused nothing through two losses. Against 24, a node's processor time was 1.5 to 2.6 times as much by the kind of work, and its sockets **4.1 times** as many (a voter's 5.0), where 4 are allowed.
