@@ -1,6 +1,6 @@
 # Of equal numbers in a sorted subquery, a group may keep another than PostgreSQL's
 
-State: closed
+State: open
 Class: wrong
 Found by: the fuzzer
 
@@ -14,4 +14,8 @@ But a window has to hold a whole partition. On a node of 1 GiB, `max(x)` and `GR
 Over a sorted capture of 2,000,000 rows they took 1.6 s in place of 0.3. To lose such answers is worse than another number of zeros. A fold that carries the sort's keys would need no window,
 but is new to both executors and to the format, and was not built. A cast to `numeric(p, s)` gives all values the same digits.
 
-**Outcome.** It was not mended. [The promise was narrowed](../where-we-stop-following-postgresql.md) to [allow it](../../docs/sql.md#how-exact-an-answer-is).
+**Reopened.** [The promise was narrowed](../where-we-stop-following-postgresql.md) to allow it in 0.4. That mended nothing, and has been taken back.
+
+**Test.** `bugs/open/wrong/equal_numbers_ignore_a_sorted_subquerys_order.py`.
+
+**Cost.** None.

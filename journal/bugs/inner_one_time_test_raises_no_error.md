@@ -1,6 +1,6 @@
 # A one-time test over no rows raises no error in some subqueries of `FROM`
 
-State: closed
+State: open
 Class: wrong
 Found by: not recorded
 
@@ -19,4 +19,8 @@ With it, 5,000 other statements miss 625 errors where version 0.2.2 misses 645, 
 
 What is left depends on which side of a join PostgreSQL begins, and on whether the other has rows. That was not built, since to fail where it answers is the greater harm.
 
-**Outcome.** It was not mended. [The promise was narrowed](../where-we-stop-following-postgresql.md) to [allow it](../../docs/sql.md#how-exact-an-answer-is), and the partial fix was deleted.
+**Reopened.** [The promise was narrowed](../where-we-stop-following-postgresql.md) to allow it in 0.4, and the partial fix above was deleted, so its forms miss their errors again. That mended nothing, and the promise is as before.
+
+**Test.** `bugs/open/wrong/inner_one_time_test_raises_no_error.py`.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # A column of a materialised `WITH` query that nobody reads may raise no error
 
-State: closed
+State: open
 Class: wrong
 Found by: a reader of the documents
 
@@ -21,4 +21,8 @@ A column that is read can likewise miss its error, in a file that a condition ou
 The fuzzer's seed 8410570, with `--wide`, is akin: `k IN (SELECT … GROUP BY k HAVING sum(a * b) IS NOT NULL)` gave no error for a group that matches no `k`, where PostgreSQL overflows. From reading, the second try sieves it as it does a correlated subquery,
 from which the plan no longer tells it apart. That was not mended.
 
-**Outcome.** It was not mended. [The promise was narrowed](../where-we-stop-following-postgresql.md) to [allow it](../../docs/sql.md#how-exact-an-answer-is), and the partial fix was deleted.
+**Reopened.** [The promise was narrowed](../where-we-stop-following-postgresql.md) to allow it in 0.4, and the partial fix above was deleted, so its forms miss their errors again. That mended nothing, and the promise is as before.
+
+**Test.** `bugs/open/wrong/materialized_query_skips_an_unused_column.py`.
+
+**Cost.** None.

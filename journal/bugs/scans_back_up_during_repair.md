@@ -7,7 +7,7 @@ Found by: the working day on 999 machines
 **How it shows.** While copies are repaired on nodes that were nearly busy already, about one scan in sixteen gets `53000`, and a few wait long.
 Everyday scenarios go on, and nothing is lost. At first most scans had no answer in a minute, until the load ended.
 
-**Cause.** Slow machines kept their full share, and no coordinator knew of their lines. [The journal](../repair-under-load.md) has the runs. What causes the remaining waits is not known.
+**Cause.** Slow machines kept their full share, and no coordinator knew of their lines. [The journal](../repair-under-load.md) has the runs. What causes the remaining waits is not known, but there is [a lead](../leads.md#could-hang-or-starve).
 
 **Fix.** In part: a late holder gives requests back or refuses them, and repair gives way. On [953 machines](../operators-hour.md#on-999-machines), one scan in six was still missed.
 

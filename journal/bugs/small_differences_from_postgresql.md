@@ -4,7 +4,7 @@ State: open
 Class: refused
 Found by: a developer
 
-**How it shows, and why.** None gives a wrong value or loses one.
+**How it shows, and why.** Only the last can lose digits, [in DuckDB](duckdb_reads_a_what_if_as_floats.md).
 
 | Request | Here | Cause |
 |---|---|---|

@@ -6,8 +6,8 @@ Found by: the promise check, in three runs of three
 
 **How it shows.** Reads go on and nothing is lost, but writes wait until the zone is well again.
 
-**Likely cause.** It was not looked for.
+**Likely cause.** That of [the same with 30%](writes_crawl_beside_a_lossy_zone.md).
 
 **Fix.** None yet.
 
-**Test.** The episode `zone_drops_half_its_packets` shows it, and its judge allows it.
+**Test.** The episode `zone_drops_half_its_packets` shows it, and its judge allows it. `bugs/open/faults/writes_crawl_beside_a_lossy_zone.py` is expected to fail at 30%.

@@ -1,0 +1,17 @@
+# If all nodes get other addresses at once, their folders can neither start nor be recovered
+
+State: open
+Class: faults
+Found by: a tester of the operator's commands
+
+**How it showed.** Nothing is lost, and at the old addresses they start again. [A backup can now be restored anywhere](no_restore_at_new_addresses.md), but the folders themselves are as before (E43).
+
+**Cause.** A vote is tied to its address, and a recovery takes only the log of a voter at its own.
+
+**Fix.** None was tried. A recovery could take such a log as its last resort, but must not make a second catalog of copies beside their running originals.
+
+**Way round.** Move one node at a time with `--moved-from`, or back up and restore.
+
+**Test.** `bugs/open/faults/folders_do_not_start_at_new_addresses.py`.
+
+**Cost.** None.
