@@ -29,6 +29,9 @@ just where the test spares them. Without it, 2 of 1,000 statements newly failed.
 Trailing zeros are left open likewise. [The fix that was tried](bugs/equal_numbers_ignore_a_sorted_subquerys_order.md) lost answers for lack of memory.
 The fuzzer's judge is unchanged, and so is stricter than the rule: it still reports other zeros where no plan of PostgreSQL's gives them.
 
+**Taken back.** Missed errors had nearly tripled, and a narrower promise is no fix. The manual no longer excuses either. They are open bugs again:
+[unread columns](bugs/materialized_query_skips_an_unused_column.md), [one-time tests](bugs/inner_one_time_test_raises_no_error.md) and [trailing zeros](bugs/equal_numbers_ignore_a_sorted_subquerys_order.md).
+
 ## The limits of a new table's columns: refused below the top
 
 A wrong limit changes stored values, so here the promise stays. To give no limit below the top was no option either: it keeps digits that PostgreSQL rounds.
