@@ -1,32 +1,137 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 582 are mended, 29 are open, and 3 were closed by narrowing a promise. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 581 are mended, and 135 are open. Each page says who found it, where that was recorded.
+[Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
 
 | Bug | Class |
 |---|---|
+| [Three voters of five on old images of their disks start an old catalog, and answer without an acknowledged load](three_old_images_start_an_old_catalog.md) | lost |
+| [`COMPARE` on an accepted capture takes its baseline from a time zone's old rules and its scenario from the new, and shows a false difference](accepted_capture_compares_two_editions.md) | wrong |
+| [An analyst's `SEEK` without `STEP` goes by whole numbers if its `SELECT` has a question in `FROM`. An administrator's goes by cents](analysts_seek_over_a_question_goes_by_whole_numbers.md) | wrong |
+| [A backup has rows that were sent seconds after its `taken_at`, so the drill for a lost cluster loads them twice](backup_has_rows_from_after_its_taken_at.md) | wrong |
+| [A view's computed column is listed with a precision and scale that nobody declared, so a table made from the listing rounds](computed_column_is_listed_with_a_made_up_scale.md) | wrong |
+| [A crash leaves the `REVOKE` of a role from several members half done](crash_leaves_a_revoke_half_done.md) | wrong |
+| [A new column of a Delta table shows the values of a dropped one, whose name differs only by a hyphen for an underscore](delta_column_takes_a_dropped_columns_values.md) | wrong |
+| [DuckDB's `postgres_query` loses digits of a numeric(p,s) column, which it keeps from PostgreSQL](duckdb_reads_a_what_if_as_floats.md) | wrong |
+| [Of equal numbers in a sorted subquery, a group may keep another than PostgreSQL's](equal_numbers_ignore_a_sorted_subquerys_order.md) | wrong |
+| [Two keys of a `ROLLUP` become one if their parameters happen to be equal, and the subtotals pass for rows of detail](equal_parameters_merge_two_keys_of_a_rollup.md) | wrong |
+| [An upload with a bad value is said to be `committed_in_part`, though nothing was committed](failed_upload_says_committed_in_part.md) | wrong |
+| [A fault of memory can reach an answer](fault_of_memory_can_reach_an_answer.md) | wrong |
+| [`whatif.health` counts a rotten copy until something reads it](health_counts_a_rotten_copy.md) | wrong |
+| [A one-time test over no rows raises no error in some subqueries of `FROM`](inner_one_time_test_raises_no_error.md) | wrong |
+| [A condition outside a `MATERIALIZED` query can hide an error inside it](materialized_is_no_fence.md) | wrong |
+| [A column of a materialised `WITH` query that nobody reads may raise no error](materialized_query_skips_an_unused_column.md) | wrong |
+| [With two of three nodes dead, `/metrics` goes on saying that three are up and that no copy is missing](metrics_say_whole_with_most_nodes_dead.md) | wrong |
+| [`COPY` with `NEW_FILES` loads a file twice if its folder also has a link to it, such as `latest`](new_files_loads_a_linked_file_twice.md) | wrong |
+| [A node that was not given the new time zones goes on answering a capture by the old rules, with neither a notice nor an error](node_with_old_time_zones_answers_from_old_terms.md) | wrong |
+| [In a query that also has `current_user` or reads `pg_catalog`, `now()` is the statement's time, and not the transaction's](now_beside_current_user_is_another_time.md) | wrong |
+| [A month that pandas shows as 2026-03 is loaded from Parquet as 674](pandas_period_is_loaded_as_its_ordinal.md) | wrong |
+| [A transaction that renames a view commits though the view has been dropped meanwhile, and so brings it back with its grants](rename_brings_back_a_dropped_view.md) | wrong |
+| [After new rules for a time zone, a capture's rerun takes its parameter's default from the old rules and its query from the new](rerun_keeps_a_default_of_the_old_time_zone.md) | wrong |
+| [A named scenario of 0.2.3 whose column was dropped and added again takes the new column after the upgrade](scenario_of_0_2_takes_a_column_that_was_added_again.md) | wrong |
+| [A capture whose schedule has followed the rename of its table is shown as stale for ever, and ever further behind](scheduled_capture_stays_stale_after_a_rename.md) | wrong |
+| [`SEEK` can miss a turn between two values that it tried, and still gives a verdict](seek_misses_a_turn_between_two_values.md) | wrong |
+| [Where the result moves in steps, `SEEK`'s "nearest" is neither of the two values between which it passes the target](seek_names_neither_neighbour.md) | wrong |
+| [While one lake does not answer, `/metrics` has no `whatif_capture_behind_*` at all, also for captures of ordinary tables](silent_lake_hides_every_captures_lag.md) | wrong |
+| [`sources()` leaves out the rows that reach a cell through a window's frame](sources_leave_out_a_windows_frame.md) | wrong |
+| [`trace()` does not find the calls of a customer who has no row, if the key is a numeric, is under `ROLLUP`, or the value comes first](trace_carries_only_some_keys_across_a_join.md) | wrong |
+| [`trace()` says that a filter drops nothing, if the column asked about comes from a subquery that looks up a range](trace_hides_drops_before_a_correlated_lookup.md) | wrong |
+| [`trace()` says that a join drops nothing, if it drops rows by a filter in its `ON` and the condition is about the joined table](trace_hides_what_a_filter_in_on_drops.md) | wrong |
+| [`trace()` says that no row came and none was dropped, for a missing group whose key is a `date_part()` or a plain numeric](trace_loses_a_missing_group_of_floats.md) | wrong |
+| [After the upgrade, a view that names the columns of a `COMPARE` shows the difference under the name of the baseline](upgrade_shifts_the_columns_of_a_compare_view.md) | wrong |
+| [Under `ROLLUP` or `CUBE`, the detail of `WHY NOT` says that a filter held back more rows than the table has](why_not_counts_held_rows_once_for_each_subtotal.md) | wrong |
+| [`WHY NOT` relaxes a condition that `EXCEPT` lists, if that has a subquery: it drops the subquery's own WHERE](why_not_relaxes_inside_a_pinned_condition.md) | wrong |
+| [Six analysts leave a capture under a tenth of a node's time](capture_starves_beside_a_few_analysts.md) | crash |
+| [While others insert single rows, a `REFRESH` of several captures does its work, then cannot commit, and fails](inserts_keep_a_refresh_from_committing.md) | crash |
+| [Seven of 999 machines vanished under overload, perhaps out of memory](machines_vanish_under_overload.md) | crash |
+| [A node can be resident at a quarter above `--memory-mib`](resident_memory_passes_the_limit.md) | crash |
+| [While a backup writes to a slow archive, a load from local files waits until it is nearly done](slow_backup_holds_up_loads.md) | crash |
+| [A one-row `UPDATE` never commits beside a few analysts and three captures, though it is quick beside either](small_write_waits_behind_starved_work.md) | crash |
+| [An administrator's `CREATE OR REPLACE … CLONE` hands a secret capture to the analyst who took the name, if both are in one group](administrators_clone_goes_to_whoever_took_the_name.md) | security |
+| [`PURGE` succeeds though a node that was retired while dead still has the rows](dead_nodes_disk_keeps_purged_rows.md) | security |
+| [A demoted administrator's open cursor goes on giving rows that she may no longer read](demoted_administrators_cursor_goes_on.md) | security |
+| [A held cursor on a `COMPARE` or a `SWEEP` keeps the purged rows of every table on the disk, though no transaction is open](held_cursor_keeps_every_purged_file.md) | security |
+| [Under `ALLOW (ALL)`, a user without the table reads a chosen customer's total, if the capture groups or partitions by customer](inserted_group_key_singles_out_a_customer.md) | security |
+| [A kill can lose audit lines that wait for a stalled reader](kill_loses_queued_audit_lines.md) | security |
+| [Once a table has a thousand captures, no `REVOKE` on it can commit, and the analyst who made them goes on reading](many_captures_block_a_revoke.md) | security |
 | [Values that version 0.2 quoted in a failure stay in the voters' files after `PURGE`](old_failure_texts_stay_in_the_voters_files.md) | security |
+| [A user who is shut out of a schema can still drop her tables there, or move them out and read them](owner_needs_no_usage_of_the_schema.md) | security |
+| [`PURGE` fills a dropped user's capture with today's rows, for whomever she had granted it to](purge_refreshes_a_dropped_users_capture.md) | security |
+| [A backup that falls inside a `PURGE` restores a capture that keeps the erased customer for good, and has lost its pinned tables](restored_purge_is_never_finished.md) | security |
+| [No `REVOKE` stops a cursor whose rows come from a question in `FROM`](revoke_misses_a_cursor_over_a_question.md) | security |
+| [`REVOKE SELECT` on a table stops neither a cursor nor an uncommitted write that reads its rows through `sources()`](revoke_misses_cursors_and_commits_on_sources.md) | security |
+| [A capture, refresh or clone waits without a bound for a restarted holder to read its disk](capture_waits_for_a_restarted_holder.md) | faults |
+| [A clock that runs ahead for a few seconds stops `REFRESH EVERY` for as long as it was ahead, and nothing tells of it](clock_jump_stops_a_schedule.md) | faults |
 | [Under overload a query can go for many minutes without a reply](crowded_query_goes_a_minute_without_a_reply.md) | faults |
+| [While one node of five runs on a failed disk, every write on the other nodes takes ten seconds, for as long as that node runs](every_write_waits_ten_seconds_for_a_failed_disk.md) | faults |
+| [Five nodes with two down refuse writes](five_nodes_with_two_down_refuse_writes.md) | faults |
+| [If all nodes get other addresses at once, their folders can neither start nor be recovered](folders_do_not_start_at_new_addresses.md) | faults |
+| [After a cluster grows past 24 nodes, some files of a temporary table are never repaired, and the cluster never becomes whole](growth_past_a_group_strands_unnamed_files.md) | faults |
+| [While S3 is unavailable, captures of ordinary tables are no longer refreshed on their schedule](lake_outage_stops_all_scheduled_refreshes.md) | faults |
 | [A scenario that takes seconds waits more than 2 s longer when nodes are lost](long_scenario_redoes_a_lost_nodes_share.md) | faults |
 | [After a power cut that two of five machines do not survive, a name that was being committed cannot be read](name_unreadable_after_power_cut.md) | faults |
+| [One disk of five that is below its reserve has every write that is sent to its node refused with `53100`](one_short_disk_refuses_its_clients_writes.md) | faults |
+| [With `--etcd`, one zone that cannot reach etcd stops every read and write in the other zones too, for as long as it lasts](one_zone_cut_from_own_etcd_stops_all_zones.md) | faults |
+| [With no fault at all, nodes lose their leases and refuse reads, once a few thousand names change beside open transactions](open_transactions_overflow_the_delegates_heartbeat.md) | faults |
+| [After a power cut just as a vote has passed to another node, the catalog never starts, though every node is back on its own disk](power_cut_after_a_voters_removal_stops_the_catalog.md) | faults |
+| [After a power cut that one voter does not survive, the cluster waits for an operator](power_cut_without_one_voter_takes_an_operator.md) | faults |
 | [Reads are refused while something else keeps every disk full, the ballast's room too](reads_stop_while_every_disk_stays_full.md) | faults |
 | [After two losses under load, some scans are refused or wait over ten seconds](scans_back_up_during_repair.md) | faults |
 | [A scenario on a capture that is being changed waits over 2 s if the catalog needs two elections](scenario_waits_out_the_catalogs_elections.md) | faults |
+| [On three nodes in three zones, the loss of one has every query that shuffles refused, after 50 s](shuffle_is_refused_on_three_nodes_with_one_down.md) | faults |
+| [A shuffle can take ten seconds to notice a fault](shuffle_takes_ten_seconds_to_notice_a_fault.md) | faults |
 | [Sixty nodes that share 32 cores with their clients do not pass the promise check](sixty_starved_nodes_fail_the_check.md) | faults |
+| [A disk or link that is merely slow does not have its node put aside](slow_disk_or_link_is_not_noticed.md) | faults |
+| [On six nodes with one dead, a voter that is retired never leaves, and nothing says what it waits for](voter_never_retires_beside_a_dead_node.md) | faults |
 | [Voters that hold no room ahead all exit, if their disks fill just as a file of their logs ends](voters_without_room_ahead_outgrow_a_log_file.md) | faults |
+| [While a zone drops 30% of its packets, a write takes about 10 s](writes_crawl_beside_a_lossy_zone.md) | faults |
+| [Writes once took 42 s to resume after a zone's loss](writes_resume_late_after_a_zones_loss.md) | faults |
 | [Writes stall while a zone drops half its packets](writes_stall_beside_a_lossy_zone.md) | faults |
 | [Under many times the capacity, a large cluster's writes starve, and it is slow to recover](writes_starve_under_heavy_overload.md) | faults |
+| [`ALLOW (SCENARIO name)` does not admit that very scenario, if it sets a parameter outside the declared values](allow_scenario_leaves_out_its_parameter.md) | refused |
+| [An archive on S3 takes objects in deeper folders for its own files, so its latest backup can be neither listed nor restored](archive_on_s3_lists_what_lies_deeper.md) | refused |
+| [`CREATE CAPTURE` runs out of memory on 100 rows when a value passes through some 20 steps of `coalesce(x + fee, 0)`](capture_doubles_with_each_coalesce.md) | refused |
 | [A capture can fail on a row that a `WITH` query has left out, if another such query uses it](captured_query_used_twice_lacks_a_fence.md) | refused |
 | [A change fails on a row that its guard leaves out, if the guard's branches share a condition](change_tests_a_guard_with_or_too_late.md) | refused |
 | [Trailing spaces beside a `character` are refused where they change nothing](character_refuses_spaces_that_do_not_matter.md) | refused |
+| [`COMPARE` does not take a number for a key that `DISTINCT` makes of a sum, or that a view's `WHAT IF` groups by](compare_misses_the_keys_of_distinct_and_questions.md) | refused |
+| [A query of a local Delta table fails now and then while its writer commits: a log file is said to have changed](delta_read_fails_beside_a_commit.md) | refused |
+| [A `GRANT` on a capture makes its running `REFRESH CAPTURE` fail with `40001`, after all the work is done](grant_fails_a_running_refresh.md) | refused |
+| [A user without the table is refused `SET fee = fee * factor` if the factor is joined by a range of a `BY` column](grantee_cannot_scale_a_value_by_bands.md) | refused |
+| [Whoever holds a grant option is refused `GRANT ALL` and `REVOKE ALL`, which in PostgreSQL mean all that she may pass on](grantor_cannot_say_all.md) | refused |
+| [A held cursor over its own transaction's rows gets `WI002` once they are deleted](held_cursor_loses_its_own_transactions_rows.md) | refused |
+| [An Iceberg table of format 1 cannot be read once a partition field has been dropped and a row added](iceberg_is_refused_after_a_partition_field_is_dropped.md) | refused |
+| [An Iceberg table that is partitioned by a column such as "région" cannot be read](iceberg_is_refused_for_a_partition_with_an_accent.md) | refused |
+| [An Iceberg table that is partitioned by a uuid column cannot be read](iceberg_partitioned_by_a_uuid_is_refused.md) | refused |
+| [After a lake's column is renamed and `REFRESH COLUMNS` is run, a capture's schedule stops for good](lake_capture_does_not_follow_a_renamed_column.md) | refused |
+| [A folder table with month=10, 11 and 12 can no longer be read once month=01 arrives](month_01_breaks_a_folder_table.md) | refused |
 | [More rare requests fail where PostgreSQL answers](more_small_differences_from_postgresql.md) | refused |
+| [The reference says that anyone can use a named scenario, but it takes a grant](named_scenario_is_not_for_anyone.md) | refused |
+| [If two `CREATE OR REPLACE CAPTURE`s of a new name overlap, the later commit breaks the views that were made over the earlier](overlapping_replace_cuts_a_view_off_its_capture.md) | refused |
 | [Beside a table, `pg_class` is said not to exist](pg_class_beside_a_table_does_not_exist.md) | refused |
 | [A pipeline's first statement is described at one snapshot, and run at another](pipeline_is_described_at_another_snapshot.md) | refused |
+| [A question inside a sweep cannot read the sweep's input, nor follow a statement that does](question_in_a_sweep_cannot_read_its_input.md) | refused |
 | [A few subqueries still fail on a row that PostgreSQL never computes them for](rare_subqueries_fail_on_unneeded_rows.md) | refused |
+| [`REFRESH COLUMNS` breaks every view of a table whose lake has dropped a column, though no view reads that column](refresh_columns_breaks_views_of_other_columns.md) | refused |
+| [`REFRESH CAPTURE` crashes with `XX000`, every time, once a lake has lost the rows with a group's min or max](refresh_crashes_when_a_lake_loses_an_extreme.md) | refused |
+| [After a `GRANT` on a table, the next refresh of each of its captures starts afresh, and says that the pinned version is gone or was restored](refresh_starts_afresh_after_a_grant.md) | refused |
+| [Under a scenario that is not declared, `WHY NOT` gives `53400` where only one operator can affect the row](rerun_why_not_gives_up_on_idle_operators.md) | refused |
+| [After a restore into another number of shards, a scheduled capture over a view never refreshes itself again, and `PURGE` fails on it](restore_into_other_shards_stops_a_schedule.md) | refused |
+| [A pattern on S3 is refused if another key under its folder has two slashes in a row](s3_key_with_two_slashes_fails_a_pattern.md) | refused |
+| [`SHOW POLYNOMIAL … LIMIT 1` takes all of a node's memory for a capture that adds interest for 24 months](show_polynomial_doubles_with_each_step.md) | refused |
 | [A shuffled join or `DISTINCT` aggregate of long values is refused for memory](shuffled_long_rows_do_not_spill.md) | refused |
 | [A few rare requests have another outcome than in PostgreSQL](small_differences_from_postgresql.md) | refused |
+| [Once a captured table is dropped, a scenario's subquery over a column that no class reads gets `WI001`](subquery_over_a_dropped_table_is_refused.md) | refused |
+| [A sweep says that nothing uses an input which its named scenario does use](sweep_overlooks_a_named_scenarios_input.md) | refused |
+| [Once 800 clones with long names pin a table, no right on it can be revoked, and it cannot be dropped](table_with_many_clones_takes_no_revoke.md) | refused |
+| [A time that ends in a zone's abbreviation gets `22007`, and PostgreSQL loads it](timestamp_with_a_zones_abbreviation_is_called_invalid.md) | refused |
 | [A constant fails in the unread column of a subquery that limits or picks its rows](unread_constant_fails_under_a_limit.md) | refused |
+| [`CREATE OR REPLACE VIEW` is refused when a factor goes from 0.9 to 0.95](view_cannot_be_replaced_with_another_factor.md) | refused |
+| [Where over 16 operators can affect a row, `WHY NOT` may stop early or give `53400`](why_not_gives_up_past_sixteen_operators.md) | refused |
+| [`WHY NOT` is refused for a capture that calls `age()` with one argument, even about a row that is present](why_not_refuses_a_query_with_age.md) | refused |
+| [A table of 1,200 columns with long names can never be purged, so its deleted rows cannot be erased](wide_table_can_never_be_purged.md) | refused |
 | [Some captures cost over ten times their query, and some scenarios are slower than their rerun](costs_pass_their_bounds.md) | slow |
 | [A join off the key that takes 18 s on 24 machines did not end in 150 s on 999](join_off_the_key_is_slow_on_a_thousand_nodes.md) | slow |
 | [Long linear sums take about half as long again as in 0.2.3](long_linear_scans_are_slower.md) | slow |
@@ -35,14 +140,8 @@ Each has a page: how it showed, its cause, its fix and its test. 582 are mended,
 | [On twelve nodes, Larkspur's scenarios are slower than in 0.2.3, above all just after capturing](working_day_is_slower_after_a_capture.md) | slow |
 | [Writes wait a second or two when a voter limps](writes_wait_for_a_limping_voter.md) | slow |
 | [A write waits 12 to 19 s when voters are paused](writes_wait_for_successors_of_paused_voters.md) | slow |
-
-## Closed, and not mended
-
-The [promise](../../docs/sql.md#how-exact-an-answer-is) now allows these.
-
-- [Of equal numbers in a sorted subquery, a group may keep another than PostgreSQL's](equal_numbers_ignore_a_sorted_subquerys_order.md)
-- [A one-time test over no rows raises no error in some subqueries of `FROM`](inner_one_time_test_raises_no_error.md)
-- [A column of a materialised `WITH` query that nobody reads may raise no error](materialized_query_skips_an_unused_column.md)
+| [The fuzzer's judge reports a right answer at seed 21300152](fuzzers_judge_takes_an_unused_views_table_for_captured.md) | checks |
+| [The fuzzer's seed 16 has timed out twice under load, and a test of the migration once](tests_have_timed_out_under_load.md) | checks |
 
 ## Mended: lost data
 
@@ -109,7 +208,7 @@ The [promise](../../docs/sql.md#how-exact-an-answer-is) now allows these.
 | [The files of a temporary table were not repaired unless the map changed](temporary_files_are_repaired_only_when_the_map_changes.md) | While a write is open, each node that has its files asks their holders about them at every pass. |
 | [After a pause of its node, a session's temporary tables lose their rows, and so do later ones](temporary_tables_lost_after_pause.md) | Such a session must connect again. |
 | [Three lost voters lose the whole cluster, with every file intact](three_lost_voters_lose_the_cluster.md) | A new command, and new messages that a node of 0.2 refuses. Every node must have been upgraded before a recovery. |
-| [Two old disks and a laggard forget a load while the two voters that have it are away](two_old_disks_and_two_away.md) | Three voters beside two silent ones wait for a fourth, or for the operator, if two of them stopped long before the third or were moved to other disks. |
+| [Two old disks and a laggard forget a load while the two voters that have it are away](two_old_disks_and_two_away.md) | Three voters that have restarted wait for a fourth, or for the operator. |
 | [Two recoveries that begin in one second pass for one](two_recoveries_share_an_epoch.md) |  |
 | [After a recovery that did not finish, the next went on from the same log, though a better one answered](unfinished_recovery_makes_its_log_look_best.md) | An optional field in `voter/memory`. |
 | [A statement on users does not commit what came before it in its message](user_statement_loses_earlier_writes_of_its_message.md) |  |
@@ -164,7 +263,7 @@ The [promise](../../docs/sql.md#how-exact-an-answer-is) now allows these.
 | [A view's question gives the baseline after a swap of columns, once another column is dropped](drop_column_lifts_the_views_refusal.md) | None of its own. |
 | [An empty node at a former voter's address joined that cluster, whatever its seeds](empty_node_is_drawn_into_another_cluster.md) | An emptied voter that shares no seed with the others now waits for one of its own to answer, as any other node does. If none ever does, as when it lists only itself, it waits until it is given the cluster's seeds. It used to be taken back, but to the node the two cases look alike. |
 | [A backslash in an array's unquoted member protected nothing](escape_in_an_array_is_lost.md) |  |
-| [A restore that was tried out on an etcd of its own made the original answer with its rows](etcd_drill_answers_for_the_original.md) | One optional field in a notice. With `--etcd`, a write through a node that has only just joined can wait until the others' next heartbeat, 1.5 s in a small cluster. |
+| [A restore that was tried out on an etcd of its own made the original answer with its rows](etcd_drill_answers_for_the_original.md) | See there. |
 | [A restore that is tried out at a dead node's address, on an etcd of its own, makes the original answer with its rows](etcd_drill_at_a_dead_nodes_address.md) | The first request from a process waits for one read of the catalog, and 200 ms at most. |
 | [An explanation did not hold in PostgreSQL where a window had ties, or string_agg no order](explanation_fails_on_rerun_with_tied_window.md) |  |
 | [An explanation did not hold in PostgreSQL where a window with PARTITION BY read a subquery sorted by a column that it does not give](explanation_fails_where_a_window_inherits_a_hidden_order.md) |  |
@@ -214,7 +313,6 @@ The [promise](../../docs/sql.md#how-exact-an-answer-is) now allows these.
 | [An alias of over 63 bytes stayed whole on `pg_catalog`](long_alias_on_pg_catalog_stays_whole.md) |  |
 | [A name of over 63 bytes was not truncated](long_names_are_not_truncated.md) | A statement that has a long name goes through the list of all relations. A name inside a bound parameter of `what_if` is not truncated, and has to be written as it is stored. |
 | [A point that is an error by itself was answered in a sweep of eight points or more](long_sweep_hides_an_error.md) | A sweep in one plan binds its statements once for each point. |
-| [A condition failed on rows that a MATERIALIZED query had left out](materialized_is_no_fence.md) | No condition is pushed through a fence, and a capture folds no terms through one. |
 | [A `character` that `USING` had merged with a `text` was compared with its trailing spaces](merged_character_keeps_trailing_spaces.md) | That refusal, also where the value is only shown, which version 0.2.2 answered rightly. An older capture with such a join is bound to another plan, and so is rerun until it is refreshed. |
 | [After the migration, a scenario changed a table that had swapped names with its own](migrated_scenario_changes_another_table.md) | While the old table is kept, to ask the reloaded one itself takes `REFRESH SCENARIO`, as after any later reload. |
 | [After the migration, a view or a scenario took two swapped columns for each other](migrated_view_shows_swapped_columns.md) | Such a text is also refused where 0.2.3 answered by the name. |
@@ -332,7 +430,7 @@ The [promise](../../docs/sql.md#how-exact-an-answer-is) now allows these.
 | [A long name was not found among `COMPARE`'s columns, nor in `pg_catalog`](truncated_name_is_not_found.md) | `COMPARE`'s columns for a name of 62 or 63 bytes are truncated alike, and get `42702` if a query around it names one. |
 | [Two processes of one address could both hold its lease](twin_takes_over_within_a_heartbeat.md) |  |
 | [Two images from when the cluster had three nodes answer without an acknowledged load](two_images_from_before_the_cluster_grew.md) | On three or four nodes, a power cut that ruins a voter's disk takes `whatif cluster recover`. |
-| [Two old images of disks and a laggard answer without an acknowledged load while the other two voters are away](two_old_images_answer_the_old_way.md) | An operator's step, if a voter and any other node do not come through a power cut. |
+| [Two old images of disks and a laggard answer without an acknowledged load while the other two voters are away](two_old_images_answer_the_old_way.md) | An operator's step, if a voter does not come through a power cut. |
 | [A scenario that changed nothing changed the answer of a query with two windows](two_windows_break_ties_apart.md) | Further sort keys for each window after the first. |
 | [Once a capture's tables were dropped, a subquery that no row asked for raised its error under a scenario](unasked_subquery_fails_without_its_tables.md) | A scenario or a relaxed query that truly fails, in a capture with a subquery that can, runs twice. |
 | [The files of a failed Databricks job were loaded](uncommitted_databricks_files_are_loaded.md) |  |
@@ -355,9 +453,9 @@ The [promise](../../docs/sql.md#how-exact-an-answer-is) now allows these.
 | [The workbench shows differences under "Values of", and a rise from a loss as a negative percentage](workbench_mislabels_figures.md) |  |
 | [A double click on Run ran an `INSERT` twice](workbench_runs_a_double_click_twice.md) |  |
 | [The workbench showed a difference of 0, or a total twice over](workbench_shows_no_difference_or_a_double_total.md) | Averages, extremes and aggregates that a join may repeat get no total. |
-| [The workbench took an integer figure for a key](workbench_takes_an_integer_figure_for_a_key.md) | A result whose keys are in doubt is shown uncompared, and its measure may change when a lever first moves. A key that is cast to `text` leaves no doubt. |
+| [The workbench took an integer figure for a key](workbench_takes_an_integer_figure_for_a_key.md) |  |
 | [The workbench took a float for a key, and sorted floats as text](workbench_takes_floats_for_keys.md) |  |
-| [The workbench took revenue for a key when a year came after it](workbench_takes_revenue_for_a_key.md) | A key with a fraction was then taken for a figure, [which is mended too](workbench_takes_an_integer_figure_for_a_key.md). |
+| [The workbench took revenue for a key when a year came after it](workbench_takes_revenue_for_a_key.md) |  |
 | [The workbench added up roots of sums, and a grouping set that was listed twice](workbench_totals_a_root_or_a_doubled_set.md) |  |
 | [The workbench added up a sum that was mixed with a ratio or a window](workbench_totals_a_sum_mixed_with_a_ratio.md) |  |
 | [One node showed a write, and after that another answered without it](write_vanishes_after_it_was_seen.md) | One more round of messages for each write. A read of a name in the milliseconds of its commit takes a heartbeat, and so waits out an election if the catalog loses its leader just then. A write that meets a dead node takes up to a second longer. |
