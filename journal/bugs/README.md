@@ -263,7 +263,7 @@ Each has a page: how it showed, its cause, its fix and its test. 581 are mended,
 | [A view's question gives the baseline after a swap of columns, once another column is dropped](drop_column_lifts_the_views_refusal.md) | None of its own. |
 | [An empty node at a former voter's address joined that cluster, whatever its seeds](empty_node_is_drawn_into_another_cluster.md) | An emptied voter that shares no seed with the others now waits for one of its own to answer, as any other node does. If none ever does, as when it lists only itself, it waits until it is given the cluster's seeds. It used to be taken back, but to the node the two cases look alike. |
 | [A backslash in an array's unquoted member protected nothing](escape_in_an_array_is_lost.md) |  |
-| [A restore that was tried out on an etcd of its own made the original answer with its rows](etcd_drill_answers_for_the_original.md) | See there. |
+| [A restore that was tried out on an etcd of its own made the original answer with its rows](etcd_drill_answers_for_the_original.md) | One optional field in a notice. With `--etcd`, a write through a node that has only just joined can wait until the others' next heartbeat, 1.5 s in a small cluster. |
 | [A restore that is tried out at a dead node's address, on an etcd of its own, makes the original answer with its rows](etcd_drill_at_a_dead_nodes_address.md) | The first request from a process waits for one read of the catalog, and 200 ms at most. |
 | [An explanation did not hold in PostgreSQL where a window had ties, or string_agg no order](explanation_fails_on_rerun_with_tied_window.md) |  |
 | [An explanation did not hold in PostgreSQL where a window with PARTITION BY read a subquery sorted by a column that it does not give](explanation_fails_where_a_window_inherits_a_hidden_order.md) |  |

@@ -8,7 +8,7 @@ Found by: a tester (a model) of the evaluator
 
 **Cause.** Probably `provenance/src/split/linear.rs`. `coalesce` becomes a `CASE` on `null_test`, which copies the tests of all the steps before.
 
-**Fix.** None yet. Reuse an operand only through one helper that declines past a size.
+**Fix.** None yet. Reuse an operand only through one function that declines past a size.
 
 **Way round.** Put the `coalesce` around `fee` alone, where that means the same.
 

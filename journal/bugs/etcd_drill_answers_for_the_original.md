@@ -13,4 +13,4 @@ updated rows. Afterwards they refused writes until `whatif cluster recover`, sin
 
 **Test.** `simulation::senders::no_notice_is_taken_from_a_node_that_runs_on_a_copy_of_the_catalog`.
 
-**Cost.** See there.
+**Cost.** One optional field in a notice. With `--etcd`, a write through a node that has only just joined can wait until the others' next heartbeat, 1.5 s in a small cluster.

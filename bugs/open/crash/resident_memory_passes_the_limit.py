@@ -1,16 +1,23 @@
 """A node is resident above its --memory-mib until its largest statement has stopped.
 
 Promise (docs/limits.md): "A node stays under `--memory-mib`". The same page admits a quarter more.
-Cause: the watchdog counts allocated bytes, and not the blocks that the allocator keeps. Nor does a statement stop at once.
+Cause: the watchdog counts allocated bytes, and not the program's pages or the blocks that the allocator keeps.
 """
+from pathlib import Path
+
 import lab
 
 LIMIT_MIB = 512
-HUNGRY = "SELECT count(*) FROM (SELECT string_agg(repeat(md5(n::text), 3000), '') OVER (PARTITION BY n / 100) AS s FROM t) w WHERE s > 'a'"
+HUNGRY = "SELECT n, max(x) FROM (SELECT repeat(name, 1000000) AS x FROM plans) p, t GROUP BY 1 ORDER BY 2 LIMIT 1"
+
+
+def peak_mib(): return int(Path(f"/proc/{cluster.procs[0].pid}/status").read_text().split("VmHWM:")[1].split()[0]) >> 10
+
 
 with lab.Cluster(flags=["--memory-mib", str(LIMIT_MIB)]) as cluster:
     db = cluster.connect()
+    lab.must(db, "CREATE TABLE plans AS SELECT 'Basic' AS name")
     lab.must(db, "CREATE TABLE t AS SELECT generate_series(1, 20000) AS n; SET statement_timeout = '20s'")
-    assert cluster.peak[0] < LIMIT_MIB, "the control fails"
+    assert peak_mib() < LIMIT_MIB, "the control fails"
     print([lab.run(db, HUNGRY) for _ in range(3)])
-lab.verdict(cluster.peak[0] > LIMIT_MIB, f"a node of {LIMIT_MIB} MiB had {cluster.peak[0]} MiB resident")
+    lab.verdict(peak_mib() > LIMIT_MIB, f"a node of {LIMIT_MIB} MiB had {peak_mib()} MiB resident")

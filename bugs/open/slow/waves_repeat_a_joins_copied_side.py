@@ -28,7 +28,8 @@ def bytes_of_join(connection, shrink):
     return loopback_bytes() - before
 
 
-with Cluster(n=3) as cluster:
+# A wave's size goes by the node's memory, so on a large machine the default makes too few.
+with Cluster(n=3, flags=["--memory-mib", "1024"]) as cluster:
     ours = cluster.connect()
     must(ours, TABLES)
     # Heartbeats and repeated requests only add bytes.

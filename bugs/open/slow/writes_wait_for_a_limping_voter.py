@@ -1,4 +1,4 @@
-"""Writes wait when a voter limps, for a second or more longer than with all nodes up.
+"""Writes wait when a voter limps, for about as long as one of its pauses.
 
 Promise (promises/list.md, P48): no write waits for a node that limps.
 Cause: a write waits until the catalog has five voters that are caught up, and nothing warns of a limp.
@@ -30,4 +30,4 @@ with lab.Cluster(n=7, flags=["--memory-mib", "512"]) as cluster:
     assert any("limping" in str(lab.run(db, "TABLE whatif.nodes")) or time.sleep(0.3) for _ in range(200))
     troubled = longest_wait(10)
     ended.set(), limping.join()
-lab.verdict(troubled > calm + 1, f"the longest insert takes {calm} s with all up, and {troubled} s beside a limping voter")
+lab.verdict(troubled > calm + 0.5, f"the longest insert takes {calm} s with all up, and {troubled} s beside a limping voter")

@@ -4,24 +4,37 @@ Promise (promises/list.md, P47): `under_replicated` is 0 exactly when everything
 What happens: a bit flips in one node's copy of a table. For 20 s nothing is said to be missing, and nothing is repaired.
 Cause: rot leaves no trace, and the scrub (crates/cluster/src/replication/repair.rs) rests ten minutes before each pass.
 """
+import mmap
+import os
 import time
 from pathlib import Path
 
 import lab
 
-with lab.Cluster(n=3, flags=["--memory-mib", "512"]) as cluster:
-    lab.must(cluster.connect(), "CREATE TABLE t AS SELECT md5(i::text) FROM generate_series(1, 20000) i")
+
+def on_the_disk(path):
+    with path.open("rb") as file:
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        return file.read()
+
+
+cluster = lab.Cluster(n=3, flags=["--memory-mib", "512"])
+lab.mount_disk(cluster.data(2))
+with cluster:
+    lab.must(db := cluster.connect(), "CREATE TABLE t AS SELECT md5(i::text) FROM generate_series(1, 20000) i")
     assert cluster.whole() is not None
-    files = [path for path in Path(cluster.data(2), "store/segments").rglob("*") if path.is_file()]
-    copy = max(files, key=lambda path: path.stat().st_size)
+    time.sleep(3)
+    copy = max(Path(cluster.data(2), "store/segments").iterdir(), key=lambda path: path.stat().st_size)
     sound = copy.read_bytes()
-    with copy.open("r+b") as file:
-        file.seek(len(sound) // 2), file.write(bytes([sound[len(sound) // 2] ^ 1]))
+    # Beneath the file system, since a write to the file would leave a trace.
+    with open(cluster.data(2) + ".image", "r+b") as image, mmap.mmap(image.fileno(), 0) as blocks:
+        assert (place := blocks.find(sound[8192:8256])) >= 0
+        blocks[place] ^= 1
+    assert on_the_disk(copy) != sound, "the copy has not rotted"
 
     def is_noticed():
         time.sleep(0.5)
-        is_missing = lab.must(cluster.connect(), "SELECT under_replicated FROM whatif.health") != [(0,)]
-        return is_missing or not copy.exists() or copy.read_bytes() == sound
+        return lab.must(db, "SELECT under_replicated FROM whatif.health") != [(0,)] or not copy.exists() or on_the_disk(copy) == sound
 
     shows = not any(is_noticed() for _ in range(40))
 lab.verdict(shows, "a file has two sound copies, and no copy is said to be missing")

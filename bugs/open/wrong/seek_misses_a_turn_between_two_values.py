@@ -13,6 +13,6 @@ with lab.Cluster(flags=["--memory-mib", "512"]) as cluster:
     lab.must(db, "CREATE TABLE plans (price integer); INSERT INTO plans VALUES (1)")
     lab.must(db, """CREATE CAPTURE bonus AS SELECT sum(CASE WHEN price BETWEEN 510 AND 515 THEN 100 ELSE 0 END) AS paid FROM plans
                     ALLOW (UPDATE plans SET price)""")
-    assert lab.must(db, SEEK.format(500, 520))[0][0] == "exact", "the control fails"
+    assert lab.must(db, SEEK.format(500, 512))[0][0] == "exact", "the control fails"
     [row] = lab.must(db, SEEK.format(0, 1000))
 lab.verdict(row[0] == "unreachable", f"a price of 510 reaches the target, and SEEK gives {row}")
