@@ -1,4 +1,4 @@
--- What scripts/freeze-format has a released program run. shop.slt has the answers that version 0.2.3 gave.
+-- What version 0.2.3 ran to make its archives. shop.slt has the answers that it gave.
 CREATE TABLE plans (plan_id integer NOT NULL, name varchar(12), rate numeric(8,4) DEFAULT 0.125) DISTRIBUTED REPLICATED;
 INSERT INTO plans VALUES (1, 'basic', 0.5), (2, 'family', 0.25), (3, 'büro', 0.75);
 CREATE TABLE calls (id bigint, plan_id integer, day date, seconds integer, billable boolean, began timestamptz, noise float8)
