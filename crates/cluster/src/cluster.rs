@@ -56,7 +56,7 @@ impl Cluster {
         Cluster::open_migrating(config, |_| Err("this program has no migration".into())).await
     }
 
-    /// The same for a cluster that may be of the previous format. See [`crate::migration`].
+    /// The same for a cluster that may be of an earlier format. See [`crate::migration`].
     pub async fn open_migrating(config: Config, convert: ConvertKeys) -> Result<Cluster> {
         let (node, machine) = Machine::start(config, convert).await?;
         Ok(Cluster {
@@ -446,7 +446,7 @@ impl Cluster {
         self.timed(self.node.committer.shorten_failures(shorten)).await
     }
 
-    /// Whether names or values may be of the previous format, as far as this node knows. No I/O.
+    /// Whether names or values may be of an earlier format, as far as this node knows. No I/O.
     pub fn is_migrating(&self) -> bool {
         self.node.catalog.view().state.is_migrating
     }

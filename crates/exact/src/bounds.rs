@@ -5,6 +5,8 @@
 
 use std::cmp::Ordering;
 
+use arrow::buffer::BooleanBuffer;
+
 use crate::calendar::Unit;
 use crate::kernel::Number;
 use crate::numeric::Rounding;
@@ -79,6 +81,40 @@ impl Vector {
         };
         Bounds { range, nullable, can_fail: false }
     }
+
+    /// Its least and greatest value other than NULL. [`Vector::bounds`] may be those of rows that it was cut from, or of what
+    /// lies under a NULL, so only these may be stored or shown.
+    pub fn extremes(&self) -> Option<Range> {
+        let present = self.present();
+        if present.count_set_bits() == 0 {
+            return None;
+        }
+        let ends = |(min, max): (i128, i128)| (Value::from_digits(min, self.ty), Value::from_digits(max, self.ty));
+        match &self.data {
+            Data::Constant(value) => Some((value.clone(), value.clone())),
+            Data::Narrow { values, .. } => {
+                let (min, max) = extremes_among(values, &present);
+                Some(ends((min.into(), max.into())))
+            }
+            Data::Wide(values) => Some(ends(extremes_among(values, &present))),
+            Data::Scaled(scaled) => {
+                let (min, max) = Vector { nulls: self.nulls.clone(), ..scaled.fixed.clone() }.extremes()?;
+                Some((min.canonical(), max.canonical()))
+            }
+            Data::Bool(truths) => {
+                let count = (truths & &present).count_set_bits();
+                Some((Value::Bool(count == present.count_set_bits()), Value::Bool(count > 0)))
+            }
+            Data::Text(_) | Data::Values(_) => self.bounds().range,
+        }
+    }
+}
+
+/// Some row must be present.
+fn extremes_among<T: Copy + Ord>(values: &[T], present: &BooleanBuffer) -> (T, T) {
+    let widen = |(min, max): (T, T), value: &T| (min.min(*value), max.max(*value));
+    let first = values[present.set_indices().next().expect("a row is present")];
+    present.set_slices().fold((first, first), |ends, (start, end)| values[start..end].iter().fold(ends, widen))
 }
 
 impl Expr {

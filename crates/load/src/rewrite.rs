@@ -16,7 +16,7 @@ use futures::TryStreamExt;
 use language::{Edit, Table};
 use serde::{Deserialize, Serialize};
 use statement::Call;
-use tables::{Entry, File, FileNumber, NewFiles, NumberedFile, Places, Relation};
+use tables::{ColumnBounds, Entry, File, FileNumber, NewFiles, NumberedFile, Places, Relation};
 
 use crate::append::{Load, append};
 use crate::loader::Loader;
@@ -126,40 +126,51 @@ pub async fn has_row(call: &Call, table: &Entry, condition: &Expr) -> Result<boo
     Ok(!count_by_file(call, table, condition).await?.is_empty())
 }
 
-/// The table's files, with bounds that are values of their rows. A file of version 0.2 may have, for a column with NULLs, a
-/// bound that is the value which a NULL replaced.
+/// The table's files, which have no masks, with bounds that are values of their own rows. It reads those whose bounds may not be.
 pub async fn files_with_tight_bounds(call: &Call, table: &Entry) -> Result<Vec<File>> {
     let all = call.dataflow.all_files(&table.relations[0]).await?;
-    let places = BTreeMap::from_iter(all.iter().enumerate().map(|(place, (number, _))| (*number, place)));
-    let mut files = Vec::from_iter(all.into_iter().map(|(_, file)| file));
-    let width = table.table.columns.len();
-    for position in 0..width {
-        let column = table.table.column(position);
-        let is_doubtful =
-            |file: &File| file.columns.get(position).is_some_and(|bounds| bounds.nullable && bounds.range.is_some());
-        if matches!(column.ty, Type::Text | Type::Bool) || !files.iter().any(is_doubtful) {
-            continue;
-        }
-        let file = Column { id: width as u32, ty: Type::Int8 };
+    let (mut files, width) = (Vec::from_iter(all.into_iter().map(|(_, file)| file)), table.table.columns.len());
+    let mut loose = Vec::from_iter(files.iter_mut().filter(|file| !file.has_own_bounds));
+    if loose.is_empty() {
+        return Ok(files);
+    }
+    let relation = Arc::new(table.relations[0].with_files(loose.iter().map(|file| File::clone(file)).collect()));
+    let segments =
+        BTreeMap::from_iter(call.dataflow.all_files(&relation).await?.into_iter().map(|(at, it)| (at, it.segment)));
+    let mut ranges = BTreeMap::new();
+    for position in (0..width).filter(|at| loose.iter().any(|file| file.columns.get(*at).is_some_and(has_loose_range)))
+    {
+        let (column, file) = (table.table.column(position), Column { id: width as u32, ty: Type::Int8 });
         let source = Source::Named(table.table.name.clone());
         let rows = Plan::Scan { source, columns: vec![(position, column), (width, file)] };
         let extreme =
             |(fold, id)| Ok((Column { id: file.id + id, ..column }, Aggregate::new(fold, column.into(), false)?));
         let extremes = [(Fold::Min, 1), (Fold::Max, 2)].into_iter().map(extreme).collect::<Result<_>>()?;
         let plan = rows.aggregate(vec![file], extremes);
-        let mut batches = run(call, plan, &table.table, table.relations[0].with_file_numbers()).await?;
+        let mut batches = run(call, plan, &table.table, relation.with_file_numbers()).await?;
         while let Some(batch) = batches.try_next().await? {
             for row in 0..batch.rows {
                 let [Value::Int(file), min, max] = [0, 1, 2].map(|column| batch.columns[column].value(row)) else {
                     unreachable!("a file's number is an integer, and never NULL")
                 };
-                if let Some(file) = Some(&mut files[places[&FileNumber(file)]]).filter(|file| is_doubtful(file)) {
-                    Arc::make_mut(&mut file.columns)[position].range = (!min.is_null()).then_some((min, max));
-                }
+                ranges.insert((segments[&FileNumber(file)], position), (!min.is_null()).then_some((min, max)));
             }
         }
     }
+    for file in &mut loose {
+        for (position, bounds) in Arc::make_mut(&mut file.columns).iter_mut().enumerate() {
+            if has_loose_range(bounds) {
+                bounds.range = ranges[&(file.segment, position)].clone();
+            }
+        }
+        file.has_own_bounds = true;
+    }
     Ok(files)
+}
+
+/// Those of texts were always computed from the rows.
+fn has_loose_range(bounds: &ColumnBounds) -> bool {
+    bounds.range.as_ref().is_some_and(|(least, _)| !matches!(least, Value::Text(_)))
 }
 
 /// The file and the place of each row that meets the condition.

@@ -80,6 +80,7 @@ impl FileWriter {
         let files = written.files().zip(self.described).map(|(file, (partition, columns, bytes))| File {
             partition,
             columns,
+            has_own_bounds: true,
             decoded_bytes: Some(bytes),
             ..file
         });

@@ -4,7 +4,7 @@ use exact::Result;
 use tables::{Body, Encoded, Entry, Id, NamedScenario, Note, Origin, PinnedTable, Purge, Version, View};
 
 use crate::identities::{Identities, id_of};
-use crate::v1;
+use crate::{v1, v2};
 
 /// What a name is to stand for. The new entry has the files of the old one.
 pub(crate) fn entry(old: &v1::Entry, identities: &Identities) -> Result<Entry> {
@@ -28,7 +28,8 @@ pub(crate) fn entry(old: &v1::Entry, identities: &Identities) -> Result<Entry> {
                 superseded,
                 upkeep: Default::default(),
             };
-            Body::Capture(origin, Encoded::new(&capture(*encoded)?))
+            let capture = v2::reviewed(capture(*encoded)?, &origin, &table.name);
+            Body::Capture(origin, Encoded::new(&capture))
         }
         v1::Body::Scenario(text) => Body::Scenario(NamedScenario { text, names: identities.asked(old) }),
         v1::Body::View(view) => {

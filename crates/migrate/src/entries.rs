@@ -1,10 +1,10 @@
-//! Giving every name its new manifest, by ordinary commits.
+//! Giving names their new manifests, by ordinary commits.
 //!
-//! What becomes of one entry may depend on all the others as they were, and one commit cannot change all names. So each
-//! commit but the last keeps the manifests that it replaces, under second names:
+//! What becomes of an entry of format 1 may depend on all the others as they were, and one commit cannot change all names. So
+//! each commit but the last keeps the manifests that it replaces, under second names:
 //!
 //! ```text
-//! calls                  → format 2
+//! calls                  → converted
 //! whatif.format1.calls   → format 1
 //! revenue                → format 1, not converted yet
 //! ```
@@ -15,11 +15,11 @@ use std::collections::BTreeMap;
 use std::future::ready;
 
 use bytes::Bytes;
-use cluster::{Change, Cluster, Decision, Error, Names, Result, Snapshot, Write};
+use cluster::{Change, Cluster, Decision, Draft, Error, Names, Result, Snapshot, Write};
 use futures::{FutureExt, StreamExt, stream};
 use tables::{Entry, Kind, Note, decode, encode, to_cluster};
 
-use crate::{steps, stop_here};
+use crate::{steps, stop_here, v1, v2};
 
 const KEPT: &str = "whatif.format1.";
 /// So many fit in one proposal, however long they are.
@@ -27,9 +27,38 @@ const NAMES_A_COMMIT: usize = 48;
 const READS_AT_ONCE: usize = 16;
 
 pub(crate) async fn migrate(cluster: &Cluster) -> Result<()> {
+    from_format_1(cluster).await?;
+    from_format_2(cluster).await
+}
+
+/// Each entry is converted by itself.
+async fn from_format_2(cluster: &Cluster) -> Result<()> {
+    let names = cluster.fresh_names(|_| true).await?;
+    let due = Vec::from_iter(manifests(&names).await?.into_iter().filter(|(_, old)| is_due_from_format_2(old)));
+    if !due.is_empty() {
+        tracing::info!(entries = due.len(), "migrating");
+    }
+    for batch in due.chunks(NAMES_A_COMMIT) {
+        let batch = batch.to_vec();
+        let convert = |(name, old): (String, Snapshot)| {
+            let entry = v2::converted(old.body(), &*Entry::of(&old).ok()?)?;
+            Some((name, over_the_same_files(encode(&entry), &old)))
+        };
+        let converting =
+            tokio::task::spawn_blocking(move || BTreeMap::from_iter(batch.into_iter().filter_map(convert)));
+        let changes = converting.await.map_err(|error| Error::Invalid(error.to_string()))?;
+        if !changes.is_empty() {
+            commit(begin(cluster).await?, &names, changes).await?;
+            stop_here("migrate::entries");
+        }
+    }
+    Ok(())
+}
+
+async fn from_format_1(cluster: &Cluster) -> Result<()> {
     let names = cluster.fresh_names(|_| true).await?;
     let (old, new): (BTreeMap<_, _>, BTreeMap<_, _>) =
-        manifests(&names).await?.into_iter().partition(|(_, it)| is_old(it));
+        manifests(&names).await?.into_iter().partition(|(_, it)| is_of_format_1(it));
     let bodies = old.iter().map(|(name, old)| (name.strip_prefix(KEPT).unwrap_or(name).into(), old.body().clone()));
     let bodies = BTreeMap::from_iter(bodies);
     let mut due = Vec::from_iter(old.iter().filter(|(name, _)| !name.starts_with(KEPT)));
@@ -63,11 +92,16 @@ pub(crate) async fn migrate(cluster: &Cluster) -> Result<()> {
 
 /// No I/O in the usual case.
 pub(crate) async fn are_any_old(cluster: &Cluster) -> Result<bool> {
-    Ok(manifests(&cluster.names(|_| false).await?.without_doubts()).await?.values().any(is_old))
+    let manifests = manifests(&cluster.names(|_| false).await?.without_doubts()).await?;
+    Ok(manifests.values().any(|manifest| is_of_format_1(manifest) || is_due_from_format_2(manifest)))
 }
 
-fn is_old(manifest: &Snapshot) -> bool {
-    format::version_of(manifest.body()) == format::PREVIOUS
+fn is_of_format_1(manifest: &Snapshot) -> bool {
+    format::version_of(manifest.body()) == v1::FORMAT
+}
+
+fn is_due_from_format_2(manifest: &Snapshot) -> bool {
+    Entry::of(manifest).is_ok_and(|entry| v2::is_due(manifest.body(), &entry))
 }
 
 /// By name. One that is lost is left out, and `whatif.unreadable` lists it.
@@ -90,10 +124,13 @@ async fn manifests(names: &Names) -> Result<BTreeMap<String, Snapshot>> {
 async fn manifest(cluster: &Cluster, write: &Write, body: Bytes, old: &Snapshot) -> Result<Change> {
     match decode::<Entry>(&body) {
         Ok(entry) => Ok(entry.listing(cluster, write.id()).await.map_err(to_cluster)?.in_place_of(old)),
-        Err(_) => {
-            Ok(Change::Put { body, segments: old.segments().to_vec(), trees: vec![], sources: vec![old.clone()] })
-        }
+        Err(_) => Ok(over_the_same_files(body, old)),
     }
+}
+
+fn over_the_same_files(body: Bytes, old: &Snapshot) -> Change {
+    let trees = old.trees().iter().copied().map(Draft::sharing).collect();
+    Change::Put { body, segments: old.segments().to_vec(), trees, sources: vec![old.clone()] }
 }
 
 async fn begin(cluster: &Cluster) -> Result<Write> {

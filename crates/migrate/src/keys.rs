@@ -1,4 +1,5 @@
-//! The catalog's own keys: the ledger, the records of writes, and the proposals that still wait. No I/O.
+//! The catalog's own keys: the ledger, the records of writes, and the proposals that still wait. Those of format 2 stay
+//! as they are. No I/O.
 //!
 //! Version 0.2 kept no ledger, so in format 1 a change of its was an excuse for names that do not match their digest. This
 //! is judged here for the last time. It takes a sign of that version which damage does not make, and three stamps whose
@@ -12,8 +13,8 @@ use exact::{Error, Result};
 use serde::Deserialize;
 use tables::{UNREADABLE, encode};
 
-use crate::convert;
 use crate::v1::decode;
+use crate::{convert, v2};
 
 const STAMPS: [&str; 3] = ["stamp", "state/stamp", "state/countersign"];
 const MIXED: &str = "state/mixed";
@@ -60,7 +61,10 @@ struct WriteRecord {
 
 /// See [`migration::ConvertKeys`].
 pub(crate) fn convert(keys: &Keys) -> Result<Changes, String> {
-    changes(keys).map_err(|error| error.message)
+    match keys.get(migration::MAP).map(|map| format::version_of(&map.value)) {
+        Some(v2::FORMAT) => Ok(vec![]),
+        _ => changes(keys).map_err(|error| error.message),
+    }
 }
 
 fn changes(keys: &Keys) -> Result<Changes> {

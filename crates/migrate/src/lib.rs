@@ -1,18 +1,20 @@
-//! The migration from format 1, which versions 0.2 to 0.2.3 wrote, to format 2. It runs when a node starts.
+//! The migration to this format from format 1, which versions 0.2 to 0.2.3 wrote, and from format 2, which version 0.4
+//! wrote. It runs when a node starts, and on what a backup [restores](restored).
 //!
 //! | Stage | What happens | Where | After a kill |
 //! |---|---|---|---|
-//! | Folder | Its claim is raised, so that the previous program refuses it | `cluster` | it is raised, or untouched |
+//! | Folder | Its claim is raised, so that earlier programs refuse it | `cluster` | it is raised, or untouched |
 //! | Keys | One transaction converts the catalog's own keys, and notes that a migration runs | `keys` | all of it, or none |
-//! | Entries | The controller gives each name a new manifest, and lists if it is large, over the same files | `entries` | the same is computed again |
-//! | Values | It does the same for each account | `values` | those that are left are converted |
+//! | Entries | The controller gives each name that needs it a new manifest, over the same files | `entries` | the same is computed again |
+//! | Values | It does the same for each account of format 1 | `values` | those that are left are converted |
 //! | End | The note is removed. Only now do nodes serve, or collect a file | here | |
 //!
-//! What becomes of the entries is a pure function of all of them. They are read as the frozen records of [`v1`], pass
-//! through the list of `steps`, and `convert` makes the records of today.
+//! What becomes of the entries of format 1 is a pure function of all of them. They are read as the frozen records of
+//! [`v1`], pass through the list of `steps`, and `convert` makes the records of today. Those of format 2 are read as they
+//! are, and `v2` reviews their captures.
 //!
-//! **To change a stored record,** freeze its copy in [`v1`] and have `convert` make the new one. What has to be found out
-//! for that is a step.
+//! **To change a stored record** in a way that `format` does not read by itself, freeze its copies in [`v1`] and `v2`, and
+//! have those make the new one.
 
 mod convert;
 mod entries;
@@ -20,11 +22,13 @@ mod identities;
 mod keys;
 mod steps;
 pub mod v1;
+mod v2;
 mod values;
 
 use std::time::Duration;
 
 use cluster::{Cluster, Config, Result};
+use tables::Entry;
 use tokio::time::{Instant, sleep};
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
@@ -46,7 +50,13 @@ pub async fn open(config: Config) -> Result<Cluster> {
     Ok(cluster)
 }
 
-/// A catalog of the previous format may be restored under running nodes, and a manifest that was lost may turn up.
+/// The entry that a backup has in these bytes.
+pub fn restored(body: &[u8]) -> exact::Result<Entry> {
+    let entry = tables::decode(body)?;
+    Ok(v2::converted(body, &entry).unwrap_or(entry))
+}
+
+/// A catalog of an earlier format may be restored under running nodes, and a manifest that was lost may turn up.
 async fn keep_watch(cluster: Cluster) {
     let for_a_catalog = async {
         loop {

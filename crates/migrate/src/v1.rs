@@ -1,4 +1,4 @@
-//! The records of format 1 that format 2 has otherwise, frozen. A field with a default is one that 0.2 did not write.
+//! The records of format 1 that later formats have otherwise, frozen. A field with a default is one that 0.2 did not write.
 //!
 //! The types that are imported are still stored as they were. Before one of them changes, its copy comes here.
 
@@ -16,18 +16,21 @@ use serde::de::DeserializeOwned;
 use tables::Relation;
 use term_executor::Summary;
 
+/// Its number.
+pub const FORMAT: u8 = 1;
+
 /// Every entry by its name, pins too.
 pub type Old = BTreeMap<String, Entry>;
 
 /// The record of format 1 in these bytes.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
-    format::decode_as(1, bytes).map_err(|cause| Error::new(tables::UNREADABLE, cause.to_string()))
+    format::decode_as(FORMAT, bytes).map_err(|cause| Error::new(tables::UNREADABLE, cause.to_string()))
 }
 
 #[cfg(test)]
 pub(crate) fn encode(record: &impl serde::Serialize) -> Bytes {
     let mut bytes = format::encode(record).to_vec();
-    bytes[1] = 1;
+    bytes[1] = FORMAT;
     bytes.into()
 }
 

@@ -7,10 +7,11 @@ use cluster::{Cluster, Result};
 use serde::{Deserialize, Serialize};
 use tables::RoleRef;
 
-use crate::stop_here;
+use crate::{stop_here, v1};
 
 pub(crate) async fn migrate(cluster: &Cluster) -> Result<()> {
-    for (key, _) in cluster.values("").await? {
+    let values = cluster.values("").await?;
+    for (key, _) in values.into_iter().filter(|(_, value)| format::version_of(value) == v1::FORMAT) {
         cluster.update_value(&key, None, |value, _| Ok(value.map(converted))).await?;
         stop_here("migrate::value");
     }
@@ -47,7 +48,7 @@ struct Membership {
 /// Every user could read everything, and still can. Entries knew their owners by name, so each account becomes the
 /// [first](RoleRef::first) of its name, as those do. One that cannot be read stays as it is.
 fn converted(value: &Bytes) -> Bytes {
-    let Ok(old) = format::decode_as::<Account>(format::PREVIOUS, value) else { return value.clone() };
+    let Ok(old) = format::decode_as::<Account>(v1::FORMAT, value) else { return value.clone() };
     let role = RoleRef::first("pg_read_all_data");
     format::encode(&Account {
         id: role.id,

@@ -344,11 +344,11 @@ impl Variables {
         })
     }
 
-    /// For a column that some class reads: a plan for its distinct values, how many rows that reads, and its statistics.
+    /// For a column that some class reads: a plan for its values, how many rows that has, and its statistics.
     pub fn values(&self, table: &Table, position: usize, declaration: &Declaration) -> (Plan, u64, &ColumnStatistics) {
         let scanned = self.scan(table, &BTreeSet::from([Holds::Value(position)]), declaration, &mut Fresh::default());
         let (column, (statistics, places)) = (scanned.row[&position], scanned.statistics);
-        (scanned.plan.aggregate(vec![column], vec![]), statistics.rows, &statistics.columns[places[&column]])
+        (scanned.plan.keep(vec![column]), statistics.rows, &statistics.columns[places[&column]])
     }
 
     /// How many tables of variables it has. The sink may forget any others that it was given.

@@ -321,9 +321,10 @@ async fn carry_out(
             backup::back_up(call, loader, path, *verifies).boxed().await.map(Outcome::Rows)
         }
         Command::ShowBackups(path) => backup::list(call, loader, path).boxed().await.map(Outcome::Rows),
-        Command::Restore { path, number } => {
-            backup::restore(call, loader, path, *number).boxed().await.map(|()| Outcome::Done("RESTORE".into()))
-        }
+        Command::Restore { path, number } => backup::restore(call, loader, path, *number, migrate::restored)
+            .boxed()
+            .await
+            .map(|()| Outcome::Done("RESTORE".into())),
         Command::Truncate(names) => definition::truncate(call, scope, names),
         Command::CloneCapture(clone) => {
             build::clone(call, scope, clone).boxed().await.map(|()| Outcome::Done("CREATE CAPTURE".into()))

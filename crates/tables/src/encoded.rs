@@ -8,7 +8,7 @@ use exact::Result;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::errors::{decode, encode};
+use crate::errors::{encode, unreadable};
 
 /// A value that is decoded when it is first read, and then kept. Listing an entry therefore does not decode it.
 #[derive(Serialize, Deserialize)]
@@ -42,9 +42,17 @@ impl Encoded {
         }
     }
 
-    /// The value. Every reader must ask for the type that was written.
+    /// The value's record.
+    pub fn bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    /// The value. Every reader must ask for the type that was written. One of an earlier format is refused, since only its
+    /// migration finds what may be wrong with it.
     pub fn get<T: DeserializeOwned + Send + Sync + 'static>(&self) -> Result<&T> {
-        let decoded = self.decoded.get_or_init(|| Ok(Box::new(decode::<T>(&self.bytes)?)));
+        let decoded = self
+            .decoded
+            .get_or_init(|| Ok(Box::new(format::decode_as::<T>(format::VERSION, &self.bytes).map_err(unreadable)?)));
         Ok(decoded.as_ref().map_err(Clone::clone)?.downcast_ref().expect("it is always read as one type"))
     }
 }

@@ -49,5 +49,9 @@ pub fn from_io(error: std::io::Error) -> Error {
 
 /// The record in these bytes.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
-    format::decode(bytes).map_err(|cause| Error::new(UNREADABLE, format!("a record cannot be read: {cause}")))
+    format::decode(bytes).map_err(unreadable)
+}
+
+pub(crate) fn unreadable(cause: format::Error) -> Error {
+    Error::new(UNREADABLE, format!("a record cannot be read: {cause}"))
 }

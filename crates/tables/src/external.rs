@@ -127,6 +127,12 @@ impl Entry {
         Some(self.external()?.snapshot.as_ref()?.fingerprint)
     }
 
+    /// The same version of an external table, with its rows described otherwise.
+    pub fn with_lake_snapshot(mut self, snapshot: Snapshot) -> Entry {
+        Arc::make_mut(&mut self.relations[0]).external_mut().snapshot = Some(Arc::new(snapshot));
+        self
+    }
+
     /// Fails if it is an external table's.
     pub fn expect_writable(&self) -> Result<()> {
         if self.external().is_none() {

@@ -26,6 +26,9 @@ pub struct File {
     pub partition: Value,
     /// One for each column that the file stores. A file of terms has none.
     pub columns: Arc<[ColumnBounds]>,
+    /// Whether each end of their ranges is a value of one of its rows, masked or not. Format 2 also stored other rows' values.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_own_bounds: bool,
     /// The values of the columns after those, which were added to the table later.
     pub constants: Vec<Value>,
     /// What the stored columns take in memory, if that is known.
@@ -79,6 +82,7 @@ impl File {
             layer: 0,
             partition: Value::Null,
             columns: Arc::default(),
+            has_own_bounds: false,
             constants: vec![],
             decoded_bytes: None,
         }

@@ -59,22 +59,22 @@ impl Summary {
         if stored.valid.as_ref().is_some_and(|valid| valid.range() == (0, 1)) {
             sketch.insert(Value::Null.stable_hash());
         }
-        stored.extremes().iter().for_each(|vector| self.observe_bounds(position, vector));
+        if stored.is_simple() {
+            stored.extremes().iter().for_each(|vector| self.observe_bounds(position, vector));
+        } else {
+            stored.blocks().for_each(|vector| self.observe_bounds(position, &vector));
+        }
     }
 
     fn observe_bounds(&mut self, position: usize, vector: &Vector) {
         let column = &mut self.columns[position];
-        if vector.present().count_set_bits() == 0 {
-            column.nullable |= vector.len > 0;
-            return;
+        match vector.extremes() {
+            None => column.nullable |= vector.len > 0,
+            extremes => {
+                column.nullable |= vector.validity().is_some();
+                column.range.merge(&Range::of(extremes));
+            }
         }
-        column.nullable |= vector.validity().is_some();
-        // What lies under a NULL may be a value that was meant to be erased.
-        let bounds = match vector.validity() {
-            Some(_) => vector.take(&Vec::from_iter(vector.present().set_indices().map(|row| row as u32))).bounds(),
-            None => vector.bounds(),
-        };
-        column.range.merge(&Range::of(bounds.range));
     }
 
     /// Forgets a column's range, for that of the parts which are left of its rows. Some may be unknown.

@@ -1,8 +1,12 @@
 //! `DESCRIBE CAPTURE`: what a scenario may set and read, a row for each column of each class, with what is known of its
 //! values. A person learns from it what can be asked, and the workbench makes its controls from it.
 
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+
+use algebra::Fresh;
 use dataflow::Executor;
-use exact::{Result, Type, Value};
+use exact::{Aggregate, Fold, Result, Type, Value, Vector};
 use futures::TryStreamExt;
 use language::{Action, Class, Domain, Field, Name};
 use statement::{Call, Rows, Scope};
@@ -22,7 +26,7 @@ pub fn fields() -> Vec<Field> {
 
 pub async fn capture(call: &Call, scope: &Scope, name: &Name) -> Result<Rows> {
     let (found, capture) = Capture::named(scope, name)?;
-    let mut rows = vec![];
+    let (mut rows, mut read) = (vec![], BTreeMap::new());
     for class in capture.declaration.classes.iter().filter(|class| !class.is_combination) {
         let columns = &capture.declaration.tables[&class.table].columns;
         let shows_rows = call.may_show_rows(&found.entry, &class.table).await;
@@ -41,9 +45,12 @@ pub async fn capture(call: &Call, scope: &Scope, name: &Name) -> Result<Rows> {
         }
         for (usage, position, domain) in set.into_iter().map(|(position, domain)| ("set", position, domain)).chain(by) {
             let known = match domain {
-                Domain::Any if shows_rows && class.action != Action::Insert => {
-                    captured(call, found, capture, class, position).await?
-                }
+                Domain::Any if shows_rows && class.action != Action::Insert => match read
+                    .entry((&class.table, position))
+                {
+                    Entry::Vacant(new) => new.insert(captured(call, found, capture, class, position).await?).clone(),
+                    Entry::Occupied(known) => known.get().clone(),
+                },
                 declared => Known::declared(&declared),
             };
             let column = &columns[position];
@@ -64,7 +71,7 @@ fn may_pick_by(capture: &Capture, class: &Class, position: usize) -> bool {
     crate::exposure::first_without_by(&capture.declaration, &class.table, vec![position]).is_none()
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Known {
     range: Option<(Value, Value)>,
     values: Option<Vec<Value>>,
@@ -91,18 +98,26 @@ impl Known {
     }
 }
 
-/// What the column held when it was captured.
+/// What the column held when it was captured. That is read from its rows: a range in its statistics may have the value of a
+/// row that was deleted, or of one that a view has hidden.
 async fn captured(call: &Call, found: &Found, capture: &Capture, class: &Class, position: usize) -> Result<Known> {
     let table = &capture.declaration.tables[&class.table];
     let (plan, rows, statistics) = capture.variables.content.values(table, position, &capture.declaration);
-    let mut known = Known { range: statistics.range.clone(), values: None };
-    if statistics.distinct <= VALUES_LISTED_MAX && rows <= VARIABLES_READ_MAX {
-        let batches = capture.variables.run(call, found, plan, Executor::Terms).await?;
-        let batches: Vec<_> = batches.try_collect().await?;
-        let values = batches.iter().flat_map(|batch| (0..batch.rows).map(|row| batch.columns[0].value(row)));
-        known.values.insert(values.collect()).sort_by(Value::compare);
-    }
-    Ok(known)
+    let column = plan.columns()[0];
+    let is_listed = statistics.distinct <= VALUES_LISTED_MAX && rows <= VARIABLES_READ_MAX;
+    let plan = if is_listed {
+        plan.aggregate(vec![column], vec![])
+    } else {
+        let mut fresh = Fresh::after([&plan]);
+        let extreme = |fold| Ok((fresh.column(column.ty), Aggregate::new(fold, column.into(), false)?));
+        let extremes = [Fold::Min, Fold::Max].into_iter().map(extreme).collect::<Result<_>>()?;
+        plan.aggregate(vec![], extremes)
+    };
+    let batches: Vec<_> = capture.variables.run(call, found, plan, Executor::Terms).await?.try_collect().await?;
+    let values = batches.iter().flat_map(|batch| batch.columns.iter().flat_map(Vector::values));
+    let mut values = Vec::from_iter(values.filter(|value| !value.is_null()));
+    values.sort_by(Value::compare);
+    Ok(Known { range: values.first().cloned().zip(values.last().cloned()), values: is_listed.then_some(values) })
 }
 
 fn shown(value: &Value, ty: Type) -> Value {

@@ -1,10 +1,10 @@
-//! Taking over a catalog of the previous format. What its records become is for the caller to say ([`ConvertKeys`]).
+//! Taking over a catalog of an earlier format. What its records become is for the caller to say ([`ConvertKeys`]).
 //!
 //! The map tells a catalog's format. One transaction converts the keys, writes the map in this format, and sets
-//! [`MIGRATING`]. From then on the previous program believes no answer, and so neither changes nor deletes anything.
+//! [`MIGRATING`]. From then on the earlier program believes no answer, and so neither changes nor deletes anything.
 //! Nor does this one collect a file, until the caller has converted names and values by ordinary commits, and ends the migration.
 //!
-//! A node of the previous program may still be answering from its cache. So the transaction waits until all their
+//! A node of the earlier program may still be answering from its cache. So the transaction waits until all their
 //! heartbeats have stood still for a lease.
 
 use std::collections::BTreeMap;
@@ -18,14 +18,14 @@ pub use super::Stored;
 use super::lease::CatalogClient;
 pub use super::ledger::checksum;
 use super::record::{self, Revision};
-pub use super::record::{Ledger, MIGRATING, Proposal, WriteRecord, WriteState};
+pub use super::record::{Ledger, MAP, MIGRATING, Proposal, WriteRecord, WriteState};
 use super::trust::Refusal;
 use super::{Outcome, Read, Transaction};
 use crate::Result;
-use crate::encoding::is_of_previous_format;
+use crate::encoding::is_of_earlier_format;
 use crate::placement::Map;
 
-/// From all keys of a catalog of the previous format to what must change in it, or to how it is damaged.
+/// From all keys of a catalog of an earlier format to what must change in it, or to how it is damaged.
 pub type ConvertKeys = fn(&BTreeMap<String, Stored>) -> Result<Vec<(String, Option<Bytes>)>, String>;
 
 #[derive(Default)]
@@ -34,7 +34,7 @@ pub(super) struct Takeover {
     silence: Mutex<Option<Silence>>,
 }
 
-/// What a node has seen of the heartbeats of the previous format.
+/// What a node has seen of the heartbeats of an earlier format.
 struct Silence {
     since: Instant,
     last_stamp: Revision,
@@ -42,9 +42,9 @@ struct Silence {
     heard: BTreeMap<String, Instant>,
 }
 
-/// Whether the map was read, and is of the previous format.
+/// Whether the map was read, and is of an earlier format.
 pub(super) fn is_unmigrated(outcome: &Outcome) -> bool {
-    outcome.found.get(record::MAP).is_some_and(|map| is_of_previous_format(&map.value))
+    outcome.found.get(record::MAP).is_some_and(|map| is_of_earlier_format(&map.value))
 }
 
 impl CatalogClient {
@@ -81,9 +81,9 @@ impl CatalogClient {
         Ok(outcome.and_then(|it| if is_unmigrated(&it) { Err(Refusal::Unmigrated(vec![])) } else { Ok(()) }))
     }
 
-    /// Absent once no node of the previous format can hold a lease. Until then, those that have been seen to renew one.
+    /// Absent once no node of an earlier format can hold a lease. Until then, those that have been seen to renew one.
     fn may_hold_leases(&self, all: &Outcome, map: &Map) -> Option<Vec<String>> {
-        let previous = all.found.iter().filter(|(_, stored)| is_of_previous_format(&stored.value));
+        let previous = all.found.iter().filter(|(_, stored)| is_of_earlier_format(&stored.value));
         let stamps = previous.filter_map(|(key, stored)| Some((key.strip_prefix(record::HEARTBEATS)?, stored.stamp)));
         let (now, last_stamp) = (Instant::now(), stamps.clone().map(|(_, stamp)| stamp).max()?);
         let mut silence = self.trust.takeover.silence.lock();

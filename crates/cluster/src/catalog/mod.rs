@@ -6,7 +6,7 @@
 //! `record` lists the keys. Each node caches them as a `view`, which its `lease` lets it answer from, and changes those
 //! that readers see by a `proposal`. The keys are kept by etcd or, on a node that runs alone, by an `embedded` file.
 //! Calls reach them as an `errand` to a `delegate`, and bring only what a node's `mirror` lacks.
-//! `trust` decides whether those are believed, and `migration` takes over those of the previous format.
+//! `trust` decides whether those are believed, and `migration` takes over those of an earlier format.
 
 pub(crate) mod cache;
 pub(crate) mod clock;

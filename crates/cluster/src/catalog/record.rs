@@ -57,7 +57,7 @@ pub const PROCESSES: &str = "state/processes";
 pub const LEDGER: &str = "state/ledger";
 /// For each enacted change that the [`Ledger`] does not count yet, what it does to the digest.
 pub const LEDGER_ENTRIES: &str = "state/ledger/";
-/// An empty value, while names or values may be of the previous format (`migration`).
+/// An empty value, while names or values may be of an earlier format (`migration`).
 pub const MIGRATING: &str = "state/migrating";
 /// An empty value for each process that has proposed a change, stamped with its last proposal (`lineage`).
 pub const PROPOSERS: &str = "state/proposers/";

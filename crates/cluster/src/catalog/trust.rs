@@ -43,7 +43,7 @@ pub(crate) enum Refusal {
     Foreign,
     OtherCredentials,
     Damaged(String),
-    /// It is of the previous format, and these nodes of that format are known to run (`migration`).
+    /// It is of an earlier format, and these nodes of that format are known to run (`migration`).
     Unmigrated(Vec<String>),
     Behind {
         has: Progress,
@@ -66,14 +66,12 @@ impl fmt::Display for Refusal {
             Refusal::Damaged(how) => write!(f, "the catalog is damaged: {how}; restore it from a backup"),
             Refusal::Unmigrated(running) if running.is_empty() => write!(
                 f,
-                "the catalog is in format {}; a node with a folder of this cluster migrates it, once no node of that \
-                 format has run for the length of a lease",
-                format::PREVIOUS
+                "the catalog is in an earlier format; a node with a folder of this cluster migrates it, once no node of \
+                 that format has run for the length of a lease"
             ),
             Refusal::Unmigrated(running) => write!(
                 f,
-                "the migration waits for the nodes of format {} to be stopped: {}",
-                format::PREVIOUS,
+                "the migration waits for the nodes of an earlier format to be stopped: {}",
                 running.join(", ")
             ),
             Refusal::Behind { has, seen } if (has.epoch, has.changes) >= (seen.epoch, seen.changes) => write!(

@@ -121,7 +121,7 @@ async fn lock(file: File, folder: &Path) -> Result<File> {
 pub(crate) fn check_format(folder: &Path) -> Result<u8> {
     let Some(claim) = read_claim(folder)? else { return Ok(format::VERSION) };
     let version = claim.strip_prefix("format ").and_then(|rest| rest.split(' ').next()?.parse().ok()).unwrap_or(0);
-    if [format::PREVIOUS, format::VERSION].contains(&version) {
+    if version == format::VERSION || format::EARLIER.contains(&version) {
         return Ok(version);
     }
     let remedy = "run the version that wrote it, or load the data again into an empty folder";
@@ -129,10 +129,12 @@ pub(crate) fn check_format(folder: &Path) -> Result<u8> {
     Err(Error::Invalid(format!("{} cannot be used: {problem}; {remedy}", folder.display())))
 }
 
-/// Has the previous program refuse the folder. This comes before any record of this format is written to it.
+/// Has earlier programs refuse the folder. This comes before any record of this format is written to it.
 pub(crate) fn raise_format(folder: &Path) -> Result<()> {
     let claim = read_claim(folder)?.unwrap_or_default();
-    if let Some(rest) = claim.strip_prefix(&format!("format {} ", format::PREVIOUS)) {
+    if let Some(rest) =
+        format::EARLIER.into_iter().find_map(|earlier| claim.strip_prefix(&format!("format {earlier} ")))
+    {
         // In place, which needs no room on a full disk. It lies within one sector.
         let mut file = File::options().write(true).open(folder.join(CLAIM_FILE))?;
         file.write_all(format!("format {} {rest}", format::VERSION).repeat(2).as_bytes())?;

@@ -175,7 +175,7 @@ pub(crate) async fn serve(
         let node = node.upgrade();
         async move {
             let to = match request.metadata().get_bin(ENVELOPE) {
-                Some(header) => Some(format::decode(&header.to_bytes().ok()?).ok()?),
+                Some(header) => Some(format::decode_message(&header.to_bytes().ok()?).ok()?),
                 None => None,
             };
             node?.answer(to.as_ref(), request.into_inner()).await
@@ -271,7 +271,7 @@ impl<Out, In: Message> Decoder for Records<Out, In> {
 
     fn decode(&mut self, buffer: &mut DecodeBuf<'_>) -> Result<Option<In>, Status> {
         let bytes = buffer.copy_to_bytes(buffer.remaining());
-        format::decode(&bytes).map(Some).map_err(|error| Status::new(NOT_UNDERSTOOD, error.to_string()))
+        format::decode_message(&bytes).map(Some).map_err(|error| Status::new(NOT_UNDERSTOOD, error.to_string()))
     }
 }
 

@@ -27,6 +27,16 @@ fn check_expression(expr: &Expr, table: &[Vec<Value>], rng: &mut StdRng) {
     let got = got.unwrap_or_else(|error| panic!("{expr}: {error}"));
     assert_eq!((got.ty, all(&got)), (expr.ty(), expected.clone()), "{expr}");
     assert_eq!(all(&Vector::from_arrow(&got.to_arrow(), got.ty)), expected, "{expr} through Arrow");
+    for vector in vectors.iter().chain([&got]) {
+        let present = || vector.values().filter(|value| !value.is_null());
+        let ends = present().min_by(Value::compare).zip(present().max_by(Value::compare));
+        let are_equal =
+            |(a, b): ((Value, Value), (Value, Value))| a.0.compare(&b.0).is_eq() && a.1.compare(&b.1).is_eq();
+        assert!(
+            vector.extremes().zip(ends.clone()).map_or(ends.is_none() && vector.extremes().is_none(), are_equal),
+            "{vector:?}"
+        );
+    }
     for (value, bounds) in expected.iter().flat_map(|value| [(value, bounds.clone()), (value, got.bounds())]) {
         let inside = |(min, max): &(Value, Value)| min.compare(value).is_le() && max.compare(value).is_ge();
         let allowed = if value.is_null() { bounds.nullable } else { bounds.range.as_ref().is_none_or(inside) };

@@ -159,7 +159,7 @@ impl Archive {
         let intact = bytes.split_first_chunk::<32>().filter(|(hash, record)| blake3::hash(record) == **hash);
         format::decode(intact.ok_or_else(|| self.damage(&key, "fails its checksum"))?.1).map_err(|cause| {
             Error::new(UNREADABLE, format!("\"{}/{key}\" cannot be read: {cause}", self.path))
-                .with_hint("Restore it with the version of whatif that made it, and then upgrade.")
+                .with_hint("Restore it with the version of whatif that made it, or a later one.")
         })
     }
 

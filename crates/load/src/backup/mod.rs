@@ -34,6 +34,9 @@ const LAST_BACKUP: &str = "last_backup";
 /// The values that each cluster has for itself. With the first, whoever restores can still sign in.
 const OWN_VALUES: [&str; 3] = ["user/whatif", "time_zones", LAST_BACKUP];
 
+/// Decodes an entry, which an earlier program may have stored.
+pub type Migrate = fn(&[u8]) -> Result<Entry>;
+
 /// The columns of `BACKUP`.
 pub fn made_fields() -> Vec<Field> {
     ["backup", "bytes", "copied_bytes"].map(|name| Field { name: name.into(), ty: Type::Int8 }).into()
@@ -139,7 +142,7 @@ pub async fn list(call: &Call, loader: &Loader, path: &str) -> Result<Rows> {
 }
 
 /// Gives an empty cluster all that a backup holds, by default the latest.
-pub async fn restore(call: &Call, loader: &Loader, path: &str, number: Option<u64>) -> Result<()> {
+pub async fn restore(call: &Call, loader: &Loader, path: &str, number: Option<u64>, migrate: Migrate) -> Result<()> {
     let cluster = &call.dataflow.cluster;
     let archive = Archive::at(loader, path)?;
     let number = match number {
@@ -151,7 +154,7 @@ pub async fn restore(call: &Call, loader: &Loader, path: &str, number: Option<u6
     publish::check_empty(&cluster.fresh_names(|_| true).await.map_err(from_cluster)?, &backup.values)?;
 
     let write = call.begin(Kind::Schema, UNFINISHED_RESTORE).await?;
-    let (changes, staged) = match stage(call, loader, (path, number), &backup, write.id()).await {
+    let (changes, staged) = match stage(call, loader, (path, number), &backup, write.id(), migrate).await {
         Ok(staged) => staged,
         Err(error) => {
             write.discard().await;
@@ -177,10 +180,11 @@ async fn stage(
     (path, number): (&str, u64),
     backup: &Backup,
     write: WriteId,
+    migrate: Migrate,
 ) -> Result<(BTreeMap<String, Change>, Vec<Staged>)> {
     let (cluster, archive) = (&loader.dataflow.cluster, &Archive::at(loader, path)?);
     let moving = Move { write, shards_then: backup.shard_count, shards_now: cluster.shard_count() };
-    let read = |content: Content| (0, async move { Ok((content, decode::<Entry>(&archive.get(&content).await?)?)) });
+    let read = |content: Content| (0, async move { Ok((content, migrate(&archive.get(&content).await?)?)) });
     let reading = Vec::from_iter(BTreeSet::from_iter(backup.names.values().copied()).into_iter().map(read));
     let entries = each(reading).await?;
 

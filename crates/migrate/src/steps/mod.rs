@@ -1,4 +1,4 @@
-//! From all the entries of format 1 to all those of format 2. No I/O.
+//! From all the entries of format 1 to all those of today. No I/O.
 //!
 //! A migration that is resumed computes this again, and commits what is still missing. So the same entries must give the
 //! same result: a step draws no random number, and reads no clock.

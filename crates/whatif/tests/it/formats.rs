@@ -44,7 +44,7 @@ fn answer(client: &mut Connection, question: &str) -> Result<String> {
 #[test]
 fn a_data_folder_of_every_format_opens() -> Result<()> {
     let mut service = Service::start(WHATIF, 1)?;
-    for version in 1..format::VERSION {
+    for version in format::EARLIER {
         service.wipe(0)?;
         fs::create_dir(service.data(0))?;
         tar("--extract", &archive(version), service.data(0))?;

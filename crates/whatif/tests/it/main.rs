@@ -3,6 +3,7 @@
 mod access;
 mod asking;
 mod backups;
+mod bounds;
 mod clients;
 mod cluster;
 mod cursors;
@@ -32,6 +33,7 @@ mod load_parquet;
 mod load_text;
 mod loading;
 mod migration;
+mod migration_from_0_4;
 mod nested;
 mod notices;
 mod operations;

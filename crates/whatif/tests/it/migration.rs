@@ -1,4 +1,4 @@
-//! The migration of the folders that `scripts/freeze-format` has saved: killed at every step, and with nodes away.
+//! The migration of the folders of format 1 that `scripts/freeze-format` has saved: killed at every step, and with nodes away.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -17,12 +17,11 @@ use crate::formats::tar;
 
 /// In order. The entries take two commits, and there are two accounts.
 const STEPS: [&str; 8] = ["folder", "keys", "entries", "entries", "released", "value", "converted", "ended"];
-const ETCD: &str = "http://127.0.0.1:9368";
 const HAPPENS_WITHIN: Duration = Duration::from_secs(120);
 
-/// A service as version 0.2.3 left it when it was killed.
-struct Archived {
-    service: Service,
+/// A service as a released version left it when it was killed.
+pub struct Archived {
+    pub service: Service,
     etcd: Option<Child>,
     /// Its folders are tied to their ports, so the tests take turns.
     _turn: File,
@@ -37,37 +36,44 @@ impl Drop for Archived {
     }
 }
 
-fn formats() -> PathBuf {
+pub fn formats() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/formats")
 }
 
 fn archived(kind: &str) -> Result<Archived> {
+    archived_by("0.2.3", 9300, kind, "")
+}
+
+/// All of a version's ports lie within a hundred of its `base`.
+pub fn archived_by(version: &str, base: u16, kind: &str, more_flags: &str) -> Result<Archived> {
+    let address = |offset: u16| format!("127.0.0.1:{}", base + offset);
+    let [etcd_url, etcd_peer_url] = [68, 69].map(|offset| format!("http://{}", address(offset)));
     let (first_port, nodes, catalog) = match kind {
-        "voters" => (9310, 5, "--seeds 127.0.0.1:9311,127.0.0.1:9321,127.0.0.1:9331".into()),
-        "etcd" => (9370, 3, format!("--etcd {ETCD}")),
-        _ => (9300, 1, String::new()),
+        "voters" => (base + 10, 5, format!("--seeds {}", [11, 21, 31].map(address).join(","))),
+        "etcd" => (base + 70, 3, format!("--etcd {etcd_url}")),
+        _ => (base, 1, String::new()),
     };
     let _turn = File::create(std::env::temp_dir().join(format!("whatif-ports-{first_port}.lock")))?;
     _turn.lock()?;
     let folder = tempfile::tempdir()?;
-    tar("--extract", &formats().join(format!("0.2.3-{kind}.tar.gz")), folder.path())?;
-    let command = |node| {
+    tar("--extract", &formats().join(format!("{version}-{kind}.tar.gz")), folder.path())?;
+    let command = |node: u16| {
         let port = first_port + 10 * node;
         let peering =
             if nodes > 1 { format!("--peer 127.0.0.1:{} --nodes {nodes} {catalog}", port + 1) } else { "".into() };
-        let flags = format!("--sql 127.0.0.1:{port} {peering}");
+        let flags = format!("--sql 127.0.0.1:{port} {peering} {more_flags}");
         let data = format!("{}/node-{node}", folder.path().display());
         [WHATIF, "node", "--data", &data].into_iter().chain(flags.split_whitespace()).map(str::to_owned).collect()
     };
     let commands = (0..nodes).map(command).collect();
     let mut etcd = Command::new("etcd");
-    etcd.args(["--data-dir", "etcd", "--listen-client-urls", ETCD, "--advertise-client-urls", ETCD]);
-    etcd.args(["--listen-peer-urls", "http://127.0.0.1:9369"]).current_dir(&folder).stderr(Stdio::null());
+    etcd.args(["--data-dir", "etcd", "--listen-client-urls", &etcd_url, "--advertise-client-urls", &etcd_url]);
+    etcd.args(["--listen-peer-urls", &etcd_peer_url]).current_dir(&folder).stderr(Stdio::null());
     let etcd = (kind == "etcd").then(|| etcd.spawn()).transpose()?;
     Ok(Archived { service: Service::stopped(folder, commands)?, etcd, _turn })
 }
 
-fn await_that(service: &mut Service, has_happened: impl Fn(&mut Service) -> bool) -> Result<()> {
+pub fn await_that(service: &mut Service, has_happened: impl Fn(&mut Service) -> bool) -> Result<()> {
     let began = Instant::now();
     while !has_happened(service) {
         ensure!(began.elapsed() < HAPPENS_WITHIN, "it did not happen:\n{}", service.log_tail());
@@ -81,7 +87,7 @@ fn kill_all(service: &mut Service) -> Result<()> {
 }
 
 /// Starts all nodes, and kills them all when one has died at this failpoint.
-fn run_until(service: &mut Service, failpoint: &str) -> Result<()> {
+pub fn run_until(service: &mut Service, failpoint: &str) -> Result<()> {
     println!("until {failpoint}");
     (0..service.node_count()).try_for_each(|node| service.restart_with(node, &[("FAILPOINTS", failpoint)]))?;
     await_that(service, Service::has_lost_a_node)?;
@@ -112,7 +118,7 @@ fn a_lone_node_is_migrated_though_it_is_killed_at_any_step() -> Result<()> {
         let passed = STEPS[..place].iter().filter(|earlier| *earlier == step).count();
         run_until(service, &format!("migrate::{step}={passed}*off->return"))?;
         // The released program refuses such a folder before it touches anything.
-        assert!(fs::read_to_string(service.data(0).join("cluster-id"))?.starts_with("format 2 "));
+        assert!(fs::read_to_string(service.data(0).join("cluster-id"))?.starts_with("format 3 "));
         service.restart(0)?;
         check_whole(service)?;
     }

@@ -1,0 +1,81 @@
+//! What becomes of the entries of format 2. All their records are read as they are, but a capture's terms may be wrong.
+//! No I/O.
+//!
+//! A mended program does not mend stored terms, and an incremental refresh would keep them. So every capture loses its
+//! basis, and its next refresh starts afresh. Until then, one that a known mistake can have reached is in doubt.
+
+use capture::Capture;
+use exact::{Code, Error};
+use language::StoredAs;
+use tables::{Body, Encoded, Entry, Origin, decode};
+
+use crate::steps::contained;
+
+pub(crate) const FORMAT: u8 = 2;
+/// What [`Origin::refreshed`] said. A clone has its source's, and whatever makes the terms afresh has it say otherwise.
+const INCREMENTALLY: &str = "incrementally";
+
+/// Whether [`converted`] has work to do on the entry that was decoded from this body.
+pub(crate) fn is_due(body: &[u8], entry: &Entry) -> bool {
+    match &entry.body {
+        // A capture's own record outlasts a rename, a grant or a clone.
+        Body::Capture(_, encoded) => format::version_of(encoded.bytes()) == FORMAT,
+        _ => format::version_of(body) == FORMAT && without_misread_partitions(entry).is_some(),
+    }
+}
+
+/// Absent if the entry is to stay as it is. So does a capture that cannot be read, which keeps its files.
+pub(crate) fn converted(body: &[u8], entry: &Entry) -> Option<Entry> {
+    if !is_due(body, entry) {
+        return None;
+    }
+    let Body::Capture(origin, encoded) = &entry.body else { return without_misread_partitions(entry) };
+    let name = &entry.table.name;
+    match contained(|| Ok(Encoded::new(&reviewed(decode(encoded.bytes())?, origin, name)))) {
+        Ok(capture) => Some(Entry { body: Body::Capture(origin.clone(), capture), ..entry.clone() }),
+        Err(cause) => {
+            tracing::error!(name, cause = cause.message, "an entry cannot be migrated, and is kept as it was");
+            None
+        }
+    }
+}
+
+/// An Iceberg partition that was not found by its name was pinned as NULL, so a rerun would be as wrong as the terms.
+fn without_misread_partitions(pin: &Entry) -> Option<Entry> {
+    let external = pin.external().filter(|external| external.location.stored_as == StoredAs::Iceberg)?;
+    let message =
+        format!("another version may have misread the partitions of {} that were captured", external.location);
+    let refusal = Error::new(Code::UNDECLARED, message).with_hint("REFRESH CAPTURE makes it from the tables of today.");
+    Some(pin.clone().with_lake_snapshot(external.snapshot().ok()?.refusing_null_partitions(&refusal)?))
+}
+
+/// The capture, with the doubts that its terms deserve if a program of format 2 or before made them.
+pub(crate) fn reviewed(mut capture: Capture, origin: &Origin, name: &str) -> Capture {
+    capture.basis = None;
+    if let Some(doubt) = doubt(&capture, origin) {
+        tracing::warn!(name, doubt, "a capture is in doubt");
+        let doubts = &mut capture.doubts;
+        // Its owner has not accepted this doubt.
+        (doubts.may_be_wrong, doubts.why_not_may_be_wrong, doubts.accepted_under) = (true, true, None);
+    }
+    capture
+}
+
+fn doubt(capture: &Capture, origin: &Origin) -> Option<&'static str> {
+    if origin.tables.iter().any(|table| table.in_lake.is_some()) {
+        Some("it reads a lake, whose columns or snapshot may have been misread")
+    } else if origin.refreshed.as_deref() == Some(INCREMENTALLY) {
+        // Which keys were heavy in the versions that it followed is recorded nowhere.
+        Some("it was refreshed incrementally, which may have counted rows twice")
+    } else if has_unrecorded_zones(capture) {
+        Some("a line of its ALLOW uses time zones whose rules were not recorded")
+    } else {
+        None
+    }
+}
+
+fn has_unrecorded_zones(capture: &Capture) -> bool {
+    let mut needed = capture.doubts.zones.clone();
+    capture.declaration.classes.iter().flat_map(|class| &class.scope).for_each(|scope| needed.include(scope));
+    needed != capture.doubts.zones
+}
