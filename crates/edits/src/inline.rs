@@ -11,10 +11,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use algebra::{Fresh, JoinKind, Plan, join_keys};
-use exact::{Code, Column, Error, Expr, Function, Result, Type, Value};
+use exact::{Code, Column, Error, Expr, Result, Type, Value};
 use language::{Change, Edit, Effect, JoinedChange};
 
 use crate::apply::{is_true, not, only_if, substituted};
+use crate::constants::Constants;
 
 /// The most rows that a statement's lists and lookups may each have. They travel with every plan that uses them.
 const CONSTANT_ROWS_MAX: usize = 4_000_000;
@@ -199,7 +200,7 @@ impl RowFunction {
         rows.retain(|row| keys.iter().zip(row).all(|(key, value)| key.nulls_equal || !value.is_null()));
         let row_count = rows.len();
         let table = Constants::new(keys.iter().map(|key| substituted(&key.left, &self.values)).collect(), rows);
-        if table.rows.len() < row_count && !(join.is_last_test && open.is_empty()) {
+        if table.row_count() < row_count && !(join.is_last_test && open.is_empty()) {
             return Ok(false);
         }
 
@@ -247,78 +248,6 @@ async fn by_distinct_rows(joined: &JoinedChange, reader: &impl Reader) -> Result
     let own = own_columns(joined);
     let rows = bounded(plan, reader).await?.ok_or_else(too_many)?;
     let table = Constants::new(read.iter().map(|column| own[column].clone()).collect(), rows);
-    Ok(edit(joined, table.has_key(), wanted.iter().enumerate().map(|(place, column)| table.value(place, column.ty))))
-}
-
-/// Rows that have been read, and how a row of the changed table finds its own among them.
-pub(crate) struct Constants {
-    key: Vec<Expr>,
-    /// Each is a key and then its values. No key comes twice.
-    rows: Vec<Vec<Value>>,
-}
-
-impl Constants {
-    /// Of the rows with one key the least is kept, so that asking twice gives the same.
-    pub fn new(key: Vec<Expr>, mut rows: Vec<Vec<Value>>) -> Constants {
-        let order = |a: &[Value], b: &[Value]| {
-            a.iter().zip(b).map(|(a, b)| a.compare(b)).find(|order| order.is_ne()).unwrap_or(std::cmp::Ordering::Equal)
-        };
-        rows.sort_unstable_by(|a, b| order(a, b));
-        let mut seen = foldhash::HashSet::default();
-        rows.retain(|row| seen.insert(row[..key.len()].to_vec()));
-        Constants { key, rows }
-    }
-
-    /// True if the row's key is there, and otherwise false or NULL.
-    pub fn has_key(&self) -> Expr {
-        if self.rows.is_empty() {
-            return false.into();
-        }
-        let listed = |(place, key): (usize, &Expr)| {
-            let values = || self.rows.iter().map(|row| &row[place]);
-            (!key.ty().has_synonyms() && !values().any(Value::is_null)).then(|| {
-                let mut seen = foldhash::HashSet::default();
-                let members = values().filter(|value| seen.insert(*value)).cloned().collect();
-                Expr::Call { function: Function::In(members), args: vec![key.clone()], ty: Type::Bool }
-            })
-        };
-        if let [only] = &self.key[..]
-            && let Some(list) = listed((0, only))
-        {
-            return list;
-        }
-        // A lookup by several columns skips no shard or file, and a list of one column's values does.
-        let may_skip = !self.key.iter().any(Expr::can_fail);
-        let columns = self.key.iter().enumerate().filter(|(_, key)| may_skip && !key.has_parameter());
-        Expr::all(columns.filter_map(listed).chain([self.lookup(|_| Value::Bool(true), Type::Bool)]))
-    }
-
-    /// The value at this place after the key, or NULL.
-    pub fn value(&self, place: usize, ty: Type) -> Expr {
-        self.lookup(|row| row[self.key.len() + place].clone(), ty)
-    }
-
-    fn lookup(&self, value: impl Fn(&[Value]) -> Value, ty: Type) -> Expr {
-        if self.key.is_empty() || self.rows.is_empty() {
-            return Expr::Literal(self.rows.first().map_or(Value::Null, |row| value(row)), ty);
-        }
-        let pairs: Vec<_> = self.rows.iter().map(|row| (row[..self.key.len()].to_vec(), value(row))).collect();
-        Expr::Call { function: Function::Lookup(pairs.into()), args: self.key.clone(), ty }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use exact::Bounds;
-
-    use super::*;
-
-    #[test]
-    fn a_key_of_two_columns_rules_out_files_by_their_bounds() {
-        let key = Vec::from_iter((0..2).map(|id| Column { id, ty: Type::Int8 }.into()));
-        let condition = Constants::new(key, vec![vec![Value::Int(5), Value::Int(70)]]).has_key();
-        let among =
-            |greatest| condition.bounds(&|_| Bounds::between(Value::Int(1), Value::Int(greatest), false)).decided();
-        assert_eq!([among(9), among(99)], [Some(false), None]);
-    }
+    let (condition, found) = table.into_found();
+    Ok(edit(joined, condition, wanted.iter().enumerate().map(|(place, column)| found.value(place, column.ty))))
 }

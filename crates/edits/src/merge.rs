@@ -8,7 +8,8 @@ use exact::{Code, Error, Expr, Function, Result, Type, Value};
 use language::{BoundMerge, Edit, Table};
 
 use crate::apply::is_true;
-use crate::inline::{Constants, Reader, bounded, too_many};
+use crate::constants::Constants;
+use crate::inline::{Reader, bounded, too_many};
 
 pub struct Matched {
     /// To be made in this order. No row is met by two.
@@ -27,9 +28,9 @@ impl Matched {
             matched.edits.push(Edit::Delete { condition: Constants::new(key.clone(), deleted).has_key() });
         }
         if !updated.is_empty() {
-            let found = Constants::new(key, updated);
+            let (condition, found) = Constants::new(key, updated).into_found();
             let set = merge.set.iter().zip(1..).map(|(at, place)| (*at, new_value(merge, table, &found, *at, place)));
-            matched.edits.push(Edit::Update { set: set.collect(), condition: found.has_key() });
+            matched.edits.push(Edit::Update { set: set.collect(), condition });
         }
         Ok(matched)
     }

@@ -64,7 +64,8 @@ impl Mapping {
     }
 
     fn place(&self, key: &[Value]) -> u32 {
-        let index = self.0.by_key.get_or_init(|| self.0.pairs.iter().map(|(key, _)| key.clone()).zip(0..).collect());
+        let keys = || self.0.pairs.iter().inspect(|_| governor::checkpoint()).map(|(key, _)| key.clone());
+        let index = self.0.by_key.get_or_init(|| keys().zip(0..).collect());
         index.get(key).copied().unwrap_or(self.absent())
     }
 

@@ -308,3 +308,29 @@ fn shrunk_thresholds_do_not_have_a_large_join_refused() {
     client.execute("SET shrink_thresholds = 1000").unwrap();
     assert_eq!(scalar(&mut client, "SELECT count(b.note || a.id) FROM t a JOIN t b ON b.id = 100001 - a.id"), "100000");
 }
+
+#[test]
+fn an_update_of_the_wide_rows_that_differ_stays_within_memory() {
+    let mut service = Service::start(WHATIF, 1).unwrap();
+    service.restart_with_flags(0, &["--memory-mib", &MEMORY_MIB.to_string()]).unwrap();
+    let mut client = connect(&service, 0);
+    let each =
+        |joiner: &str, text: &str| Vec::from_iter((0..100).map(|n| text.replace('#', &n.to_string()))).join(joiner);
+    for (table, more) in [("t", 0), ("s", 1)] {
+        let values = each(", ", &format!("g % 100 + {more} + # AS c#"));
+        client
+            .execute(&format!("CREATE TABLE {table} AS SELECT g AS id, {values} FROM generate_series(1, 2000) g"))
+            .unwrap();
+    }
+    let (differs, set) = (each(" OR ", "t.c# <> s.c#"), each(", ", "c# = s.c#"));
+    for statement in [
+        format!("MERGE INTO t USING s ON t.id = s.id WHEN MATCHED AND ({differs}) THEN UPDATE SET {set}"),
+        format!("UPDATE t SET {set} FROM s WHERE t.id = s.id AND ({differs})"),
+    ] {
+        client.execute(&statement).unwrap();
+        let unequal = client.execute("SELECT count(*) FROM (SELECT * FROM s EXCEPT SELECT * FROM t) q").unwrap();
+        assert_eq!(unequal.scalar(), Some("0"));
+        assert!(service.process_status(0, "VmHWM").unwrap() < MEMORY_MIB << 10);
+        client.execute("UPDATE s SET c7 = c7 + id").unwrap();
+    }
+}
