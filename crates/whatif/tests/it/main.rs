@@ -55,6 +55,7 @@ mod upkeep;
 mod voters;
 mod waiting;
 mod why_not;
+mod wide_steps;
 mod writes;
 
 const WHATIF: &str = env!("CARGO_BIN_EXE_whatif");
