@@ -1,17 +1,16 @@
-# A view's computed column is listed with a precision and scale that nobody declared, so a table made from the listing rounds
+# A view's computed column is listed with a precision and scale that nobody declared
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester (a model) of clients
 
-**How it showed.** A view's `0.5 AS share` is listed as `numeric(1,1)`, where PostgreSQL says `numeric`. SQLAlchemy made a table from that, which stored 0.25 as 0.3. A view's `varchar(n)` is listed as `text`.
+**How it showed.** `0.5 AS share` was listed as `numeric(1,1)`, so a table that SQLAlchemy made from the listing stored
+0.25 as 0.3. A view's `varchar(n)` was listed as `text`.
 
-**Cause.** `type_and_modifier` in `pg_catalog/src/given/relations.rs` lists the binder's types.
+**Cause.** A view's entry had the binder's types.
 
-**Fix.** None yet. List, send and compare only declared types, as `CREATE TABLE AS` does.
+**Fix.** A result's `Field` carries what it is declared with, and a view stores that (`Field::as_declared`).
 
-**Way round.** Cast the view's column to the type that is meant.
-
-**Test.** `bugs/open/wrong/computed_column_is_listed_with_a_made_up_scale.py`.
+**Test.** `listed_types::a_view_is_listed_and_replaced_as_in_postgresql`.
 
 **Cost.** None.

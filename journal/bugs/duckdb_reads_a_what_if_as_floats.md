@@ -1,17 +1,17 @@
-# DuckDB's `postgres_query` loses digits of a numeric(p,s) column, which it keeps from PostgreSQL
+# DuckDB's `postgres_query` loses digits of a `numeric(p,s)` column
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester (a model) of clients
 
-**How it showed.** Through `postgres_query`, 8944501234567890123 in a `numeric(20,0)` came back as the float 8.94450123456789e+18.
+**How it showed.** 8944501234567890123 in a `numeric(20,0)` came back as a `DOUBLE`.
 
-**Cause.** `write_description` in `server/src/wire/rows.rs` sends no type modifier, and DuckDB reads a bare `numeric` as a `DOUBLE`.
+**Cause.** `RowDescription` always had the type modifier -1.
 
-**Fix.** None yet. Send a column's declared modifier, where PostgreSQL does.
+**Fix.** It has a declared precision and scale, provided that the values have that scale (`Field::declared_type`). A
+prepared statement whose values no longer fit what it was described with gets `0A000`, as for any other change of type.
 
-**Way round.** Cast to `text` in the query, and back in DuckDB.
-
-**Test.** `bugs/open/wrong/duckdb_reads_a_what_if_as_floats.py`.
+**Test.** `parameters::a_result_is_described_with_the_digits_that_are_declared`, and
+`listed_types::a_prepared_statement_does_not_send_other_digits_than_it_was_described_with`.
 
 **Cost.** None.

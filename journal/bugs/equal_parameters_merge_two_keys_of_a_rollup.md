@@ -1,17 +1,18 @@
-# Two keys of a `ROLLUP` become one if their parameters happen to be equal, and the subtotals pass for rows of detail
+# Two keys of a `ROLLUP` become one if their parameters are equal
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester (a model) of clients
 
-**How it showed.** With 60 for both parameters, the subtotals of `ROLLUP (seconds / $1, seconds / $2)` show the second key. PostgreSQL has NULL there.
+**How it showed.** In `ROLLUP (seconds / $1, seconds / $2)` with 60 and 60, the subtotals had a value for the second
+key, where PostgreSQL has NULL.
 
-**Cause.** `Typing::placeholder` in `language/src/bind/typing.rs` turns each parameter into a literal before keys are compared.
+**Cause.** Placeholders become literals before the keys are compared.
 
-**Fix.** None yet. Type a parameter once, and put its value in after binding.
+**Fix.** Among grouping sets, calls that are bound alike from different placeholders are different spellings, and are
+marked as `k % 2` and `mod(k, 2)` are (`language/src/bind/spelling.rs`). Two keys that read no column, and differ only
+in placeholders with equal values, are refused as twins.
 
-**Way round.** Compute the keys in a subquery.
+**Test.** `parameters::keys_with_different_parameters_are_different_keys`, against PostgreSQL.
 
-**Test.** `bugs/open/wrong/equal_parameters_merge_two_keys_of_a_rollup.py`.
-
-**Cost.** None.
+**Cost.** `SELECT s / $1 … GROUP BY ROLLUP (s / $2)` gets `42803` also when the two are equal, as in PostgreSQL.

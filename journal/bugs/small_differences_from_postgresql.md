@@ -14,10 +14,9 @@ Found by: a developer
 | Narrowing a column whose default is then too long | `22001` at once. PostgreSQL fails only an insert that uses the default. | A default is stored as a value of its column's type. Drop or change it first. |
 | `pg_get_viewdef` | Gives the text as it was written, with the old name of a renamed column. | PostgreSQL prints it from a tree. |
 | `CREATE TABLE` under `search_path = pg_catalog, public` | Made in `public`, though `current_schema()` is `pg_catalog`. PostgreSQL gives `42501`. | The path leaves out the schemas in which nothing can be made. |
-| JDBC's `getScale` of a `numeric(6,2)` result | 0. The values have their digits, and `getColumns` has the scale. | A result's description has no type modifiers. |
 
 The fuzzer met the long default too, as `22003` at seed 11410025. At 11400816, which is not in the script, a cast fails beside a condition that is never true.
 
-**What was tried.** No fix was built. The first would need the clock held in every statement, which changes the plans that captures have stored. The last needs to know which results PostgreSQL gives a modifier, and a wrong one would mislead a client more than none.
+**What was tried.** No fix was built. The first would need the clock held in every statement, which changes the plans that captures have stored.
 
 **Test.** `bugs/open/refused/small_differences_from_postgresql.py`.

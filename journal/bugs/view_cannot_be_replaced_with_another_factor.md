@@ -1,17 +1,16 @@
 # `CREATE OR REPLACE VIEW` is refused when a factor goes from 0.9 to 0.95
 
-State: open
+State: mended
 Class: refused
 Found by: a tester (a model) of clients
 
-**How it showed.** It gets `42P16`. In PostgreSQL `price * 0.9` and `price * 0.95` are both a plain `numeric`.
+**How it showed.** It got `42P16`. In PostgreSQL the column is a plain `numeric` both times.
 
-**Cause.** `create_view` in `session/src/definition.rs` compares the binder's types, whose digits follow the literal's.
+**Cause.** The binder's types were compared, whose digits follow from the literal's.
 
-**Fix.** None yet. Compare declared types only.
+**Fix.** Declared types are compared. Where the old view's limits are not sure to be those of today, because it reads a
+capture or is of an earlier format, only names and types are.
 
-**Way round.** Cast the column, or drop the view first.
+**Test.** `listed_types::a_view_is_listed_and_replaced_as_in_postgresql`.
 
-**Test.** `bugs/open/refused/view_cannot_be_replaced_with_another_factor.py`.
-
-**Cost.** None.
+**Cost.** A replacement that changes the length of a `varchar` is refused now, as in PostgreSQL.

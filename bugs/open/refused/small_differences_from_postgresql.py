@@ -23,6 +23,4 @@ with postgres() as oracle, Cluster() as cluster:
         given, right = (run(side, statement) for side in sides)
         print(f"{statement}\n  we give {given}\n  right   {right}")
         count += failed(given) != failed(right)
-    given, right = (side.execute("SELECT price FROM t").description[0].scale for side in sides)
-    print(f"the scale of a result is {given}, and in PostgreSQL {right}")
-verdict(count > 0 or given != right, "a rare request has another outcome than in PostgreSQL")
+verdict(count > 0, "a rare request has another outcome than in PostgreSQL")

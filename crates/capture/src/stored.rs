@@ -89,6 +89,16 @@ impl Capture {
         Ok(Some(capture))
     }
 
+    /// The limits that a capture's columns are declared with, for a listing, which must not keep every capture in memory.
+    pub fn declared_in(entry: &Entry) -> Result<Vec<Option<Declared>>> {
+        #[derive(Deserialize)]
+        struct Part {
+            declared: Vec<Option<Declared>>,
+        }
+        let Body::Capture(_, encoded) = &entry.body else { return Ok(vec![]) };
+        Ok(tables::decode::<Part>(encoded.bytes())?.declared)
+    }
+
     /// Its query as this version binds it.
     pub(crate) fn query(&self) -> &Plan {
         if let Rerun::Rebound(plan) = self.doubts.rerun() { plan } else { &self.plan }

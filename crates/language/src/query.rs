@@ -4,10 +4,51 @@ use algebra::Plan;
 use exact::Type;
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+use crate::{Declared, TableColumn};
+
+/// A column of a result.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Field {
     pub name: String,
+    /// What its values are computed as. The digits of a `Decimal` may follow from a literal's, and are no client's business.
     pub ty: Type,
+    /// With the next, what clients are told beyond that. Neither is stored or compared.
+    #[serde(skip)]
+    pub declared: Option<Declared>,
+    #[serde(skip)]
+    pub is_varchar: Option<bool>,
+}
+
+impl Field {
+    /// One that is declared with no limit.
+    pub fn new(name: impl Into<String>, ty: Type) -> Field {
+        Field { name: name.into(), ty, declared: None, is_varchar: None }
+    }
+
+    /// Its type as PostgreSQL would have it. Clients read values by a scale that they are told, so it must be theirs too.
+    pub fn declared_type(&self) -> Type {
+        match (self.ty, self.declared.map(|it| it.ty)) {
+            (Type::Decimal { scale, .. }, Some(ty @ Type::Decimal { scale: same, .. })) if scale == same => ty,
+            (Type::Decimal { .. }, _) => Type::Numeric,
+            (ty, _) => ty,
+        }
+    }
+
+    /// As a view lists it.
+    pub fn as_declared(&self) -> TableColumn {
+        let is_text = self.ty == Type::Text;
+        TableColumn {
+            max_chars: self.declared.and_then(|it| it.max_chars).filter(|_| is_text),
+            is_varchar: self.is_varchar.filter(|_| is_text),
+            ..TableColumn::new(self.name.clone(), self.declared_type())
+        }
+    }
+}
+
+impl PartialEq for Field {
+    fn eq(&self, other: &Field) -> bool {
+        (&self.name, self.ty) == (&other.name, other.ty)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

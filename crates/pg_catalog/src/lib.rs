@@ -30,8 +30,8 @@ use tables::Entry;
 
 use crate::given::Given;
 use crate::interpreter::Compiler;
-pub use crate::mention::{Mention, mention, needs_pending_users, needs_sessions};
-pub use crate::types::PgType;
+pub use crate::mention::{Mention, mention, needs_column_types, needs_pending_users, needs_sessions};
+pub use crate::types::{PgType, modifier_of};
 
 /// The interpreter recurses over a query. Only the part that is used takes memory.
 const STACK_BYTES: usize = 256 << 20;
@@ -129,7 +129,7 @@ pub fn answer(
         let given = Rc::new(Given::new(around));
         let compiler = Compiler::new(given.clone(), arguments);
         let relation = compiler.statement(&query)?;
-        let fields = relation.columns.iter().map(|column| Field { name: column.name.clone(), ty: column.ty.held_as() });
+        let fields = relation.columns.iter().map(|column| Field::new(&column.name, column.ty.held_as()));
         let rows = if purpose == Purpose::Run { relation.run()? } else { vec![] };
         limits::check_result(&rows)?;
         Ok(Answer {

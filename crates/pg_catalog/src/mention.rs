@@ -79,3 +79,9 @@ pub fn needs_sessions(statement: &Statement) -> bool {
 pub fn needs_pending_users(statement: &Statement) -> bool {
     statement.relations().iter().any(|name| name.trim_start_matches("pg_catalog.") == "pg_roles")
 }
+
+/// Whether the query could show the types of columns, which some views have to be bound for.
+pub fn needs_column_types(statement: &Statement) -> bool {
+    let has_types = |name: &str| ["pg_attribute", "information_schema.columns"].contains(&name);
+    statement.relations().iter().any(|name| has_types(name.trim_start_matches("pg_catalog.")))
+}

@@ -200,3 +200,11 @@ pub fn as_integer(value: &Value) -> i64 {
 pub fn text(text: impl AsRef<str>) -> Value {
     Value::Text(text.as_ref().into())
 }
+
+/// The precision and scale of a type that is declared with them, as PostgreSQL encodes those. It is -1 for any other.
+pub fn modifier_of(ty: Type) -> i32 {
+    match ty {
+        Type::Decimal { precision: Some(digits), scale } => (i32::from(digits) << 16 | i32::from(scale)) + 4,
+        _ => -1,
+    }
+}

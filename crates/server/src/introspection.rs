@@ -123,7 +123,10 @@ impl Inquiry<'_> {
             settings: session.settings(),
             settings_in_units: session.settings_in_units(),
             search_path: session.search_path(),
-            entries: session.listing().await?,
+            entries: match pg_catalog::needs_column_types(statement) {
+                true => Box::pin(session.listing_with_types()).await?,
+                false => session.listing().await?,
+            },
             users: users::list(cluster).await?,
             pending_users,
             sessions: vec![],

@@ -2,10 +2,11 @@
 
 use algebra::Distribution;
 use exact::{Code, Error, Result};
-use language::{CreateTable, CreateView, Field, Layout, Name, Table, is_temporary};
+use language::{CreateTable, CreateView, Field, Layout, Name, Table, TableColumn, is_temporary};
 use statement::{Call, Scope};
-use tables::{Annotations, Body, Entry, Kind};
+use tables::{Annotations, Body, Entry, Kind, View};
 
+use crate::listed_types;
 use crate::outcome::Outcome;
 
 /// Gives the new table, unless `IF NOT EXISTS` found its name taken.
@@ -80,18 +81,26 @@ pub(crate) fn truncate(call: &Call, scope: &Scope, names: &[Name]) -> Result<Out
     Ok(Outcome::Done("TRUNCATE TABLE".into()))
 }
 
-/// `query` is its query as it is to be kept, and `fields` are that one's.
-pub(crate) async fn create_view(call: &Call, fields: &[Field], create: &CreateView, query: String) -> Result<Outcome> {
+/// `query` is its query as it is to be kept, `fields` are that one's, and `scope` has what it reads.
+pub(crate) async fn create_view(
+    call: &Call,
+    scope: &Scope,
+    fields: &[Field],
+    create: &CreateView,
+    query: String,
+) -> Result<Outcome> {
     let name = &create.name.text;
-    let table = Table::of_renamed_fields(name, fields, &create.columns)?;
+    let mut table = Table::of_renamed_fields(name, fields, &create.columns)?;
+    listed_types::declare(&mut table, fields);
+    let mut has_lasting_types = crate::query::reads_only_tables(scope) && scope.views.is_empty();
     let (mut replaced, mut annotations) = (None, None);
     match call.transaction.find(name).await? {
         Some(old) if create.or_replace => {
             call.user.check_may_remove(&old.entry, Kind::View)?;
-            if !table.columns.starts_with(&old.entry.table.columns) {
-                let message = format!("view \"{name}\" can only gain columns, at its end");
-                return Err(Error::new(Code::new(b"42P16"), message).with_hint("Drop it, and create it again."));
-            }
+            let were_lasting = old.entry.view().is_some_and(|view| view.has_lasting_types);
+            check_only_gains(&table, &old.entry.table, were_lasting)?;
+            // Or the views over it might be left with limits that it no longer has.
+            has_lasting_types &= were_lasting;
             replaced = Some(old.entry);
         }
         _ => annotations = claim_name(call, Kind::View, name, false).await?,
@@ -101,7 +110,7 @@ pub(crate) async fn create_view(call: &Call, fields: &[Field], create: &CreateVi
         true => query,
         false => format!("SELECT * FROM ({query}) AS query ({})", columns.join(", ")),
     };
-    let view = call.transaction.view_of(query).await?;
+    let view = View { has_lasting_types, ..call.transaction.view_of(query).await? };
     if !is_temporary(name) && view.inputs.iter().chain(&view.asked).any(|input| is_temporary(&input.name)) {
         return Err(Error::unsupported("a lasting view over a temporary table").with_hint("Use CREATE TEMPORARY VIEW."));
     }
@@ -112,6 +121,19 @@ pub(crate) async fn create_view(call: &Call, fields: &[Field], create: &CreateVi
     }
     call.transaction.put(entry, vec![]);
     Ok(Outcome::Done("CREATE VIEW".into()))
+}
+
+/// Fails unless a view keeps its columns' names and types, and their limits too if those `are_known`.
+fn check_only_gains(new: &Table, old: &Table, are_known: bool) -> Result<()> {
+    let is_kept = |(new, old): (&TableColumn, &TableColumn)| {
+        let has_limit = !are_known || (new.ty, new.max_chars) == (old.ty, old.max_chars);
+        new.name == old.name && new.ty.oid_and_size() == old.ty.oid_and_size() && has_limit
+    };
+    if new.columns.len() >= old.columns.len() && new.columns.iter().zip(&old.columns).all(is_kept) {
+        return Ok(());
+    }
+    let message = format!("view \"{}\" can only gain columns, at its end", new.name);
+    Err(Error::new(Code::new(b"42P16"), message).with_hint("Drop it, and create it again."))
 }
 
 pub(crate) async fn create_schema(

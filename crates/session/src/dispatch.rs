@@ -103,6 +103,7 @@ async fn describe_inner(
             .await
             .map_err(without_position)?;
         let fields = description.fields.expect("only a statement with rows can stand in FROM");
+        scope.results.entry(name.clone()).or_default().declared = fields.iter().map(|field| field.declared).collect();
         scope.views.insert(name.clone(), (Table::of_fields(&name, &fields), no_rows(&fields)));
     }
     Ok(())
@@ -309,7 +310,7 @@ async fn carry_out(
                 Err(error) if error.code.is_about_data() => call.binder(&**scope).fields(&create.select)?,
                 bound => bound?.fields,
             };
-            definition::create_view(call, &fields, written, query).await
+            definition::create_view(call, scope, &fields, written, query).await
         }
         Command::CreateSchema { name, if_not_exists, owner } => {
             definition::create_schema(call, name, *if_not_exists, owner.as_ref()).await

@@ -555,6 +555,24 @@ impl Session {
         self.transaction().for_listing().await?.entries().await
     }
 
+    /// The same, with the types that clients are told for the columns of views and captures.
+    pub async fn listing_with_types(&self) -> Result<Vec<Arc<tables::Entry>>> {
+        let (settings, transaction) = (self.statement_settings(), self.transaction().for_listing().await?);
+        let resolver = Resolver {
+            cluster: &self.dataflow().cluster,
+            lakes: &self.dataflow.node.lakes,
+            transaction: &transaction,
+            user: &self.current_user,
+            authority: &*self.authority,
+            arguments: &[],
+            date_order: settings.date_order(),
+            search_path: &["public".to_owned()],
+            user_schema: None,
+            scenario: None,
+        };
+        crate::listed_types::entries(resolver).await
+    }
+
     /// Notes that the client has been shown the [`Session::listing`], on which its block then depends.
     pub async fn note_listing(&self) -> Result<()> {
         self.transaction().note_listing(Aspect::Definition).await
@@ -652,7 +670,7 @@ impl Session {
 
     fn show(&self, name: Option<&str>) -> Result<Rows> {
         let settings = self.state.settings();
-        let field = |name: &str| Field { name: name.to_owned(), ty: Type::Text };
+        let field = |name: &str| Field::new(name, Type::Text);
         let text = |text: &str| Value::Text(text.into());
         let rows = match name {
             Some(name @ "cpu_seconds") => Rows::of_values(vec![field(name)], &[vec![text(&cpu_seconds()?)]]),

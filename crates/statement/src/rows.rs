@@ -35,7 +35,7 @@ impl Rows {
     /// Lines for a person, as `EXPLAIN` returns them.
     pub fn explanation(lines: Vec<String>) -> Rows {
         let rows: Vec<_> = lines.into_iter().map(|line| vec![Value::Text(line.into())]).collect();
-        let fields = vec![Field { name: "QUERY PLAN".into(), ty: Type::Text }];
+        let fields = vec![Field::new("QUERY PLAN", Type::Text)];
         Rows { tag: Some("EXPLAIN"), ..Rows::of_values(fields, &rows) }
     }
 }

@@ -131,6 +131,10 @@ pub struct View {
     pub asked: Vec<Binding>,
     /// What reading it gives, if a migration could not tell what it meant.
     pub refusal: Option<exact::Error>,
+    /// Whether its entry has its columns' declared types, and those hold while the ones of the views that it reads do. Not so if it
+    /// reads a capture or a question, whose types may change under it.
+    #[serde(default)]
+    pub has_lasting_types: bool,
 }
 
 /// Statements that have a name.

@@ -22,6 +22,7 @@ impl Transaction {
             }
         }
         Ok(View {
+            has_lasting_types: false,
             inputs: self.bind(&query, &read).await?,
             asked: self.bind(&query, &asked).await?,
             query,

@@ -166,7 +166,7 @@ mod tests {
 
     fn outline(sql: &str) -> Outline {
         let table = |name: &str| {
-            let fields = ["id", "region"].map(|name| Field { name: name.into(), ty: Type::Int4 });
+            let fields = ["id", "region"].map(|name| Field::new(name, Type::Int4));
             (name.to_owned(), Table::of_fields(name, &fields))
         };
         let tables = BTreeMap::from([table("a"), table("b")]);

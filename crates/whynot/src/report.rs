@@ -11,7 +11,7 @@ use crate::{Findings, Relaxations, Set};
 pub fn fields() -> Vec<Field> {
     let types = [Type::Text, Type::Json, Type::Text, Type::Json, Type::Text];
     let names = ["verdict", "operators", "relaxed_sql", "row", "detail"];
-    names.into_iter().zip(types).map(|(name, ty)| Field { name: name.into(), ty }).collect()
+    names.into_iter().zip(types).map(|(name, ty)| Field::new(name, ty)).collect()
 }
 
 /// Words the answer to one question.

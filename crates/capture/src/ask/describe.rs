@@ -21,7 +21,7 @@ const VARIABLES_READ_MAX: u64 = 20_000_000;
 pub fn fields() -> Vec<Field> {
     let texts = ["class", "action", "table", "scope", "use", "column", "type", "default", "least", "greatest"];
     let fields = texts.map(|name| (name, Type::Text)).into_iter().chain([("values", Type::Json)]);
-    fields.map(|(name, ty)| Field { name: name.into(), ty }).collect()
+    fields.map(|(name, ty)| Field::new(name, ty)).collect()
 }
 
 pub async fn capture(call: &Call, scope: &Scope, name: &Name) -> Result<Rows> {

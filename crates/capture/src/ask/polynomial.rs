@@ -12,7 +12,7 @@ const TERMS_PRINTED: u64 = 100;
 
 /// The columns of its result.
 pub fn fields() -> Vec<Field> {
-    ["cell", "term"].into_iter().map(|name| Field { name: name.into(), ty: Type::Text }).collect()
+    ["cell", "term"].into_iter().map(|name| Field::new(name, Type::Text)).collect()
 }
 
 /// Its condition on the capture's rows.

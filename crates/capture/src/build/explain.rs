@@ -18,7 +18,7 @@ const DEAR_FILTER_GAIN: f64 = 2.2;
 
 pub fn size_fields() -> Vec<Field> {
     let fields = [("class", Type::Text), ("terms", Type::Int8), ("bytes", Type::Int8)];
-    fields.into_iter().map(|(name, ty)| Field { name: name.into(), ty }).collect()
+    fields.into_iter().map(|(name, ty)| Field::new(name, ty)).collect()
 }
 
 /// Estimates for each class if it were the only one, and for all of them. `WHY NOT` comes on top of that.

@@ -113,7 +113,7 @@ pub(super) fn fields(
     let query = binder.query(select)?;
     let own = query.fields.clone();
     let roles = Roles::new(query, scope, keys)?;
-    let field = |name: &str, ty| Field { name: name.to_owned(), ty };
+    let field = |name: &str, ty| Field::new(name, ty);
     let mut fields = attribution.map_or(vec![], |_| vec![field("step", Type::Int4), field("statement", Type::Text)]);
     let sides: &[&str] = match attribution {
         None => &["baseline", "scenario"],
@@ -121,8 +121,8 @@ pub(super) fn fields(
         Some(Attribution::Shapley) => &[],
     };
     fields.extend(roles.keys.iter().map(|&key| own[key].clone()));
-    for (Field { name, ty }, difference) in roles.measures.iter().map(|&(place, ty)| (&own[place], ty)) {
-        fields.extend(sides.iter().map(|side| field(&format!("{name}_{side}"), *ty)));
+    for (measure @ Field { name, .. }, difference) in roles.measures.iter().map(|&(place, ty)| (&own[place], ty)) {
+        fields.extend(sides.iter().map(|side| Field { name: format!("{name}_{side}"), ..measure.clone() }));
         fields.extend(difference.map(|ty| field(&format!("{name}_difference"), ty)));
     }
     fields.extend((attribution != Some(Attribution::Shapley)).then(|| field("change", Type::Text)));

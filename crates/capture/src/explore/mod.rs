@@ -95,7 +95,7 @@ pub fn describe(
         sweep::count_points(&ticks)?;
     }
     let own = fields_at_all_points(binder, &ticks, select)?;
-    let inputs = ticks.into_iter().map(|Ticks { name, ty, .. }| Field { name, ty });
+    let inputs = ticks.into_iter().map(|Ticks { name, ty, .. }| Field::new(name, ty));
     match how {
         Exploration::Compare { keys, attribution } => {
             compare::fields(binder, scope, select, keys.as_deref(), *attribution)

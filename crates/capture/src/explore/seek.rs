@@ -30,7 +30,7 @@ pub(super) fn check_number(fields: &[Field]) -> Result<()> {
 }
 
 pub(super) fn fields(input: impl Iterator<Item = Field>) -> Vec<Field> {
-    let field = |name: &str, ty| Field { name: name.to_owned(), ty };
+    let field = |name: &str, ty| Field::new(name, ty);
     let rest = [field("result", Type::Numeric), field("target", Type::Numeric), field("detail", Type::Text)];
     [field("verdict", Type::Text)].into_iter().chain(input).chain(rest).collect()
 }

@@ -9,8 +9,12 @@ use super::Binder;
 use super::expr::blame;
 use super::qualify::{WrittenCosts, in_order_of_cost};
 use super::scope::{Clause, Scope};
+use super::typing::Operand;
 use crate::syntax::{Inserted, Step, Verb};
 use crate::{BoundChange, Change, Declaration, Edit, Insert, Name, Scenario, Table, TableColumn, WhatIf};
+
+/// A value for a column, with its text. `DEFAULT` has none.
+pub(super) type Given<'e> = Option<(Operand, &'e ast::Expr)>;
 
 pub(crate) fn column_default(written: &ast::Expr, column: &TableColumn) -> Result<Value> {
     Binder::new(&BTreeMap::new(), &[]).stored_constant(written, column, "DEFAULT")
@@ -136,13 +140,14 @@ impl Binder<'_> {
         table: &Table,
     ) -> Result<Vec<(usize, Expr)>> {
         let mut set = Vec::new();
-        for (name, value) in written {
+        let given = self.given(written.iter().map(|(_, value)| value.as_ref()))?;
+        for ((name, _), given) in written.iter().zip(given) {
             let position = table.position(name)?;
             if set.iter().any(|(known, _)| *known == position) {
                 let message = format!("multiple assignments to same column \"{}\"", name.text);
                 return Err(Error::new(Code::SYNTAX, message).at(name.position));
             }
-            set.push((position, self.stored_value(value.as_ref(), &table.columns[position])?));
+            set.push((position, self.stored(given, &table.columns[position])?));
         }
         // PostgreSQL computes the values in the order of the table's columns.
         set.sort_by_key(|(position, _)| *position);
@@ -157,16 +162,26 @@ impl Binder<'_> {
         self.typing.estimated(condition).map(|condition| in_order_of_cost(condition, &self.written_costs))
     }
 
-    /// The value that a row gets. A constant is computed now, but NULL is an error only once a row gets it.
+    /// The values of one row. As in PostgreSQL, all are bound before any is given its column's type, so that a placeholder is
+    /// not read for one column as the type of another.
+    pub(super) fn given<'e>(&mut self, written: impl Iterator<Item = Option<&'e ast::Expr>>) -> Result<Vec<Given<'e>>> {
+        written.map(|value| value.map(|value| Ok((self.operand(value)?, value))).transpose()).collect()
+    }
+
+    /// The value that a row gets in one column, or without one its default.
     pub(super) fn stored_value(&mut self, written: Option<&ast::Expr>, column: &TableColumn) -> Result<Expr> {
-        let value = match written {
-            Some(written) => {
-                let operand = self.operand(written)?;
-                self.typing
-                    .assign(operand, column)
-                    .and_then(|value| self.typing.simplified(value))
-                    .map_err(blame(written))?
-            }
+        let given = self.given([written].into_iter())?.remove(0);
+        self.stored(given, column)
+    }
+
+    /// A constant is computed now, but NULL is an error only once a row gets it.
+    pub(super) fn stored(&mut self, given: Given, column: &TableColumn) -> Result<Expr> {
+        let value = match given {
+            Some((operand, written)) => self
+                .typing
+                .assign(operand, column)
+                .and_then(|value| self.typing.simplified(value))
+                .map_err(blame(written))?,
             None => Expr::Literal(column.default.clone(), column.ty),
         };
         Ok(checked_for_null(value, column))
@@ -180,9 +195,9 @@ impl Binder<'_> {
         let mut rows = Vec::with_capacity(values.len());
         for written in values.iter() {
             let mut row: Vec<_> = table.columns.iter().map(|column| column.default.clone()).collect();
-            for (position, value) in positions.iter().zip(written) {
-                if let Some(value) = value {
-                    row[*position] = self.assigned_constant(value, &table.columns[*position])?;
+            for (position, given) in positions.iter().zip(self.given(written.iter().map(Option::as_ref))?) {
+                if let Some((operand, written)) = given {
+                    row[*position] = self.assigned_constant(operand, written, &table.columns[*position])?;
                 }
             }
             rows.push(row);
@@ -201,8 +216,7 @@ impl Binder<'_> {
         Ok(rows)
     }
 
-    fn assigned_constant(&mut self, written: &ast::Expr, column: &TableColumn) -> Result<Value> {
-        let operand = self.operand(written)?;
+    fn assigned_constant(&mut self, operand: Operand, written: &ast::Expr, column: &TableColumn) -> Result<Value> {
         self.typing.assign(operand, column).and_then(|value| self.typing.constant(value)).map_err(blame(written))
     }
 
@@ -213,7 +227,10 @@ impl Binder<'_> {
         column: &TableColumn,
         place: &'static str,
     ) -> Result<Value> {
-        self.within(Scope::default(), Clause::Plain(place), |binder| binder.assigned_constant(written, column))
+        self.within(Scope::default(), Clause::Plain(place), |binder| {
+            let operand = binder.operand(written)?;
+            binder.assigned_constant(operand, written, column)
+        })
     }
 
     /// A constant, as a cast to the type would make it.

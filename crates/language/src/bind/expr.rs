@@ -69,7 +69,10 @@ impl Binder<'_> {
             },
             other => self
                 .compound(other)
-                .and_then(|value| self.unpadded_if_character(other, self.with_spelling(other, value)))
+                .and_then(|value| {
+                    let value = self.with_spelling(other, value);
+                    self.unpadded_if_character(other, value)
+                })
                 .map(Operand::Typed),
         };
         self.complexity.expression_depth -= 1;
@@ -284,15 +287,16 @@ impl Binder<'_> {
         let operand = self.operand(value)?;
         let copy = self.copy_operand(&operand)?;
         let with_low = self.compared_with((copy, value), low)?;
+        let [to_low, to_high] = match negated {
+            true => [Function::Less, Function::Greater],
+            false => [Function::GreaterOrEqual, Function::LessOrEqual],
+        };
+        let with_low = self.typing.apply(to_low, with_low)?;
+        // PostgreSQL binds the value anew for the second comparison.
+        let operand = self.typing.as_settled(operand)?;
         let with_high = self.compared_with((operand, value), high)?;
-        Ok(if negated {
-            Expr::any([self.typing.apply(Function::Less, with_low)?, self.typing.apply(Function::Greater, with_high)?])
-        } else {
-            Expr::all([
-                self.typing.apply(Function::GreaterOrEqual, with_low)?,
-                self.typing.apply(Function::LessOrEqual, with_high)?,
-            ])
-        })
+        let both = [with_low, self.typing.apply(to_high, with_high)?];
+        Ok(if negated { Expr::any(both) } else { Expr::all(both) })
     }
 
     /// The sides of a comparison whose left one has been bound.

@@ -15,7 +15,7 @@ use super::naming::unparenthesized;
 use super::over_groups::{OverGroups, Place, gather_keys};
 use super::scope::{GROUP_KEYS, Scope, find};
 use super::select::Target;
-use super::spelling::unmark;
+use super::spelling::{placeholders_in, unmark};
 use super::twin_keys::{WrittenKey, check_subqueries};
 use crate::build::expr::size;
 use crate::build::grouping::{Aggregates, GroupingSets};
@@ -112,6 +112,8 @@ impl GroupByBinder<'_, '_> {
             let written = WrittenKey::new(&key, item, named, self.targets);
             match written.same_among(&self.written) {
                 Some(same) => self.respelt.push((std::mem::replace(&mut key, same.clone()), same)),
+                // Placeholders that are not yet given all look alike.
+                None if self.binder.typing.describing && !placeholders_in(item).is_empty() => {}
                 None => written.add_to(&mut self.written).map_err(blame(item))?,
             }
         }

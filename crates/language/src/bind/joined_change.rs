@@ -19,7 +19,7 @@ use crate::{Declaration, Effect, Insert, JoinedChange, Table};
 impl Binder<'_> {
     pub(super) fn joined_change(&mut self, step: &Step, table: &Table) -> Result<JoinedChange> {
         self.start_plan();
-        self.rehearse(|binder| binder.joined_change(step, table));
+        self.rehearse(|binder| binder.joined_change(step, table))?;
         self.scopes.mentions.clear();
         let mut row: Vec<_> = table.columns.iter().map(|column| self.builder.column(column.ty)).collect();
         let (rows, effect) = match &step.verb {
@@ -147,10 +147,9 @@ impl Binder<'_> {
         written: &[Option<ast::Expr>],
         table: &Table,
     ) -> Result<Vec<(usize, Expr)>> {
-        let value = |(position, written): (&usize, &Option<ast::Expr>)| {
-            Ok((*position, self.stored_value(written.as_ref(), &table.columns[*position])?))
-        };
-        positions.iter().zip(written).map(value).collect()
+        let given = self.given(written.iter().map(Option::as_ref))?;
+        let value = |(position, given): (&usize, _)| Ok((*position, self.stored(given, &table.columns[*position])?));
+        positions.iter().zip(given).map(value).collect()
     }
 
     /// Whole rows of the table: the values that are `given` for some positions, and defaults for the others.

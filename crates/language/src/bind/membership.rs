@@ -196,20 +196,25 @@ impl Binder<'_> {
                     .collect()
             }
             other => match self.operand(other)? {
-                Operand::Untyped(Untyped { text: None, argument, .. }) => {
-                    self.typing.arrays.extend(argument.map(|at| (at, wanted)));
-                    Ok(None)
-                }
-                Operand::Untyped(Untyped { text: Some(text), position, argument }) => {
-                    let malformed = || Error::new(Code::BAD_TEXT, format!("malformed array literal: \"{text}\""));
-                    let members = array_members(&text).ok_or_else(|| malformed().at(position))?.into_iter();
-                    let members = members.map(|text| Operand::Untyped(Untyped { text, argument: None, position }));
-                    match argument.map(|at| &self.typing.arguments[at]) {
-                        Some(&Argument::Array(_, ty)) => {
-                            members.map(|member| self.typing.typed(member, ty).map(|it| Some(it.into()))).collect()
+                Operand::Untyped(Untyped { text, position, argument }) => {
+                    // The client has given the members their type, or else the array's first use does.
+                    let ty = argument.and_then(|at| match self.typing.arguments[at] {
+                        Argument::Array(_, ty) => Some(ty),
+                        _ => {
+                            let earlier = self.typing.settled_arrays.get(&at).copied();
+                            self.typing.settled_arrays.entry(at).or_insert(wanted);
+                            earlier
                         }
-                        _ => Ok(Some(members.collect())),
-                    }
+                    });
+                    let Some(text) = text else {
+                        self.typing.arrays.extend(argument.map(|at| (at, ty.unwrap_or(wanted))));
+                        return Ok(None);
+                    };
+                    let typed = |member| match ty {
+                        Some(ty) => self.typing.typed(member, ty).map(|it| Some(it.into())),
+                        None => Ok(Some(member)),
+                    };
+                    members_of(&text, position)?.into_iter().map(typed).collect()
                 }
                 Operand::Typed(_) => {
                     Err(Error::new(Code::new(b"42809"), "op ANY/ALL (array) requires array on right side"))
@@ -282,6 +287,13 @@ fn opposite(comparison: Function) -> Function {
         Function::Greater => Function::LessOrEqual,
         _ => Function::Less,
     }
+}
+
+/// Those of an array in its text form, which stands at this position.
+pub(super) fn members_of(text: &str, position: u32) -> Result<Vec<Operand>> {
+    let malformed = || Error::new(Code::BAD_TEXT, format!("malformed array literal: \"{text}\"")).at(position);
+    let members = array_members(text).ok_or_else(malformed)?.into_iter();
+    Ok(members.map(|text| Operand::Untyped(Untyped { text, argument: None, position })).collect())
 }
 
 /// A value's text as it stands in that of an array.

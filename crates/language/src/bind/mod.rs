@@ -146,6 +146,8 @@ pub struct Binder<'a> {
     /// Whether a [stable] value has been bound, and whether each is to be held.
     has_stable_values: Cell<bool>,
     holds_stable_values: bool,
+    /// Among grouping sets, each call that has placeholders, with their names: see [`spelling`].
+    calls_with_placeholders: Vec<(Expr, Vec<String>)>,
     written_costs: WrittenCosts,
     complexity: Complexity,
     /// Whether it binds only to learn the types of placeholders: see [`rehearsal`].
@@ -180,6 +182,7 @@ impl<'a> Binder<'a> {
             subquery_outputs: Columns::new(),
             has_stable_values: Cell::new(false),
             holds_stable_values: false,
+            calls_with_placeholders: Vec::new(),
             written_costs: WrittenCosts::default(),
             complexity: Complexity::default(),
             is_rehearsal: false,
@@ -270,14 +273,19 @@ impl<'a> Binder<'a> {
             Form::Tree(tree) => tree,
         };
         if self.typing.has_untyped_arguments() && rehearsal::repeats_a_placeholder(tree) {
-            self.rehearse(|binder| binder.rows(tree, Consumer::Query));
+            self.rehearse(|binder| binder.rows(tree, Consumer::Query))?;
         }
         let consumer = if self.typing.parameters.is_some() { Consumer::Capture } else { Consumer::Client };
         let rows = self.rows(tree, consumer)?;
         let BoundQuery { plan, outputs } = self.with_padded_outputs(tree, rows)?;
         let plan = self.finish_plan(plan)?;
-        let fields = outputs.into_iter().map(|output| Field { name: output.name, ty: output.column.ty }).collect();
+        let fields = outputs.into_iter().map(|output| self.field(output.name, output.column)).collect();
         Ok(Query { plan, fields })
+    }
+
+    /// A column of a query that has been bound.
+    fn field(&self, name: String, column: exact::Column) -> Field {
+        Field { name, ty: column.ty, declared: self.declared(column), is_varchar: self.is_varchar(column) }
     }
 
     /// The fields of a `SELECT` that is not run. Nothing is computed, so no constant of it can fail.
@@ -309,8 +317,9 @@ impl<'a> Binder<'a> {
 
     fn whole_relation(&mut self, name: &Name) -> Result<Query> {
         let table = self.table(name)?;
-        let fields = table.columns.iter().map(|column| Field { name: column.name.clone(), ty: column.ty }).collect();
-        let columns = self.columns_of(name)?.0.into_iter().enumerate().collect();
+        let columns = self.columns_of(name)?.0;
+        let fields = table.columns.iter().zip(&columns).map(|(own, column)| self.field(own.name.clone(), *column));
+        let (fields, columns) = (fields.collect(), columns.into_iter().enumerate().collect());
         Ok(Query { plan: Plan::Scan { source: Source::Named(name.text.clone()), columns }, fields })
     }
 

@@ -12,18 +12,24 @@ use exact::Result;
 use sqlparser::ast;
 
 use super::Binder;
+use super::typing::INCONSISTENT_TYPES;
 use crate::parse::is_shallow;
 
 impl Binder<'_> {
     /// Settles the types of the placeholders as `bind` would in PostgreSQL's order.
-    pub(super) fn rehearse<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) {
+    pub(super) fn rehearse<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<()> {
         if self.is_rehearsal || !self.typing.has_untyped_arguments() {
-            return;
+            return Ok(());
         }
         let mut rehearsal = Binder { typing: self.typing.clone(), is_rehearsal: true, ..self.another() };
-        // Whatever is wrong with the statement is reported when it is bound for good.
-        _ = bind(&mut rehearsal);
+        // Whatever else is wrong with the statement is reported when it is bound for good.
+        if let Err(error) = bind(&mut rehearsal)
+            && error.code == INCONSISTENT_TYPES
+        {
+            return Err(error);
+        }
         self.typing.settle_as(rehearsal.typing);
+        Ok(())
     }
 
     /// Whether the window is left to [`Binder::bind_postponed_windows`]. One of the `WINDOW` clause has a `name`.

@@ -283,6 +283,7 @@ impl Binder<'_> {
             peers.note(value, expr);
         }
         let untyped = if let Operand::Untyped(untyped) = &operand { Some(untyped.clone()) } else { None };
+        self.typing.check_is_no_array(&operand, Code::UNSUPPORTED)?;
         let value = self.typing.as_text_for_now(operand)?;
         let text_type =
             if value.ty() == Type::Text { self.text_type_as_written(expr) } else { TextType::TextOrVarchar };

@@ -3,6 +3,10 @@
 //! A set that lacks the key `k % 2` makes that NULL wherever it is written, but still computes `mod(k, 2)` from `k`. So
 //! among grouping sets, each spelling but the first is *marked*: an argument stands in one or more casts to its own type.
 //! That argument can still be found among the keys. The marks are taken off once the keys have been found.
+//!
+//! `k / $1`, `k / $2` and `k / 60` are three spellings too, whatever the placeholders' values.
+
+use std::ops::ControlFlow;
 
 use exact::{Expr, Function, Type};
 use sqlparser::ast;
@@ -14,6 +18,7 @@ use super::types::declared;
 use super::typing::Operand;
 use crate::Name;
 
+const MARKS_OF_NAMES_MAX: usize = 2;
 /// The functions that have a namesake or an operator, each with its number of marks.
 const SECOND_NAMES: [(&str, usize); 14] = [
     ("abs", 1),
@@ -34,8 +39,11 @@ const SECOND_NAMES: [(&str, usize); 14] = [
 
 impl Binder<'_> {
     /// The value of an expression, with the marks of its spelling where those matter.
-    pub(super) fn with_spelling(&self, written: &ast::Expr, mut value: Expr) -> Expr {
-        let marks = if self.may_be_key_of_sets() { marks_of(written) } else { 0 };
+    pub(super) fn with_spelling(&mut self, written: &ast::Expr, mut value: Expr) -> Expr {
+        let marks = match self.may_be_key_of_sets() {
+            true => marks_of(written) + self.marks_of_placeholders(written, &value),
+            false => 0,
+        };
         let test = match &mut value {
             Expr::Call { function: Function::Not, args, .. } => &mut args[0],
             other => other,
@@ -49,6 +57,18 @@ impl Binder<'_> {
             }
         }
         value
+    }
+
+    /// Calls that are bound alike from different placeholders get different numbers, beyond those of [`marks_of`].
+    fn marks_of_placeholders(&mut self, written: &ast::Expr, value: &Expr) -> usize {
+        let names = if self.typing.arguments.is_empty() { vec![] } else { placeholders_in(written) };
+        if names.is_empty() || value.columns().is_empty() {
+            return 0;
+        }
+        let alike = Vec::from_iter(self.calls_with_placeholders.iter().filter(|(call, _)| call == value));
+        let (known, count) = (alike.iter().position(|(_, own)| *own == names), alike.len());
+        self.calls_with_placeholders.extend(known.is_none().then(|| (value.clone(), names)));
+        (known.unwrap_or(count) + 1) * (MARKS_OF_NAMES_MAX + 1)
     }
 
     /// The subject of a simple `CASE`, whose comparisons PostgreSQL never takes for keys, or of `AT TIME ZONE 'UTC'`, which
@@ -89,6 +109,20 @@ impl Binder<'_> {
             _ => 0,
         }
     }
+}
+
+/// Those that a client gives, in the order in which they are written.
+pub(super) fn placeholders_in(written: &ast::Expr) -> Vec<String> {
+    let mut names = Vec::new();
+    _ = ast::visit_expressions(written, |part| {
+        if let ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(name), .. }) = part
+            && name[1..].parse::<usize>().is_ok()
+        {
+            names.push(name.clone());
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    names
 }
 
 fn marks_of(written: &ast::Expr) -> usize {

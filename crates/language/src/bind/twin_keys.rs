@@ -14,19 +14,19 @@ use super::misreading::Misreading;
 use super::naming::unparenthesized;
 use super::planned::Planned;
 use super::select::Target;
-use super::spelling::{mark, unmark};
+use super::spelling::{mark, placeholders_in, unmark};
 use super::types::{declared, is_varchar};
 use crate::build::expr::substitute;
 use crate::build::subqueries::Subqueries;
 
-/// What of an expression's text may be lost when it is bound: its numbers with their casts and plus signs, the casts of
-/// its strings to `varchar` or `numeric`, and its `NOT`s.
+/// What of an expression's text may be lost when it is bound: its placeholders, its numbers with their casts and plus signs,
+/// the casts of its strings to `varchar` or `numeric`, and its `NOT`s.
 #[derive(Clone, Default, PartialEq)]
 pub(super) struct Wording(Vec<String>);
 
 impl Wording {
     pub fn of(expr: &ast::Expr) -> Wording {
-        let mut words = Vec::new();
+        let mut words = placeholders_in(expr);
         let _ = ast::visit_expressions(expr, |part| {
             match part {
                 ast::Expr::UnaryOp { op: ast::UnaryOperator::Not, .. } => words.push("NOT".to_owned()),

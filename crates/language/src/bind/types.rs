@@ -83,6 +83,7 @@ pub(crate) fn stored_column(name: String, ty: &DataType) -> Result<TableColumn> 
 
 impl Typing<'_> {
     pub(super) fn cast(&mut self, operand: Operand, (ty, max_chars): (Type, Option<u32>)) -> Result<Expr> {
+        let operand = self.for_conversion(operand, ty, Code::new(b"42846"))?;
         let value = self.typed(operand, ty)?;
         // Plain `numeric` keeps a value's digits, so the scale that is known stays known.
         let ty = if ty == Type::Numeric && value.ty().is_number() { value.ty().as_numeric() } else { ty };
@@ -95,6 +96,7 @@ impl Typing<'_> {
 
     /// The operand as a value of the column's type, with the checks of an assignment but for `NOT NULL`.
     pub(super) fn assign(&mut self, operand: Operand, column: &TableColumn) -> Result<Expr> {
+        let operand = self.for_conversion(operand, column.ty, Code::TYPE_MISMATCH)?;
         let mut value = self.typed(operand, column.ty)?.assign(column.ty, &column.name)?;
         if let Some(chars) = column.max_chars {
             value = Expr::call(Function::Varchar { chars, cut: false }, vec![value])?;

@@ -3,11 +3,15 @@
 use exact::{Code, Error, Expr, Function, Result, Type, Value};
 use sqlparser::ast;
 
+use super::membership::{array_member, members_of};
 use super::misreading::Misreading;
 use super::scope::Clause;
 use super::{Argument, Dates};
 use crate::syntax::start;
 use crate::{Coordinate, Parameter, Reading, string_literal};
+
+/// Two places have each given a placeholder a type, and neither knew of the other.
+pub(super) const INCONSISTENT_TYPES: Code = Code::new(b"42P08");
 
 #[derive(Clone)]
 pub(super) enum Operand {
@@ -47,6 +51,8 @@ pub(super) struct Typing<'a> {
     inferred: Vec<Option<Type>>,
     /// As `inferred`, but of the statement at hand, of which a scenario has several. Later uses have this type too.
     settled: Vec<Option<Type>>,
+    /// As `settled`, of the members of those that have been used as arrays.
+    pub settled_arrays: std::collections::BTreeMap<usize, Type>,
     /// The type of the members of each pending argument that has been used as an array.
     pub arrays: std::collections::BTreeMap<usize, Type>,
     /// Whether some argument is pending, so that nothing can be computed yet.
@@ -71,6 +77,7 @@ impl<'a> Typing<'a> {
             inferred: vec![None; arguments.len()],
             settled: vec![None; arguments.len()],
             describing: arguments.iter().any(|argument| matches!(argument, Argument::Pending(_))),
+            settled_arrays: Default::default(),
             arrays: Default::default(),
             point: Vec::new(),
             parameters: None,
@@ -84,6 +91,7 @@ impl<'a> Typing<'a> {
     /// Lets the next statement give the arguments their types as if it stood alone.
     pub(super) fn start_statement(&mut self) {
         self.settled.fill(None);
+        self.settled_arrays.clear();
     }
 
     /// Whether the place of some placeholder may decide its type.
@@ -222,10 +230,39 @@ impl<'a> Typing<'a> {
             }
             Argument::Pending(None) => Operand::Untyped(Untyped { text: None, argument, position }),
         };
-        match self.settled[number - 1] {
-            Some(ty) => self.typed(operand, ty).map(Operand::Typed),
-            None => Ok(operand),
+        self.as_settled(operand)
+    }
+
+    /// Fails for a placeholder that stands for an array, since no value of ours is one.
+    pub(super) fn check_is_no_array(&self, operand: &Operand, code: Code) -> Result<()> {
+        let Operand::Untyped(Untyped { argument: Some(at), position, .. }) = *operand else { return Ok(()) };
+        let members = match self.arguments[at] {
+            Argument::Array(_, ty) => ty,
+            _ if let Some(ty) = self.settled_arrays.get(&at) => *ty,
+            _ => return Ok(()),
+        };
+        let (number, members) = (at + 1, members.name());
+        let error = Error::new(code, format!("parameter ${number} is of type {members}[], where one value is needed"));
+        Err(error
+            .with_hint(format!("Compare with its members: = ANY (${number}), or <> ALL (${number})."))
+            .at(position))
+    }
+
+    /// An operand that is to be cast or assigned to `ty`. An array can be, to text alone, and is refused with `code` otherwise.
+    pub(super) fn for_conversion(&mut self, operand: Operand, ty: Type, code: Code) -> Result<Operand> {
+        if let (Operand::Untyped(Untyped { text, argument: Some(at), position }), Type::Text) = (&operand, ty)
+            && let Argument::Array(_, of_members) = self.arguments[*at]
+        {
+            let Some(text) = text else { return Ok(Expr::null(Type::Text).into()) };
+            let mut shown = Vec::new();
+            for member in members_of(text, *position)? {
+                let member = self.typed(member, of_members)?;
+                let of_member = member.ty();
+                shown.push(array_member(self.constant(member)?.to_text(of_member)));
+            }
+            return Expr::quoted(&format!("{{{}}}", shown.join(",")), Type::Text).map(Operand::Typed);
         }
+        self.check_is_no_array(&operand, code).map(|()| operand)
     }
 
     /// Reads an untyped operand as text, in a place that takes any type and so leaves a placeholder's open.
@@ -239,23 +276,37 @@ impl<'a> Typing<'a> {
     }
 
     /// Reads an untyped operand as `ty`, and leaves any other as it is. A number keeps the digits that it is written
-    /// with: `1.00 = '1.004'` is false. A placeholder that has a type by now keeps it.
-    pub(super) fn typed(&mut self, operand: Operand, mut ty: Type) -> Result<Expr> {
+    /// with: `1.00 = '1.004'` is false. A placeholder that was bound before another place gave it a type must agree with that.
+    pub(super) fn typed(&mut self, operand: Operand, ty: Type) -> Result<Expr> {
+        self.check_is_no_array(&operand, Code::UNKNOWN_FUNCTION)?;
         let untyped = match operand {
             Operand::Typed(expr) => return Ok(expr),
             Operand::Untyped(untyped) => untyped,
         };
-        let mut read_as = if ty.is_numeric() { Type::Numeric } else { ty };
+        let read_as = if ty.is_numeric() { Type::Numeric } else { ty };
         if let Some(argument) = untyped.argument {
             let settled = *self.settled[argument].get_or_insert(read_as);
             if settled != read_as {
-                (ty, read_as) = (settled, settled);
+                let (number, first, second) = (argument + 1, settled.name(), read_as.name());
+                let message = format!("inconsistent types deduced for parameter ${number}: {first} versus {second}");
+                let error = Error::new(INCONSISTENT_TYPES, message).with_hint("Cast it, or use two parameters.");
+                return Err(error.at(untyped.position));
             }
             self.inferred[argument].get_or_insert(read_as);
         }
         match &untyped.text {
             Some(text) => self.dates.quoted(text, read_as).map_err(|error| error.at(untyped.position)),
             None => Ok(Expr::null(ty)),
+        }
+    }
+
+    /// The operand as it would be if it were bound now: a placeholder may have been given a type since it was.
+    pub(super) fn as_settled(&mut self, operand: Operand) -> Result<Operand> {
+        match operand {
+            Operand::Untyped(Untyped { argument: Some(at), .. }) if let Some(ty) = self.settled[at] => {
+                self.typed(operand, ty).map(Operand::Typed)
+            }
+            _ => Ok(operand),
         }
     }
 

@@ -39,7 +39,7 @@ pub type Migrate = fn(&[u8]) -> Result<Entry>;
 
 /// The columns of `BACKUP`.
 pub fn made_fields() -> Vec<Field> {
-    ["backup", "bytes", "copied_bytes"].map(|name| Field { name: name.into(), ty: Type::Int8 }).into()
+    ["backup", "bytes", "copied_bytes"].map(|name| Field::new(name, Type::Int8)).into()
 }
 
 /// The columns of `SHOW BACKUPS`.
@@ -51,7 +51,7 @@ pub fn listed_fields() -> Vec<Field> {
         ("bytes", Type::Int8),
         ("cluster", Type::Text),
     ];
-    fields.map(|(name, ty)| Field { name: name.into(), ty }).into()
+    fields.map(|(name, ty)| Field::new(name, ty)).into()
 }
 
 /// The instant that the cluster's latest backup stands for, in microseconds since 1970. No I/O.

@@ -8,7 +8,7 @@ use tables::View;
 
 use super::listing::{Definition, Listed, Listing, schema_and_name};
 use crate::interpreter::{Row, push_row};
-use crate::types::{PgType, text};
+use crate::types::{PgType, modifier_of, text};
 
 /// The most that is shown of a default. A few bytes can stand for a number of many thousand digits.
 const DEFAULT_BYTES_MAX: usize = 4096;
@@ -149,9 +149,6 @@ fn type_and_modifier(column: &TableColumn) -> (PgType, i64) {
     match (column.ty, column.max_chars) {
         (_, Some(chars)) => (PgType::named("varchar"), i64::from(chars) + 4),
         _ if column.is_varchar == Some(true) => (PgType::named("varchar"), -1),
-        (Type::Decimal { precision: Some(digits), scale }, _) => {
-            (PgType::of(column.ty), (i64::from(digits) << 16 | i64::from(scale)) + 4)
-        }
-        _ => (PgType::of(column.ty), -1),
+        (ty, _) => (PgType::of(ty), modifier_of(ty).into()),
     }
 }

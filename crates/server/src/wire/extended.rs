@@ -438,11 +438,17 @@ pub(super) const RESULT_TYPE_CHANGED: &str = "cached plan must not change result
 
 /// A table or a capture may have been replaced since its columns were described, and the client would misread the new ones.
 fn check_unchanged(prepared: &Prepared, fields: &[Field]) -> exact::Result<()> {
-    fn shown(field: &Field) -> (&str, u32) {
-        (&field.name, field.ty.oid_and_size().0)
-    }
+    // A client that was told a precision and a scale may read by them.
+    let is_same = |(told, now): (&Field, &Field)| match (told.declared_type(), now.ty) {
+        _ if told.name != now.name => false,
+        (Type::Decimal { precision: Some(most), scale }, Type::Decimal { precision, scale: same }) => {
+            told.declared_type() == now.declared_type() || (scale == same && precision.is_some_and(|it| it <= most))
+        }
+        (Type::Decimal { precision: Some(_), .. }, _) => false,
+        (told, now) => told.oid_and_size() == now.oid_and_size(),
+    };
     match prepared.description.get().and_then(|(described, _)| described.description.fields.as_ref()) {
-        Some(described) if !described.iter().map(shown).eq(fields.iter().map(shown)) => {
+        Some(described) if described.len() != fields.len() || !described.iter().zip(fields).all(is_same) => {
             Err(Error::new(Code::UNSUPPORTED, RESULT_TYPE_CHANGED).with_hint("Prepare the statement again."))
         }
         _ => Ok(()),

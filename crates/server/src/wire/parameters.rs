@@ -30,7 +30,8 @@ const TYPES: [(Type, Named); 14] = [
 pub fn declared_type(oid: u32) -> Result<Option<Type>> {
     let named = Named::from_oid(oid);
     match named {
-        _ if oid == 0 || is_array(oid) => Ok(None),
+        _ if oid == 0 => Ok(None),
+        Some(ref array) if *array == Named::BPCHAR_ARRAY || member_oid(array).is_some() => Ok(None),
         Some(Named::UNKNOWN) => Ok(None),
         Some(Named::VARCHAR | Named::BPCHAR | Named::NAME | Named::CHAR) => Ok(Some(Type::Text)),
         Some(Named::OID) => Ok(Some(Type::Int4)),

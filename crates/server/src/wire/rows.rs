@@ -3,7 +3,7 @@
 use exact::{Cells, Value};
 use futures::StreamExt;
 use language::Field;
-use pg_catalog::PgType;
+use pg_catalog::{PgType, modifier_of};
 use pgwire::messages::data::{FORMAT_CODE_BINARY, FORMAT_CODE_TEXT};
 use session::{Batch, Rows, write_with_length};
 
@@ -64,7 +64,7 @@ pub fn write_description(
             out.extend([0; 7]);
             out.extend(oid.to_be_bytes());
             out.extend(size.to_be_bytes());
-            out.extend((-1i32).to_be_bytes());
+            out.extend(modifier_of(field.declared_type()).to_be_bytes());
             out.extend(i16::from(formats.is_binary(index)).to_be_bytes());
         }
     });

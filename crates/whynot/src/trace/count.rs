@@ -12,7 +12,7 @@ const EXAMPLES_MAX: usize = 5;
 pub fn fields() -> Vec<Field> {
     let types = [Type::Text, Type::Int8, Type::Int8, Type::Int8, Type::Json];
     let names = ["operator", "rows_in", "rows_dropped", "rows_added", "examples"];
-    names.into_iter().zip(types).map(|(name, ty)| Field { name: name.into(), ty }).collect()
+    names.into_iter().zip(types).map(|(name, ty)| Field::new(name, ty)).collect()
 }
 
 /// What is to be run for one operator.
