@@ -22,25 +22,51 @@ export const hasSignedIn = () => Boolean(authorization);
 async function post(path, type, body, signal) {
   const headers = { "Content-Type": type, ...(authorization && { Authorization: authorization }) };
   const response = await fetch(path, { method: "POST", headers, body, signal });
-  const { error, results, user, notices } = await response.json();
+  const refusal = () => ({
+    error: { message: `The server refused the request: ${response.status} ${response.statusText}` },
+  });
+  const { error, results, user, notices } = await (response.ok ? response.json() : response.json().catch(refusal));
   // A refused password is not sent again, or the page's polling would get its user locked out.
   if (error?.code === "28P01" && headers.Authorization === authorization) {
     authorization = null;
     sessionStorage.removeItem("authorization");
   }
   if (error) throw error;
-  return { tag: "", columns: [], rows: [], elapsed_us: 0, ...results.at(-1), user, notices };
+  await keepTabFor(user);
+  const shown = results.findLast(({ columns }) => columns?.length) ?? results.at(-1);
+  return {
+    tag: "",
+    columns: [],
+    rows: [],
+    elapsed_us: 0,
+    ...shown,
+    tags: results.map(({ tag }) => tag),
+    user,
+    notices,
+  };
+}
+
+/** What a tab keeps is one user's. When another has signed in, it starts again without that, and this never returns. */
+async function keepTabFor(user) {
+  if ((sessionStorage.getItem("user") ?? user) === user) return sessionStorage.setItem("user", user);
+  sessionStorage.clear();
+  if (authorization) sessionStorage.setItem("authorization", authorization);
+  location.reload();
+  await new Promise(() => {});
 }
 
 /** A notice that a statement of a scenario changes nothing, most likely by mistake. */
 export const NO_IMPACT = /^(.* (?:changes no row|has no effect).*)$/s;
 
-/** The last statement's result. Throws the API's error. The server cancels the statement if `signal` aborts. */
+/**
+ * The result of the last statement that has columns, or else of the last, with the `tags` of all. Throws the API's error.
+ * The server cancels the statement if `signal` aborts.
+ */
 export const run = (sql, signal) => post("api/sql", "application/json", JSON.stringify({ sql }), signal);
 
-/** Like `run`. A scenario's result also has its baseline, and tells its keys. */
+/** Like `run`. A scenario's result also has its baseline, and tells its keys. Nothing may be left for a later run. */
 export const runCompared = (sql, signal) =>
-  post("api/sql", "application/json", JSON.stringify({ sql, with_baseline: true }), signal);
+  post("api/sql", "application/json", JSON.stringify({ sql, with_baseline: true, self_contained: true }), signal);
 
 /** Like `run`, for statements of which one is a `COPY … FROM STDIN` that reads `data`. */
 export const upload = (sql, data, signal) =>

@@ -1,16 +1,17 @@
 // One capture: the scenario on the left, and the views of what it comes to on the right.
 //
 // All that the analyst has chosen is one object, the draft: the scenario's `steps`, the `view`, and the views' settings.
-import { useKept } from "./api.js";
+import { useKept, useSql } from "./api.js";
 import { describe } from "./catalog.js";
 import { Empty, Labelled, Problem, named } from "./parts.js";
 import { Filters } from "./picker.js";
 import { Builder } from "./scenario/builder.js";
 import { firstSteps, statementsOf, unfinished } from "./scenario/steps.js";
-import { conditionsOf, isInteger } from "./sql.js";
+import { isInteger } from "./sql.js";
 import { html, useEffect, useState } from "./vendor/libraries.js";
 import { About, Age } from "./views/about.js";
 import { Evidence } from "./views/evidence.js";
+import { filtering } from "./views/filters.js";
 import { Movers } from "./views/movers.js";
 import { Overview, SideBySide } from "./views/pivot.js";
 import { RowByRow } from "./views/rows.js";
@@ -73,6 +74,8 @@ function Described({ capture, catalog, reload }) {
   const measure = measures.find(({ name }) => name === draft.measure) ?? measures[0];
   const filterable = capture.columns.map((column) => ({ ...column, home: capture }));
   const view = VIEWS.has(draft.view) ? draft.view : "Overview";
+  const { doubt, ...filtered } = filtering(draft.filters ?? [], capture);
+  const doubted = useSql(doubt, capture.version);
   const scope = {
     capture,
     catalog,
@@ -82,12 +85,12 @@ function Described({ capture, catalog, reload }) {
     measure,
     keys: capture.keys.filter(({ name }) => name !== measure?.name),
     statements: statementsOf(draft.steps, capture),
-    conditions: conditionsOf(draft.filters ?? [], capture.columns),
+    ...filtered,
     // Views are asked again when the capture or a named scenario has changed under them.
     round: capture.version + catalog.scenarios.map(({ statements }) => statements),
     onInspect: setCell,
   };
-  const obstacle = view !== "Definition" && unfinished(draft.steps);
+  const obstacle = view !== "Definition" && (unfinished(draft.steps) ?? unfiltered(doubted, filtered));
   const isSummed = view !== "Definition" && view !== "Row by row";
   const wouldMislead = isSummed && measure?.no_total && draft.summed !== measure.name;
   return html`<main class="bench">
@@ -103,6 +106,7 @@ function Described({ capture, catalog, reload }) {
           ${isSummed && measure && html`<${Labelled} label="Sum of" options=${named(measures)} value=${measure.name} onChange=${(name) => edit({ measure: name })} />`}
           ${isSummed && measure?.no_total && !wouldMislead && html`<span class="health behind">its sums may mean little</span>`}
           <${Filters} columns=${filterable} filters=${draft.filters ?? []} onChange=${(filters) => edit({ filters })} />
+          ${filtered.onFigures.length > 0 && html`<span class="quiet">Rows are picked by their figures in the baseline.</span>`}
         </div>`
       }
       ${
@@ -113,6 +117,13 @@ function Described({ capture, catalog, reload }) {
     </div>
     ${cell && !obstacle && html`<${Evidence} ...${scope} cell=${cell} onClose=${() => setCell(null)} />`}
   </main>`;
+}
+
+/** Says so until it is known that the filters pick the same rows on all sides. */
+function unfiltered({ isStale, error, result }, { onFigures }) {
+  if (isStale) return "The rows are being picked.";
+  if (!result?.rows.length) return error?.message;
+  return `Of some rows with the same keys, not all meet ${onFigures.join(" AND ")}, so a scenario's cannot be picked. Filter on a key.`;
 }
 
 function NoTotal(scope) {

@@ -20,7 +20,7 @@ use crate::access::{Writes, check_read_only, may_be_tried_again, target_of_rows}
 use crate::dispatch::{describe, run};
 use crate::names::Resolver;
 use crate::outcome::{Description, Outcome};
-use crate::transaction::{BlockStatus, Ended, State};
+use crate::transaction::{BlockStatus, Ended, Left, State};
 
 /// How often a statement that is a transaction of its own is run, while it keeps conflicting with others.
 const MAX_ATTEMPTS: u32 = 50;
@@ -173,6 +173,11 @@ impl Session {
     /// Whether its block has writes that are not committed.
     pub fn has_changes(&self) -> bool {
         self.state.has_changes()
+    }
+
+    /// Something that it would keep for later statements, once an implicit block has ended.
+    pub fn left_for_later(&self) -> Option<Left> {
+        self.state.left_for_later().or_else(|| self.temporary.has_entries().then_some(Left::Temporary))
     }
 
     /// Grows with each block and each savepoint.

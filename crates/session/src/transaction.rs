@@ -25,6 +25,16 @@ pub enum BlockStatus {
     Failed,
 }
 
+/// What a session keeps for its later statements.
+#[derive(Clone, Copy)]
+pub enum Left {
+    /// One that `BEGIN` has opened.
+    Block,
+    Setting,
+    /// A table or a view.
+    Temporary,
+}
+
 /// What has ended of a session's blocks, and so of its cursors.
 #[derive(Default)]
 pub struct Ended {
@@ -165,6 +175,18 @@ impl State {
     /// Whether the block has writes that must be committed before it ends.
     pub fn has_changes(&self) -> bool {
         !self.failed && self.transaction.get().is_some_and(|transaction| transaction.has_changes())
+    }
+
+    /// Something that would outlast an implicit block.
+    pub fn left_for_later(&self) -> Option<Left> {
+        let (lasting, initial) = (&self.current.lasting, &self.initial);
+        if !self.marks.is_empty() && !self.is_implicit {
+            Some(Left::Block)
+        } else if lasting.all().ne(initial.all()) || lasting.custom_names().ne(initial.custom_names()) {
+            Some(Left::Setting)
+        } else {
+            self.transaction.get().is_some_and(|it| it.has_temporary_changes()).then_some(Left::Temporary)
+        }
     }
 
     /// Ends the block, whose writes are committed.

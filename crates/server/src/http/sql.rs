@@ -16,7 +16,7 @@ use language::{Argument, Command, Statement};
 use parking_lot::Mutex;
 use scheduler::{Account, Suspended};
 use serde::{Deserialize, Serialize};
-use session::{CopyIn, Notices, Outcome};
+use session::{CopyIn, Left, Notices, Outcome};
 
 use super::Refusal;
 use super::answer::Answer;
@@ -39,6 +39,9 @@ struct Request {
     /// Whether each `WHAT IF (…) SELECT` is also to be answered without its scenario, and to tell its keys.
     #[serde(default)]
     with_baseline: bool,
+    /// Whether to refuse statements that count on their session to go on, as a person's in an editor may.
+    #[serde(default)]
+    self_contained: bool,
 }
 
 /// The body of a request that has succeeded.
@@ -110,7 +113,7 @@ async fn respond(
     let arguments = request.parameters.into_iter().map(Argument::Untyped).collect();
     let notices = collect_into(heard.clone());
     let mut exchange = Exchange { conversation, arguments, notices, data };
-    let results = exchange.run_all(&request.sql, request.with_baseline).await;
+    let results = exchange.run_all(&request.sql, request.with_baseline, request.self_contained).await;
     let has_committed = conversation.has_committed();
     let results = results.map_err(|error| Refusal { error, has_committed })?;
     let notices = std::mem::take(&mut *heard.lock());
@@ -131,6 +134,19 @@ async fn send(response: Response) -> Result<impl IntoResponse> {
         Body::from_stream(stream::iter((0..length).step_by(PIECE_BYTES).map(piece)))
     };
     Ok(([(CONTENT_TYPE, "application/json".to_owned()), (CONTENT_LENGTH, length.to_string())], body))
+}
+
+fn lost_with_the_session(left: Left) -> Error {
+    let (what, remedy) = match left {
+        Left::Block => ("a transaction", "Send BEGIN, the statements and COMMIT or ROLLBACK together."),
+        Left::Setting => ("a setting or a role", "Send SET LOCAL together with the statements that need it."),
+        Left::Temporary => ("a temporary table or view", "Make it, use it and drop it together."),
+    };
+    Error::new(
+        Code::IN_TRANSACTION,
+        format!("{what} cannot outlast these statements, which are a session of their own"),
+    )
+    .with_hint(remedy)
 }
 
 fn malformed(cause: impl std::fmt::Display) -> Error {
@@ -170,7 +186,7 @@ struct Exchange<'a> {
 
 impl Exchange<'_> {
     /// As the statements of one message, they are one transaction. So a scenario and its baseline read one snapshot.
-    async fn run_all(&mut self, sql: &str, with_baseline: bool) -> Result<Vec<Answer>> {
+    async fn run_all(&mut self, sql: &str, with_baseline: bool, is_self_contained: bool) -> Result<Vec<Answer>> {
         let mut results = vec![];
         let mut bytes = 0;
         let mut baseline_bytes = 0;
@@ -182,7 +198,12 @@ impl Exchange<'_> {
         }
         for statement in &parsed.statements {
             let baseline = if with_baseline { statement.without_scenario()? } else { None };
-            if parsed.statements.len() > 1 || baseline.is_some() {
+            let may_be_refused = is_self_contained
+                && matches!(
+                    statement.command,
+                    Command::CreateTable(_) | Command::CreateTableAs(_) | Command::CreateView(_)
+                );
+            if parsed.statements.len() > 1 || baseline.is_some() || may_be_refused {
                 self.conversation.session.begin_implicit_block();
             }
             let mut answer = self.audited(statement, baseline.is_some(), &mut bytes).await?;
@@ -198,6 +219,9 @@ impl Exchange<'_> {
                 }
             }
             results.push(answer);
+        }
+        if let Some(left) = self.conversation.session.left_for_later().filter(|_| is_self_contained) {
+            return Err(lost_with_the_session(left));
         }
         self.conversation.end_implicit_block().await?;
         if self.conversation.session.has_changes() {

@@ -17,10 +17,10 @@ pub fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
         "api.js" "app.js" "bench.js" "catalog.js" "chart.js" "cluster.js" "decimal.js" "editor.js" "parts.js" "picker.js"
         "sql.js" "tables.js"
         "data/compared.js" "data/pairs.js"
-        "data/csv.js" "data/new-capture.js" "data/page.js" "data/parquet.js" "data/upload.js"
+        "data/csv.js" "data/new-capture.js" "data/page.js" "data/parquet.js" "data/records.js" "data/upload.js"
         "scenario/builder.js" "scenario/levers.js" "scenario/saved.js" "scenario/sheet.js" "scenario/steps.js"
         "views/about.js" "views/cube.js" "views/evidence.js" "views/movers.js" "views/pivot.js" "views/sweep.js"
-        "views/rows.js" "views/tornado.js" "views/view.js" "views/waterfall.js"
+        "views/filters.js" "views/rows.js" "views/tornado.js" "views/view.js" "views/waterfall.js"
     );
     files.into_iter().fold(Router::new(), |router, (name, content)| {
         let content_type = match name.rsplit('.').next() {

@@ -106,7 +106,7 @@ function Result({ result }) {
   if (result.baseline) return html`<${Compared} result=${result}>${notices}<//>`;
   return html`<section class="card" aria-label="Result">
     <header>
-      <h2>${result.tag}</h2>
+      <h2>${result.tags.join(", ")}</h2>
       <span class="quiet">${elapsed(result)}</span>
       ${result.columns.length > 0 && html`<${Export} result=${result} />`}
     </header>

@@ -18,13 +18,18 @@ const nameOf = (text, otherwise) =>
 
 async function prepare(file) {
   const isParquet = (await file.slice(0, 4).text()) === "PAR1";
-  const { columns, options } = await (isParquet ? readParquet(file) : readCsv(file));
+  const { columns, options, data = file } = await (isParquet ? readParquet(file) : readCsv(file));
   const table = quote(nameOf(file.name.replace(/\.[^.]*$/, ""), "upload"));
   // A Parquet file's columns are taken by name.
   const spelt = (name, index) => (isParquet ? name.toLowerCase() : nameOf(name, `column${index + 1}`));
-  const list = columns.map(({ name, type }, index) => `  ${quote(spelt(name, index))} ${type}`);
+  const names = columns.map(({ name }, index) => spelt(name, index));
+  const list = columns.map(({ type, remark }, index) => {
+    const isRepeated = !isParquet && names.indexOf(names[index]) < index;
+    return `  ${quote(isRepeated ? `${names[index]}_${index + 1}` : names[index])} ${type}${remark ? ` /* ${remark} */` : ""}`;
+  });
   const distribution = file.size <= REPLICATED_BYTES_MAX ? " DISTRIBUTED REPLICATED" : "";
-  return `CREATE TABLE ${table} (\n${list.join(",\n")}\n)${distribution};\nCOPY ${table} FROM STDIN (${options})`;
+  const sql = `CREATE TABLE ${table} (\n${list.join(",\n")}\n)${distribution};\nCOPY ${table} FROM STDIN (${options})`;
+  return { sql, data };
 }
 
 const outcomeOf = ({ tag }) => (tag.startsWith("COPY ") ? `Loaded ${counted(tag.slice(5))}` : tag);
@@ -34,8 +39,8 @@ export function Upload({ file, reload, onClose }) {
   const loading = useAction();
   const [edited, setEdited] = useState(null);
   useEffect(() => void preparing.start(() => prepare(file)), []);
-  const sql = edited ?? preparing.result;
-  const load = () => loading.start((signal) => upload(sql, file, signal).finally(reload));
+  const sql = edited ?? preparing.result?.sql;
+  const load = () => loading.start((signal) => upload(sql, preparing.result.data, signal).finally(reload));
   return html`<section class="card view" aria-label="Upload">
     <header>
       <h2>${file.name} <span class="quiet">${size(file.size)}</span></h2>

@@ -8,18 +8,20 @@ import { isProportional, isQuantity } from "./steps.js";
 
 const PERCENT_MAX = 50;
 
-function controlOf(column, line) {
+function controlOf(step, column, line) {
   if (line.action === "insert") return Plain;
-  if (isProportional(column, line)) return Percent;
+  if (isProportional(step, column, line)) return Percent;
   return isQuantity(column) ? Quantity : NewValue;
 }
 
 export function Lever({ step, line, edit, inserted }) {
   function control(column) {
-    const part = isProportional(column, line) ? "percent" : "to";
+    const part = isProportional(step, column, line) ? "percent" : "to";
     const value = step[part][column.name];
-    const props = { column, value, onChange: (own) => edit({ [part]: { ...step[part], [column.name]: own } }) };
-    const Control = controlOf(column, line);
+    // A column has one value, so none is left behind the one that is shown.
+    const set = (own, value) => ({ ...step[own], [column.name]: own === part ? value : undefined });
+    const props = { column, value, onChange: (own) => edit({ to: set("to", own), percent: set("percent", own) }) };
+    const Control = controlOf(step, column, line);
     return html`<div class="control ${isGiven(value) && "set"}">
       <code title=${column.name}>${column.name}</code>
       <${Control} unset=${column.default ?? "as is"} added=${inserted(column)} ...${props} />

@@ -13,8 +13,14 @@ export const classOf = (step, capture) => capture.classes.find(({ text }) => tex
 
 export const isQuantity = (column) => isNumber(column.type) && !column.isKey && !column.hasDomain;
 
-/** A price is best changed in proportion. A key, a name or a fraction that is mostly zero is best set outright. */
-export const isProportional = (column, { action }) => action === "update" && isQuantity(column) && !isFraction(column);
+/**
+ * Whether a step's lever on a column is a percentage. One that has a value stays what it is, whatever becomes of the data.
+ * Otherwise a price is best changed in proportion, and a key, a name or a fraction that is mostly zero set outright.
+ */
+export function isProportional({ to, percent }, column, { action }) {
+  if (isGiven(to[column.name])) return false;
+  return isGiven(percent[column.name]) || (action === "update" && isQuantity(column) && !isFraction(column));
+}
 
 const isFraction = ({ least, greatest }) =>
   least !== null && Number(least) === 0 && Number(greatest) <= 1 && scaleOf(greatest) <= 3;

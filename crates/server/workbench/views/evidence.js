@@ -12,7 +12,7 @@ const VERDICTS = {
   no_source: "No relaxing of the query produces it.",
 };
 
-export function Evidence({ capture, statements, conditions, round, cell, onClose }) {
+export function Evidence({ capture, statements, onKeys, onFigures, round, cell, onClose }) {
   const [chosen, setChosen] = useState();
   const panel = useRef();
   useLayoutEffect(() => {
@@ -20,7 +20,9 @@ export function Evidence({ capture, statements, conditions, round, cell, onClose
     panel.current.focus();
     return () => opener.focus();
   }, [cell]);
-  const condition = [...cell.conditions, ...conditions].join(" AND ") || "true";
+  // These questions would hold the scenario's figures to the filters, and not the baseline's.
+  const isWider = statements.length > 0 && onFigures.length > 0;
+  const condition = [...cell.conditions, ...onKeys, ...(isWider ? [] : onFigures)].join(" AND ") || "true";
   const rest = [condition, ...(statements.length ? [joined(statements)] : [])].map(text).join(", ");
   const table = capture.tables.find(({ name }) => name === chosen) ?? capture.tables[0];
   const whyNot = `SELECT * FROM why_not(${string(capture.relation)}, ${rest})`;
@@ -39,6 +41,7 @@ export function Evidence({ capture, statements, conditions, round, cell, onClose
     onKeyDown=${(event) => event.key === "Escape" && onClose()}
   >
     <header><code>${condition}</code><button class="icon" aria-label="Close" onClick=${onClose}>×</button></header>
+    ${isWider && html`<p class="caution" role="status">This is for the whole cell, without the filter ${onFigures.join(" AND ")}.</p>`}
     ${
       cell.isMissing
         ? html`<${View}

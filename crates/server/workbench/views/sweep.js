@@ -24,7 +24,7 @@ function inputsOf({ draft, capture }) {
     return (line ? line.set.filter(isQuantity) : []).map((column) => {
       const { name } = column;
       const input = { step, name, id: `${step.id} ${name}`, label: `${index + 1} · ${name}` };
-      if (isProportional(column, line)) {
+      if (isProportional(step, column, line)) {
         const expression = `${quote(name)} * (1 + $swept * 0.01)`;
         return { ...input, expression, unit: "%", grain: "0.01", range: { from: "-50", to: "50", by: "5" } };
       }

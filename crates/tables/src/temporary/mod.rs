@@ -81,6 +81,11 @@ impl Temporary {
         is_charged
     }
 
+    /// Whether it has a table or a view that has been committed.
+    pub fn has_entries(&self) -> bool {
+        !self.entries.lock().is_empty()
+    }
+
     /// What has been charged to the user, in all sessions.
     pub fn users_bytes(&self) -> u64 {
         self.users_bytes.load(Ordering::Relaxed)

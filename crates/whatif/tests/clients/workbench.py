@@ -242,6 +242,47 @@ class Levers(Workbench):
         expect(self.field("name")).to_have_value("")
         expect(self.tile("Difference")).to_have_text("−170,000,000,000,000,000.00")
 
+    def test_a_filter_on_a_figure_picks_the_same_rows_on_both_sides(self):
+        sql = """CREATE TABLE dues AS SELECT n AS who, nullif(n % 2, 0) AS kind, n * 10.00 AS fee FROM generate_series(1, 20) n;
+          CREATE CAPTURE bills AS SELECT who, kind, sum(fee) AS bill FROM dues GROUP BY 1, 2 ALLOW (UPDATE dues SET fee);
+          CREATE CAPTURE nameless AS SELECT sum(fee) AS bill FROM dues GROUP BY who ALLOW (UPDATE dues SET fee)"""
+        self.make(sql, "DROP CAPTURE bills, nameless; DROP TABLE dues", "bills")
+        results = self.page.locator(".results")
+
+        def cut_and_filter():
+            self.slide("fee", "-50")
+            results.get_by_label("Add a filter").select_option("bill")
+            results.get_by_label("Operator").select_option("≤")
+            results.get_by_label("bill", exact=True).select_option("100.00")
+
+        cut_and_filter()
+        expect(self.tile("Difference")).to_have_text("−275.00")
+        self.click("Winners and losers")
+        expect(self.tile("Go down")).to_have_text("10")
+        expect(self.tile("Go up")).to_have_text("0")
+        self.click("Waterfall")
+        self.expect_text("−275.00")
+        self.click("nameless")
+        cut_and_filter()
+        self.expect_text("Of some rows with the same keys, not all meet bill <= 100.00")
+        expect(self.page.locator(".tile")).to_have_count(0)
+
+    def test_a_lever_keeps_showing_its_value_when_the_data_changes(self):
+        sql = """CREATE TABLE cuts AS SELECT * FROM (VALUES (0.00), (0.10)) v (discount);
+          CREATE CAPTURE given AS SELECT sum(discount) AS total FROM cuts ALLOW (UPDATE cuts SET discount)"""
+        self.make(sql, "DROP CAPTURE given; DROP TABLE cuts", "given")
+        self.enter("discount, exactly", "0.5")
+        expect(self.tile("Difference")).to_have_text("+0.90")
+        self.database.execute("UPDATE cuts SET discount = 0.02 WHERE discount = 0; REFRESH CAPTURE given")
+        expect(self.tile("Difference")).to_have_text("+0.88")
+        expect(self.field("discount, exactly")).to_have_value("0.5")
+        self.enter("discount, exactly", "")
+        self.enter("discount, in percent", "50")
+        expect(self.tile("Difference")).to_have_text("+0.06")
+        self.database.execute("UPDATE cuts SET discount = 0 WHERE discount = 0.02; REFRESH CAPTURE given")
+        expect(self.tile("Difference")).to_have_text("+0.05")
+        expect(self.field("discount, in percent")).to_have_value("+50%")
+
     def test_the_cluster_page(self):
         self.page.get_by_role("button", name="Cluster").click()
         expect(self.tile("Nodes up")).to_have_text("1 of 1")
@@ -299,6 +340,23 @@ class Typed(Workbench):
         expect(self.page.locator(".tabulator-cell")).to_have_text("0.1 20 40 20 changed 0.2 60 120 60 changed".split())
         self.run_sql(f"{DOUBLED} SELECT discount, sum(rate * n)::integer FROM {rows} GROUP BY 1")
         self.expect_text("+100.00%")
+
+    def test_a_run_that_counts_on_a_later_one_is_refused(self):
+        self.make("CREATE TABLE kept AS SELECT 1 AS n; CREATE ROLE nobody", "DROP TABLE kept; DROP ROLE nobody")
+        for sql, says in [
+            ("BEGIN", "a transaction"),
+            ("SET ROLE nobody", "a setting or a role"),
+            ("CREATE TEMP TABLE kept AS SELECT 2 AS n", "a temporary table"),
+            ("DELETE FROM kept; SELECT set_config('search_path', 'other', false)", "a setting or a role"),
+            ("BEGIN; CREATE TEMP VIEW v AS SELECT 1; COMMIT", "a temporary table or view"),
+        ]:
+            self.run_sql(sql)
+            expect(self.page.get_by_role("alert")).to_contain_text(says)
+        self.assertEqual(self.ask("TABLE kept"), [(1,)])
+        self.run_sql("SET LOCAL undeclared = refuse; CREATE TEMP TABLE t AS SELECT 7; TABLE t; DROP TABLE t")
+        expect(self.page.locator(".tabulator-cell")).to_have_text("7")
+        self.run_sql("BEGIN; UPDATE kept SET n = 2; DELETE FROM kept WHERE n = 1; ROLLBACK")
+        self.expect_text("BEGIN, UPDATE 1, DELETE 0, ROLLBACK")
 
     def test_errors_have_hints(self):
         self.run_sql("SET undeclared = 'refuse'; WHAT IF (DELETE FROM plans) SELECT * FROM usage")
@@ -360,11 +418,47 @@ class Typed(Workbench):
 
 
 class Files(Workbench):
-    def load(self, name, content):
+    def offer(self, name, content):
         self.addCleanup(self.database.execute, f"DROP TABLE IF EXISTS {name.split('.')[0]}")
         self.click("Data")
         self.field("File").set_input_files({"name": name, "mimeType": "text/plain", "buffer": content})
+
+    def load(self, name, content):
+        self.offer(name, content)
         self.click("Load")
+
+    def test_a_csv_file_is_loaded_as_a_spreadsheet_shows_it(self):
+        files = [
+            (
+                'sku,item,price\n1,Monitor 24",199.00\n2,Robert "Bob" Smith,5\n3,Monitor 27",299.00\n4,"",\n',
+                ['1|Monitor 24"|199.00', '2|Robert "Bob" Smith|5.00', '3|Monitor 27"|299.00', "4||None"],
+            ),
+            ('name,rate\na,0.5\n"Best" plan,0.7\nc,0.049\n', ['"Best" plan|0.700', "a|0.500", "c|0.049"]),
+            ('name,rate\r\na,0.5\r\n"b\r\n""",0.7\nc,0.049\rd,0.125', ["a|0.500", 'b\r\n"|0.700', "c|0.049", "d|0.125"]),
+            ("Ort;Kunden;Preis\nNord;1.250;9,90\n;;\nSüd;980;12,50\n", ["Nord|1250|9.90", "Süd|980|12.50"]),
+            ("Ort;Kunden\nNord;1.250\nSüd;980\n", ["Nord|1.250", "Süd|980"]),
+            ("a;b;c\n1.250;0.5;x\n2;1;y\n", ["1.250|0.5|x", "2.000|1.0|y"]),
+            ("sep=;\nProdukt;Preis, netto\nTee;2,50\n", ["Tee|2.50"]),
+            ("Price €,Price $\n1.250,2\n3,4\n", ["1.250|2", "3.000|4"]),
+            ("n\n1\n\n2\n", ["1", "2", "None"]),
+        ]
+        for number, (content, rows) in enumerate(files):
+            self.load(f"sheet{number}.csv", content.encode())
+            expect(self.field("Upload")).to_contain_text(f"sheet{number}.csv")
+            self.expect_text(f"Loaded {len(rows)} row")
+            self.assertEqual(sorted("|".join(map(str, row)) for row in self.ask(f"TABLE sheet{number}")), rows)
+            self.click("Close")
+
+    def test_a_csv_file_that_cannot_be_read_for_certain_names_the_cause(self):
+        for content, says in [
+            (b"Produkt;Preis, netto\nTee;2,50\n", "by commas or by semicolons"),
+            (b"a,b\n1,2\n3,4,5\n", "line 3"),
+            (b'a,b\n1,"open\n2,x\n', "Quote Not Closed"),
+            ("a,b\n1,Süd\n".encode("cp1252"), "not in UTF-8"),
+        ]:
+            self.offer("unclear.csv", content)
+            expect(self.page.get_by_role("alert")).to_contain_text(says)
+            expect(self.button("Load")).to_have_count(0)
 
     def test_a_csv_file_as_a_spreadsheet_saves_it(self):
         self.load("saved.csv", '\ufeff"Plan name";Fee;Since\r\n"a\'); b";1.50;01/04/2026\r\nÅ;;\r\n'.encode())

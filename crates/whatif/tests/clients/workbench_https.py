@@ -32,5 +32,15 @@ with opened(f"https://{sys.argv[2]}/", [f"--ignore-certificate-errors-spki-list=
     page.get_by_role("button", name="Load").click()
     expect(page.get_by_role("alert")).to_contain_text("42501")
 
+    # Her old password is then refused, and whoever signs in next finds nothing of hers.
+    page.get_by_label("SQL", exact=True).fill("ALTER USER ada PASSWORD 'analytical'")
+    page.get_by_role("button", name="Run").click()
+    page.get_by_label("User").fill("bob")
+    page.get_by_label("Password").fill("b")
+    page.keyboard.press("Enter")
+    expect(page.locator("nav")).to_contain_text("bob")
+    assert "analytical" not in page.evaluate("JSON.stringify(sessionStorage)") + page.content()
+    expect(page.get_by_role("slider", name="rate")).to_have_value("0")
+
     page.get_by_role("button", name="Sign out").click()
     expect(page.get_by_label("Password")).to_be_empty()

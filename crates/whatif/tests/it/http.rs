@@ -269,7 +269,9 @@ fn an_analyst_signs_in_to_the_workbench_over_https() {
     service
         .connect(0)
         .unwrap()
-        .execute("CREATE USER ada PASSWORD 'lové:lace'; GRANT SELECT ON revenue TO ada")
+        .execute(
+            "CREATE USER ada PASSWORD 'lové:lace'; CREATE USER bob PASSWORD 'b'; GRANT SELECT ON revenue TO ada, bob",
+        )
         .unwrap();
     let (http, _) = Http::enable_off_loopback(&mut service);
     let certificate = service.folder().join("credentials/node.pem");

@@ -1,0 +1,68 @@
+// The records of a CSV file. They are read as spreadsheets read them: a quote inside a field is part of it, and any line
+// may end in any way.
+import { csvParser } from "../vendor/libraries.js";
+
+const DELIMITERS = { ",": "commas", ";": "semicolons", "\t": "tabs", "|": "bars" };
+const TRIED_RECORDS = 100;
+const ENOUGH = new Error("enough");
+const BYTE_ORDER_MARKS = { "255,254": "utf-16le", "254,255": "utf-16be" };
+
+async function parse(file, options, visit) {
+  const encoding = BYTE_ORDER_MARKS[new Uint8Array(await file.slice(0, 2).arrayBuffer())] ?? "utf-8";
+  const parser = csvParser({
+    relax_quotes: true,
+    record_delimiter: ["\r\n", "\n", "\r"],
+    on_record: (cells) => void visit(cells),
+    ...options,
+  });
+  const ended = new Promise((resolve, reject) => parser.on("end", resolve).on("error", reject).resume());
+  const write = (text) =>
+    new Promise((resolve, reject) => parser.write(text, (error) => (error ? reject(error) : resolve())));
+  const text = file.stream().pipeThrough(new TextDecoderStream(encoding, { fatal: true }));
+  await Promise.all([ended, text.pipeTo(new WritableStream({ write, close: () => parser.end() }))]).catch((error) => {
+    throw error instanceof TypeError ? new Error("The file is not in UTF-8. Save it as CSV UTF-8.") : error;
+  });
+}
+
+/** How many columns a delimiter gives the header, and whether it gives the first records as many. */
+async function tried(file, delimiter) {
+  let [width, count] = [0, 0];
+  function visit(cells) {
+    width ||= cells.length;
+    if (++count === TRIED_RECORDS) throw ENOUGH;
+  }
+  const error = await parse(file, { delimiter, skip_empty_lines: true }, visit).catch((failure) => failure);
+  return { delimiter, width, fits: width > 1 && (!error || error === ENOUGH) };
+}
+
+/** If no delimiter fits, it is the one that parts the header most, and reading the file tells which line is at fault. */
+async function dialectOf(file) {
+  const [, stated] = (await file.slice(0, 16).text()).match(/^"?sep=(.)"?[\r\n]/) ?? [];
+  if (stated) return { delimiter: stated, from_line: 2 };
+  const all = await Promise.all(Object.keys(DELIMITERS).map((delimiter) => tried(file, delimiter)));
+  const fitting = all.filter(({ fits }) => fits);
+  if (fitting.length > 1) {
+    const names = fitting.map(({ delimiter }) => DELIMITERS[delimiter]).join(" or by ");
+    throw new Error(`The fields may be parted by ${names}. Say which in a first line, such as sep=;`);
+  }
+  const { delimiter, width } = fitting[0] ?? all.toSorted((a, b) => b.width - a.width)[0];
+  return { delimiter, isOneColumn: width === 1 };
+}
+
+/**
+ * `each` visits all records, the header first. With `tellsNull`, which is slow, an empty field is null unless it is
+ * quoted. Empty rows are passed over, but in a single column they are values.
+ */
+export async function recordsOf(file) {
+  const { isOneColumn, ...dialect } = await dialectOf(file);
+  function each(visit, { tellsNull } = {}) {
+    const cast = tellsNull && ((value, { quoting }) => (value || quoting ? value : null));
+    const options = { ...dialect, skip_empty_lines: !isOneColumn, ...(cast && { cast }) };
+    return parse(
+      file,
+      options,
+      (cells) => (isOneColumn || cells.some((cell) => cell !== "" && cell !== null)) && visit(cells),
+    );
+  }
+  return { delimiter: dialect.delimiter, each };
+}
