@@ -75,7 +75,11 @@ impl Founding {
     }
 
     pub fn is_allowed(&self) -> bool {
-        !self.needs_order || !self.orders.is_closed()
+        !self.needs_order || self.is_ordered()
+    }
+
+    pub fn is_ordered(&self) -> bool {
+        !self.orders.is_closed()
     }
 
     pub fn begin(&self) {

@@ -1,7 +1,8 @@
 //! Who says that a cluster is new.
 //!
-//! To a node, an empty folder looks the same at a first start and after a lost disk. Three founders that are all empty are
-//! more losses than a cluster survives, so they found one by themselves. Fewer wait for `whatif cluster init`.
+//! To a node, an empty folder looks the same at a first start and after a lost disk. So empty nodes found a cluster by
+//! themselves only if they are more than any loss that one survives: three at least, with every seed among them, and not all
+//! in one zone. Others wait for `whatif cluster init`.
 //!
 //! That order holds only while the command waits, and is stored nowhere, so it cannot found a second cluster after a later loss.
 //! Nor does it overrule anything: the founder still listens for a cluster first, and any node that knows of one stops it.
@@ -53,7 +54,7 @@ impl Founder {
 
     /// Tells the log and the clients what is to be done, for as long as the node waits for the order.
     pub async fn ask_for_order(self, advice: watch::Sender<Option<String>>) {
-        let Some(node) = self.node.upgrade().filter(|_| self.peering.needs_init()) else { return };
+        let Some(node) = self.node.upgrade() else { return };
         let words = format!(
             "this node is empty, and has found no cluster. To found a new one, run {}. If the cluster exists already, \
              start its other nodes instead",
@@ -62,7 +63,8 @@ impl Founder {
         sleep(CALLED_WITHIN).await;
         while !self.knows_of_cluster(&node) {
             let has_looked = self.voter.is_some() || node.catalog.view().revision > 0;
-            let waits = has_looked && !node.context.settings.founding.is_allowed();
+            let is_unsure = self.voter.as_ref().is_some_and(|voter| voter.known.lock().awaits_order);
+            let waits = is_unsure || (has_looked && !node.context.settings.founding.is_allowed());
             if advice.send_replace(waits.then(|| words.clone())).is_none() && waits {
                 tracing::warn!("{words}");
             }

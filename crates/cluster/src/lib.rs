@@ -87,4 +87,4 @@ pub use timeout::Timeout;
 pub use transport::address::{PEER_PORTS, listen};
 pub use transport::credentials::{has_credentials, make_credentials};
 pub use transport::latency::LatencyClass;
-pub use transport::message::Health;
+pub use transport::message::{Health, Incomplete};

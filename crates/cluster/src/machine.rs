@@ -22,9 +22,9 @@ use crate::catalog::{Catalog, embedded};
 use crate::config::{Config, Peering};
 use crate::context::{Founding, Settings};
 use crate::control::fitness::watch_for_limping;
-use crate::control::retirement::{has_retired, retired};
+use crate::control::retirement::{TOMBSTONE_FILE, retired};
 use crate::disk::folder::{
-    STORE_FOLDER, check_format, claim_folder, claimed_cluster, lock_folder, lock_store, raise_format,
+    STORE_FOLDER, check_format, claim_folder, claimed_cluster, is_present, lock_folder, lock_store, raise_format,
 };
 use crate::disk::tend_space;
 use crate::etcd::catalog::{Endpoints, Etcd};
@@ -74,14 +74,14 @@ impl Machine {
         settings.folder_lock = config.peering.as_ref().map(|_| identify_lock(&lock).unwrap_or(settings.incarnation));
         settings.authority = connections.tls.as_ref().map_or(0, Tls::authority_digest);
         let found_format = check_format(data)?;
-        if has_retired(data) {
+        if is_present(&data.join(TOMBSTONE_FILE))? {
             return Err(retired());
         }
         if let Some(cluster) = claimed_cluster(data)? {
             settings.cluster.get_or_init(|| cluster);
         }
         let other_kind = if config.peering.is_some() { embedded::FILE } else { voter::FOLDER };
-        if data.join(other_kind).exists() {
+        if is_present(&data.join(other_kind))? {
             let problem = "a node cannot change between running alone and in a cluster";
             return Err(Error::Invalid(format!("{problem}: use another folder than {}", data.display())));
         }

@@ -211,7 +211,7 @@ impl Node {
                 answer.map_or(Reply::Declined, Reply::Answer)
             }
             Request::Health => Reply::Health(self.monitor.health().await?),
-            Request::IncompleteNames => Reply::Names(self.monitor.incomplete_names().await?),
+            Request::IncompleteNames => Reply::Incomplete(self.monitor.incomplete_names().await?),
             Request::SharedHealth => Reply::Health(self.monitor.shared_health().await?),
             Request::Retire(address) => retirement::retire(&self.catalog, &address).await.map(|()| Reply::Done)?,
         })

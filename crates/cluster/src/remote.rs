@@ -12,7 +12,7 @@ use crate::etcd::recover::{RECOVER_METHOD, Recovered};
 use crate::founding::{INIT_METHOD, Initialised};
 use crate::transport::credentials::Tls;
 use crate::transport::grpc::Connections;
-use crate::transport::message::{Health, Reply, Request};
+use crate::transport::message::{Health, Incomplete, Reply, Request};
 use crate::{Error, Result};
 
 /// How long nodes that have just been started may take to listen.
@@ -62,9 +62,9 @@ impl Remote {
     }
 
     /// The names with a file that no node which is up has.
-    pub async fn incomplete_names(&self) -> Result<Vec<String>> {
+    pub async fn incomplete_names(&self) -> Result<Incomplete> {
         match self.connections.call_anyone(&self.address, Request::IncompleteNames).await? {
-            Reply::Names(names) => Ok(names),
+            Reply::Incomplete(names) => Ok(names),
             other => Err(other.into_error(&self.address)),
         }
     }

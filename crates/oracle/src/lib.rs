@@ -150,7 +150,7 @@ fn programs() -> Result<PathBuf> {
         .into_iter()
         .chain(debian.into_iter().rev())
         .chain(std::env::split_paths(&path))
-        .find(|folder| folder.join("initdb").is_file())
+        .find(|folder| folder.join("initdb").metadata().is_ok_and(|it| it.is_file()))
         .context("PostgreSQL is not installed: run `make test`, or set PG_BIN")
 }
 
@@ -165,6 +165,6 @@ mod tests {
         assert_eq!(found, [[Some("t".into()), Some("UTC".into()), None]]);
         let folder = oracle.folder.path().to_owned();
         drop(oracle);
-        assert!(!folder.exists());
+        assert!(!folder.try_exists().unwrap());
     }
 }

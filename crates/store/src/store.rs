@@ -80,7 +80,7 @@ impl Store {
         }
         for entry in fs::read_dir(&checksums)? {
             let name = entry?.file_name();
-            if !segments.join(&name).exists() {
+            if !segments.join(&name).try_exists()? {
                 fs::remove_file(checksums.join(name))?;
             }
         }
@@ -126,9 +126,9 @@ impl Store {
         std::mem::take(&mut self.0.arrivals.lock())
     }
 
-    /// Whether the segment has a file, verified or not.
+    /// Whether the segment is known to have a file, verified or not.
     pub fn has_file(&self, id: &SegmentId) -> bool {
-        self.file(id).exists()
+        self.try_has_file(id).unwrap_or(false)
     }
 
     /// The same, where an error must not pass for a no.
@@ -292,7 +292,7 @@ impl Store {
         self.0.verified.lock().insert(*id, Stamp::of(&file.metadata()?));
         self.0.arrivals.lock().push(*id);
         self.0.synced_segments.fetch_add(1, Ordering::Relaxed);
-        if self.quarantined_file(id).exists() { self.trim_quarantine() } else { Ok(()) }
+        if self.quarantined_file(id).try_exists().unwrap_or(true) { self.trim_quarantine() } else { Ok(()) }
     }
 
     /// For a hasher that has been given the segment. Without its checksums it is only slower to open.

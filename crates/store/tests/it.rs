@@ -79,7 +79,7 @@ fn damaged_checksums_are_not_believed_but_made_again() {
     }
     let reader = store.reader(&id).unwrap().unwrap();
     store.remove(&id).unwrap();
-    assert!(!file.exists());
+    assert!(!file.try_exists().unwrap());
     assert_eq!(reader.read(0..8).unwrap().unwrap(), counting(8));
     assert!(reader.read(0..id.bytes + 1).is_err());
 }
@@ -113,7 +113,7 @@ fn files_leave_quarantine_only_when_they_read_well_or_are_replaced_or_removed() 
     assert_eq!(store.read(&ids[0]).unwrap().unwrap(), &[0][..]);
     (2..20).for_each(|number| _ = put(&store, &[number]));
     assert_eq!(fs::read_dir(&quarantine).unwrap().count(), 8 + 1);
-    assert!(quarantine.join(ids[1].to_string()).exists());
+    assert!(quarantine.join(ids[1].to_string()).try_exists().unwrap());
     ids.iter().for_each(|id| store.remove(id).unwrap());
     assert_eq!(fs::read_dir(&quarantine).unwrap().count(), 0);
 }

@@ -10,7 +10,7 @@ use redb::{Database, Durability, ReadableDatabase, ReadableTable, Table, TableDe
 use super::trust::Refusal;
 use super::{Catalog, Keys, Outcome, Stored, Transaction, record};
 use crate::disk::blocking;
-use crate::disk::folder::sync_folder;
+use crate::disk::folder::{is_present, sync_folder};
 use crate::encoding::{decode, encode};
 use crate::{Error, Result};
 
@@ -44,7 +44,7 @@ impl File {
 impl Embedded {
     pub fn open(folder: &Path) -> Result<Embedded> {
         let path = folder.join(FILE);
-        if !path.exists() {
+        if !is_present(&path)? {
             create(&path, |_| Ok(()))?;
         }
         let mut database = open(&path)?;

@@ -25,7 +25,7 @@ use crate::replication::repair::Repair;
 use crate::replication::tree::Trees;
 use crate::replication::tree::vouch::Claim;
 use crate::transport::latency::PingTimeout;
-use crate::transport::message::{Audit, Health, Reply, Request};
+use crate::transport::message::{Audit, Health, Incomplete, Reply, Request};
 use crate::transport::peers::Peers;
 use crate::{Error, NodeId, Result, Segment, WriteId};
 
@@ -323,8 +323,8 @@ impl Monitor {
         Ok(health)
     }
 
-    /// The names with a segment that no node which is up has.
-    pub async fn incomplete_names(&self) -> Result<Vec<String>> {
+    /// An operator drops what this calls lost, so that takes a denial from every member which answers, up or not.
+    pub async fn incomplete_names(&self) -> Result<Incomplete> {
         let view = self.catalog.refresh().await?;
         let names = view
             .state
@@ -332,21 +332,37 @@ impl Monitor {
             .iter()
             .filter_map(|(key, it)| Some((key.strip_prefix(record::NAMES)?, it.pin.clone()?)));
         let unvouched = async |(name, pin)| {
-            let claims = self.manifests.live(vec![pin]).await.claims().collect();
-            (name, self.trees.unvouched_by(&view, claims, &|_, nodes| !nodes.is_empty()).await)
+            let live = self.manifests.live(vec![pin]).await;
+            let missing = self.trees.unvouched_by(&view, live.claims().collect(), &|_, nodes| !nodes.is_empty()).await;
+            (name, missing.segments, live.unread > 0 || missing.unread.is_some())
         };
         let mut names = join_all(names.map(unvouched)).await;
         // The holders have nearly all. Everyone is asked twice for the rest, since a copy may move home during one look.
         for _ in 0..2 {
             let mut asked = BTreeMap::<NodeId, Vec<Segment>>::new();
-            for segment in names.iter().flat_map(|(_, missing)| &missing.segments) {
+            for segment in names.iter().flat_map(|(_, missing, _)| missing) {
                 view.map.up().for_each(|node| asked.entry(node).or_default().push(*segment));
             }
             let found = self.peers.who_holds(&view, asked, None, PingTimeout::Ordinary.duration()).await;
-            names.iter_mut().for_each(|(_, missing)| missing.segments.retain(|segment| !found.contains_key(segment)));
+            names.iter_mut().for_each(|(_, missing, _)| missing.retain(|segment| !found.contains_key(segment)));
         }
-        names.retain(|(_, missing)| !missing.segments.is_empty() || missing.unread.is_some());
-        Ok(names.into_iter().map(|(name, _)| name.into()).collect())
+        names.retain(|(_, missing, is_unread)| !missing.is_empty() || *is_unread);
+        let denials = names.iter().map(async |(_, missing, _)| {
+            let requests = view.map.members.keys().filter_map(|&node| Some((node, Request::Lacks(*missing.first()?))));
+            self.peers.broadcast(&view, requests.collect(), PingTimeout::Ordinary.duration()).await
+        });
+        let mut incomplete = Incomplete::default();
+        for ((name, ..), mut replies) in names.iter().zip(join_all(denials).await) {
+            replies.retain(|_, reply| !matches!(reply, Reply::Failed(_)));
+            if replies.is_empty() || replies.values().any(|reply| !matches!(reply, Reply::Done)) {
+                incomplete.unsure.push(name.to_string());
+            } else {
+                incomplete.lost.push(name.to_string());
+                let silent = view.map.members.iter().filter(|(node, _)| !replies.contains_key(node));
+                incomplete.silent.extend(silent.map(|(_, member)| member.address.clone()));
+            }
+        }
+        Ok(incomplete)
     }
 
     /// Shards are spread evenly, but one full disk only sends its copies to substitutes, so the median decides.

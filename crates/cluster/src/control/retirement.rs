@@ -36,9 +36,9 @@ const TOMBSTONE_WITHIN: Duration = Duration::from_secs(10);
 /// Long enough for a few passes of repair, which collect what has become garbage.
 const EMPTIED_WITHIN: Duration = Duration::from_secs(15);
 
-/// Whether the node that had this folder has been retired.
+/// Whether the node that had this folder is known to have been retired.
 pub fn has_retired(folder: &Path) -> bool {
-    folder.join(TOMBSTONE_FILE).exists()
+    folder.join(TOMBSTONE_FILE).try_exists().unwrap_or(false)
 }
 
 pub(crate) fn retired() -> Error {

@@ -84,8 +84,8 @@ pub fn process_using(folder: &Path) -> Result<Option<u32>> {
     }
 }
 
-pub(crate) fn was_claimed(folder: &Path) -> bool {
-    [folder, &folder.join(STORE_FOLDER)].iter().any(|folder| folder.join(CLAIM_FILE).exists())
+pub(crate) fn was_claimed(folder: &Path) -> Result<bool> {
+    Ok(is_present(&folder.join(CLAIM_FILE))? || is_present(&folder.join(STORE_FOLDER).join(CLAIM_FILE))?)
 }
 
 pub(crate) async fn lock_folder(folder: &Path) -> Result<File> {
@@ -195,7 +195,15 @@ fn once(twice: &[u8]) -> Option<&[u8]> {
     (first == second).then_some(first)
 }
 
-fn read_if_present(path: &Path) -> Result<Option<Vec<u8>>> {
+/// Says no only if the disk says so. A link counts though it leads nowhere, since its disk may be yet to be mounted.
+pub(crate) fn is_present(path: &Path) -> std::io::Result<bool> {
+    match path.symlink_metadata() {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
+        found => found.map(|_| true),
+    }
+}
+
+pub(crate) fn read_if_present(path: &Path) -> Result<Option<Vec<u8>>> {
     match std::fs::read(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         content => Ok(Some(content?)),

@@ -82,7 +82,7 @@ pub async fn recover_own_etcd(url: &str, credentials: Option<&Path>) -> Result<(
 
 /// The same for the catalog of a node that runs alone, which must be stopped.
 pub async fn recover_lone_node(data: &Path) -> Result<()> {
-    if !data.join(embedded::FILE).exists() {
+    if !data.join(embedded::FILE).try_exists()? {
         return Err(Error::Invalid(format!("{} has no {}: put a backup of it there", data.display(), embedded::FILE)));
     }
     let _lock = lock_folder(data).await?;

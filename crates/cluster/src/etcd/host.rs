@@ -12,7 +12,7 @@ use super::process::Process;
 use super::{log, process};
 use crate::catalog::mark::{LogEnd, Mark, Reign};
 use crate::disk::blocking;
-use crate::disk::folder::replace_file;
+use crate::disk::folder::{read_if_present, replace_file};
 use crate::encoding::{decode, encode};
 use crate::transport::address::Address;
 use crate::transport::grpc::Connections;
@@ -46,9 +46,10 @@ impl Local {
     }
 
     /// One that is missing or damaged is empty, and so is asked for again.
-    pub(super) fn saved_membership(&self) -> Membership {
-        let twice = std::fs::read(self.folder.join(MEMBERSHIP_FILE)).ok().and_then(|bytes| decode(&bytes).ok());
-        twice.filter(|(first, second): &(Membership, Membership)| encode(first) == encode(second)).unwrap_or_default().0
+    pub(super) fn saved_membership(&self) -> Result<Membership> {
+        let twice = read_if_present(&self.folder.join(MEMBERSHIP_FILE))?.and_then(|bytes| decode(&bytes).ok());
+        let twice = twice.filter(|(first, second): &(Membership, Membership)| encode(first) == encode(second));
+        Ok(twice.unwrap_or_default().0)
     }
 
     pub(super) async fn with_etcd<T, F: Future<Output = Result<T, etcd_client::Error>>>(
@@ -93,15 +94,15 @@ impl Host for Local {
     }
 
     async fn read_log(&self) -> Result<Option<(MemberId, LogEnd)>> {
-        self.in_folder(|folder| log::read_end(&process::log_folder(folder))).await
+        Ok(self.in_folder(|folder| log::read_end(&process::log_folder(folder))).await??)
     }
 
     async fn members_changed_at(&self) -> Result<u64> {
-        self.in_folder(|folder| log::members_changed_at(&process::log_folder(folder))).await
+        Ok(self.in_folder(|folder| log::members_changed_at(&process::log_folder(folder))).await??)
     }
 
     async fn name_reign(&self, term: u64) -> Result<Option<Reign>> {
-        let after = self.in_folder(move |folder| log::term_began_after(&process::log_folder(folder), term)).await?;
+        let after = self.in_folder(move |folder| log::term_began_after(&process::log_folder(folder), term)).await??;
         Ok(after.map(|after| Reign { term, after, name: RandomState::new().hash_one(term) }))
     }
 

@@ -69,15 +69,15 @@ struct HardState {
     commit: u64,
 }
 
-/// Whose log this is and where it ends, if it can be read at all.
-pub(super) fn read_end(folder: &Path) -> Option<(MemberId, LogEnd)> {
-    let mut files = files(folder, "wal");
+/// Whose log this is and where it ends. `None` if there is none, or it is damaged.
+pub(super) fn read_end(folder: &Path) -> io::Result<Option<(MemberId, LogEnd)>> {
+    let mut files = files(folder, "wal")?;
     let (mut id, mut last_entry, mut snapshot) = (None, None, LogEnd::default());
     // The newest file may have been begun just before the end.
     while last_entry.is_none()
         && let Some(file) = files.pop()
     {
-        for (Record { kind, data, .. }, _) in records(&fs::read(file).ok()?) {
+        for (Record { kind, data, .. }, _) in records(&fs::read(file)?) {
             match (kind, Numbers::decode(&data[..]), Entry::decode(&data[..])) {
                 (METADATA, Ok(metadata), _) => id = Some(metadata.first),
                 // An entry replaces those from its index on, so the last one written is the last.
@@ -87,23 +87,23 @@ pub(super) fn read_end(folder: &Path) -> Option<(MemberId, LogEnd)> {
             }
         }
     }
-    Some((id?, last_entry.unwrap_or_default().max(snapshot)))
+    Ok(id.map(|id| (id, last_entry.unwrap_or_default().max(snapshot))))
 }
 
 /// The index after which the entries of a term begin, if the newest file shows that.
-pub(super) fn term_began_after(folder: &Path, term: u64) -> Option<u64> {
-    newest_entries(folder).into_iter().find(|entry| entry.term == term)?.index.checked_sub(1)
+pub(super) fn term_began_after(folder: &Path, term: u64) -> io::Result<Option<u64>> {
+    Ok(newest_entries(folder)?.into_iter().find(|entry| entry.term == term).and_then(|it| it.index.checked_sub(1)))
 }
 
 /// The index of the last change of members in the newest file, or 0.
-pub(super) fn members_changed_at(folder: &Path) -> u64 {
-    newest_entries(folder).into_iter().rfind(|entry| entry.kind != 0).map_or(0, |entry| entry.index)
+pub(super) fn members_changed_at(folder: &Path) -> io::Result<u64> {
+    Ok(newest_entries(folder)?.into_iter().rfind(|entry| entry.kind != 0).map_or(0, |entry| entry.index))
 }
 
-fn newest_entries(folder: &Path) -> Vec<Entry> {
-    let content = files(folder, "wal").pop().and_then(|file| fs::read(file).ok()).unwrap_or_default();
+fn newest_entries(folder: &Path) -> io::Result<Vec<Entry>> {
+    let content = files(folder, "wal")?.pop().map(fs::read).transpose()?.unwrap_or_default();
     let entries = records(&content).filter(|(record, _)| record.kind == ENTRY);
-    entries.filter_map(|(record, _)| Entry::decode(&record.data[..]).ok()).collect()
+    Ok(entries.filter_map(|(record, _)| Entry::decode(&record.data[..]).ok()).collect())
 }
 
 /// Writes the empty log of a new member. Left to do that itself, etcd would first call on every other member, and wait
@@ -131,7 +131,7 @@ pub(super) fn create(folder: &Path, member: MemberId, etcd_cluster: u64) -> io::
 /// members that join it replay the log, and would then have another database than it.
 pub(super) fn commit_all(folder: &Path) -> io::Result<(MemberId, LogEnd)> {
     let unreadable = || io::Error::other("the voter's log cannot be read");
-    let path = files(folder, "wal").pop().ok_or_else(unreadable)?;
+    let path = files(folder, "wal")?.pop().ok_or_else(unreadable)?;
     let content = fs::read(&path)?;
     let mut records = Vec::from_iter(records(&content));
     let is_torn =
@@ -147,7 +147,7 @@ pub(super) fn commit_all(folder: &Path) -> io::Result<(MemberId, LogEnd)> {
     let file = File::options().write(true).open(path)?;
     file.set_len(*end)?;
 
-    let (id, LogEnd { term, index }) = read_end(folder).ok_or_else(unreadable)?;
+    let (id, LogEnd { term, index }) = read_end(folder)?.ok_or_else(unreadable)?;
     let state = records.iter().rfind(|(record, _)| record.kind == STATE);
     let state = state.map(|(record, _)| HardState::decode(&record.data[..])).transpose()?.unwrap_or_default();
     let data = HardState { term: state.term.max(term), vote: state.vote, commit: index }.encode_to_vec();
@@ -160,7 +160,7 @@ pub(super) fn commit_all(folder: &Path) -> io::Result<(MemberId, LogEnd)> {
 ///
 /// No file's length or content changes, so it does not matter what etcd does meanwhile.
 pub(super) fn allocate_ahead(folder: &Path) -> io::Result<()> {
-    let Some(newest) = files(folder, "wal").pop() else { return Ok(()) };
+    let Some(newest) = files(folder, "wal")?.pop() else { return Ok(()) };
     let next = NEXT_FILES.map(|name| folder.join(name));
     for path in &next {
         File::options().write(true).create(true).truncate(false).mode(0o600).open(path)?;
@@ -170,8 +170,8 @@ pub(super) fn allocate_ahead(folder: &Path) -> io::Result<()> {
 
 /// Gives back the room that etcd has allocated ahead for a log.
 pub(super) fn shrink(folder: &Path) -> io::Result<()> {
-    files(folder, "tmp").into_iter().try_for_each(fs::remove_file)?;
-    let Some(path) = files(folder, "wal").pop() else { return Ok(()) };
+    files(folder, "tmp")?.into_iter().try_for_each(fs::remove_file)?;
+    let Some(path) = files(folder, "wal")?.pop() else { return Ok(()) };
     let content = fs::read(&path)?;
     // What follows a damaged record is kept too.
     let written = content.iter().rposition(|byte| *byte != 0).map_or(0, |last| last as u64 + 1);
@@ -180,11 +180,14 @@ pub(super) fn shrink(folder: &Path) -> io::Result<()> {
 }
 
 /// Oldest first. The log is in those that end in `wal`, and those that end in `tmp` are room for the next.
-pub(super) fn files(folder: &Path, extension: &str) -> Vec<PathBuf> {
-    let files = fs::read_dir(folder).into_iter().flatten().filter_map(|entry| Some(entry.ok()?.path()));
-    let mut files: Vec<_> = files.filter(|path| path.extension().is_some_and(|it| it == extension)).collect();
+pub(super) fn files(folder: &Path, extension: &str) -> io::Result<Vec<PathBuf>> {
+    let mut files = match fs::read_dir(folder) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+        entries => entries?.map(|entry| Ok(entry?.path())).collect::<io::Result<_>>()?,
+    };
+    files.retain(|path| path.extension().is_some_and(|it| it == extension));
     files.sort();
-    files
+    Ok(files)
 }
 
 /// Each with the offset after it. Ends at the zeros that the file was allocated with, or at a record that a power cut tore.
@@ -229,8 +232,8 @@ mod tests {
             assert!(file.len() == length && file.blocks() * 512 >= FILE_BYTES + OVERRUN_BYTES, "{name}");
         }
         shrink(folder.path()).unwrap();
-        assert!(files(folder.path(), "tmp").is_empty());
-        assert_eq!(read_end(folder.path()), Some((1, LogEnd::default())));
+        assert!(files(folder.path(), "tmp").unwrap().is_empty());
+        assert_eq!(read_end(folder.path()).unwrap(), Some((1, LogEnd::default())));
     }
 
     #[test]

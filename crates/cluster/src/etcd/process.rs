@@ -67,7 +67,7 @@ impl Process {
             log::create(&log_folder(folder), id, *etcd_cluster)?;
         }
         // This etcd would allocate another beside them.
-        log::files(&log_folder(folder), "tmp").into_iter().try_for_each(fs::remove_file)?;
+        log::files(&log_folder(folder), "tmp")?.into_iter().try_for_each(fs::remove_file)?;
         snapshots.ancestors().take_while(|it| it.starts_with(folder)).try_for_each(sync_folder)?;
 
         let mut command = command(folder, address, connections, &start)?;
@@ -186,7 +186,7 @@ fn command(folder: &Path, address: &Address, connections: &Connections, start: &
 /// Makes the voter's folder, with this start's certificate. Any node may be asked to vote, so all need etcd.
 pub(super) fn prepare(folder: &Path, tls: Option<&Tls>) -> Result<()> {
     let path = std::env::var_os("PATH").unwrap_or_default();
-    if !std::env::split_paths(&path).any(|folder| folder.join(PROGRAM).is_file()) {
+    if !std::env::split_paths(&path).any(|folder| folder.join(PROGRAM).metadata().is_ok_and(|it| it.is_file())) {
         return Err(Error::Invalid(format!("a cluster needs {PROGRAM} on the PATH (Debian's etcd-server), or --etcd")));
     }
     DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
@@ -198,10 +198,10 @@ pub(super) fn prepare(folder: &Path, tls: Option<&Tls>) -> Result<()> {
 /// Removes etcd's data. It loses its name first, so that a crash cannot leave half a log.
 pub(super) fn discard(folder: &Path) -> Result<()> {
     let (data, discarded) = (data_folder(folder), folder.join("discarded"));
-    if discarded.exists() {
+    if discarded.try_exists()? {
         fs::remove_dir_all(&discarded)?;
     }
-    if data.exists() {
+    if data.try_exists()? {
         fs::rename(data, &discarded)?;
         sync_folder(folder)?;
         fs::remove_dir_all(&discarded)?;
@@ -211,7 +211,7 @@ pub(super) fn discard(folder: &Path) -> Result<()> {
 
 /// Keeps etcd's data under another name. Tells where, if there was any.
 pub(super) fn set_aside(folder: &Path, why: Aside) -> Result<Option<PathBuf>> {
-    if log::files(&log_folder(folder), "wal").is_empty() {
+    if log::files(&log_folder(folder), "wal")?.is_empty() {
         return discard(folder).map(|()| None);
     }
     let aside = match why {
@@ -219,13 +219,18 @@ pub(super) fn set_aside(folder: &Path, why: Aside) -> Result<Option<PathBuf>> {
         Aside::Refuted => {
             let suffixes = std::iter::once(String::new()).chain((2u64..).map(|number| format!("-{number}")));
             let mut names = suffixes.map(|suffix| folder.join(format!("set-aside-refuted{suffix}")));
-            names.find(|name| !name.exists()).expect("the numbers do not run out")
+            loop {
+                let name = names.next().expect("the numbers do not run out");
+                if !name.try_exists()? {
+                    break name;
+                }
+            }
         }
     };
-    if aside.exists() {
+    log::shrink(&log_folder(folder))?;
+    if matches!(why, Aside::Unproven) && aside.try_exists()? {
         fs::remove_dir_all(&aside)?;
     }
-    log::shrink(&log_folder(folder))?;
     fs::rename(data_folder(folder), &aside)?;
     sync_folder(folder)?;
     Ok(Some(aside))
@@ -258,8 +263,10 @@ pub(super) fn is_short_of_room(folder: &Path) -> bool {
 pub(super) fn look(folder: &Path) -> DiskReport {
     let free_bytes = Space::of(folder).map_or(u64::MAX / 2, |space| space.free_bytes);
     let held_bytes = |file: PathBuf| fs::metadata(file).map_or(0, |file| file.blocks() * 512);
-    let next_bytes: u64 = log::files(&log_folder(folder), "tmp").into_iter().map(held_bytes).sum();
-    let log_bytes = log::files(&log_folder(folder), "wal").pop().map_or(0, held_bytes);
+    // Room that cannot be seen is not counted on.
+    let files = |extension| log::files(&log_folder(folder), extension).unwrap_or_default();
+    let next_bytes: u64 = files("tmp").into_iter().map(held_bytes).sum();
+    let log_bytes = files("wal").pop().map_or(0, held_bytes);
     let files = ["member/wal", "member/snap"].map(|part| fs::read_dir(data_folder(folder).join(part)));
     let changed = files.into_iter().flatten().flatten().filter_map(|file| file.ok()?.metadata().ok()?.modified().ok());
     DiskReport {
@@ -302,6 +309,17 @@ mod tests {
             log::create(&log_folder(folder.path()), member, 7).unwrap();
             set_aside(folder.path(), Aside::Refuted).unwrap().unwrap()
         });
-        assert_eq!(asides.map(|aside| log::read_end(&aside.join("member/wal")).unwrap().0), [1, 2]);
+        assert_eq!(asides.map(|aside| log::read_end(&aside.join("member/wal")).unwrap().unwrap().0), [1, 2]);
+    }
+
+    #[test]
+    fn a_log_that_cannot_be_listed_is_not_discarded_as_none() {
+        let folder = tempfile::tempdir().unwrap();
+        let (log, moved) = (log_folder(folder.path()), data_folder(folder.path()).join("moved"));
+        log::create(&log, 1, 7).unwrap();
+        fs::rename(&log, &moved).unwrap();
+        std::os::unix::fs::symlink(&log, &log).unwrap();
+        assert!(set_aside(folder.path(), Aside::Unproven).is_err());
+        assert_eq!(log::read_end(&moved).unwrap().unwrap().0, 1);
     }
 }

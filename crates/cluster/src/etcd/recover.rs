@@ -13,7 +13,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -34,6 +34,7 @@ use crate::voters::host::{Host, Start};
 use crate::voters::known::{OwnLog, Recovery};
 use crate::voters::membership::{MemberId, Membership, VoterState};
 use crate::voters::resume;
+use crate::voters::supervisor::within;
 use crate::{Error, Result};
 
 pub(crate) const RECOVER_METHOD: &str = "/whatif.Peer/Recover";
@@ -131,7 +132,7 @@ impl Voter {
         };
         let log = move |()| {
             let voter = reading.clone();
-            async move { voter.survivor().await }
+            async move { Some(voter.survivor().await) }
         };
         let seen = move |()| {
             let voter = recalling.clone();
@@ -188,10 +189,18 @@ impl Voter {
         }
         let seen = self.furthest_seen(reports.keys()).await;
         let logs = reports.into_keys().map(async |address| {
-            let log = timeout(STEP_WITHIN, self.host.connections.invoke(&address, LOG_METHOD, ())).await.ok()?.ok()?;
-            Some((address, log))
+            let log: Result<Option<Survivor>> =
+                within(STEP_WITHIN, async { self.host.connections.invoke(&address, LOG_METHOD, ()).await? }).await;
+            // It may have the best one.
+            let log = log.map_err(|error| {
+                Error::Invalid(format!(
+                    "{address} runs, but has not told how far its log reaches: {error}. Run this again, or stop that \
+                     node to go on without its log"
+                ))
+            })?;
+            Ok::<_, Error>(log.map(|log| (address, log)))
         });
-        let logs = join_all(logs).await.into_iter().flatten().collect();
+        let logs = try_join_all(logs).await?.into_iter().flatten().collect();
         let Plan { from, lost_voters, mut changes, has_fallback } =
             plan(&membership, &logs, secured).ok_or_else(|| {
                 Error::Invalid(
@@ -236,14 +245,10 @@ impl Voter {
     }
 
     /// None also if etcd has been unable to run on the log.
-    async fn survivor(&self) -> Option<Survivor> {
-        let (id, end) = self.read_log_end().await?;
+    async fn survivor(&self) -> Result<Option<Survivor>> {
+        let log = self.host.read_log().await?;
         let known = self.known.lock();
-        (!known.has_failed).then(|| Survivor::new(id, end, known.memory.log.clone()))
-    }
-
-    async fn read_log_end(&self) -> Option<(MemberId, LogEnd)> {
-        self.host.read_log().await.ok()?
+        Ok(log.filter(|_| !known.has_failed).map(|(id, end)| Survivor::new(id, end, known.memory.log.clone())))
     }
 
     /// Returns once this node's voter leads a catalog of which it is the only member.
@@ -265,7 +270,7 @@ impl Voter {
             self.known.lock().state = state;
             // Should the node stop from here on, the log must not resume as one of the old members'.
             let before = self.known.lock().memory.log.clone();
-            let ended = before.ended.or(self.read_log_end().await.map(|(_, end)| end));
+            let ended = before.ended.or(self.host.read_log().await?.map(|(_, end)| end));
             self.known.lock().memory.log = OwnLog { is_refounding: true, ended, ..before.clone() };
             self.save_memory().await.inspect_err(|_| self.known.lock().memory.log = before)?;
             self.known.lock().state = VoterState::Idle;

@@ -35,9 +35,9 @@ impl Voter {
         let known = Known {
             peering: Arc::new(peering.clone()),
             cluster: settings.cluster.clone(),
-            has_history: was_claimed(data),
+            has_history: was_claimed(data)?,
             founding: settings.founding.clone(),
-            membership: host.saved_membership(),
+            membership: host.saved_membership()?,
             ..Known::default()
         };
         Supervisor::new(host, settings.folder.clone(), known).await

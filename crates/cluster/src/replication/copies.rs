@@ -34,6 +34,8 @@ use crate::{Error, NodeId, Place, Result, Segment, Staged, WriteId};
 
 /// How many segments of one commit get missing copies made at a time.
 const COPYING_MAX: usize = 16;
+/// How many segments are searched for at a time. They share a sweep.
+const SEARCHES_MAX: usize = 256;
 /// One more node is asked for a copy when none has been made for so long, and the time for its bytes at this rate.
 const OVERDUE_AFTER: Duration = Duration::from_secs(5);
 const OVERDUE_BYTES_A_SECOND: f64 = 200e3;
@@ -176,6 +178,19 @@ impl Replicator {
             short.retain(|segment, copies| !map.are_enough(segment.home(map.shard_count()), copies));
         }
         short
+    }
+
+    /// Leaves out of what [`Self::find_short`] found the segments of which no node has a copy. The map forgets a shard's
+    /// former holders once the *named* files have moved, so the others' copies may be on any node.
+    pub async fn keep_repairable(&self, view: &View, short: &mut BTreeMap<Segment, Vec<NodeId>>) {
+        let unseen = short.iter().filter(|(_, copies)| copies.is_empty());
+        let searches = unseen.map(async |(&segment, _)| {
+            let is_anywhere = self.context.pulse.watch(segment, self.disk.holds(segment)).await == Ok(true)
+                || !self.fetcher.search.find(view, segment).await.is_empty();
+            (!is_anywhere).then_some(segment)
+        });
+        let lost: Vec<_> = futures::stream::iter(Vec::from_iter(searches)).buffered(SEARCHES_MAX).collect().await;
+        lost.iter().flatten().for_each(|segment| drop(short.remove(segment)));
     }
 
     /// Adds to `copies` until there are enough, on the holders if they answer and on substitutes if not.

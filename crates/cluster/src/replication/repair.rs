@@ -346,7 +346,9 @@ impl Repair {
     /// A segment that nobody has, or has room for, must not hold up the others.
     async fn have_copied(&self, view: &View, mut short: BTreeMap<Segment, Vec<NodeId>>) {
         // A node that is off the map has not asked itself.
-        short.retain(|_, copies| !copies.is_empty() || view.me.is_none());
+        if view.me.is_some() {
+            self.replicator.keep_repairable(view, &mut short).await;
+        }
         let mut short = Vec::from_iter(short.into_keys());
         let first = self.first_copied.load(Ordering::Relaxed) % short.len().max(1);
         short.rotate_left(first);

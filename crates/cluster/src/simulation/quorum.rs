@@ -56,6 +56,8 @@ pub struct Machine {
     pub runs_etcd: bool,
     /// Nothing reaches it or leaves it.
     pub is_cut_off: bool,
+    /// It reaches only others that are.
+    pub is_behind_cut: bool,
     /// For each answer to a client. It keeps up with its leader all the same.
     pub etcd_takes: Duration,
     /// The nodes that have called it, and its etcd.
@@ -67,6 +69,7 @@ pub struct Machine {
 pub struct Model {
     pub machines: Vec<Machine>,
     pub seeds: usize,
+    pub founders: usize,
     leaders: BTreeSet<usize>,
     /// How often a member has been added.
     pub additions: usize,
@@ -78,7 +81,7 @@ impl Model {
     pub fn new(seed: u64, zones: Vec<Option<String>>) -> Model {
         let machines = Vec::from_iter(zones.into_iter().map(|zone| Machine { zone, ..Machine::default() }));
         let (seeds, random) = (machines.len().min(5), StdRng::seed_from_u64(seed));
-        Model { machines, seeds, leaders: BTreeSet::new(), additions: 0, calls: 0, random }
+        Model { founders: machines.len(), machines, seeds, leaders: BTreeSet::new(), additions: 0, calls: 0, random }
     }
 
     fn running(&self, node: usize) -> Option<&Log> {
@@ -86,7 +89,8 @@ impl Model {
     }
 
     pub fn reaches(&self, from: usize, to: usize) -> bool {
-        from == to || !(self.machines[from].is_cut_off || self.machines[to].is_cut_off)
+        let (one, other) = (&self.machines[from], &self.machines[to]);
+        from == to || (!one.is_cut_off && !other.is_cut_off && one.is_behind_cut == other.is_behind_cut)
     }
 
     /// The members of a node's log that it is in touch with, each with whether it votes.
@@ -171,7 +175,7 @@ impl Port {
         }
         let (disk, zone) = self.machine(|machine| (machine.disk.clone(), machine.zone.clone()));
         let seeds = (0..self.model.lock().seeds).map(address).collect();
-        let founders = self.model.lock().machines.len();
+        let founders = self.model.lock().founders;
         let known = Known {
             peering: Arc::new(Peering { address: address(self.node), seeds, founders, zone, ..Peering::default() }),
             cluster: Arc::new(disk.cluster.map_or_else(OnceLock::new, OnceLock::from)),

@@ -10,15 +10,15 @@ use tokio::time::{sleep, timeout};
 
 use super::client;
 use super::healthy;
-use super::keeping::{MINUTE, load, loaded, node, rack};
+use super::keeping::{MINUTE, load, loaded, node, rack, stage};
 use super::world::{World, address, machine_at};
 use crate::catalog::notice::Notice;
-use crate::catalog::record::name_key;
+use crate::catalog::record::{Fitness, name_key};
 use crate::node::Node;
 use crate::placement::COPIES;
 use crate::transport::latency::PingTimeout;
 use crate::transport::message::Request;
-use crate::{Change, Decision, Place, Segment};
+use crate::{Change, Decision, Incomplete, Place, Segment};
 
 #[tokio::test(start_paused = true)]
 async fn a_holder_that_lacks_its_copies_is_asked_anyhow_once_the_other_two_are_silent() {
@@ -177,4 +177,50 @@ async fn superseding_a_version_that_is_read_does_not_make_the_cluster_whole() {
         write.commit(Vec::new(), async |_| Ok(Decision::of("table", Change::Remove))).await.unwrap();
         assert_eq!(writer.monitor.health().await.unwrap().missing_copies, u64::from(is_read));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_no_name_lists_is_repaired_after_its_shard_has_gone_to_another_group() {
+    for is_temporary in [false, true] {
+        let world = loaded(12).await;
+        let reader = node(&world, 0);
+        let version = reader.manifests.lookup("table").await.unwrap().unwrap();
+        let (write, staged) = stage(&reader, "temporary").await;
+        let mut segments = version.segments().to_vec();
+        if is_temporary {
+            segments = staged.iter().map(|it| it.segment).collect();
+            write.set_in_use(segments.iter().copied().collect());
+        }
+        load(&reader, "table").await;
+        // The last change has the map forget who held the shards at first.
+        for added in [13, 1, 1] {
+            (0..added).for_each(|_| world.add_node());
+            sleep(MINUTE).await;
+        }
+        for index in 1..12 {
+            timeout(MINUTE, healthy(&world)).await.expect("the cluster heals");
+            world.wipe(index);
+            world.mend();
+        }
+        timeout(MINUTE, healthy(&world)).await.expect("the cluster heals");
+        assert!(segments.iter().all(|segment| world.copies_of(segment) >= COPIES), "{is_temporary}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_file_is_not_called_lost_while_its_nodes_have_yet_to_join() {
+    let world = loaded(7).await;
+    let (rack, other) = rack(&world);
+    let addresses = rack.iter().map(|&index| address(index)).collect();
+    // They answer, though the map has them as down.
+    world.nodes().into_iter().for_each(|index| world.fill_disk(index));
+    world.cut_from_catalog(&rack);
+    rack.iter().for_each(|&index| node(&world, index).catalog.set_fitness(Fitness::Leaving));
+    sleep(Duration::from_secs(15)).await;
+    let found = other.monitor.incomplete_names().await.unwrap();
+    assert_eq!(found, Incomplete { unsure: vec!["table".into()], ..Incomplete::default() });
+
+    rack.iter().for_each(|&index| world.kill(index));
+    let found = other.monitor.incomplete_names().await.unwrap();
+    assert_eq!(found, Incomplete { lost: vec!["table".into()], silent: addresses, unsure: vec![] });
 }

@@ -350,3 +350,37 @@ fn no_leader_ever_lacks_a_write_that_was_acknowledged() {
         seed
     });
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_zone_that_returns_empty_behind_a_cut_founds_no_cluster() {
+    // The first five nodes are the seeds.
+    for sizes in [[3, 3, 3], [5, 2, 2]] {
+        let site = Site::found(0, &sizes).await;
+        let (lost, founders) = (0..sizes[0], sizes[0]);
+        site.0.lock().founders = founders;
+        for node in lost.clone() {
+            let machine = &mut site.0.lock().machines[node];
+            machine.node.take().unwrap().1.cancel();
+            (machine.disk, machine.runs_etcd, machine.is_behind_cut) = (Default::default(), false, true);
+        }
+        site.boot().await;
+        sleep(60 * SECOND).await;
+        assert!(lost.clone().all(|node| site.0.lock().machines[node].disk.log.is_none()), "{sizes:?}");
+        assert!(site.node(0).unwrap().known.lock().awaits_order);
+        lost.for_each(|node| site.0.lock().machines[node].is_behind_cut = false);
+        site.within(60, "rejoining", |site| site.all_serve() && site.is_whole()).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn founders_that_lack_a_seed_wait_for_the_order() {
+    let mut model = Model::new(0, vec![None; 5]);
+    (model.founders, model.machines[4].is_cut_off) = (3, true);
+    let site = Site(Arc::new(Mutex::new(model)));
+    site.boot().await;
+    sleep(60 * SECOND).await;
+    let has_log = |site: &Site| site.0.lock().machines[0].disk.log.is_some();
+    assert!(!has_log(&site));
+    let _order = site.node(0).unwrap().known.lock().founding.order();
+    site.within(10, "founding", has_log).await;
+}

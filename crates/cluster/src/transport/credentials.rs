@@ -14,7 +14,7 @@ use rcgen::{
 };
 use tonic::transport::{Certificate, ClientTlsConfig, Identity, ServerTlsConfig};
 
-use crate::disk::folder::sync_folder;
+use crate::disk::folder::{is_present, sync_folder};
 use crate::{Error, Result};
 
 const AUTHORITY: &str = "ca.pem";
@@ -26,7 +26,7 @@ const FOR_ETCD: [&str; 3] = ["etcd-ca.pem", "etcd.pem", "etcd.key"];
 
 /// Makes new credentials. `hosts` are the names by which clients will know the nodes, besides loopback's.
 pub fn make_credentials(folder: &Path, hosts: &[String]) -> Result<()> {
-    if has_credentials(folder) {
+    if has_credentials(folder)? {
         return Err(Error::Invalid(format!("{} holds credentials already", folder.display())));
     }
     DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
@@ -46,8 +46,8 @@ pub fn make_credentials(folder: &Path, hosts: &[String]) -> Result<()> {
 }
 
 /// Whether the folder holds a cluster's credentials.
-pub fn has_credentials(folder: &Path) -> bool {
-    folder.join(AUTHORITY).exists()
+pub fn has_credentials(folder: &Path) -> Result<bool> {
+    is_present(&folder.join(AUTHORITY)).map_err(|error| Error::Invalid(format!("cannot read {}: {error}", folder.display())))
 }
 
 /// One side of mutual TLS, in PEM.
@@ -69,7 +69,7 @@ impl Tls {
     }
 
     pub fn for_own_etcd(folder: &Path) -> Result<Option<Tls>> {
-        if !folder.join(FOR_ETCD[0]).exists() {
+        if !is_present(&folder.join(FOR_ETCD[0]))? {
             return Ok(None);
         }
         let [authority, certificate, key] = FOR_ETCD.map(|name| read(folder, name));

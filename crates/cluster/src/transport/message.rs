@@ -99,7 +99,7 @@ pub(crate) enum Request {
     Health,
     /// The same, but an answer from a few seconds ago will do.
     SharedHealth,
-    /// Tell with `Names` which names have a file that no node which is up has.
+    /// Tell with `Incomplete` which names have a file that no node which is up has.
     IncompleteNames,
     /// Begin to retire the node at this address.
     Retire(String),
@@ -158,7 +158,7 @@ pub(crate) enum Reply {
     Audit(Audit),
     FreeBytes(u64),
     Health(Health),
-    Names(Vec<String>),
+    Incomplete(Incomplete),
     /// Addresses.
     Places(Vec<String>),
     Answer(Bytes),
@@ -176,6 +176,17 @@ impl Reply {
             _ => Error::Unreachable(format!("node {address} is not ready")),
         }
     }
+}
+
+/// The names whose files have not all been found on nodes that are up.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Incomplete {
+    /// Each has a file that every member which answered has denied having.
+    pub lost: Vec<String>,
+    /// The addresses of the members that did not say whether they have those.
+    pub silent: BTreeSet<String>,
+    /// What these lack may be on a node that has yet to join, or that cannot read it just now.
+    pub unsure: Vec<String>,
 }
 
 /// Asks a node to run a task on some shards, or to have that done.

@@ -1,5 +1,6 @@
 //! What becomes of a node's own voter: when it is founded, starts, stops or is given up.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -76,6 +77,7 @@ impl Known {
         let leads_here = |address: &String| address == own || reports.get(address).is_some_and(|it| it.node == *own);
         let has_seat = |id| membership.members.iter().any(|member| member.id == id && leads_here(&member.address));
         let has_listened = self.has_listened(now);
+        self.awaits_order = self.has_its_founders() && !self.founding.is_ordered() && !self.is_plainly_new(reports);
         let action = match state {
             _ if is_outdated => None,
             VoterState::Stopped(id, _) | VoterState::Running { id: Some(id), .. } if is_led && !has_seat(id) => {
@@ -84,7 +86,7 @@ impl Known {
             // Voters that resume from logs of before its removal would count its vote, and elect without the best log.
             VoterState::Running { id: Some(id), .. } if self.has_removed(id) => Some(Action::Stop),
             VoterState::Idle | VoterState::Stopped(..)
-                if self.may_found() && (has_listened || self.peering.is_fresh) =>
+                if self.has_its_founders() && !self.awaits_order && (has_listened || self.peering.is_fresh) =>
             {
                 Some(Action::Found)
             }
@@ -186,8 +188,16 @@ impl Known {
     }
 
     /// A first seed with an empty folder may just have been wiped, so every founder must be as new as it is.
-    fn may_found(&self) -> bool {
-        let are_all_there = self.callers.len() >= self.peering.founders;
-        are_all_there && self.would_found() && !self.knows_of_cluster() && self.founding.is_allowed()
+    fn has_its_founders(&self) -> bool {
+        self.callers.len() >= self.peering.founders && self.would_found() && !self.knows_of_cluster()
+    }
+
+    /// Whether the empty nodes are more than any loss that a cluster survives. A silent seed may be running the cluster.
+    fn is_plainly_new(&self, reports: &Reports) -> bool {
+        // A seed may go by another name than its own.
+        let has_called = |seed: &String| self.callers.contains_key(reports.get(seed).map_or(seed, |it| &it.node));
+        let zones = BTreeSet::from_iter(self.callers.values().filter_map(|caller| caller.zone.as_ref()));
+        let is_evident = self.peering.seeds.iter().all(has_called) && zones.len() != 1;
+        self.founding.is_allowed() && (is_evident || self.peering.is_fresh)
     }
 }

@@ -9,6 +9,7 @@ use tokio::time::Instant;
 
 use super::history::{Extents, History};
 use super::membership::{DiskReport, EtcdMember, MemberId, Membership, VoterState};
+use crate::Result;
 use crate::catalog::Voting;
 use crate::catalog::ledger::checksum;
 use crate::catalog::mark::{LogEnd, Mark, Reign};
@@ -89,6 +90,10 @@ pub(crate) struct Known {
     pub has_failed: bool,
     /// Whether the stopped log must not start beside the leader, since its former voters could elect another.
     pub is_outdated: bool,
+    /// Whether the disk failed when the log was last read. The voter is then idle until it can be.
+    pub is_log_unread: bool,
+    /// Whether it would found the cluster, but cannot tell that there is none. See [`crate::founding`].
+    pub awaits_order: bool,
     pub failed_starts: u32,
     pub complained: Option<Instant>,
 }
@@ -186,6 +191,12 @@ impl Known {
     /// Whether the catalog counts on a voter at this node's address, be it running or not.
     pub fn has_a_seat(&self) -> bool {
         self.voting().votes_here || self.membership.voters().any(|member| member.address == self.peering.address)
+    }
+
+    /// Tells what a stopped etcd has left, given the outcome of reading its log.
+    pub(super) fn note_log(&mut self, log: Result<Option<(MemberId, LogEnd)>>) -> Result<VoterState> {
+        self.is_log_unread = log.is_err();
+        log.map(|log| self.memory.log.state(log)).inspect_err(|_| self.state = VoterState::Idle)
     }
 
     pub fn is_new(&self) -> bool {

@@ -138,8 +138,9 @@ impl<H: Host> Supervisor<H> {
         }
         self.look_at_disk().await?;
         if self.known.lock().members_changed_at.is_none() {
-            let index = self.host.members_changed_at().await?;
-            self.known.lock().members_changed_at = Some(index);
+            // A node whose disk has failed must still find the voters.
+            let index = self.host.members_changed_at().await.ok();
+            self.known.lock().members_changed_at = index;
         }
         let (membership, reports) = self.survey().await;
         let mut process = self.process.lock().await;
@@ -201,6 +202,12 @@ impl<H: Host> Supervisor<H> {
             self.known.lock().note_exit(&exit, state, is_excused);
         }
         let runs = process.is_some();
+        if !runs && self.known.lock().is_log_unread {
+            match self.halt(&mut process).await {
+                Ok(state) => self.known.lock().state = state,
+                Err(error) => self.complain(format!("the voter's log cannot be read: {error}")),
+            }
+        }
         if !runs && self.note(|known| known.is_hindered.unwrap_or(known.state != VoterState::Idle)) {
             self.look_for_hindrance().await?;
         }

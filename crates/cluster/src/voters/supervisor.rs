@@ -57,7 +57,7 @@ impl<H: Host> Supervisor<H> {
     /// `known` says who the node is, and has the membership that it has saved.
     pub async fn new(host: H, records: Arc<dyn Folder>, mut known: Known) -> Result<Arc<Self>> {
         known.memory = records.recall(MEMORY_FILE).await?.found().unwrap_or_default();
-        known.state = known.memory.log.state(host.read_log().await?);
+        known.state = known.note_log(host.read_log().await).unwrap_or_default();
         // Nothing is promised before the first round has looked.
         known.disk = DiskReport { cannot_join: true, ..host.look_at_disk().await? };
         known.listens_since = Some(Instant::now());
@@ -254,8 +254,8 @@ impl<H: Host> Supervisor<H> {
             self.host.stop(process).await;
         }
         self.known.lock().recovery = None;
-        let end = self.host.read_log().await?;
-        Ok(self.known.lock().memory.log.state(end))
+        let log = self.host.read_log().await;
+        self.known.lock().note_log(log)
     }
 
     /// Does away with the log, by deleting it or setting it aside.
@@ -276,7 +276,7 @@ impl<H: Host> Supervisor<H> {
         let known = &mut *self.known.lock();
         disk.cannot_resume |= known.is_hindered == Some(true);
         // A log is not given up for a learner that might not start.
-        disk.cannot_join |= known.is_hindered.unwrap_or(known.state != VoterState::Idle);
+        disk.cannot_join |= known.is_log_unread || known.is_hindered.unwrap_or(known.state != VoterState::Idle);
         known.disk = disk;
         Ok(disk)
     }

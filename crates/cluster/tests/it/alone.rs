@@ -209,3 +209,17 @@ async fn a_value_is_not_changed_once_the_one_that_it_relies_on_has() {
     assert_eq!(cluster.update_value("deed", Some("right"), decide).await, Err(Error::Invalid("no right".into())));
     assert_eq!(cluster.value("deed").await, Ok(None));
 }
+
+#[tokio::test]
+async fn a_catalog_that_cannot_be_looked_at_is_not_replaced() {
+    let folder = tempfile::tempdir().unwrap();
+    open(folder.path()).await.close().await;
+    let catalog = folder.path().join("catalog.redb");
+    // The first makes a `stat` fail, and the second is on a disk that is yet to be mounted.
+    for target in [catalog.clone(), folder.path().join("mount/catalog.redb")] {
+        std::fs::remove_file(&catalog).unwrap();
+        std::os::unix::fs::symlink(&target, &catalog).unwrap();
+        assert!(Cluster::open(Config::alone(folder.path())).await.is_err());
+        assert_eq!(catalog.read_link().unwrap(), target);
+    }
+}

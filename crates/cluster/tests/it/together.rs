@@ -68,7 +68,7 @@ async fn appends_from_all_nodes_at_once_are_all_kept() {
 
 /// How many files under the folder have this content.
 fn copies_of(content: &[u8], folder: &Path) -> usize {
-    let count = |path: PathBuf| match path.is_dir() {
+    let count = |path: PathBuf| match path.metadata().is_ok_and(|it| it.is_dir()) {
         true => copies_of(content, &path),
         false => {
             let is_small = path.metadata().is_ok_and(|file| file.len() < 1 << 16);

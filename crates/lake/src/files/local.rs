@@ -229,7 +229,7 @@ pub fn allowed(folders: &[PathBuf], path: &Path) -> Result<PathBuf> {
         let is_plain = !path.components().any(|part| part == Component::ParentDir);
         is_plain
             && match reached.map(Path::canonicalize) {
-                Some(Ok(real)) => is_inside(&real) || folders.iter().any(|it| !it.exists() && path.starts_with(it)),
+                Some(Ok(real)) => is_inside(&real) || folders.iter().any(|it| matches!(it.try_exists(), Ok(false)) && path.starts_with(it)),
                 _ => false,
             }
     };

@@ -1,7 +1,7 @@
 //! A folder, or a prefix on S3, in which whole files are kept by key. Each appears whole or not at all, and is synced.
 
 use std::collections::HashMap;
-use std::fs;
+use std::{fs, io};
 use std::io::ErrorKind::{AlreadyExists, NotFound};
 use std::path::{Component, Path, PathBuf};
 
@@ -41,12 +41,14 @@ impl Shelf {
             return bucket.sizes_in(&format!("{prefix}{folder}")).await.map_err(unreadable);
         }
         let list = |path: PathBuf| {
-            let size = |entry: fs::DirEntry| {
-                let found = entry.metadata().ok().filter(fs::Metadata::is_file)?;
-                Some((entry.file_name().into_string().ok()?, found.len()))
+            let size = |entry: io::Result<fs::DirEntry>| match entry.and_then(|it| Ok((it.file_name(), it.metadata()?))) {
+                Ok((name, found)) => Some(Ok((name.into_string().ok().filter(|_| found.is_file())?, found.len()))),
+                // Another backup has just given its unfinished file a name.
+                Err(cause) if cause.kind() == NotFound => None,
+                Err(cause) => Some(Err(cause)),
             };
-            let entries = fs::read_dir(&path).and_then(Iterator::collect::<std::io::Result<Vec<_>>>);
-            Ok(entries.map_err(|cause| not_opened(&path, cause))?.into_iter().filter_map(size).collect())
+            let sizes = fs::read_dir(&path).and_then(|entries| entries.filter_map(size).collect());
+            sizes.map_err(|cause| not_opened(&path, cause))
         };
         self.if_there(folder, list).await.map(Option::unwrap_or_default)
     }
@@ -56,7 +58,7 @@ impl Shelf {
             return bucket.clone().get(&format!("{prefix}{key}")).await;
         }
         // Opening a pipe would wait for its writer.
-        let read = |path: PathBuf| match path.is_file() {
+        let read = |path: PathBuf| match path.metadata().map_err(|cause| not_opened(&path, cause))?.is_file() {
             true => fs::read(&path).map(Bytes::from).map_err(|cause| not_opened(&path, cause)),
             false => Err(not_opened(&path, "it is not a regular file")),
         };

@@ -71,7 +71,7 @@ pub async fn up(flags: &UpFlags) -> Result<()> {
     let folder = std::path::absolute(&flags.data)?;
     let credentials = folder.join(CREDENTIALS);
     let mut description = describe(flags, &folder, &credentials)?;
-    if folder.join(DESCRIPTION).exists() {
+    if folder.join(DESCRIPTION).try_exists()? {
         let old = read(&folder)?.nodes;
         ensure!(running(&old)?.is_empty(), "the cluster in {} is running already", folder.display());
         ensure!(
@@ -81,7 +81,7 @@ pub async fn up(flags: &UpFlags) -> Result<()> {
         );
     }
     fs::create_dir_all(&folder)?;
-    if !cluster::has_credentials(&credentials) {
+    if !cluster::has_credentials(&credentials)? {
         cluster::make_credentials(&credentials, &[])?;
     }
     let mut children = Vec::new();
@@ -132,7 +132,7 @@ fn describe(flags: &UpFlags, folder: &Path, credentials: &Path) -> Result<Descri
 }
 
 async fn start(folder: &Path, description: &mut Description, children: &mut Vec<Child>) -> Result<()> {
-    let is_fresh = !folder.join(DESCRIPTION).exists();
+    let is_fresh = !folder.join(DESCRIPTION).try_exists()?;
     for node in &mut description.nodes {
         // Otherwise whatever has the port would be taken for the node.
         drop(std::net::TcpListener::bind(&node.sql).with_context(|| format!("cannot listen on {}", node.sql))?);

@@ -27,7 +27,8 @@ pub enum ClusterCommand {
         #[arg(long, value_name = "DIR")]
         data: PathBuf,
     },
-    /// Found a new cluster whose nodes have been started. Only one of fewer than three founders waits for this
+    /// Found a new cluster whose nodes have been started. It waits for this if its founders are fewer than three,
+    /// are all in one zone, or lack a seed
     Init {
         /// The peer address of one of the founders
         #[arg(long, value_name = "HOST:PORT")]

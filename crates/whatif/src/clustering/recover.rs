@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
-use cluster::{Changes, Recovered, Remote};
+use cluster::{Changes, Incomplete, Recovered, Remote};
 use tokio::time::{Instant, sleep};
 
 /// How long the node that is asked may take to follow the catalog.
@@ -93,20 +93,35 @@ async fn recover_voters(node: &Remote, given_up: Option<String>) -> Result<()> {
 
 async fn report_files(node: &Remote) -> Result<()> {
     let deadline = Instant::now() + FOLLOWS_WITHIN;
-    let names = loop {
-        match node.incomplete_names().await {
-            Err(_) if Instant::now() < deadline => sleep(POLL).await,
-            names => break names?,
+    let Incomplete { lost, silent, unsure } = loop {
+        let found = node.incomplete_names().await;
+        if found.as_ref().is_ok_and(|found| found.unsure.is_empty()) || Instant::now() >= deadline {
+            break found?;
         }
+        sleep(POLL).await;
     };
-    if names.is_empty() {
-        println!("Every file is on a node that is up.");
-    } else {
-        println!(
-            "These have files that no node which is up has. Unless such a node returns, drop them and make them again:"
-        );
+    let list = |names: &[String]| {
         let names = BTreeSet::from_iter(names.iter().map(|name| session::spoken_name(name)));
         names.iter().for_each(|name| println!("  {name}"));
+    };
+    if lost.is_empty() && unsure.is_empty() {
+        println!("Every file is on a node that is up.");
+    }
+    if !unsure.is_empty() {
+        println!("These have files on a node that has yet to join, or cannot read them. Keep them, and run this again:");
+        list(&unsure);
+    }
+    if !lost.is_empty() {
+        if silent.is_empty() {
+            println!("These have files that no node has. Unless an earlier disk returns, drop them and make them again:");
+        } else {
+            println!(
+                "These have files that no node which answered has. Start {}, and run this again. Only if all of those \
+                 are gone for good, drop them and make them again:",
+                Vec::from_iter(silent).join(", ")
+            );
+        }
+        list(&lost);
     }
     Ok(())
 }

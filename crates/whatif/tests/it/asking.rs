@@ -16,7 +16,7 @@ fn order(service: &Service, command: &str, via: &str) -> Result<String> {
     let credentials = service.data(0).with_file_name("credentials");
     let mut order = Command::new(WHATIF);
     order.args(["cluster", command, "--via", via]);
-    if credentials.exists() {
+    if credentials.try_exists().unwrap() {
         order.arg("--credentials").arg(credentials);
     }
     let output = order.output()?;

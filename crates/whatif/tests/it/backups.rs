@@ -73,7 +73,7 @@ fn refusal(client: &mut Connection, sql: &str) -> String {
 
 fn files_under(folder: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
-    paths.flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] }).collect()
+    paths.flat_map(|path| if path.metadata().is_ok_and(|it| it.is_dir()) { files_under(&path) } else { vec![path] }).collect()
 }
 
 #[test]

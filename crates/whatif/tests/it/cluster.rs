@@ -571,8 +571,8 @@ fn a_start_clears_only_the_spills_from_the_scratch_folder() -> Result<()> {
     fs::write(scratch.join("notes.txt"), "mine")?;
     service.restart(0)?;
     service.connect(0)?;
-    assert!(scratch.join("notes.txt").exists());
-    assert!(!spills.is_empty() && spills.iter().all(|spill| !spill.exists()));
+    assert!(scratch.join("notes.txt").try_exists().unwrap());
+    assert!(!spills.is_empty() && spills.iter().all(|spill| !spill.try_exists().unwrap()));
     Ok(())
 }
 

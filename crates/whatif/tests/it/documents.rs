@@ -47,7 +47,7 @@ fn check(page: &str, service: &Service) {
         if is_blessed {
             std::fs::copy(&made, &shown).unwrap();
         }
-        assert!(made.exists() && shown.exists(), "{page} lacks {plot}");
+        assert!(made.try_exists().unwrap() && shown.try_exists().unwrap(), "{page} lacks {plot}");
     }
     if is_blessed {
         return std::fs::write(path, parts.join(FENCE)).unwrap();

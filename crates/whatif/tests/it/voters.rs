@@ -88,7 +88,7 @@ fn an_operator_recovers_the_catalog_from_three_lost_voters() -> Result<()> {
     assert!(output.status.success() && said.contains("It has every change"), "{output:?}\n{}", service.log_tail());
     service.restart(2)?;
     await_health(&service, 2)?;
-    assert!(service.data(2).join("voter/set-aside-refuted").exists());
+    assert!(service.data(2).join("voter/set-aside-refuted").try_exists().unwrap());
     service.connect(1)?.execute(&capture("later", 2))?;
     for node in 0..5 {
         assert_eq!(service.connect(node)?.execute("SELECT * FROM last")?.scalar(), Some("7"));

@@ -47,7 +47,8 @@ impl Trees {
             let left = &self.being_read() & &claims;
             let is_tree_left = left.iter().any(|claim| matches!(claim, Claim::List(_)));
             let is_read = |file| if claims.contains(&file) { left.contains(&file) } else { is_tree_left };
-            short.retain(|segment, copies| !copies.is_empty() && is_read(Claim::File(*segment)));
+            short.retain(|segment, _| is_read(Claim::File(*segment)));
+            self.replicator.keep_repairable(view, &mut short).await;
         }
         short
     }
