@@ -9,6 +9,7 @@ use futures::future::try_join_all;
 use store::SegmentWriter;
 
 use crate::catalog::migration::ConvertKeys;
+use crate::catalog::proposal::Weight;
 use crate::catalog::record;
 use crate::catalog::snapshot::Snapshot;
 use crate::commit::committer::WriteStatus;
@@ -327,9 +328,9 @@ impl Cluster {
         map.up().count() >= voters_for_a_change(map.node_count())
     }
 
-    /// How many names or values one commit can make, if each takes at most so much of the catalog's request.
-    pub fn names_a_commit(&self, name_bytes: usize) -> usize {
-        self.node.catalog.keys_a_swap(name_bytes)
+    /// Cuts changes into lots, in their order, each of which the catalog takes in one commit.
+    pub fn lots<T>(&self, changes: impl IntoIterator<Item = T>, weigh: impl Fn(&T) -> Weight) -> Vec<Vec<T>> {
+        self.node.catalog.lots(changes, weigh)
     }
 
     /// How many more bytes fit, counted for one copy.

@@ -53,7 +53,6 @@ pub enum Command {
     /// `BACKUP TO 'path' [VERIFY]`
     Backup {
         path: String,
-        verifies: bool,
     },
     /// `SHOW BACKUPS IN 'path'`
     ShowBackups(String),

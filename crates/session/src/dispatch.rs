@@ -318,8 +318,8 @@ async fn carry_out(
         Command::Annotate(annotate) => access::annotate(call, annotate).boxed().await,
         Command::Drop(drop) => drop::drop(call, drop).await,
         Command::Purge(names) => purge::purge(call, loader, scope, names).boxed().await,
-        Command::Backup { path, verifies } => {
-            backup::back_up(call, loader, path, *verifies).boxed().await.map(Outcome::Rows)
+        Command::Backup { path } => {
+            backup::back_up(call, loader, path).boxed().await.map(Outcome::Rows)
         }
         Command::ShowBackups(path) => backup::list(call, loader, path).boxed().await.map(Outcome::Rows),
         Command::Restore { path, number } => backup::restore(call, loader, path, *number, migrate::restored)

@@ -21,7 +21,7 @@ pub mod migration;
 mod mirror;
 pub(crate) mod notice;
 pub(crate) mod patch;
-mod proposal;
+pub(crate) mod proposal;
 pub(crate) mod record;
 mod rounds;
 pub(crate) mod snapshot;

@@ -65,15 +65,57 @@ const PROPOSAL_BYTES_MAX: usize = 512 << 10;
 /// How often a proposal with too many conditions may be overtaken by other changes.
 const CONDENSED_TRIES_MAX: usize = 200;
 
+/// What a proposal has besides its names and values, with plenty to spare.
+const SPARE_BYTES: usize = 16 << 10;
+/// What a change takes besides its key and its value: the prefixes, the framing, and a manifest's id.
+const CHANGE_BYTES: usize = 384;
+
+/// The most that the change of one name or value takes of a commit.
+#[derive(Clone, Copy)]
+pub struct Weight {
+    operations: usize,
+    bytes: usize,
+}
+
+impl Weight {
+    /// For a name that stands for nothing yet. It has a key and a lock.
+    pub fn of_new_name(name: &str) -> Weight {
+        Weight::of_value(name, &[])
+    }
+
+    /// For a name that is removed. Its manifest is also noted as superseded.
+    pub fn of_removal(name: &str) -> Weight {
+        Weight { operations: 3, bytes: 4 * name.len() + 2 * CHANGE_BYTES }
+    }
+
+    /// For a value that is set.
+    pub fn of_value(key: &str, value: &[u8]) -> Weight {
+        Weight { operations: 2, bytes: 2 * key.len() + value.len() + CHANGE_BYTES }
+    }
+}
+
 enum Waited {
     Enough { bystanders: BTreeSet<NodeId> },
     InVain { suspend_by: Instant },
 }
 
 impl CatalogClient {
-    /// See [`crate::Cluster::names_a_commit`]. Each key has a lock, and the write has some operations of its own.
-    pub fn keys_a_swap(&self, key_bytes: usize) -> usize {
-        ((self.backend.operations_max() - 2 * OPERATIONS_OF_A_STEP) / 2).min(PROPOSAL_BYTES_MAX / key_bytes)
+    /// See [`crate::Cluster::lots`]. Room is left for what the write adds of its own, and for a name or two.
+    pub fn lots<T>(&self, changes: impl IntoIterator<Item = T>, weigh: impl Fn(&T) -> Weight) -> Vec<Vec<T>> {
+        let operations_max = self.backend.operations_max() - 2 * OPERATIONS_OF_A_STEP;
+        let (mut lots, mut operations, mut bytes) = (Vec::<Vec<T>>::new(), 0, 0);
+        for change in changes {
+            let weight = weigh(&change);
+            (operations, bytes) = (operations + weight.operations, bytes + weight.bytes);
+            match lots.last_mut() {
+                Some(lot) if operations <= operations_max && bytes <= PROPOSAL_BYTES_MAX - SPARE_BYTES => lot.push(change),
+                _ => {
+                    lots.push(vec![change]);
+                    (operations, bytes) = (weight.operations, weight.bytes);
+                }
+            }
+        }
+        lots
     }
 
     /// Does what `swap` would do to names or values, in two steps. The first also makes the changes of `meanwhile`.

@@ -123,10 +123,15 @@ impl Bucket {
         }
     }
 
-    /// The name and the size of each object under a folder.
+    /// The name and the size of each object in a folder, and of none that lies deeper.
     pub async fn sizes_in(&self, folder: &str) -> object_store::Result<HashMap<String, u64>> {
-        let size = |found: ObjectMeta| (found.location.filename().unwrap_or_default().to_owned(), found.size);
-        self.0.list(Some(&Key::parse(folder)?)).map_ok(size).try_collect().await
+        let folder = Key::parse(folder)?;
+        let objects = self.0.list_with_delimiter(Some(&folder)).await?.objects.into_iter();
+        let size = |found: ObjectMeta| {
+            let is_within = found.location.prefix_match(&folder)?.count() == 1;
+            Some((found.location.filename().filter(|_| is_within)?.to_owned(), found.size))
+        };
+        Ok(objects.filter_map(size).collect())
     }
 
     /// A whole object, if there is one.

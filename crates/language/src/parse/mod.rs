@@ -226,7 +226,10 @@ impl<'a> Reader<'a> {
             self.list(Self::relation).map(Command::Purge)
         } else if self.word("backup") {
             self.expect_word("to")?;
-            Ok(Command::Backup { path: self.string()?, verifies: self.word("verify") })
+            let path = self.string()?;
+            // Every backup verifies.
+            self.word("verify");
+            Ok(Command::Backup { path })
         } else if self.words(&["show", "backups"]) {
             self.expect_word("in").and_then(|()| self.string()).map(Command::ShowBackups)
         } else if self.word("restore") {

@@ -4,7 +4,7 @@
 //! backups/7          the names and the users of one instant, after a checksum; it is written last
 //! entries/HASH       what a name stood for
 //! shards/12/HASH     the files and lists that had their copies in shard 12, byte for byte
-//! running/ID         there while a backup runs, so that a node can tell that it sees the same archive
+//! running/ID         there while a backup runs, so that a node can tell that it sees the same archive, undeleted
 //! ```
 //!
 //! All but the first and the last are named by their BLAKE3 hash. So backups share them, nothing is ever overwritten with
@@ -99,14 +99,19 @@ impl Archive {
                 if is_listed && (!verifies || Box::pin(self.get(&content)).await.is_ok()) {
                     return Ok(0);
                 }
-                Box::pin(self.shelf.put(&content.key(), read.await?, true))
-                    .await
-                    .map(|_| content.bytes)
-                    .map_err(self.blame())
+                Box::pin(self.put(&content.key(), read.await?)).await.map(|()| content.bytes)
             }));
         }
         copied.new_bytes = each(work).await?.iter().sum();
         Ok(copied)
+    }
+
+    /// For a file that is no backup yet, so that the statement has failed whatever became of it.
+    async fn put(&self, key: &str, bytes: Bytes) -> Result<()> {
+        self.shelf.put(key, bytes, true).await.map(drop).map_err(self.blame()).map_err(|error| match error.code {
+            Code::OUTCOME_UNKNOWN => Error::new(Code::new(b"58000"), error.message),
+            _ => error,
+        })
     }
 
     /// Verified.
@@ -163,13 +168,18 @@ impl Archive {
         })
     }
 
-    /// Makes a backup exist, and gives its number.
-    pub async fn add(&self, backup: &Backup) -> Result<u64> {
+    /// Makes a backup exist, and gives its number, if the archive is still the one that has this mark.
+    pub async fn add(&self, backup: &Backup, mark: &str) -> Result<u64> {
         let record = encode(backup);
         let bytes = Bytes::from([blake3::hash(&record).as_bytes(), &record[..]].concat());
         let first = self.highest_number().await? + 1;
         for number in first..first + NUMBERS_TRIED_MAX {
-            if self.shelf.put(&Archive::key_of_backup(number), bytes.clone(), false).await.map_err(self.blame())? {
+            let key = Archive::key_of_backup(number);
+            if self.shelf.put(&key, bytes.clone(), false).await.map_err(self.blame())? {
+                if let Err(error) = self.check_mark(mark).await {
+                    self.shelf.try_to_remove(&key).await;
+                    return Err(error);
+                }
                 return Ok(number);
             }
         }
@@ -183,11 +193,16 @@ impl Archive {
     /// Leaves a file that no other archive has, and gives its key.
     pub async fn mark(&self) -> Result<String> {
         let key = format!("running/{:016x}", rand::random::<u64>());
-        self.shelf.put(&key, Bytes::from_static(b"\n"), true).await.map(|_| key).map_err(self.blame())
+        self.put(&key, Bytes::from_static(b"\n")).await.map(|()| key)
     }
 
-    pub async fn has(&self, key: &str) -> bool {
-        matches!(self.shelf.get(key).await, Ok(Some(_)))
+    pub async fn check_mark(&self, key: &str) -> Result<()> {
+        self.shelf.get(key).await.map_err(self.blame())?.map(drop).ok_or_else(|| self.deleted())
+    }
+
+    pub fn deleted(&self) -> Error {
+        Error::new(Code::new(b"58P01"), format!("files were deleted from \"{}\" during the backup", self.path))
+            .with_hint("Send BACKUP again once nothing deletes there.")
     }
 
     pub async fn unmark(&self, key: &str) {
@@ -201,7 +216,7 @@ impl Archive {
 
     fn damage(&self, key: &str, what: &str) -> Error {
         Error::new(UNREADABLE, format!("the archive is damaged: \"{}/{key}\" {what}", self.path)).with_hint(
-            "Put the file back from a copy, or have the old cluster send BACKUP TO 'path' VERIFY. Another backup may do without it.",
+            "Put the file back from a copy, or have the old cluster send BACKUP TO 'path'. Another backup may do without it.",
         )
     }
 

@@ -16,8 +16,9 @@ mod reshard;
 mod transfer;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use cluster::{Change, Cluster, Link, List, Move, Staged, Tree, WriteId};
+use cluster::{Change, Cluster, Link, List, Move, Names, Staged, Tree, WriteId};
 use exact::{Error, Result, Type, Value};
 use language::Field;
 use statement::{Call, Rows};
@@ -33,6 +34,10 @@ use crate::loader::Loader;
 const LAST_BACKUP: &str = "last_backup";
 /// The values that each cluster has for itself. With the first, whoever restores can still sign in.
 const OWN_VALUES: [&str; 3] = ["user/whatif", "time_zones", LAST_BACKUP];
+/// How often a backup goes over its files, of which the last time must find them all.
+const PASSES_MAX: usize = 4;
+/// By how much `taken_at` may be early.
+const SNAPSHOT_WITHIN: Duration = Duration::from_millis(20);
 
 /// Decodes an entry, which an earlier program may have stored.
 pub type Migrate = fn(&[u8]) -> Result<Entry>;
@@ -60,16 +65,19 @@ pub fn last_taken_at(cluster: &Cluster) -> Option<i64> {
 }
 
 /// Adds a backup of all that is committed to the archive at this path.
-pub async fn back_up(call: &Call, loader: &Loader, path: &str, verifies: bool) -> Result<Rows> {
+pub async fn back_up(call: &Call, loader: &Loader, path: &str) -> Result<Rows> {
     let cluster = &call.dataflow.cluster;
     let archive = Archive::at(loader, path)?;
     let mark = archive.mark().await?;
-    let saved = save(loader, &archive, Transfer::new(path, mark.clone(), None), verifies).await;
+    let adding = async {
+        let (backup, new_bytes) = save(loader, &archive, path, &mark).await?;
+        call.check_rights_again().await?;
+        call.interrupt.pass_point_of_no_return()?;
+        Ok::<_, Error>((archive.add(&backup, &mark).await?, backup, new_bytes))
+    };
+    let added = adding.await;
     archive.unmark(&mark).await;
-    let (backup, new_bytes) = saved?;
-    call.check_rights_again().await?;
-    call.interrupt.pass_point_of_no_return()?;
-    let number = archive.add(&backup).await?;
+    let (number, backup, new_bytes) = added?;
     if let Err(error) = cluster.update_value(LAST_BACKUP, None, |_, _| Ok(Some(encode(&backup.taken_at)))).await {
         call.notice(format!("the backup is whole, but the metrics may not show it: {error}"));
     }
@@ -78,15 +86,15 @@ pub async fn back_up(call: &Call, loader: &Loader, path: &str, verifies: bool) -
 }
 
 /// Gives the archive all that a backup needs. Also tells how many bytes it lacked.
-async fn save(loader: &Loader, archive: &Archive, mut transfer: Transfer, verifies: bool) -> Result<(Backup, u64)> {
+async fn save(loader: &Loader, archive: &Archive, path: &str, mark: &str) -> Result<(Backup, u64)> {
     let cluster = &loader.dataflow.cluster;
     let shard_count = cluster.shard_count();
     let follows = archive.highest_number().await?;
-    let taken_at = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64;
     // That settles any change to a user which an outage has left in doubt.
     cluster.values("").await.map_err(from_cluster)?;
     // While this is held, nothing that it lists is collected.
-    let snapshot = cluster.fresh_names(|_| true).await.map_err(from_cluster)?;
+    let (snapshot, taken_at) = timed_snapshot(cluster).await?;
+    let mut transfer = Transfer::new(path, mark.to_owned(), None);
     let (mut names, mut bodies, mut trees) = (BTreeMap::new(), BTreeMap::new(), BTreeSet::new());
     for name in Vec::from_iter(snapshot.starting_with("").chain(snapshot.in_doubt())) {
         let blame = |error: Error| Error { message: format!("{}: {}", spoken_name(name), error.message), ..error };
@@ -102,9 +110,21 @@ async fn save(loader: &Loader, archive: &Archive, mut transfer: Transfer, verifi
         transfer.add_loose([tree.index()], shard_count);
         transfer.add_beneath(tree, &cluster.heads(tree).await.map_err(from_cluster)?);
     }
-    transfer.verifies = verifies;
-    let files = transfer.spread(loader).await?;
-    let entries = archive.complete(Vec::from_iter(bodies), verifies).await?;
+    // The first pass reads what it finds. The next only look for what has been deleted meanwhile.
+    let mut new_bytes = 0;
+    let mut passes = 0..PASSES_MAX;
+    let bytes = loop {
+        let verifies = passes.next().ok_or_else(|| archive.deleted())? == 0;
+        transfer.verifies = verifies;
+        let files = transfer.clone().spread(loader).await?;
+        let entries = archive.complete(Vec::from_iter(bodies.clone()), verifies).await?;
+        archive.check_mark(mark).await?;
+        let lacked_bytes = files.new_bytes + entries.new_bytes;
+        new_bytes += lacked_bytes;
+        if !verifies && lacked_bytes == 0 {
+            break files.bytes + entries.bytes;
+        }
+    };
     let values = snapshot.values().filter(|(key, _)| !OWN_VALUES.contains(key));
     let values = values.map(|(key, value)| (key.to_owned(), value.clone())).collect();
     Ok((
@@ -113,12 +133,26 @@ async fn save(loader: &Loader, archive: &Archive, mut transfer: Transfer, verifi
             follows,
             taken_at,
             shard_count,
-            bytes: files.bytes + entries.bytes,
+            bytes,
             names,
             values,
         },
-        files.new_bytes + entries.new_bytes,
+        new_bytes,
     ))
+}
+
+/// All names and values, and an instant just before they were so. A read may wait at either end, so a slow one is made again.
+async fn timed_snapshot(cluster: &Cluster) -> Result<(Names, i64)> {
+    let mut allowed = SNAPSHOT_WITHIN;
+    loop {
+        let (began, taken_at) = (Instant::now(), UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64);
+        let snapshot = cluster.fresh_names(|_| true).await.map_err(from_cluster)?;
+        if began.elapsed() <= allowed {
+            return Ok((snapshot, taken_at));
+        }
+        // A catalog that is always slow must not prevent a backup.
+        allowed *= 2;
+    }
 }
 
 /// The backups in the archive at this path.

@@ -14,7 +14,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use cluster::{Change, Cluster, Decision, Draft, Names, Snapshot, Staged, Write, WriteId};
+use cluster::{Change, Cluster, Decision, Draft, Names, Snapshot, Staged, Weight, Write, WriteId};
 use exact::{Code, Error, Result};
 use language::Table;
 use statement::Call;
@@ -55,21 +55,23 @@ pub(super) async fn publish(
         check_empty(now, values)?;
         Ok(Decision { changes: changes.clone(), values: set.clone(), keeps_all: true, ..Decision::default() })
     };
-    let lot_size = lot_size(&call.dataflow.cluster);
-    let values_bytes: usize = values.values().map(Bytes::len).sum();
-    if changes.len() + values.len() + values_bytes / KEY_BYTES <= lot_size {
+    let names = changes.keys().map(|name| (name, None));
+    let all = names.chain(values.iter().map(|(key, value)| (key, Some(value))));
+    let lots = lots(&call.dataflow.cluster, all, |(key, value)| match value {
+        None => Weight::of_new_name(key),
+        Some(value) => Weight::of_value(key, value),
+    });
+    if lots.len() == 1 {
         return commit(call, write, staged, None, |now, _| first(&changes, values, now)).await;
     }
 
     let (own, marking) = (write.id(), [(UNFINISHED_RESTORE.to_owned(), holding_all(call, &changes))].into());
     commit(call, write, staged, None, |now, _| first(&marking, &Values::new(), now)).await?;
-    let mut lots = vec![];
-    for names in Vec::from_iter(changes).chunks(lot_size) {
-        lots.push((BTreeMap::from_iter(names.to_vec()), Values::new()));
-    }
-    for values in Vec::from_iter(values.clone()).chunks(lot_size.div_ceil(2)) {
-        lots.push((BTreeMap::new(), Values::from_iter(values.to_vec())));
-    }
+    let mut lots = Vec::from_iter(lots.iter().map(|lot| {
+        let names = lot.iter().filter(|(_, value)| value.is_none()).map(|&(name, _)| (name.clone(), changes[name].clone()));
+        let values = lot.iter().filter_map(|&(key, value)| Some((key.clone(), value?.clone())));
+        (BTreeMap::from_iter(names), Values::from_iter(values))
+    }));
     lots.last_mut().expect("there are names").0.insert(UNFINISHED_RESTORE.into(), Change::Remove);
     for (changes, values) in &lots {
         let decide = |now: &Names, all: Option<Snapshot>| {
@@ -96,8 +98,8 @@ pub(super) async fn clear_unfinished(call: &Call) -> Result<()> {
         let now = cluster.fresh_names(|_| true).await.map_err(from_cluster)?;
         let Some(all) = now.get(UNFINISHED_RESTORE).await.map_err(from_cluster)? else { return Ok(()) };
         let decide = |now: &Names, _| {
-            let names =
-                now.starting_with("").filter(|name| *name != UNFINISHED_RESTORE).take(lot_size(cluster).div_ceil(2));
+            let names = now.starting_with("").filter(|name| *name != UNFINISHED_RESTORE);
+            let names = lots(cluster, names, |name| Weight::of_removal(name)).into_iter().take(1).flatten();
             let mut changes = BTreeMap::from_iter(names.map(|name| (name.to_owned(), Change::Remove)));
             let mark = if changes.is_empty() { Change::Remove } else { holding_all(call, &changes) };
             changes.insert(UNFINISHED_RESTORE.into(), mark);
@@ -108,12 +110,12 @@ pub(super) async fn clear_unfinished(call: &Call) -> Result<()> {
     }
 }
 
-/// What a name may take in a proposal to the catalog.
-const KEY_BYTES: usize = 512;
-
-fn lot_size(cluster: &Cluster) -> usize {
-    fail::fail_point!("restore::lot_size", |size| size.and_then(|size| size.parse().ok()).unwrap_or(1));
-    cluster.names_a_commit(KEY_BYTES)
+fn lots<T: Clone>(cluster: &Cluster, changes: impl Iterator<Item = T>, weigh: impl Fn(&T) -> Weight) -> Vec<Vec<T>> {
+    fail::fail_point!("restore::lot_size", |size| {
+        let size = size.and_then(|size| size.parse().ok()).unwrap_or(1);
+        Vec::from_iter(changes).chunks(size).map(<[T]>::to_vec).collect()
+    });
+    cluster.lots(changes, weigh)
 }
 
 /// A manifest with all the files of these.

@@ -10,7 +10,7 @@ use exact::{Code, Error, Result};
 use futures::{StreamExt, stream};
 use lake::files::{Bucket, allowed, blocking, not_opened, on_s3, unreadable};
 
-use super::writing::{EXISTS, failed, upload, write_locally};
+use super::writing::{EXISTS, failed, refused_or_unsure, upload, write_locally};
 use crate::loader::Loader;
 
 /// The files have every row, and what passwords are checked by.
@@ -70,14 +70,14 @@ impl Shelf {
         let pieces = stream::iter([Ok(content.clone())]).boxed();
         match &self.0 {
             Place::Bucket(bucket, prefix) if overwrites => {
-                upload(bucket.clone().writer(&format!("{prefix}{key}")).map_err(failed)?, pieces).await.map(|()| true)
+                upload(bucket.clone().writer(&format!("{prefix}{key}")).map_err(failed)?, pieces, || Ok(())).await.map(|()| true)
             }
-            Place::Bucket(bucket, prefix) => bucket.create(&format!("{prefix}{key}"), content).await.map_err(failed),
+            Place::Bucket(bucket, prefix) => bucket.create(&format!("{prefix}{key}"), content).await.map_err(refused_or_unsure),
             Place::Folder(root, folders) => {
                 let (folder, name) = key.rsplit_once('/').expect("each file is in a folder");
                 let (folder, folders) = (root.join(folder), folders.clone());
                 let folder = blocking(move || made(&folders, &folder)).await?;
-                match write_locally(&folder.join(name), pieces, overwrites, FILE_MODE).await {
+                match write_locally(&folder.join(name), pieces, overwrites, FILE_MODE, || Ok(())).await {
                     Err(error) if error.code == EXISTS => Ok(false),
                     written => written.map(|()| true),
                 }

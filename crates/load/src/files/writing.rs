@@ -12,6 +12,7 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use lake::files::{Bucket, allowed, blocking, on_s3};
 use object_store::buffered::BufWriter;
+use statement::Call;
 use tokio::io::AsyncWriteExt;
 use tokio_util::either::Either;
 use tokio_util::io::{ReaderStream, StreamReader};
@@ -25,19 +26,21 @@ pub(super) const EXISTS: Code = Code::new(b"58P02");
 const UNSEEN: &str = "It is not known whether the file exists. OVERWRITE writes it without looking.";
 
 /// Writes on S3, or into an existing folder under one that the node may write to.
-pub async fn write_file(loader: &Loader, path: &str, content: Content, overwrites: bool) -> Result<()> {
+pub async fn write_file(call: &Call, loader: &Loader, path: &str, content: Content, overwrites: bool) -> Result<()> {
     let (folder, name) = path.rsplit_once('/').unwrap_or_default();
     if ["", ".", ".."].contains(&name) || folder.ends_with(":/") {
         return Err(Error::new(Code::BAD_ARGUMENT, format!("\"{path}\" is not the whole path of a file")));
     }
     let _permit = loader.loads.statements.permit().await?;
     let (pool, content) = (loader.dataflow.node.pools.of(Priority::Bulk), compressed(name, content));
+    let interrupt = call.interrupt.clone();
+    let commit = move || interrupt.pass_point_of_no_return();
     if let Some((bucket, key)) = on_s3(path)? {
         let bucket = Bucket::new(loader.stores(), bucket)?;
         if !overwrites && bucket.has(key).await.map_err(|cause| failed(cause).with_hint(UNSEEN))? {
             return Err(exists(path));
         }
-        return pool.spawn(upload(bucket.writer(key).map_err(failed)?, content)).await;
+        return pool.spawn(upload(bucket.writer(key).map_err(failed)?, content, commit)).await;
     }
     let (folders, folder) = (loader.loads.origins.export_folders.clone(), format!("{folder}/"));
     let folder = blocking(move || allowed(&folders, Path::new(&folder))).await.map_err(|error| {
@@ -45,11 +48,22 @@ pub async fn write_file(loader: &Loader, path: &str, content: Content, overwrite
             .with_hint("Name an existing folder under the node's --export-folder, or use psql's \\copy.")
     })?;
     let path = folder.join(name);
-    pool.spawn(async move { write_locally(&path, content, overwrites, 0o666).await }).await
+    pool.spawn(async move { write_locally(&path, content, overwrites, 0o666, commit).await }).await
 }
 
 pub(super) fn failed(cause: impl std::fmt::Display) -> Error {
     Error::new(Code::new(b"58000"), format!("could not write the file: {cause}"))
+}
+
+/// For a failure of the step that makes the file appear.
+fn unsure(cause: impl std::fmt::Display) -> Error {
+    Error::new(Code::OUTCOME_UNKNOWN, format!("the file may or may not have been written: {cause}"))
+        .with_hint("Look at the file, or write it again.")
+}
+
+/// A store that has not plainly refused a request may have carried it out.
+pub(super) fn refused_or_unsure(cause: object_store::Error) -> Error {
+    if matches!(cause, object_store::Error::Generic { .. }) { unsure(cause) } else { failed(cause) }
 }
 
 fn exists(path: impl std::fmt::Display) -> Error {
@@ -68,23 +82,24 @@ fn compressed(name: &str, content: Content) -> Content {
         .boxed()
 }
 
-pub(super) async fn upload(mut writer: BufWriter, mut content: Content) -> Result<()> {
+/// `commit` has the last word before the file appears.
+pub(super) async fn upload(mut writer: BufWriter, mut content: Content, commit: impl FnOnce() -> Result<()>) -> Result<()> {
     let writing = async {
         while let Some(bytes) = content.try_next().await? {
             writer.put(bytes).await.map_err(failed)?;
         }
-        Ok(())
+        commit()
     };
     if let Err(error) = writing.await {
         // The parts that are left if this fails are no file that anyone could read.
         _ = writer.abort().await;
         return Err(error);
     }
-    writer.shutdown().await.map_err(failed)
+    writer.shutdown().await.map_err(|cause| cause.downcast().map_or_else(failed, refused_or_unsure))
 }
 
-/// Until it is whole, its name starts with a dot, and it goes when it is dropped.
-pub(super) async fn write_locally(path: &Path, mut content: Content, overwrites: bool, mode: u32) -> Result<()> {
+/// Until it is whole, its name starts with a dot, and it goes when it is dropped. `commit` is as for [`upload`].
+pub(super) async fn write_locally(path: &Path, mut content: Content, overwrites: bool, mode: u32, commit: impl FnOnce() -> Result<()> + Send + 'static) -> Result<()> {
     let (path, folder) = (path.to_owned(), path.parent().expect("it was joined to one").to_owned());
     let (mut file, folder) = blocking(move || {
         let file = tempfile::Builder::new().permissions(PermissionsExt::from_mode(mode)).tempfile_in(&folder);
@@ -96,11 +111,12 @@ pub(super) async fn write_locally(path: &Path, mut content: Content, overwrites:
     }
     blocking(move || {
         file.as_file().sync_all().map_err(failed)?;
+        commit()?;
         match if overwrites { file.persist(&path) } else { file.persist_noclobber(&path) } {
             Err(cause) if cause.error.kind() == io::ErrorKind::AlreadyExists => return Err(exists(path.display())),
             named => named.map_err(failed)?,
         };
-        folder.sync_all().map_err(failed)
+        folder.sync_all().map_err(unsure)
     })
     .await
 }

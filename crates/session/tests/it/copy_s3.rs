@@ -35,10 +35,13 @@ struct Bucket {
     ignores_ranges: bool,
     /// So many reads are still to be told to slow down.
     throttled: usize,
+    /// Is shown each key before it is written, and may lose the answer.
+    before_write: Option<Meddler>,
     clients: BTreeSet<SocketAddr>,
     sent_bytes: usize,
 }
 
+type Meddler = Box<dyn FnMut(&mut BTreeMap<String, Vec<u8>>, &str) -> bool + Send>;
 type Shared = Arc<Mutex<Bucket>>;
 
 fn tag(content: &[u8]) -> String {
@@ -113,15 +116,25 @@ async fn read(
 }
 
 async fn write(State(bucket): State<Shared>, Path(key): Path<String>, content: bytes::Bytes) -> Response {
-    bucket.lock().unwrap().objects.insert(key, content.to_vec());
+    let Bucket { objects, before_write, .. } = &mut *bucket.lock().unwrap();
+    let is_answer_lost = before_write.as_mut().is_some_and(|meddle| meddle(objects, &key));
+    objects.insert(key, content.to_vec());
+    if is_answer_lost {
+        return StatusCode::BAD_GATEWAY.into_response();
+    }
     [(header::ETAG, tag(&content))].into_response()
+}
+
+async fn remove(State(bucket): State<Shared>, Path(key): Path<String>) -> StatusCode {
+    bucket.lock().unwrap().objects.remove(&key);
+    StatusCode::NO_CONTENT
 }
 
 /// A node whose S3 tries a request so many times again, and whose table `lines` takes any text.
 async fn start(objects: &[(&str, &[u8])], max_retries: usize) -> (Node, Client, Shared) {
     let objects = objects.iter().map(|(key, content)| (key.to_string(), content.to_vec())).collect();
     let bucket = Arc::new(Mutex::new(Bucket { objects, ..Bucket::default() }));
-    let routes = axum::Router::new().route("/lake", get(list)).route("/lake/{*key}", get(read).put(write));
+    let routes = axum::Router::new().route("/lake", get(list)).route("/lake/{*key}", get(read).put(write).delete(remove));
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let endpoint = format!("http://{}", listener.local_addr().unwrap());
     tokio::spawn(
@@ -280,4 +293,52 @@ async fn a_lake_tables_partition_is_refused_or_else_said_to_be_in_doubt() {
     bucket.lock().unwrap().granted = "t/month=3/";
     let notices = client.notices_of("COPY lines FROM 's3://lake/t/month=3/'").await;
     assert!(matches!(&notices[..], [notice] if notice.contains("lake table")), "{notices:?}");
+}
+
+#[tokio::test]
+async fn a_backup_whose_files_are_deleted_meanwhile_fails_or_can_be_restored() {
+    for (written, deleted) in [("a/entries/", "a/"), ("a/entries/", "a/shards/"), ("a/backups/", "a/")] {
+        let (_node, mut client, bucket) = start(&[], 0).await;
+        client.run("INSERT INTO lines VALUES ('kept')").await;
+        let mut is_due = true;
+        bucket.lock().unwrap().before_write = Some(Box::new(move |objects, key| {
+            if key.starts_with(written) && std::mem::take(&mut is_due) {
+                objects.retain(|key, _| !key.starts_with(deleted));
+            }
+            false
+        }));
+        if let Err(error) = client.try_run("BACKUP TO 's3://lake/a'").await {
+            assert_eq!((error.code.as_str(), deleted), ("58P01", "a/"));
+            continue;
+        }
+        client.run("DROP TABLE lines, t").await;
+        client.run("RESTORE FROM 's3://lake/a'").await;
+        assert_eq!(client.run("TABLE lines").await, "kept");
+    }
+}
+
+#[tokio::test]
+async fn an_archive_does_not_take_a_deeper_ones_files_for_its_own() {
+    let (_node, mut client, _) = start(&[], 0).await;
+    client.run("INSERT INTO lines VALUES ('kept')").await;
+    for archive in ["a/entries/b", "a", "a/backups/b", "a/backups/b"] {
+        client.run(&format!("BACKUP TO 's3://lake/{archive}'")).await;
+    }
+    client.run("DROP TABLE lines, t").await;
+    client.run("RESTORE FROM 's3://lake/a'").await;
+    assert_eq!(client.run("TABLE lines").await, "kept");
+}
+
+#[tokio::test]
+async fn an_export_that_has_replaced_its_file_does_not_say_that_it_failed() {
+    let (_node, mut client, bucket) = start(&[("t/a", b"old")], 0).await;
+    let canceller = client.session.canceller();
+    bucket.lock().unwrap().before_write = Some(Box::new(move |_, _| {
+        canceller.cancel();
+        false
+    }));
+    let export = "COPY (SELECT 'new') TO 's3://lake/t/a' (OVERWRITE)";
+    assert_eq!(client.run(export).await, "COPY 1");
+    bucket.lock().unwrap().before_write = Some(Box::new(|_, _| true));
+    assert_eq!(client.code(export).await, "40003");
 }

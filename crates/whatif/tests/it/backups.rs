@@ -127,6 +127,8 @@ fn a_backup_copies_what_is_new_and_any_damage_is_named() -> Result<()> {
     let rotten = files.iter().max_by_key(|file| file.metadata().unwrap().len()).unwrap();
     fs::write(rotten, vec![0; rotten.metadata()?.len() as usize])?;
     client.execute(&format!("BACKUP TO '{archive}' VERIFY"))?;
+    fs::write(rotten, vec![0; rotten.metadata()?.len() as usize])?;
+    client.execute(&format!("BACKUP TO '{archive}'"))?;
 
     let restore = format!("RESTORE BACKUP 1 FROM '{archive}'");
     assert!(refusal(&mut client, &restore).contains("empty cluster, and this has \"t\""));
@@ -216,4 +218,21 @@ fn only_administrators_reach_archives_and_only_in_the_given_folder() -> Result<(
     assert!(refusal(&mut client, &format!("BEGIN; BACKUP TO '{}'", folder.path().display())).starts_with("25001"));
     assert_eq!(fs::read_dir(outside.path())?.count(), 0);
     Ok(())
+}
+
+#[test]
+fn accounts_that_are_few_but_large_are_restored() -> Result<()> {
+    let folder = tempfile::tempdir()?;
+    let (_old, mut original) = start(1, 1, folder.path(), "")?;
+    let groups = Vec::from_iter((0..60).map(|group| format!("{}{group}", "g".repeat(60))));
+    for group in &groups {
+        original.execute(&format!("CREATE ROLE {group}"))?;
+    }
+    for member in 0..120 {
+        original.execute(&format!("CREATE ROLE member_{member} IN ROLE {}", groups.join(", ")))?;
+    }
+    original.execute(&format!("CREATE TABLE t AS SELECT 1 AS n; BACKUP TO '{}'", folder.path().display()))?;
+    let (_new, mut client) = start(1, 1, folder.path(), "")?;
+    client.execute(&format!("RESTORE FROM '{}'", folder.path().display()))?;
+    assert_same(&mut original, &mut client, &["TABLE t", "SELECT count(*) FROM pg_auth_members"])
 }
