@@ -1,17 +1,15 @@
-# An archive on S3 takes objects in deeper folders for its own files, so its latest backup can be neither listed nor restored
+# An archive on S3 takes objects in deeper folders for its own files
 
-State: open
+State: mended
 Class: refused
 Found by: a tester (a model) of the operator's tools
 
-**How it showed.** One archive is a bucket, and another is begun at `backups/2027` in it. Once that has more backups, `SHOW BACKUPS` and `RESTORE` of the first get `58P01`. By reading, a backup can also succeed without files that it needs, if the inner prefix is `entries`.
+**How it showed.** With one archive beneath another's `backups`, the outer one could be neither listed nor restored. Beneath `entries`, a backup left out files that it needed.
 
-**Cause.** `Bucket::sizes_in` in `lake/src/files/bucket.rs` lists without a delimiter, and keeps each key's last part.
+**Cause.** The listing had no delimiter, and kept only the last part of each key.
 
-**Fix.** None yet. List only what lies directly in the folder.
+**Fix.** Only the objects directly in a folder are listed.
 
-**Way round.** Put no archive inside another.
-
-**Test.** `bugs/open/refused/archive_on_s3_lists_what_lies_deeper.py`.
+**Test.** `copy_s3::an_archive_does_not_take_a_deeper_ones_files_for_its_own`.
 
 **Cost.** None.

@@ -1,17 +1,15 @@
-# A backup has rows that were sent seconds after its `taken_at`, so the drill for a lost cluster loads them twice
+# A backup has rows that were sent seconds after its `taken_at`
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester (a model) of durability
 
-**How it showed.** The node that ran `BACKUP` was cut off for some seconds. Its backup had a row that was sent 2 s after `taken_at`. The manual says to load again what came after that time.
+**How it showed.** The node that ran `BACKUP` was cut off for some seconds, and its backup had rows from that time.
 
-**Cause.** `save` in `load/src/backup/mod.rs` reads the clock before two calls of the catalog that may wait.
+**Cause.** The clock was read before two requests to the catalog, which may wait.
 
-**Fix.** None yet. Read it when the snapshot is taken.
+**Fix.** The clock is read just before the snapshot, which is taken again if it took over 20 ms. That allowance doubles with each try. So a backup has all that was acknowledged before `taken_at`, and at most what was committed in that short time after it.
 
-**Way round.** Load again with `NEW_FILES`, or look at what the restored tables have.
+**Test.** `bugs/mended/backup_has_rows_from_after_its_taken_at.py`, since it takes a firewall.
 
-**Test.** `bugs/open/wrong/backup_has_rows_from_after_its_taken_at.py`.
-
-**Cost.** None.
+**Cost.** At times one more read of the catalog.

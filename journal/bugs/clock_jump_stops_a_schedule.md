@@ -1,17 +1,15 @@
-# A clock that runs ahead for a few seconds stops `REFRESH EVERY` for as long as it was ahead, and nothing tells of it
+# A clock that runs ahead for a few seconds stops `REFRESH EVERY` for as long as it was ahead
 
-State: open
+State: mended
 Class: faults
 Found by: a tester (a model) of the promises
 
-**How it showed.** One refresh was made while the clock was a day ahead. With the clock right again the capture followed no write. It had no `refresh_error`, and was `behind` by 0 s.
+**How it showed.** After one refresh with the clock a day ahead, a capture with a period of a second followed no write, and was behind by 0 s.
 
-**Cause.** `Origin::age` in `tables/src/records.rs` takes a `captured_at` in the future for an age of 0.
+**Cause.** A `captured_at` in the future counted as an age of 0.
 
-**Fix.** None yet. Such an age is unknown, so the refresh is due.
+**Fix.** The age is the distance from now in either direction. So such a capture is due at once, or within two periods if the clock was ahead by less than one.
 
-**Way round.** Send `REFRESH CAPTURE` once.
+**Test.** `bugs/mended/clock_jump_stops_a_schedule.py`, since it takes a wrong clock.
 
-**Test.** `bugs/open/faults/clock_jump_stops_a_schedule.py`.
-
-**Cost.** None.
+**Cost.** Until it is refreshed, such a capture's `behind` is that distance.

@@ -1,17 +1,15 @@
-# After a cluster grows past 24 nodes, some files of a temporary table are never repaired, and the cluster never becomes whole
+# After a cluster grows past 24 nodes, files that no name lists are never repaired, and an open transaction loses them
 
-State: open
-Class: faults
+State: mended
+Class: lost
 Found by: a tester (a model) of zones and etcd
 
-**How it showed.** Twelve nodes grew to 25 and then 26, with no fault. `under_replicated` stayed above 0 until the session with the table ended.
+**How it showed.** Twelve nodes grew to 25, and then to 26. With a temporary table, the cluster never became whole. With a transaction that read a superseded version, it called itself whole while four of the first nodes were emptied one at a time, and the transaction then got `WI002`.
 
-**Cause.** A running write's files stay with their former holders, and `Map::settle` forgets those at the next change. `Repair::have_copied` skips a file of which it finds no copy.
+**Cause.** The map forgets a shard's former holders once the named files have moved. Other files stayed behind, outside their likely places. A file with no copy in those was taken for lost, so it was neither copied nor counted as missing.
 
-**Fix.** None yet. Move unnamed files too before former holders are forgotten. [One lead](../leads.md) suggests that an open transaction can lose its files in the same way.
+**Fix.** Such a file is searched for on all nodes (`Replicator::keep_repairable`). If any has it, it counts as missing until its shard's holders have copies.
 
-**Way round.** End long sessions before the cluster grows.
+**Test.** `reading::what_no_name_lists_is_repaired_after_its_shard_has_gone_to_another_group`.
 
-**Test.** `bugs/open/faults/growth_past_a_group_strands_unnamed_files.py`.
-
-**Cost.** None.
+**Cost.** A file that is in use and truly lost is searched for in each pass of repair. Searches share their sweeps.

@@ -1,17 +1,15 @@
-# With two of three nodes dead, `/metrics` goes on saying that three are up and that no copy is missing
+# With two of three nodes dead, `/metrics` goes on saying that all is whole
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester (a model) of the operator's tools
 
-**How it showed.** The survivor gives `whatif_nodes_up 3` and `whatif_under_replicated 0` for as long as the loss lasts.
+**How it showed.** The survivor gave `whatif_nodes_up 3` and `whatif_under_replicated 0` for as long as the loss lasted.
 
-**Cause.** When health cannot be had, `metrics` in `server/src/http/monitoring.rs` leaves the gauges at their last values.
+**Cause.** If the health could not be had, its gauges kept their last values.
 
-**Fix.** None yet. Make the gauges anew for each scrape, and leave out what is not known.
+**Fix.** They are made for each scrape, and left out if unknown. `whatif_catalog_reachable` is then 0.
 
-**Way round.** Alert on `whatif_catalog_reachable` too.
-
-**Test.** `bugs/open/wrong/metrics_say_whole_with_most_nodes_dead.py`.
+**Test.** `operations::a_health_that_cannot_be_had_is_not_repeated`.
 
 **Cost.** None.

@@ -1,17 +1,15 @@
-# A backup that falls inside a `PURGE` restores a capture that keeps the erased customer for good, and has lost its pinned tables
+# A backup that falls inside a `PURGE` restores a capture that keeps the erased customer
 
-State: open
+State: mended
 Class: security
 Found by: a tester (a model) of durability
 
-**How it showed.** In the restored cluster the purge has taken effect, and nothing is pending. But a capture stays `unpurged`, counts the customer, and gives `WI001` for undeclared scenarios.
+**How it showed.** In the restored cluster the purge had taken effect, and nothing refreshed the capture.
 
-**Cause.** Only a purge's running writes know what is left of it (`session/src/purge/unattended.rs`), and no backup has those.
+**Cause.** What is left of a purge is known only by its running writes, which no backup had.
 
-**Fix.** None yet. A restore should finish the purge for each capture that it left `unpurged`.
+**Fix.** A backup has the purges that were announced at its instant, and `RESTORE` finishes them as it would a dead node's. If its node dies between the commit and that, or the backup is an earlier version's, the captures stay `unpurged` until the next `PURGE`.
 
-**Way round.** After a restore, refresh the captures that are `unpurged`.
+**Test.** `backups::a_purge_that_a_backup_fell_into_is_finished_after_the_restore`.
 
-**Test.** `bugs/open/security/restored_purge_is_never_finished.py`.
-
-**Cost.** None.
+**Cost.** A new field in a backup's record.

@@ -1,17 +1,15 @@
-# While one lake does not answer, `/metrics` has no `whatif_capture_behind_*` at all, also for captures of ordinary tables
+# While one lake does not answer, `/metrics` has no capture's lag
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester (a model) of the operator's tools
 
-**How it showed.** While a lake's store answered 503, `whatif.captures` had two captures behind. The scrape succeeded with no series for either, so no alert could go off.
+**How it showed.** `whatif.captures` had two captures as behind, and the scrape had no series for either.
 
-**Cause.** `metrics` in `server/src/http/monitoring.rs` gives `Engine::lags` 2 s, and takes a timeout for no captures. That waits up to 3 s for lakes.
+**Cause.** The scrape waited 2 s for the lags, and those wait 3 s for a lake.
 
-**Fix.** None yet. Report each capture by itself, and count one whose lake is silent as behind.
+**Fix.** The scrape's limit is the lake's and 2 s more.
 
-**Way round.** Alert on the absence of the series too.
+**Test.** `bugs/mended/silent_lake_hides_every_captures_lag.py`.
 
-**Test.** `bugs/open/wrong/silent_lake_hides_every_captures_lag.py`.
-
-**Cost.** None.
+**Cost.** A scrape takes 3 s while a lake is silent.

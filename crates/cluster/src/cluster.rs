@@ -360,6 +360,15 @@ impl Cluster {
         Ok(names)
     }
 
+    /// All names likewise, and the notes of the writes that were running or interrupted at that instant.
+    pub async fn fresh_names_and_notes(&self) -> Result<(Names, BTreeSet<Bytes>)> {
+        let (view, mut names) = self.timed(self.node.manifests.fresh_names(|_| true)).await?;
+        names.timeout = self.shared_timeout();
+        let records = view.state.writes.values().map(|write| &write.record);
+        let unfinished = records.filter(|it| it.state == record::WriteState::Running || it.was_interrupted());
+        Ok((names, unfinished.map(|it| it.note.clone()).collect()))
+    }
+
     /// Every name, in order.
     pub async fn list(&self) -> Result<Vec<(String, Snapshot)>> {
         let bindings = self.timed(self.node.catalog.bindings(record::NAMES)).await?.into_iter();

@@ -53,12 +53,12 @@ mod transport;
 mod voters;
 
 pub use catalog::migration;
+pub use catalog::proposal::Weight;
 pub use catalog::snapshot::Snapshot;
 pub use cluster::Cluster;
 pub use commit::change::{Change, Decision};
 pub use commit::committer::WriteStatus;
 pub use commit::pending::{InterruptedWrite, Pending};
-pub use catalog::proposal::Weight;
 pub use commit::write::Write;
 pub use config::{Config, FOUNDERS_WITHOUT_INIT_MIN, Peering};
 pub use control::health::NodeStatus;

@@ -318,14 +318,13 @@ async fn carry_out(
         Command::Annotate(annotate) => access::annotate(call, annotate).boxed().await,
         Command::Drop(drop) => drop::drop(call, drop).await,
         Command::Purge(names) => purge::purge(call, loader, scope, names).boxed().await,
-        Command::Backup { path } => {
-            backup::back_up(call, loader, path).boxed().await.map(Outcome::Rows)
-        }
+        Command::Backup { path } => backup::back_up(call, loader, path).boxed().await.map(Outcome::Rows),
         Command::ShowBackups(path) => backup::list(call, loader, path).boxed().await.map(Outcome::Rows),
-        Command::Restore { path, number } => backup::restore(call, loader, path, *number, migrate::restored)
-            .boxed()
-            .await
-            .map(|()| Outcome::Done("RESTORE".into())),
+        Command::Restore { path, number } => {
+            let purges = backup::restore(call, loader, path, *number, migrate::restored).boxed().await?;
+            purge::finish_restored(call, purges).boxed().await;
+            Ok(Outcome::Done("RESTORE".into()))
+        }
         Command::Truncate(names) => definition::truncate(call, scope, names),
         Command::CloneCapture(clone) => {
             build::clone(call, scope, clone).boxed().await.map(|()| Outcome::Done("CREATE CAPTURE".into()))

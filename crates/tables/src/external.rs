@@ -28,7 +28,7 @@ use crate::relation::Relation;
 use crate::transaction::Transaction;
 
 /// A view of all captures waits no longer for the lakes.
-const STALENESS_TIMEOUT: Duration = Duration::from_secs(3);
+pub const STALENESS_TIMEOUT: Duration = Duration::from_secs(3);
 /// Any node may hold a pin in memory. So it does without its files' bounds past the first size, and may take this share of
 /// a node's limit.
 const PIN_WITH_BOUNDS_BYTES_MAX: usize = 2 << 20;

@@ -71,9 +71,10 @@ pub struct Origin {
 }
 
 impl Origin {
+    /// How far its instant is from now, in either direction: one that a wrong clock has put in the future is not young.
     pub fn age(&self) -> Duration {
         let made_at = Duration::from_micros(self.captured_at.digits().expect("it is a timestamp") as u64);
-        (SystemTime::UNIX_EPOCH + made_at).elapsed().unwrap_or_default()
+        (SystemTime::UNIX_EPOCH + made_at).elapsed().unwrap_or_else(|ahead| ahead.duration())
     }
 }
 

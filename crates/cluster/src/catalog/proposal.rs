@@ -108,7 +108,9 @@ impl CatalogClient {
             let weight = weigh(&change);
             (operations, bytes) = (operations + weight.operations, bytes + weight.bytes);
             match lots.last_mut() {
-                Some(lot) if operations <= operations_max && bytes <= PROPOSAL_BYTES_MAX - SPARE_BYTES => lot.push(change),
+                Some(lot) if operations <= operations_max && bytes <= PROPOSAL_BYTES_MAX - SPARE_BYTES => {
+                    lot.push(change)
+                }
                 _ => {
                     lots.push(vec![change]);
                     (operations, bytes) = (weight.operations, weight.bytes);

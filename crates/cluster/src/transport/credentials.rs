@@ -47,7 +47,8 @@ pub fn make_credentials(folder: &Path, hosts: &[String]) -> Result<()> {
 
 /// Whether the folder holds a cluster's credentials.
 pub fn has_credentials(folder: &Path) -> Result<bool> {
-    is_present(&folder.join(AUTHORITY)).map_err(|error| Error::Invalid(format!("cannot read {}: {error}", folder.display())))
+    is_present(&folder.join(AUTHORITY))
+        .map_err(|error| Error::Invalid(format!("cannot read {}: {error}", folder.display())))
 }
 
 /// One side of mutual TLS, in PEM.

@@ -127,7 +127,8 @@ impl Walk<'_> {
         if path.to_str().is_none() {
             return Err(not_opened(path, "its name is not UTF-8"));
         }
-        let real = if entry.is_symlink() { allowed(self.folders, path)? } else { entry };
+        let is_link = entry.symlink_metadata().map_err(|cause| not_opened(path, cause))?.is_symlink();
+        let real = if is_link { allowed(self.folders, path)? } else { entry };
         let found = fs::metadata(&real).map_err(|cause| not_opened(path, cause))?;
         Ok((real, found))
     }
@@ -229,7 +230,10 @@ pub fn allowed(folders: &[PathBuf], path: &Path) -> Result<PathBuf> {
         let is_plain = !path.components().any(|part| part == Component::ParentDir);
         is_plain
             && match reached.map(Path::canonicalize) {
-                Some(Ok(real)) => is_inside(&real) || folders.iter().any(|it| matches!(it.try_exists(), Ok(false)) && path.starts_with(it)),
+                Some(Ok(real)) => {
+                    is_inside(&real)
+                        || folders.iter().any(|it| matches!(it.try_exists(), Ok(false)) && path.starts_with(it))
+                }
                 _ => false,
             }
     };

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use cluster::{Segment, Shard};
 use exact::{Code, Error, Result};
 use serde::{Deserialize, Serialize};
-use tables::{UNREADABLE, encode};
+use tables::{Purge, UNREADABLE, encode};
 
 use super::transfer::{Copied, each};
 use crate::files::shelf::Shelf;
@@ -39,6 +39,9 @@ pub(super) struct Backup {
     pub bytes: u64,
     pub names: BTreeMap<String, Content>,
     pub values: BTreeMap<String, Bytes>,
+    /// Those that may have had captures left to refresh, each with who sent it.
+    #[serde(default)]
+    pub purges: Vec<(String, Purge)>,
 }
 
 /// Names some bytes.

@@ -18,11 +18,12 @@ mod transfer;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
+use bytes::Bytes;
 use cluster::{Change, Cluster, Link, List, Move, Names, Staged, Tree, WriteId};
 use exact::{Error, Result, Type, Value};
 use language::Field;
 use statement::{Call, Rows};
-use tables::{Entry, Found, Kind, Listing, UNFINISHED_RESTORE, decode, encode, from_cluster, spoken_name};
+use tables::{Entry, Found, Kind, Listing, Note, Purge, UNFINISHED_RESTORE, decode, encode, from_cluster, spoken_name};
 
 use self::archive::{Archive, Backup, Content};
 pub(crate) use self::reshard::Reshard;
@@ -70,7 +71,7 @@ pub async fn back_up(call: &Call, loader: &Loader, path: &str) -> Result<Rows> {
     let archive = Archive::at(loader, path)?;
     let mark = archive.mark().await?;
     let adding = async {
-        let (backup, new_bytes) = save(loader, &archive, path, &mark).await?;
+        let (backup, new_bytes) = save(call, loader, &archive, path, &mark).await?;
         call.check_rights_again().await?;
         call.interrupt.pass_point_of_no_return()?;
         Ok::<_, Error>((archive.add(&backup, &mark).await?, backup, new_bytes))
@@ -86,20 +87,23 @@ pub async fn back_up(call: &Call, loader: &Loader, path: &str) -> Result<Rows> {
 }
 
 /// Gives the archive all that a backup needs. Also tells how many bytes it lacked.
-async fn save(loader: &Loader, archive: &Archive, path: &str, mark: &str) -> Result<(Backup, u64)> {
+async fn save(call: &Call, loader: &Loader, archive: &Archive, path: &str, mark: &str) -> Result<(Backup, u64)> {
     let cluster = &loader.dataflow.cluster;
     let shard_count = cluster.shard_count();
     let follows = archive.highest_number().await?;
     // That settles any change to a user which an outage has left in doubt.
     cluster.values("").await.map_err(from_cluster)?;
     // While this is held, nothing that it lists is collected.
-    let (snapshot, taken_at) = timed_snapshot(cluster).await?;
+    let (snapshot, notes, taken_at) = timed_snapshot(cluster).await?;
     let mut transfer = Transfer::new(path, mark.to_owned(), None);
     let (mut names, mut bodies, mut trees) = (BTreeMap::new(), BTreeMap::new(), BTreeSet::new());
     for name in Vec::from_iter(snapshot.starting_with("").chain(snapshot.in_doubt())) {
         let blame = |error: Error| Error { message: format!("{}: {}", spoken_name(name), error.message), ..error };
         let found = Found::among(&snapshot, name).await.map_err(blame)?;
         let Some(Found { entry, snapshot: Some(manifest) }) = found else { continue };
+        if !tables::is_pin(name) {
+            call.transaction.note_named(name);
+        }
         let content = Content::of_entry(manifest.body());
         names.insert(name.to_owned(), content);
         bodies.insert(content, std::future::ready(Ok(manifest.body().clone())));
@@ -136,19 +140,25 @@ async fn save(loader: &Loader, archive: &Archive, path: &str, mark: &str) -> Res
             bytes,
             names,
             values,
+            purges: notes
+                .iter()
+                .filter_map(|note| decode::<Note>(note).ok())
+                .filter_map(|it| Some((it.owner, it.purge?)))
+                .collect(),
         },
         new_bytes,
     ))
 }
 
-/// All names and values, and an instant just before they were so. A read may wait at either end, so a slow one is made again.
-async fn timed_snapshot(cluster: &Cluster) -> Result<(Names, i64)> {
+/// All names, values and notes of writes, and an instant just before they were so. A read may wait at either end, so a slow
+/// one is made again.
+async fn timed_snapshot(cluster: &Cluster) -> Result<(Names, BTreeSet<Bytes>, i64)> {
     let mut allowed = SNAPSHOT_WITHIN;
     loop {
         let (began, taken_at) = (Instant::now(), UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64);
-        let snapshot = cluster.fresh_names(|_| true).await.map_err(from_cluster)?;
+        let (snapshot, notes) = cluster.fresh_names_and_notes().await.map_err(from_cluster)?;
         if began.elapsed() <= allowed {
-            return Ok((snapshot, taken_at));
+            return Ok((snapshot, notes, taken_at));
         }
         // A catalog that is always slow must not prevent a backup.
         allowed *= 2;
@@ -175,8 +185,14 @@ pub async fn list(call: &Call, loader: &Loader, path: &str) -> Result<Rows> {
     Ok(Rows { tag: Some("SHOW"), ..Rows::of_values(listed_fields(), &rows) })
 }
 
-/// Gives an empty cluster all that a backup holds, by default the latest.
-pub async fn restore(call: &Call, loader: &Loader, path: &str, number: Option<u64>, migrate: Migrate) -> Result<()> {
+/// Gives an empty cluster all that a backup holds, by default the latest. Tells which purges the caller is to finish.
+pub async fn restore(
+    call: &Call,
+    loader: &Loader,
+    path: &str,
+    number: Option<u64>,
+    migrate: Migrate,
+) -> Result<Vec<(String, Purge)>> {
     let cluster = &call.dataflow.cluster;
     let archive = Archive::at(loader, path)?;
     let number = match number {
@@ -204,7 +220,7 @@ pub async fn restore(call: &Call, loader: &Loader, path: &str, number: Option<u6
              but some more slowly, and keep a second copy of their tables until they are refreshed",
         );
     }
-    Ok(())
+    Ok(backup.purges)
 }
 
 /// Stages all the files of a backup, and gives what each name is to stand for.

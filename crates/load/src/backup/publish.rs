@@ -68,7 +68,8 @@ pub(super) async fn publish(
     let (own, marking) = (write.id(), [(UNFINISHED_RESTORE.to_owned(), holding_all(call, &changes))].into());
     commit(call, write, staged, None, |now, _| first(&marking, &Values::new(), now)).await?;
     let mut lots = Vec::from_iter(lots.iter().map(|lot| {
-        let names = lot.iter().filter(|(_, value)| value.is_none()).map(|&(name, _)| (name.clone(), changes[name].clone()));
+        let names =
+            lot.iter().filter(|(_, value)| value.is_none()).map(|&(name, _)| (name.clone(), changes[name].clone()));
         let values = lot.iter().filter_map(|&(key, value)| Some((key.clone(), value?.clone())));
         (BTreeMap::from_iter(names), Values::from_iter(values))
     }));
@@ -111,9 +112,10 @@ pub(super) async fn clear_unfinished(call: &Call) -> Result<()> {
 }
 
 fn lots<T: Clone>(cluster: &Cluster, changes: impl Iterator<Item = T>, weigh: impl Fn(&T) -> Weight) -> Vec<Vec<T>> {
+    let changes = Vec::from_iter(changes);
     fail::fail_point!("restore::lot_size", |size| {
         let size = size.and_then(|size| size.parse().ok()).unwrap_or(1);
-        Vec::from_iter(changes).chunks(size).map(<[T]>::to_vec).collect()
+        changes.chunks(size).map(<[T]>::to_vec).collect()
     });
     cluster.lots(changes, weigh)
 }

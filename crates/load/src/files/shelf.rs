@@ -1,9 +1,9 @@
 //! A folder, or a prefix on S3, in which whole files are kept by key. Each appears whole or not at all, and is synced.
 
 use std::collections::HashMap;
-use std::{fs, io};
 use std::io::ErrorKind::{AlreadyExists, NotFound};
 use std::path::{Component, Path, PathBuf};
+use std::{fs, io};
 
 use bytes::Bytes;
 use exact::{Code, Error, Result};
@@ -41,7 +41,8 @@ impl Shelf {
             return bucket.sizes_in(&format!("{prefix}{folder}")).await.map_err(unreadable);
         }
         let list = |path: PathBuf| {
-            let size = |entry: io::Result<fs::DirEntry>| match entry.and_then(|it| Ok((it.file_name(), it.metadata()?))) {
+            let size = |entry: io::Result<fs::DirEntry>| match entry.and_then(|it| Ok((it.file_name(), it.metadata()?)))
+            {
                 Ok((name, found)) => Some(Ok((name.into_string().ok().filter(|_| found.is_file())?, found.len()))),
                 // Another backup has just given its unfinished file a name.
                 Err(cause) if cause.kind() == NotFound => None,
@@ -70,9 +71,13 @@ impl Shelf {
         let pieces = stream::iter([Ok(content.clone())]).boxed();
         match &self.0 {
             Place::Bucket(bucket, prefix) if overwrites => {
-                upload(bucket.clone().writer(&format!("{prefix}{key}")).map_err(failed)?, pieces, || Ok(())).await.map(|()| true)
+                upload(bucket.clone().writer(&format!("{prefix}{key}")).map_err(failed)?, pieces, || Ok(()))
+                    .await
+                    .map(|()| true)
             }
-            Place::Bucket(bucket, prefix) => bucket.create(&format!("{prefix}{key}"), content).await.map_err(refused_or_unsure),
+            Place::Bucket(bucket, prefix) => {
+                bucket.create(&format!("{prefix}{key}"), content).await.map_err(refused_or_unsure)
+            }
             Place::Folder(root, folders) => {
                 let (folder, name) = key.rsplit_once('/').expect("each file is in a folder");
                 let (folder, folders) = (root.join(folder), folders.clone());

@@ -83,7 +83,11 @@ fn compressed(name: &str, content: Content) -> Content {
 }
 
 /// `commit` has the last word before the file appears.
-pub(super) async fn upload(mut writer: BufWriter, mut content: Content, commit: impl FnOnce() -> Result<()>) -> Result<()> {
+pub(super) async fn upload(
+    mut writer: BufWriter,
+    mut content: Content,
+    commit: impl FnOnce() -> Result<()>,
+) -> Result<()> {
     let writing = async {
         while let Some(bytes) = content.try_next().await? {
             writer.put(bytes).await.map_err(failed)?;
@@ -99,7 +103,13 @@ pub(super) async fn upload(mut writer: BufWriter, mut content: Content, commit: 
 }
 
 /// Until it is whole, its name starts with a dot, and it goes when it is dropped. `commit` is as for [`upload`].
-pub(super) async fn write_locally(path: &Path, mut content: Content, overwrites: bool, mode: u32, commit: impl FnOnce() -> Result<()> + Send + 'static) -> Result<()> {
+pub(super) async fn write_locally(
+    path: &Path,
+    mut content: Content,
+    overwrites: bool,
+    mode: u32,
+    commit: impl FnOnce() -> Result<()> + Send + 'static,
+) -> Result<()> {
     let (path, folder) = (path.to_owned(), path.parent().expect("it was joined to one").to_owned());
     let (mut file, folder) = blocking(move || {
         let file = tempfile::Builder::new().permissions(PermissionsExt::from_mode(mode)).tempfile_in(&folder);

@@ -17,6 +17,8 @@ const BUCKETS_S: [f64; 14] = [0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0
 /// Samples pile up until they are sorted into buckets, so that must not wait for a scrape.
 const UPKEEP_PERIOD: Duration = Duration::from_secs(5);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Outlasts the wait for a silent lake, and is within the ten seconds that Prometheus gives a scrape.
+const LAGS_TIMEOUT: Duration = PROBE_TIMEOUT.saturating_add(session::STALENESS_TIMEOUT);
 /// These count trouble, and are there from the start: a series that begins at 1 has not grown, and raises no alert.
 const ALARMS: [&str; 7] = [
     "whatif_damaged_segments_total",
@@ -57,14 +59,12 @@ pub async fn metrics(
     Extension(Metrics(handle)): Extension<Metrics>,
     Extension(identity): Extension<users::Identity>,
 ) -> String {
-    let health =
-        tokio::time::timeout(PROBE_TIMEOUT, server.engine.cluster().recent_health()).await.ok().and_then(Result::ok);
+    let health = tokio::time::timeout(PROBE_TIMEOUT, server.engine.cluster().recent_health());
+    let lags =
+        async { server.engine.lags(&identity.renewed(server.engine.cluster()).await?.unwrap_or(identity).user).await };
+    let (health, lags) = tokio::join!(health, tokio::time::timeout(LAGS_TIMEOUT, lags));
+    let (health, lags) = (health.ok().and_then(Result::ok), lags.ok().and_then(Result::ok));
     metrics::gauge!("whatif_catalog_reachable").set(u8::from(health.is_some()));
-    if let Some(health) = health {
-        metrics::gauge!("whatif_nodes").set(health.nodes as f64);
-        metrics::gauge!("whatif_nodes_up").set(health.nodes_up as f64);
-        metrics::gauge!("whatif_under_replicated").set(health.under_replicated as f64);
-    }
     if let Some(taken_at_us) = session::last_backup_taken_at(server.engine.cluster()) {
         metrics::gauge!("whatif_last_backup_timestamp_seconds").set(taken_at_us as f64 / 1e6);
     }
@@ -75,16 +75,18 @@ pub async fn metrics(
     if let Some(bytes) = resident_bytes() {
         metrics::gauge!("process_resident_memory_bytes").set(bytes);
     }
-    let lags =
-        async { server.engine.lags(&identity.renewed(server.engine.cluster()).await?.unwrap_or(identity).user).await };
-    let lags = tokio::time::timeout(PROBE_TIMEOUT, lags).await.ok().and_then(Result::ok);
-    handle.render() + &gauges_of_captures(lags.unwrap_or_default())
+    handle.render() + &findings(health, lags.unwrap_or_default())
 }
 
-/// In a recorder of their own, so that none outlives its capture.
-fn gauges_of_captures(lags: Vec<(String, session::Lag)>) -> String {
+/// In a recorder of their own, so that what could not be found out this time is left out, and not repeated.
+fn findings(health: Option<cluster::Health>, lags: Vec<(String, session::Lag)>) -> String {
     let recorder = PrometheusBuilder::new().build_recorder();
     metrics::with_local_recorder(&recorder, || {
+        if let Some(health) = health {
+            metrics::gauge!("whatif_nodes").set(health.nodes as f64);
+            metrics::gauge!("whatif_nodes_up").set(health.nodes_up as f64);
+            metrics::gauge!("whatif_under_replicated").set(health.under_replicated as f64);
+        }
         for (name, lag) in lags {
             let labels = [("capture", name)];
             metrics::gauge!("whatif_capture_behind_seconds", &labels).set(lag.time);

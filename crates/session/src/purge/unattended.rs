@@ -156,6 +156,24 @@ async fn take_over(
     forgotten
 }
 
+/// Takes over the purges that were under way when a backup was taken, which has just been restored.
+pub(crate) async fn finish_restored(call: &Call, purges: Vec<(String, Purge)>) {
+    let own = Call { user: Arc::new(User::new(ADMINISTRATOR, Role::Administrator)), ..afresh(call) };
+    for (sent_by, purge) in purges {
+        match Announcement::make(&own, &purge.tables, 0).await {
+            Ok(announcement) => {
+                call.notice(
+                    "the backup was taken during a PURGE, whose captures are in whatif.pending until it is finished",
+                );
+                announcement.finish_unattended(&own, sent_by, purge.tables);
+            }
+            Err(error) => {
+                call.notice(format!("the backup was taken during a PURGE, which you must send again: {error}"))
+            }
+        }
+    }
+}
+
 /// Does the second half of a purge once its commit is settled. A capture that cannot be refreshed stays `unpurged`.
 async fn finish(mut call: Call, sent_by: &str, purged: &[PinnedTable]) {
     let unattended = || Interrupt::new(&Canceller::default(), None);

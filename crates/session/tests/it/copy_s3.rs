@@ -134,7 +134,8 @@ async fn remove(State(bucket): State<Shared>, Path(key): Path<String>) -> Status
 async fn start(objects: &[(&str, &[u8])], max_retries: usize) -> (Node, Client, Shared) {
     let objects = objects.iter().map(|(key, content)| (key.to_string(), content.to_vec())).collect();
     let bucket = Arc::new(Mutex::new(Bucket { objects, ..Bucket::default() }));
-    let routes = axum::Router::new().route("/lake", get(list)).route("/lake/{*key}", get(read).put(write).delete(remove));
+    let routes =
+        axum::Router::new().route("/lake", get(list)).route("/lake/{*key}", get(read).put(write).delete(remove));
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let endpoint = format!("http://{}", listener.local_addr().unwrap());
     tokio::spawn(

@@ -108,12 +108,16 @@ async fn report_files(node: &Remote) -> Result<()> {
         println!("Every file is on a node that is up.");
     }
     if !unsure.is_empty() {
-        println!("These have files on a node that has yet to join, or cannot read them. Keep them, and run this again:");
+        println!(
+            "These have files on a node that has yet to join, or cannot read them. Keep them, and run this again:"
+        );
         list(&unsure);
     }
     if !lost.is_empty() {
         if silent.is_empty() {
-            println!("These have files that no node has. Unless an earlier disk returns, drop them and make them again:");
+            println!(
+                "These have files that no node has. Unless an earlier disk returns, drop them and make them again:"
+            );
         } else {
             println!(
                 "These have files that no node which answered has. Start {}, and run this again. Only if all of those \

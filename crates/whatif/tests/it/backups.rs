@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use bench::{Connection, Login, Service};
@@ -73,7 +73,9 @@ fn refusal(client: &mut Connection, sql: &str) -> String {
 
 fn files_under(folder: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
-    paths.flat_map(|path| if path.metadata().is_ok_and(|it| it.is_dir()) { files_under(&path) } else { vec![path] }).collect()
+    paths
+        .flat_map(|path| if path.metadata().is_ok_and(|it| it.is_dir()) { files_under(&path) } else { vec![path] })
+        .collect()
 }
 
 #[test]
@@ -109,7 +111,7 @@ fn a_cluster_of_any_size_answers_as_the_one_that_was_backed_up() -> Result<()> {
 fn a_backup_copies_what_is_new_and_any_damage_is_named() -> Result<()> {
     let folder = tempfile::tempdir()?;
     let archive = folder.path().display();
-    let (_service, mut client) = start(1, 1, folder.path(), LISTS)?;
+    let (service, mut client) = start(1, 1, folder.path(), LISTS)?;
     client.execute(
         "CREATE TABLE t AS SELECT n, md5(n::text) FROM generate_series(1, 20000) n; CREATE USER ada PASSWORD 'x'",
     )?;
@@ -150,6 +152,7 @@ fn a_backup_copies_what_is_new_and_any_damage_is_named() -> Result<()> {
         }));
         fs::write(&file, intact)?;
     }
+    assert!(service.log().lines().any(|line| line.contains("VERIFY") && line.contains(r#""relations":"t""#)));
     let left = "SELECT name FROM whatif.tables UNION ALL SELECT name FROM whatif.captures";
     assert!(client.execute(left)?.rows.is_empty());
     assert!(refusal(&mut client, "DROP USER ada").starts_with("42704"));
@@ -235,4 +238,32 @@ fn accounts_that_are_few_but_large_are_restored() -> Result<()> {
     let (_new, mut client) = start(1, 1, folder.path(), "")?;
     client.execute(&format!("RESTORE FROM '{}'", folder.path().display()))?;
     assert_same(&mut original, &mut client, &["TABLE t", "SELECT count(*) FROM pg_auth_members"])
+}
+
+#[test]
+fn a_purge_that_a_backup_fell_into_is_finished_after_the_restore() -> Result<()> {
+    let folder = tempfile::tempdir()?;
+    let (mut old, mut original) = start(1, 1, folder.path(), "purge::committed=pause")?;
+    original.execute("CREATE TABLE calls AS SELECT n FROM generate_series(7, 8) n")?;
+    original.execute("CREATE CAPTURE bills AS SELECT n, count(*) FROM calls GROUP BY 1")?;
+    original.execute("DELETE FROM calls WHERE n = 7")?;
+    let mut purging = old.connect(0)?;
+    let purging = std::thread::spawn(move || drop(purging.run("PURGE TABLE calls")));
+    let await_unpurged = |client: &mut Connection, count| {
+        let deadline = Instant::now() + Duration::from_secs(30);
+        while client.execute("SELECT count(*) FROM whatif.captures WHERE unpurged").unwrap().scalar() != Some(count) {
+            assert!(Instant::now() < deadline, "the unpurged captures are not {count}");
+            std::thread::sleep(Duration::from_millis(20));
+        }
+    };
+    await_unpurged(&mut original, "1");
+    original.execute(&format!("BACKUP TO '{}'", folder.path().display()))?;
+    old.kill(0)?;
+    purging.join().unwrap();
+
+    let (_new, mut client) = start(1, 1, folder.path(), "")?;
+    client.execute(&format!("RESTORE FROM '{}'", folder.path().display()))?;
+    await_unpurged(&mut client, "0");
+    assert_eq!(client.execute("SELECT sum(n) FROM bills")?.scalar(), Some("8"));
+    Ok(())
 }

@@ -202,3 +202,14 @@ fn no_statement_is_answered_before_a_pipe_has_taken_its_line() {
         assert!(log.contains(&format!("asked_{number}_")), "statement {number} has no line");
     }
 }
+
+#[test]
+fn a_health_that_cannot_be_had_is_not_repeated() {
+    let mut service = Service::start(WHATIF, 3).unwrap();
+    let http = Http::enable(&mut service, "127.0.0.1", &[]);
+    wait_for_metric(&http, "whatif_nodes_up 3");
+    (1..3).for_each(|node| service.kill(node).unwrap());
+    wait_for_metric(&http, "whatif_catalog_reachable 0");
+    let metrics = http.get("/metrics").1;
+    assert!(!metrics.contains("whatif_nodes_up") && !metrics.contains("whatif_under_replicated"), "{metrics}");
+}
