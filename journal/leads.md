@@ -4,10 +4,6 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 
 ## Could lose data
 
-- **The likeliest.** On 12 nodes with 512 shards, a transaction reads a table and another updates every row. The cluster grows to 25 nodes and then 26, and four of the first are emptied in turn, each once
-  `under_replicated` is 0. The open transaction then gets `WI002`, "no intact copy". It showed in two runs of two, without a control. See `missing_of_reads`, and [a bug that may share its cause](bugs/growth_past_a_group_strands_unnamed_files.md).
-- `log::files` gives no files if `read_dir` fails, and `set_aside` then discards a log that it should keep.
-- `deploy/whatif.service` has `PrivateTmp` and `ProtectSystem=strict`. A backup under `/var/tmp` should then vanish, and other folders be read-only.
 
 ## Could be wrong
 
@@ -27,7 +23,6 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 - In an open transaction, an owner whose right was revoked reads a dropped table through `sources()`.
 - A broken view's hint gives its text to anybody. A view answers though its owner may not read the table.
 - Two grants of roles at once may make a cycle.
-- The audit line of `BACKUP` lists no relations.
 
 ## Could hang or starve
 
