@@ -10,9 +10,10 @@ use exact::{Code, Error, Result};
 use itertools::Itertools;
 use language::{Class, Command, CreateScenario, Mention, Name, Statement, WhatIf};
 use statement::Call;
-use tables::{Binding, Body, Entry, Found, Kind, NamedScenario, Publication, Transaction, unknown};
+use tables::{Binding, Body, Entry, Kind, NamedScenario, Publication, Transaction, unknown};
 
-use crate::build::{in_definition, is_still};
+use crate::build::in_definition;
+use crate::commit::{Intent, Making, publish};
 use crate::stored::Capture;
 
 /// Scenarios that use each other twice over grow exponentially, and ones that use each other in a ring never end.
@@ -30,14 +31,10 @@ pub async fn create(call: &Call, create: &CreateScenario, text: String) -> Resul
     let body = bind(&call.transaction, &create.what_if, text, &[]).await?;
     write_out(&call.transaction, create.what_if.clone(), Some(create), &mut vec![]).await?;
 
-    let mut entry = Entry::new(call.owner_of_new(name).await?, language::Table::of_fields(name, &[]), vec![], body);
-    entry.id = entries.iter().find(|old| old.table.name == *name).map_or(entry.id, |old| old.id);
-    let may_replace = |_, current: Option<&Found>| match current {
-        Some(found) if !create.or_replace => Err(found.entry.already_exists()),
-        Some(found) => call.user.check_may_remove(&found.entry, Kind::Scenario),
-        None => Ok(()),
-    };
-    call.publish(call.begin(Kind::Scenario, name).await?, vec![Publication::of(entry)], may_replace).await
+    let entry = Entry::new(call.user.reference(), language::Table::of_fields(name, &[]), vec![], body);
+    let intent =
+        Intent::Create { or_replace: create.or_replace, annotations: Default::default(), from: Making::Statements };
+    publish(call, call.begin(Kind::Scenario, name).await?, vec![(Publication::of(entry), intent)]).await
 }
 
 /// `REFRESH SCENARIO`, which takes each of its names for what it means today.
@@ -54,7 +51,7 @@ pub async fn refresh(call: &Call, name: &Name) -> Result<()> {
     let mut entry = Entry::clone(&old.entry);
     entry.body = rebinding.await.map_err(in_definition)?;
     let write = call.begin(Kind::Scenario, &name.text).await?;
-    call.publish(write, vec![Publication::of(entry)], |_, current| is_still(&old, current)).await
+    publish(call, write, vec![(Publication::of(entry), Intent::Revise { old: old.entry })]).await
 }
 
 /// The statements `what_if`, which have this text, with what their names mean now. One that nothing has keeps what it

@@ -5,20 +5,17 @@ use cluster::WriteId;
 use dataflow::Priority;
 use exact::Result;
 use futures::FutureExt;
-use statement::{Call, Role};
-use tables::{Committing, Entry, NewFiles, Tail};
+use statement::Call;
+use tables::{Committing, Entry, NewFiles, Tail, Turn};
 use term_executor::Batch;
 
 use crate::compact;
 use crate::loader::Loader;
-use crate::turns::Turn;
 use crate::writer::{FileContent, FileWriter};
 
 /// Commits the call's transaction.
 pub async fn commit(call: &Call, loader: &Loader) -> Result<()> {
-    let commit = Commit { call, loader, turn: Default::default() };
-    let written = call.transaction.commit(&commit).boxed().await;
-    commit.turn.into_inner().end(loader);
+    let written = call.transaction.commit(&Commit { call, loader, turn: call.turn() }).boxed().await;
     for (name, shards) in written? {
         compact::start(loader, &name, shards);
     }
@@ -28,7 +25,7 @@ pub async fn commit(call: &Call, loader: &Loader) -> Result<()> {
 struct Commit<'a> {
     call: &'a Call,
     loader: &'a Loader,
-    turn: tokio::sync::Mutex<Turn>,
+    turn: Turn,
 }
 
 #[async_trait]
@@ -50,9 +47,7 @@ impl Committing for Commit<'_> {
     async fn begin_attempt(&self, write: WriteId, names: &[&str]) {
         // Any attempt before has certainly failed.
         self.call.interrupt.return_from_commit();
-        // An analyst could make a commit as slow as they like, and keep defeating it.
-        let may_reserve = self.call.user.role == Role::Administrator;
-        self.turn.lock().await.take(self.loader, write, names, may_reserve).await;
+        self.turn.take(write, names).await;
     }
 
     async fn check_rights(&self) -> Result<tables::Grounds> {

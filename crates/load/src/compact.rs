@@ -81,7 +81,7 @@ async fn compact(loader: &Loader, name: &str, written: BTreeSet<Shard>) -> Resul
     let id = write.id();
     let overtaken = || Error::new(CONFLICT, "another write changed them first");
     let replace = async |names: Names| {
-        loader.loads.reservations.wait(id, &[name]).await;
+        loader.dataflow.node.reservations.wait(id, &[name]).await;
         let is_alike = |now: &Found| {
             now.entry.id == table.id && now.entry.version().is_some_and(|now| now.altered_in == version.altered_in)
         };

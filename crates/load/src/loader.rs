@@ -12,7 +12,6 @@ use parking_lot::Mutex;
 
 use crate::generator::Generator;
 use crate::precedence::Claims;
-use crate::turns::Reservations;
 
 /// Loads that a node coordinates at once, and that wait to.
 const MAX_LOADS: usize = 8;
@@ -70,7 +69,6 @@ pub struct Loads {
     shares: AtomicUsize,
     /// The tables that this node is compacting, each with the shards that have been written to since that began.
     pub(crate) compacting: Mutex<HashMap<String, Option<BTreeSet<cluster::Shard>>>>,
-    pub(crate) reservations: Reservations,
     pub(crate) claims: Claims,
 }
 
@@ -84,7 +82,6 @@ impl Loads {
             buffer_bytes,
             shares: AtomicUsize::new(0),
             compacting: Mutex::default(),
-            reservations: Reservations::default(),
             claims: Claims::default(),
         }
     }

@@ -19,7 +19,6 @@ pub(crate) fn entry(old: &v1::Entry, identities: &Identities) -> Result<Entry> {
             let superseded = identities.superseded(&tables);
             let origin = Origin {
                 refreshed: None,
-                merged: None,
                 definition,
                 over_tables,
                 arguments,
@@ -82,6 +81,7 @@ fn version(old: v1::Version, columns: Vec<Id>) -> Version {
         purged_in: old.purged_in,
         partition_by: old.partition_by,
         loaded: Default::default(),
+        loaded_changes: Default::default(),
         summary: old.summary,
     }
 }

@@ -166,7 +166,7 @@ impl<'a> Views<'a> {
             ]);
             let lag = Lag::of(&seen, &entry, origin).await?;
             row.push(Value::Interval(Interval { months: 0, days: 0, micros: lag.time.as_millis() as i64 * 1000 }));
-            row.extend([count(lag.versions), count(lag.rows), Value::Bool(origin.upkeep == Upkeep::Clone)]);
+            row.extend([count(lag.versions), count(lag.rows), Value::Bool(origin.upkeep.is_clone())]);
             if let Upkeep::Every { period, error, .. } = &origin.upkeep {
                 row.extend([Value::Interval(*period), error.as_deref().map_or(Value::Null, text)]);
             }

@@ -10,7 +10,7 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use language::{Argument, Binder, Coordinate, Dates, Relations};
 use scheduler::{Account, Canceller};
-use tables::{Found, Kind, Publication, Transaction};
+use tables::{Kind, Transaction, Turn};
 
 use crate::reruns::Reruns;
 use crate::rows::Notices;
@@ -55,19 +55,10 @@ impl Call {
         tables::begin(&self.dataflow.cluster, kind, name, &self.user.name).await
     }
 
-    /// As [`tables::publish`], but that `may_replace` is asked about each name, with its place among `all`. Nothing
-    /// interrupts the statement once it has been let through.
-    pub async fn publish(
-        &self,
-        write: Write,
-        all: Vec<Publication>,
-        may_replace: impl Fn(usize, Option<&Found>) -> Result<()> + Send + Sync,
-    ) -> Result<()> {
-        let let_through = |current: &[Option<Found>]| {
-            current.iter().enumerate().try_for_each(|(place, current)| may_replace(place, current.as_ref()))?;
-            self.interrupt.pass_point_of_no_return()
-        };
-        tables::publish(&self.dataflow.cluster, write, all, || self.check_rights_again(), let_through).await
+    /// For one commit's attempts. An analyst reserves nothing: they could make a commit as slow as they like, and keep defeating it.
+    pub fn turn(&self) -> Turn {
+        let Dataflow { cluster, node, .. } = &self.dataflow;
+        Turn::new(cluster.clone(), node.reservations.clone(), self.user.is_administrator())
     }
 }
 

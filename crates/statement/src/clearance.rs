@@ -78,8 +78,7 @@ impl Clearance {
             if !known.iter().any(|user| user.is(role)) {
                 let dropped = || Error::new(Code::NOT_PERMITTED, format!("role \"{role}\" has been dropped"));
                 let user = self.authority.now(role).await?.ok_or_else(dropped)?;
-                let roles = user.groups.iter().chain([role]);
-                grounds.values.extend(roles.filter_map(|role| self.authority.key_of(&role.name)));
+                grounds.values.extend(self.authority.keys_of(&user));
                 known.push(Arc::new(user));
             }
             let user = known.iter().find(|user| user.is(role)).expect("it has been added");
@@ -101,8 +100,6 @@ impl Clearance {
             };
             return Err(Error::new(Code::NOT_PERMITTED, refusal));
         }
-        grounds.values.sort();
-        grounds.values.dedup();
         Ok(grounds)
     }
 }

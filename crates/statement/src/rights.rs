@@ -8,11 +8,10 @@ use std::sync::Arc;
 
 use exact::{Error, Result};
 use language::Privilege;
-use tables::{Annotations, Entry, Found, Kind, PinnedTable, RoleRef, from_cluster, schema_entry, schema_entry_of};
+use tables::{Annotations, Entry, Found, Grounds, Kind, PinnedTable, RoleRef, from_cluster, schema_entry, schema_entry_of};
 
 use crate::call::Call;
 use crate::clearance::Clearance;
-use crate::scope::Scope;
 use crate::user::{CAPTURE_ANYWHERE, User};
 
 impl Call {
@@ -58,27 +57,21 @@ impl Call {
         Ok(Some(schema.map(|it| (Privilege::Usage, it)).into_iter().chain([(Privilege::Select, now)]).collect()))
     }
 
-    /// Fails unless a capture's owner may read the tables from which it is about to be made, whoever refreshes it. A role
-    /// that has been dropped learns nothing by it.
-    pub async fn check_owner_reads(&self, owner: &RoleRef, tables: &Scope) -> Result<()> {
-        let owner = match self.user.is(owner) {
-            true => Some(User::clone(&self.user)),
-            false => self.authority.now(owner).await?,
-        };
-        let Some(owner) = owner.filter(|owner| !owner.is_administrator()) else { return Ok(()) };
-        let mut clearance = Clearance::new(self);
-        for table in Vec::from_iter(tables.stored.values().filter_map(|found| PinnedTable::of(&found.entry))) {
-            for (privilege, entry) in self.to_read(&table).await?.unwrap_or_default() {
-                clearance.require(self, &owner, Some(privilege), &entry).await.map_err(|error| {
-                    let name = &owner.name;
-                    error.with_hint(format!(
-                        "A capture is made with the rights of its owner, {name}. Grant them, or change the owner."
-                    ))
-                })?;
+    /// Fails unless the role may now read those of these tables that still exist.
+    pub async fn check_role_reads(&self, role: &User, tables: &[PinnedTable]) -> Result<Grounds> {
+        let mut grounds = Grounds { values: self.authority.keys_of(role), names: vec![] };
+        for table in if role.reads_all() { &[] } else { tables } {
+            for (privilege, entry) in self.to_read(table).await?.unwrap_or_default() {
+                role.check(Some(privilege), &entry)?;
+                grounds.names.push(entry.table.name.clone());
             }
         }
-        clearance.hand_to_commit(self);
-        Ok(())
+        Ok(grounds)
+    }
+
+    /// The same call for another role, to learn what that may do.
+    pub fn asking_for(&self, role: User) -> Call {
+        Call { user: Arc::new(role), ..self.clone() }
     }
 
     /// Fails unless the user may make a relation of this name. Gives the annotations that it starts with.
@@ -100,15 +93,13 @@ impl Call {
         Ok(annotations)
     }
 
-    /// Whose a capture or a scenario is, once the user has made it. What it replaces hands on its owner and so its grants,
-    /// unless that is another analyst: anybody can take a free name, and must gain nothing when an administrator uses it.
-    pub async fn owner_of_new(&self, name: &str) -> Result<RoleRef> {
-        match self.transaction.find_readable(name).await? {
-            Some(old) if self.authority.is_trusted_by(&self.user, &old.entry.owner).await? => {
-                Ok(old.entry.owner.clone())
-            }
-            _ => Ok(self.user.reference()),
+    /// Whether a capture or a scenario that the user replaces keeps this owner, and so its grants. Anybody can take a free name and
+    /// give it to a group, and must gain nothing when an administrator uses it. So for an administrator no membership counts.
+    pub async fn keeps_owner(&self, owner: &RoleRef) -> Result<bool> {
+        if self.user.is(owner) || !self.user.is_administrator() {
+            return Ok(self.user.has(owner));
         }
+        Ok(self.authority.now(owner).await?.is_some_and(|owner| owner.is_administrator()))
     }
 }
 

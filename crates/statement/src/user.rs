@@ -59,6 +59,12 @@ impl dyn Authority + '_ {
         Ok(self.find(&role.name).await?.filter(|user| user.id == role.id))
     }
 
+    /// The keys of the catalog's values on which a user's rights rest.
+    pub fn keys_of(&self, user: &User) -> Vec<String> {
+        let names = user.groups.iter().map(|group| &group.name).chain([&user.name]);
+        names.filter_map(|name| self.key_of(name)).collect()
+    }
+
     /// Whether what an owner has made may decide what the user's statements mean.
     pub async fn is_trusted_by(&self, user: &User, owner: &RoleRef) -> Result<bool> {
         Ok(user.has(owner) || self.now(owner).await?.is_some_and(|owner| owner.is_administrator()))

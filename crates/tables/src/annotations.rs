@@ -123,10 +123,10 @@ impl Grants {
         self.0.retain(|grant| revoked.is_grantable || !grant.is_same(revoked));
     }
 
-    /// Takes out a role that has been dropped. What it has passed on is then from the owner, who can revoke it.
-    pub fn forget(&mut self, role: &RoleRef) {
-        for grant in std::mem::take(&mut self.0).into_iter().filter(|grant| grant.grantee.as_ref() != Some(role)) {
-            self.add(Grant { grantor: grant.grantor.filter(|grantor| grantor != role), ..grant });
+    /// Takes out a grantee. What it has passed on is then from the owner, who can revoke it.
+    pub fn forget(&mut self, grantee: Option<&RoleRef>) {
+        for grant in std::mem::take(&mut self.0).into_iter().filter(|grant| grant.grantee.as_ref() != grantee) {
+            self.add(Grant { grantor: grant.grantor.filter(|grantor| Some(grantor) != grantee), ..grant });
         }
     }
 

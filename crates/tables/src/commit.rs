@@ -9,7 +9,7 @@
 //! | **we rewrote** | ours | ours, and their new rows | `40001` |
 //!
 //! That is snapshot isolation with a table as the unit of conflict, except that appends commute with everything but a
-//! change of columns. To drop or rename a table conflicts with any write to it, since the transaction may have copied
+//! change of columns, and that loads from files have to agree (`loaded`). To drop or rename a table conflicts with any write to it, since the transaction may have copied
 //! the base to take its place. Any other name must still stand for what it stood for, and `dependencies` has what must
 //! hold between names. A serializable transaction also needs whatever it read to be unchanged (`reads`), so that it could as well
 //! have run at the instant of its commit.
@@ -27,7 +27,7 @@ use language::{Kind, is_temporary};
 use crate::definitions::check_room;
 use crate::dependencies::Dependencies;
 use crate::entry::{Entry, Found, begin};
-use crate::errors::{CONFLICT, encode, from_cluster, to_cluster};
+use crate::errors::{CONFLICT, from_cluster, to_cluster};
 use crate::file::File;
 use crate::needs::Grounds;
 use crate::pins::{pins_of_capture, pins_of_table};
@@ -210,8 +210,7 @@ impl Merge<'_> {
     /// The change to a name that is no table's, if the transaction has left its content alone. A capture keeps its pins.
     async fn only_annotated(&self, name: &str, ours: Option<&Entry>) -> Result<Option<Change>> {
         let Some(ours) = ours.filter(|ours| ours.kind() != Kind::Table) else { return Ok(None) };
-        let content = |entry: &Entry| encode(&(&entry.table, &entry.body));
-        let is_alike = |base: &Found| base.entry.id == ours.id && content(&base.entry) == content(ours);
+        let is_alike = |base: &Found| base.entry.has_content_of(ours);
         let Some(base) = Found::readable_among(self.base, name).await?.filter(is_alike) else { return Ok(None) };
         let theirs = Found::among(self.now, name).await?.filter(|theirs| theirs.entry.id == ours.id);
         let theirs = theirs.ok_or_else(|| conflict(name, "renamed or dropped"))?;
@@ -254,9 +253,10 @@ impl Merge<'_> {
         // What cannot be read is no table that we could have written to, but it can be dropped.
         let base = Found::readable_among(self.base, name).await?;
         let now = Found::readable_among(self.now, name).await?;
-        // Two may drop one view, as when each drops one of its inputs with `CASCADE`.
+        // Two may drop one view, as when each drops one of its inputs with `CASCADE`. To rename it is no drop.
         if let (Some(Found { entry, .. }), Some(None)) = (&base, self.changes.get(name))
             && entry.kind() == Kind::View
+            && self.changes.values().flatten().all(|ours| ours.id != entry.id)
             && !self.statement.is_autocommit()
             && !self.now.contains(name)
             && Found::with_id_among(self.now, entry.id, name).await?.is_none()
@@ -264,7 +264,11 @@ impl Merge<'_> {
             return Ok(None);
         }
         let is_table = |found: &Found| found.entry.kind() == Kind::Table;
-        if base.as_ref().zip(now.as_ref()).is_some_and(|(base, now)| !is_table(now) && now.is_still(base)) {
+        if let (Some(base), Some(now)) = (&base, &now)
+            && !is_table(now)
+            && now.entry.has_content_of(&base.entry)
+            && now.entry.is_annotated_as(&base.entry)
+        {
             return Ok(None);
         }
         match (base.filter(is_table), now.filter(is_table)) {
@@ -282,28 +286,18 @@ impl Merge<'_> {
             return Err(conflict(name, "altered"));
         } else if since_base(our_version.altered_in) && since_base(their_version.number) {
             return Err(conflict(name, "written to"));
-        } else if our_version.loaded.collides_with(&their_version.loaded, &base_version.loaded) {
-            return Err(conflict(name, "loaded from the same files"));
         }
         let number = their_version.number + (our_version.number - base_version.number);
         if let Some(appended) = ours.appended_since(self.cluster, base).await? {
+            let version = Version { number, ..their_version.with_loads_of(our_version, base_version, name)? };
             let new = self.files_of(ours, appended).await?;
-            let version = Version {
-                number,
-                loaded: their_version.loaded.merged(&our_version.loaded, &base_version.loaded),
-                ..their_version.clone()
-            };
             let merged = theirs.with_files(version, Relation::clone(&theirs.relations[0]), &new);
             return Ok(Entry { table: ours.table.clone(), ..merged });
         }
         let appended = theirs.appended_since(self.cluster, base).await?.ok_or_else(|| conflict(name, "updated"))?;
+        let version =
+            Version { number, rewritten_in: number, ..our_version.with_loads_of(their_version, base_version, name)? };
         let new = self.files_of(theirs, appended).await?;
-        let version = Version {
-            number,
-            rewritten_in: number,
-            loaded: our_version.loaded.merged(&their_version.loaded, &base_version.loaded),
-            ..our_version.clone()
-        };
         Ok(ours.with_files(version, Relation::clone(&ours.relations[0]), &new))
     }
 

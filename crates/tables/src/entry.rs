@@ -136,6 +136,18 @@ impl Entry {
         if let Body::View(view) = &self.body { Some(view) } else { None }
     }
 
+    /// Whether it is the same entry with the same content. Its owner and annotations do not count, nor a capture's schedule or
+    /// the files that hold its terms.
+    pub fn has_content_of(&self, other: &Entry) -> bool {
+        let content = |entry: &Entry| match entry.origin() {
+            Some(Origin { definition, over_tables, captured_at, tables, upkeep, .. }) => {
+                encode(&(definition, over_tables, captured_at, tables, upkeep.is_clone()))
+            }
+            None => encode(&(&entry.table, &entry.body)),
+        };
+        self.id == other.id && content(self) == content(other)
+    }
+
     /// Whether it is a view that has this relation among its inputs.
     pub(crate) fn reads(&self, id: Id) -> bool {
         self.view().is_some_and(|view| view.inputs.iter().any(|input| input.id == id))
@@ -188,24 +200,14 @@ impl Found {
         Found::among(names, name).await.or_else(|error| if error.code == UNREADABLE { Ok(None) } else { Err(error) })
     }
 
-    /// Tells its manifest from all others, and keeps nothing from being collected.
+    /// Tells where its rows are stored, and keeps nothing from being collected. It outlasts a manifest that is written again
+    /// with the same files, and no restore.
     pub fn fingerprint(&self) -> Option<String> {
-        Some(self.snapshot.as_ref()?.id().file_name())
-    }
-
-    /// The fingerprints of the manifests from which it differs only by merged layers. A write that copies the entry inherits none.
-    pub fn merged_from(&self) -> &[String] {
-        match (self.entry.origin().and_then(|origin| origin.merged.as_ref()), &self.snapshot) {
-            (Some((write, earlier)), Some(snapshot)) if snapshot.id().write() == *write => earlier,
-            _ => &[],
-        }
-    }
-
-    /// Whether it is that manifest, or a capture whose layers have been merged since.
-    pub fn is_still(&self, old: &Found) -> bool {
-        self.is(old)
-            || (self.entry.is_annotated_as(&old.entry)
-                && old.fingerprint().is_some_and(|old| self.merged_from().contains(&old)))
+        let manifest = self.snapshot.as_ref()?;
+        Some(match (manifest.segments(), manifest.trees()) {
+            ([], []) => manifest.id().file_name(),
+            files => blake3::hash(&encode(&files)).to_string(),
+        })
     }
 
     /// Whether both are the same committed manifest.

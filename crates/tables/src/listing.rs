@@ -29,21 +29,13 @@ const LOOSE_FILES_A_SHARD_ALONE: usize = 32;
 const LOOSE_MASK_BYTES_MAX: usize = 4 << 10;
 
 /// An entry whose lists have been staged.
+#[derive(Clone)]
 pub struct Listing {
-    entry: Entry,
+    pub(crate) entry: Entry,
     drafts: Vec<Draft>,
 }
 
 impl Listing {
-    /// The same with the annotations of what it replaces, if that is the same owner's.
-    pub(crate) fn replacing(&self, current: Option<&Found>) -> Listing {
-        let entry = match current.filter(|current| current.entry.owner == self.entry.owner) {
-            Some(current) => Entry { annotations: current.entry.annotations.clone(), ..self.entry.clone() },
-            None => self.entry.clone(),
-        };
-        Listing { entry, drafts: self.drafts.clone() }
-    }
-
     /// For an entry whose trees are all among these, and new.
     pub fn over(entry: Entry, drafts: &BTreeMap<cluster::Tree, Draft>) -> Listing {
         Listing { drafts: entry.trees().iter().map(|tree| drafts[tree].clone()).collect(), entry }

@@ -3,14 +3,17 @@
 //! The record is part of the table's version, so it commits with the files' rows or not at all. Deleting rows leaves it
 //! alone, or an expired month would come back with the next load. `TRUNCATE` empties it.
 //!
-//! Appends never conflict, with one exception. If two loads both find a file new, only one may add its rows. The other
-//! gets `40001`, and finds the file loaded when it tries again.
+//! Appends never conflict, but loads from files can, since they read and write this record. If two loads both find a file
+//! new, only one may add its rows. Nor may a load overlap a `TRUNCATE`. The second to commit gets `40001`, and finds the record
+//! as it is when it tries again.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use exact::Result;
 use serde::{Deserialize, Serialize};
 
+use crate::commit::conflict;
 use crate::entry::{Body, Entry};
 use crate::records::Version;
 use crate::version::NewFiles;
@@ -22,6 +25,13 @@ pub struct LoadedFiles(Arc<BTreeMap<u64, Stamp>>);
 /// A hash of a file's length and tag, and whether it was loaded only because it was new. Names would double its size.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 struct Stamp(u64, bool);
+
+/// How often the record has been changed, in each way. It cannot tell that itself: a file may be loaded again as it was.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct LoadedChanges {
+    loads: u64,
+    truncations: u64,
+}
 
 /// Hashes of where a file is, and of what tells its contents apart.
 #[derive(Clone, Copy)]
@@ -48,17 +58,6 @@ impl LoadedFiles {
         }
     }
 
-    /// Whether it has taken a file for new since `base`, and `theirs` has loaded that too.
-    pub(crate) fn collides_with(&self, theirs: &LoadedFiles, base: &LoadedFiles) -> bool {
-        let is_theirs = |address| theirs.0.contains_key(address) && theirs.0.get(address) != base.0.get(address);
-        self.since(base).any(|(address, Stamp(_, was_new))| *was_new && is_theirs(address))
-    }
-
-    /// With the files that `other` has loaded since `base`.
-    pub(crate) fn merged(&self, other: &LoadedFiles, base: &LoadedFiles) -> LoadedFiles {
-        self.with(other.since(base).map(|(address, stamp)| (*address, *stamp)))
-    }
-
     fn since<'a>(&'a self, base: &'a LoadedFiles) -> impl Iterator<Item = (&'a u64, &'a Stamp)> {
         let ours = Some(&self.0).filter(|ours| !Arc::ptr_eq(ours, &base.0));
         ours.into_iter().flat_map(|ours| ours.iter()).filter(|(address, stamp)| base.0.get(address) != Some(stamp))
@@ -71,20 +70,44 @@ impl LoadedFiles {
     }
 }
 
+impl Version {
+    /// The same, with the record that it would have if an `appender` had come after it. Both have started from `base`.
+    pub(crate) fn with_loads_of(&self, appender: &Version, base: &Version, name: &str) -> Result<Version> {
+        let (own, before) = (self.loaded_changes, base.loaded_changes);
+        let loads = appender.loaded_changes.loads - before.loads;
+        if loads > 0 && own.truncations > before.truncations {
+            return Err(conflict(name, "truncated or loaded from files"));
+        }
+        let appended = || appender.loaded.since(&base.loaded);
+        // Whoever has rewritten the table counts as the earlier, but may be the later to commit.
+        let has_rewritten = self.rewritten_in > base.number;
+        let own_stamp = |address| self.loaded.0.get(address).filter(|own| base.loaded.0.get(address) != Some(own));
+        if appended().any(|(address, stamp)| own_stamp(address).is_some_and(|own| stamp.1 || (has_rewritten && own.1))) {
+            return Err(conflict(name, "loaded from the same files"));
+        }
+        let loaded = self.loaded.with(appended().map(|(address, stamp)| (*address, *stamp)));
+        Ok(Version { loaded, loaded_changes: LoadedChanges { loads: own.loads + loads, ..own }, ..self.clone() })
+    }
+}
+
 impl Entry {
     /// The same table, for the rows of these files to be appended to. `are_new` if they were chosen for being so.
     pub fn remembering(&self, files: &[LoadedFile], are_new: bool) -> Entry {
-        let stamps = files.iter().map(|file| (file.address, Stamp(file.state, are_new)));
-        self.with_loaded(self.table_version().loaded.with(stamps))
+        let Version { loaded, loaded_changes: changes, .. } = self.table_version();
+        // To load a file again does not undo that it was taken for new.
+        let was_new = |file: &LoadedFile| are_new || loaded.0.get(&file.address).is_some_and(|stamp| stamp.1);
+        let stamps = files.iter().map(|file| (file.address, Stamp(file.state, was_new(file))));
+        self.with_loaded(loaded.with(stamps), LoadedChanges { loads: changes.loads + 1, ..*changes })
     }
 
     /// The next version, which has no rows and has loaded no files.
     pub fn truncated(&self) -> Entry {
-        self.with_loaded(LoadedFiles::default())
+        let changes = self.table_version().loaded_changes;
+        self.with_loaded(LoadedFiles::default(), LoadedChanges { truncations: changes.truncations + 1, ..changes })
             .rewritten_to(self.relations[0].with_files(vec![]), &NewFiles::default())
     }
 
-    fn with_loaded(&self, loaded: LoadedFiles) -> Entry {
-        Entry { body: Body::Table(Version { loaded, ..self.table_version().clone() }), ..self.clone() }
+    fn with_loaded(&self, loaded: LoadedFiles, loaded_changes: LoadedChanges) -> Entry {
+        Entry { body: Body::Table(Version { loaded, loaded_changes, ..self.table_version().clone() }), ..self.clone() }
     }
 }

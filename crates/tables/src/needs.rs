@@ -56,9 +56,17 @@ pub struct Grounds {
 }
 
 impl Grounds {
+    /// Adds those of another check.
+    pub fn extend(&mut self, other: Grounds) {
+        self.values.extend(other.values);
+        self.names.extend(other.names);
+    }
+
     /// Has the decision made again if one of them changes.
     pub fn add_to(self, decision: &mut Decision) {
         decision.relied_on.extend(self.values);
+        decision.relied_on.sort();
+        decision.relied_on.dedup();
         for name in self.names {
             decision.changes.entry(name).or_insert(Change::Keep);
         }

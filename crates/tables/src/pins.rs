@@ -15,15 +15,11 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use cluster::{Change, Cluster, Decision, Names, Staged, Write};
+use cluster::Names;
 use exact::{Code, Error, Result};
-use futures::future::try_join_all;
 
-use crate::definitions::check_room;
-use crate::dependencies::room_for;
 use crate::entry::{Entry, Found};
-use crate::errors::{CONFLICT, UNREADABLE, from_cluster, to_cluster};
-use crate::listing::Listing;
+use crate::errors::UNREADABLE;
 use crate::matching::name_apart;
 use crate::records::{Id, Origin, PinnedTable};
 use crate::transaction::Transaction;
@@ -136,90 +132,6 @@ impl Transaction {
     }
 }
 
-/// A capture or a scenario that is ready to be committed.
-pub struct Publication {
-    pub entry: Entry,
-    /// The files that it is the first to list. Its others are those of `tables`, of `source`, or of what it replaces.
-    pub staged: Vec<Staged>,
-    /// The versions that it pins.
-    pub tables: Vec<Found>,
-    pub source: Option<Found>,
-}
-
-impl Publication {
-    /// One that has no files of its own, and pins nothing.
-    pub fn of(entry: Entry) -> Publication {
-        Publication { entry, staged: vec![], tables: vec![], source: None }
-    }
-
-    /// Adds its name and its pins to a decision. Gives what the name stands for now.
-    async fn decide(&self, listing: &Listing, names: &Names, decision: &mut Decision) -> Result<Option<Found>> {
-        let Publication { entry, tables, source, .. } = self;
-        let (name, changes) = (&entry.table.name, &mut decision.changes);
-        let current = Found::among(names, name).await?;
-        changes.insert(
-            name.clone(),
-            listing.replacing(current.as_ref()).manifest(tables.iter().chain(source).chain(&current))?,
-        );
-        changes.extend(pins_of_capture(names, name).map(|pin| (pin, Change::Remove)));
-        if current.is_none() {
-            changes.extend(room_for(entry, names, |_| false).await?.map(|other| (other, Change::Keep)));
-        }
-        for table in tables {
-            let id = table.entry.id;
-            if let Some(now) = Found::with_id_among(names, id, &table.entry.table.name).await? {
-                if now.entry.table_version().purged_in > table.entry.table_version().number {
-                    let message = format!("\"{}\" was purged while it was captured", now.entry.table.name);
-                    return Err(
-                        Error::new(CONFLICT, message).with_hint("Nothing was changed. It is safe to try again.")
-                    );
-                }
-                let pin = match table.snapshot.clone() {
-                    None if table.entry.external().is_some() => table.entry.as_pin().manifest([])?,
-                    version => Change::Alias(version.expect("a capture reads only what is committed")),
-                };
-                changes.insert(now.entry.table.name.clone(), Change::Keep);
-                changes.insert(pin_name(id, name), pin);
-            }
-        }
-        Ok(current)
-    }
-}
-
-/// Commits captures or scenarios, all or none.
-///
-/// `may_replace` sees what their names stand for now, just before each attempt to commit. `check_rights` is as
-/// [`Committing::check_rights`](crate::Committing::check_rights).
-pub async fn publish<Checking: Future<Output = Result<crate::Grounds>> + Send>(
-    cluster: &Cluster,
-    write: Write,
-    mut all: Vec<Publication>,
-    check_rights: impl Fn() -> Checking + Send + Sync,
-    may_replace: impl Fn(&[Option<Found>]) -> Result<()> + Send + Sync,
-) -> Result<()> {
-    let listing = try_join_all(all.iter().map(|each| {
-        Box::pin(each.entry.clone().listing_after(each.source.as_ref().map(|it| &*it.entry), cluster, write.id()))
-    }));
-    let listings = match listing.await {
-        Ok(listings) => listings,
-        Err(error) => {
-            write.fail(error.without_values()).await;
-            return Err(error);
-        }
-    };
-    let staged = all.iter_mut().flat_map(|each| std::mem::take(&mut each.staged)).collect();
-    let decide = async |names: Names| {
-        let (mut decision, mut current) = (Decision::default(), vec![]);
-        for (each, listing) in all.iter().zip(&listings) {
-            current.push(each.decide(listing, &names, &mut decision).await?);
-        }
-        check_room(&names, Vec::from_iter(all.iter().map(|each| &each.entry))).await?;
-        check_rights().await?.add_to(&mut decision);
-        may_replace(&current).map(|()| decision)
-    };
-    write.commit(staged, async |names| decide(names).await.map_err(to_cluster)).await.map_err(from_cluster)
-}
-
 /// Whether the name is one by which a capture keeps a version, which no client sees.
 pub fn is_pin(name: &str) -> bool {
     name.starts_with(PINS)
@@ -230,7 +142,7 @@ pub fn spoken_name(name: &str) -> String {
     capture_of(name).map_or_else(|| name.into(), |capture| format!("{capture} (a table that it pins)"))
 }
 
-fn pin_name(table: Id, capture: &str) -> String {
+pub(crate) fn pin_name(table: Id, capture: &str) -> String {
     format!("{PINS}{:016x}.{capture}", table.0)
 }
 

@@ -3,10 +3,12 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use exact::{Expr, Interval, Value};
+use exact::{Expr, Value};
 use language::Argument;
 use serde::{Deserialize, Serialize};
 use term_executor::Summary;
+
+use crate::upkeep::Upkeep;
 
 /// Tells an entry or a column from all others that have had, or will have, its name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -43,6 +45,8 @@ pub struct Version {
     pub partition_by: Option<Expr>,
     #[serde(default)]
     pub loaded: crate::LoadedFiles,
+    #[serde(default)]
+    pub loaded_changes: crate::LoadedChanges,
     /// Has seen all of its rows, and perhaps some that have been deleted since.
     pub summary: Summary,
 }
@@ -64,8 +68,6 @@ pub struct Origin {
     pub superseded: Vec<(String, Id)>,
     /// How it was last refreshed, in words for the user.
     pub refreshed: Option<String>,
-    /// The write that last merged its layers, and what [`crate::Found::merged_from`] gives for that write's manifest.
-    pub merged: Option<(cluster::WriteId, Vec<String>)>,
     #[serde(default)]
     pub upkeep: Upkeep,
 }
@@ -76,24 +78,6 @@ impl Origin {
         let made_at = Duration::from_micros(self.captured_at.digits().expect("it is a timestamp") as u64);
         (SystemTime::UNIX_EPOCH + made_at).elapsed().unwrap_or_else(|ahead| ahead.duration())
     }
-}
-
-/// What refreshes a capture.
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub enum Upkeep {
-    /// `REFRESH CAPTURE` and `PURGE`.
-    #[default]
-    ByHand,
-    /// Only `REFRESH CAPTURE`, since it was cloned to keep its figures.
-    Clone,
-    /// Those two, and the cluster, once its tables have changed and it is as old as the period.
-    Every {
-        period: Interval,
-        /// The query of each view that it reads, and the ids of what that uses.
-        views: Vec<(String, Vec<Id>)>,
-        /// Why the cluster last failed to, unless that could mend by itself. It quotes no row.
-        error: Option<String>,
-    },
 }
 
 /// The version of a table that a capture stands for.

@@ -85,6 +85,7 @@ impl Entry {
             purged_in: 0,
             partition_by,
             loaded: Default::default(),
+            loaded_changes: Default::default(),
             summary,
         };
         Entry::new(owner, table, vec![Arc::new(relation)], Body::Table(version))

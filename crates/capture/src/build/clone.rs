@@ -3,17 +3,20 @@
 use exact::{Code, Error, Result};
 use language::{CloneCapture, CreateCapture};
 use statement::{Call, Scope};
-use tables::{Body, Entry, Format, Kind, Origin, Publication, Relation, Upkeep};
+use tables::{Body, Entry, Format, Kind, Origin, Publication, Relation};
 
-use super::{announce, check_may_create, share};
+use super::{announce, share};
+use crate::commit::{self, Intent, Making};
 
 pub async fn clone(call: &Call, scope: &Scope, clone: &CloneCapture) -> Result<()> {
     let name = &clone.name.text;
     let source = scope.get(Kind::Capture, &clone.source)?;
     let Body::Capture(origin, polynomials) = &source.entry.body else { unreachable!("it is a capture") };
     let annotations = call.admit_new(Kind::Capture, name).await?;
-    let current = call.transaction.find(name).await?;
-    check_may_create(call, clone.or_replace, current.as_ref())?;
+    let from = Making::Clone { source: source.entry.clone() };
+    let intent = Intent::Create { or_replace: clone.or_replace, annotations, from };
+    let current = call.transaction.find(name).await?.map(|found| found.entry);
+    intent.check(call, current.as_deref(), &origin.tables).await?;
     // A purge that has listed its captures would miss this one, and report success.
     if call.transaction.is_unpurged(origin).await? {
         let message = format!("capture \"{}\" may hold rows that were purged", clone.source.text);
@@ -39,17 +42,13 @@ pub async fn clone(call: &Call, scope: &Scope, clone: &CloneCapture) -> Result<(
     let origin = Origin {
         definition: renamed(&origin.definition)?,
         over_tables: renamed(&origin.over_tables)?,
-        upkeep: Upkeep::Clone,
         ..origin.clone()
     };
     let Entry { table, relations, .. } = Entry::clone(&source.entry).renamed(name);
-    let mut entry =
-        Entry::new(call.owner_of_new(name).await?, table, relations, Body::Capture(origin, polynomials.clone()));
-    entry.annotations = annotations;
-    entry.id = current.map_or(entry.id, |found| found.entry.id);
+    let entry = Entry::new(call.user.reference(), table, relations, Body::Capture(origin, polynomials.clone()));
     let publication = Publication { tables, source: Some(source.clone()), ..Publication::of(entry) };
     let write = call.begin(Kind::Capture, name).await?;
-    call.publish(write, vec![publication], |_, current| check_may_create(call, clone.or_replace, current)).await?;
+    commit::publish(call, write, vec![(publication, intent)]).await?;
     announce(call, std::slice::from_ref(name));
     Ok(())
 }

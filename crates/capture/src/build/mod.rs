@@ -22,19 +22,20 @@ use exact::{Error, Result, Value, ZoneRules};
 use futures::future::{OptionFuture, join};
 use language::{CreateCapture, Definition, Table};
 use statement::{Call, Rows, Scope};
-use tables::{Body, Encoded, Entry, Format, Found, Kind, Origin, PinnedTable, Publication, Relation, Upkeep};
+use tables::{Body, Encoded, Entry, Format, Kind, Origin, PinnedTable, Publication, Relation, Upkeep};
 
 use self::artefacts::Artefacts;
 pub use self::incremental::Basis;
 pub(crate) use self::incremental::Patching;
 use self::incremental::{Followed, Previous};
+use crate::commit::{self, Intent, Making};
 use crate::doubts::Doubts;
 use crate::stored::Capture;
 pub use accept::accept;
 pub use clone::clone;
 pub use explain::size_fields;
 pub use refresh::{Occasion, alter, refresh};
-pub(crate) use refresh::{cost_of_allowing, in_definition, is_still};
+pub(crate) use refresh::{cost_of_allowing, in_definition};
 pub use schedule::{check_names_mean_the_same, note_failure, schedule};
 pub(crate) use sink::output;
 pub(crate) use why_not::switches;
@@ -62,31 +63,19 @@ pub async fn create(
         return Box::pin(explain::sizes(call, &definition, &scope.inputs())).await.map(Some);
     }
     let annotations = call.admit_new(Kind::Capture, &create.name.text).await?;
-    let by = call.owner_of_new(&create.name.text).await?;
-    let current = call.transaction.find(&create.name.text).await?;
-    let old = current.as_ref().and_then(|found| Some(&found.entry.origin()?.upkeep));
-    let upkeep = schedule::upkeep_after(call, old, &written.definition()).await?;
-    let made = Made { by, annotations, at: now(call), definition: written.definition(), upkeep };
+    let old = call.transaction.find(&create.name.text).await?.map(|found| found.entry);
+    let from = Making::Query { views: schedule::views_read(&call.transaction, &written.definition()).await?, old };
+    let intent = Intent::Create { or_replace: create.or_replace, annotations, from };
+    let made = Made { intent, at: now(call), definition: written.definition() };
     let bound = prepare(call.clone(), scope.clone(), create.clone(), made).await?;
-    make(call, vec![bound], |_, current| check_may_create(call, create.or_replace, current)).await.map(|()| None)
+    make(call, vec![bound]).await.map(|()| None)
 }
 
-fn check_may_create(call: &Call, or_replace: bool, current: Option<&Found>) -> Result<()> {
-    match current {
-        Some(found) if or_replace => call.user.check_may_remove(&found.entry, Kind::Capture),
-        Some(found) => Err(found.entry.already_exists().with_hint("CREATE OR REPLACE CAPTURE replaces a capture.")),
-        None => Ok(()),
-    }
-}
-
-/// Whose a capture is, the time that it stands for, and how to make it again.
+/// What a capture is made for, the time that it stands for, and how to make it again.
 struct Made {
-    by: tables::RoleRef,
-    /// Unless it replaces one of the same owner's.
-    annotations: tables::Annotations,
+    intent: Intent,
     at: Value,
     definition: String,
-    upkeep: Upkeep,
 }
 
 fn now(call: &Call) -> Value {
@@ -137,25 +126,23 @@ struct Bound {
     create: CreateCapture,
     definition: Definition,
     zones: ZoneRules,
-    owner: tables::RoleRef,
-    annotations: tables::Annotations,
+    intent: Intent,
     origin: Origin,
-    /// What its name stands for.
-    current: Option<Found>,
     /// Present if it may be made from that one's terms.
     previous: Option<Previous>,
 }
 
 /// Prepares to capture the tables of `scope`.
 async fn prepare(call: Call, scope: Scope, create: CreateCapture, made: Made) -> Result<Bound> {
-    Box::pin(call.check_owner_reads(&made.by, &scope)).await?;
+    let versions = |scope: &Scope| Vec::from_iter(scope.stored.values().filter_map(|it| PinnedTable::of(&it.entry)));
+    let current = call.transaction.find(&create.name.text).await?.map(|found| found.entry);
+    Box::pin(made.intent.check(&call, current.as_deref(), &versions(&scope))).await?;
     let (definition, consulted) = ZoneRules::consulted_by(|| bind(&call, &scope, &create, &made.at));
     let definition = definition?;
     let zones = definition.query.plan.zone_rules(consulted);
     let scope = Box::pin(external::to_be_pinned(&call, scope)).await?;
-    let current = call.transaction.find(&create.name.text).await?;
-    let pinned: Vec<_> = scope.stored.values().filter_map(|found| PinnedTable::of(&found.entry)).collect();
-    let superseded = match current.as_ref().and_then(|found| found.entry.origin()) {
+    let pinned = versions(&scope);
+    let superseded = match current.as_deref().and_then(Entry::origin) {
         Some(old) => call.transaction.superseded(old, &pinned).await?,
         None => vec![],
     };
@@ -167,27 +154,14 @@ async fn prepare(call: Call, scope: Scope, create: CreateCapture, made: Made) ->
         tables: pinned,
         superseded,
         refreshed: None,
-        merged: None,
-        upkeep: made.upkeep,
+        upkeep: Upkeep::default(),
     };
-    Ok(Bound {
-        call,
-        scope,
-        create,
-        definition,
-        zones,
-        owner: made.by,
-        annotations: made.annotations,
-        origin,
-        current,
-        previous: None,
-    })
+    Ok(Bound { call, scope, create, definition, zones, intent: made.intent, origin, previous: None })
 }
 
 /// Stages a capture's terms under the write, and gives its entry. It can look up no name but its own.
-async fn build(bound: Bound, write: &cluster::Write) -> Result<Publication> {
-    let Bound { ref call, ref scope, create, definition, zones, owner, annotations, mut origin, current, previous } =
-        bound;
+async fn build(bound: Bound, write: &cluster::Write) -> Result<(Publication, Intent)> {
+    let Bound { ref call, ref scope, create, definition, zones, intent, mut origin, previous } = bound;
     let name = &create.name.text;
     let following =
         previous.as_ref().map(|previous| Box::pin(previous.follow(call, scope, write, &definition, &zones)));
@@ -209,15 +183,9 @@ async fn build(bound: Bound, write: &cluster::Write) -> Result<Publication> {
     let (relations, staged): (Vec<_>, Vec<_>) =
         stored.into_iter().map(|stored| (stored.relation, stored.staged)).unzip();
     let table = Table::of_fields(name, &capture.fields);
-    let mut entry = Entry::new(owner, table, relations, Body::Capture(origin, Encoded::new(&capture)));
-    entry.annotations = annotations;
-    entry.id = current.map_or(entry.id, |found| found.entry.id);
-    Ok(Publication {
-        staged: staged.concat(),
-        tables: scope.stored.values().cloned().collect(),
-        source,
-        ..Publication::of(entry)
-    })
+    let entry = Entry::new(call.user.reference(), table, relations, Body::Capture(origin, Encoded::new(&capture)));
+    let tables = scope.stored.values().cloned().collect();
+    Ok((Publication { entry, staged: staged.concat(), tables, source }, intent))
 }
 
 /// A capture that is made from its tables alone, and its relations.
@@ -261,14 +229,8 @@ async fn afresh(
     Ok((capture, stored))
 }
 
-/// Builds the captures in turn, and commits them together. `may_replace` is asked about what each one's name stands for:
-/// once before the work, and again at the commit.
-async fn make(
-    call: &Call,
-    all: Vec<Bound>,
-    may_replace: impl Fn(usize, Option<&Found>) -> Result<()> + Send + Sync,
-) -> Result<()> {
-    all.iter().enumerate().try_for_each(|(place, bound)| may_replace(place, bound.current.as_ref()))?;
+/// Builds the captures in turn, and commits them together.
+async fn make(call: &Call, all: Vec<Bound>) -> Result<()> {
     let names = Vec::from_iter(all.iter().map(|bound| bound.create.name.text.clone()));
     // No other name is looked up from here on, so what is dropped during a long capture can give its space back.
     call.transaction.narrow_to(&Vec::from_iter(names.iter().map(String::as_str)));
@@ -297,8 +259,8 @@ async fn make(
         }
     }
     let is_due = |it: &&Publication| incremental::is_any_due(it.entry.relations.iter(), call.dataflow.thresholds);
-    let unmerged = Vec::from_iter(built.iter().filter(is_due).map(|it| it.entry.table.name.clone()));
-    call.publish(write, built, may_replace).await?;
+    let unmerged = Vec::from_iter(built.iter().map(|it| &it.0).filter(is_due).map(|it| it.entry.table.name.clone()));
+    commit::publish(call, write, built).await?;
     unmerged.iter().for_each(|name| incremental::merge_later(call, name));
     announce(call, &names);
     Ok(())

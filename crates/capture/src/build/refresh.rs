@@ -7,10 +7,11 @@ use exact::{Code, Error, Result};
 use language::{AlterCapture, CreateCapture, Declaration, Mention, Name, Rewritten, identifiers, quote_with_schema};
 use provenance::Size;
 use statement::{Call, Scope};
-use tables::{Binding, CONFLICT, Entry, Found, Kind, Origin, Upkeep, with_columns};
+use tables::{Binding, Entry, Found, Kind, Origin, with_columns};
 
 use super::artefacts::subject;
 use super::{Made, Previous, bind, make, now, prepare};
+use crate::commit::Intent;
 use crate::stored::Capture;
 
 /// Why a capture is refreshed.
@@ -34,19 +35,19 @@ pub async fn refresh(call: &Call, scope: &Scope, names: &[Name], occasion: Occas
         }
         let (create, tables) = match occasion {
             Occasion::Asked => by_names(call, origin).await,
-            Occasion::Purge if origin.upkeep == Upkeep::Clone => {
+            Occasion::Purge if origin.upkeep.is_clone() => {
                 Err(Error::new(Code::new(b"55000"), "it is a clone, which only REFRESH CAPTURE may change"))
             }
             Occasion::Purge | Occasion::Schedule => by_ids(call, origin).await,
         }
         .map_err(in_definition)?;
         let definition = origin.definition.clone();
-        let upkeep = match occasion {
-            Occasion::Asked => super::schedule::upkeep_after(call, Some(&origin.upkeep), &definition).await?,
-            _ => super::schedule::with_error(&origin.upkeep, None),
+        let views = match occasion {
+            Occasion::Asked => Some(super::schedule::views_read(&call.transaction, &definition).await?),
+            Occasion::Purge | Occasion::Schedule => None,
         };
-        let made =
-            Made { by: old.entry.owner.clone(), annotations: Default::default(), at: now(call), definition, upkeep };
+        let intent = Intent::Refresh { old: old.entry.clone(), occasion, views };
+        let made = Made { intent, at: now(call), definition };
         let mut bound = prepare(with_arguments(call, origin), tables, create, made).await.map_err(in_definition)?;
         // Masked terms stay on the disks.
         if occasion != Occasion::Purge {
@@ -55,7 +56,7 @@ pub async fn refresh(call: &Call, scope: &Scope, names: &[Name], occasion: Occas
         all.push(bound);
         olds.push(old);
     }
-    make(call, all, |place, current| is_still(olds[place], current)).await.map_err(in_definition)
+    make(call, all).await.map_err(in_definition)
 }
 
 /// The capture's definition over the views and tables that have its names today, and those tables.
@@ -147,15 +148,9 @@ pub async fn alter(call: &Call, scope: &Scope, alter: &AlterCapture) -> Result<(
     check_names_are_as_captured(call, origin, alter).await?;
     let altered = bind(&with_arguments(call, origin), &tables, &create, &origin.captured_at).map_err(in_definition)?;
     check_only_domains_change(&Capture::named(scope, &alter.name)?.1.declaration, &altered.declaration)?;
-    let made = Made {
-        by: old.entry.owner.clone(),
-        annotations: Default::default(),
-        at: origin.captured_at.clone(),
-        definition,
-        upkeep: origin.upkeep.clone(),
-    };
+    let made = Made { intent: Intent::Revise { old: old.entry.clone() }, at: origin.captured_at.clone(), definition };
     let bound = prepare(with_arguments(call, origin), tables, create, made).await.map_err(in_definition)?;
-    make(call, vec![bound], |_, current| is_still(old, current)).await.map_err(in_definition)
+    make(call, vec![bound]).await.map_err(in_definition)
 }
 
 /// The new lines are read with the old ones, in which a table has the name that it was captured by.
@@ -221,15 +216,6 @@ pub(super) fn own_capture<'a>(call: &Call, scope: &'a Scope, name: &Name) -> Res
 
 fn with_arguments(call: &Call, origin: &Origin) -> Call {
     Call { arguments: origin.arguments.clone(), ..call.clone() }
-}
-
-pub(crate) fn is_still(old: &Found, current: Option<&Found>) -> Result<()> {
-    if current.is_some_and(|current| current.is_still(old)) {
-        return Ok(());
-    }
-    let message =
-        format!("{} \"{}\" was refreshed, replaced or dropped meanwhile", old.entry.kind(), old.entry.table.name);
-    Err(Error::new(CONFLICT, message).with_hint("This statement changed nothing."))
 }
 
 /// A position in the stored definition means nothing in the client's statement.

@@ -5,39 +5,24 @@ use std::collections::BTreeSet;
 use exact::{Code, Error, Interval, Result};
 use language::{CreateCapture, Name, identifiers};
 use statement::{Call, Scope};
-use tables::{Body, Entry, Found, Id, Origin, Transaction, Upkeep};
+use tables::{Body, Entry, Found, Origin, Transaction, Upkeep, ViewsRead};
 
-use super::accept::amend;
 use super::refresh::own_capture;
+use crate::commit::amend;
 
 /// Without a period, it is `REFRESH MANUALLY`.
 pub async fn schedule(call: &Call, scope: &Scope, name: &Name, period: Option<Interval>) -> Result<()> {
     let (old, origin) = own_capture(call, scope, name)?;
-    let upkeep = match period {
-        Some(period) => {
-            check_names_mean_the_same(&call.transaction, origin).await?;
-            every(&call.transaction, period, &origin.definition).await?
-        }
-        None if origin.upkeep == Upkeep::Clone => Upkeep::Clone,
-        None => Upkeep::ByHand,
-    };
-    set_upkeep(call, old, upkeep).await
-}
-
-/// That of a capture which takes the place of one with the `old` upkeep, and takes its names for what they mean today.
-pub(super) async fn upkeep_after(call: &Call, old: Option<&Upkeep>, definition: &str) -> Result<Upkeep> {
-    match old {
-        Some(Upkeep::Every { period, .. }) => every(&call.transaction, *period, definition).await,
-        _ => Ok(Upkeep::ByHand),
+    let mut schedule = None;
+    if let Some(period) = period {
+        check_names_mean_the_same(&call.transaction, origin).await?;
+        schedule = Some((period, views_read(&call.transaction, &origin.definition).await?));
     }
-}
-
-async fn every(transaction: &Transaction, period: Interval, definition: &str) -> Result<Upkeep> {
-    Ok(Upkeep::Every { period, views: views_read(transaction, definition).await?, error: None })
+    change_upkeep(call, &old.entry, |upkeep| *upkeep = upkeep.scheduled(schedule.clone())).await
 }
 
 /// Unlike the views written out, this is the same after a rename or a new column beneath them.
-async fn views_read(transaction: &Transaction, definition: &str) -> Result<Vec<(String, Vec<Id>)>> {
+pub(super) async fn views_read(transaction: &Transaction, definition: &str) -> Result<ViewsRead> {
     let (mut pending, mut seen, mut views) = (vec![], BTreeSet::new(), vec![]);
     for name in CreateCapture::parse(definition)?.relations() {
         pending.extend(transaction.find(&name).await?);
@@ -57,24 +42,28 @@ async fn views_read(transaction: &Transaction, definition: &str) -> Result<Vec<(
 
 /// Records why a capture cannot be refreshed unattended.
 pub async fn note_failure(call: &Call, capture: &Found, error: &Error) -> Result<()> {
-    let error = Some(format!("{} ({})", error.without_values(), error.code.as_str()));
-    set_upkeep(call, capture, with_error(&capture.entry.origin().expect("it is a capture").upkeep, error)).await
+    let reason = format!("{} ({})", error.without_values(), error.code.as_str());
+    let note = |upkeep: &mut Upkeep| {
+        if let Upkeep::Every { error, .. } = upkeep {
+            *error = Some(reason.clone());
+        }
+    };
+    change_upkeep(call, &capture.entry, note).await
 }
 
-pub(super) fn with_error(upkeep: &Upkeep, error: Option<String>) -> Upkeep {
-    match upkeep.clone() {
-        Upkeep::Every { period, views, .. } => Upkeep::Every { period, views, error },
-        other => other,
+async fn change_upkeep(call: &Call, old: &Entry, change: impl Fn(&mut Upkeep) + Sync) -> Result<()> {
+    let before = &old.origin().expect("it is a capture").upkeep;
+    let mut after = before.clone();
+    change(&mut after);
+    if after == *before {
+        return Ok(());
     }
-}
-
-async fn set_upkeep(call: &Call, old: &Found, upkeep: Upkeep) -> Result<()> {
-    let mut entry = Entry::clone(&old.entry);
-    match &mut entry.body {
-        Body::Capture(origin, _) if origin.upkeep != upkeep => origin.upkeep = upkeep,
-        _ => return Ok(()),
-    }
-    amend(call, old, entry).await
+    let change = |entry: &mut Entry| {
+        let Body::Capture(origin, _) = &mut entry.body else { unreachable!("it is a capture") };
+        change(&mut origin.upkeep);
+        Ok(())
+    };
+    amend(call, old, change).await
 }
 
 /// An unattended refresh follows identities. Where a name has come to mean something else, that would keep the capture on

@@ -186,7 +186,7 @@ impl Granting<'_> {
     async fn forget_dropped_roles(&self, grants: &mut Grants) -> Result<()> {
         for role in Vec::from_iter(grants.0.iter().filter_map(|grant| grant.grantee.clone())) {
             if self.call.authority.now(&role).await?.is_none() {
-                grants.forget(&role);
+                grants.forget(Some(&role));
             }
         }
         Ok(())

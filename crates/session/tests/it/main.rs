@@ -10,6 +10,7 @@ mod lists;
 mod merges;
 mod names;
 mod node;
+mod overlaps;
 mod sessions;
 mod tables;
 mod transactions;

@@ -492,3 +492,30 @@ fn a_purge_that_is_taken_over_feeds_nobody_who_has_lost_the_right() {
     eventually("the purge is finished", || !value(&mut admin, unpurged).contains("sales"));
     assert_eq!([value(&mut admin, unpurged), value(&mut admin, "SELECT count(*) FROM copy")], ["copy", "3"]);
 }
+
+#[test]
+fn a_group_gains_nothing_when_its_capture_is_replaced() {
+    let Company { mut admin, mut ann, mut bob, service } = company(1);
+    admin.execute("CREATE USER grace PASSWORD 'x' ADMINISTRATOR IN ROLE analysts").unwrap();
+    admin.execute("GRANT analysts TO bob; GRANT SELECT ON sales, customers TO bob").unwrap();
+    ann.execute("CREATE CAPTURE public.bait AS SELECT 1; ALTER CAPTURE bait OWNER TO analysts").unwrap();
+    ann.execute("CREATE SCENARIO s AS (DELETE FROM customers); ALTER SCENARIO s OWNER TO analysts").unwrap();
+    assert_denied(&mut bob, &["CREATE OR REPLACE CAPTURE bait CLONE sales"]);
+    let mut grace = sign_in(&service, "grace", Some("x")).unwrap();
+    grace.execute("CREATE OR REPLACE CAPTURE bait CLONE sales").unwrap();
+    grace.execute("CREATE OR REPLACE SCENARIO s AS (UPDATE customers SET spent = 0)").unwrap();
+    assert_denied(&mut ann, &["TABLE bait", "DROP SCENARIO s"]);
+}
+
+#[test]
+fn a_capture_without_an_owner_gives_new_rows_only_to_those_who_may_read_them() {
+    let Company { mut admin, mut ann, mut bob, service: _service } = company(1);
+    admin.execute("CREATE ROLE gone; GRANT SELECT ON customers TO gone, ann").unwrap();
+    admin.execute("CREATE CAPTURE copy AS SELECT name FROM customers; ALTER CAPTURE copy OWNER TO gone").unwrap();
+    admin.execute("GRANT SELECT ON copy TO ann, bob; DROP ROLE gone; DELETE FROM customers WHERE id = 1").unwrap();
+    assert_denied(&mut admin, &["REFRESH CAPTURE copy"]);
+    assert_eq!(value(&mut bob, "SELECT count(*) FROM copy"), "3");
+    admin.execute("PURGE TABLE customers").unwrap();
+    assert_denied(&mut bob, &["TABLE copy"]);
+    assert_eq!(value(&mut ann, "SELECT count(*) FROM copy"), "2");
+}

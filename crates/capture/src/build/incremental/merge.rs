@@ -12,7 +12,7 @@ use cluster::{Decision, Names};
 use dataflow::{Dataflow, Input, Inputs};
 use exact::{Error, Result};
 use futures::future::try_join_all;
-use tables::{Body, CONFLICT, Encoded, Entry, Found, Kind, Origin, Relation, from_cluster, to_cluster};
+use tables::{Body, CONFLICT, Encoded, Entry, Found, Kind, Relation, from_cluster, to_cluster};
 
 use super::stack::Stack;
 use super::views::{is_borrowed, view};
@@ -127,8 +127,7 @@ async fn merge(dataflow: &Dataflow, name: &str) -> Result<()> {
     stack.merge_layers(u64::MAX).await?;
     let (capture, stored) = stack.finish()?;
     let (relations, staged): (Vec<_>, Vec<_>) = stored.into_iter().map(|it| (it.relation, it.staged)).unzip();
-    let mut origin: Origin = old.entry.origin().expect("it is a capture").clone();
-    origin.merged = Some((write.id(), old.merged_from().iter().cloned().chain(old.fingerprint()).collect()));
+    let origin = old.entry.origin().expect("it is a capture").clone();
     let entry = Entry { relations, body: Body::Capture(origin, Encoded::new(&capture)), ..Entry::clone(&old.entry) };
     let listing = Box::pin(entry.listing_after(Some(&old.entry), cluster, write.id())).await?;
     fail::fail_point!("refresh::merged");

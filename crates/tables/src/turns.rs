@@ -7,16 +7,18 @@
 //! That is only a courtesy. Nothing but speed depends on a node's hearing of a reservation, and each runs out by itself.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cluster::WriteId;
+use cluster::{Cluster, WriteId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tables::{ALL_NAMES, decode, encode};
+use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep};
 
-use crate::loader::Loader;
+use crate::commit::ALL_NAMES;
+use crate::errors::{decode, encode};
 
 const TOPIC: &str = "turns";
 const LOSSES_BEFORE_RESERVING: u32 = 3;
@@ -35,19 +37,19 @@ struct Reservation {
 
 /// Those that this node has heard of: the names, and until when.
 #[derive(Default)]
-pub(crate) struct Reservations(Mutex<HashMap<WriteId, (Vec<String>, Instant)>>);
-
-/// Has this node heed reservations.
-pub(crate) fn serve(loader: &Loader) {
-    let loads = loader.loads.clone();
-    loader.dataflow.cluster.on_broadcast(TOPIC, move |message| {
-        let Reservation { write, names, lasts } = decode(message).ok()?;
-        loads.reservations.0.lock().insert(write, (names, Instant::now() + lasts));
-        Some(Bytes::new())
-    });
-}
+pub struct Reservations(Mutex<HashMap<WriteId, (Vec<String>, Instant)>>);
 
 impl Reservations {
+    /// Has this node heed them.
+    pub fn serve(self: &Arc<Self>, cluster: &Cluster) {
+        let heard = self.clone();
+        cluster.on_broadcast(TOPIC, move |message| {
+            let Reservation { write, names, lasts } = decode(message).ok()?;
+            heard.0.lock().insert(write, (names, Instant::now() + lasts));
+            Some(Bytes::new())
+        });
+    }
+
     /// Waits while another write has reserved one of these names, and says whether it had to.
     pub async fn wait(&self, write: WriteId, names: &[&str]) -> bool {
         let mut has_waited = false;
@@ -68,36 +70,50 @@ impl Reservations {
     }
 }
 
-/// One commit's attempts.
+/// One commit's attempts. Dropping it lets the others go on.
+pub struct Turn {
+    cluster: Cluster,
+    reservations: Arc<Reservations>,
+    may_reserve: bool,
+    attempts: tokio::sync::Mutex<Attempts>,
+}
+
 #[derive(Default)]
-pub(crate) struct Turn {
+struct Attempts {
     losses: u32,
-    /// When the last attempt began, unless it was held back, and so could not have won.
+    /// When the last began, unless it was held back, and so could not have won.
     attempted_at: Option<Instant>,
     reserved_by: Option<WriteId>,
 }
 
 impl Turn {
-    /// To be called at the start of each attempt.
-    pub async fn take(&mut self, loader: &Loader, write: WriteId, names: &[&str], may_reserve: bool) {
-        if let Some(last) = self.attempted_at.filter(|_| may_reserve) {
-            self.losses += 1;
-            if self.losses >= LOSSES_BEFORE_RESERVING {
-                self.reserved_by = Some(write);
-                let names = names.iter().map(|name| (*name).to_owned()).collect();
-                let lasts = (2 * last.elapsed()).clamp(RESERVED_FOR_MIN, RESERVED_FOR_MAX);
-                loader.dataflow.cluster.broadcast(TOPIC, encode(&Reservation { write, names, lasts })).await;
-            }
-        }
-        let has_waited = loader.loads.reservations.wait(write, names).await;
-        self.attempted_at = (!has_waited).then(Instant::now);
+    /// One that may not reserve only heeds others.
+    pub fn new(cluster: Cluster, reservations: Arc<Reservations>, may_reserve: bool) -> Turn {
+        Turn { cluster, reservations, may_reserve, attempts: Default::default() }
     }
 
-    /// Lets the others go on. Returns at once.
-    pub fn end(self, loader: &Loader) {
-        let Some(write) = self.reserved_by else { return };
-        let cluster = loader.dataflow.cluster.clone();
+    /// To be called at the start of each attempt.
+    pub async fn take(&self, write: WriteId, names: &[&str]) {
+        let mut attempts = self.attempts.lock().await;
+        if let Some(last) = attempts.attempted_at.filter(|_| self.may_reserve) {
+            attempts.losses += 1;
+            if attempts.losses >= LOSSES_BEFORE_RESERVING {
+                attempts.reserved_by = Some(write);
+                let names = names.iter().map(|name| (*name).to_owned()).collect();
+                let lasts = (2 * last.elapsed()).clamp(RESERVED_FOR_MIN, RESERVED_FOR_MAX);
+                self.cluster.broadcast(TOPIC, encode(&Reservation { write, names, lasts })).await;
+            }
+        }
+        let has_waited = self.reservations.wait(write, names).await;
+        attempts.attempted_at = (!has_waited).then(Instant::now);
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        let (Some(write), Ok(runtime)) = (self.attempts.get_mut().reserved_by, Handle::try_current()) else { return };
+        let cluster = self.cluster.clone();
         let ended = encode(&Reservation { write, names: vec![], lasts: Duration::ZERO });
-        tokio::spawn(async move { cluster.broadcast(TOPIC, ended).await });
+        runtime.spawn(async move { cluster.broadcast(TOPIC, ended).await });
     }
 }

@@ -1,0 +1,209 @@
+//! Two writes that overlap end as they would have in some order, or one gets `40001` and changes nothing.
+
+use std::pin::pin;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, ok};
+use session::{Authority, Role, User};
+
+use crate::node::{Client, Node};
+
+/// `grace` and `whatif` are administrators, and any other name is an analyst's.
+struct Roles;
+
+impl Authority for Roles {
+    fn find<'a>(&'a self, name: &'a str) -> BoxFuture<'a, exact::Result<Option<User>>> {
+        let role = if ["grace", "whatif"].contains(&name) { Role::Administrator } else { Role::Analyst };
+        ok(Some(User::new(name, role))).boxed()
+    }
+}
+
+fn client(node: &Node) -> Client {
+    let mut client = node.client();
+    client.session.set_authority(Arc::new(Roles));
+    client
+}
+
+async fn outcome(client: &mut Client, sql: &str) -> String {
+    client.try_run(sql).await.map_or_else(|error| error.code.as_str().into(), |_| "done".into())
+}
+
+/// Holds the `slow` statement still from when it has begun its write until the `other` has ended. Gives both outcomes.
+async fn overlapped(node: &Node, slow: &str, other: &str) -> [String; 2] {
+    let (mut one, cluster) = (client(node), node.engine.cluster());
+    let running = async || cluster.writes().await.unwrap().iter().any(|write| write.failure.is_none());
+    while running().await {
+        tokio::task::yield_now().await;
+    }
+    let mut held = pin!(outcome(&mut one, slow));
+    while !running().await {
+        assert!(futures::poll!(&mut held).is_pending(), "{slow} has begun no write");
+    }
+    let other = outcome(&mut client(node), other).await;
+    [held.await, other]
+}
+
+const SET_UP: &str = "
+    DROP SCHEMA IF EXISTS s CASCADE; CREATE SCHEMA s; GRANT USAGE ON SCHEMA s TO PUBLIC;
+    CREATE TABLE s.t DISTRIBUTED REPLICATED AS SELECT 1 AS a;
+    CREATE CAPTURE s.source AS SELECT sum(-a) AS total FROM s.t;
+    CREATE CAPTURE s.c AS SELECT sum(a) AS total FROM s.t;
+    BEGIN; GRANT SELECT ON s.c TO bob; COMMENT ON CAPTURE s.c IS 'signed'; INSERT INTO s.t VALUES (2); COMMIT";
+
+/// All that the statements below can change.
+async fn state(client: &mut Client) -> String {
+    let listed = "SELECT owner, refresh_every, cloned, definition FROM whatif.captures WHERE name = 's.c' AND state = 'committed'";
+    let mut state = vec![];
+    for sql in [listed, "TABLE s.c", "TABLE s.v"] {
+        state.push(client.try_run(sql).await.unwrap_or_else(|error| error.code.as_str().into()));
+    }
+    let entries = client.session.listing().await.unwrap();
+    let capture = entries.iter().find(|entry| entry.table.name == "s.c").map(|entry| &entry.annotations);
+    format!("{state:?} {:?}", capture.map(|it| (&it.grants, &it.comment)))
+}
+
+/// The outcomes and the state after some of two statements, which are run in this order.
+async fn in_turn(node: &Node, set_up: &str, both: [&str; 2], order: &[usize]) -> ([String; 2], String) {
+    let (mut client, mut outcomes) = (client(node), ["40001"; 2].map(str::to_owned));
+    client.run(set_up).await;
+    for &place in order {
+        outcomes[place] = outcome(&mut client, both[place]).await;
+    }
+    (outcomes, state(&mut client).await)
+}
+
+/// Each of the `others` beside the `slow` statement, which may conflict only with those that are marked.
+async fn check_pairs(set_up: &str, slow: &str, others: &[(&str, bool)]) {
+    let node = Node::start().await;
+    for &(other, may_conflict) in others {
+        client(&node).run(set_up).await;
+        let got = (overlapped(&node, slow, other).await, state(&mut client(&node)).await);
+        let mut allowed = vec![];
+        for order in [&[1, 0][..], &[1], &[0, 1]].into_iter().filter(|order| may_conflict || order.len() == 2) {
+            if !allowed.contains(&got) {
+                allowed.push(in_turn(&node, set_up, [slow, other], order).await);
+            }
+        }
+        assert!(allowed.contains(&got), "{other}\nduring {slow}\ngave {got:#?}\nand in turn {allowed:#?}");
+    }
+}
+
+const REPLACE: &str = "CREATE OR REPLACE CAPTURE s.c AS SELECT sum(10 * a) AS total FROM s.t";
+const CLONE: &str = "CREATE OR REPLACE CAPTURE s.c CLONE s.source";
+const ALLOW: &str = "ALTER CAPTURE s.c ALLOW (DELETE FROM s.t)";
+const SCHEDULE: &str = "ALTER CAPTURE s.c REFRESH EVERY '2 hours'";
+
+/// Every write to a capture. Those of its content are marked, if they are to conflict.
+fn writes(content_conflicts: bool) -> [(&'static str, bool); 11] {
+    [
+        ("ALTER CAPTURE s.c REFRESH EVERY '1 hour'", false),
+        ("ALTER CAPTURE s.c OWNER TO grace", false),
+        ("ALTER CAPTURE s.c OWNER TO ann", false),
+        ("REVOKE SELECT ON s.c FROM bob; GRANT SELECT ON s.c TO ann; COMMENT ON CAPTURE s.c IS 'new'", false),
+        ("CREATE VIEW s.v AS TABLE s.c", false),
+        ("REFRESH CAPTURE s.c", content_conflicts),
+        ("ALTER CAPTURE s.c ALLOW (UPDATE s.t SET a)", content_conflicts),
+        ("CREATE OR REPLACE CAPTURE s.c AS SELECT sum(100 * a) AS total FROM s.t", content_conflicts),
+        (CLONE, content_conflicts),
+        ("DROP CAPTURE s.c", content_conflicts),
+        ("DROP CAPTURE s.c; CREATE CAPTURE s.c AS SELECT 7 AS total; CREATE VIEW s.v AS TABLE s.c", content_conflicts),
+    ]
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replacement_keeps_what_others_did_while_it_ran() {
+    check_pairs(SET_UP, REPLACE, &writes(false)).await;
+    let scheduled = format!("{SET_UP}; {SCHEDULE}");
+    check_pairs(&scheduled, REPLACE, &[("ALTER CAPTURE s.c REFRESH MANUALLY", false), ("DROP CAPTURE s.c", false)]).await;
+    let made = "CREATE CAPTURE s.c AS SELECT 7 AS total; CREATE VIEW s.v AS TABLE s.c";
+    check_pairs(&format!("{SET_UP}; DROP CAPTURE s.c"), REPLACE, &[(made, false)]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_clone_keeps_what_others_did_while_it_was_made() {
+    check_pairs(SET_UP, CLONE, &writes(false)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_refresh_conflicts_only_with_a_change_of_content() {
+    check_pairs(SET_UP, "REFRESH CAPTURE s.c", &writes(true)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_class_conflicts_only_with_a_change_of_content() {
+    check_pairs(SET_UP, ALLOW, &writes(true)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_schedule_undoes_nothing() {
+    check_pairs(SET_UP, SCHEDULE, &writes(false)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_refresh_fails_if_its_owner_loses_the_table_meanwhile() {
+    let node = Node::start().await;
+    client(&node).run(&format!("{SET_UP}; GRANT SELECT ON s.t TO ann; ALTER CAPTURE s.c OWNER TO ann")).await;
+    assert_eq!(overlapped(&node, "REFRESH CAPTURE s.c", "REVOKE SELECT ON s.t FROM ann").await, ["42501", "done"]);
+}
+
+#[tokio::test]
+async fn no_purge_changes_a_clone_whatever_schedules_it_has_had() {
+    let node = Node::start().await;
+    let mut ann = client(&node);
+    ann.run(&format!("{SET_UP}; {CLONE}")).await;
+    for change in [SCHEDULE, ALLOW, "ALTER CAPTURE s.c REFRESH MANUALLY"] {
+        ann.run(&format!("{SET_UP}; {CLONE}; {SCHEDULE}; {change}")).await;
+        assert_eq!(ann.code("PURGE TABLE s.t").await, "WI004", "{change}");
+        assert_eq!(ann.run("TABLE s.c").await, "-1");
+    }
+    ann.run(&format!("{SCHEDULE}; REFRESH CAPTURE s.c; DELETE FROM s.t WHERE a = 1; PURGE TABLE s.t")).await;
+    assert_eq!(ann.run("TABLE s.c").await, "-2");
+}
+
+#[tokio::test]
+async fn a_grant_on_its_table_leaves_a_refresh_incremental() {
+    let node = Node::start().await;
+    let mut ann = client(&node);
+    ann.run("CREATE TABLE t AS SELECT a FROM generate_series(1, 1000) a; CREATE CAPTURE c AS SELECT sum(a) FROM t").await;
+    for change in ["GRANT SELECT ON t TO bob", "COMMENT ON TABLE t IS 'sales'", "ALTER TABLE t OWNER TO grace"] {
+        ann.run(&format!("{change}; INSERT INTO t VALUES (1); REFRESH CAPTURE c")).await;
+        assert_eq!(ann.run("SELECT refreshed FROM whatif.captures").await, "incrementally", "{change}");
+    }
+}
+
+#[tokio::test]
+async fn a_view_that_was_dropped_cannot_be_renamed() {
+    let node = Node::start().await;
+    let (mut ann, mut bob) = (client(&node), client(&node));
+    ann.run("CREATE SCHEMA s").await;
+    for moved in ["RENAME TO w", "SET SCHEMA s"] {
+        ann.run(&format!("CREATE VIEW v AS SELECT 1; BEGIN; ALTER VIEW v {moved}")).await;
+        bob.run("DROP VIEW v").await;
+        assert_eq!(ann.code("COMMIT").await, "40001", "{moved}");
+    }
+}
+
+#[tokio::test]
+async fn loads_that_overlap_a_rebuild_take_each_file_once() {
+    let node = Node::start().await;
+    let (mut ann, mut bob) = (client(&node), client(&node));
+    for day in ["monday", "tuesday"] {
+        std::fs::write(node.import(&format!("{day}.csv")), day).unwrap();
+    }
+    let copy = |path: &str, options: &str| format!("COPY t FROM '{}' (FORMAT csv{options})", node.import(path).display());
+    let (monday, all, new) = (copy("monday.csv", ""), copy("", ""), copy("", ", NEW_FILES"));
+    let [truncated, deleted] = ["TRUNCATE t", "DELETE FROM t"].map(|emptied| format!("{emptied}; {all}"));
+    let truncate = "TRUNCATE t".to_owned();
+    for (block, between) in
+        [(&truncated, &new), (&new, &truncated), (&deleted, &new), (&new, &deleted), (&monday, &truncate), (&truncate, &monday)]
+    {
+        ann.run(&format!("DROP TABLE IF EXISTS t; CREATE TABLE t (day text); {monday}; BEGIN; {block}")).await;
+        bob.run(&format!("BEGIN; {between}; COMMIT")).await;
+        assert_eq!(ann.code("COMMIT").await, "40001", "{between} during {block}");
+    }
+    // Rows that come from no file still commute with it.
+    ann.run("BEGIN; TRUNCATE t").await;
+    bob.run("INSERT INTO t VALUES ('sunday')").await;
+    assert_eq!(ann.run(&format!("COMMIT; {new}; SELECT count(*) FROM t")).await, "3");
+}

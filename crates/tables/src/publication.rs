@@ -1,0 +1,125 @@
+//! Committing captures and scenarios, which are no part of a transaction.
+//!
+//! One may take hours to make. So what is staged is only its content, and each attempt to commit has the statement merge
+//! that with what the name stands for then.
+
+use async_trait::async_trait;
+use cluster::{Change, Cluster, Decision, Names, Staged, Write, WriteId};
+use exact::{Error, Result};
+use futures::future::try_join_all;
+
+use crate::definitions::check_room;
+use crate::dependencies::room_for;
+use crate::entry::{Entry, Found};
+use crate::errors::{CONFLICT, from_cluster, to_cluster};
+use crate::listing::Listing;
+use crate::needs::Grounds;
+use crate::pins::{pin_name, pins_of_capture};
+
+/// A capture or a scenario that is ready to be committed.
+pub struct Publication {
+    pub entry: Entry,
+    /// The files that it is the first to list. Its others are those of `tables`, of `source`, or of what it replaces.
+    pub staged: Vec<Staged>,
+    /// The versions that it pins.
+    pub tables: Vec<Found>,
+    pub source: Option<Found>,
+}
+
+/// What [`publish`] needs from the statement that asks for it. All are called in each attempt, in this order.
+#[async_trait]
+pub trait Publishing: Sync {
+    /// It may wait for others' turns.
+    async fn begin_attempt(&self, write: WriteId, names: &[&str]);
+
+    /// Gives the entry at this place what it is to keep of the `current` one. It must leave the relations alone.
+    async fn merge(&self, place: usize, ours: &mut Entry, current: Option<&Entry>) -> Result<Grounds>;
+
+    /// The last chance to refuse.
+    async fn let_through(&self) -> Result<Grounds>;
+}
+
+impl Publication {
+    /// One that has no files of its own, and pins nothing.
+    pub fn of(entry: Entry) -> Publication {
+        Publication { entry, staged: vec![], tables: vec![], source: None }
+    }
+
+    /// Adds its name and its pins to a decision.
+    async fn decide(
+        &self,
+        merged: &Listing,
+        current: Option<Found>,
+        names: &Names,
+        decision: &mut Decision,
+    ) -> Result<()> {
+        let Publication { entry, tables, source, .. } = self;
+        let (name, changes) = (&entry.table.name, &mut decision.changes);
+        changes.insert(name.clone(), merged.manifest(tables.iter().chain(source).chain(&current))?);
+        changes.extend(pins_of_capture(names, name).map(|pin| (pin, Change::Remove)));
+        if current.is_none() {
+            changes.extend(room_for(entry, names, |_| false).await?.map(|other| (other, Change::Keep)));
+        }
+        for table in tables {
+            let id = table.entry.id;
+            if let Some(now) = Found::with_id_among(names, id, &table.entry.table.name).await? {
+                if now.entry.table_version().purged_in > table.entry.table_version().number {
+                    let message = format!("\"{}\" was purged while it was captured", now.entry.table.name);
+                    return Err(
+                        Error::new(CONFLICT, message).with_hint("Nothing was changed. It is safe to try again.")
+                    );
+                }
+                let pin = match table.snapshot.clone() {
+                    None if table.entry.external().is_some() => table.entry.as_pin().manifest([])?,
+                    version => Change::Alias(version.expect("a capture reads only what is committed")),
+                };
+                changes.insert(now.entry.table.name.clone(), Change::Keep);
+                changes.insert(pin_name(id, name), pin);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Commits captures or scenarios, all or none.
+pub async fn publish(
+    cluster: &Cluster,
+    write: Write,
+    mut all: Vec<Publication>,
+    statement: &dyn Publishing,
+) -> Result<()> {
+    let id = write.id();
+    let listing = try_join_all(
+        all.iter()
+            .map(|each| Box::pin(each.entry.clone().listing_after(each.source.as_ref().map(|it| &*it.entry), cluster, id))),
+    );
+    let listings = match listing.await {
+        Ok(listings) => listings,
+        Err(error) => {
+            write.fail(error.without_values()).await;
+            return Err(error);
+        }
+    };
+    let staged = all.iter_mut().flat_map(|each| std::mem::take(&mut each.staged)).collect();
+    let mut at_stake = vec![];
+    for each in &all {
+        at_stake.push(each.entry.table.name.as_str());
+        at_stake.extend(each.tables.iter().map(|table| table.entry.table.name.as_str()));
+    }
+    at_stake.sort_unstable();
+    at_stake.dedup();
+    let decide = async |names: Names| {
+        statement.begin_attempt(id, &at_stake).await;
+        let (mut decision, mut merged) = (Decision::default(), listings.clone());
+        for (place, (each, listing)) in all.iter().zip(&mut merged).enumerate() {
+            let current = Found::among(&names, &each.entry.table.name).await?;
+            let grounds = statement.merge(place, &mut listing.entry, current.as_ref().map(|it| &*it.entry)).await?;
+            each.decide(listing, current, &names, &mut decision).await?;
+            grounds.add_to(&mut decision);
+        }
+        check_room(&names, Vec::from_iter(merged.iter().map(|listing| &listing.entry))).await?;
+        statement.let_through().await?.add_to(&mut decision);
+        Ok(decision)
+    };
+    write.commit(staged, async |names| decide(names).await.map_err(to_cluster)).await.map_err(from_cluster)
+}
