@@ -42,8 +42,13 @@ pub(crate) enum Intent {
 #[derive(Clone)]
 pub(crate) enum Making {
     /// A query over these views. It was prepared to take the place of the `old` entry.
-    Query { views: ViewsRead, old: Option<Arc<Entry>> },
-    Clone { source: Arc<Entry> },
+    Query {
+        views: ViewsRead,
+        old: Option<Arc<Entry>>,
+    },
+    Clone {
+        source: Arc<Entry>,
+    },
     Statements,
 }
 
@@ -136,7 +141,8 @@ impl Intent {
     async fn check_readers(&self, call: &Call, holders: &mut Holders, tables: &[PinnedTable]) -> Result<()> {
         let name = &holders.owner.name;
         if let Some(owner) = call.authority.now(&holders.owner).await? {
-            let hint = format!("A capture is made with the rights of its owner, {name}. Grant them, or change the owner.");
+            let hint =
+                format!("A capture is made with the rights of its owner, {name}. Grant them, or change the owner.");
             let hinted = |error: Error| if error.code == Code::NOT_PERMITTED { error.with_hint(&hint) } else { error };
             holders.grounds = call.check_role_reads(&owner, tables).await.map_err(hinted)?;
             if let Intent::Create { from: Making::Clone { source }, .. } = self
@@ -187,7 +193,9 @@ fn check_may_create(call: &Call, from: &Making, or_replace: bool, current: Optio
 
 /// The current entry, if it has the content from which the statement has worked.
 fn still<'a>(old: &Entry, current: Option<&'a Entry>) -> Result<&'a Entry> {
-    current.filter(|current| current.has_content_of(old)).ok_or_else(|| overtaken(old, "refreshed, replaced or dropped"))
+    current
+        .filter(|current| current.has_content_of(old))
+        .ok_or_else(|| overtaken(old, "refreshed, replaced or dropped"))
 }
 
 fn still_owned<'a>(call: &Call, old: &Entry, current: Option<&'a Entry>) -> Result<&'a Entry> {

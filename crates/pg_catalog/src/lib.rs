@@ -45,6 +45,8 @@ pub struct Surroundings {
     pub pid: i32,
     /// As `SHOW` gives them.
     pub settings: Vec<(String, String)>,
+    /// As `RESET` would leave them.
+    pub initial_settings: Vec<(String, String)>,
     /// The rows of `pg_settings`: a name, a value and its unit.
     pub settings_in_units: Vec<(&'static str, String, Option<&'static str>)>,
     pub search_path: Vec<String>,
@@ -85,8 +87,8 @@ pub struct ListedSession {
 pub enum Effect {
     /// By `pg_cancel_backend` or `pg_terminate_backend`. The session is this user's.
     Signal { pid: i32, user: String, ends_session: bool },
-    /// By `set_config`.
-    Set { name: String, value: String, is_local: bool },
+    /// By `set_config`. Without a value, it resets.
+    Set { name: String, value: Option<String>, is_local: bool },
 }
 
 /// What has come of a query.

@@ -60,7 +60,7 @@ impl Inquiry<'_> {
         for effect in effects {
             match effect {
                 Effect::Signal { pid, user, ends_session } => signals.push(Signal { pid, user, ends_session }),
-                Effect::Set { name, value, is_local } => session.set(&name, &value, is_local)?,
+                Effect::Set { name, value, is_local } => session.set(&name, value.as_deref(), is_local).await?,
             }
         }
         activity::deliver(cluster, signals).await;
@@ -121,6 +121,7 @@ impl Inquiry<'_> {
             signed_in: session.user().name.clone(),
             pid: self.pid,
             settings: session.settings(),
+            initial_settings: session.initial_settings(),
             settings_in_units: session.settings_in_units(),
             search_path: session.search_path(),
             entries: match pg_catalog::needs_column_types(statement) {

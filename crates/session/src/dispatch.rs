@@ -207,7 +207,7 @@ pub(crate) fn run<'a>(
         if call.settings.is_read_only() {
             access::check_read_only(command)?;
         }
-        let guard = access::clear(call, command, &names, depth).await.map_err(|error| resolved.blame(error))?;
+        let guard = access::clear(call, command, &names).await.map_err(|error| resolved.blame(error))?;
         let dates = if depth == 0 { date_style::dates(&resolver, statement, &resolved, &names)? } else { call.dates };
         let with_dates = dates.refuses_casts.then(|| Box::new(Call { dates, ..call.clone() }));
         let call = with_dates.as_deref().unwrap_or(call);

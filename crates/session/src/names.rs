@@ -44,8 +44,6 @@ pub(crate) struct Names {
     pub inner: Vec<(String, Statement)>,
     /// Those that `COMPARE`, `SWEEP` or `SEEK` has to ask under each of its scenarios. They are not yet under any.
     pub repeated: BTreeMap<String, Statement>,
-    /// Its own scenario, and those of its calls in `FROM`.
-    pub scenarios: Vec<WhatIf>,
     /// The named scenarios that it uses, and the views in its questions.
     pub written_out: Vec<Arc<Entry>>,
     /// What its own text names, if views have been written out since.
@@ -74,6 +72,10 @@ impl Names {
         if !lookup.scenarios.is_empty() {
             lookup.match_names().await?;
         }
+        // Only a stored scenario's statement has such a name. Elsewhere it would be a second one for a table, with no rights of its own.
+        if let Some(name) = mentioned.iter().find(|name| lookup.scope.references.contains_key(*name)) {
+            return Err(tables::unknown(Kind::Table, &unplaced(name)));
+        }
 
         // Like any subquery, a question in parentheses is asked under the scenario around it.
         lookup.note_questions_in(&what_if)?;
@@ -81,7 +83,7 @@ impl Names {
             lookup.note_question(name, what_if.clone())?;
         }
         lookup.forget_idle_tables(&mentioned);
-        let Lookup { scope, mut inner, around, scenarios, written_out, .. } = lookup;
+        let Lookup { scope, mut inner, around, written_out, .. } = lookup;
         let is_explored = matches!(statement.command, Command::Explore { .. });
         let repeated =
             inner.extract_if(.., |(name, _)| is_explored && Answer::is_question(name) && mentioned.contains(name));
@@ -89,7 +91,7 @@ impl Names {
         for (name, inner) in &mut inner {
             around.get(name).into_iter().for_each(|around| inner.command.put_under(around));
         }
-        Ok(Names { scope, mentioned, what_if, inner, repeated, scenarios, written_out, before_views: None })
+        Ok(Names { scope, mentioned, what_if, inner, repeated, written_out, before_views: None })
     }
 
     /// Whether the name is that of a table which one of the captures was made from, and which is not itself read.

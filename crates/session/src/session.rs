@@ -275,9 +275,17 @@ impl Session {
         self.state.settings().in_units().collect()
     }
 
-    /// As `SET`, or `SET LOCAL`.
-    pub fn set(&mut self, name: &str, value: &str, is_local: bool) -> Result<()> {
-        self.state.set(name, Some(value), is_local)
+    /// The value that `RESET` would give each setting that has one.
+    pub fn initial_settings(&self) -> Vec<(String, String)> {
+        self.state.initial_settings().map(|(name, value)| (name.to_owned(), value.to_owned())).collect()
+    }
+
+    /// As `SET`, or `SET LOCAL`. Without a value, as `RESET`.
+    pub async fn set(&mut self, name: &str, value: Option<&str>, is_local: bool) -> Result<()> {
+        if let Some(role) = value.filter(|value| name == "role" && *value != "none") {
+            self.role_to_assume(role).boxed().await?;
+        }
+        self.state.set(name, value, is_local)
     }
 
     /// Sets what the client asked for when it connected. `RESET` goes back to it.
@@ -363,12 +371,7 @@ impl Session {
         let tag = match &statement.command {
             Command::Transaction(Control::Chain { commit }) => self.chain(*commit, notices).await?,
             Command::Transaction(control) => self.control(control, notices).await?,
-            Command::Set { name, value, local } => {
-                if let Some(role) = value.as_deref().filter(|value| name == "role" && *value != "none") {
-                    self.role_to_assume(role).boxed().await?;
-                }
-                self.state.set(name, value.as_deref(), *local).map(|()| "SET")?
-            }
+            Command::Set { name, value, local } => self.set(name, value.as_deref(), *local).await.map(|()| "SET")?,
             Command::SetTransaction { modes, for_session } => {
                 self.state.set_modes(modes, *for_session).map(|()| "SET")?
             }
@@ -387,7 +390,7 @@ impl Session {
                     self.discard_temporary().await?;
                 }
                 if *all {
-                    self.state.reset_all();
+                    self.state.discard_all();
                 }
                 if *all { "DISCARD ALL" } else { "DISCARD" }
             }
@@ -475,16 +478,19 @@ impl Session {
             }
             attempts += 1;
             call.interrupt.return_from_commit();
-            call.transaction = self.transaction();
+            (call.transaction, call.clearance) = (self.transaction(), Default::default());
         }
     }
 
     async fn attempt(&self, call: &Call, loader: &Loader, statement: &Statement) -> Result<Outcome> {
-        if !Arc::ptr_eq(&call.user, &self.user) && Writes::of(&statement.command) != Writes::Nothing {
-            call.transaction.rest_on(Need { role: self.user.reference(), right: Right::ActAs(call.user.reference()) });
+        if !Arc::ptr_eq(&call.user, &self.user) {
+            call.clearance.add(Need { role: self.user.reference(), right: Right::ActAs(call.user.reference()) });
         }
         let running = || run(call, loader, statement, call.settings.scenario(), 0);
         let outcome = with_columns_of_now(&call.transaction, running).await?;
+        if Writes::of(&statement.command) != Writes::Nothing {
+            call.transaction.needs.add_all(&call.clearance);
+        }
         if Writes::of(&statement.command) == Writes::Tables
             && (!call.is_autocommit || call.transaction.has_temporary_changes())
         {
@@ -608,6 +614,7 @@ impl Session {
             is_autocommit: self.block_status() == BlockStatus::Idle,
             user: self.current_user.clone(),
             authority: self.authority.clone(),
+            clearance: Default::default(),
             interrupt: Interrupt::new(&self.canceller, settings.statement_timeout()),
             settings,
             arguments: arguments.into(),

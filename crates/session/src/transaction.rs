@@ -108,6 +108,12 @@ impl State {
         names.into_iter().map(|name| (name, self.current.now.get(name).unwrap_or("")))
     }
 
+    /// What `RESET` goes back to.
+    pub fn initial_settings(&self) -> impl Iterator<Item = (&str, &str)> {
+        let custom = self.initial.custom_names().map(|name| (name, self.initial.get(name).unwrap_or("")));
+        self.initial.all().chain(custom)
+    }
+
     pub fn block_status(&self) -> BlockStatus {
         match self.failed {
             _ if self.marks.is_empty() => BlockStatus::Idle,
@@ -212,7 +218,7 @@ impl State {
             return Err(Error::unsupported(format_args!("connecting with {name}")).with_hint(hint));
         }
         Arc::make_mut(&mut self.initial).set(name, value)?;
-        self.reset_all();
+        self.discard_all();
         Ok(())
     }
 
@@ -252,8 +258,17 @@ impl State {
         modes.iter().try_for_each(set).inspect_err(|_| self.current = before)
     }
 
-    /// An open transaction keeps its modes.
+    /// As in PostgreSQL it keeps the role, or a pool that tidies a connection would hand it on with its login's rights.
     pub fn reset_all(&mut self) {
+        let before = self.current.clone();
+        self.discard_all();
+        for (settings, before) in [(&mut self.current.now, before.now), (&mut self.current.lasting, before.lasting)] {
+            Arc::make_mut(settings).reset("role", &before).expect("it is known");
+        }
+    }
+
+    /// Goes back to what the session started with. An open transaction keeps its modes.
+    pub fn discard_all(&mut self) {
         let mut now = self.initial.clone();
         if !self.marks.is_empty() {
             Arc::make_mut(&mut now).take_modes_of(&self.current.now);

@@ -12,6 +12,7 @@ use language::{Argument, Binder, Coordinate, Dates, Relations};
 use scheduler::{Account, Canceller};
 use tables::{Kind, Transaction, Turn};
 
+use crate::clearance::Clearance;
 use crate::reruns::Reruns;
 use crate::rows::Notices;
 use crate::settings::Settings;
@@ -27,6 +28,7 @@ pub struct Call {
     /// As of the statement's start.
     pub user: Arc<User>,
     pub authority: Arc<dyn Authority>,
+    pub clearance: Clearance,
     pub settings: Arc<Settings>,
     pub arguments: Arc<[Argument]>,
     pub dates: Dates,

@@ -8,37 +8,80 @@ use std::sync::Arc;
 
 use exact::{Error, Result};
 use language::Privilege;
-use tables::{Annotations, Entry, Found, Grounds, Kind, PinnedTable, RoleRef, from_cluster, schema_entry, schema_entry_of};
+use tables::{
+    Annotations, Entry, Found, Grounds, Kind, Need, PinnedTable, Right, RoleRef, from_cluster, schema_entry,
+    schema_entry_of,
+};
 
 use crate::call::Call;
-use crate::clearance::Clearance;
-use crate::user::{CAPTURE_ANYWHERE, User};
+use crate::clearance::{Clearance, lapsed};
+use crate::scope::Scope;
+use crate::user::{CAPTURE_ANYWHERE, READ_ALL_DATA, User};
 
 impl Call {
     /// The version of a table that a capture stands for, if the user may read it. `WI001` if it is gone.
     pub async fn pinned(&self, capture: &Entry, table: &str) -> Result<Found> {
         self.transaction.note_named(table);
         self.check_shows_rows(capture, table).await?;
-        self.transaction.pinned_unchecked(capture, table).await
+        let version = self.transaction.pinned_unchecked(capture, table).await?;
+        // A pin goes with its table, but a block's snapshot may still have both.
+        if !self.is_autocommit
+            && !self.user.reads_all()
+            && Box::pin(self.to_read(source(capture, table)?)).await?.is_none()
+            && let Some(seen) = self.transaction.find_by_id(version.entry.id, table).await?
+            && !self.user.owns(&seen.entry)
+        {
+            return Err(lapsed(&seen.entry));
+        }
+        Ok(version)
     }
 
-    /// Whether anything may be told of the rows of the table that the capture knows by this name.
-    pub async fn may_show_rows(&self, capture: &Entry, table: &str) -> bool {
-        self.check_shows_rows(capture, table).await.is_ok()
-    }
-
-    /// The same, with the reason why not.
+    /// Fails unless anything may be told of the rows of the table that the capture knows by this name. The statement then
+    /// rests on that right.
     pub async fn check_shows_rows(&self, capture: &Entry, table: &str) -> Result<()> {
-        if self.user.reads_all() {
+        if !self.user.is_administrator() {
+            for right in Box::pin(self.rights_to_rows(capture, table)).await? {
+                self.clearance.add(Need { role: self.user.reference(), right });
+            }
+        }
+        Ok(())
+    }
+
+    /// The same for a notice, which is given at once and is no part of the answer.
+    pub async fn may_tell_of_rows(&self, capture: &Entry, table: &str) -> bool {
+        self.user.reads_all() || Box::pin(self.rights_to_rows(capture, table)).await.is_ok()
+    }
+
+    /// Fails unless the user has them.
+    async fn rights_to_rows(&self, capture: &Entry, table: &str) -> Result<Vec<Right>> {
+        let needed = match self.to_read(source(capture, table)?).await? {
+            Some(needed) => Vec::from_iter(needed.into_iter().map(|(privilege, entry)| (Some(privilege), entry))),
+            None if self.user.reads_all() => return Ok(vec![Right::ActAs(RoleRef::first(READ_ALL_DATA))]),
+            // What the capture keeps of a table that has been dropped is for its owner.
+            None => {
+                let names = self.dataflow.cluster.names(|_| false).await.map_err(from_cluster)?;
+                let now = Found::successor(&names, capture.id, &capture.table.name).await?;
+                vec![(None, now.unwrap_or_else(|| Arc::new(capture.clone())))]
+            }
+        };
+        let right = |(privilege, now): (Option<Privilege>, Arc<Entry>)| {
+            self.user.check(privilege, &now)?;
+            Ok(Right::On { privilege, seen: now.clone(), committed: Some(now) })
+        };
+        needed.into_iter().map(right).collect()
+    }
+
+    /// Fails unless the user may read the tables and captures of the scope that have these names, whatever else the statement
+    /// has them in its scope for. The statement then rests on those rights.
+    pub async fn check_reads(&self, scope: &Scope, names: &[&str]) -> Result<()> {
+        if self.user.is_administrator() {
             return Ok(());
         }
-        let source = sources(capture).iter().find(|source| source.name == table);
-        let source = source.ok_or_else(|| Error::internal(format!("{table} has no pin")))?;
-        match Box::pin(self.to_read(source)).await? {
-            Some(needed) => needed.iter().try_for_each(|(privilege, entry)| self.user.check(Some(*privilege), entry)),
-            // What the capture keeps of a table that has been dropped is for its owner.
-            None => self.user.check(None, capture),
+        let read = Vec::from_iter(names.iter().filter_map(|name| scope.stored.get(scope.name_now(name))));
+        for found in &read {
+            Box::pin(self.require_named(Some(Privilege::Select), &found.entry)).await?;
         }
+        if read.is_empty() { Ok(()) } else { self.check_rights_are_current().await }
     }
 
     /// The same for all of the capture's tables.
@@ -71,7 +114,7 @@ impl Call {
 
     /// The same call for another role, to learn what that may do.
     pub fn asking_for(&self, role: User) -> Call {
-        Call { user: Arc::new(role), ..self.clone() }
+        Call { user: Arc::new(role), clearance: Clearance::default(), ..self.clone() }
     }
 
     /// Fails unless the user may make a relation of this name. Gives the annotations that it starts with.
@@ -84,9 +127,7 @@ impl Call {
             ["public", &self.user.name].iter().any(|it| schema_entry(it) == schema_entry_of(name))
                 || self.user.has_predefined(CAPTURE_ANYWHERE);
         let privilege = if kind == Kind::Capture && is_open_to_captures { Privilege::Usage } else { Privilege::Create };
-        let mut clearance = Clearance::new(self);
-        clearance.require(self, &self.user, Some(privilege), &schema).await?;
-        clearance.hand_to_commit(self);
+        self.require(&self.user, Some(privilege), &schema).await?;
         let defaults = schema.annotations.default_grants.iter().filter(|(creator, _)| self.user.is(creator));
         let grants = defaults.flat_map(|(_, grants)| &grants.0);
         annotations.grants.0.extend(grants.filter(|grant| Privilege::all_on(kind).contains(&grant.privilege)).cloned());
@@ -105,4 +146,9 @@ impl Call {
 
 fn sources(capture: &Entry) -> &[PinnedTable] {
     capture.origin().map_or(&[], |origin| &origin.tables)
+}
+
+fn source<'a>(capture: &'a Entry, table: &str) -> Result<&'a PinnedTable> {
+    let source = sources(capture).iter().find(|source| source.name == table);
+    source.ok_or_else(|| Error::internal(format!("{table} has no pin")))
 }

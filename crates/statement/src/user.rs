@@ -9,7 +9,7 @@ use language::{Name, Privilege, is_temporary, quote, quote_relation};
 use tables::{Entry, Kind, RoleRef};
 
 /// Its members may read every relation, and use every schema and scenario.
-const READ_ALL_DATA: &str = "pg_read_all_data";
+pub(crate) const READ_ALL_DATA: &str = "pg_read_all_data";
 /// Its members may change the rows of every table.
 const WRITE_ALL_DATA: &str = "pg_write_all_data";
 /// Its members may make captures in every schema.

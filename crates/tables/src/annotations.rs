@@ -75,6 +75,16 @@ impl Entry {
         }
     }
 
+    /// The same entry with another owner. As in PostgreSQL, what was granted to the old one passes to the new.
+    pub fn given_to(mut self, owner: RoleRef) -> Entry {
+        let grants = &mut self.annotations.grants;
+        grants.absorb_into_owner(&self.owner);
+        let of_old_owner = grants.0.iter_mut().filter(|grant| grant.grantee.as_ref() == Some(&self.owner));
+        of_old_owner.for_each(|grant| grant.grantee = Some(owner.clone()));
+        grants.absorb_into_owner(&owner);
+        Entry { owner, ..self }
+    }
+
     /// Whether both have the same owner and annotations.
     pub fn is_annotated_as(&self, other: &Entry) -> bool {
         self.owner == other.owner && self.annotations == other.annotations
@@ -127,6 +137,17 @@ impl Grants {
     pub fn forget(&mut self, grantee: Option<&RoleRef>) {
         for grant in std::mem::take(&mut self.0).into_iter().filter(|grant| grant.grantee.as_ref() != grantee) {
             self.add(Grant { grantor: grant.grantor.filter(|grantor| Some(grantor) != grantee), ..grant });
+        }
+    }
+
+    /// Makes what the owner has passed on as a grantee the owner's grants, which are the ones that an owner revokes. The owner's
+    /// own privileges need no grant.
+    pub fn absorb_into_owner(&mut self, owner: &RoleRef) {
+        for grant in std::mem::take(&mut self.0) {
+            let grantor = grant.grantor.filter(|grantor| grantor != owner);
+            if grantor.is_some() || grant.grantee.as_ref() != Some(owner) {
+                self.add(Grant { grantor, ..grant });
+            }
         }
     }
 

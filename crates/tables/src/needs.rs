@@ -5,6 +5,7 @@ use std::sync::Arc;
 use cluster::{Change, Decision};
 use exact::Result;
 use language::Privilege;
+use parking_lot::Mutex;
 
 use crate::annotations::RoleRef;
 use crate::entry::{Entry, Found};
@@ -73,20 +74,31 @@ impl Grounds {
     }
 }
 
-impl Transaction {
-    /// Has its commit depend on this.
-    pub fn rest_on(&self, need: Need) {
-        let mut needs = self.needs.lock();
+/// Some needs, each once.
+#[derive(Default)]
+pub struct Needs(Mutex<Vec<Need>>);
+
+impl Needs {
+    /// Of two that are the same, the first stays.
+    pub fn add(&self, need: Need) {
+        let mut needs = self.0.lock();
         if !needs.iter().any(|known| known.is(&need)) {
             needs.push(need);
         }
     }
 
-    /// All that it rests on.
-    pub fn needs(&self) -> Vec<Need> {
-        self.needs.lock().clone()
+    /// Adds each of the others.
+    pub fn add_all(&self, others: &Needs) {
+        others.all().into_iter().for_each(|need| self.add(need));
     }
 
+    /// In the order in which they were added.
+    pub fn all(&self) -> Vec<Need> {
+        self.0.lock().clone()
+    }
+}
+
+impl Transaction {
     /// A right on an entry that it has found.
     pub async fn right_on(&self, privilege: Option<Privilege>, entry: &Arc<Entry>) -> Result<Right> {
         let name = &entry.table.name;

@@ -89,10 +89,9 @@ pub async fn publish(
     statement: &dyn Publishing,
 ) -> Result<()> {
     let id = write.id();
-    let listing = try_join_all(
-        all.iter()
-            .map(|each| Box::pin(each.entry.clone().listing_after(each.source.as_ref().map(|it| &*it.entry), cluster, id))),
-    );
+    let listing = try_join_all(all.iter().map(|each| {
+        Box::pin(each.entry.clone().listing_after(each.source.as_ref().map(|it| &*it.entry), cluster, id))
+    }));
     let listings = match listing.await {
         Ok(listings) => listings,
         Err(error) => {

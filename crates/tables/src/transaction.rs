@@ -42,7 +42,8 @@ pub struct Transaction {
     pub(crate) lakes: Arc<Mutex<crate::external::LakesSeen>>,
     /// See [`Transaction::names_at_stake`].
     pub(crate) at_stake: Mutex<Vec<String>>,
-    pub(crate) needs: Mutex<Vec<crate::Need>>,
+    /// The rights on which its commit depends.
+    pub needs: crate::Needs,
     /// Those of the statement that is running.
     named: Mutex<Named>,
     /// What a search path was made from, before there was a snapshot.
@@ -89,7 +90,7 @@ impl Transaction {
             read: Arc::default(),
             lakes: Arc::default(),
             at_stake: Mutex::default(),
-            needs: Mutex::default(),
+            needs: Default::default(),
             named: Mutex::default(),
             foreseen: Mutex::default(),
         }

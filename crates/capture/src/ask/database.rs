@@ -85,7 +85,7 @@ impl<'a> Database<'a> {
             let step = &*what_if.steps()[place];
             let earlier = Earlier { database: self, what_if, count: place, subqueries };
             if step.is_setting() {
-                self.check_names(step)?;
+                self.check_names(step).await?;
                 let setting = earlier.setting(step).await?;
                 self.scenario.parameters.extend(setting);
                 continue;
@@ -94,7 +94,7 @@ impl<'a> Database<'a> {
             if self.relation(&step.target.text).is_none() && earlier.is_for_a_later_capture(step) {
                 continue;
             }
-            self.check_names(step)?;
+            self.check_names(step).await?;
             let hinted = |error| if self.renamed.is_some() { with_hint_at_renames(error) } else { error };
             let change = earlier.change(step).await.map_err(hinted)?;
             if let Some(table) = self.captured_name(&change.table) {
@@ -112,18 +112,21 @@ impl<'a> Database<'a> {
         Ok(())
     }
 
-    /// Fails if it is in doubt what a statement means by one of its names, or if that is gone.
-    fn check_names(&self, step: &Step) -> Result<()> {
-        if self.renamed.is_none() && self.scope.references.is_empty() {
+    /// Fails if it is in doubt what a statement means by one of its names, or if that is gone. Or if the user may not read
+    /// it: to suppose a change tells of the rows that it picks, and no view's or write's right to a table goes that far.
+    async fn check_names(&self, step: &Step) -> Result<()> {
+        if self.renamed.is_none() && self.scope.references.is_empty() && self.call.user.is_administrator() {
             return Ok(());
         }
-        for name in step.names().iter().filter(|name| !self.is_captured(name)) {
+        let names = step.names();
+        let others = Vec::from_iter(names.iter().map(String::as_str).filter(|name| !self.is_captured(name)));
+        for &name in &others {
             let refusal = self.renamed.and_then(|renamed| renamed.refusals.get(name));
             if let Some(error) = refusal.or_else(|| self.scope.references.get(name)?.as_stored.as_ref().err()) {
                 return Err(error.clone().at(step.position));
             }
         }
-        Ok(())
+        self.call.check_reads(self.scope, &others).await
     }
 
     fn declaration(&self) -> Option<&'a Declaration> {
@@ -217,7 +220,7 @@ impl<'a> Database<'a> {
     pub(super) async fn hides_table_of(&self, change: &Change) -> bool {
         let own = self.captured.filter(|(_, capture)| capture.declaration.tables.contains_key(&change.table));
         let Some((found, _)) = own else { return false };
-        !self.call.may_show_rows(&found.entry, &change.table).await
+        !self.call.may_tell_of_rows(&found.entry, &change.table).await
     }
 
     /// Where some columns of a table are cheapest to read, if it does not matter how often a row repeats.
@@ -227,7 +230,9 @@ impl<'a> Database<'a> {
         if let Some(((found, capture), name)) = self.captured.zip(self.captured_name(table))
             && let Some((id, places)) = capture.variables.content.locate(name, &positions)
         {
-            self.call.check_shows_rows(&found.entry, name).await?;
+            if !self.call.may_tell_of_rows(&found.entry, name).await {
+                return Ok(None);
+            }
             let (input, manifest) = (capture.variables.input(found, id), found.snapshot.as_ref().map(|it| it.id()));
             return Ok(Some(Stored { source: Source::Terms(id), input, places: placed(places), manifest }));
         }

@@ -29,7 +29,7 @@ pub async fn capture(call: &Call, scope: &Scope, name: &Name) -> Result<Rows> {
     let (mut rows, mut read) = (vec![], BTreeMap::new());
     for class in capture.declaration.classes.iter().filter(|class| !class.is_combination) {
         let columns = &capture.declaration.tables[&class.table].columns;
-        let shows_rows = call.may_show_rows(&found.entry, &class.table).await;
+        let shows_rows = call.check_shows_rows(&found.entry, &class.table).await.is_ok();
         let (action, set) = match &class.action {
             Action::Update(set) => ("update", set.clone()),
             Action::Delete => ("delete", vec![]),

@@ -144,6 +144,8 @@ impl<'a> Asker<'a> {
             unreachable!("a statement's rows are at hand before anything is asked")
         };
         let (found, own) = Capture::named(self.scope, capture)?;
+        // A view may have lent it, but only for being read as it is.
+        self.call.check_reads(self.scope, &[&capture.text]).await?;
         what_if.check_parameters(&[&own.declaration])?;
         // Through `prepare`, so that statements which the capture ignores still raise their errors.
         let mut asked = self.prepare(&BTreeSet::from([capture.text.clone()]), what_if).await?.0.remove(0);

@@ -22,7 +22,7 @@ use crate::stored::Capture;
 
 /// Fails if one of the changes picks rows more finely than the user may.
 pub(crate) async fn check(call: &Call, entry: &Entry, capture: &Capture, changes: &[Change]) -> Result<()> {
-    if call.user.reads_all() || changes.is_empty() {
+    if call.user.is_administrator() || changes.is_empty() {
         return Ok(());
     }
     let (declaration, links) = (&capture.declaration, links(capture.query()));

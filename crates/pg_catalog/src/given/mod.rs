@@ -132,7 +132,9 @@ impl Given {
     /// `current_setting`
     pub fn setting(&self, name: &str) -> Result<String> {
         let set_just_now = self.effects.borrow().iter().rev().find_map(|effect| match effect {
-            Effect::Set { name: set, value, .. } if set.eq_ignore_ascii_case(name) => Some(value.clone()),
+            Effect::Set { name: set, value, .. } if set.eq_ignore_ascii_case(name) => {
+                Some(value.clone().unwrap_or_else(|| self.initial_setting(name)))
+            }
             _ => None,
         });
         let before = || self.around.settings.iter().find(|(known, _)| known.eq_ignore_ascii_case(name));
@@ -140,9 +142,17 @@ impl Given {
         set_just_now.or_else(|| before().map(|(_, value)| value.clone())).ok_or_else(unknown)
     }
 
-    /// `set_config`
-    pub fn set(&self, name: &str, value: &str, is_local: bool) {
-        self.effects.borrow_mut().push(Effect::Set { name: name.to_lowercase(), value: value.to_owned(), is_local });
+    /// As in PostgreSQL, one of the client's own is empty once it has been reset.
+    fn initial_setting(&self, name: &str) -> String {
+        let initial = self.around.initial_settings.iter().find(|(known, _)| known.eq_ignore_ascii_case(name));
+        initial.map(|(_, value)| value.clone()).unwrap_or_default()
+    }
+
+    /// `set_config`. Gives the new value.
+    pub fn set(&self, name: &str, value: Option<&str>, is_local: bool) -> Result<String> {
+        let effect = Effect::Set { name: name.to_lowercase(), value: value.map(str::to_owned), is_local };
+        self.effects.borrow_mut().push(effect);
+        self.setting(name)
     }
 
     /// `pg_cancel_backend` and `pg_terminate_backend`. False if there is no such session.

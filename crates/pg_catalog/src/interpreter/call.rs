@@ -160,13 +160,17 @@ impl Compiler {
                 }))
             }
             ("set_config", [_, _, _]) => Ok(self.effect("text", typed(&["text", "text", "bool"])?, move |values| {
-                given.set(as_str(&values[0]), as_str(&values[1]), values[2] == Value::Bool(true));
-                Ok(values[1].clone())
+                if values[0].is_null() {
+                    return Err(Error::new(Code::new(b"22004"), "SET requires parameter name"));
+                }
+                let value = (!values[1].is_null()).then(|| as_str(&values[1]));
+                given.set(as_str(&values[0]), value, values[2] == Value::Bool(true)).map(text)
             })),
             ("pg_cancel_backend" | "pg_terminate_backend", [_, ..]) => {
                 let ends_session = name == "pg_terminate_backend";
-                Ok(self.effect("bool", typed(&["int4"])?, move |values| {
-                    given.signal(as_integer(&values[0]), ends_session).map(Value::Bool)
+                Ok(self.effect("bool", typed(&["int4"])?, move |values| match &values[0] {
+                    Value::Null => Ok(Value::Null),
+                    pid => given.signal(as_integer(pid), ends_session).map(Value::Bool),
                 }))
             }
             _ if let Some(call) = self.on_arrays(name, &inputs)? => Ok(call),
@@ -174,11 +178,13 @@ impl Compiler {
         }
     }
 
-    /// A call that does something, and so is made only when a row reaches it, even if its inputs are constant.
+    /// A call that does something, and so is made only when a row reaches it, even if its inputs are constant or NULL.
     fn effect(&self, returns: &str, inputs: Vec<Scalar>, act: impl Fn(&[Value]) -> Result<Value> + 'static) -> Scalar {
         self.effects.update(|count| count + 1);
         let inputs = inputs.into_iter().map(|input| Scalar { is_constant: false, ..input }).collect();
-        Scalar::strict(PgType::named(returns), inputs, move |values| limits::check_memory().and_then(|()| act(values)))
+        Scalar::computed(PgType::named(returns), inputs, move |values| {
+            limits::check_memory().and_then(|()| act(values))
+        })
     }
 
     /// One of the engine's functions or operators.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use exact::{Code, Error, Result};
 use language::{Annotate, Granted, Name, Object, PUBLIC, Privilege, PrivilegeChange, is_temporary};
-use statement::{Call, Clearance, PREDEFINED_ROLES, Role, User};
+use statement::{Call, PREDEFINED_ROLES, Role, User};
 use tables::{Entry, Grant, Grants, Kind, Need, Right, RoleRef, schema_entry, schema_entry_of, unknown};
 
 use crate::outcome::Outcome;
@@ -25,7 +25,7 @@ pub(crate) async fn annotate(call: &Call, annotate: &Annotate) -> Result<Outcome
         }
         Annotate::Owner { object, to } => {
             let (entry, owner) = (owned(call, &find(call, object).await?).await?, role_to_act_as(call, to).await?);
-            call.transaction.put(Entry { owner, ..entry }, vec![]);
+            call.transaction.put(entry.given_to(owner), vec![]);
             format!("ALTER {}", object.kind.to_string().to_uppercase())
         }
         Annotate::Reassign { from, to } => reassign(call, from, to).await.map(|()| "REASSIGN OWNED".to_owned())?,
@@ -46,7 +46,13 @@ pub(crate) async fn annotate(call: &Call, annotate: &Annotate) -> Result<Outcome
     Ok(Outcome::Done(tag))
 }
 
-async fn find(call: &Call, Object { kind, name }: &Object) -> Result<Arc<Entry>> {
+/// What the statement names, if the user may name it.
+async fn find(call: &Call, object: &Object) -> Result<Arc<Entry>> {
+    let entry = look_up(call, object).await?;
+    call.require_schema_of(&entry).await.map(|()| entry)
+}
+
+async fn look_up(call: &Call, Object { kind, name }: &Object) -> Result<Arc<Entry>> {
     if *kind == Kind::Schema
         && !name.text.contains('.')
         && let Some(schema) = call.transaction.schema_of(&schema_entry(&name.text)).await?
@@ -64,12 +70,7 @@ async fn find(call: &Call, Object { kind, name }: &Object) -> Result<Arc<Entry>>
 
 /// A copy to change, if the user owns the entry.
 async fn owned(call: &Call, entry: &Arc<Entry>) -> Result<Entry> {
-    require(call, None, entry).await.map(|()| Entry::clone(entry))
-}
-
-async fn require(call: &Call, privilege: Option<Privilege>, entry: &Arc<Entry>) -> Result<()> {
-    let mut clearance = Clearance::new(call);
-    clearance.require(call, &call.user, privilege, entry).await.map(|()| clearance.hand_to_commit(call))
+    call.require(&call.user, None, entry).await.map(|()| Entry::clone(entry))
 }
 
 /// A role that exists.
@@ -92,7 +93,7 @@ pub(crate) async fn role_to_act_as(call: &Call, name: &Name) -> Result<RoleRef> 
 }
 
 fn acting_as(call: &Call, role: RoleRef) -> RoleRef {
-    call.transaction.rest_on(Need { role: call.user.reference(), right: Right::ActAs(role.clone()) });
+    call.clearance.add(Need { role: call.user.reference(), right: Right::ActAs(role.clone()) });
     role
 }
 
@@ -104,7 +105,7 @@ async fn reassign(call: &Call, from: &[Name], to: &Name) -> Result<()> {
     for entry in call.transaction.entries().await? {
         let owner = call.authority.now(&entry.owner).await?.map(|owner| owner.reference());
         if roles.contains(&owner) && !is_temporary(&entry.table.name) {
-            call.transaction.put(Entry { owner: to.clone(), ..owned(call, &entry).await? }, vec![]);
+            call.transaction.put(owned(call, &entry).await?.given_to(to.clone()), vec![]);
         }
     }
     Ok(())
@@ -129,6 +130,7 @@ async fn change_privileges(call: &Call, change: &PrivilegeChange) -> Result<()> 
         Granted::AllIn { kind, schemas } => {
             for name in schemas {
                 let schema = find(call, &schema(name)).await?;
+                call.require(&call.user, Some(Privilege::Usage), &schema).await?;
                 for entry in call.transaction.entries().await? {
                     let is_meant = entry.kind() == *kind
                         || (*kind == Kind::Table && matches!(entry.kind(), Kind::View | Kind::Capture));
@@ -168,8 +170,10 @@ impl Granting<'_> {
         let mut entry = Entry::clone(old);
         let grants = &mut entry.annotations.grants;
         self.forget_dropped_roles(grants).await?;
-        for privilege in privileges {
-            self.apply(grants, privilege, self.grantor(old, privilege).await?);
+        // Format 2 kept the grantor of what an owner had passed on before she was that.
+        grants.absorb_into_owner(&old.owner);
+        for (privilege, grantor) in self.grantors(old, privileges).await? {
+            self.apply(grants, privilege, grantor);
         }
         if grants.remove_abandoned() && !self.change.cascade {
             return Err(Error::new(Code::new(b"2BP01"), "dependent privileges exist")
@@ -196,12 +200,12 @@ impl Granting<'_> {
     async fn warn_of_joins(&self, entry: &Entry) -> Result<()> {
         let lines = if self.change.is_revoke { vec![] } else { capture::exposure::lines_that_join(entry)? };
         for grantee in &self.grantees {
-            let user = Arc::new(grantee.clone().unwrap_or_else(|| User::new(PUBLIC, Role::Analyst)));
+            let asking = self.call.asking_for(grantee.clone().unwrap_or_else(|| User::new(PUBLIC, Role::Analyst)));
             for (line, table) in &lines {
-                if (Call { user: user.clone(), ..self.call.clone() }).check_shows_rows(entry, table).await.is_err() {
+                if !asking.may_tell_of_rows(entry, table).await {
                     self.call.notice(format!(
                         "{} may not read {table}, but under \"{line}\" can have {} join just a few of its rows",
-                        user.name, entry.table.name
+                        asking.user.name, entry.table.name
                     ));
                     break;
                 }
@@ -212,7 +216,7 @@ impl Granting<'_> {
 
     async fn on_future(&self, schema: &Arc<Entry>, creator: &RoleRef) -> Result<()> {
         schema.expect(Kind::Schema)?;
-        require(self.call, Some(Privilege::Create), schema).await?;
+        self.call.require(&self.call.user, Some(Privilege::Create), schema).await?;
         let mut schema = Entry::clone(schema);
         schema.annotations.revision += 1;
         let defaults = &mut schema.annotations.default_grants;
@@ -247,11 +251,35 @@ impl Granting<'_> {
         Ok(privileges)
     }
 
-    /// The role whose grant option the user acts on. Absent if they act for the owner.
-    async fn grantor(&self, entry: &Arc<Entry>, privilege: Privilege) -> Result<Option<RoleRef>> {
-        let Err(not_owner) = require(self.call, None, entry).await else { return Ok(None) };
-        let options = entry.annotations.grants.0.iter().filter(|it| it.privilege == privilege && it.is_grantable);
-        let role = options.filter_map(|option| option.grantee.clone()).find(|role| self.call.user.has(role));
-        role.map(|role| Some(acting_as(self.call, role))).ok_or(not_owner)
+    /// Each privilege with the role whose grant option the user acts on, which is absent for the owner. As in PostgreSQL, that is
+    /// the first of their roles among those with the most options, and `ALL` means all that it may pass on.
+    async fn grantors(
+        &self,
+        entry: &Arc<Entry>,
+        mut wanted: Vec<Privilege>,
+    ) -> Result<Vec<(Privilege, Option<RoleRef>)>> {
+        let Call { user, .. } = self.call;
+        let may_pass_on = |role: &RoleRef, privilege: Privilege| {
+            let is_option =
+                |it: &Grant| it.is_grantable && it.privilege == privilege && it.grantee.as_ref() == Some(role);
+            *role == entry.owner || entry.annotations.grants.0.iter().any(is_option)
+        };
+        let mut roles = match user.is_administrator() || is_temporary(&entry.table.name) {
+            true => vec![entry.owner.clone()],
+            false => [&[user.reference()], &user.groups[..]].concat(),
+        };
+        roles.sort_by_key(|role| wanted.iter().filter(|privilege| !may_pass_on(role, **privilege)).count());
+        if self.change.privileges.is_empty() && wanted.iter().any(|privilege| may_pass_on(&roles[0], *privilege)) {
+            wanted.retain(|privilege| may_pass_on(&roles[0], *privilege));
+        }
+        let mut grantors = vec![];
+        for privilege in wanted {
+            let role = roles.iter().find(|role| may_pass_on(role, privilege)).filter(|role| **role != entry.owner);
+            if role.is_none() {
+                self.call.require(user, None, entry).await?;
+            }
+            grantors.push((privilege, role.map(|role| acting_as(self.call, role.clone()))));
+        }
+        Ok(grantors)
     }
 }

@@ -1,4 +1,4 @@
-//! What an analyst's statement may give back: rows while its rights last, and no error that quotes a hidden row.
+//! What a statement may give back: rows while its rights last, and no error that quotes a hidden row.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use exact::{Code, Error, Result};
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use statement::{Call, Clearance, IfDropped, Rows, Scope};
+use statement::{Call, Rows, Scope};
 use tables::{Entry, Kind, Transaction};
 
 use crate::outcome::{CopyOut, Outcome};
@@ -17,7 +17,6 @@ const CHECK_EVERY: Duration = Duration::from_millis(500);
 pub(crate) struct Guard {
     /// Without its snapshot, which would keep whatever is dropped while a client reads slowly.
     call: Call,
-    clearance: Clearance,
     checked_at: Instant,
     captures: Vec<Arc<Entry>>,
     /// Whether it works on the rows of a table that the user may not read.
@@ -25,17 +24,16 @@ pub(crate) struct Guard {
 }
 
 impl Guard {
-    pub(super) fn new(call: &Call, clearance: Clearance, scope: &Scope, has_unseen_rows: bool) -> Guard {
+    pub(super) fn new(call: &Call, scope: &Scope, has_unseen_rows: bool) -> Guard {
         let entries = scope.stored.values().map(|found| &found.entry);
         let captures = entries.filter(|entry| entry.kind() == Kind::Capture).cloned().collect();
         let call = Call { transaction: Arc::new(Transaction::reading(&call.dataflow.cluster)), ..call.clone() };
-        Guard { call, clearance, checked_at: Instant::now(), captures, has_unseen_rows }
+        Guard { call, checked_at: Instant::now(), captures, has_unseen_rows }
     }
 
     /// Lets the outcome through for as long as the rights last. A write's are checked by its commit.
     pub fn over(self, outcome: Outcome) -> Outcome {
         match outcome {
-            _ if self.clearance.is_empty() => outcome,
             Outcome::Rows(rows) => Outcome::Rows(Rows { batches: self.over_stream(rows.batches), ..rows }),
             Outcome::CopyOut(copy) => Outcome::CopyOut(CopyOut { lines: self.over_stream(copy.lines), ..copy }),
             Outcome::Done(_) | Outcome::CopyIn(_) => outcome,
@@ -50,7 +48,7 @@ impl Guard {
                 Err(error) => return Err(guard.censored(&error).boxed().await.unwrap_or(error)),
             };
             if guard.checked_at.elapsed() > CHECK_EVERY {
-                guard.clearance.confirm(vec![], IfDropped::Stay).boxed().await?;
+                guard.call.check_rights_last().await?;
                 guard.checked_at = Instant::now();
             }
             Ok(Some((item, (guard, items))))

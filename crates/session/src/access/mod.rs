@@ -9,11 +9,12 @@
 //! | Way to a row | Closed by |
 //! |---|---|
 //! | naming the table, in any subquery, string, view or named scenario | `needs`, once the names are resolved |
-//! | a rerun, `sources()`, or whatever shows the capture's terms | `Call::pinned` and `Call::may_show_rows` |
+//! | a scenario's statement on a table that a view lends, or that is written to | `Call::check_reads`, where the statement is run |
+//! | a rerun, `sources()`, or whatever shows the capture's terms | `Call::pinned` and `Call::check_shows_rows` |
 //! | a scenario that singles it out | `capture::exposure` |
 //! | an error that quotes it | `guard`, which also ends a statement whose rights are revoked |
 //!
-//! `annotate` carries out `GRANT` and its kin.
+//! Each records the right in the call's `Clearance`, which the guard and the commit read. `annotate` carries out `GRANT` and its kin.
 
 mod annotate;
 mod guard;

@@ -1,44 +1,38 @@
 //! The rights that a statement needs.
 //!
 //! The rule is closed: whatever a statement has looked up needs `SELECT`, unless it is only written to, or a view lends it.
-//! And no command can be added without saying what else it needs.
+//! Those two passes are for the write and for the view's own text. A scenario gets neither, since each of its statements is
+//! checked where it is run (`Call::check_reads`). And no command can be added without saying what else it needs.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use exact::{Code, Error, Result};
 use language::{Answer, BoundChange, Command, CopyFrom, CopyTo, Insert, Name, Privilege, Statement, Step};
-use statement::{Call, Clearance, IfDropped};
-use tables::{Entry, Kind, schema_entry};
+use statement::Call;
+use tables::{Entry, Kind, Need, schema_entry};
 
 use super::Writes;
 use super::guard::Guard;
 use crate::names::Names;
 
-/// Fails unless the user may run the command, whose names these are. An administrator needs no guard.
-pub(crate) async fn clear(call: &Call, command: &Command, names: &Names, depth: usize) -> Result<Option<Guard>> {
-    let writes = Writes::of(command) != Writes::Nothing;
-    if writes {
+/// Fails unless the user may run the command, whose names these are. Only a user whose rights cannot change needs no guard.
+pub(crate) async fn clear(call: &Call, command: &Command, names: &Names) -> Result<Option<Guard>> {
+    let is_administrator = call.user.is_administrator();
+    if is_administrator || Writes::of(command) != Writes::Nothing {
         call.rest_on_user();
     }
-    if call.user.is_administrator() {
-        return Ok(None);
+    if is_administrator {
+        let can_change = |need: &Need| call.authority.key_of(&need.role.name).is_some();
+        return Ok(call.clearance.all().iter().any(can_change).then(|| Guard::new(call, &names.scope, false)));
     }
     let checking = async {
-        let mut check =
-            Check { call, names, clearance: Clearance::new(call), exempt: BTreeSet::new(), has_unseen_rows: false };
+        let mut check = Check { call, names, exempt: BTreeSet::new(), has_unseen_rows: false };
         check.command(command).await?;
         check.texts(command).await?;
         check.the_rest().await?;
-        let Check { clearance, has_unseen_rows, .. } = check;
-        if !call.is_autocommit {
-            clearance.confirm(vec![call.user.clone()], IfDropped::Lapse).await?;
-        }
-        // A question in `FROM` may feed a write.
-        if writes || depth > 0 {
-            clearance.hand_to_commit(call);
-        }
-        Ok(Some(Guard::new(call, clearance, &names.scope, has_unseen_rows)))
+        call.check_rights_are_current().await?;
+        Ok(Some(Guard::new(call, &names.scope, check.has_unseen_rows)))
     };
     Box::pin(checking).await
 }
@@ -46,7 +40,6 @@ pub(crate) async fn clear(call: &Call, command: &Command, names: &Names, depth: 
 struct Check<'a> {
     call: &'a Call,
     names: &'a Names,
-    clearance: Clearance,
     /// The names that need no `SELECT` of the user's.
     exempt: BTreeSet<String>,
     /// Whether the statement works on rows of such a name that the user may not read.
@@ -133,19 +126,19 @@ impl Check<'_> {
     /// That nothing has the name is for the command to report, here and in the next.
     async fn own(&mut self, name: &str) -> Result<()> {
         let Some(found) = self.call.transaction.find_readable(name).await? else { return Ok(()) };
-        self.clearance.require(self.call, &self.call.user, None, &found.entry).await
+        self.call.require_named(None, &found.entry).await
     }
 
     async fn write(&mut self, privilege: Privilege, table: &Name, statement: &str, is_blind: bool) -> Result<()> {
         let Some(found) = self.names.scope.stored.get(&table.text) else { return Ok(()) };
         let hint = || format!("To see what a change would do, ask: WHAT IF ({statement}) SELECT * FROM <capture>");
-        let allowed = self.clearance.require_named(self.call, Some(privilege), &found.entry).await;
+        let allowed = self.call.require_named(Some(privilege), &found.entry).await;
         allowed.map_err(|error| if error.code == Code::NOT_PERMITTED { error.with_hint(hint()) } else { error })?;
-        if is_blind && !self.read_indirectly().contains(&table.text) {
+        if is_blind {
             self.exempt.insert(table.text.clone());
             return Ok(());
         }
-        self.clearance.require_named(self.call, Some(Privilege::Select), &found.entry).await
+        self.call.require_named(Some(Privilege::Select), &found.entry).await
     }
 
     async fn change(&mut self, step: &Step) -> Result<()> {
@@ -172,19 +165,18 @@ impl Check<'_> {
     async fn texts(&mut self, command: &Command) -> Result<()> {
         for text in &self.names.written_out {
             let privilege = if text.kind() == Kind::Scenario { Privilege::Usage } else { Privilege::Select };
-            self.clearance.require_named(self.call, Some(privilege), text).await?;
+            self.call.require_named(Some(privilege), text).await?;
         }
         let Some(own) = &self.names.before_views else { return Ok(()) };
         let mut views = vec![];
         for name in &own.to_write_out {
             let Some(view) = self.call.transaction.find(name).await? else { continue };
-            self.clearance.require_named(self.call, Some(Privilege::Select), &view.entry).await?;
+            self.call.require_named(Some(Privilege::Select), &view.entry).await?;
             views.push(view.entry);
         }
         let mut varied = self.varied(command);
         let lent = Box::pin(self.lent_by(views, &mut varied)).await?;
-        let mut unlent = self.read_indirectly();
-        unlent.extend(own.stored.keys().cloned().chain(varied));
+        let unlent = own.stored.keys().cloned().chain(varied).collect();
         self.exempt.extend(&lent - &unlent);
         Ok(())
     }
@@ -217,7 +209,7 @@ impl Check<'_> {
 
         let mut lent = BTreeSet::new();
         for (reader, input) in reads {
-            let Err(denied) = self.clearance.require_named(call, Some(Privilege::Select), &input).await else {
+            let Err(denied) = call.require_named(Some(Privilege::Select), &input).await else {
                 continue;
             };
             if varied.contains(&reader.table.name) {
@@ -229,22 +221,11 @@ impl Check<'_> {
             // A temporary view stays its session's, even once that has lost the role which it was made under.
             let owner = call.authority.now(&reader.owner).await?;
             let owner = owner.filter(|_| !language::is_temporary(&reader.table.name)).ok_or(denied)?;
-            self.clearance.require(call, &owner, Some(Privilege::Select), &input).await?;
+            call.require(&owner, Some(Privilege::Select), &input).await?;
             self.has_unseen_rows = true;
             lent.insert(input.table.name.clone());
         }
         Ok(lent)
-    }
-
-    /// What the statement's scenarios and calls in `FROM` read. No view can vouch for those.
-    fn read_indirectly(&self) -> BTreeSet<String> {
-        let Names { scope, scenarios, .. } = self.names;
-        let read = scenarios.iter().flat_map(|what_if| what_if.steps()).flat_map(|step| step.relations());
-        let asked = scope.answers.values().filter_map(|(_, answer)| match answer {
-            Answer::WhatIf { capture, .. } | Answer::Sources { capture, .. } => Some(capture.text.clone()),
-            Answer::Statement(_) => None,
-        });
-        read.map(|name| scope.name_now(&name).to_owned()).chain(asked).collect()
     }
 
     /// What the statement can suppose changed. It could move any row of that into a view's sight.
@@ -261,7 +242,7 @@ impl Check<'_> {
     async fn the_rest(&mut self) -> Result<()> {
         for (name, found) in &self.names.scope.stored {
             if !self.exempt.contains(name) {
-                self.clearance.require_named(self.call, Some(Privilege::Select), &found.entry).await?;
+                self.call.require_named(Some(Privilege::Select), &found.entry).await?;
             }
         }
         Ok(())

@@ -1,11 +1,13 @@
 //! Two writes that overlap end as they would have in some order, or one gets `40001` and changes nothing.
 
-use std::pin::pin;
-use std::sync::Arc;
+use std::cell::RefCell;
+use std::sync::{Arc, Once, mpsc};
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, ok};
 use session::{Authority, Role, User};
+use tokio::runtime::Handle;
+use tokio::sync::oneshot;
 
 use crate::node::{Client, Node};
 
@@ -29,19 +31,29 @@ async fn outcome(client: &mut Client, sql: &str) -> String {
     client.try_run(sql).await.map_or_else(|error| error.code.as_str().into(), |_| "done".into())
 }
 
-/// Holds the `slow` statement still from when it has begun its write until the `other` has ended. Gives both outcomes.
+thread_local! {
+    /// What this thread does when it next is about to commit.
+    static BEFORE_COMMIT: RefCell<Option<Box<dyn FnOnce()>>> = RefCell::default();
+}
+
+/// Holds the `slow` statement back before its commit, until the `other` has ended. Gives both outcomes.
 async fn overlapped(node: &Node, slow: &str, other: &str) -> [String; 2] {
-    let (mut one, cluster) = (client(node), node.engine.cluster());
-    let running = async || cluster.writes().await.unwrap().iter().any(|write| write.failure.is_none());
-    while running().await {
-        tokio::task::yield_now().await;
-    }
-    let mut held = pin!(outcome(&mut one, slow));
-    while !running().await {
-        assert!(futures::poll!(&mut held).is_pending(), "{slow} has begun no write");
-    }
+    static HOOK: Once = Once::new();
+    HOOK.call_once(|| {
+        fail::cfg_callback("commit::staged", || BEFORE_COMMIT.take().into_iter().for_each(|hold| hold())).unwrap();
+    });
+    let (mut one, slow) = (client(node), slow.to_owned());
+    let ((arrive, has_arrived), (release, is_released)) = (oneshot::channel(), mpsc::channel());
+    let held = tokio::task::spawn_blocking(move || {
+        BEFORE_COMMIT.set(Some(Box::new(move || arrive.send(()).map(|()| is_released.recv().unwrap()).unwrap())));
+        let outcome = Handle::current().block_on(outcome(&mut one, &slow));
+        assert!(BEFORE_COMMIT.take().is_none(), "{slow} gave {outcome} before any commit");
+        outcome
+    });
+    has_arrived.await.unwrap();
     let other = outcome(&mut client(node), other).await;
-    [held.await, other]
+    release.send(()).unwrap();
+    [held.await.unwrap(), other]
 }
 
 const SET_UP: &str = "
@@ -115,7 +127,8 @@ fn writes(content_conflicts: bool) -> [(&'static str, bool); 11] {
 async fn a_replacement_keeps_what_others_did_while_it_ran() {
     check_pairs(SET_UP, REPLACE, &writes(false)).await;
     let scheduled = format!("{SET_UP}; {SCHEDULE}");
-    check_pairs(&scheduled, REPLACE, &[("ALTER CAPTURE s.c REFRESH MANUALLY", false), ("DROP CAPTURE s.c", false)]).await;
+    check_pairs(&scheduled, REPLACE, &[("ALTER CAPTURE s.c REFRESH MANUALLY", false), ("DROP CAPTURE s.c", false)])
+        .await;
     let made = "CREATE CAPTURE s.c AS SELECT 7 AS total; CREATE VIEW s.v AS TABLE s.c";
     check_pairs(&format!("{SET_UP}; DROP CAPTURE s.c"), REPLACE, &[(made, false)]).await;
 }
@@ -151,7 +164,6 @@ async fn a_refresh_fails_if_its_owner_loses_the_table_meanwhile() {
 async fn no_purge_changes_a_clone_whatever_schedules_it_has_had() {
     let node = Node::start().await;
     let mut ann = client(&node);
-    ann.run(&format!("{SET_UP}; {CLONE}")).await;
     for change in [SCHEDULE, ALLOW, "ALTER CAPTURE s.c REFRESH MANUALLY"] {
         ann.run(&format!("{SET_UP}; {CLONE}; {SCHEDULE}; {change}")).await;
         assert_eq!(ann.code("PURGE TABLE s.t").await, "WI004", "{change}");
@@ -165,7 +177,8 @@ async fn no_purge_changes_a_clone_whatever_schedules_it_has_had() {
 async fn a_grant_on_its_table_leaves_a_refresh_incremental() {
     let node = Node::start().await;
     let mut ann = client(&node);
-    ann.run("CREATE TABLE t AS SELECT a FROM generate_series(1, 1000) a; CREATE CAPTURE c AS SELECT sum(a) FROM t").await;
+    ann.run("CREATE TABLE t AS SELECT a FROM generate_series(1, 1000) a; CREATE CAPTURE c AS SELECT sum(a) FROM t")
+        .await;
     for change in ["GRANT SELECT ON t TO bob", "COMMENT ON TABLE t IS 'sales'", "ALTER TABLE t OWNER TO grace"] {
         ann.run(&format!("{change}; INSERT INTO t VALUES (1); REFRESH CAPTURE c")).await;
         assert_eq!(ann.run("SELECT refreshed FROM whatif.captures").await, "incrementally", "{change}");
@@ -191,13 +204,19 @@ async fn loads_that_overlap_a_rebuild_take_each_file_once() {
     for day in ["monday", "tuesday"] {
         std::fs::write(node.import(&format!("{day}.csv")), day).unwrap();
     }
-    let copy = |path: &str, options: &str| format!("COPY t FROM '{}' (FORMAT csv{options})", node.import(path).display());
+    let copy =
+        |path: &str, options: &str| format!("COPY t FROM '{}' (FORMAT csv{options})", node.import(path).display());
     let (monday, all, new) = (copy("monday.csv", ""), copy("", ""), copy("", ", NEW_FILES"));
     let [truncated, deleted] = ["TRUNCATE t", "DELETE FROM t"].map(|emptied| format!("{emptied}; {all}"));
     let truncate = "TRUNCATE t".to_owned();
-    for (block, between) in
-        [(&truncated, &new), (&new, &truncated), (&deleted, &new), (&new, &deleted), (&monday, &truncate), (&truncate, &monday)]
-    {
+    for (block, between) in [
+        (&truncated, &new),
+        (&new, &truncated),
+        (&deleted, &new),
+        (&new, &deleted),
+        (&monday, &truncate),
+        (&truncate, &monday),
+    ] {
         ann.run(&format!("DROP TABLE IF EXISTS t; CREATE TABLE t (day text); {monday}; BEGIN; {block}")).await;
         bob.run(&format!("BEGIN; {between}; COMMIT")).await;
         assert_eq!(ann.code("COMMIT").await, "40001", "{between} during {block}");

@@ -9,7 +9,7 @@ use crate::access::{refusal, sign_in};
 use crate::governing::eventually;
 
 /// Only `customers.name` has it.
-const SECRET: &str = "Zebulon";
+pub const SECRET: &str = "Zebulon";
 const SETUP: &str = "
     CREATE TABLE customers (id integer, name text, region text, spent numeric(8,2));
     INSERT INTO customers VALUES (1, 'Zebulon', 'north', 10), (2, 'Zebulon II', 'south', 20), (3, 'Zebulon III', 'west', 0);
@@ -21,15 +21,15 @@ const SETUP: &str = "
     CREATE SCHEMA AUTHORIZATION ann;
     CREATE USER bob PASSWORD 'x'";
 
-struct Company {
-    service: Service,
-    admin: Connection,
-    ann: Connection,
-    bob: Connection,
+pub struct Company {
+    pub service: Service,
+    pub admin: Connection,
+    pub ann: Connection,
+    pub bob: Connection,
 }
 
 /// The administrator uses the last node, and the others the first.
-fn company(nodes: usize) -> Company {
+pub fn company(nodes: usize) -> Company {
     let service = Service::start(WHATIF, nodes).unwrap();
     let mut admin = service.connect(nodes - 1).unwrap();
     admin.execute(SETUP).unwrap();
@@ -37,11 +37,11 @@ fn company(nodes: usize) -> Company {
     Company { service, admin, ann, bob }
 }
 
-fn value(connection: &mut Connection, sql: &str) -> String {
+pub fn value(connection: &mut Connection, sql: &str) -> String {
     connection.execute(sql).unwrap().scalar().unwrap().to_owned()
 }
 
-fn assert_denied(connection: &mut Connection, statements: &[&str]) {
+pub fn assert_denied(connection: &mut Connection, statements: &[&str]) {
     for sql in statements {
         assert_eq!(refusal(connection, sql), "42501", "{sql}");
     }

@@ -1,0 +1,105 @@
+//! Grants and changes of owner, held to PostgreSQL.
+
+use bench::{Connection, Service};
+use oracle::Oracle;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use crate::WHATIF;
+use crate::rights::value;
+
+const ROLES: [&str; 4] = ["ann", "bob", "cy", "staff"];
+
+/// Ours and PostgreSQL, with the same roles.
+struct Both {
+    connections: [Connection; 2],
+    _servers: (Service, Oracle),
+}
+
+impl Both {
+    fn start() -> Both {
+        let (service, oracle) = (Service::start(WHATIF, 1).unwrap(), Oracle::start().unwrap());
+        let connections = [service.connect(0).unwrap(), Connection::to_oracle(&oracle).unwrap()];
+        let mut both = Both { connections, _servers: (service, oracle) };
+        both.execute("CREATE ROLE staff; CREATE ROLE ann IN ROLE staff; CREATE ROLE bob; CREATE ROLE cy");
+        both
+    }
+
+    fn execute(&mut self, sql: &str) {
+        self.connections.iter_mut().for_each(|connection| drop(connection.execute(sql).unwrap()));
+    }
+
+    /// Each one's SQLSTATE, if it fails.
+    fn run_as(&mut self, role: &str, sql: &str) -> [Option<String>; 2] {
+        self.connections.each_mut().map(|connection| {
+            connection.execute(&format!("SET ROLE {role}")).unwrap();
+            let code = connection.run(sql).unwrap().err().map(|failure| failure.code);
+            connection.execute("RESET ROLE").map(|_| code).unwrap()
+        })
+    }
+
+    fn readers(&mut self) -> [String; 2] {
+        let reads = ROLES.map(|role| format!("has_table_privilege('{role}', 't', 'SELECT')::text"));
+        self.connections.each_mut().map(|connection| value(connection, &format!("SELECT {}", reads.join(" || "))))
+    }
+}
+
+#[test]
+fn random_histories_of_grants_and_owners_leave_the_readers_that_postgresql_has() {
+    let mut both = Both::start();
+    for seed in 0..25 {
+        let (mut random, mut history, mut owner) = (StdRng::seed_from_u64(seed), vec![], "none");
+        both.execute("DROP TABLE IF EXISTS t; CREATE TABLE t (a integer); GRANT SELECT ON t TO ann WITH GRANT OPTION");
+        for _ in 0..16 {
+            let actor = *["none", "ann", "ann", "bob", "staff"].choose(&mut random).unwrap();
+            let role = *ROLES.choose(&mut random).unwrap();
+            let privilege = ["SELECT", "ALL"].choose(&mut random).unwrap();
+            let (actor, sql) = match random.random_range(0..7) {
+                0 => {
+                    owner = role;
+                    ("none", format!("ALTER TABLE t OWNER TO {role}"))
+                }
+                // Here an owner cannot lose a privilege. And PostgreSQL refuses to pass an option round in a circle.
+                _ if role == owner || role == actor => continue,
+                1 | 2 if role != "ann" => (actor, format!("GRANT {privilege} ON t TO {role} WITH GRANT OPTION")),
+                1..=3 => (actor, format!("GRANT {privilege} ON t TO {role}")),
+                _ => (actor, format!("REVOKE {privilege} ON t FROM {role} CASCADE")),
+            };
+            history.push((actor, sql.clone(), both.run_as(actor, &sql)));
+            let [ours, theirs] = both.readers();
+            assert_eq!(ours, theirs, "seed {seed}: {history:#?}");
+        }
+    }
+}
+
+#[test]
+fn an_owner_revokes_what_she_passed_on_before_she_was_the_owner() {
+    let mut both = Both::start();
+    for given in ["ALTER TABLE t OWNER TO ann", "REASSIGN OWNED BY cy TO ann"] {
+        both.execute("DROP TABLE IF EXISTS t; CREATE TABLE t (a integer); ALTER TABLE t OWNER TO cy");
+        both.execute("GRANT SELECT ON t TO ann WITH GRANT OPTION");
+        assert_eq!(both.run_as("ann", "GRANT ALL ON t TO bob"), [None, None]);
+        both.execute(&format!("{given}; REVOKE SELECT ON t FROM bob; ALTER TABLE t OWNER TO cy"));
+        assert_eq!(both.readers(), ["falsefalsetruefalse"; 2], "{given}");
+    }
+}
+
+#[test]
+fn an_owner_needs_usage_of_the_schema_to_name_what_is_in_it() {
+    let mut both = Both::start();
+    both.execute("CREATE SCHEMA AUTHORIZATION bob; CREATE SCHEMA hr; CREATE TABLE hr.t (a integer)");
+    both.execute("CREATE VIEW hr.v AS SELECT 1; ALTER TABLE hr.t OWNER TO bob; ALTER VIEW hr.v OWNER TO bob");
+    for sql in [
+        "GRANT SELECT ON hr.t TO PUBLIC",
+        "GRANT SELECT ON ALL TABLES IN SCHEMA hr TO PUBLIC",
+        "COMMENT ON TABLE hr.t IS 'mine'",
+        "ALTER TABLE hr.t OWNER TO bob",
+        "ALTER TABLE hr.t SET SCHEMA bob",
+        "ALTER TABLE hr.t ADD b integer",
+        "DROP VIEW hr.v",
+        "DROP TABLE hr.t",
+    ] {
+        assert_eq!(both.run_as("bob", sql), [Some("42501".to_owned()), Some("42501".to_owned())], "{sql}");
+    }
+}
