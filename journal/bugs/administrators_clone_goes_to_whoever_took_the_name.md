@@ -1,17 +1,15 @@
-# An administrator's `CREATE OR REPLACE … CLONE` hands a secret capture to the analyst who took the name, if both are in one group
+# An administrator's `CREATE OR REPLACE … CLONE` hands a capture to the analyst who took the name
 
-State: open
+State: mended
 Class: security
 Found by: a tester (a model) of access
 
-**How it showed.** An analyst makes `last_month` and gives it to her group. An administrator in that group replaces it with a clone of `salaries`. The group stays the owner, and the analyst reads every salary.
+**How it showed.** The analyst had given her capture to a group that the administrator was in too. The group stayed the owner, and she read the clone.
 
-**Cause.** `Call::owner_of_new` in `statement/src/rights.rs` trusts any role of the user's. And `build::clone` does not call `check_owner_reads`.
+**Cause.** A replacement kept any owner that the user was a member of, and a clone did not check that its owner may read the tables.
 
-**Fix.** None yet. Check at the commit that the resulting owner may read the tables.
+**Fix.** For an administrator no membership counts (`Call::keeps_owner`). For anyone else, an owner that is kept must be able to make the clone itself.
 
-**Way round.** Drop the capture first, and clone without `OR REPLACE`.
+**Test.** `a_group_gains_nothing_when_its_capture_is_replaced` in `whatif/tests/it/rights.rs`.
 
-**Test.** `bugs/open/security/administrators_clone_goes_to_whoever_took_the_name.py`.
-
-**Cost.** None.
+**Cost.** An administrator who replaces the capture or scenario of her own group now becomes its owner, as she does with any analyst's.

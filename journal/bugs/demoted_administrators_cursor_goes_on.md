@@ -1,17 +1,15 @@
-# A demoted administrator's open cursor goes on giving rows that she may no longer read
+# A demoted administrator's open cursor goes on giving rows
 
-State: open
+State: mended
 Class: security
 Found by: a tester (a model) of access
 
-**How it showed.** She declares a cursor, and sends one more statement. Two seconds after her demotion a `FETCH` gave all 400,000 rows. `WITH HOLD`, that lasts as long as her connection.
+**How it showed.** After any other statement in its session, the cursor gave all its rows.
 
-**Cause.** An administrator's statement has no `Guard`, and `Backend::enforce_rights` stops only a session's latest statement.
+**Cause.** An administrator's statement had no guard, and the server stopped only a session's latest statement.
 
-**Fix.** None yet. Record every statement's needs, her standing among them, and guard them all.
+**Fix.** Every check records its right in the statement's one clearance ([one-clearance.md](../one-clearance.md)). That starts with being an administrator, and with the right to a role that `SET ROLE` has taken.
 
-**Way round.** End her sessions with `pg_terminate_backend`.
+**Test.** `a_cursor_and_a_commit_rest_on_every_right_by_which_rows_were_read` in `whatif/tests/it/revocations.rs`.
 
-**Test.** `bugs/open/security/demoted_administrators_cursor_goes_on.py`.
-
-**Cost.** None.
+**Cost.** A query of any administrator but `whatif` looks its user up twice a second, and so needs the catalog as an analyst's does.

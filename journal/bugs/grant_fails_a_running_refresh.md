@@ -1,17 +1,15 @@
-# A `GRANT` on a capture makes its running `REFRESH CAPTURE` fail with `40001`, after all the work is done
+# A `GRANT` on a capture makes its running `REFRESH CAPTURE` fail with `40001`
 
-State: open
+State: mended
 Class: refused
 Found by: a tester (a model) of the promises
 
-**How it showed.** The refresh runs to its end, and is told that the capture "was refreshed, replaced or dropped meanwhile".
+**How it showed.** The refresh ran to its end, and was told that the capture "was refreshed, replaced or dropped meanwhile".
 
-**Cause.** `Found::is_still` in `tables/src/entry.rs` wants the same manifest, which a grant or a comment changes. A capture's statement is not tried again.
+**Cause.** The commit wanted the same manifest, which a grant, a comment or a schedule changes.
 
-**Fix.** None yet. Merge a capture's content, schedule, owner and annotations as separate parts.
+**Fix.** The commit merges by parts ([captures-merge.md](../captures-merge.md)). A refresh compares only the content.
 
-**Way round.** Send the refresh again.
-
-**Test.** `bugs/open/refused/grant_fails_a_running_refresh.py`.
+**Test.** `a_refresh_conflicts_only_with_a_change_of_content` in `session/tests/it/overlaps.rs`.
 
 **Cost.** None.

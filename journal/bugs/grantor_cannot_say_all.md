@@ -1,17 +1,15 @@
-# Whoever holds a grant option is refused `GRANT ALL` and `REVOKE ALL`, which in PostgreSQL mean all that she may pass on
+# Whoever holds a grant option is refused `GRANT ALL` and `REVOKE ALL`
 
-State: open
+State: mended
 Class: refused
 Found by: a tester (a model) of access
 
-**How it showed.** Her `REVOKE ALL ON pay FROM bob` got `42501`, and he kept the `SELECT` that she had given.
+**How it showed.** She got `42501`, "must be owner".
 
-**Cause.** `Granting::on` in `session/src/access/annotate.rs` needs a grantor for each privilege of `ALL`.
+**Cause.** Each privilege that `ALL` stands for needed a grantor.
 
-**Fix.** None yet. `ALL` should mean those that she may pass on.
+**Fix.** `ALL` means all that her best role may pass on, as in PostgreSQL.
 
-**Way round.** Name the privilege.
-
-**Test.** `bugs/open/refused/grantor_cannot_say_all.py`.
+**Test.** The first two tests in `whatif/tests/it/grants.rs`.
 
 **Cost.** None.

@@ -1,17 +1,15 @@
-# While others insert single rows, a `REFRESH` of several captures does its work, then cannot commit, and fails
+# A stream of inserts keeps a `REFRESH` of several captures from committing
 
-State: open
+State: mended
 Class: crash
 Found by: a tester (a model) of changing data
 
-**How it showed.** On three nodes, one `REFRESH` of 24 captures lost 200 swaps to six clients who inserted into their table. After over a minute it got `40001`. Now and then it wins.
+**How it showed.** It lost 200 swaps in over a minute, and got `40001`.
 
-**Cause.** Any append defeats the `Change::Keep` of `Publication::decide` in `tables/src/pins.rs`, and each attempt stages every manifest again. `publish` takes no `Turn`.
+**Cause.** A capture's commit depends on its tables' names, and took no turn, as a transaction that keeps losing does.
 
-**Fix.** None yet. Take a turn, as a transaction does that keeps losing.
+**Fix.** It takes one (`tables/src/turns.rs`). As with transactions, only an administrator's reserves names, so an analyst's refresh can still lose to a steady stream.
 
-**Way round.** Refresh fewer captures at once, or pause the inserts.
+**Test.** `a_refresh_that_keeps_losing_to_inserts_takes_its_turn` in `session/tests/it/overlaps.rs`.
 
-**Test.** `bugs/open/crash/inserts_keep_a_refresh_from_committing.py`.
-
-**Cost.** None.
+**Cost.** Others' commits to those tables wait for one attempt.

@@ -1,17 +1,15 @@
-# If two `CREATE OR REPLACE CAPTURE`s of a new name overlap, the later commit breaks the views that were made over the earlier
+# Of two replacements of a new name that overlap, the later breaks the views over the earlier
 
-State: open
+State: mended
 Class: refused
 Found by: a tester (a model) of the design
 
-**How it showed.** Every statement succeeds. The view then gets `42P01`, for a capture that exists.
+**How it showed.** The view got `42P01` for a capture that existed.
 
-**Cause.** `build` takes the id from its snapshot, in which the name was free. `Publication::decide` replaces what is there at the commit, without taking its id.
+**Cause.** The entry's id came from the snapshot, in which the name was free.
 
-**Fix.** None yet. Take the id from the entry that is replaced.
+**Fix.** The commit merges by parts ([captures-merge.md](../captures-merge.md)). The id is that of the entry which is replaced.
 
-**Way round.** Make the view again.
-
-**Test.** `bugs/open/refused/overlapping_replace_cuts_a_view_off_its_capture.py`.
+**Test.** `a_replacement_keeps_what_others_did_while_it_ran` in `session/tests/it/overlaps.rs`.
 
 **Cost.** None.

@@ -1,17 +1,15 @@
-# A user who is shut out of a schema can still drop her tables there, or move them out and read them
+# A user who is shut out of a schema can still drop her tables there, or move them out
 
-State: open
+State: mended
 Class: security
 Found by: a tester (a model) of access
 
-**How it showed.** Without `USAGE` of `hr`, she could still grant on her table there, drop it, or move it out and read it. PostgreSQL refuses all three.
+**How it showed.** `ALTER TABLE … SET SCHEMA`, `GRANT` and `DROP TABLE` succeeded without `USAGE`.
 
-**Cause.** `Check::own` in `session/src/access/needs.rs` and `require` in `annotate.rs` call `Clearance::require`, and not `require_named`.
+**Cause.** The check of ownership did not ask for the schema.
 
-**Fix.** None yet. Whatever names a relation needs `USAGE` of its schema.
+**Fix.** Whatever a statement names needs `USAGE` on its schema.
 
-**Way round.** Give her tables another owner too.
-
-**Test.** `bugs/open/security/owner_needs_no_usage_of_the_schema.py`.
+**Test.** `an_owner_needs_usage_of_the_schema_to_name_what_is_in_it` in `whatif/tests/it/grants.rs`.
 
 **Cost.** None.

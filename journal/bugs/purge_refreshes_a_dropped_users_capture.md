@@ -1,17 +1,15 @@
 # `PURGE` fills a dropped user's capture with today's rows, for whomever she had granted it to
 
-State: open
+State: mended
 Class: security
 Found by: a tester (a model) of access
 
-**How it showed.** She granted her capture to another, lost her right to the table, and was dropped. The next `PURGE` refreshed it, and he read rows that were loaded after all that.
+**How it showed.** A grantee without any right to the table read rows that were loaded after the owner had been dropped.
 
-**Cause.** `Call::check_owner_reads` in `statement/src/rights.rs` lets a dropped owner pass, but the refresh keeps the grants.
+**Cause.** A dropped owner passed the check of the owner's rights, but the capture kept its grants.
 
-**Fix.** None yet. A purge must still erase from such a capture, so it should clear the grants.
+**Fix.** Without an owner, each grantee must be able to read the tables. `PURGE` still erases, and revokes the capture from the others, with a notice. `REFRESH` and `ALTER … ALLOW` are refused, and so lose no grant.
 
-**Way round.** Drop a user's captures with her.
+**Test.** `a_capture_without_an_owner_gives_new_rows_only_to_those_who_may_read_them` in `whatif/tests/it/rights.rs`.
 
-**Test.** `bugs/open/security/purge_refreshes_a_dropped_users_capture.py`.
-
-**Cost.** None.
+**Cost.** Such a capture needs `REASSIGN OWNED BY pg_dropped` to keep its grants through a purge.

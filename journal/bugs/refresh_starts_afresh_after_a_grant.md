@@ -1,15 +1,15 @@
-# After a `GRANT` on a table, the next refresh of each of its captures starts afresh, and says that the pinned version is gone or was restored
+# After a `GRANT` on a table, the next refresh of each of its captures starts afresh
 
-State: open
+State: mended
 Class: refused
 Found by: a tester (a model) of changing data
 
-**How it showed.** After a `GRANT` and one `INSERT`, the capture was made again from all rows. The reason in `refreshed` is untrue.
+**How it showed.** `refreshed` said that the pinned version was gone or was restored.
 
-**Cause.** `announce_to_captures` rewrites each pin's manifest, which renames it. `check_tables` in `capture/src/build/incremental/mod.rs` compares that name with the `Basis`.
+**Cause.** A grant writes each pin's manifest again, so that scenarios wait for it. A refresh knew the pinned version by its manifest's name.
 
-**Fix.** None yet. Tell a version by its content, and not by its grants.
+**Fix.** It knows the version by its files (`Found::fingerprint`), which only a restore changes. A version without files still goes by its manifest, since nothing else tells that it was restored.
 
-**Test.** `bugs/open/refused/refresh_starts_afresh_after_a_grant.py`.
+**Test.** `a_grant_on_its_table_leaves_a_refresh_incremental` in `session/tests/it/overlaps.rs`.
 
 **Cost.** None.

@@ -1,17 +1,15 @@
-# A transaction that renames a view commits though the view has been dropped meanwhile, and so brings it back with its grants
+# A transaction that renames a view brings it back, though it has been dropped meanwhile
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester (a model) of the promises
 
-**How it showed.** One session renames a view in a transaction. Another revokes a right on it and drops it. The `COMMIT` succeeds, and the view is back with that right. A table gets `40001`.
+**How it showed.** Both committed, and a role whose right had been revoked read through the view under its new name.
 
-**Cause.** `Merge::claim` in `tables/src/commit.rs` takes every removal of a view's name for a drop, and two drops do not conflict.
+**Cause.** Two may drop one view, and any removal of a view's name was taken for a drop.
 
-**Fix.** None yet. A rename must conflict with any change to its view.
+**Fix.** It is a drop only if the transaction gives the view no other name.
 
-**Way round.** Rename a view in a statement of its own.
-
-**Test.** `bugs/open/wrong/rename_brings_back_a_dropped_view.py`.
+**Test.** `a_view_that_was_dropped_cannot_be_renamed` in `session/tests/it/overlaps.rs`.
 
 **Cost.** None.

@@ -1,17 +1,15 @@
 # No `REVOKE` stops a cursor whose rows come from a question in `FROM`
 
-State: open
+State: mended
 Class: security
 Found by: a tester (a model) of access
 
-**How it showed.** Two seconds after its user lost her only grant, a cursor on `SELECT * FROM (WHAT IF …) q` gave all its rows.
+**How it showed.** The cursor gave all its rows, two seconds after its user had lost her only grant.
 
-**Cause.** The inner statement's `Guard` ends when `run_inner` in `session/src/dispatch.rs` has the rows. The outer statement is not told of its needs.
+**Cause.** The inner statement had a clearance of its own, which ended once its rows were held.
 
-**Fix.** None yet. Keep one record of needs for a statement and all its questions.
+**Fix.** Every check records its right in the statement's one clearance ([one-clearance.md](../one-clearance.md)). Questions share that of the statement around them.
 
-**Way round.** End her sessions with `pg_terminate_backend`.
-
-**Test.** `bugs/open/security/revoke_misses_a_cursor_over_a_question.py`.
+**Test.** `a_cursor_and_a_commit_rest_on_every_right_by_which_rows_were_read` in `whatif/tests/it/revocations.rs`.
 
 **Cost.** None.

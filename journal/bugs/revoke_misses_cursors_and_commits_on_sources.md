@@ -1,17 +1,15 @@
-# `REVOKE SELECT` on a table stops neither a cursor nor an uncommitted write that reads its rows through `sources()`
+# `REVOKE` stops neither a cursor nor an open write that reads a table through `sources()`
 
-State: open
+State: mended
 Class: security
 Found by: a tester (a model) of access
 
-**How it showed.** Two seconds after the `REVOKE`, a cursor on `sources()` gave all 400,000 rows, and a transaction that had copied some committed.
+**How it showed.** Both went on, where the same with the table's name got `42501`.
 
-**Cause.** `Call::pinned` and `Call::check_shows_rows` in `statement/src/rights.rs` check once, and record no `Need`. Reruns, `trace()`, `SHOW POLYNOMIAL` and `CLONE` use them too.
+**Cause.** `Call::check_shows_rows` checked the right once, and recorded nothing.
 
-**Fix.** None yet. Record each need where it is checked, for the guard and the commit.
+**Fix.** Every check records its right in the statement's one clearance ([one-clearance.md](../one-clearance.md)). Only notices still check without recording.
 
-**Way round.** End her sessions with `pg_terminate_backend`.
+**Test.** `a_cursor_and_a_commit_rest_on_every_right_by_which_rows_were_read` in `whatif/tests/it/revocations.rs`.
 
-**Test.** `bugs/open/security/revoke_misses_cursors_and_commits_on_sources.py`.
-
-**Cost.** None.
+**Cost.** A member of `pg_read_all_data` has the table looked up, as other analysts have.
