@@ -1,17 +1,16 @@
-# `COMPARE` on an accepted capture takes its baseline from a time zone's old rules and its scenario from the new, and shows a false difference
+# `COMPARE` on an accepted capture had its sides in two editions of a time zone
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester (a model) of the operator's tools
 
-**How it showed.** After new rules for a zone and `ALTER CAPTURE … ACCEPT`, an undeclared scenario that changes no value was said to move fees from November to December.
+**How it showed.** After new rules and `ACCEPT`, an undeclared scenario that changed no value was said to move fees from one month to the next.
 
-**Cause.** In `capture/src/doubts.rs` each side chooses for itself. The baseline comes from the accepted terms, and the rerun from a plan that is bound under the new rules.
+**Cause.** The baseline came from the terms, with the old rules, and the scenario from a rerun, with the new. Nothing held one statement to one choice.
 
-**Fix.** None yet. Choose one edition for each statement and capture, and refuse a statement that needs both.
+**Fix.** A statement notes how it has answered each such capture (`Asked::note_edition`), and gets `WI001` if it needs the other way too. The old rules
+are gone, so no rerun can take them. To rerun both sides would undo `ACCEPT`, and give a baseline that is not the capture's.
 
-**Way round.** Refresh the capture, and do not accept it.
+**Test.** `time_zones::a_whole_definition_and_a_whole_statement_go_by_one_edition`.
 
-**Test.** `bugs/open/wrong/accepted_capture_compares_two_editions.py`.
-
-**Cost.** None.
+**Cost.** That statement is refused until the capture is refreshed.

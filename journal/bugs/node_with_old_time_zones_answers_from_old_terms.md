@@ -1,17 +1,15 @@
-# A node that was not given the new time zones goes on answering a capture by the old rules, with neither a notice nor an error
+# A node with superseded time zones answered captures by them
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester (a model) of the operator's tools
 
-**How it showed.** Two nodes of three have a later edition. The third refuses the capture's query with `55000`, yet answers scenarios with the old rules' months.
+**How it showed.** Two of three nodes had a later edition. The third refused the capture's query with `55000`, and answered its scenarios by the old rules.
 
-**Cause.** `compare_zones` in `capture/src/doubts.rs` compares only with its own process's edition, and never asks `Zone::is_superseded`.
+**Cause.** A capture's rules were compared only with the node's own. The terms have the zone folded in, so nothing looked it up.
 
-**Fix.** None yet. Ask that once for each statement and capture.
+**Fix.** Each question first calls `ZoneRules::check_are_latest`, and gets the query's `55000`.
 
-**Way round.** Give every node the new rules.
+**Test.** `time_zones::no_answer_mixes_two_editions_and_a_node_that_is_behind_refuses_only_what_has_changed`.
 
-**Test.** `bugs/open/wrong/node_with_old_time_zones_answers_from_old_terms.py`.
-
-**Cost.** None.
+**Cost.** A node that is behind refuses those captures until it is restarted with the latest rules.

@@ -1,17 +1,15 @@
-# `REFRESH CAPTURE` crashes with `XX000`, every time, once a lake has lost the rows with a group's min or max
+# A refresh crashed once a lake had lost a group's least value
 
-State: open
+State: mended
 Class: refused
 Found by: a tester (a model) of lakes and files
 
-**How it showed.** A capture has `min(day)` over a Delta table, whose oldest day is deleted. Each refresh gets `XX000`, and the capture stays stale.
+**How it showed.** `REFRESH CAPTURE` got `XX000` each time, after the oldest day was deleted from a Delta table under a capture with `min(day)`.
 
-**Cause.** `Editor::some_of` in `capture/src/build/incremental/editor.rs` seeks the new extreme in a few shards. A lake has none, and `Relation::numbered_files` asserts so.
+**Cause.** `Editor::some_of` looked for the extreme in the files of a few shards. A lake has no such files. `Stack::if_local` knew that, and it did not.
 
-**Fix.** None yet. Give each source of a refresh one placement that holds before and after. A lake has none.
+**Fix.** Both ask `Editor::local_distribution`, for which a lake has no placement. The groups in doubt are summed again.
 
-**Way round.** Use `CREATE OR REPLACE CAPTURE`.
-
-**Test.** `bugs/open/refused/refresh_crashes_when_a_lake_loses_an_extreme.py`.
+**Test.** `refresh::an_extreme_that_a_lake_has_lost_is_found_again`.
 
 **Cost.** None.

@@ -1,17 +1,17 @@
-# After new rules for a time zone, a capture's rerun takes its parameter's default from the old rules and its query from the new
+# A rerun took a parameter's default from the old time zones
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester (a model) of the operator's tools
 
-**How it showed.** A parameter's default is a local midnight. Under new rules the rerun lacked an hour, and so was right by neither edition. `WHY NOT`, `sources()` and `trace()` take the old default too, and `ALTER CAPTURE … ALLOW` gets `42710`.
+**How it showed.** A default was a local midnight. After new rules the rerun had the new months and the old midnight, so its answer was that of neither edition.
+`ALTER CAPTURE … ALLOW` failed with `42710`.
 
-**Cause.** `Capture::of` in `capture/src/stored.rs` binds the definition again, but keeps only the query's plan.
+**Cause.** The definition was bound again, and only its plan was kept.
 
-**Fix.** None yet. An edition belongs to the whole definition, so keep all that was bound again.
+**Fix.** Its parameters are kept too (`Capture::parameters`), for reruns, `WHY NOT`, `trace()`, `sources()` and `ALTER`. `SET $p = DEFAULT` takes back
+earlier settings, and so means the default of whatever answers.
 
-**Way round.** Refresh the capture.
-
-**Test.** `bugs/open/wrong/rerun_keeps_a_default_of_the_old_time_zone.py`.
+**Test.** `time_zones::a_whole_definition_and_a_whole_statement_go_by_one_edition`.
 
 **Cost.** None.

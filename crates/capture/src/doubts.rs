@@ -8,7 +8,7 @@ use std::sync::OnceLock;
 
 use algebra::Plan;
 use exact::{Code, Error, Result, ZoneEdition, ZoneRules};
-use language::{Edit, Scenario};
+use language::{Definition, Edit, Parameter, Scenario};
 use serde::{Deserialize, Serialize};
 
 /// What may be amiss with terms that another version made.
@@ -29,9 +29,10 @@ pub struct Doubts {
     pub zones: ZoneRules,
     /// Set by `ALTER CAPTURE … ACCEPT`, to the edition of the time zones that held then.
     pub accepted_under: Option<String>,
-    /// Takes the place of `rerun` where this node has other rules, since the plan's constants may come from them.
+    /// Where this node has other rules, it takes the place of `rerun`, and has the parameters too. The plan's constants and their
+    /// defaults may come from those rules.
     #[serde(skip)]
-    pub rerun_under_our_zones: OnceLock<Option<Rerun>>,
+    pub rerun_under_our_zones: OnceLock<Option<(Rerun, Option<Vec<Parameter>>)>>,
 }
 
 /// What this version makes of a capture's query.
@@ -48,13 +49,14 @@ pub enum Rerun {
 }
 
 impl Doubts {
-    /// To be called before anything else. `bind` binds the query anew.
-    pub(crate) fn compare_zones(&self, bind: impl FnOnce() -> Result<Plan>) {
+    /// To be called before anything else. `bind` binds the definition anew.
+    pub(crate) fn compare_zones(&self, bind: impl FnOnce() -> Result<Definition>) {
         self.rerun_under_our_zones.get_or_init(|| {
             self.zones.difference()?;
-            Some(match &self.rerun {
-                Rerun::OfOtherTypes => Rerun::OfOtherTypes,
-                _ => bind().map_or_else(Rerun::Refused, |plan| Rerun::Rebound(Box::new(plan))),
+            Some(match (&self.rerun, bind()) {
+                (Rerun::OfOtherTypes, _) => (Rerun::OfOtherTypes, None),
+                (_, Ok(new)) => (Rerun::Rebound(Box::new(new.query.plan)), Some(new.declaration.parameters)),
+                (_, Err(refusal)) => (Rerun::Refused(refusal), None),
             })
         });
     }
@@ -66,10 +68,16 @@ impl Doubts {
     }
 
     pub(crate) fn rerun(&self) -> &Rerun {
-        self.rerun_under_our_zones.get().and_then(Option::as_ref).unwrap_or(&self.rerun)
+        self.rerun_under_our_zones.get().and_then(Option::as_ref).map_or(&self.rerun, |(rerun, _)| rerun)
     }
 
-    fn has_other_zones(&self) -> bool {
+    /// Those of a rerun, if they were bound anew.
+    pub(crate) fn parameters(&self) -> Option<&[Parameter]> {
+        self.rerun_under_our_zones.get()?.as_ref()?.1.as_deref()
+    }
+
+    /// Whether the terms and a rerun go by different rules for a time zone.
+    pub(crate) fn has_other_zones(&self) -> bool {
         matches!(self.rerun_under_our_zones.get(), Some(Some(_)))
     }
 

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use algebra::{Plan, Source};
 use dataflow::{Batches, Executor, Input, Inputs};
 use exact::{Error, Result};
-use language::{Binder, CreateCapture, Declaration, Declared, Definition, Field, Name, Scenario};
+use language::{Binder, CreateCapture, Declaration, Declared, Definition, Field, Name, Parameter, Scenario};
 use provenance::{Admission, Polynomials, Variables};
 use serde::{Deserialize, Serialize};
 use statement::{Call, Scope};
@@ -85,7 +85,7 @@ impl Capture {
     pub(crate) fn of(entry: &Entry) -> Result<Option<&Capture>> {
         let Body::Capture(_, encoded) = &entry.body else { return Ok(None) };
         let capture: &Capture = encoded.get()?;
-        capture.doubts.compare_zones(|| Ok(capture.bound_again(entry, |binder| binder)?.query.plan));
+        capture.doubts.compare_zones(|| capture.bound_again(entry, |binder| binder));
         Ok(Some(capture))
     }
 
@@ -102,6 +102,11 @@ impl Capture {
     /// Its query as this version binds it.
     pub(crate) fn query(&self) -> &Plan {
         if let Rerun::Rebound(plan) = self.doubts.rerun() { plan } else { &self.plan }
+    }
+
+    /// The parameters of that query.
+    pub(crate) fn parameters(&self) -> &[Parameter] {
+        self.doubts.parameters().unwrap_or(&self.declaration.parameters)
     }
 
     /// The capture of this name.

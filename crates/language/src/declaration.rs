@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use exact::{Expr, Type, Value};
+use exact::{Expr, Type, Value, ZoneRules};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
@@ -66,6 +66,22 @@ pub enum Domain {
     Any,
     List(Vec<Value>),
     Between(Value, Value),
+}
+
+impl Definition {
+    /// These rules, and those of the time zones that any part of it may look up.
+    pub fn zone_rules(&self, rules: ZoneRules) -> ZoneRules {
+        let plans = [&self.query.plan].into_iter().chain(self.why_not.as_ref().map(|relaxable| &relaxable.plan));
+        plans.fold(self.declaration.zone_rules(rules), |rules, plan| plan.zone_rules(rules))
+    }
+}
+
+impl Declaration {
+    /// These rules, and those of the time zones that its scopes may look up.
+    pub fn zone_rules(&self, mut rules: ZoneRules) -> ZoneRules {
+        self.classes.iter().filter_map(|class| class.scope.as_ref()).for_each(|scope| rules.include(scope));
+        rules
+    }
 }
 
 impl Action {

@@ -170,6 +170,11 @@ impl Step {
         matches!(self.verb, Verb::Set(_))
     }
 
+    /// Whether it is `SET $parameter = DEFAULT`.
+    pub fn sets_default(&self) -> bool {
+        matches!(self.verb, Verb::Set(None))
+    }
+
     /// What it takes to make its change in earnest.
     pub fn privileges(&self) -> Vec<crate::Privilege> {
         let of = |verb: &Verb| match verb {

@@ -609,6 +609,7 @@ impl Session {
     fn call(&self, settings: Arc<Settings>, arguments: &[Argument], notices: &Notices) -> Call {
         Call {
             dates: language::Dates::default(),
+            editions: Arc::default(),
             dataflow: self.dataflow(),
             transaction: self.transaction(),
             is_autocommit: self.block_status() == BlockStatus::Idle,

@@ -1,5 +1,6 @@
 //! One statement's surroundings, and what can stop it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,8 +10,9 @@ use exact::{Error, Result};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use language::{Argument, Binder, Coordinate, Dates, Relations};
+use parking_lot::Mutex;
 use scheduler::{Account, Canceller};
-use tables::{Kind, Transaction, Turn};
+use tables::{Id, Kind, Transaction, Turn};
 
 use crate::clearance::Clearance;
 use crate::reruns::Reruns;
@@ -37,6 +39,8 @@ pub struct Call {
     pub notices: Notices,
     pub interrupt: Interrupt,
     pub reruns: Arc<Reruns>,
+    /// For each capture that it has asked whose terms go by other rules for a time zone: whether it was rerun.
+    pub editions: Arc<Mutex<BTreeMap<Id, bool>>>,
 }
 
 impl Call {

@@ -83,6 +83,19 @@ impl Relation {
         all
     }
 
+    /// The same rows, with only what holds both of their placement and of this other. Absent if the keys differ.
+    pub fn also_placed_as(&self, other: &Distribution) -> Option<Relation> {
+        let mut both = self.clone();
+        match (&mut both.statistics.distribution, other) {
+            (Distribution::Sharded { key, split }, Distribution::Sharded { key: own, split: more }) if key == own => {
+                add_missing(split, more);
+            }
+            (Distribution::Replicated, Distribution::Replicated) => {}
+            _ => return None,
+        }
+        Some(both)
+    }
+
     /// Each layer as a relation of its own, the largest first. All its files must be loose.
     pub fn layers(&self) -> Vec<Relation> {
         let numbers = BTreeSet::from_iter(self.files.iter().map(|file| file.layer));

@@ -118,7 +118,13 @@ pub(super) async fn answer_keeping(
                 let plan = plan.clone().gated()?;
                 select = BoundSelect { plan: gated.get_or_init(|| plan), care: Care::Gated, ..select };
             }
-            outcome => return outcome,
+            outcome => {
+                let answered = outcome?;
+                for (asked, verdict) in asked.iter().zip(&verdicts) {
+                    asked.note_edition(verdict.valuation().is_none())?;
+                }
+                return Ok(answered);
+            }
         }
     }
 }

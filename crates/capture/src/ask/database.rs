@@ -86,8 +86,11 @@ impl<'a> Database<'a> {
             let earlier = Earlier { database: self, what_if, count: place, subqueries };
             if step.is_setting() {
                 self.check_names(step).await?;
-                let setting = earlier.setting(step).await?;
-                self.scenario.parameters.extend(setting);
+                match earlier.setting(step).await? {
+                    // A rerun may have another default than the terms.
+                    Some((place, _)) if step.sets_default() => self.scenario.parameters.retain(|own| own.0 != place),
+                    setting => self.scenario.parameters.extend(setting),
+                }
                 continue;
             }
             // It was chosen for the sake of another capture, which a later subquery reads.

@@ -32,6 +32,7 @@ pub async fn show(
     let (found, capture) = Capture::named(scope, name)?;
     let condition = condition(&mut call.binder(scope), scope, name, written)?;
     call.check_shows_all_rows(&found.entry).await?;
+    capture.doubts.zones.check_are_latest()?;
     capture.doubts.check_all()?;
     let polynomials = &capture.polynomials;
     let plan = polynomials.content.spelled(

@@ -46,13 +46,28 @@ pub(crate) struct Asked<'a> {
 }
 
 impl Asked<'_> {
-    /// The values of the capture's parameters under the scenario.
+    /// The values of the capture's parameters in a rerun of the scenario.
     pub fn parameters(&self) -> Vec<Value> {
-        let mut values = Vec::from_iter(self.capture.declaration.parameters.iter().map(|it| it.default.clone()));
+        let mut values = Vec::from_iter(self.capture.parameters().iter().map(|it| it.default.clone()));
         for (place, value) in &self.database.scenario.parameters {
             values[*place] = value.clone();
         }
         values
+    }
+
+    /// Notes how the capture is answered. Terms that were accepted under new rules for a time zone keep the old ones, and a rerun takes
+    /// the new, so one statement cannot have both.
+    pub fn note_edition(&self, is_rerun: bool) -> Result<()> {
+        let (entry, editions) = (&self.found.entry, &self.database.call.editions);
+        if !self.capture.doubts.has_other_zones() || *editions.lock().entry(entry.id).or_insert(is_rerun) == is_rerun {
+            return Ok(());
+        }
+        let message = format!(
+            "the statement needs both a rerun of \"{}\" and its terms, which were made under other rules for a time zone",
+            entry.table.name
+        );
+        Err(Error::new(Code::UNDECLARED, message)
+            .with_hint("REFRESH CAPTURE makes them again, from the tables of today."))
     }
 }
 
@@ -122,6 +137,7 @@ impl<'a> Asker<'a> {
             } else if let Some(found) = self.scope.stored.get(name)
                 && let Some(capture) = Capture::of(&found.entry)?
             {
+                capture.doubts.zones.check_are_latest()?;
                 let places =
                     needed_statements(self.scope, what_if, |_, step| is_for(self.scope, (found, capture), step));
                 let mut database = Database::new(self.call, self.scope, Some((found, capture)));

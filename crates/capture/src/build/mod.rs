@@ -139,7 +139,7 @@ async fn prepare(call: Call, scope: Scope, create: CreateCapture, made: Made) ->
     Box::pin(made.intent.check(&call, current.as_deref(), &versions(&scope))).await?;
     let (definition, consulted) = ZoneRules::consulted_by(|| bind(&call, &scope, &create, &made.at));
     let definition = definition?;
-    let zones = definition.query.plan.zone_rules(consulted);
+    let zones = definition.zone_rules(consulted);
     let scope = Box::pin(external::to_be_pinned(&call, scope)).await?;
     let pinned = versions(&scope);
     let superseded = match current.as_deref().and_then(Entry::origin) {

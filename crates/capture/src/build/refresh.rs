@@ -4,7 +4,7 @@
 
 use dataflow::statistics;
 use exact::{Code, Error, Result};
-use language::{AlterCapture, CreateCapture, Declaration, Mention, Name, Rewritten, identifiers, quote_with_schema};
+use language::{AlterCapture, CreateCapture, Mention, Name, Parameter, Rewritten, identifiers, quote_with_schema};
 use provenance::Size;
 use statement::{Call, Scope};
 use tables::{Binding, Entry, Found, Kind, Origin, with_columns};
@@ -147,7 +147,7 @@ pub async fn alter(call: &Call, scope: &Scope, alter: &AlterCapture) -> Result<(
     let tables = pinned_tables(call, old, origin, &create).await?;
     check_names_are_as_captured(call, origin, alter).await?;
     let altered = bind(&with_arguments(call, origin), &tables, &create, &origin.captured_at).map_err(in_definition)?;
-    check_only_domains_change(&Capture::named(scope, &alter.name)?.1.declaration, &altered.declaration)?;
+    check_only_domains_change(Capture::named(scope, &alter.name)?.1.parameters(), &altered.declaration.parameters)?;
     let made = Made { intent: Intent::Revise { old: old.entry.clone() }, at: origin.captured_at.clone(), definition };
     let bound = prepare(with_arguments(call, origin), tables, create, made).await.map_err(in_definition)?;
     make(call, vec![bound]).await.map_err(in_definition)
@@ -170,8 +170,8 @@ async fn check_names_are_as_captured(call: &Call, origin: &Origin, alter: &Alter
 }
 
 /// A parameter may be declared again for the sake of other values. With another type or default, answers would change.
-fn check_only_domains_change(old: &Declaration, new: &Declaration) -> Result<()> {
-    for (old, new) in old.parameters.iter().zip(&new.parameters) {
+fn check_only_domains_change(old: &[Parameter], new: &[Parameter]) -> Result<()> {
+    for (old, new) in old.iter().zip(new) {
         if (old.ty, old.max_chars, &old.default) != (new.ty, new.max_chars, &new.default) {
             let message = format!("parameter ${} is declared already, with another type or default", old.name);
             return Err(Error::new(Code::new(b"42710"), message).with_hint("CREATE OR REPLACE CAPTURE changes those."));

@@ -54,9 +54,11 @@ impl Subject {
         for point in points.iter().unique_by(texts).take(POINTS_NOTICED_MAX).chain(points.last()).collect_vec() {
             let (call, subqueries) = (self.call_at(point.inputs.clone()), AtomicUsize::new(0));
             let what_if = self.what_if.only(|place| !point.left_out.contains(&place));
-            if ask::admit(&call, &ask::under(&call, scope, &named, &what_if, &subqueries).await?).await?.is_none() {
+            let asked = ask::under(&call, scope, &named, &what_if, &subqueries).await?;
+            if ask::admit(&call, &asked).await?.is_none() {
                 return Ok(None);
             }
+            asked.note_edition(false)?;
         }
 
         let first_parameter = capture.declaration.parameters.len();

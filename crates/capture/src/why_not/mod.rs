@@ -71,15 +71,19 @@ async fn explanations(call: &Call, scope: &Scope, name: &Name, what_if: &WhatIf,
     };
     let subqueries = AtomicUsize::new(0);
     let asked = ask::under(call, scope, name, what_if, &subqueries).await?;
-    let mut declaration = capture.declaration.clone();
-    for (place, value) in &asked.database.scenario.parameters {
-        declaration.parameters[*place].default = value.clone();
-    }
-    let values: Vec<_> = declaration.parameters.iter().map(|parameter| parameter.default.clone()).collect();
     let over_terms = match ask::admit(call, &asked).await? {
         Some(valuation) => Inquiry::over_terms(call, found, capture, &valuation)?,
         None => None,
     };
+    asked.note_edition(over_terms.is_none())?;
+    let mut declaration = capture.declaration.clone();
+    if over_terms.is_none() {
+        declaration.parameters = capture.parameters().to_vec();
+    }
+    for (place, value) in &asked.database.scenario.parameters {
+        declaration.parameters[*place].default = value.clone();
+    }
+    let values: Vec<_> = declaration.parameters.iter().map(|parameter| parameter.default.clone()).collect();
     let (inquiry, baseline) = match over_terms {
         Some(inquiries) => inquiries,
         None => (Inquiry::over_tables(call, &asked, relaxable.clone(), &declaration).await?, None),

@@ -78,6 +78,10 @@ impl Database {
         self.zones.binary_search_by(|zone| folded(&zone.name).cmp(folded(name))).ok().map(|place| &self.zones[place])
     }
 
+    pub fn zones(&self) -> &[Zone] {
+        &self.zones
+    }
+
     /// That of all its zones together.
     pub fn fingerprint(&self) -> u64 {
         let bytes = || Vec::from_iter(self.zones.iter().flat_map(|zone| zone.fingerprint().to_le_bytes()));

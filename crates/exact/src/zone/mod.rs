@@ -48,11 +48,16 @@ impl Zone {
         }
         let unknown = || Error::new(Code::BAD_ARGUMENT, format!("time zone \"{name}\" not recognized"));
         let zone = database::ours().zone(name).ok_or_else(unknown)?;
-        if zone.is_superseded.load(Ordering::Relaxed) {
-            return Err(rules::nodes_disagree(&format!("the time zone {}", zone.name)));
-        }
+        zone.check_is_latest()?;
         rules::note_consulted(zone);
         Ok(zone)
+    }
+
+    fn check_is_latest(&self) -> Result<()> {
+        if self.is_superseded.load(Ordering::Relaxed) {
+            return Err(rules::nodes_disagree(&format!("the time zone {}", self.name)));
+        }
+        Ok(())
     }
 
     /// What its clocks show at an instant.

@@ -64,6 +64,12 @@ impl ZoneRules {
         }
     }
 
+    /// Fails if the cluster has later rules than this node for one of its zones.
+    pub fn check_are_latest(&self) -> Result<()> {
+        let named = self.zones.keys().filter_map(|name| ours().zone(name));
+        named.chain(self.all.iter().flat_map(|_| ours().zones())).try_for_each(Zone::check_is_latest)
+    }
+
     /// Fails unless this node has the rules that another one took.
     pub fn check_are_ours(&self) -> Result<()> {
         self.difference().map_or(Ok(()), |zones| Err(nodes_disagree(&zones)))

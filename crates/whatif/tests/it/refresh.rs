@@ -375,3 +375,55 @@ fn why_not_that_is_too_long_for_clues_is_followed() -> Result<()> {
     phones.capture([query, "DELETE FROM calls BY (seconds); WHY NOT", "DELETE FROM calls WHERE seconds = 499"])?;
     phones.tells("incrementally", &days(DAYS, 1))
 }
+
+/// The payments of a heavy customer lie in many shards, and after the reload in his own. Some may have been there by chance, so there
+/// are several.
+#[test]
+fn a_key_that_is_heavy_no_more_is_counted_once() -> Result<()> {
+    let service = Service::start(WHATIF, 1)?;
+    let mut client = service.connect(0)?;
+    let query = "SELECT c.customer % 3 AS team, count(*) AS calls, sum(c.seconds) AS seconds FROM calls c
+                 WHERE EXISTS (SELECT 1 FROM payments p WHERE p.customer = c.customer) GROUP BY 1";
+    client.execute(
+        "CREATE TABLE calls (id integer, customer integer, seconds integer) DISTRIBUTED BY (customer);
+         CREATE TABLE payments (id integer, customer integer) DISTRIBUTED BY (customer);
+         INSERT INTO calls SELECT g, g % 20000, g % 97 FROM generate_series(1, 900000) g",
+    )?;
+    for heavy in 4..=7 {
+        let reload = |rows: u32| {
+            format!(
+                "TRUNCATE payments; INSERT INTO payments
+                 SELECT g, CASE WHEN g > 36000 THEN {heavy} ELSE 8 + g % 20000 END FROM generate_series(1, 36000 + {rows}) g"
+            )
+        };
+        client.execute(&reload(12000))?;
+        client.execute(&format!("CREATE OR REPLACE CAPTURE paid AS {query} ALLOW (DELETE FROM calls)"))?;
+        client.execute(&reload(9000))?;
+        client.execute("REFRESH CAPTURE paid")?;
+        let (answer, right) = (client.execute("TABLE paid")?, client.execute(query)?);
+        assert!(answer.equals(&right, false), "{answer}\n{right}");
+    }
+    Ok(())
+}
+
+#[test]
+fn an_extreme_that_a_lake_has_lost_is_found_again() -> Result<()> {
+    let (folder, mut service) = (tempfile::tempdir()?, Service::start(WHATIF, 1)?);
+    let path = folder.path().display().to_string();
+    service.restart_with_flags(0, &["--import-folder", &path, "--export-folder", &path])?;
+    let mut client = service.connect(0)?;
+    for (file, rows) in [("first", "0, 599"), ("rest", "600, 59999")] {
+        client.execute(&format!(
+            "COPY (SELECT n / 600 AS day, n % 3 AS kind, n % 97 AS seconds FROM generate_series({rows}) n)
+             TO '{path}/{file}.parquet' (FORMAT parquet)"
+        ))?;
+    }
+    let query = "SELECT kind, min(day), sum(seconds) FROM calls GROUP BY 1";
+    client.execute(&format!("CREATE EXTERNAL TABLE calls STORED AS parquet LOCATION '{path}'"))?;
+    client.execute(&format!("CREATE CAPTURE usage AS {query}"))?;
+    std::fs::remove_file(folder.path().join("first.parquet"))?;
+    client.execute("REFRESH CAPTURE usage")?;
+    assert!(client.notices.iter().any(|notice| notice.contains("incrementally")), "{:?}", client.notices);
+    assert!(client.execute("TABLE usage")?.equals(&client.execute(query)?, false));
+    Ok(())
+}

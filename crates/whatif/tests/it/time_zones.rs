@@ -50,12 +50,17 @@ fn no_answer_mixes_two_editions_and_a_node_that_is_behind_refuses_only_what_has_
     };
     let constant = "SELECT TIMESTAMPTZ '2026-01-10 00:00+00' AT TIME ZONE 'Europe/Paris'";
     assert_eq!(scalar(&mut connect(&service, 0), &hours("'Europe/Paris'")), "200");
+    connect(&service, 0).execute(&format!("CREATE CAPTURE paris AS {}", hours("'Europe/Paris'")))?;
+    connect(&service, 0).execute(&format!("CREATE CAPTURE by_row AS {}", hours("place")))?;
 
     service.restart_with_flags(2, &flags)?;
     await_health(&service, 2)?;
     assert_eq!(scalar(&mut connect(&service, 2), "SHOW timezone_rules"), "2999a");
     assert_eq!(scalar(&mut connect(&service, 2), constant), "2026-01-10 09:00:00");
     eventually("a node that is behind refuses the zone", || code(&service, 0, constant).as_deref() == Some("55000"));
+    for question in ["TABLE paris", "TABLE by_row", "SHOW POLYNOMIAL paris"] {
+        assert_eq!(code(&service, 0, question).as_deref(), Some("55000"), "{question}");
+    }
     for node in 0..3 {
         assert_eq!(code(&service, node, &hours("'Europe/Paris'")).as_deref(), Some("55000"));
         assert_eq!(code(&service, node, &hours("place")).as_deref(), Some("55000"));
@@ -123,5 +128,40 @@ fn a_capture_that_was_made_under_other_rules_is_rerun_or_refused() -> Result<()>
         client.execute(statement)?;
     }
     assert_eq!(answers(&mut client), ["900", "100", "WI001", "100"]);
+    Ok(())
+}
+
+#[test]
+fn a_whole_definition_and_a_whole_statement_go_by_one_edition() -> Result<()> {
+    let (mut service, edition) = (with_calls(1)?, later_edition()?);
+    let mut client = connect(&service, 0);
+    for capture in [
+        "scoped AS SELECT count(*) FROM calls ALLOW (DELETE FROM calls WHERE extract(hour FROM at AT TIME ZONE place) < 5)",
+        "lately AS SELECT count(*) FROM calls WHERE at > $since
+         ALLOW (SET $since timestamptz DEFAULT (TIMESTAMP '2026-01-10 05:00' AT TIME ZONE 'Europe/Paris'))",
+        &format!("accepted AS {} ALLOW (UPDATE calls SET id)", hours("'Europe/Paris'")),
+    ] {
+        client.execute(&format!("CREATE CAPTURE {capture}"))?;
+    }
+    service.restart_with_flags(0, &["--time-zones", edition.path().to_str().unwrap()])?;
+    let mut client = connect(&service, 0);
+
+    for what_if in ["", "WHAT IF (SET $since = '2030-01-01 00:00Z'; SET $since = DEFAULT)"] {
+        assert_eq!(scalar(&mut client, &format!("{what_if} TABLE lately")), "200");
+    }
+    client.execute("ALTER CAPTURE lately ALLOW (DELETE FROM calls)")?;
+
+    client.execute("ALTER CAPTURE accepted ACCEPT")?;
+    let difference =
+        |set| format!("SELECT hours_difference FROM (WHAT IF (UPDATE calls SET {set}) COMPARE TABLE accepted) c");
+    assert_eq!(scalar(&mut client, "TABLE accepted"), "200");
+    assert_eq!(scalar(&mut client, &difference("id = -id")), "0");
+    assert!(client.run(&difference("place = ''"))?.is_err_and(|failure| failure.to_string().starts_with("WI001")));
+
+    client.execute("DELETE FROM calls WHERE id = 1")?;
+    client.notices.clear();
+    client.execute("REFRESH CAPTURE scoped")?;
+    assert!(client.notices.iter().any(|notice| notice.contains("its terms were in doubt")), "{:?}", client.notices);
+    assert_eq!(scalar(&mut client, "TABLE scoped"), "199");
     Ok(())
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Instant;
 
-use algebra::{Plan, Source, Sources};
+use algebra::{Distribution, Plan, Source, Sources};
 use async_trait::async_trait;
 use dataflow::{Dataflow, Held, Input, Inputs, executor_for, positions_read, statistics};
 use exact::{Column, Error, Result, Type, Value, Vector};
@@ -104,6 +104,24 @@ impl<'a> Editor<'a> {
         Ok(rows_of(&held, scan.columns().iter().map(|column| column.ty)))
     }
 
+    /// How a plan's rows lie, if each shard can make its own, and could before its sources changed. A table that was emptied has
+    /// forgotten its split keys, whose rows lay in any shard. A lake's rows are dealt to the shards anew for each snapshot.
+    pub fn local_distribution(&self, plan: &Plan) -> Option<Distribution> {
+        let mut inputs = Inputs::new();
+        for source in plan.sources() {
+            let mut input = self.inputs[&source].clone();
+            if let Some(now) = input.relation() {
+                now.external.is_none().then_some(())?;
+                let before = self.changes.get(&source).map(|changed| &self.sources[&changed.before].distribution);
+                if let Some(before) = before.filter(|before| **before != now.statistics.distribution) {
+                    input = Input::Staged(Arc::new(now.also_placed_as(before)?));
+                }
+            }
+            inputs.insert(source, input);
+        }
+        self.dataflow.local_distribution(plan, &inputs)
+    }
+
     /// Those of them that were taken out, and those that are left.
     pub fn parts(&mut self) -> &mut [Relation; 2] {
         self.parts.as_mut().expect("it has been given terms to update")
@@ -176,7 +194,7 @@ impl provenance::Editor for Editor<'_> {
     }
 
     async fn some_of(&mut self, mut plan: Plan) -> Result<Option<Plan>> {
-        if self.dataflow.local_distribution(&plan, &self.inputs).is_none() {
+        if self.local_distribution(&plan).is_none() {
             return Ok(None);
         }
         let count = self.dataflow.cluster.shard_count();

@@ -59,11 +59,7 @@ impl Stack<'_> {
         if changes.any(|change| change.counts()[0] * one_in > change.before.statistics.rows) {
             return None;
         }
-        // A lake's rows are dealt to the shards anew for each snapshot.
-        if editor.inputs.values().filter_map(Input::relation).any(|rows| rows.external.is_some()) {
-            return None;
-        }
-        let made = self.dataflow.local_distribution(query, &editor.inputs)?;
+        let made = editor.local_distribution(query)?;
         let (Distribution::Sharded { key, split }, Distribution::Sharded { key: own, split: more }) =
             (&terms.statistics.distribution, &made)
         else {
