@@ -1,17 +1,15 @@
-# `COMPARE` does not take a number for a key that `DISTINCT` makes of a sum, or that a view's `WHAT IF` groups by
+# `COMPARE` missed the keys of `DISTINCT` and of questions
 
-State: open
+State: mended
 Class: refused
 Found by: a tester (a model) of questions
 
-**How it showed.** Both get `21000`, "two rows have the same key".
+**How it showed.** `21000` for `SELECT DISTINCT total / 100 FROM usage`, and for a view over `WHAT IF … SELECT`.
 
-**Cause.** In `capture/src/grain`, `Grain::of` makes no key of a regrouped number without figures, and `Trace::rows` does not look into a question.
+**Cause.** The grain took no sum under `DISTINCT` for a key, and could not see into a question.
 
-**Fix.** None yet. Each question should tell its grain to the statement around it, and `DISTINCT` always make keys.
+**Fix.** A `SELECT` in `FROM` hands on its plan, which the grain follows as it does a capture's. A sum is a key where the other columns leave out a key of its grouping.
 
-**Way round.** Write `COMPARE BY (…)`.
+**Test.** `questions::compare_finds_the_keys_of_a_question_and_of_distinct`.
 
-**Test.** `bugs/open/refused/compare_misses_the_keys_of_distinct_and_questions.py`.
-
-**Cost.** None.
+**Cost.** Such a `COMPARE` that happened to have no two rows alike now shows those columns once, as keys.

@@ -1,17 +1,15 @@
-# A question inside a sweep cannot read the sweep's input, nor follow a statement that does
+# A question in a sweep could not read the sweep's input
 
-State: open
+State: mended
 Class: refused
 Found by: a tester (a model) of questions
 
-**How it showed.** The input inside `(COMPARE …)` gets `42P02`. A question in a statement after one that uses it gets `WI001`. Each point is answered when written out.
+**How it showed.** `42P02` with the input in the question, and `WI001` with a question in a statement after one that read it.
 
-**Cause.** In `session/src/dispatch.rs`, `describe_inner` binds a repeated question at no point, and a statement's question runs once, before any point.
+**Cause.** Questions were described at no point, and a statement's was run before there was one.
 
-**Fix.** None yet. Run a question where it is read, with the outer inputs as literals.
+**Fix.** A question is described at one point for each choice of the inputs' types, and asked at each point.
 
-**Way round.** Ask for each point by itself.
+**Test.** `questions::each_point_equals_its_scenario_written_out`.
 
-**Test.** `bugs/open/refused/question_in_a_sweep_cannot_read_its_input.py`.
-
-**Cost.** None.
+**Cost.** The numeric columns of a question that reads an input are described without a scale.

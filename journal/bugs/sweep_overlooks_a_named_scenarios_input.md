@@ -1,17 +1,15 @@
-# A sweep says that nothing uses an input which its named scenario does use
+# A sweep overlooked an input that its named scenario used
 
-State: open
+State: mended
 Class: refused
 Found by: a tester (a model) of questions
 
-**How it showed.** It gets `42P02` if the `SELECT` reads the capture through `(COMPARE …)`, or if the input goes into a table that the next statement reads. Typed out, the statements are answered.
+**How it showed.** `42P02`, if the capture was read through a question, or the input went into a table that a later statement read.
 
-**Cause.** `with_inputs` in `capture/src/explore/mod.rs` counts a named scenario's statement only if the `SELECT` itself names its target.
+**Cause.** A named scenario's statement counted only if the `SELECT` itself named its table or a capture of it.
 
-**Fix.** None yet. Resolve a statement once, into a tree in which each question tells its captures and inputs.
+**Fix.** `is_used` goes backwards through the statements, and gathers what they and their questions read.
 
-**Way round.** Type the statements out.
-
-**Test.** `bugs/open/refused/sweep_overlooks_a_named_scenarios_input.py`.
+**Test.** `questions::a_named_scenario_is_swept_as_its_statements_are`.
 
 **Cost.** None.

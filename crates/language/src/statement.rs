@@ -210,7 +210,7 @@ pub enum Attribution {
 
 impl Exploration {
     /// Those that it asks of the baseline, for its points or its target.
-    fn queries(&self) -> impl Iterator<Item = &Select> {
+    pub fn queries(&self) -> impl Iterator<Item = &Select> {
         let target = if let Exploration::Seek { target, .. } = self { Some(target) } else { None };
         self.axes().iter().filter_map(|axis| Some(axis.query()?.0)).chain(target)
     }

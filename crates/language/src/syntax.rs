@@ -55,7 +55,7 @@ pub(crate) enum Inserted {
 pub struct WhatIf(pub(crate) Arc<[Arc<Step>]>);
 
 /// One statement of a scenario.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Step {
     /// As written.
     pub text: String,
@@ -67,6 +67,8 @@ pub struct Step {
     pub target: Name,
     /// Whether it has a subquery, a `FROM` or a `USING`.
     pub is_joined: bool,
+    /// The values that the sweeps around it have given it. No input of a question that it is put under takes their place.
+    pub inputs: Vec<crate::Coordinate>,
     pub(crate) alias: Option<Name>,
     pub(crate) verb: Verb,
     pub(crate) origin: Origin,
@@ -81,10 +83,12 @@ pub(crate) enum Origin {
     Quoted,
     /// In this named scenario. Its `position` is then that of the name, and others mean nothing.
     Scenario(String),
+    /// Nowhere. It sets the parameter that has the name of a sweep's input.
+    Input,
 }
 
 /// An absent value is `DEFAULT`.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) enum Verb {
     Update {
         set: Vec<(Name, Option<ast::Expr>)>,
@@ -104,7 +108,7 @@ pub(crate) enum Verb {
 }
 
 /// What follows `MERGE INTO table`.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Merge {
     pub source: ast::TableWithJoins,
     pub on: ast::Expr,
@@ -115,7 +119,7 @@ pub(crate) struct Merge {
 }
 
 /// `WHEN [NOT] MATCHED [AND condition] THEN action`
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct When {
     pub condition: Option<ast::Expr>,
     /// Absent for `DO NOTHING`. It has no tables or condition of its own.
@@ -409,6 +413,11 @@ impl Visitor for Mentions {
 }
 
 impl Condition {
+    /// Whether `$input` is written anywhere in it.
+    pub fn reads_input(&self, input: &str) -> bool {
+        reads_input(self.0.as_ref(), input)
+    }
+
     /// Its conjuncts, each with its text.
     pub fn conjuncts(&self) -> Vec<(String, Condition)> {
         if !crate::parse::is_shallow(self.0.as_ref()) {

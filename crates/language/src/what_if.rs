@@ -10,7 +10,7 @@ use sqlparser::ast;
 
 use crate::limits::{MAX_SCENARIO_PARTS, too_complex};
 use crate::syntax::{Inserted, Origin, Step, Verb, is_input, reads_input, relations_in};
-use crate::{Axis, Change, Declaration, Edit, Insert, Mention, Name, Relations, Scenario, Table, WhatIf, quote};
+use crate::{Change, Coordinate, Declaration, Edit, Insert, Mention, Name, Relations, Scenario, Table, WhatIf, quote};
 
 impl WhatIf {
     pub fn is_empty(&self) -> bool {
@@ -78,29 +78,31 @@ impl WhatIf {
         let value = ast::Expr::value(ast::Value::Placeholder(format!("${}", input.text)));
         let step =
             Step::new(format!("SET {value} = {value}"), input.position, input.clone(), None, Verb::Set(Some(value)));
-        WhatIf(self.0.iter().cloned().chain([Arc::new(step)]).collect())
+        WhatIf(self.0.iter().cloned().chain([Arc::new(Step { origin: Origin::Input, ..step })]).collect())
     }
 
-    /// Without the statements that read these inputs.
-    pub fn without_inputs(&self, axes: &[Axis]) -> WhatIf {
-        WhatIf(
-            self.0.iter().filter(|step| !axes.iter().any(|axis| step.reads_input(&axis.name.text))).cloned().collect(),
-        )
+    /// With the point's values for the inputs that its statements have none for yet.
+    pub fn at(&self, point: &[Coordinate]) -> WhatIf {
+        if point.is_empty() {
+            return self.clone();
+        }
+        WhatIf(self.0.iter().map(|step| Arc::new(Step { inputs: step.point(point), ..Step::clone(step) })).collect())
     }
 
-    /// Whether `$input` is read by a statement that `matters`, and that no later one overrides.
-    pub fn reads_input(&self, input: &str, matters: impl Fn(&Step) -> bool) -> bool {
-        self.0.iter().enumerate().any(|(place, step)| {
-            let is_overridden =
-                self.0[place + 1..].iter().any(|later| later.sets(&step.target) && step.sets(&step.target));
-            step.reads_input(input) && !is_overridden && matters(step)
-        })
+    /// Whether the statement at this place sets a parameter that a later one sets again.
+    pub fn is_overridden(&self, place: usize) -> bool {
+        let step = &self.0[place];
+        step.is_setting() && self.0[place + 1..].iter().any(|later| later.sets(&step.target))
     }
 
     /// The places of the number column, or parameter, that is given the input `$name` just as it is. A table is one of
     /// the captures that are `asked`, or else among the `others`.
     pub fn scale_assigned(&self, input: &str, asked: &[&Declaration], others: &dyn Relations) -> Option<u16> {
-        let mut types = self.0.iter().flat_map(|step| step.types_assigned(input, asked, others));
+        let mut types = self
+            .0
+            .iter()
+            .filter(|step| step.reads_input(input))
+            .flat_map(|step| step.types_assigned(input, asked, others));
         types.find(|ty| ty.is_integer() || matches!(ty, Type::Decimal { .. })).map(Type::scale)
     }
 
@@ -136,9 +138,10 @@ impl WhatIf {
     }
 
     /// Refuses a `SET` of a parameter that none of these captures has. A named scenario serves many captures, so its
-    /// statements were checked only when it was made.
+    /// statements were checked only when it was made. An input may set a parameter for only one of a sweep's questions.
     pub fn check_parameters(&self, asked: &[&Declaration]) -> Result<()> {
-        let mut own = self.0.iter().filter(|step| step.is_setting() && !step.is_from_named_scenario());
+        let mut own =
+            self.0.iter().filter(|step| step.is_setting() && matches!(step.origin, Origin::Sent | Origin::Quoted));
         let Some(step) = own.find(|step| !asked.iter().any(|declaration| step.is_known_to(declaration))) else {
             return Ok(());
         };
@@ -159,6 +162,7 @@ impl Step {
             position,
             target,
             is_joined: verb.is_joined(),
+            inputs: vec![],
             alias,
             verb,
             origin: Origin::Sent,
@@ -255,7 +259,7 @@ impl Step {
     /// Points an error in it at something that the client has sent.
     pub fn blame(&self, error: Error) -> Error {
         match &self.origin {
-            Origin::Sent => error.at(self.position),
+            Origin::Sent | Origin::Input => error.at(self.position),
             Origin::Quoted => Error { position: None, ..error },
             Origin::Scenario(name) => Error {
                 message: format!("{}, in scenario \"{name}\"", error.message),
@@ -269,8 +273,19 @@ impl Step {
         matches!(self.verb, Verb::Set(_)) && self.target.text == parameter.text
     }
 
-    fn reads_input(&self, input: &str) -> bool {
-        reads_input(&self.verb, input)
+    /// Whether it has no value for `$input` yet.
+    pub fn is_open_to(&self, input: &str) -> bool {
+        !self.inputs.iter().any(|own| own.name.eq_ignore_ascii_case(input))
+    }
+
+    /// Whether it is open to `$input`, and that is written in it outside any question.
+    pub fn reads_input(&self, input: &str) -> bool {
+        self.is_open_to(input) && reads_input(&self.verb, input)
+    }
+
+    /// The inputs as it reads them, in a statement that is at this point.
+    pub fn point(&self, around: &[Coordinate]) -> Vec<Coordinate> {
+        self.inputs.iter().chain(around.iter().filter(|input| self.is_open_to(&input.name))).cloned().collect()
     }
 
     /// The columns of this table that it sets, and those that it may read, going by their names alone.

@@ -1,16 +1,14 @@
 //! Handing a statement that reads or writes what is stored to the crate that carries it out.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use algebra::{Plan, SortKey, Source};
 use capture::grain::Grain;
 use capture::{ask, build, explore, scenarios, why_not};
-use dataflow::{Dataflow, Input};
-use exact::{Code, Column, Error, Result, Type, Vector};
+use exact::{Code, Error, Result};
 use futures::future::BoxFuture;
-use futures::{FutureExt, TryStreamExt};
-use language::{Binder, Command, CopyTo, Dates, Field, Recipient, Relations, Statement, Table, WhatIf};
+use futures::{FutureExt, TryFutureExt};
+use language::{Binder, Command, Coordinate, CopyTo, Dates, Field, Recipient, Statement, WhatIf};
 use load::{Copying, Loader, backup};
 use statement::{Call, ResultShape, Rows, Scope};
 use tables::Kind;
@@ -18,12 +16,9 @@ use tables::Kind;
 use crate::access::{self, Writes};
 use crate::names::{Names, Resolver};
 use crate::outcome::{Description, Outcome};
-use crate::resolve::{Resolved, without_position};
+use crate::resolve::Resolved;
 use crate::upkeep::despite_schedule;
-use crate::{alter, change, date_style, definition, drop, external, purge, query};
-
-/// How many statements may stand in each other's `FROM`. Through named scenarios they could go on for ever.
-const INNER_DEPTH_MAX: usize = 8;
+use crate::{alter, change, date_style, definition, drop, external, purge, query, questions};
 
 /// Checks a statement without running it. It is inside `depth` others.
 pub(crate) fn describe<'a>(
@@ -31,11 +26,21 @@ pub(crate) fn describe<'a>(
     statement: &'a Statement,
     depth: usize,
 ) -> BoxFuture<'a, Result<Description>> {
+    describe_at(resolver, statement, &[], depth).map_ok(|(description, _)| description).boxed()
+}
+
+/// The same where the sweeps around it are at this point. Also gives what it hands on if it stands in `FROM`.
+pub(crate) fn describe_at<'a>(
+    resolver: Resolver<'a>,
+    statement: &'a Statement,
+    point: &'a [Coordinate],
+    depth: usize,
+) -> BoxFuture<'a, Result<(Description, ResultShape)>> {
     let describing = async move {
         let (resolved, names) = resolver.resolve(statement, depth).await?;
         let dates =
             if depth == 0 { date_style::dates(&resolver, statement, &resolved, &names)? } else { Dates::default() };
-        describe_resolved(resolver, resolved.statement(), names, dates, depth)
+        describe_resolved(resolver, resolved.statement(), names, dates, point, depth)
             .await
             .map_err(|error| resolved.blame(error))
     };
@@ -45,23 +50,31 @@ pub(crate) fn describe<'a>(
 async fn describe_resolved(
     resolver: Resolver<'_>,
     statement: &Statement,
-    names: Names,
+    mut names: Names,
     dates: Dates,
+    point: &[Coordinate],
     depth: usize,
-) -> Result<Description> {
-    let repeated = repeated_questions(statement, &names);
+) -> Result<(Description, ResultShape)> {
+    questions::describe_single(resolver, &mut names, point, depth).await?;
     let Names { mut scope, mentioned, what_if, inner, .. } = names;
-    describe_inner(resolver, &mut scope, [inner, repeated].concat(), depth).await?;
-    let mut binder = Binder::new(&scope, resolver.arguments).at_time(resolver.transaction.began_at).with_dates(dates);
-    let fields = fields(&mut binder, &scope, &what_if, statement)?;
+    questions::describe_repeated(resolver, statement, (&mut scope, &what_if, &inner), point, depth).boxed().await?;
+    let mut binder = resolver.binder(&scope, point).with_dates(dates);
+    let (fields, shape) = match &statement.command {
+        Command::Select { explain: None, select, .. } if depth > 0 => {
+            let query = binder.query(select)?;
+            (Some(query.fields), questions::shape_of(query.plan, &mut binder, &scope)?)
+        }
+        _ => (fields(&mut binder, &scope, &what_if, statement)?, questions::in_order()),
+    };
     // The binder is now at a point of the sweep, if the statement is one.
     ask::check_scenario(&mut binder, &scope, &mentioned, &what_if)?;
-    Ok(Description {
+    let description = Description {
         parameters: binder.argument_types(),
         arrays: binder.array_arguments(),
         inferred: binder.inferred_arguments(),
         fields,
-    })
+    };
+    Ok((description, shape))
 }
 
 /// Fails if a statement of a scenario that is to be named has a wrong column or type. It may read what is yet to be
@@ -84,65 +97,10 @@ async fn check_statements(resolver: Resolver<'_>, what_if: &WhatIf) -> Result<()
 
 /// The grain of the statement's rows, if it is a `SELECT`.
 pub(crate) async fn grain(resolver: Resolver<'_>, statement: &Statement) -> Result<Option<Grain>> {
-    let (resolved, Names { mut scope, inner, .. }) = resolver.resolve(statement, 0).await?;
+    let (resolved, mut names) = resolver.resolve(statement, 0).await?;
     let Command::Select { explain: None, select, .. } = &resolved.statement().command else { return Ok(None) };
-    describe_inner(resolver, &mut scope, inner, 0).await?;
-    let query = Binder::new(&scope, resolver.arguments).at_time(resolver.transaction.began_at).query(select)?;
-    Grain::of(query.plan, &scope).map(Some)
-}
-
-/// Gives the scope the columns of these statements in `FROM`, and no rows.
-async fn describe_inner(
-    resolver: Resolver<'_>,
-    scope: &mut Scope,
-    inner: Vec<(String, Statement)>,
-    depth: usize,
-) -> Result<()> {
-    for (name, inner) in inner {
-        let description = describe(Resolver { scenario: None, ..resolver }, &inner, deeper(depth)?)
-            .await
-            .map_err(without_position)?;
-        let fields = description.fields.expect("only a statement with rows can stand in FROM");
-        scope.results.entry(name.clone()).or_default().declared = fields.iter().map(|field| field.declared).collect();
-        scope.views.insert(name.clone(), (Table::of_fields(&name, &fields), no_rows(&fields)));
-    }
-    Ok(())
-}
-
-/// The questions that an exploration repeats, under as much of its scenario as means anything away from its points.
-fn repeated_questions(statement: &Statement, names: &Names) -> Vec<(String, Statement)> {
-    let Command::Explore { how, .. } = &statement.command else { return vec![] };
-    let around = names.what_if.without_inputs(how.axes());
-    names.repeated.iter().map(|(name, question)| (name.clone(), under(question, &around))).collect()
-}
-
-fn under(question: &Statement, around: &WhatIf) -> Statement {
-    let mut question = question.clone();
-    question.command.put_under(around);
-    question
-}
-
-/// Runs the questions that an exploration repeats. It is inside `depth` other statements.
-fn in_from(loader: &Loader, questions: BTreeMap<String, Statement>, depth: usize) -> explore::InFrom {
-    let loader = loader.clone();
-    Arc::new(move |call, name, around| {
-        let (loader, question) = (loader.clone(), under(&questions[&name], &around));
-        async move { run_inner(&call, &loader, &name, &question, depth).await }.boxed()
-    })
-}
-
-/// The rows of a statement in the `FROM` of one that is inside `depth` others.
-async fn run_inner(
-    call: &Call,
-    loader: &Loader,
-    name: &str,
-    inner: &Statement,
-    depth: usize,
-) -> Result<(Table, Input)> {
-    let dataflow = Dataflow { is_part_of_attempt: true, ..call.dataflow.clone() };
-    let part = Call { dataflow, ..call.clone() };
-    let holding = || async { hold(&part, name, run(&part, loader, inner, None, deeper(depth)?).await?).await }.boxed();
-    call.dataflow.as_a_whole(holding).await.map_err(without_position)
+    questions::describe_single(resolver, &mut names, &[], 0).await?;
+    Grain::of(resolver.binder(&names.scope, &[]).query(select)?.plan, &names.scope).map(Some)
 }
 
 fn fields(binder: &mut Binder, scope: &Scope, what_if: &WhatIf, statement: &Statement) -> Result<Option<Vec<Field>>> {
@@ -202,7 +160,7 @@ pub(crate) fn run<'a>(
             user_schema: call.settings.user_schema(&call.user.name),
             scenario: selected,
         };
-        let (resolved, mut names) = resolver.resolve(statement, depth).await?;
+        let (resolved, names) = resolver.resolve(statement, depth).await?;
         let command = &resolved.statement().command;
         if call.settings.is_read_only() {
             access::check_read_only(command)?;
@@ -214,8 +172,6 @@ pub(crate) fn run<'a>(
         for name in &resolved.truncated {
             (call.notices)(language::notice_of_truncation(name));
         }
-        let repeated = repeated_questions(resolved.statement(), &names);
-        describe_inner(resolver, &mut names.scope, repeated, depth).await?;
         let outcome = run_resolved(call, loader, resolver, &resolved, names, depth).await;
         match (outcome.map_err(|error| resolved.blame(error)), guard) {
             (outcome, None) => outcome,
@@ -223,7 +179,7 @@ pub(crate) fn run<'a>(
             (Err(error), Some(guard)) => {
                 let Some(censored) = guard.censored(&error).boxed().await else { return Err(error) };
                 // What fails without reading a row is the statement's own mistake, and is told in full.
-                let mistake = describe(resolver, statement, depth).await.err();
+                let mistake = describe_at(resolver, statement, &call.point, depth).await.err();
                 Err(mistake.filter(|mistake| mistake.code == error.code).unwrap_or(censored))
             }
         }
@@ -244,7 +200,7 @@ async fn run_resolved(
     if depth == 0 && !matches!(statement.command, Command::RefreshCapture(_)) {
         tell_of_different_ages(call, resolver, &names).await;
     }
-    let Names { mut scope, mentioned, what_if, inner, repeated, .. } = names;
+    let Names { mut scope, mentioned, what_if, inner, .. } = names;
     if call.settings.is_serializable() {
         let read = scope.stored.keys().filter(|name| !access::only_appends_to(&statement.command, name));
         read.for_each(|name| call.transaction.note_read(name));
@@ -256,20 +212,22 @@ async fn run_resolved(
     if scope.stored.values().any(|found| found.entry.external().is_some()) {
         external::prepare(call, &mut scope, &mentioned, &statement.command).boxed().await?;
     }
-    for (name, question) in inner.iter().map(|(name, question)| (name, question)).chain(&repeated) {
-        scope.results.insert(name.clone(), shape_of(call, resolver, question, depth).boxed().await);
+    for question in inner.iter().filter(|question| !question.is_repeated) {
+        let rows = question.ask(call, loader, &question.around, depth).boxed().await?;
+        let described = question.describe(resolver, &question.around, &call.point, depth).boxed().await;
+        scope.results.insert(question.name.clone(), described.map_or_else(|_| questions::in_order(), |it| it.1));
+        scope.views.insert(question.name.clone(), rows);
     }
-    for (name, inner) in inner {
-        let view = run_inner(call, loader, &name, &inner, depth).await?;
-        scope.views.insert(name, view);
-    }
+    questions::describe_repeated(resolver, statement, (&mut scope, &what_if, &inner), &call.point, depth)
+        .boxed()
+        .await?;
     if let Command::CreateScenario(create) = &statement.command {
         check_statements(resolver, &create.what_if).boxed().await?;
     }
     scope.is_in_from = depth > 0;
     let scope = Arc::new(scope);
     if let Command::Explore { how, select, .. } = &statement.command {
-        let in_from = in_from(loader, repeated, depth);
+        let in_from = questions::in_from(call, loader, inner, depth);
         return explore::answer(call, &scope, in_from, &what_if, how, select).boxed().await.map(Outcome::Rows);
     }
     let recipient = if depth == 0 { Recipient::Client } else { Recipient::Statement };
@@ -277,7 +235,7 @@ async fn run_resolved(
 }
 
 async fn tell_of_different_ages(call: &Call, resolver: Resolver<'_>, names: &Names) {
-    let within = match names.inner.is_empty() && names.repeated.is_empty() {
+    let within = match names.inner.is_empty() {
         true if names.scope.stored.len() < 2 => return,
         true => None,
         false => resolver.names_within(names).boxed().await,
@@ -390,58 +348,4 @@ async fn carry_out(
         Command::DescribeCapture(name) => ask::describe::capture(call, scope, name).boxed().await.map(Outcome::Rows),
         _ => Err(Error::unsupported("this statement")),
     }
-}
-
-fn deeper(depth: usize) -> Result<usize> {
-    if depth < INNER_DEPTH_MAX {
-        return Ok(depth + 1);
-    }
-    Err(Error::new(Code::LIMIT_EXCEEDED, format!("more than {INNER_DEPTH_MAX} statements stand in each other's FROM")))
-}
-
-/// Follows the columns of an inner statement's rows, and keeps their order.
-const ROW_NUMBER: Column = Column { id: 0, ty: Type::Int8 };
-
-/// What a statement in `FROM` hands on beside its columns. Any but a `SELECT` without an order has one to keep.
-async fn shape_of(call: &Call, resolver: Resolver<'_>, inner: &Statement, depth: usize) -> ResultShape {
-    let order = vec![SortKey::ascending(ROW_NUMBER)];
-    let of_select = async {
-        let resolver = Resolver { scenario: None, ..resolver };
-        let (resolved, Names { mut scope, inner, .. }) = resolver.resolve(inner, depth + 1).await.ok()?;
-        let Command::Select { select, .. } = &resolved.statement().command else { return None };
-        for (name, inner) in &inner {
-            let shape = Box::pin(shape_of(call, resolver, inner, deeper(depth).ok()?)).await;
-            scope.results.insert(name.clone(), shape);
-        }
-        describe_inner(resolver, &mut scope, inner, depth + 1).await.ok()?;
-        let mut binder = call.binder(&scope);
-        let plan = binder.query(select).ok()?.plan;
-        let is_sorted = match &plan {
-            Plan::Scan { source: Source::Named(name), .. } => !scope.order(name).is_empty(),
-            _ => !plan.order().is_empty(),
-        };
-        let declared = plan.columns().into_iter().map(|column| binder.declared(column)).collect();
-        Some(ResultShape { order: if is_sorted { order.clone() } else { vec![] }, declared })
-    };
-    let shape = of_select.await;
-    shape.unwrap_or(ResultShape { order, declared: vec![] })
-}
-
-fn no_rows(fields: &[Field]) -> Input {
-    Input::of_values(&fields.iter().map(|field| field.ty).chain([ROW_NUMBER.ty]).collect::<Vec<_>>(), &[])
-}
-
-/// An inner statement's rows, in memory, each with its [`ROW_NUMBER`].
-async fn hold(call: &Call, name: &str, outcome: Outcome) -> Result<(Table, Input)> {
-    let Outcome::Rows(Rows { fields, mut batches, .. }) = outcome else {
-        unreachable!("only a statement with rows can stand in FROM")
-    };
-    let mut held = call.dataflow.node.transit.hold();
-    while let Some(mut batch) = batches.try_next().await? {
-        let numbers = (held.rows() as i64..).take(batch.rows).collect();
-        batch.columns.push(Vector::narrow(numbers, ROW_NUMBER.ty, None));
-        held.push(batch)?;
-    }
-    let rows = if held.rows() == 0 { no_rows(&fields) } else { Input::Rows(Arc::new(held)) };
-    Ok((Table::of_fields(name, &fields), rows))
 }

@@ -9,10 +9,11 @@ use std::sync::Arc;
 use capture::{ask, scenarios};
 use cluster::Cluster;
 use exact::{Error, Result};
-use language::{Answer, Argument, Command, Name, Qualifier, Statement, WhatIf, truncated};
+use language::{Answer, Argument, Binder, Command, Coordinate, Name, Qualifier, Statement, WhatIf, truncated};
 use statement::{Authority, Scope, User};
 use tables::{Entry, Kind, Transaction};
 
+use crate::questions::Question;
 use crate::resolve::without_position;
 use crate::views::Views;
 
@@ -33,6 +34,15 @@ pub(crate) struct Resolver<'a> {
     pub scenario: Option<&'a str>,
 }
 
+impl<'a> Resolver<'a> {
+    /// For a statement that is only described, at this point.
+    pub fn binder(&self, scope: &'a Scope, point: &[Coordinate]) -> Binder<'a> {
+        let mut binder = Binder::new(scope, self.arguments).at_time(self.transaction.began_at);
+        binder.move_to(point.to_vec());
+        binder
+    }
+}
+
 /// A statement's names, looked up.
 pub(crate) struct Names {
     pub scope: Scope,
@@ -40,10 +50,8 @@ pub(crate) struct Names {
     pub mentioned: BTreeSet<String>,
     /// Its scenario, after the session's, and with named scenarios written out.
     pub what_if: WhatIf,
-    /// The statements in `FROM`, whose rows the caller has to put among the scope's views under these names.
-    pub inner: Vec<(String, Statement)>,
-    /// Those that `COMPARE`, `SWEEP` or `SEEK` has to ask under each of its scenarios. They are not yet under any.
-    pub repeated: BTreeMap<String, Statement>,
+    /// The statements in `FROM`, whose rows the caller has to put among the scope's views.
+    pub inner: Vec<Question>,
     /// The named scenarios that it uses, and the views in its questions.
     pub written_out: Vec<Arc<Entry>>,
     /// What its own text names, if views have been written out since.
@@ -78,20 +86,28 @@ impl Names {
         }
 
         // Like any subquery, a question in parentheses is asked under the scenario around it.
+        let mut repeated = BTreeSet::new();
+        if matches!(statement.command, Command::Explore { .. }) {
+            repeated.extend(names_read(mentioned.clone(), &what_if).into_iter().filter(|it| Answer::is_question(it)));
+        }
+        if repeated.iter().any(|name| lookup.around.contains_key(name)) {
+            return Err(asked_twice());
+        }
         lookup.note_questions_in(&what_if)?;
         for name in &mentioned {
             lookup.note_question(name, what_if.clone())?;
         }
         lookup.forget_idle_tables(&mentioned);
-        let Lookup { scope, mut inner, around, written_out, .. } = lookup;
-        let is_explored = matches!(statement.command, Command::Explore { .. });
-        let repeated =
-            inner.extract_if(.., |(name, _)| is_explored && Answer::is_question(name) && mentioned.contains(name));
-        let repeated = repeated.collect();
-        for (name, inner) in &mut inner {
-            around.get(name).into_iter().for_each(|around| inner.command.put_under(around));
-        }
-        Ok(Names { scope, mentioned, what_if, inner, repeated, written_out, before_views: None })
+        let Lookup { scope, inner, mut around, written_out, .. } = lookup;
+        let placed = |(name, statement): (String, Statement)| Question {
+            around: around.remove(&name).unwrap_or_default(),
+            step: what_if.steps().iter().find(|step| step.relations().contains(&name)).cloned(),
+            is_repeated: repeated.contains(&name),
+            name,
+            statement,
+        };
+        let inner = inner.into_iter().map(placed).collect();
+        Ok(Names { scope, mentioned, what_if, inner, written_out, before_views: None })
     }
 
     /// Whether the name is that of a table which one of the captures was made from, and which is not itself read.
@@ -246,8 +262,7 @@ impl<'a> Lookup<'a> {
         {
             return Ok(());
         }
-        Err(Error::unsupported("the same question in FROM under two scenarios")
-            .with_hint("Word one of them differently."))
+        Err(asked_twice())
     }
 
     /// Looks up these names, and all that they bring.
@@ -334,6 +349,10 @@ impl<'a> Lookup<'a> {
         self.scope.answers.insert(name, (table, answer));
         Ok(further)
     }
+}
+
+fn asked_twice() -> Error {
+    Error::unsupported("the same question in FROM under two scenarios").with_hint("Word one of them differently.")
 }
 
 /// With those that the scenario's statements read.

@@ -109,11 +109,7 @@ impl Resolver<'_> {
     /// Those of the statements in `FROM`, at any depth. Absent if one fails, or if there are many.
     pub async fn names_within(&self, names: &Names) -> Option<Vec<Names>> {
         const STATEMENTS_MAX: usize = 16;
-        let in_from = |names: &Names| {
-            let mut repeated: Vec<_> = names.repeated.values().cloned().collect();
-            repeated.iter_mut().for_each(|question| question.command.put_under(&names.what_if));
-            Vec::from_iter(names.inner.iter().map(|(_, inner)| inner.clone()).chain(repeated))
-        };
+        let in_from = |names: &Names| Vec::from_iter(names.inner.iter().map(|it| it.under(&it.around, &[])));
         let (mut pending, mut within) = (in_from(names), vec![]);
         while let Some(inner) = pending.pop() {
             if within.len() == STATEMENTS_MAX {
@@ -188,7 +184,7 @@ impl Resolver<'_> {
         let mut names =
             Names::of(self, resolved.statement(), qualifier).await.map_err(|error| resolved.blame(error))?;
         // Further in, and once views are written out, a `WITH` may stand around a view's question and mean nothing to it.
-        if depth == 0 && !(names.inner.is_empty() && names.repeated.is_empty()) {
+        if depth == 0 && !names.inner.is_empty() {
             resolved.statement().check_questions().map_err(|error| resolved.blame(error))?;
         }
         if let Command::CreateView(CreateView { query_text: text, .. })

@@ -1,8 +1,9 @@
 //! The names in one statement.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use algebra::{SortKey, Source};
+use algebra::{Plan, SortKey, Source};
 use dataflow::{Input, Inputs};
 use exact::{Code, Error, Result};
 use language::{Answer, Declaration, Declared, Name, Table};
@@ -24,8 +25,19 @@ pub struct Scope {
     pub references: BTreeMap<String, Reference>,
     /// The captures whose tables or columns the statement's scenarios may name otherwise than they do.
     pub renamed: BTreeMap<String, Renamed>,
-    /// Of the captures, and of the answers that have a capture's rows.
+    /// Of the captures, of the answers that have a capture's rows, and of the statements in `FROM`.
     pub results: BTreeMap<String, ResultShape>,
+    /// Of the questions that a sweep or a search asks at each of its points.
+    pub reaches: BTreeMap<String, Arc<Reach>>,
+}
+
+/// What a question in `FROM` takes from the statement around it, at any depth.
+#[derive(Default)]
+pub struct Reach {
+    /// Those of the captures that it reads under that statement's scenario. A table counts as a capture of only itself.
+    pub declarations: Vec<Declaration>,
+    /// The inputs that it reads, each with the places of a column that it gives the input as it is.
+    pub inputs: BTreeMap<String, Option<u16>>,
 }
 
 /// What a view's query would tell the binder beside its columns' types, and a capture's has to as well.
@@ -35,6 +47,8 @@ pub struct ResultShape {
     pub order: Vec<SortKey>,
     /// By position.
     pub declared: Vec<Option<Declared>>,
+    /// For a question that is a `SELECT`: its plan over tables, which tells its keys and is never run.
+    pub query: Option<Arc<Plan>>,
 }
 
 /// How statements have to name a capture's tables now.

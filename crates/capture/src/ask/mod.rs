@@ -194,7 +194,7 @@ pub fn source_table<'a>(scope: &'a Scope, capture: &Name, table: &Name) -> Resul
 /// The order and the declared types of the capture of this name. Whoever asks one that cannot be read is told why.
 pub fn result_shape(scope: &Scope, name: &str) -> Option<ResultShape> {
     let capture = Capture::of(&scope.stored.get(name)?.entry).ok()??;
-    Some(ResultShape { order: capture.query().order().to_vec(), declared: capture.declared.clone() })
+    Some(ResultShape { order: capture.query().order().to_vec(), declared: capture.declared.clone(), query: None })
 }
 
 /// The same table as the capture knows it.
@@ -205,7 +205,7 @@ fn captured_table<'a>(scope: &'a Scope, capture: &Name, table: &Name) -> Result<
 }
 
 /// Those of the captures among the names, with their tables as statements name them now.
-pub(crate) fn declarations<'a>(scope: &'a Scope, names: &BTreeSet<String>) -> Result<Vec<&'a Declaration>> {
+pub fn declarations<'a>(scope: &'a Scope, names: &BTreeSet<String>) -> Result<Vec<&'a Declaration>> {
     Ok(Capture::among(scope, names)?
         .into_iter()
         .map(|(_, found, capture)| declaration_now(scope, found, capture))

@@ -6,6 +6,7 @@
 
 mod compare;
 mod family;
+mod inputs;
 mod keeper;
 mod points;
 mod seek;
@@ -13,7 +14,7 @@ mod shapley;
 mod sweep;
 mod together;
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use dataflow::{Batches, Input};
@@ -22,16 +23,19 @@ use futures::TryStreamExt;
 use futures::future::BoxFuture;
 use itertools::Itertools;
 use language::{
-    Answer, Attribution, Axis, Binder, Coordinate, Exploration, Field, Name, Reading, Recipient, Select, Step, Table,
-    Ticks, WhatIf,
+    Answer, Attribution, Axis, Binder, Coordinate, Exploration, Field, Reading, Recipient, Select, Table, Ticks, WhatIf,
 };
 use parking_lot::Mutex;
 use statement::{Call, Notices, Rows, Scope};
+use tokio::sync::OnceCell;
 
+use self::inputs::{is_read_in, ticks, with_inputs};
 use crate::ask;
 
 /// Asks the question of this name, which stands in `FROM`, under a scenario.
 pub type InFrom = Arc<dyn Fn(Call, String, WhatIf) -> BoxFuture<'static, Result<(Table, Input)>> + Send + Sync>;
+
+type Kept = Arc<OnceCell<(Table, Input)>>;
 
 #[derive(Clone)]
 struct Subject {
@@ -40,11 +44,13 @@ struct Subject {
     what_if: WhatIf,
     select: Select,
     in_from: InFrom,
+    /// The rows of the statements' questions that no input reaches, by name and by the statements before them.
+    questions: Arc<Mutex<HashMap<(String, Vec<usize>), Kept>>>,
     /// Each with how often its question had given it before.
     notices_given: Arc<Mutex<HashSet<(String, usize)>>>,
 }
 
-/// The statement's rows. Of the questions in the `SELECT`'s `FROM`, the scope needs only the columns.
+/// The statement's rows. Of the questions in its `SELECT` and its scenario, the scope needs only the columns and the reach.
 pub async fn answer(
     call: &Call,
     scope: &Arc<Scope>,
@@ -61,6 +67,7 @@ pub async fn answer(
         what_if,
         select: select.clone(),
         in_from,
+        questions: Arc::default(),
         notices_given: Arc::default(),
     };
     let batches = match how {
@@ -105,30 +112,59 @@ pub fn describe(
     }
 }
 
+/// One point for each choice of types that the inputs have.
+pub fn points_of_each_type(
+    binder: &mut Binder,
+    scope: &Scope,
+    what_if: &WhatIf,
+    axes: &[Axis],
+    select: &Select,
+) -> Result<Vec<Vec<Coordinate>>> {
+    let ticks = ticks(binder, scope, &with_inputs(scope, what_if.clone(), axes, select)?, axes)?;
+    if axes.len() > 1 {
+        sweep::count_points(&ticks)?;
+    }
+    Ok(ticks.iter().map(Ticks::one_of_each_type).multi_cartesian_product().collect())
+}
+
+/// Says at which of its points a statement has met an error.
+pub fn blame_at(point: &[Coordinate], error: Error) -> Error {
+    points::Point::at(point.iter().filter(|input| input.reading != Reading::Pending).cloned().collect()).blame(error)
+}
+
+/// Gives columns types that also hold the `fields` of another point. They are empty before the first.
+pub fn widen(own: &mut Vec<Field>, point: &[Coordinate], fields: Vec<Field>) -> Result<()> {
+    let has_untyped = point.iter().any(|input| input.reading == Reading::Untyped);
+    if own.is_empty() {
+        own.clone_from(&fields);
+    }
+    for (field, there) in own.iter_mut().zip(fields) {
+        let differs = || Error::new(Code::TYPE_MISMATCH, format!("\"{}\" differs in type between points", there.name));
+        // A literal that stands alone is read as the type of the other points.
+        let read_as = if field.ty.is_number() { Type::Numeric } else { field.ty };
+        let as_literal = (has_untyped && there.ty == Type::Text).then_some(read_as);
+        field.ty = field.ty.common(there.ty).or(as_literal).ok_or_else(differs)?;
+    }
+    Ok(())
+}
+
 /// The `SELECT`'s columns, in types that hold their values at every point.
 fn fields_at_all_points(binder: &mut Binder, ticks: &[Ticks], select: &Select) -> Result<Vec<Field>> {
-    let mut own: Vec<Field> = vec![];
+    let (mut own, around) = (vec![], binder.point().to_vec());
     for point in ticks.iter().map(Ticks::one_of_each_type).multi_cartesian_product() {
-        let has_untyped = point.iter().any(|input| input.reading == Reading::Untyped);
-        let fields = fields_at_points_like(binder, point, select)?;
-        if own.is_empty() {
-            own.clone_from(&fields);
-        }
-        for (field, there) in own.iter_mut().zip(fields) {
-            let differs =
-                || Error::new(Code::TYPE_MISMATCH, format!("\"{}\" differs in type between points", there.name));
-            // A literal that stands alone is read as the type of the other points.
-            let read_as = if field.ty.is_number() { Type::Numeric } else { field.ty };
-            let as_literal = (has_untyped && there.ty == Type::Text).then_some(read_as);
-            field.ty = field.ty.common(there.ty).or(as_literal).ok_or_else(differs)?;
-        }
+        widen(&mut own, &point, fields_at_points_like(binder, &point, &around, select)?)?;
     }
     Ok(own)
 }
 
-/// The `SELECT`'s columns wherever the inputs have the types that they have at this point.
-fn fields_at_points_like(binder: &mut Binder, point: Vec<Coordinate>, select: &Select) -> Result<Vec<Field>> {
-    binder.move_to(point.clone());
+/// The `SELECT`'s columns wherever the inputs have the types that they have at this point. The sweeps `around` it stay where they are.
+fn fields_at_points_like(
+    binder: &mut Binder,
+    point: &[Coordinate],
+    around: &[Coordinate],
+    select: &Select,
+) -> Result<Vec<Field>> {
+    binder.move_to([point, around].concat());
     let mut fields = binder.query(select)?.fields;
     if !point.iter().any(|input| select.reads_input(&input.name)) {
         return Ok(fields);
@@ -136,7 +172,7 @@ fn fields_at_points_like(binder: &mut Binder, point: Vec<Coordinate>, select: &S
     // A column's places may depend on an input's value, as those of `round(x, $n)` do. They surely do not if they are
     // the same while that value is unknown.
     let mut open = binder.another();
-    open.move_to(Coordinate::left_open(&point, 0));
+    open.move_to([&Coordinate::left_open(point, 0), around].concat());
     let anywhere = open.query(select).map(|query| query.fields).unwrap_or_default();
     for (place, field) in fields.iter_mut().enumerate() {
         if field.ty.is_numeric() && anywhere.get(place) != Some(field) {
@@ -146,62 +182,22 @@ fn fields_at_points_like(binder: &mut Binder, point: Vec<Coordinate>, select: &S
     Ok(fields)
 }
 
-/// The scenario in which each input that has a parameter's name sets it. An input that nothing reads is an error, since
-/// a flat line would pass for an answer.
-fn with_inputs(scope: &Scope, mut what_if: WhatIf, axes: &[Axis], select: &Select) -> Result<WhatIf> {
-    let read = select.relations();
-    let asked = ask::declarations(scope, &read)?;
-    let matters = |step: &Step| {
-        !step.is_from_named_scenario()
-            || asked.iter().any(|own| step.is_known_to(own))
-            || read.contains(&step.target.text)
-            || scope.references.contains_key(&step.target.text)
-    };
-    let is_parameter = |name: &Name| asked.iter().flat_map(|own| &own.parameters).any(|own| own.name == name.text);
-    for Axis { name, .. } in axes.iter().filter(|axis| is_parameter(&axis.name)) {
-        what_if = what_if.setting_parameter_to(name);
-    }
-    for Axis { name, .. } in axes {
-        if !what_if.reads_input(&name.text, matters) && !select.reads_input(&name.text) {
-            return Err(Error::new(Code::UNKNOWN_PARAMETER, format!("nothing uses the input ${}", name.text))
-                .with_hint("Use it in a statement or in the SELECT, or give it the name of a capture's parameter.")
-                .at(name.position));
-        }
-    }
-    Ok(what_if)
-}
-
-/// Of an axis that a query gives, only the type.
-fn ticks(binder: &mut Binder, scope: &Scope, what_if: &WhatIf, axes: &[Axis]) -> Result<Vec<Ticks>> {
-    let declarations = ask::declarations(scope, &scope.stored.keys().cloned().collect())?;
-    let mut ticks = vec![];
-    for tied in axes.chunk_by(|_, next| next.query().is_some_and(|(_, place)| place > 0)) {
-        let name = &tied[0].name;
-        let Some((query, _)) = tied[0].query() else {
-            ticks.push(tied[0].ticks(what_if.scale_assigned(&name.text, &declarations, scope))?);
-            continue;
-        };
-        let fields = binder.query(query)?.fields;
-        if fields.len() != tied.len() {
-            let amount = if fields.len() > tied.len() { "many" } else { "few" };
-            return Err(Error::new(
-                Code::SYNTAX,
-                format!("the query that gives ${} has too {amount} columns", name.text),
-            )
-            .with_hint("Name an input for each column: ($a, $b) IN (SELECT a, b FROM …)")
-            .at(name.position));
-        }
-        ticks.extend(tied.iter().zip(fields).map(|(axis, field)| axis.ticks_of_column(field.ty, None)));
-    }
-    Ok(ticks)
-}
-
 impl Subject {
     async fn ask(&self, what_if: &WhatIf, select: &Select, point: Vec<Coordinate>) -> Result<Rows> {
         // One question leads straight to the next, and other connections share this thread.
         tokio::task::yield_now().await;
-        let call = self.call_at(point);
-        let mut scope = self.scope.clone();
+        let call = self.call_at(point.clone());
+        let (mut scope, mut is_reached) = (self.scope.clone(), false);
+        let steps = if self.scope.views.keys().any(|name| Answer::is_question(name)) { what_if.steps() } else { &[] };
+        for (place, step) in steps.iter().enumerate() {
+            let names = step.relations();
+            let is_asked_about = point.iter().any(|input| is_read_in(&self.scope, &names, &input.name));
+            for name in names.into_iter().filter(|name| Answer::is_question(name)) {
+                let rows = self.in_statement(&call, &name, what_if.first(place), is_reached || is_asked_about).await?;
+                Arc::make_mut(&mut scope).views.insert(name, rows);
+            }
+            is_reached |= is_asked_about || point.iter().any(|input| step.reads_input(&input.name));
+        }
         for name in select.relations().into_iter().filter(|name| Answer::is_question(name)) {
             let rows = (self.in_from)(call.clone(), name.clone(), what_if.clone()).await?;
             Arc::make_mut(&mut scope).views.insert(name, rows);
@@ -212,8 +208,20 @@ impl Subject {
         .await
     }
 
+    /// The rows of a statement's question, after the `earlier` statements. It is asked once for those, unless an input `is_reached`.
+    async fn in_statement(&self, call: &Call, name: &str, earlier: WhatIf, is_reached: bool) -> Result<(Table, Input)> {
+        let ask = || (self.in_from)(call.clone(), name.to_owned(), earlier.clone());
+        if is_reached {
+            return ask().await;
+        }
+        let has = |step: &Arc<_>| earlier.steps().iter().any(|own| Arc::ptr_eq(own, step));
+        let key = (name.to_owned(), self.what_if.steps().iter().positions(has).collect());
+        let kept = self.questions.lock().entry(key).or_default().clone();
+        kept.get_or_try_init(ask).await.cloned()
+    }
+
     fn call_at(&self, mut point: Vec<Coordinate>) -> Call {
-        // This statement may itself stand in the `FROM` of a sweep, whose scenario comes first.
+        // This statement may itself stand in the `FROM` of a sweep, whose inputs it can read unless it has their names.
         point.extend(self.call.point.iter().cloned());
         Call { point: point.into(), notices: self.new_notices(), ..self.call.clone() }
     }

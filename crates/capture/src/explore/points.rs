@@ -66,7 +66,7 @@ impl Subject {
     }
 
     /// Whether they differ only in what can be left open.
-    fn are_alike(&self, a: &Point, b: &Point) -> bool {
+    pub(super) fn are_alike(&self, a: &Point, b: &Point) -> bool {
         let is_insert = |place: &&usize| self.what_if.steps()[**place].is_insert();
         a.inputs.iter().zip(&b.inputs).all(|(a, b)| (a.ty, a.reading) == (b.ty, b.reading))
             && a.left_out.iter().filter(is_insert).eq(b.left_out.iter().filter(is_insert))

@@ -30,10 +30,13 @@ pub(super) struct Together {
 }
 
 impl Subject {
-    /// The plan for points that are alike, unless they have to be asked one by one.
+    /// The plan for the points, unless they have to be asked one by one. Its inputs have the types of the first.
     pub(super) async fn together(&self, points: &[Point]) -> Result<Option<Together>> {
         let settings = &self.call.settings;
-        if !settings.fast_paths() || settings.counts_changes() {
+        if !settings.fast_paths()
+            || settings.counts_changes()
+            || !points.iter().all(|point| self.are_alike(&points[0], point))
+        {
             return Ok(None);
         }
         self.plan(points).boxed().await.or_else(unless_final)

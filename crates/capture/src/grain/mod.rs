@@ -129,11 +129,14 @@ pub(crate) fn order_by(keys: &[usize], a: &[Value], b: &[Value]) -> std::cmp::Or
     keys.iter().map(|&key| a[key].compare(&b[key])).find(|order| order.is_ne()).unwrap_or(std::cmp::Ordering::Equal)
 }
 
-/// The plan with each capture's query in the place of its name.
-fn through_captures(mut plan: Plan, scope: &Scope) -> Result<Plan> {
+/// The plan with the query of each capture, and of each question that has one, in the place of its name.
+pub fn through_captures(mut plan: Plan, scope: &Scope) -> Result<Plan> {
     let mut fresh = Fresh::after([&plan]);
     for source in plan.sources() {
         let Source::Named(name) = &source else { continue };
+        if let Some(query) = scope.results.get(name).and_then(|shape| shape.query.as_ref()) {
+            splice(&mut plan, &source, query, &mut fresh)?;
+        }
         let name = match scope.answers.get(name) {
             Some((_, Answer::WhatIf { capture, .. })) => &capture.text,
             _ => name,

@@ -138,6 +138,13 @@ impl Trace {
             Plan::Join { kind, left, right, on } => self.join(*kind, [(left, &inputs[0]), (right, &inputs[1])], on),
             Plan::Aggregate { keys, aggregates, .. } => {
                 self.group(keys, aggregates);
+                if let Some(identity) = &inputs[0].identity
+                    && !self.are_among(identity, keys)
+                {
+                    // Rows may fall together here, so a sum among the keys is needed to tell the groups apart.
+                    let sums = plan.columns().into_iter().filter(|own| self.origin(*own) == Origin::Regrouped);
+                    self.set_origins(sums.collect(), Origin::Key);
+                }
                 let rows = Rows::from(&[&inputs[0]], Some(keys.clone()));
                 if inputs[0].subtotals == Subtotals::Coming {
                     Rows { subtotals: Subtotals::All, ..rows }

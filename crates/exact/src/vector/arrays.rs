@@ -99,7 +99,21 @@ impl Vector {
         }
     }
 
-    fn converted<T: ArrowNativeType>(&self, convert: impl Fn(i128) -> T) -> ScalarBuffer<T> {
+    /// A value that does not fit its type is a broken invariant. Cut to fit, it would be a wrong answer.
+    fn converted<T: ArrowNativeType + TryFrom<i128>>(&self, convert: impl Fn(i128) -> T) -> ScalarBuffer<T> {
+        let fits = |digits: i128| T::try_from(digits).is_ok();
+        let all_fit = |fits_at: &dyn Fn(usize) -> bool| {
+            (0..self.len).all(|row| fits_at(row) || self.nulls.as_ref().is_some_and(|nulls| nulls.is_null(row)))
+        };
+        let value_fits = |value: &Value| value.is_null() || value.digits().is_some_and(fits);
+        let is_whole = match &self.data {
+            Data::Narrow { min, max, .. } if fits((*min).into()) && fits((*max).into()) => true,
+            Data::Narrow { values, .. } => all_fit(&|row| fits(values[row].into())),
+            Data::Wide(values) => size_of::<T>() == size_of::<i128>() || all_fit(&|row| fits(values[row])),
+            Data::Constant(value) => value_fits(value) || all_fit(&|_| false),
+            _ => all_fit(&|row| value_fits(&self.value(row))),
+        };
+        assert!(is_whole, "a vector's values fit its type, {}", self.ty);
         match &self.data {
             Data::Narrow { values, .. } => lanes::map(values, |digits| convert(digits.into())),
             Data::Wide(values) => lanes::map(values, convert),
@@ -138,4 +152,21 @@ impl Vector {
 
 pub(super) fn values<T: ArrowPrimitiveType>(array: &dyn Array) -> &ScalarBuffer<T::Native> {
     array.as_primitive::<T>().values()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "fit its type")]
+    fn no_value_is_cut_to_fit() {
+        Vector::narrow(vec![1, 1 << 31].into(), Type::Int4, None).to_arrow();
+    }
+
+    #[test]
+    fn what_lies_under_a_null_need_not_fit() {
+        let array = Vector::narrow(vec![1, 1 << 31].into(), Type::Int4, Some(vec![true, false].into())).to_arrow();
+        assert_eq!(Vec::from_iter(array.as_primitive::<Int32Type>()), [Some(1), None]);
+    }
 }

@@ -65,8 +65,8 @@ impl Binder<'_> {
             } else if step.is_setting() {
                 scenario.parameters.extend(self.setting(step, declaration)?);
             } else if let Some(table) = declaration.tables.get(&step.target.text) {
-                let change = self.with_stable_values_held_if_needed(|binder| binder.plain_change(step, table));
-                scenario.changes.push(change.map_err(|error| step.blame(error))?);
+                let BoundChange::Plain(change) = self.change(step, table)? else { unreachable!("it is not joined") };
+                scenario.changes.push(change);
             }
         }
         Ok(scenario)
@@ -74,13 +74,14 @@ impl Binder<'_> {
 
     /// What an `UPDATE`, a `DELETE` or an `INSERT` does to this table.
     pub fn change(&mut self, step: &Step, table: &Table) -> Result<BoundChange> {
-        let bound = self.with_stable_values_held_if_needed(|binder| match step.is_joined {
+        let bind = |binder: &mut Self| match step.is_joined {
             true => {
                 binder.with_recipes_if_they_fit(|binder| binder.joined_change(step, table)).map(BoundChange::Joined)
             }
             false => binder.plain_change(step, table).map(BoundChange::Plain),
-        });
-        bound.map_err(|error| step.blame(error))
+        };
+        self.at_point_of(step, |binder| binder.with_stable_values_held_if_needed(bind))
+            .map_err(|error| step.blame(error))
     }
 
     /// The place and the value of the parameter that a `SET` without subqueries gives, if the capture has it.
@@ -93,7 +94,9 @@ impl Binder<'_> {
         self.typing.start_statement();
         let value = match value {
             Some(value) => self
-                .cast_constant(value, (parameter.ty, parameter.max_chars), Clause::Scenario)
+                .at_point_of(step, |binder| {
+                    binder.cast_constant(value, (parameter.ty, parameter.max_chars), Clause::Scenario)
+                })
                 .map_err(|error| step.blame(error))?,
             None => parameter.default.clone(),
         };

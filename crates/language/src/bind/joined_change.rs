@@ -51,15 +51,15 @@ impl Binder<'_> {
         let place = of.parameters.iter().position(|parameter| parameter.name == step.target.text);
         let (Some(place), Verb::Set(Some(written))) = (place, &step.verb) else { return Ok(None) };
         let parameter = &of.parameters[place];
-        let mut bind = || {
-            self.start_plan();
-            let operand = self.within(Scope::default(), Clause::Scenario, |binder| binder.operand(written))?;
-            let value = self.typing.cast(operand, (parameter.ty, parameter.max_chars))?.cast(parameter.ty)?;
+        let bind = |binder: &mut Self| {
+            binder.start_plan();
+            let operand = binder.within(Scope::default(), Clause::Scenario, |binder| binder.operand(written))?;
+            let value = binder.typing.cast(operand, (parameter.ty, parameter.max_chars))?.cast(parameter.ty)?;
             let mut plan = Plan::unit();
-            let columns = self.computed(&mut plan, vec![value])?;
-            self.finish_plan(plan.keep(columns))
+            let columns = binder.computed(&mut plan, vec![value])?;
+            binder.finish_plan(plan.keep(columns))
         };
-        bind().map(|plan| Some((place, plan))).map_err(|error| step.blame(error))
+        self.at_point_of(step, bind).map(|plan| Some((place, plan))).map_err(|error| step.blame(error))
     }
 
     /// The rows that pass `WHERE`, joined to the tables of `FROM` or `USING`, and the names that they bring.

@@ -234,6 +234,23 @@ impl<'a> Binder<'a> {
         self.typing.point = point;
     }
 
+    /// Where it has been moved to.
+    pub fn point(&self) -> &[Coordinate] {
+        &self.typing.point
+    }
+
+    /// Binds a part of a scenario's statement, with the inputs as that reads them.
+    fn at_point_of<T>(&mut self, step: &crate::Step, bind: impl FnOnce(&mut Self) -> T) -> T {
+        if step.inputs.is_empty() {
+            return bind(self);
+        }
+        let around = std::mem::take(&mut self.typing.point);
+        self.move_to(step.point(&around));
+        let bound = bind(self);
+        self.typing.point = around;
+        bound
+    }
+
     /// The plan and the fields of a `SELECT`.
     pub fn query(&mut self, select: &Select) -> Result<Query> {
         self.with_stable_values_held_if_needed(|binder| {

@@ -45,6 +45,7 @@ mod pg_catalog;
 mod protocol;
 mod provisioning;
 mod pruning;
+mod questions;
 mod raw;
 mod refresh;
 mod relaxed_sql;

@@ -5,6 +5,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use bench::{Connection, Service};
+use serde_json::json;
 
 use crate::WHATIF;
 use crate::governing::eventually;
@@ -419,9 +420,35 @@ fn an_extreme_that_a_lake_has_lost_is_found_again() -> Result<()> {
         ))?;
     }
     let query = "SELECT kind, min(day), sum(seconds) FROM calls GROUP BY 1";
-    client.execute(&format!("CREATE EXTERNAL TABLE calls STORED AS parquet LOCATION '{path}'"))?;
+    // In Delta's log a file can be removed and still be read.
+    std::fs::create_dir(folder.path().join("_delta_log"))?;
+    let commit = |version: u32, actions: &[serde_json::Value]| {
+        let lines = Vec::from_iter(actions.iter().map(ToString::to_string));
+        std::fs::write(format!("{path}/_delta_log/{version:020}.json"), lines.join("\n"))
+    };
+    let file = |name: &str| {
+        let size = std::fs::metadata(folder.path().join(name)).unwrap().len();
+        json!({"path": name, "size": size, "partitionValues": {}, "modificationTime": 0, "dataChange": true})
+    };
+    let fields = ["day", "kind", "seconds"]
+        .map(|name| json!({"name": name, "type": "integer", "nullable": true, "metadata": {}}));
+    let table = json!({
+        "id": "calls", "format": {"provider": "parquet", "options": {}}, "partitionColumns": [], "configuration": {},
+        "schemaString": json!({"type": "struct", "fields": fields}).to_string(),
+    });
+    let protocol = json!({"protocol": {"minReaderVersion": 1, "minWriterVersion": 2}});
+    commit(
+        0,
+        &[
+            protocol,
+            json!({"metaData": table}),
+            json!({"add": file("first.parquet")}),
+            json!({"add": file("rest.parquet")}),
+        ],
+    )?;
+    client.execute(&format!("CREATE EXTERNAL TABLE calls STORED AS delta LOCATION '{path}'"))?;
     client.execute(&format!("CREATE CAPTURE usage AS {query}"))?;
-    std::fs::remove_file(folder.path().join("first.parquet"))?;
+    commit(1, &[json!({"remove": file("first.parquet")})])?;
     client.execute("REFRESH CAPTURE usage")?;
     assert!(client.notices.iter().any(|notice| notice.contains("incrementally")), "{:?}", client.notices);
     assert!(client.execute("TABLE usage")?.equals(&client.execute(query)?, false));

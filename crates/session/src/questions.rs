@@ -1,0 +1,284 @@
+//! Statements that stand in the `FROM` of another.
+//!
+//! A question is asked where it is read: at the point that the sweeps around it have got to, and under the statements that come before
+//! it there. Those take their inputs' values along ([`WhatIf::at`]), so the question's own inputs mean nothing to them.
+//!
+//! ```text
+//! WHAT IF (a $f; b FROM (q1)) SWEEP $f IN (1, 2) SELECT … FROM (q2)      q1 under a 1, q2 under a 1; b, and the same for 2
+//! ```
+//!
+//! The statement around it knows it by its columns and their [`ResultShape`]. A sweep also needs its [`Reach`], to choose the points.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use algebra::{Fresh, Plan, SortKey, Source};
+use capture::{ask, explore, grain};
+use dataflow::{Dataflow, Input};
+use exact::{Code, Column, Error, Expr, Result, Type, Vector};
+use futures::future::BoxFuture;
+use futures::{FutureExt, TryStreamExt};
+use language::{
+    Answer, Binder, Command, Coordinate, Declaration, Field, Relations, Select, Statement, Step, Table, WhatIf,
+};
+use load::Loader;
+use statement::{Call, Reach, ResultShape, Rows, Scope};
+use tables::Kind;
+
+use crate::dispatch::{describe_at, run};
+use crate::names::{Names, Resolver};
+use crate::outcome::Outcome;
+use crate::resolve::without_position;
+
+/// How many statements may stand in each other's `FROM`. Through named scenarios they could go on for ever.
+const DEPTH_MAX: usize = 8;
+/// Follows the columns of a question's rows, and keeps their order.
+const ROW_NUMBER: Column = Column { id: 0, ty: Type::Int8 };
+
+/// A statement in `FROM`. The `depth` that its methods take is that of the statement around it.
+pub(crate) struct Question {
+    /// By which the scope has its rows.
+    pub name: String,
+    /// With only its own scenario.
+    pub statement: Statement,
+    /// The statements that come before its own, if none is left out.
+    pub around: WhatIf,
+    /// The statement of the scenario that reads it, if one does.
+    pub step: Option<Arc<Step>>,
+    /// Whether `COMPARE`, `SWEEP` or `SEEK` asks it under each of its scenarios.
+    pub is_repeated: bool,
+}
+
+impl Question {
+    /// With these statements before its own, which are read at this point.
+    pub fn under(&self, around: &WhatIf, point: &[Coordinate]) -> Statement {
+        let mut statement = self.statement.clone();
+        statement.command.put_under(&around.at(point));
+        statement
+    }
+
+    /// The inputs as it reads them, where the statement around it is at this point.
+    fn point(&self, around: &[Coordinate]) -> Vec<Coordinate> {
+        self.step.as_ref().map_or_else(|| around.to_vec(), |step| step.point(around))
+    }
+
+    /// Its rows, in memory.
+    pub async fn ask(&self, call: &Call, loader: &Loader, around: &WhatIf, depth: usize) -> Result<(Table, Input)> {
+        let dataflow = Dataflow { is_part_of_attempt: true, ..call.dataflow.clone() };
+        let part = Call { dataflow, point: self.point(&call.point).into(), ..call.clone() };
+        let statement = self.under(around, &call.point);
+        let holding = || {
+            async { hold(&part, &self.name, run(&part, loader, &statement, None, deeper(depth)?).await?).await }.boxed()
+        };
+        call.dataflow.as_a_whole(holding).await.map_err(without_position)
+    }
+
+    pub async fn describe(
+        &self,
+        resolver: Resolver<'_>,
+        around: &WhatIf,
+        point: &[Coordinate],
+        depth: usize,
+    ) -> Result<(Vec<Field>, ResultShape)> {
+        let (resolver, statement) = (Resolver { scenario: None, ..resolver }, self.under(around, point));
+        let described = describe_at(resolver, &statement, &self.point(point), deeper(depth)?).await;
+        let (description, shape) = described.map_err(without_position)?;
+        Ok((description.fields.expect("only a statement with rows can stand in FROM"), shape))
+    }
+
+    /// Gives the scope its columns, and no rows.
+    fn declare(&self, scope: &mut Scope, (fields, shape): (Vec<Field>, ResultShape)) {
+        scope.views.insert(self.name.clone(), (Table::of_fields(&self.name, &fields), no_rows(&fields)));
+        scope.results.insert(self.name.clone(), shape);
+    }
+
+    /// What it reads, and which of these inputs.
+    fn reach<'a>(
+        &'a self,
+        resolver: Resolver<'a>,
+        inputs: &'a [&'a str],
+        depth: usize,
+    ) -> BoxFuture<'a, Result<Reach>> {
+        let looking = async move {
+            let (resolver, depth) = (Resolver { scenario: None, ..resolver }, deeper(depth)?);
+            let statement = self.under(&self.around, &[]);
+            let (_, Names { scope, what_if, inner, .. }) = resolver.resolve(&statement, depth).await?;
+            let own = what_if.only(|place| place >= self.around.steps().len());
+            let (mut read, axes, queries) = match &statement.command {
+                Command::Explore { how, select, .. } => (select.relations(), how.axes(), Vec::from_iter(how.queries())),
+                _ => (statement.relations(), &[][..], vec![]),
+            };
+            read.extend(own.steps().iter().flat_map(|step| step.relations()));
+            let mut reach = Reach { declarations: declarations(&scope, &read)?, inputs: BTreeMap::new() };
+
+            // Its own inputs hide those of the same names, except from the queries that give its points and its target.
+            let is_hidden = |input: &&str| axes.iter().any(|axis| axis.name.text == *input);
+            let free = Vec::from_iter(inputs.iter().copied().filter(|input| !is_hidden(input)));
+            for input in inputs {
+                if !is_hidden(input) && reads_input(&statement.command, &own, &scope, input) {
+                    let scale = own.scale_assigned(input, &Vec::from_iter(&reach.declarations), &scope);
+                    reach.inputs.insert((*input).to_owned(), scale);
+                } else if queries.iter().any(|query| query.reads_input(input)) {
+                    reach.inputs.insert((*input).to_owned(), None);
+                }
+            }
+            let is_own = |step: &Arc<Step>| own.steps().iter().any(|it| Arc::ptr_eq(it, step));
+            for question in inner.iter().filter(|question| question.step.as_ref().is_none_or(is_own)) {
+                let is_in_a_query = queries.iter().any(|query| query.relations().contains(&question.name));
+                let within = question.reach(resolver, if is_in_a_query { inputs } else { &free }, depth).await?;
+                if Answer::is_question(&question.name) && read.contains(&question.name) {
+                    reach.declarations.extend(within.declarations);
+                }
+                for (input, scale) in within.inputs {
+                    let known = reach.inputs.entry(input).or_default();
+                    *known = known.or(scale);
+                }
+            }
+            Ok(reach)
+        };
+        looking.map(|reach| reach.map_err(without_position)).boxed()
+    }
+}
+
+/// Those of the captures among these names, and one for each table.
+fn declarations(scope: &Scope, names: &BTreeSet<String>) -> Result<Vec<Declaration>> {
+    let tables = names.iter().filter_map(|name| scope.stored.get(scope.name_now(name)));
+    let tables = tables.filter(|found| found.entry.kind() == Kind::Table).map(|found| &found.entry.table);
+    let alone =
+        |table: &Table| Declaration { tables: [(table.name.clone(), table.clone())].into(), ..Declaration::default() };
+    Ok(ask::declarations(scope, names)?.into_iter().cloned().chain(tables.map(alone)).collect())
+}
+
+/// Whether `$input` is written in what a command asks, in its `own` statements, or in the strings of its calls in `FROM`.
+fn reads_input(command: &Command, own: &WhatIf, scope: &Scope, input: &str) -> bool {
+    let is_in = |what_if: &WhatIf| what_if.steps().iter().any(|step| step.reads_input(input));
+    let is_in_call = |(_, answer): &(Table, Answer)| match answer {
+        Answer::WhatIf { what_if, .. } => is_in(what_if),
+        Answer::Sources { what_if, condition, .. } => is_in(what_if) || condition.reads_input(input),
+        Answer::Statement(_) => false,
+    };
+    let is_asked = match command {
+        Command::Select { select, .. } | Command::Explore { select, .. } => select.reads_input(input),
+        Command::WhyNot { condition, .. } => condition.reads_input(input),
+        _ => false,
+    };
+    is_asked || is_in(own) || scope.answers.values().any(is_in_call)
+}
+
+/// Gives the scope the columns of the questions that are asked once.
+pub(crate) async fn describe_single(
+    resolver: Resolver<'_>,
+    names: &mut Names,
+    point: &[Coordinate],
+    depth: usize,
+) -> Result<()> {
+    for question in names.inner.iter().filter(|question| !question.is_repeated) {
+        question.declare(&mut names.scope, question.describe(resolver, &question.around, point, depth).await?);
+    }
+    Ok(())
+}
+
+/// Gives the scope what the statement, which is at this point, has to know of the questions that it repeats. It has the others.
+pub(crate) async fn describe_repeated(
+    resolver: Resolver<'_>,
+    statement: &Statement,
+    (scope, what_if, inner): (&mut Scope, &WhatIf, &[Question]),
+    point: &[Coordinate],
+    depth: usize,
+) -> Result<()> {
+    let Command::Explore { how, select, .. } = &statement.command else { return Ok(()) };
+    let inputs = Vec::from_iter(how.axes().iter().map(|axis| axis.name.text.as_str()));
+    let at_baseline = BTreeSet::from_iter(how.queries().flat_map(Select::relations));
+    let mut at_points = vec![];
+    for question in inner.iter().filter(|question| question.is_repeated) {
+        if !inputs.is_empty() {
+            scope.reaches.insert(question.name.clone(), Arc::new(question.reach(resolver, &inputs, depth).await?));
+        }
+        match at_baseline.contains(&question.name) {
+            true => question.declare(scope, question.describe(resolver, &WhatIf::default(), point, depth).await?),
+            false => at_points.push(question),
+        }
+    }
+    if at_points.is_empty() {
+        return Ok(());
+    }
+    let points = explore::points_of_each_type(&mut resolver.binder(scope, point), scope, what_if, how.axes(), select)?;
+    for question in at_points {
+        let varies = scope.reaches.get(&question.name).is_some_and(|reach| !reach.inputs.is_empty());
+        let (mut fields, mut shape) = (vec![], in_order());
+        for own in &points[..if varies { points.len() } else { 1 }] {
+            let described = question.describe(resolver, &question.around, &[own, point].concat(), depth).await;
+            let there;
+            (there, shape) = described.map_err(|error| explore::blame_at(own, error))?;
+            explore::widen(&mut fields, own, there)?;
+        }
+        if varies {
+            // A column's places may depend on an input's value, as those of `round(x, $n)` do.
+            fields.iter_mut().filter(|field| field.ty.is_numeric()).for_each(|field| field.ty = Type::Numeric);
+            shape = ResultShape { order: shape.order, ..ResultShape::default() };
+        }
+        question.declare(scope, (fields, shape));
+    }
+    Ok(())
+}
+
+/// Asks the questions that an exploration repeats. It is inside `depth` other statements.
+pub(crate) fn in_from(call: &Call, loader: &Loader, questions: Vec<Question>, depth: usize) -> explore::InFrom {
+    let (loader, settings, questions) = (loader.clone(), call.settings.clone(), Arc::new(questions));
+    Arc::new(move |mut call, name, around| {
+        let (loader, settings, questions) = (loader.clone(), settings.clone(), questions.clone());
+        let asking = async move {
+            let question = questions.iter().find(|question| question.name == name).expect("it was looked up");
+            if question.step.is_some() {
+                // `SHAPLEY` refuses reruns, and a statement's question may need one though the statement is declared.
+                call.settings = settings;
+            }
+            question.ask(&call, &loader, &around, depth).await
+        };
+        asking.boxed()
+    })
+}
+
+fn deeper(depth: usize) -> Result<usize> {
+    if depth < DEPTH_MAX {
+        return Ok(depth + 1);
+    }
+    Err(Error::new(Code::LIMIT_EXCEEDED, format!("more than {DEPTH_MAX} statements stand in each other's FROM")))
+}
+
+/// What any question but a `SELECT` hands on beside its columns.
+pub(crate) fn in_order() -> ResultShape {
+    ResultShape { order: vec![SortKey::ascending(ROW_NUMBER)], ..ResultShape::default() }
+}
+
+/// What a `SELECT` hands on, whose plan this binder has just made.
+pub(crate) fn shape_of(plan: Plan, binder: &mut Binder, scope: &Scope) -> Result<ResultShape> {
+    let is_sorted = match &plan {
+        Plan::Scan { source: Source::Named(name), .. } => !scope.order(name).is_empty(),
+        _ => !plan.order().is_empty(),
+    };
+    let declared = plan.columns().into_iter().map(|column| binder.declared(column)).collect();
+    let plan = grain::through_captures(plan, scope)?;
+    let number = Fresh::after([&plan]).column(ROW_NUMBER.ty);
+    let query = Some(Arc::new(plan.extend(number, Expr::null(number.ty))));
+    Ok(ResultShape { order: if is_sorted { in_order().order } else { vec![] }, declared, query })
+}
+
+fn no_rows(fields: &[Field]) -> Input {
+    Input::of_values(&fields.iter().map(|field| field.ty).chain([ROW_NUMBER.ty]).collect::<Vec<_>>(), &[])
+}
+
+/// A question's rows, in memory, each with its [`ROW_NUMBER`].
+async fn hold(call: &Call, name: &str, outcome: Outcome) -> Result<(Table, Input)> {
+    let Outcome::Rows(Rows { fields, mut batches, .. }) = outcome else {
+        unreachable!("only a statement with rows can stand in FROM")
+    };
+    let mut held = call.dataflow.node.transit.hold();
+    while let Some(mut batch) = batches.try_next().await? {
+        let numbers = (held.rows() as i64..).take(batch.rows).collect();
+        batch.columns.push(Vector::narrow(numbers, ROW_NUMBER.ty, None));
+        held.push(batch)?;
+    }
+    let rows = if held.rows() == 0 { no_rows(&fields) } else { Input::Rows(Arc::new(held)) };
+    Ok((Table::of_fields(name, &fields), rows))
+}

@@ -1,0 +1,178 @@
+//! Questions inside questions: each point or subset equals its scenario written out.
+
+use anyhow::Result;
+use bench::{Connection, Service};
+
+use crate::WHATIF;
+
+const SETUP: &str = "
+    CREATE TABLE plans (plan_id integer, rate numeric(10,6), fee numeric(8,2));
+    CREATE TABLE calls (plan_id integer, seconds integer);
+    INSERT INTO plans VALUES (1, 0.01, 0.50), (2, 0.02, 0.25);
+    INSERT INTO calls SELECT 1 + n % 2, n * 7 % 400 FROM generate_series(1, 200) n;
+    CREATE TABLE sheet AS SELECT plan_id, rate FROM plans";
+const CAPTURES: [&str; 2] = [
+    "revenue AS SELECT plan_id, sum(p.fee + greatest(c.seconds - $free, 0) * p.rate) AS total
+     FROM calls c JOIN plans p USING (plan_id) GROUP BY 1 ALLOW (ALL; SET $free integer DEFAULT 0)",
+    "fees AS SELECT sum(fee) AS total FROM plans ALLOW (ALL)",
+];
+/// The factor on the fees that breaks even. Its own input is written `$X`, so that the sweep's can be written out.
+const BREAK_EVEN: &str = "(WHAT IF (UPDATE plans SET fee = fee * $X) SEEK $X FROM 0 TO 10 STEP 0.01
+    SO THAT (SELECT sum(total) FROM revenue) = (SELECT sum(total) FROM revenue)) s";
+const CUT: &str = "UPDATE plans SET rate = rate * $x";
+
+fn started() -> Result<(Service, Connection)> {
+    let service = Service::start(WHATIF, 1)?;
+    let mut client = service.connect(0)?;
+    client.execute(SETUP)?;
+    for capture in CAPTURES {
+        client.execute(&format!("CREATE CAPTURE {capture}"))?;
+    }
+    Ok((service, client))
+}
+
+/// The rows of a sweep, behind its one input.
+fn swept(client: &mut Connection, sweep: &str) -> Result<Vec<Vec<Option<String>>>> {
+    Ok(client.execute(sweep)?.rows.into_iter().map(|row| row[1..].to_vec()).collect())
+}
+
+#[test]
+fn each_point_equals_its_scenario_written_out() -> Result<()> {
+    let (_service, mut client) = started()?;
+    let changed = "SELECT plan_id FROM (COMPARE SELECT * FROM revenue) c WHERE change = 'changed'";
+    let cases = [
+        (CUT.into(), format!("SELECT x FROM {BREAK_EVEN}"), &["0.8", "0.9"][..]),
+        (CUT.into(), format!("SELECT * FROM (COMPARE SELECT x FROM {BREAK_EVEN}) c"), &["0.8", "0.9"]),
+        (CUT.into(), "SELECT * FROM (SWEEP $y IN (1, 2) SELECT sum(total) * $x * $y FROM revenue) s".into(), &["1", "2"]),
+        (format!("{CUT}; UPDATE plans SET fee = fee * (SELECT x FROM {BREAK_EVEN})"), "TABLE fees".into(), &["0.8", "0.9"]),
+        (
+            format!("UPDATE plans SET rate = 0 WHERE plan_id = $x; UPDATE plans SET fee = 0 WHERE plan_id IN ({changed})"),
+            "TABLE fees".into(),
+            &["1", "2"],
+        ),
+        (
+            "UPDATE plans SET fee = (SELECT total FROM (WHAT IF (UPDATE plans SET fee = $x) TABLE fees) q)".into(),
+            "SELECT * FROM (WHAT IF (UPDATE plans SET fee = fee * $X) SWEEP $X IN (5, 7) TABLE fees) s".into(),
+            &["1", "2"],
+        ),
+        (
+            "UPDATE plans SET fee = (SELECT * FROM (WHAT IF () SELECT * FROM what_if('fees', 'UPDATE plans SET fee = $x')) q)".into(),
+            "TABLE fees".into(),
+            &["1", "2"],
+        ),
+        (String::new(), "SELECT total_baseline FROM (COMPARE SELECT total FROM revenue WHERE plan_id = $x) c".into(), &["1", "2"]),
+        (String::new(), "SELECT * FROM (WHAT IF () SELECT round(total / 7, $x) FROM fees) q".into(), &["1", "4"]),
+        (String::new(), "SELECT n / 2 FROM (WHAT IF () SELECT $x AS n FROM fees) q".into(), &["3", "3.5"]),
+    ];
+    for (statements, select, values) in cases {
+        let mut alone = vec![];
+        for value in values {
+            alone.extend(client.execute(&format!("WHAT IF ({statements}) {select}").replace("$x", value))?.rows);
+        }
+        let sweep = format!("WHAT IF ({statements}) SWEEP $x IN ({}) {select}", values.join(", "));
+        assert_eq!(swept(&mut client, &sweep)?, alone, "{sweep}");
+        assert_eq!(swept(&mut client, &format!("SELECT * FROM ({sweep}) whole"))?, alone, "{sweep}");
+    }
+    Ok(())
+}
+
+#[test]
+fn an_input_sets_the_parameter_of_a_capture_in_a_question() -> Result<()> {
+    let (_service, mut client) = started()?;
+    let direct = swept(&mut client, "SWEEP $free IN (30, 60) SELECT sum(total) FROM revenue")?;
+    for from in [
+        "(COMPARE SELECT sum(total) FROM revenue) c",
+        "(WHAT IF () SELECT * FROM (COMPARE SELECT sum(total) FROM revenue) c) q",
+        "(COMPARE SELECT sum(total) FROM revenue) c, (COMPARE TABLE fees) lacking",
+    ] {
+        assert_eq!(swept(&mut client, &format!("SWEEP $free IN (30, 60) SELECT sum_scenario FROM {from}"))?, direct);
+    }
+    let unused = format!("SWEEP $x IN (1, 2) SELECT * FROM {BREAK_EVEN}");
+    assert!(client.run(&unused)?.is_err_and(|failure| failure.to_string().starts_with("42P02")));
+    Ok(())
+}
+
+#[test]
+fn a_named_scenario_is_swept_as_its_statements_are() -> Result<()> {
+    let (_service, mut client) = started()?;
+    let by_sheet =
+        "UPDATE sheet SET rate = rate * $x; UPDATE plans p SET rate = s.rate FROM sheet s WHERE s.plan_id = p.plan_id";
+    for (statements, select) in
+        [(CUT, "SELECT * FROM (COMPARE TABLE revenue) c"), (by_sheet, "SELECT sum(total) FROM revenue")]
+    {
+        client.execute(&format!("CREATE OR REPLACE SCENARIO cut AS ({statements})"))?;
+        let [typed, named] =
+            [statements, "SCENARIO cut"].map(|own| format!("WHAT IF ({own}) SWEEP $x IN (0.8, 0.9) {select}"));
+        assert_eq!(swept(&mut client, &named)?, swept(&mut client, &typed)?);
+    }
+    Ok(())
+}
+
+#[test]
+fn shapley_asks_a_statements_question_in_each_subset() -> Result<()> {
+    let (_service, mut client) = started()?;
+    let (a, b) = (CUT.replace("$x", "0.8"), format!("UPDATE plans SET fee = fee * (SELECT x FROM {BREAK_EVEN})"));
+    let mut worth = vec![];
+    for statements in ["", &a, &b, &format!("{a}; {b}")] {
+        let answer = client.execute(&format!("WHAT IF ({statements}) SELECT sum(total) FROM revenue"))?;
+        worth.push(answer.scalar().unwrap().to_owned());
+    }
+    let [none, only_a, only_b, both] = &worth[..] else { unreachable!() };
+    let shapley = format!("WHAT IF ({a}; {b}) COMPARE SHAPLEY SELECT sum(total) FROM revenue");
+    let shares = format!("({only_a} - {none} + {both} - {only_b}) / 2, ({only_b} - {none} + {both} - {only_a}) / 2");
+    let right = client.execute(&format!("SELECT count(*) FROM ({shapley}) s WHERE sum_difference IN ({shares})"))?;
+    assert_eq!(right.scalar(), Some("2"));
+    Ok(())
+}
+
+#[test]
+fn a_range_goes_by_the_same_places_for_an_analyst() -> Result<()> {
+    let (_service, mut client) = started()?;
+    client.execute("CREATE ROLE analyst; GRANT SELECT ON fees, plans TO analyst")?;
+    client.execute("SET ROLE analyst")?;
+    let set = "WHAT IF (UPDATE plans SET fee = $fee)";
+    for (outer, inner) in [(set, ""), ("", set)] {
+        let seek = format!(
+            "{outer} SEEK $fee FROM 0 TO 9 SO THAT (SELECT total_scenario FROM ({inner} COMPARE TABLE fees) c) = 5"
+        );
+        assert_eq!(client.execute(&seek)?.rows[0][1].as_deref(), Some("2.50"));
+    }
+    Ok(())
+}
+
+#[test]
+fn compare_finds_the_keys_of_a_question_and_of_distinct() -> Result<()> {
+    let (_service, mut client) = started()?;
+    for (key, select) in [
+        ("plan_id", "SELECT * FROM (WHAT IF (UPDATE plans SET fee = 1) SELECT * FROM revenue ORDER BY total) q"),
+        ("band", "SELECT DISTINCT round(total / 100) AS band FROM revenue"),
+    ] {
+        let [by, plain] =
+            [&format!("BY ({key})"), ""].map(|by| format!("WHAT IF (UPDATE plans SET rate = 1) COMPARE {by} {select}"));
+        assert_eq!(client.execute(&plain)?.rows, client.execute(&by)?.rows);
+    }
+    Ok(())
+}
+
+/// The terms are too many for one node, so the points are sent to the others.
+#[test]
+fn seek_tries_integers_and_bigints_apart() -> Result<()> {
+    let service = Service::start(WHATIF, 3)?;
+    let mut client = service.connect(0)?;
+    client.execute(
+        "CREATE TABLE plans (plan_id integer, included bigint) DISTRIBUTED REPLICATED;
+         CREATE TABLE sessions (id bigint, plan_id integer, bytes bigint);
+         INSERT INTO plans VALUES (1, 1000000000);
+         INSERT INTO sessions SELECT n, 1, n * 4000::bigint FROM generate_series(1, 2500000) n",
+    )?;
+    client.execute(
+        "CREATE CAPTURE overage AS SELECT sum(greatest(bytes - included, 0)) FROM sessions JOIN plans USING (plan_id)
+         ALLOW (UPDATE plans SET included)",
+    )?;
+    let found = client.execute(
+        "WHAT IF (UPDATE plans SET included = $bytes) SEEK $bytes FROM 0 TO 10000000000 STEP 100000000
+         SO THAT (TABLE overage) = 2000002000000000",
+    )?;
+    assert_eq!(found.rows[0][..2], [Some("exact".into()), Some("6000000000".into())]);
+    Ok(())
+}
