@@ -35,7 +35,8 @@ use crate::ask;
 /// Asks the question of this name, which stands in `FROM`, under a scenario.
 pub type InFrom = Arc<dyn Fn(Call, String, WhatIf) -> BoxFuture<'static, Result<(Table, Input)>> + Send + Sync>;
 
-type Kept = Arc<OnceCell<(Table, Input)>>;
+/// The rows of the statements' questions that no input reaches, by name and by the places of the statements before them.
+type Kept = HashMap<(String, Vec<usize>), Arc<OnceCell<(Table, Input)>>>;
 
 #[derive(Clone)]
 struct Subject {
@@ -44,8 +45,7 @@ struct Subject {
     what_if: WhatIf,
     select: Select,
     in_from: InFrom,
-    /// The rows of the statements' questions that no input reaches, by name and by the statements before them.
-    questions: Arc<Mutex<HashMap<(String, Vec<usize>), Kept>>>,
+    questions: Arc<Mutex<Kept>>,
     /// Each with how often its question had given it before.
     notices_given: Arc<Mutex<HashSet<(String, usize)>>>,
 }
