@@ -1,17 +1,16 @@
-# A new column of a Delta table shows the values of a dropped one, whose name differs only by a hyphen for an underscore
+# A new column of a Delta table shows the values of a dropped one whose name is alike
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester (a model) of lakes and files
 
-**How it showed.** A table had `unit-price` and `unit_price`, and dropped the first. In old files, where Delta has NULL for the second, we read the first's values. A column that we leave out for its type can stand in likewise.
+**How it showed.** `unit_price` had the values of the dropped `unit-price` in old files.
 
-**Cause.** `Columns::candidates` in `lake/src/columns.rs` falls back on the loose matching of names that plain folders need.
+**Cause.** The loose matching of names that is meant for plain folders was used for Delta too.
 
-**Fix.** None yet. Match a Delta column only by its physical name or id.
+**Fix.** Only plain folders match loosely. Delta's names match but for case, as they do in Spark.
 
-**Way round.** Rewrite the old files in the lake.
-
-**Test.** `bugs/open/wrong/delta_column_takes_a_dropped_columns_values.py`.
+**Test.** `test_names_and_types.py` in `crates/whatif/tests/clients/lakes`:
+`test_a_name_that_is_merely_alike_is_another_columns`.
 
 **Cost.** None.

@@ -1,15 +1,17 @@
-# An Iceberg table of format 1 cannot be read once a partition field has been dropped and a row added
+# An Iceberg table of format 1 cannot be read once a partition field has been dropped
 
-State: open
+State: mended
 Class: refused
 Found by: a tester (a model) of lakes and files
 
-**How it showed.** Format 1 keeps a dropped field with the transform `void`. After the next append each query gets `22P04`.
+**How it showed.** After the next append, every query got `22P04`.
 
-**Cause.** `Manifest::parse_avro`, which `lake/src/formats/iceberg/manifests.rs` uses, holds an old partitioning to the rules for a new one. So does the parser of the table's metadata.
+**Cause.** The library held an old partitioning, with its `void` field, to the rules for making a new one.
 
-**Fix.** None yet. Read manifests by field id, without those rules.
+**Fix.** We read manifests ourselves (`lake/src/formats/iceberg/manifests.rs`). The Avro library is given their schema
+without logical types, and with a partition's fields named for their ids (`avro.rs`). Only `identity` fields are looked
+at, and the table's own partitionings and orders are not parsed.
 
-**Test.** `bugs/open/refused/iceberg_is_refused_after_a_partition_field_is_dropped.py`.
+**Test.** `test_names_and_types.py` in `crates/whatif/tests/clients/lakes`: `test_a_field_of_format_1_that_was_dropped`.
 
-**Cost.** None.
+**Cost.** The metadata's JSON is passed over once more.

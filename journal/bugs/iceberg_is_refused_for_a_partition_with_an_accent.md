@@ -1,15 +1,17 @@
 # An Iceberg table that is partitioned by a column such as "région" cannot be read
 
-State: open
+State: mended
 Class: refused
 Found by: a tester (a model) of lakes and files
 
-**How it showed.** `CREATE EXTERNAL TABLE` gets `22P04`, "Invalid field name région".
+**How it showed.** `CREATE EXTERNAL TABLE` got `22P04`, "Invalid field name".
 
-**Cause.** `Manifest::parse_avro`, which `lake/src/formats/iceberg/manifests.rs` uses, is stricter about names than Iceberg's writers.
+**Cause.** The Avro library is stricter about names than Iceberg's writers.
 
-**Fix.** None yet. Read manifests by field id.
+**Fix.** We read manifests ourselves (`lake/src/formats/iceberg/manifests.rs`). The Avro library is given their schema
+without logical types, and with a partition's fields named for their ids (`avro.rs`).
 
-**Test.** `bugs/open/refused/iceberg_is_refused_for_a_partition_with_an_accent.py`.
+**Test.** `test_names_and_types.py` in `crates/whatif/tests/clients/lakes`:
+`test_any_name_and_type_through_changes_of_the_partitioning`.
 
 **Cost.** None.

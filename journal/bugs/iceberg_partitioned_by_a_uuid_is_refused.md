@@ -1,15 +1,16 @@
-# An Iceberg table that is partitioned by a uuid column cannot be read
+# An Iceberg table that is partitioned by a `uuid` column cannot be read
 
-State: open
+State: mended
 Class: refused
 Found by: a tester (a model) of lakes and files
 
-**How it showed.** `CREATE EXTERNAL TABLE` gets `22P04`, "Failure in conversion with avro". Without partitions the same file is read.
+**How it showed.** `CREATE EXTERNAL TABLE` got `22P04`.
 
-**Cause.** `Manifest::parse_avro` probably reads the 16 fixed bytes as a string with a length.
+**Cause.** The Avro library reads a `fixed` with the logical type `uuid` as if it had a length before it.
 
-**Fix.** None yet. Read manifests by field id, with the specification's types.
+**Fix.** We read manifests ourselves (`lake/src/formats/iceberg/manifests.rs`). The Avro library is given their schema
+without logical types, and with a partition's fields named for their ids (`avro.rs`).
 
-**Test.** `bugs/open/refused/iceberg_partitioned_by_a_uuid_is_refused.py`.
+**Test.** `test_names_and_types.py` in `crates/whatif/tests/clients/lakes`: `test_a_uuid`.
 
 **Cost.** None.

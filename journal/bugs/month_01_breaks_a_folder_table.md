@@ -1,17 +1,17 @@
-# A folder table with month=10, 11 and 12 can no longer be read once month=01 arrives
+# A folder table with `month=10`, 11 and 12 can no longer be read once `month=01` arrives
 
-State: open
+State: mended
 Class: refused
 Found by: a tester (a model) of lakes and files
 
-**How it showed.** `month` was a `bigint` when the table was made. With January's folder, all that reads it gets `55000`, and under a view `REFRESH COLUMNS` gets `2BP01`. The reverse happens when the last such folder expires.
+**How it showed.** Every statement that read `month` got `55000`.
 
-**Cause.** `add_columns_of_folders` in `lake/src/formats/folder.rs` guesses the type anew from each listing.
+**Cause.** The type of a column that only folders give was guessed anew from each listing.
 
-**Fix.** None yet. Infer it once, and then read the folders as the table's type.
+**Fix.** Such a column keeps the table's type while that holds all the folders' values (`Reading::snapshot_for`), also
+in `REFRESH COLUMNS`.
 
-**Way round.** Make the table and its views again.
+**Test.** `test_names_and_types.py` in `crates/whatif/tests/clients/lakes`:
+`test_a_column_keeps_its_type_while_that_holds_all_folders`.
 
-**Test.** `bugs/open/refused/month_01_breaks_a_folder_table.py`.
-
-**Cost.** None.
+**Cost.** While the guess differs from the table's type, each statement passes once over the list of files.

@@ -1,17 +1,15 @@
-# `COPY` with `NEW_FILES` loads a file twice if its folder also has a link to it, such as `latest`
+# `COPY` with `NEW_FILES` loads a file twice if its folder also has a link to it
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester (a model) of lakes and files
 
-**How it showed.** `exports/latest` is a link to `exports/2026-03`. One load of `exports/` added that month's rows twice, with no notice.
+**How it showed.** With `latest` pointing to `2026-03`, one load of the folder added the rows twice.
 
-**Cause.** `Files::choose` in `load/src/files/repeats.rs` holds a file against earlier loads, but not against those that this load has chosen.
+**Cause.** Each file was compared with those of earlier loads, and not with the others of its own.
 
-**Fix.** None yet. Hold it against both.
+**Fix.** Of the paths that lead to one file, its own is kept, or else the first. A notice counts the others.
 
-**Way round.** Use a pattern that leaves the link out.
-
-**Test.** `bugs/open/wrong/new_files_loads_a_linked_file_twice.py`.
+**Test.** `load_folders::a_file_that_links_lead_to_is_new_only_once`.
 
 **Cost.** None.

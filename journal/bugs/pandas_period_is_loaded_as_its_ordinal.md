@@ -1,17 +1,17 @@
 # A month that pandas shows as 2026-03 is loaded from Parquet as 674
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester (a model) of lakes and files
 
-**How it showed.** A column of `to_period("M")` was stored as `674` and `675`, even in a `text` column. `INFER` and external tables make a `bigint` of it.
+**How it showed.** `COPY` into a text column stored `674`, and `INFER` made a `bigint`.
 
-**Cause.** `lake/src/parquet_file/conventions.rs` ignores `ARROW:extension:name`, and so reads any extension type as its storage.
+**Cause.** Any extension type was taken for its storage.
 
-**Fix.** None yet. Convert the extension types that are known, and refuse the others by name.
+**Fix.** Days, months, quarters and years are shown as pandas shows them (`lake/src/parquet_file/pandas.rs`). Integers
+of any other extension type, and Spark's intervals, get `0A000`, and an external table leaves them out.
 
-**Way round.** Write the column with `astype(str)`.
+**Test.** `test_names_and_types.py` in `crates/whatif/tests/clients/lakes`:
+`test_integers_that_stand_for_something_else_are_not_taken_for_numbers`.
 
-**Test.** `bugs/open/wrong/pandas_period_is_loaded_as_its_ordinal.py`.
-
-**Cost.** None.
+**Cost.** An external table that has such a column as a `bigint` needs `REFRESH COLUMNS`.

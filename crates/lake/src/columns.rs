@@ -43,9 +43,20 @@ pub(crate) fn is_lossless(from: Type, to: Type) -> bool {
     match (from, to) {
         (Type::Decimal { scale: from, .. }, Type::Decimal { scale: to, .. }) => from <= to,
         (Type::Float4 | Type::Int2 | Type::Int4, Type::Float8) | (Type::Decimal { .. }, Type::Numeric) => true,
+        // A file's float becomes the shortest decimal that stands for it.
+        (Type::Float4 | Type::Float8, Type::Numeric) => true,
         (_, Type::Timestamp | Type::Timestamptz) => from.is_moment(),
         _ => from == to || (from.is_integer() && to.is_number()),
     }
+}
+
+/// The type that holds the values of a column which has these two in different files.
+pub fn common_type(one: Type, other: Type) -> Option<Type> {
+    if one == other {
+        return Some(one);
+    }
+    let in_sql = one.common(other).map(|ty| if ty.is_numeric() { Type::Numeric } else { ty })?;
+    [in_sql, Type::Float8, Type::Numeric].into_iter().find(|ty| is_lossless(one, *ty) && is_lossless(other, *ty))
 }
 
 impl Columns {
@@ -80,8 +91,19 @@ impl Columns {
         if column.field_id.is_some() && fields.iter().any(|field| field.id.is_some()) {
             return fields.iter().positions(|field| field.id == column.field_id).collect();
         }
+        if !self.table.is_empty() {
+            // Its format says what each column is called, and a name that is merely alike may be a dropped column's.
+            let named = |is_named: &dyn Fn(&String, &String) -> bool| {
+                let is_it = |field: &StoredField| column.stored_names.iter().any(|name| is_named(name, &field.name));
+                fields.iter().positions(|field| field.is_stored && is_it(field)).collect_vec()
+            };
+            let exact = named(&|name, stored| name == stored);
+            // Delta's names have no case.
+            let has_case = !exact.is_empty() || column.field_id.is_some();
+            return if has_case { exact } else { named(&|name, stored| name.to_lowercase() == stored.to_lowercase()) };
+        }
         let exact = fields.iter().positions(|field| column.stored_names.contains(&field.name)).collect_vec();
-        if !exact.is_empty() || column.field_id.is_some() {
+        if !exact.is_empty() {
             return exact;
         }
         let names = fields.iter().map(|field| &field.name).collect_vec();

@@ -32,7 +32,19 @@ pub struct Reading {
     pub snapshot: Snapshot,
     /// Of the files and the columns that are left out.
     pub notices: Vec<String>,
+    pub caveat: Option<Caveat>,
     pub(crate) outlines: Outlines,
+    /// How many of the last columns only folders' names give.
+    pub(crate) folder_columns: usize,
+}
+
+/// Why a snapshot may not be what its reader takes it for. It can come at any time, so each statement tells of it.
+#[derive(Clone, PartialEq)]
+pub enum Caveat {
+    /// The name of an Iceberg table's metadata file, which may not have been committed.
+    Guess(String),
+    /// The path of a file in a folder that is not taken for data, and may be.
+    LeftOut(String),
 }
 
 impl Lakes {
@@ -50,7 +62,8 @@ impl Lakes {
         let state = State::of(&self.stores, location).await?;
         let last = self.note_use(location, None);
         let mut last = last.lock().await;
-        if let Some(last) = last.as_ref().filter(|last| last.snapshot.fingerprint == state.fingerprint()) {
+        let now = (state.fingerprint(), state.caveat());
+        if let Some(last) = last.as_ref().filter(|last| (last.snapshot.fingerprint, last.caveat.clone()) == now) {
             return Ok(last.clone());
         }
         let reading = Arc::new(state.read(&self.stores, location, last.as_deref()).await?);

@@ -32,11 +32,11 @@ mod snapshot;
 mod statistics;
 mod stripes;
 
-pub use columns::Columns;
+pub use columns::{Columns, common_type};
 pub use formats::Location;
-pub use lakes::{Lakes, Reading};
+pub use lakes::{Caveat, Lakes, Reading};
 pub use names::places_of;
-pub use parquet_file::{Decoder, ParquetFile, StoredField, common_type};
+pub use parquet_file::{Decoder, ParquetFile, StoredField};
 pub use scan::RowGroupTest;
 pub use shape::Shape;
 pub use snapshot::Snapshot;

@@ -2,7 +2,10 @@
 //!
 //! A fraction gets no scale. pandas writes 9.90 as `9.9`, and a scale of 1 would round the 9.99 of the next file.
 
-use exact::{Type, Value};
+use exact::{DateOrder, Type, Value};
+use itertools::Itertools;
+
+use crate::files::folder_value;
 
 /// Any integer with so many fits a `bigint`.
 const BIGINT_DIGITS: usize = 18;
@@ -27,6 +30,17 @@ impl Shape {
         }
     }
 
+    /// That of the values of one column's folders, as they are written. Those that spell a fraction in two ways, as `app=1.1`
+    /// and `app=1.10` do, are texts.
+    pub fn of_folders(texts: &[&str]) -> Shape {
+        let value = |text: &str, ty| folder_value("", text, ty, DateOrder::Undeclared).unwrap_or(Value::Null);
+        let texts = texts.iter().filter(|text| **text != "NULL").unique();
+        let shape = texts.clone().fold(Shape::Unseen, |shape, text| shape.with(|| value(text, Type::Text)));
+        let numbers = texts.map(|text| value(text, Type::Numeric)).filter(|number| !number.is_null());
+        let has_twins = || numbers.sorted_by(Value::compare).tuple_windows().any(|(a, b)| a.compare(&b).is_eq());
+        if shape == Shape::Of(Type::Numeric) && has_twins() { Shape::Of(Type::Text) } else { shape }
+    }
+
     fn of(text: &str) -> Shape {
         let is_digits = |part: &str| part.bytes().all(|byte| byte.is_ascii_digit());
         let unsigned = text.strip_prefix('-').unwrap_or(text);
@@ -42,6 +56,14 @@ impl Shape {
         let ty = match text.get(10..).filter(|_| has_date) {
             Some("") => Type::Date,
             Some(time) if time.bytes().skip(1).all(|byte| b"0123456789:.".contains(&byte)) => Type::Timestamp,
+            // `10:00-11:00` is more often a slot than a time with its offset.
+            Some(time)
+                if time
+                    .split_once('-')
+                    .is_some_and(|(from, to)| from.strip_prefix(' ').is_some_and(|from| is_slot(from, to))) =>
+            {
+                Type::Text
+            }
             Some(_) => Type::Timestamptz,
             None if ["t", "f"].contains(&text)
                 || ["true", "false"].iter().any(|word| word.eq_ignore_ascii_case(text)) =>
@@ -61,4 +83,9 @@ impl Shape {
             Shape::Of(ty) => ty,
         }
     }
+}
+
+/// Whether the two are written alike, as the ends of a span of time are.
+fn is_slot(from: &str, to: &str) -> bool {
+    from.matches(':').count() == to.matches(':').count()
 }

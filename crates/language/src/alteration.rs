@@ -46,6 +46,8 @@ pub enum Alteration {
     Rename(Name),
     /// `REFRESH COLUMNS`, by which an external table takes those that its lake has now.
     RefreshColumns,
+    /// `SET LOCATION`, by which an external table is looked for elsewhere.
+    SetLocation(String),
     AddColumn {
         column: TableColumn,
         if_not_exists: bool,
@@ -123,6 +125,15 @@ impl Written {
     /// Just a column.
     pub fn column(name: &Name) -> Written {
         Written(Arc::new(ast::Expr::Identifier(ast::Ident::with_quote('"', &name.text))))
+    }
+}
+
+impl AlterTable {
+    /// Those that it sets.
+    pub fn locations(&self) -> impl Iterator<Item = &str> {
+        self.alterations
+            .iter()
+            .filter_map(|it| if let Alteration::SetLocation(path) = it { Some(&**path) } else { None })
     }
 }
 

@@ -258,6 +258,9 @@ fn loggable(statement: &Statement) -> String {
         Command::CreateExternalTable(create) if could_hold_secret(&create.location) => {
             format!("CREATE EXTERNAL TABLE {} (withheld)", create.name.text)
         }
+        Command::AlterTable(alter) if alter.locations().any(could_hold_secret) => {
+            format!("ALTER TABLE {} SET LOCATION (withheld)", alter.name.text)
+        }
         Command::CopyTo(copy) if copy.path.as_ref().is_some_and(|path| could_hold_secret(path)) => {
             "COPY … TO (withheld)".to_owned()
         }

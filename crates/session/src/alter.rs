@@ -60,7 +60,9 @@ async fn apply_together(call: &Call, loader: &Loader, old: Entry, alterations: &
     if old.kind() != Kind::View || !matches!(alterations, [Alteration::Rename(_)]) {
         old.expect(Kind::Table)?;
     }
-    if old.external().is_some() || alterations.iter().any(|it| matches!(it, Alteration::RefreshColumns)) {
+    if old.external().is_some()
+        || alterations.iter().any(|it| matches!(it, Alteration::RefreshColumns | Alteration::SetLocation(_)))
+    {
         return Box::pin(crate::external::alter(call, old, alterations)).await;
     }
     let mut ordered: Vec<_> = alterations.iter().map(|it| (Pass::of(it, &old.table), it)).collect();
@@ -217,7 +219,7 @@ async fn apply(call: &Call, entry: Entry, alteration: &Alteration) -> Result<Ent
             }
             column_mut(&mut table, column)?.not_null = *not_null;
         }
-        Alteration::RefreshColumns => unreachable!("it is for external tables"),
+        Alteration::RefreshColumns | Alteration::SetLocation(_) => unreachable!("it is for external tables"),
         Alteration::AddColumn { .. } | Alteration::DropColumn { .. } | Alteration::SetType { .. } => {
             unreachable!("it belongs to an earlier pass")
         }

@@ -1,12 +1,12 @@
-//! Creating external tables, following their columns, and keeping statements from writing to them.
+//! Creating external tables, following their columns and locations, and keeping statements from writing to them.
 
 use std::collections::BTreeSet;
 
 use exact::{Code, Error, Result};
-use lake::{Location, Reading};
+use lake::{Columns, Location, Reading};
 use language::{Alteration, Command, CopyFrom, CreateExternalTable, Insert, Table};
 use statement::{Call, Scope};
-use tables::{Entry, Kind};
+use tables::{Entry, External, Kind};
 
 use crate::alter::check_unused;
 use crate::definition::{claim_name, distribution, rename};
@@ -17,19 +17,20 @@ pub(crate) async fn create(call: &Call, create: &CreateExternalTable) -> Result<
     if let Some(annotations) = claim_name(call, Kind::Table, &create.name.text, create.if_not_exists).await? {
         let location = Location { stored_as: create.stored_as, path: create.location.clone() };
         let reading = call.transaction.lake_at(&call.dataflow.node.lakes, &location).await?;
-        let table = table_of(call, &create.name.text, &reading)?;
+        let table = table_of(call, &create.name.text, &reading.snapshot.columns, &reading)?;
         let layout = create.layout_of(&table)?.unwrap_or(language::Layout::Randomly);
         let (distribution, columns) = (distribution(&table, Some(layout))?, reading.snapshot.columns.clone());
         let entry = Entry::new_external(call.user.reference(), table, columns, distribution, location);
+        call.tell_of_caveat(&entry, &reading);
         call.transaction.put(Entry { annotations, ..entry }, vec![]);
     }
     Ok(Outcome::Done("CREATE EXTERNAL TABLE".into()))
 }
 
 /// Also tells what is left out.
-fn table_of(call: &Call, name: &str, reading: &Reading) -> Result<Table> {
+fn table_of(call: &Call, name: &str, columns: &Columns, reading: &Reading) -> Result<Table> {
     let mut table = Table { name: name.to_owned(), columns: vec![] };
-    for column in reading.snapshot.columns.of_table() {
+    for column in columns.of_table() {
         if table.columns.iter().any(|other| other.name == column.name) {
             let message = format!("the lake has the column \"{}\" more than once", column.name);
             return Err(Error::new(Code::DUPLICATE_COLUMN, message));
@@ -45,17 +46,32 @@ pub(crate) async fn alter(call: &Call, mut entry: Entry, alterations: &[Alterati
         match alteration {
             Alteration::Rename(to) => entry = rename(call, entry, to).await?,
             Alteration::RefreshColumns => entry = refresh_columns(call, entry).await?,
+            Alteration::SetLocation(path) => entry = set_location(call, entry, path).await?,
             _ => entry.expect_writable()?,
         }
     }
     Ok(entry)
 }
 
+fn as_external(entry: &Entry) -> Result<&External> {
+    let not_one = || Error::new(Code::new(b"42809"), format!("\"{}\" is not an external table", entry.table.name));
+    entry.external().ok_or_else(not_one)
+}
+
+/// The table keeps its columns, and all that depends on it. The old location is not read, since it may be gone or refused.
+async fn set_location(call: &Call, old: Entry, path: &str) -> Result<Entry> {
+    let location = Location { path: path.to_owned(), ..as_external(&old)?.location.clone() };
+    let reading = call.transaction.lake_at(&call.dataflow.node.lakes, &location).await?;
+    call.tell_of_caveat(&old, &reading);
+    Ok(old.with_location(location))
+}
+
 async fn refresh_columns(call: &Call, old: Entry) -> Result<Entry> {
-    let not_one = || Error::new(Code::new(b"42809"), format!("\"{}\" is not an external table", old.table.name));
-    let external = old.external().ok_or_else(not_one)?;
+    let external = as_external(&old)?;
     let reading = call.transaction.lake_at(&call.dataflow.node.lakes, &external.location).await?;
-    let (table, columns) = (table_of(call, &old.table.name, &reading)?, &reading.snapshot.columns);
+    call.tell_of_caveat(&old, &reading);
+    let columns = &reading.snapshot_for(&external.columns).columns.clone();
+    let table = table_of(call, &old.table.name, columns, &reading)?;
     if *columns == external.columns {
         return Ok(old);
     }

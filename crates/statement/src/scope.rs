@@ -6,8 +6,9 @@ use std::sync::Arc;
 use algebra::{Plan, SortKey, Source};
 use dataflow::{Input, Inputs};
 use exact::{Code, Error, Result};
+use lake::{Caveat, Reading};
 use language::{Answer, Declaration, Declared, Name, Table};
-use tables::{Found, Kind, Reference, Transaction, unknown};
+use tables::{Entry, Found, Kind, Reference, Transaction, unknown};
 
 /// What the names in one statement stand for. Names that stand for nothing are left for the binder to report.
 #[derive(Clone, Default)]
@@ -122,6 +123,10 @@ impl crate::Call {
     pub async fn ask_lakes(&self, scope: &mut Scope, idle: &[String]) -> Result<()> {
         let read = scope.stored.iter_mut().filter(|(name, _)| !idle.contains(name)).map(|(_, found)| found);
         for found in read.filter(|found| found.entry.external().is_some()) {
+            if let Some(external) = found.entry.external().filter(|external| external.snapshot().is_err()) {
+                let reading = Box::pin(self.transaction.lake_at(&self.dataflow.node.lakes, &external.location)).await?;
+                self.tell_of_caveat(&found.entry, &reading);
+            }
             let lacked;
             (*found, lacked) = Box::pin(self.transaction.with_rows(&self.dataflow.node.lakes, found.clone())).await?;
             if !lacked.is_empty() && self.user.check_may_remove(&found.entry, Kind::Table).is_ok() {
@@ -132,6 +137,20 @@ impl crate::Call {
             }
         }
         Ok(())
+    }
+
+    /// Tells why what was read of an external table may not be its rows. Paths are told only to its owner.
+    pub fn tell_of_caveat(&self, table: &Entry, reading: &Reading) {
+        match &reading.caveat {
+            Some(Caveat::Guess(file)) => self.notice(format!(
+                "\"{}\" is read from \"{file}\", which has the highest number; only its catalog knows whether that was committed",
+                table.table.name
+            )),
+            Some(Caveat::LeftOut(path)) if self.user.check_may_remove(table, Kind::Table).is_ok() => {
+                self.notice(format!("\"{}\" leaves out what is not taken for data, such as \"{path}\"", table.table.name));
+            }
+            _ => {}
+        }
     }
 }
 

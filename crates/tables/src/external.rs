@@ -169,6 +169,13 @@ impl Entry {
         Entry { body: Body::Table(version), ..next }.succeeding(self)
     }
 
+    /// The next version of an external table, which lies here.
+    pub fn with_location(&self, location: Location) -> Entry {
+        let mut next = Entry { body: Body::Table(self.next_alteration()), ..self.clone() };
+        Arc::make_mut(&mut next.relations[0]).external_mut().location = location;
+        next
+    }
+
     /// As a capture's pin keeps an external table.
     pub(crate) fn as_pin(&self) -> Entry {
         let mut pin = self.clone();
@@ -262,7 +269,8 @@ impl Transaction {
         let Some(external) = found.entry.external().filter(|it| it.snapshot.is_none()) else {
             return Ok((found, vec![]));
         };
-        let whole = &self.lake_at(lakes, &external.location).await?.snapshot;
+        let reading = self.lake_at(lakes, &external.location).await?;
+        let whole = reading.snapshot_for(&external.columns);
         let snapshot = whole.showing(found.entry.unchanged_among(&whole.columns));
         let definition = &found.entry.relations[0];
         let statistics = Statistics { columns: snapshot.statistics(), ..definition.statistics.clone() };

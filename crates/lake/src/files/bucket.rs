@@ -111,6 +111,17 @@ impl Bucket {
         found.try_filter(|file| std::future::ready(is_taken(file))).try_collect().await.map_err(unreadable)
     }
 
+    pub(super) async fn entries_of(
+        &self,
+        folder: &str,
+        is_wanted: fn(&str) -> bool,
+    ) -> Result<(Vec<File>, Vec<String>)> {
+        let found =
+            self.0.list_with_delimiter(Some(&Key::parse(folder).map_err(unreadable)?)).await.map_err(unreadable)?;
+        let files = found.objects.iter().map(describe).filter(|file| is_wanted(file.name())).collect();
+        Ok((files, found.common_prefixes.iter().map(Key::to_string).collect()))
+    }
+
     pub(super) async fn find(&self, key: &str) -> Result<File> {
         let found = self.0.head(&Key::parse(key).map_err(unreadable)?).await;
         found.map(|found| describe(&found)).map_err(|cause| not_got(key, cause))

@@ -60,6 +60,17 @@ pub(super) async fn files_in(stores: &Stores, folder: &str, is_wanted: fn(&str) 
     .await
 }
 
+pub(super) async fn folders_in(stores: &Stores, key: &str) -> Result<Vec<String>> {
+    let (folders, folder, key) = (stores.import_folders.clone(), Path::new("/").join(key), key.to_owned());
+    blocking(move || {
+        let entries: io::Result<Vec<_>> = fs::read_dir(allowed(&folders, &folder)?).and_then(Iterator::collect);
+        let entries = entries.map_err(|cause| not_opened(&folder, cause))?;
+        let found = entries.iter().filter(|entry| entry.file_type().is_ok_and(|kind| kind.is_dir()));
+        Ok(found.filter_map(|entry| Some(format!("{key}/{}", entry.file_name().to_str()?))).sorted().collect())
+    })
+    .await
+}
+
 pub(super) async fn find(stores: &Stores, key: &str) -> Result<File> {
     let (folders, path) = (stores.import_folders.clone(), Path::new("/").join(key));
     blocking(move || Ok(look_for(&folders, &path)?.1)).await

@@ -115,6 +115,8 @@ pub(crate) struct Listing {
     pub notices: Vec<String>,
     /// The key of a file that was left out only for being empty.
     pub unfinished: Option<String>,
+    /// That of the first which was left out, and is neither a marker nor a checksum.
+    pub passed_over: Option<String>,
 }
 
 impl Stores {
@@ -130,7 +132,7 @@ impl Stores {
 
     pub(crate) async fn listing(&self, path: &str) -> Result<Listing> {
         let ((folder, glob), bucket) = (Glob::split(path)?, bucket_of(path)?);
-        let Listing { mut files, markers, mut notices, unfinished } = match on_s3(folder)? {
+        let Listing { mut files, markers, mut notices, unfinished, passed_over } = match on_s3(folder)? {
             Some((bucket, key)) => Bucket::new(self, bucket)?.list(key, glob).await?,
             None => local::list(self, folder, glob).await?,
         };
@@ -140,7 +142,7 @@ impl Stores {
             let error = Error::new(NO_SUCH_FILE, format!("there are no files at \"{path}\""));
             return Err(Error { hint: notices.into_iter().next(), ..error });
         }
-        Ok(Listing { files, markers, notices, unfinished })
+        Ok(Listing { files, markers, notices, unfinished, passed_over })
     }
 
     /// By name, the files directly in a folder whose names are wanted, whether or not they look like data.
@@ -156,6 +158,19 @@ impl Stores {
         };
         in_order(&mut files);
         Ok(files)
+    }
+
+    /// The same, with the keys of the folders that are directly in it. Links to folders are not among those.
+    pub(crate) async fn entries_of(
+        &self,
+        bucket: Option<&str>,
+        folder: &str,
+        is_wanted: fn(&str) -> bool,
+    ) -> Result<(Vec<File>, Vec<String>)> {
+        match bucket {
+            Some(bucket) => Bucket::new(self, bucket)?.entries_of(folder, is_wanted).await,
+            None => Ok((local::files_in(self, folder, is_wanted).await?, local::folders_in(self, folder).await?)),
+        }
     }
 
     /// The file that has this key now.

@@ -25,6 +25,10 @@ pub fn is_never_empty(key: &str) -> bool {
     key.rsplit_once('.').is_some_and(|(_, ending)| FRAMED.iter().any(|framed| framed.eq_ignore_ascii_case(ending)))
 }
 
+fn is_marker(name: &str) -> bool {
+    MARKERS.contains(&name) || commits::is_marker(name) || name.starts_with(TEMPORARY)
+}
+
 /// The first of so many names, for a notice.
 pub(super) fn some_names<'a>(names: impl Iterator<Item = &'a str>, count: usize) -> Option<String> {
     let more = (count > NAMES_SHOWN).then(|| format!("and {} more", count - NAMES_SHOWN));
@@ -44,6 +48,7 @@ pub(super) struct Selection {
     left_out: Vec<String>,
     left_out_count: usize,
     empty: BTreeSet<String>,
+    passed_over: Option<String>,
 }
 
 impl Selection {
@@ -58,6 +63,7 @@ impl Selection {
             left_out: vec![],
             left_out_count: 0,
             empty: BTreeSet::new(),
+            passed_over: None,
         }
     }
 
@@ -121,8 +127,7 @@ impl Selection {
             |name: &str, first| name.starts_with(first) && !self.glob.as_ref().is_some_and(|glob| glob.asks_for(first));
         let is_for_work = |folder: &str| is_hidden(folder, '_') && !folder.contains('=');
         let (folders, name) = below.rsplit_once('/').unwrap_or(("", below));
-        let is_marker = MARKERS.contains(&name) || commits::is_marker(name) || name.starts_with(TEMPORARY);
-        is_marker
+        is_marker(name)
             || name.ends_with(UNFINISHED)
             || below.split('/').any(|name| is_hidden(name, '.'))
             || folders.split('/').any(is_for_work)
@@ -130,6 +135,10 @@ impl Selection {
 
     fn leave_out(&mut self, key: &str) {
         self.left_out_count += 1;
+        let name = key.rsplit('/').next().unwrap_or_default();
+        if !is_marker(name) && !name.ends_with(".crc") && self.passed_over.as_deref().is_none_or(|first| key < first) {
+            self.passed_over = Some(key.to_owned());
+        }
         if self.left_out.len() < NAMES_SHOWN {
             self.left_out.push(self.below(key).to_owned());
         }
@@ -164,6 +173,7 @@ impl Selection {
             markers: self.markers,
             notices: notice.into_iter().collect(),
             unfinished: self.empty.pop_first(),
+            passed_over: self.passed_over,
         })
     }
 }

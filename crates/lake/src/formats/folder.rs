@@ -1,25 +1,28 @@
 //! A folder of Parquet files. Its state is its listing, and its columns are all that any file or folder name has.
 
-use std::collections::{BTreeMap, HashMap};
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
-use exact::{Bounds, DateOrder, Error, Result, Type, Value};
+use exact::{Bounds, DateOrder, Error, Result, Type};
 use itertools::Itertools;
 use parking_lot::Mutex;
 
 use super::{Contents, Location, identity_of, several_at_once};
-use crate::columns::{Columns, LakeColumn, Place, is_lossless};
+use crate::columns::{Columns, LakeColumn, Place, common_type, is_lossless};
 use crate::files::{Listing, NO_SUCH_FILE, Stores, bucket_of, folder_value, folder_values, path_of};
 use crate::lakes::Reading;
 use crate::names::places_of;
-use crate::parquet_file::{ParquetFile, StoredField, common_type};
+use crate::parquet_file::{ParquetFile, StoredField};
 use crate::shape::Shape;
-use crate::snapshot::{DataFile, Object, exactly};
+use crate::snapshot::{DataFile, Object, Snapshot, exactly};
 use crate::statistics::spanning;
 
 pub(crate) struct State {
     files: Vec<Object>,
     notices: Vec<String>,
+    /// The path of a file that is left out, and may have rows.
+    pub(super) passed_over: Option<String>,
 }
 
 /// What a footer says, before the table's columns are known.
@@ -36,7 +39,7 @@ pub(crate) type Outlines = HashMap<Object, Arc<Outline>>;
 
 impl State {
     pub(super) async fn of(stores: &Stores, location: &Location) -> Result<State> {
-        let (Listing { files, notices, unfinished, .. }, bucket) =
+        let (Listing { files, notices, unfinished, passed_over, .. }, bucket) =
             (stores.listing(&location.path).await?, bucket_of(&location.path)?);
         // A load tells of it once. A table would go on giving fewer rows to those who were never told.
         if let Some(key) = unfinished {
@@ -44,7 +47,7 @@ impl State {
                 .with_hint("Wait until it is written, or remove it."));
         }
         let files = files.into_iter().map(|file| Object { bucket: bucket.map(str::to_owned), file }).collect();
-        Ok(State { files, notices })
+        Ok(State { files, notices, passed_over: passed_over.map(|key| path_of(bucket, &key)) })
     }
 
     pub(super) fn identity(&self) -> String {
@@ -66,7 +69,7 @@ impl State {
         let mut contents = Contents { notices: self.notices, ..Contents::default() };
         let schemas = outlines.iter().map(|it| &*it.fields).unique_by(|fields| fields.as_ptr()).collect_vec();
         add_stored_columns(&mut contents, &schemas, location)?;
-        add_columns_of_folders(&mut contents.columns, &self.files);
+        contents.folder_columns = add_columns_of_folders(&mut contents.columns, &self.files);
         for (object, outline) in self.files.iter().zip(&outlines) {
             contents.files.push(outline.describe(object, &contents.columns).map_err(|error| object.blame(error))?);
         }
@@ -91,7 +94,7 @@ fn add_stored_columns(contents: &mut Contents, schemas: &[&[StoredField]], locat
         let first = types.first().copied().unwrap_or(Type::Text);
         let common = types.iter().try_fold(first, |common, ty| common_type(common, *ty));
         let named = fields.iter().map(|field| &field.read_as).unique().join(" and ");
-        match common.filter(|common| types.len() == fields.len() && types.iter().all(|ty| is_lossless(*ty, *common))) {
+        match common.filter(|_| types.len() == fields.len()) {
             Some(ty) => contents.columns.all.push(LakeColumn { ty, ..column.clone() }),
             None if types.is_empty() => contents.leave_out(&column.name, named),
             None => {
@@ -104,20 +107,60 @@ fn add_stored_columns(contents: &mut Contents, schemas: &[&[StoredField]], locat
     Ok(())
 }
 
-/// One for each name that only folders have, outermost first.
-fn add_columns_of_folders(columns: &mut Columns, files: &[Object]) {
-    let (stored, mut shapes) = (columns.all.len(), BTreeMap::new());
+/// One for each name that only folders have, outermost first. Gives their number.
+fn add_columns_of_folders(columns: &mut Columns, files: &[Object]) -> usize {
+    let (stored, mut texts) = (columns.all.len(), BTreeMap::<_, Vec<_>>::new());
     for (name, text) in files.iter().flat_map(|it| folder_values(&it.file.key).collect_vec().into_iter().rev()).unique()
     {
         if !name.is_empty() && position_of(columns, &name).is_none() {
             columns.all.push(LakeColumn::named(&name, Type::Text));
         }
-        if let Some(position) = position_of(columns, &name).filter(|position| *position >= stored && text != "NULL") {
-            let shape = shapes.entry(position).or_insert(Shape::Unseen);
-            *shape = shape.with(|| folder_value(&name, text, Type::Text, DateOrder::Undeclared).unwrap_or(Value::Null));
+        if let Some(position) = position_of(columns, &name).filter(|position| *position >= stored) {
+            texts.entry(position).or_default().push(text);
         }
     }
-    shapes.into_iter().for_each(|(position, shape)| columns.all[position].ty = shape.ty());
+    texts.into_iter().for_each(|(position, texts)| columns.all[position].ty = Shape::of_folders(&texts).ty());
+    columns.all.len() - stored
+}
+
+impl Reading {
+    /// Its snapshot, for a table that has the `known` columns. The type of one that only folders give is guessed from the values
+    /// of the day, so it stays the table's while that holds them all: `month=01` is 1 in a table that began in October.
+    pub fn snapshot_for(&self, known: &Columns) -> Cow<'_, Snapshot> {
+        let mut snapshot = Cow::Borrowed(&self.snapshot);
+        let places = self.snapshot.columns.places_among(known).into_iter().enumerate();
+        for (position, place) in places.skip(self.snapshot.columns.all.len() - self.folder_columns) {
+            let ty = place.map(|place| known.all[place].ty).filter(|ty| *ty != snapshot.columns.all[position].ty);
+            if let Some(retyped) = ty.and_then(|ty| with_folders_as(&snapshot, position, ty)) {
+                snapshot = Cow::Owned(retyped);
+            }
+        }
+        snapshot
+    }
+}
+
+/// Absent unless the type holds the values of all folders for the column at this position.
+fn with_folders_as(snapshot: &Snapshot, position: usize, ty: Type) -> Option<Snapshot> {
+    let mut columns = Columns::clone(&snapshot.columns);
+    columns.all[position].ty = ty;
+    let (mut files, mut texts) = (vec![], BTreeSet::new());
+    for file in snapshot.data_files() {
+        let (mut file, paths) = (DataFile::clone(file), file.object.file.paths());
+        let mut folders = paths.iter().flat_map(|path| folder_values(path));
+        if let Some((name, text)) = folders.find(|(name, _)| position_of(&columns, name) == Some(position)) {
+            file.constants.insert(position, folder_value(&name, text, ty, DateOrder::Undeclared).ok()?);
+            texts.insert(text.to_owned());
+        }
+        files.push(file);
+    }
+    // A text holds anything, and an integer is read from nothing that it would change.
+    let holds = ty == Type::Text
+        || ty.is_integer()
+        || match Shape::of_folders(&texts.iter().map(String::as_str).collect_vec()) {
+            Shape::Unseen => true,
+            Shape::Of(own) => is_lossless(own, ty),
+        };
+    holds.then(|| Snapshot::new(snapshot.fingerprint, columns, files))
 }
 
 /// That of the column which a folder's name stands for.

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::folder::Outlines;
 use crate::columns::Columns;
 use crate::files::{File, MAX_FILES, Stores};
-use crate::lakes::Reading;
+use crate::lakes::{Caveat, Reading};
 use crate::snapshot::{DataFile, Snapshot};
 
 /// How many manifests or footers are read at once.
@@ -72,6 +72,8 @@ struct Contents {
     files: Vec<DataFile>,
     notices: Vec<String>,
     outlines: Outlines,
+    /// How many of the last columns only folders' names give.
+    folder_columns: usize,
 }
 
 impl Contents {
@@ -100,10 +102,18 @@ impl State {
         u64::from_le_bytes(*blake3::hash(identity.as_bytes()).as_bytes().first_chunk().expect("a hash has 32 bytes"))
     }
 
+    pub fn caveat(&self) -> Option<Caveat> {
+        match self {
+            State::Folder(state) => state.passed_over.clone().map(Caveat::LeftOut),
+            State::Iceberg(state) => state.guess.clone().map(Caveat::Guess),
+            State::Delta(_) => None,
+        }
+    }
+
     /// What an `earlier` reading knows of a file is not read again.
     pub async fn read(self, stores: &Arc<Stores>, location: &Location, earlier: Option<&Reading>) -> Result<Reading> {
-        let fingerprint = self.fingerprint();
-        let Contents { columns, files, notices, outlines } = match self {
+        let (fingerprint, caveat) = (self.fingerprint(), self.caveat());
+        let Contents { columns, files, notices, outlines, folder_columns } = match self {
             State::Folder(state) => state.read(stores, location, earlier).await?,
             State::Iceberg(state) => state.read(stores, location).await?,
             State::Delta(state) => state.read(stores, location, earlier).await?,
@@ -111,7 +121,7 @@ impl State {
         if columns.all.is_empty() {
             return Err(location.refusal("it has no column of a type that we have"));
         }
-        Ok(Reading { snapshot: Snapshot::new(fingerprint, columns, files), notices, outlines })
+        Ok(Reading { snapshot: Snapshot::new(fingerprint, columns, files), notices, caveat, outlines, folder_columns })
     }
 }
 

@@ -36,7 +36,7 @@ impl ParquetFile {
 
     fn noted(&self, field: usize, ty: Type) -> Option<Vec<Bounds>> {
         let (groups, stored, read) =
-            (self.row_groups(), self.footer.parquet_schema(), self.footer.schema().field(field));
+            (self.row_groups(), self.footer.parquet_schema(), self.footer.schema().fields().get(field)?);
         let leaf = (0..stored.num_columns()).find(|leaf| stored.get_column_root_idx(*leaf) == field)?;
         let converter = StatisticsConverter::from_column_index(leaf, read, stored).ok()?;
         let ends = [converter.row_group_mins(groups).ok()?, converter.row_group_maxes(groups).ok()?];
@@ -44,6 +44,7 @@ impl ParquetFile {
         let writer = self.footer.metadata().file_metadata().created_by().unwrap_or_default();
         let is_misordered = (ty.is_numeric() && writer.starts_with("parquet-cpp version"))
             || (ty.is_moment() && !self.conventions[field].keeps_order())
+            || !self.conventions[field].is_literal()
             || read.data_type().is_floating()
             || is_int96(stored.get_column_root(leaf));
         let bounds = |(number, group): (usize, &RowGroupMetaData)| {

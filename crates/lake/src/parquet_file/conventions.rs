@@ -1,4 +1,5 @@
-//! What a Parquet file's footer says of its values, and the library does not act on: zones, calendars and UUIDs.
+//! What a Parquet file's footer says of its values, and the library does not act on: zones, calendars, UUIDs, and
+//! integers that stand for something else.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -15,16 +16,22 @@ use parquet::file::metadata::FileMetaData;
 use parquet::schema::types::Type as Stored;
 use uuid::Uuid;
 
+use super::pandas::{Period, RangeIndex};
+
 /// 15 October 1582, in days since 1970.
 const FIRST_GREGORIAN_DAY: i64 = -141_427;
 /// Before it, Java's old calendar and the zones' rules differ in their offsets.
 const FIRST_DAY_OF_1900: i64 = -25_567;
+
+const SPARK_TYPES: &str = "org.apache.spark.sql.parquet.row.metadata";
 
 /// What the file's writer has noted.
 pub(super) struct Footer<'a> {
     notes: HashMap<&'a str, &'a str>,
     /// The types that the columns had in Arrow.
     original: Option<Schema>,
+    /// Those that they had in Spark.
+    in_spark: serde_json::Value,
 }
 
 /// What has to be done to one column's values.
@@ -34,6 +41,8 @@ pub(super) struct Convention {
     zone: Option<Arc<str>>,
     /// Present if early days are counted in the Julian calendar. It has the zone in which they begin.
     julian_in: Option<String>,
+    /// An error, if its numbers stand for something that we cannot show.
+    period: Result<Option<Period>>,
 }
 
 pub(super) fn is_int96(stored: &Stored) -> bool {
@@ -45,8 +54,11 @@ fn is_uuid(stored: &Stored) -> bool {
 }
 
 /// The type that holds a column's values, unless all are NULL.
-pub(super) fn type_of(read: &Field, stored: &Stored) -> Result<Option<Type>> {
+pub(super) fn type_of(read: &Field, stored: &Stored, convention: &Convention) -> Result<Option<Type>> {
     use DataType::*;
+    if let Some(period) = convention.period.clone()? {
+        return Ok(Some(if matches!(period, Period::Day) { Type::Date } else { Type::Text }));
+    }
     Ok(Some(match *read.data_type() {
         Null => return Ok(None),
         Boolean => Type::Bool,
@@ -62,19 +74,15 @@ pub(super) fn type_of(read: &Field, stored: &Stored) -> Result<Option<Type>> {
         FixedSizeBinary(_) if is_uuid(stored) => Type::Uuid,
         Date32 | Date64 => Type::Date,
         Time32(_) | Time64(_) => Type::Time,
-        Timestamp(_, None) => Type::Timestamp,
-        Timestamp(_, Some(_)) => Type::Timestamptz,
-        ref other => {
-            return Err(Error::unsupported(format_args!("column \"{}\" of type {other}", read.name()))
-                .with_hint("To leave it out, list the others: COPY table (a, b) FROM …"));
-        }
+        Timestamp(_, None) if convention.zone.is_none() => Type::Timestamp,
+        Timestamp(..) => Type::Timestamptz,
+        ref other => return Err(unsupported(read.name(), other)),
     }))
 }
 
-/// The type of a column that has these two in different files.
-pub fn common_type(one: Type, other: Type) -> Option<Type> {
-    let widened = |ty: Type| if ty.is_number() && !ty.is_integer() { Type::Numeric } else { ty };
-    if one == other { Some(one) } else { one.common(other).map(widened) }
+fn unsupported(column: &str, ty: impl std::fmt::Display) -> Error {
+    Error::unsupported(format_args!("column \"{column}\" of type {ty}"))
+        .with_hint("To leave it out, list the others: COPY table (a, b) FROM …")
 }
 
 impl<'a> Footer<'a> {
@@ -83,7 +91,30 @@ impl<'a> Footer<'a> {
         let notes: HashMap<_, _> = notes.map(|note| (note.key.as_str(), note.value.as_deref().unwrap_or(""))).collect();
         let encoded = notes.get(ARROW_SCHEMA_META_KEY).and_then(|text| BASE64_STANDARD.decode(text).ok());
         let original = encoded.and_then(|bytes| arrow::ipc::convert::try_schema_from_ipc_buffer(&bytes).ok());
-        Footer { notes, original }
+        let in_spark = notes.get(SPARK_TYPES).and_then(|types| serde_json::from_str(types).ok()).unwrap_or_default();
+        Footer { notes, original, in_spark }
+    }
+
+    /// That of a file with so many rows.
+    pub fn range_index(&self, rows: u64) -> Option<RangeIndex> {
+        RangeIndex::noted(self.notes.get("pandas")?, rows)
+    }
+
+    /// Texts and times mean what they say under any extension type, and bare integers need not.
+    fn period(&self, name: &str, original: Option<&Field>, read: &DataType) -> Result<Option<Period>> {
+        if !read.is_integer() {
+            return Ok(None);
+        }
+        let mut in_spark = self.in_spark["fields"].as_array().into_iter().flatten();
+        let in_spark = in_spark.find(|field| field["name"] == name).and_then(|field| field["type"].as_str());
+        let notes = original.and_then(Field::extension_type_metadata).unwrap_or_default();
+        match original.and_then(Field::extension_type_name).or(in_spark.filter(|ty| ty.starts_with("interval"))) {
+            None | Some("arrow.bool8") => Ok(None),
+            Some("pandas.period") if let (Some(period), DataType::Int64) = (Period::noted(notes), read) => {
+                Ok(Some(period))
+            }
+            Some(other) => Err(unsupported(name, format!("{other} {notes}").trim_end())),
+        }
     }
 
     /// For a column that the library reads in this type.
@@ -98,6 +129,7 @@ impl<'a> Footer<'a> {
         Convention {
             is_uuid: is_uuid(stored),
             zone,
+            period: self.period(stored.name(), original, read),
             julian_in: self.is_julian(stored, read).then(|| writers_zone.unwrap_or(&"UTC").to_string()),
         }
     }
@@ -111,10 +143,7 @@ impl<'a> Footer<'a> {
         let version = self.notes.get("org.apache.spark.version");
         let version =
             version.and_then(|version| version.split('.').map_while(|part| part.parse::<u32>().ok()).next_tuple());
-        let has_zoneless = self
-            .notes
-            .get("org.apache.spark.sql.parquet.row.metadata")
-            .is_some_and(|types| types.contains("\"timestamp_ntz\""));
+        let has_zoneless = self.notes.get(SPARK_TYPES).is_some_and(|types| types.contains("\"timestamp_ntz\""));
         let is_zoneless = has_zoneless && !is_int96(stored) && matches!(read, DataType::Timestamp(_, None));
         let is_legacy =
             self.notes.contains_key(mark) || version.is_some_and(|version: (u32, u32)| version < modern_since);
@@ -128,7 +157,15 @@ impl Convention {
         self.julian_in.is_none()
     }
 
+    /// Whether its stored numbers are its values.
+    pub fn is_literal(&self) -> bool {
+        matches!(self.period, Ok(None))
+    }
+
     pub fn apply(&self, array: &ArrayRef) -> Result<ArrayRef> {
+        if let Some(period) = self.period.clone()? {
+            return period.shown(array);
+        }
         let array: ArrayRef = match (array.data_type(), &self.julian_in) {
             (DataType::FixedSizeBinary(16), _) if self.is_uuid => uuids_as_text(array),
             (DataType::Float16, _) => Arc::new(array.as_primitive::<Float16Type>().unary::<_, Float32Type>(widened)),

@@ -6,12 +6,13 @@
 mod bounds;
 mod conventions;
 mod pages;
+mod pandas;
 mod ranges;
 
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
-use arrow::datatypes::{Field, Schema};
+use arrow::datatypes::{DataType, Field, Schema};
 use exact::{Code, Error, Result, Type};
 use futures::FutureExt;
 use itertools::Itertools;
@@ -22,9 +23,9 @@ use parquet::errors::Result as ParquetResult;
 use parquet::file::metadata::{ColumnChunkMetaData, RowGroupMetaData};
 
 pub(crate) use self::bounds::{noted_bounds, value_of};
-pub use self::conventions::common_type;
 pub(crate) use self::conventions::uuids_as_text;
 use self::conventions::{Convention, Footer, type_of};
+use self::pandas::RangeIndex;
 use self::ranges::Ranges;
 use crate::files::Content;
 
@@ -38,8 +39,10 @@ pub struct ParquetFile {
     ranges: Ranges,
     footer: ArrowReaderMetadata,
     fields: Vec<StoredField>,
-    /// For each field.
+    /// For each field that is stored.
     conventions: Vec<Convention>,
+    /// The last field, if that is not.
+    index: Option<RangeIndex>,
 }
 
 /// One of a file's outermost columns.
@@ -49,7 +52,9 @@ pub struct StoredField {
     /// The type that holds its values. One of only NULLs has none.
     pub ty: Result<Option<Type>>,
     pub(crate) id: Option<i32>,
-    pub(crate) read_as: arrow::datatypes::DataType,
+    pub(crate) read_as: DataType,
+    /// False if only the footer gives its values.
+    pub(crate) is_stored: bool,
 }
 
 impl ParquetFile {
@@ -63,13 +68,20 @@ impl ParquetFile {
             let described = both.map(|(read, stored)| {
                 let id = stored.get_basic_info().has_id().then(|| stored.get_basic_info().id());
                 let (name, read_as) = (read.name().clone(), read.data_type().clone());
-                (
-                    StoredField { name, ty: type_of(read, stored), id, read_as },
-                    notes.convention(stored, read.data_type()),
-                )
+                let convention = notes.convention(stored, read.data_type());
+                (StoredField { name, ty: type_of(read, stored, &convention), id, read_as, is_stored: true }, convention)
             });
-            let (fields, conventions) = described.unzip();
-            Ok(Arc::new(ParquetFile { ranges, footer, fields, conventions }))
+            let (mut fields, conventions): (Vec<_>, _) = described.unzip();
+            let index = notes.range_index(footer.metadata().file_metadata().num_rows() as u64);
+            let index = index.filter(|index| fields.iter().all(|field| field.name != index.name));
+            fields.extend(index.iter().map(|index| StoredField {
+                name: index.name.clone(),
+                ty: Ok(Some(Type::Int8)),
+                id: None,
+                read_as: DataType::Int64,
+                is_stored: false,
+            }));
+            Ok(Arc::new(ParquetFile { ranges, footer, fields, conventions, index }))
         })
         .await
     }
@@ -100,7 +112,9 @@ impl ParquetFile {
     }
 
     /// Fetches these fields of a row group. They must ascend.
-    pub async fn fetch(self: Arc<Self>, group: usize, fields: Vec<usize>) -> Result<Decoder> {
+    pub async fn fetch(self: Arc<Self>, group: usize, mut fields: Vec<usize>) -> Result<Decoder> {
+        let rows_before = || self.row_groups()[..group].iter().map(|group| group.num_rows() as u64).sum();
+        let index_from = fields.pop_if(|field| !self.fields[*field].is_stored).map(|_| rows_before());
         if self.bytes_of(group, &fields, ColumnChunkMetaData::compressed_size) > MAX_ROW_GROUP_BYTES {
             let message = format!("the file has a row group of more than {} MiB", MAX_ROW_GROUP_BYTES >> 20);
             return Err(Error::new(Code::LIMIT_EXCEEDED, message).with_hint("Write it with smaller row groups."));
@@ -118,7 +132,7 @@ impl ParquetFile {
                 .with_batch_size((BATCH_BYTES / row_bytes.max(1)).clamp(1, MAX_BATCH_ROWS) as usize);
             builder.build()?.next_row_group().await
         };
-        Ok(Decoder { reader: contain(fetching).await?, file: self, fields, rows_left: rows })
+        Ok(Decoder { reader: contain(fetching).await?, file: self, fields, rows_left: rows, index_from })
     }
 }
 
@@ -128,6 +142,8 @@ pub struct Decoder {
     fields: Vec<usize>,
     reader: Option<ParquetRecordBatchReader>,
     rows_left: u64,
+    /// The place in the file of the next row, if its index is wanted.
+    index_from: Option<u64>,
 }
 
 impl Decoder {
@@ -140,7 +156,12 @@ impl Decoder {
         };
         self.rows_left -= stored.num_rows() as u64;
         let as_meant = |(array, field): (&ArrayRef, &usize)| self.file.conventions[*field].apply(array);
-        batch_of(stored.columns().iter().zip(&self.fields).map(as_meant).try_collect()?, stored.num_rows()).map(Some)
+        let mut columns: Vec<_> = stored.columns().iter().zip(&self.fields).map(as_meant).try_collect()?;
+        if let Some((index, next)) = self.file.index.as_ref().zip(self.index_from.as_mut()) {
+            let first = std::mem::replace(next, *next + stored.num_rows() as u64);
+            columns.push(index.values(first..*next));
+        }
+        batch_of(columns, stored.num_rows()).map(Some)
     }
 }
 

@@ -30,6 +30,8 @@ impl Reader<'_> {
     fn alteration(&mut self) -> Result<Vec<Alteration>> {
         if self.words(&["refresh", "columns"]) {
             return Ok(vec![Alteration::RefreshColumns]);
+        } else if self.words(&["set", "location"]) {
+            return Ok(vec![Alteration::SetLocation(self.string()?)]);
         }
         let position = self.position();
         let Some(verb) = self.one_of(&["add", "drop", "rename", "alter"]) else {

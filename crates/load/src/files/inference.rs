@@ -16,7 +16,6 @@ use language::{CopyFrom, Format, Header, Name, Table, TableColumn};
 use super::Files;
 use crate::delimited;
 use crate::loader::Loader;
-use crate::paths::with_folder_values;
 use crate::target::{Rules, Target};
 
 /// The table to create, and the statement that loads it.
@@ -34,13 +33,14 @@ pub async fn infer(loader: &Loader, copy: &CopyFrom) -> Result<(Table, CopyFrom)
         };
         let target = with_folders(&copy.table.text, in_files, &files)?;
         let (mut table, given) = (target.table.clone(), target.positions.len());
-        let mut shapes = vec![Shape::Unseen; table.columns.len()];
-        if is_parquet {
-            for file in &files.files {
-                let columns = with_folder_values(&target, &file.paths(), |_| true)?.table.columns;
-                shapes.iter_mut().zip(columns).for_each(|(shape, column)| *shape = shape.with(|| column.default));
-            }
-        } else {
+        let mut shapes = vec![Shape::Unseen; given];
+        for column in &mut table.columns[given..] {
+            let paths = files.files.iter().map(|file| file.paths()).collect_vec();
+            let is_its = |(name, _): &(_, _)| !places_of(&column.name, &[name]).is_empty();
+            let texts = paths.iter().filter_map(|paths| paths.iter().flat_map(|path| folder_values(path)).find(is_its));
+            column.ty = Shape::of_folders(&texts.map(|(_, text)| text).collect_vec()).ty();
+        }
+        if !is_parquet {
             let all = (0..files.files.len()).collect();
             let mut batches = Arc::new(files).read_all(loader, all, Arc::new(target));
             while let Some(batch) = batches.try_next().await? {
@@ -49,9 +49,8 @@ pub async fn infer(loader: &Loader, copy: &CopyFrom) -> Result<(Table, CopyFrom)
                     *shape = (0..batch.rows).fold(*shape, |shape, row| shape.with(|| value(row)));
                 }
             }
+            table.columns.iter_mut().zip(shapes).for_each(|(column, shape)| column.ty = shape.ty());
         }
-        let untyped = table.columns.iter_mut().zip(shapes).skip(if is_parquet { given } else { 0 });
-        untyped.for_each(|(column, shape)| column.ty = shape.ty());
         Ok((table, copy))
     };
     pool.spawn(inferring).await

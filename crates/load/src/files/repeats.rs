@@ -1,5 +1,7 @@
 //! `NEW_FILES`: taking only the files that a table has not loaded.
 
+use std::collections::HashSet;
+
 use exact::{Code, Error, Result};
 use language::Reload;
 use statement::Call;
@@ -11,6 +13,9 @@ impl Files {
     /// Keeps those that are to be loaded. Gives the table as it is to remember them once their rows are added.
     pub fn choose(&mut self, call: &Call, table: &Entry, reload: Reload) -> Result<Entry> {
         let loaded = &table.version().expect("it is a table").loaded;
+        if reload != Reload::All {
+            self.keep_each_once(call);
+        }
         let (listed, mut chosen) = (self.files.len(), vec![]);
         for file in std::mem::take(&mut self.files) {
             let hashes = self.hashes_of(&file);
@@ -33,6 +38,19 @@ impl Files {
             call.notice(format!("{} of {listed} files were loaded before, and are skipped", listed - chosen.len()));
         }
         Ok(table.remembering(&chosen, reload != Reload::All))
+    }
+
+    /// Links may lead to a file that is listed already. It stays under its own path, or else under the first.
+    fn keep_each_once(&mut self, call: &Call) {
+        let own = self.files.iter().filter(|file| file.link_target.is_none()).map(|file| file.key.clone());
+        let (mut taken, listed): (HashSet<_>, _) = (own.collect(), self.files.len());
+        self.files.retain(|file| file.link_target.clone().is_none_or(|target| taken.insert(target)));
+        if self.files.len() < listed {
+            call.notice(format!(
+                "{} of {listed} files are links to others of them, and are skipped",
+                listed - self.files.len()
+            ));
+        }
     }
 
     /// These are stored, so the way to them must never change.

@@ -72,6 +72,7 @@ impl Check<'_> {
                 }
                 Ok(())
             }
+            Command::AlterTable(alter) if alter.locations().next().is_some() => Err(refusal("set a table's location")),
             Command::AlterTable(alter) => self.own(&alter.name.text).await,
             Command::AlterCapture(alter) => self.own(&alter.name.text).await,
             Command::RefreshCapture(names) => {

@@ -50,6 +50,16 @@ fn what_is_peculiar_to_a_format_is_honoured_or_refused() {
 }
 
 #[test]
+fn only_iceberg_metadata_that_is_named_or_proved_is_read_unasked() {
+    run(1, &["test_current_metadata"]);
+}
+
+#[test]
+fn columns_are_found_and_typed_as_their_writers_meant() {
+    run(1, &["test_names_and_types"]);
+}
+
+#[test]
 fn a_table_and_its_pin_are_restored_into_other_shards_and_outlive_a_node() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().to_str().unwrap();

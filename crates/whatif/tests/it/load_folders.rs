@@ -69,3 +69,13 @@ fn loaded_files_are_skipped_only_when_that_is_asked_for() {
     assert_eq!(node.run("COPY t FROM '~/d' (NEW_FILES, IGNORE_CHANGED); TABLE t"), "1 2");
     assert_eq!(node.run(&format!("TRUNCATE t; {new_files}")), "10 2");
 }
+
+#[test]
+fn a_file_that_links_lead_to_is_new_only_once() {
+    let mut node = Loading::start("v integer");
+    node.write("exports/2026-03/bills.csv", "100\n");
+    let exports = node.service.folder().join("import/exports");
+    ["current", "latest"].iter().for_each(|link| std::os::unix::fs::symlink("2026-03", exports.join(link)).unwrap());
+    assert_eq!(node.copy("FROM '~/exports' (FORMAT csv, NEW_FILES)"), "100");
+    assert_eq!(node.copy("FROM '~/exports/*t*' (FORMAT csv, NEW_FILES)"), "100");
+}

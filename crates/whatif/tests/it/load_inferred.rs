@@ -51,3 +51,14 @@ fn an_inferred_column_rounds_nothing_in_a_later_file() {
     }
     assert_eq!(node.run("TABLE u"), "9.9 9.99");
 }
+
+#[test]
+fn a_slot_is_no_instant_and_two_spellings_of_a_folder_are_two_values() {
+    let mut node = Loading::start("unused integer");
+    node.write("slots/app=1.1/a.csv", "2026-03-01 10:00-11:00,2026-03-01 10:00:00-11:00\n");
+    node.write("slots/app=1.10/a.csv", "2026-03-01 12:00-13:00,2026-03-01 10:00:00-05:00\n");
+    assert_eq!(
+        node.run("COPY slots FROM '~/slots' (FORMAT csv, INFER); SELECT * FROM slots WHERE app = '1.1'"),
+        "2026-03-01 10:00-11:00|2026-03-01 21:00:00+00|1.1"
+    );
+}

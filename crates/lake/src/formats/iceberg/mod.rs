@@ -1,75 +1,41 @@
-//! An Iceberg table. The `iceberg` crate decodes its metadata and manifests.
+//! An Iceberg table. The `iceberg` crate decodes its metadata and its lists of manifests.
 //!
-//! No catalog is asked. The current metadata is the file with the highest number in the table's `metadata` folder, as
-//! every catalog numbers them. Rows that are deleted by position are honoured. Deleting by equality would take a join for
-//! each scan, and such a table is refused until it has been compacted.
+//! Rows that are deleted by position are honoured. Deleting by equality would take a join for each scan, and such a table is
+//! refused until it has been compacted.
 
+mod avro;
+mod current;
 mod manifests;
 mod values;
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::io::Read;
 
 use exact::{Error, Result};
 use futures::TryStreamExt;
 use iceberg::spec::{NameMapping, TableMetadata, TableProperties};
 use roaring::RoaringTreemap;
+use serde_json::value::RawValue;
 
 use self::values::{literal, type_of};
-use super::{Contents, Location, child, several_at_once};
+use super::{Contents, Location, several_at_once};
 use crate::columns::LakeColumn;
-use crate::files::{File, NO_SUCH_FILE, Stores};
+use crate::files::Stores;
 use crate::parquet_file::{malformed, unless_it_panics};
 use crate::snapshot::Object;
 
-const METADATA_SUFFIX: &str = ".metadata.json";
 /// A file of metadata is read whole.
 const METADATA_BYTES_MAX: u64 = 256 << 20;
 
 pub(crate) struct State {
     metadata: TableMetadata,
+    /// The name of its file, if that is only guessed to be current.
+    pub(super) guess: Option<String>,
 }
 
 impl State {
     pub(super) async fn of(stores: &Stores, location: &Location) -> Result<State> {
-        let (bucket, root) = location.root()?;
-        let in_file =
-            |file: &File| State::in_file(stores, Object { bucket: bucket.map(str::to_owned), file: file.clone() });
-        if is_metadata(root) {
-            return in_file(&stores.find(bucket, root).await?).await;
-        }
-        let files = stores.files_in(bucket, &child(root, "metadata"), |name| number_of(name).is_some()).await?;
-        let mut numbered = Vec::from_iter(files.iter().map(|file| (number_of(file.name()), file)));
-        numbered.sort_by_key(|(number, _)| std::cmp::Reverse(*number));
-        let in_doubt = |a: &File, b: &File| {
-            location
-                .refusal(format_args!("either of \"{}\" and \"{}\" may be its current metadata", a.name(), b.name()))
-                .with_hint("Remove the one that its catalog does not know, or give the other as the LOCATION.")
-        };
-        let highest = match numbered[..] {
-            [] => return Err(Error::new(NO_SUCH_FILE, format!("{location} has no metadata"))),
-            // Two writers have raced, and only the catalog knows which has won.
-            [(a, first), (b, second), ..] if a == b => return Err(in_doubt(first, second)),
-            [(_, highest), ..] => highest,
-        };
-        let state = in_file(highest).await?;
-        // A table that was dropped and made again in the same place starts its numbers anew.
-        let newest = files.iter().max_by_key(|file| file.modified_us).unwrap_or(highest);
-        if newest.modified_us > highest.modified_us && in_file(newest).await?.metadata.uuid() != state.metadata.uuid() {
-            return Err(in_doubt(highest, newest));
-        }
-        Ok(state)
-    }
-
-    async fn in_file(stores: &Stores, file: Object) -> Result<State> {
-        let decode = |stored: &[u8]| {
-            let mut json = vec![];
-            if stored.starts_with(&[0x1f, 0x8b]) {
-                flate2::read::GzDecoder::new(stored).take(METADATA_BYTES_MAX).read_to_end(&mut json)?;
-            }
-            std::io::Result::Ok(serde_json::from_slice(if json.is_empty() { stored } else { &json })?)
-        };
-        Ok(State { metadata: decoded(stores, &file, decode).await? })
+        current::find(stores, location).await.map(|(metadata, guess)| State { metadata, guess })
     }
 
     pub(super) fn identity(&self) -> String {
@@ -148,24 +114,16 @@ async fn decoded<T, E: std::fmt::Display>(
     decoding.await.map_err(|error| object.blame(error))
 }
 
-fn is_metadata(name: &str) -> bool {
-    name.trim_end_matches(".gz").ends_with(METADATA_SUFFIX)
-}
-
-/// Of `00012-<uuid>.metadata.json` or `v12.metadata.json`. Hadoop's catalog writes the latter as `<uuid>.metadata.json` first.
-fn number_of(name: &str) -> Option<u64> {
-    let stem = name.split('.').next().filter(|stem| is_metadata(name) && uuid::Uuid::try_parse(stem).is_err())?;
-    stem.trim_start_matches('v').split('-').next()?.parse().ok()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn metadata_that_is_not_yet_renamed_has_no_number() {
-        assert_eq!(number_of("00012-12345678-677c-4bbd-a479-3f349cb785e7.gz.metadata.json"), Some(12));
-        assert_eq!(number_of("v12.metadata.json"), Some(12));
-        assert_eq!(number_of("12345678-677c-4bbd-a479-3f349cb785e7.metadata.json"), None);
+/// Without its partitionings and orders. Each manifest has its own, and the library holds a table's to the rules for making
+/// new ones, which a field that has been dropped does not meet.
+fn metadata_in(stored: &[u8]) -> std::io::Result<TableMetadata> {
+    const PLAIN: &str = r#"{"partition-spec": [], "partition-specs": [{"spec-id": 0, "fields": []}], "default-spec-id": 0,
+        "sort-orders": [{"order-id": 0, "fields": []}], "default-sort-order-id": 0}"#;
+    let mut json = vec![];
+    if stored.starts_with(&[0x1f, 0x8b]) {
+        flate2::read::GzDecoder::new(stored).take(METADATA_BYTES_MAX).read_to_end(&mut json)?;
     }
+    let mut parts: BTreeMap<String, &RawValue> = serde_json::from_slice(if json.is_empty() { stored } else { &json })?;
+    parts.append(&mut serde_json::from_str(PLAIN)?);
+    Ok(serde_json::from_slice(&serde_json::to_vec(&parts)?)?)
 }

@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
+use apache_avro::types::Value as Avro;
 use arrow::array::{
     ArrayRef, BooleanArray, Date32Array, Decimal128Array, Float32Array, Float64Array, Int32Array, Int64Array,
     StringArray, Time64MicrosecondArray, TimestampMicrosecondArray, TimestampNanosecondArray,
 };
 use exact::{Type, Value};
-use iceberg::spec::{Literal, PrimitiveLiteral, PrimitiveType};
+use iceberg::spec::{Datum, Literal, PrimitiveLiteral, PrimitiveType};
 
 use crate::parquet_file::value_of;
 
@@ -39,6 +40,22 @@ pub(super) fn literal(literal: Option<&Literal>, own: &PrimitiveType, ty: Type) 
         Some(Literal::Primitive(literal)) => value(literal, own, ty),
         Some(_) => None,
     }
+}
+
+/// As [`value`], for what a manifest has in a file's partition.
+pub(super) fn partition_value(stored: &Avro, own: &PrimitiveType, ty: Type) -> Option<Value> {
+    let datum = match stored {
+        Avro::Null => return Some(Value::Null),
+        Avro::Boolean(truth) => Datum::bool(*truth),
+        Avro::Int(number) => Datum::int(*number),
+        Avro::Long(number) => Datum::long(*number),
+        Avro::Float(number) => Datum::float(*number),
+        Avro::Double(number) => Datum::double(*number),
+        Avro::String(text) => Datum::string(text),
+        Avro::Fixed(_, bytes) | Avro::Bytes(bytes) => Datum::try_from_bytes(bytes, own.clone()).ok()?,
+        _ => return None,
+    };
+    value(datum.literal(), own, ty)
 }
 
 /// A value that was written with Iceberg's type `own`, for a column that has `ty` now. It is converted just as it would be

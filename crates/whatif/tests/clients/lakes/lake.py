@@ -40,6 +40,10 @@ class Table:
         self.create(rows.schema)
         self.append(rows)
 
+    @property
+    def attached_at(self):
+        return self.location
+
     def create(self, schema):
         pass
 
@@ -63,6 +67,10 @@ class Parquet(Table):
 
 
 class Iceberg(Table):
+    @property
+    def attached_at(self):
+        return f"{self.location}/metadata/*.metadata.json"
+
     def create(self, schema):
         self.catalog = SqlCatalog(
             "test", uri="sqlite:///:memory:", **{"s3.endpoint": ENDPOINT, "s3.region": "us-east-1"}
@@ -113,7 +121,7 @@ class LakeTest(TestCase):
 
     def attach(self, name, table, distributed=""):
         stored_as = type(table).__name__
-        self.run_sql(f"CREATE EXTERNAL TABLE {name} STORED AS {stored_as} LOCATION '{table.location}' {distributed}")
+        self.run_sql(f"CREATE EXTERNAL TABLE {name} STORED AS {stored_as} LOCATION '{table.attached_at}' {distributed}")
 
     def is_stale(self, capture):
         return self.rows(f"SELECT stale FROM whatif.captures WHERE name = '{self.schema}.{capture}'")[0][0]

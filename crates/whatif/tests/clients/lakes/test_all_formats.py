@@ -198,7 +198,7 @@ class EveryFormat:
         )
         self.assertEqual(self.rows("SELECT count(*) FROM long"), [(4000,)])
         listed = self.rows(f"SELECT distribution, location FROM whatif.tables WHERE name = '{self.schema}.renamed'")
-        self.assertEqual(listed, [("by (customer_id)", self.calls.location)])
+        self.assertEqual(listed, [("by (customer_id)", self.calls.attached_at)])
 
 
 class Briefly(EveryFormat):

@@ -55,7 +55,8 @@ class Types(lake.LakeTest):
             with self.subTest(Format=Format, partition_by=partition_by):
                 self.run_sql("DROP TABLE IF EXISTS t")
                 self.attach("t", Format(FOLDER, ALL_TYPES, partition_by))
-                self.assertIn('column "tags" is left out', self.notices.pop())
+                self.assertEqual(sum('column "tags" is left out' in notice for notice in self.notices), 1)
+                self.notices.clear()
                 self.assertEqual(self.rows("SELECT * FROM t ORDER BY 1"), expected)
                 for name in names:
                     found = self.reader.execute(
@@ -389,7 +390,7 @@ class IcebergTables(lake.LakeTest):
         table = Iceberg(FOLDER, numbers(3))
         current = Path(table.table.metadata_location)
         shutil.copy(current, current.with_name(current.name[:6] + "rival.metadata.json"))
-        self.assert_fails(f"CREATE EXTERNAL TABLE t STORED AS iceberg LOCATION '{table.location}'", "0A000", "rival")
+        self.assert_fails(f"CREATE EXTERNAL TABLE t STORED AS iceberg LOCATION '{table.attached_at}'", "0A000", "rival")
         self.run_sql(f"CREATE EXTERNAL TABLE t STORED AS iceberg LOCATION '{current}'")
         self.assertEqual(self.rows("SELECT count(*) FROM t"), [(3,)])
 

@@ -1,0 +1,201 @@
+"""Columns are matched by what their format knows them by, and have the values that their writers would show."""
+
+import json
+import random
+import uuid
+from datetime import date, datetime, timedelta, UTC
+from decimal import Decimal
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+from pyiceberg.manifest import DataFile
+from pyiceberg.typedef import Record
+
+import lake
+from lake import FOLDER, Delta, Iceberg, Parquet
+
+NAMES = ["Sales Region", "unit-price", "a.b", "1st", "région", "地域", "id_1000", "a_x20b", "a b", "partition"]
+VALUES = [
+    pa.array(["North", None, "Süd"]),
+    pa.array([7, None, -7], pa.int32()),
+    pa.array([2**40, None, 0]),
+    pa.array([True, None, False]),
+    pa.array([date(1969, 12, 31), None, date(2026, 3, 1)]),
+    pa.array([datetime(2026, 3, 1, 12, tzinfo=UTC), None, datetime(1960, 1, 1, tzinfo=UTC)]),
+    pa.array([Decimal("-1.50"), None, Decimal("300.00")], pa.decimal128(9, 2)),
+]
+
+
+def folder_of(*tables, **options):
+    folder = Path(FOLDER, uuid.uuid4().hex)
+    folder.mkdir()
+    for number, rows in enumerate(tables):
+        pq.write_table(rows, folder / f"{number}.parquet", **options)
+    return folder
+
+
+class IcebergPartitions(lake.LakeTest):
+    def assert_reads_as_its_writer(self, table):
+        self.run_sql("DROP TABLE IF EXISTS t")
+        self.attach("t", table)
+        right = table.table.scan().to_arrow().sort_by("n")
+        self.assertEqual(self.rows("SELECT * FROM t ORDER BY n"), [tuple(row.values()) for row in right.to_pylist()])
+        for name in right.column_names:
+            self.assertEqual(self.rows(f'SELECT count(*) FROM t WHERE "{name}" IS NULL'), [(right[name].null_count,)])
+
+    def test_any_name_and_type_through_changes_of_the_partitioning(self):
+        choose = random.Random(1)
+        for case, name in enumerate(NAMES):
+            other = choose.choice([it for it in NAMES if it != name])
+            with self.subTest(name=name, other=other):
+                rows = pa.table({"n": [1, 2, 3], name: VALUES[case % len(VALUES)], other: choose.choice(VALUES)})
+                table = Iceberg(FOLDER, rows, name)
+                table.table.update_spec().add_identity(other).commit()
+                table.append(rows.set_column(0, "n", [[4, 5, 6]]))
+                self.assert_reads_as_its_writer(table)
+
+    def test_a_field_of_format_1_that_was_dropped(self):
+        rows = pa.table({"n": [1, 2], "region": ["North", "South"]})
+        table = Iceberg(FOLDER, rows)
+        table.table = table.catalog.create_table(
+            "test.old", rows.schema, f"{table.location}-old", properties={"format-version": "1"}
+        )
+        table.location += "-old"
+        table.table.update_spec().add_identity("region").commit()
+        table.append(rows)
+        table.table.update_spec().remove_field("region").commit()
+        table.append(rows.set_column(0, "n", [[3, 4]]))
+        self.assert_reads_as_its_writer(table)
+
+    def test_a_uuid(self):
+        tenant = uuid.UUID("7b1f0c52-3d44-4e0a-9c1d-52aa0e6f9b13")
+        table = Iceberg(FOLDER, pa.table({"n": [10], "tenant": pa.array([tenant.bytes], pa.uuid())}))
+        # PyIceberg cannot group rows by one, so it is told the file's partition.
+        old = next(iter(table.table.scan().plan_files())).file
+        table.table.delete()
+        table.table.update_spec().add_identity("tenant").commit()
+        kept = ("content", "file_path", "file_format", "record_count", "file_size_in_bytes")
+        new = DataFile.from_args(partition=Record(tenant.bytes), **{key: getattr(old, key) for key in kept})
+        new.spec_id = table.table.spec().spec_id
+        with table.table.transaction() as change, change.update_snapshot().fast_append() as append:
+            append.append_data_file(new)
+        self.attach("t", table)
+        self.assertEqual(self.rows(f"SELECT * FROM t WHERE tenant = '{tenant}'"), [(10, tenant)])
+
+    def test_a_field_that_a_manifest_lacks_is_an_error(self):
+        table = Iceberg(FOLDER, pa.table({"n": [1], "region": ["North"]}), "region")
+        (manifest,) = Path(table.path, "metadata").glob("*-m0.avro")
+        spoiled = manifest.read_bytes().replace(b'"field-id": 1000', b'"field-id": 1009')
+        self.assertNotEqual(spoiled, manifest.read_bytes())
+        manifest.write_bytes(spoiled)
+        create = f"CREATE EXTERNAL TABLE t STORED AS iceberg LOCATION '{table.table.metadata_location}'"
+        self.assert_fails(create, "0A000", "partition")
+
+
+class DeltaColumns(lake.LakeTest):
+    def test_a_name_that_is_merely_alike_is_another_columns(self):
+        table = Delta(FOLDER, pa.table({"n": [1], "unit-price": [b"9"]}))
+        table.append(pa.table({"n": [2], "unit_price": ["5"]}), schema_mode="merge")
+        self.attach("t", table)
+        self.assertEqual(self.rows("SELECT n, unit_price FROM t ORDER BY 1"), [(1, None), (2, "5")])
+
+
+class Period(pa.ExtensionType):
+    """As pandas writes it."""
+
+    def __init__(self, freq):
+        self.freq = freq
+        super().__init__(pa.int64(), "pandas.period")
+
+    def __arrow_ext_serialize__(self):
+        return json.dumps({"freq": self.freq}).encode()
+
+    @classmethod
+    def __arrow_ext_deserialize__(cls, _, serialized):
+        return cls(json.loads(serialized)["freq"])
+
+
+class ParquetFiles(lake.LakeTest):
+    def assert_both_give(self, folder, query, right):
+        """`query` is asked of an external table, and of what INFER loads."""
+        self.run_sql("DROP TABLE IF EXISTS t, loaded")
+        self.run_sql(f"CREATE EXTERNAL TABLE t STORED AS parquet LOCATION '{folder}'")
+        self.run_sql(f"COPY loaded FROM '{folder}' (FORMAT parquet, INFER)")
+        for name in ("t", "loaded"):
+            self.assertEqual(self.rows(query.format(name)), right, name)
+
+    def test_numbers_beside_a_file_of_floats_keep_their_digits(self):
+        exact = [(8949020000012345671, pa.int64()), (16777217, pa.int32())]
+        for value, ty in [*exact, (Decimal("12345678901234567.89"), pa.decimal128(19, 2))]:
+            for floats in (pa.float32(), pa.float64()):
+                files = [pa.table({"v": pa.array([value], ty)}), pa.table({"v": pa.array([0.5], floats)})]
+                for folder in (folder_of(*files), folder_of(*reversed(files))):
+                    self.assert_both_give(folder, "SELECT v FROM {} ORDER BY 1", [(0.5,), (value,)])
+
+    def test_an_instant_that_was_written_for_spark_stays_one(self):
+        start, paris = datetime(2026, 10, 25, 0, 50, tzinfo=UTC), pa.timestamp("ns", "Europe/Paris")
+        end = start + timedelta(minutes=20)
+        folder = folder_of(pa.table({"at": pa.array([start, end], paris)}), flavor="spark")
+        self.assert_both_give(folder, "SELECT at FROM {} ORDER BY 1", [(start,), (end,)])
+
+    def test_integers_that_stand_for_something_else_are_not_taken_for_numbers(self):
+        def periods(freq, *counts):
+            return pa.table({"v": pa.ExtensionArray.from_storage(Period(freq), pa.array(counts))})
+
+        for freq, shown in (("M", "2026-03"), ("Q-DEC", "2138Q3"), ("Y-DEC", "2644"), ("D", date(1971, 11, 6))):
+            folder = folder_of(periods(freq, 674, -1, None))
+            self.assert_both_give(folder, f"SELECT v FROM {{}} WHERE v = '{shown}'", [(shown,)])
+        in_spark = json.dumps({"fields": [{"name": "v", "type": "interval day to second"}]})
+        talk = pa.table({"v": [90_000_000]}, metadata={"org.apache.spark.sql.parquet.row.metadata": in_spark})
+        self.run_sql("CREATE TABLE texts (v text)")
+        for rows, ty in ((periods("W-SUN", 2930), "pandas.period"), (talk, "interval")):
+            self.assert_fails(f"COPY texts FROM '{folder_of(rows)}' (FORMAT parquet)", "0A000", ty)
+
+    def test_an_index_that_pandas_keeps_in_the_footer_is_a_column(self):
+        index = {"kind": "range", "name": "id", "start": 110, "stop": 100, "step": -2}
+        spaced = pa.table({"fee": range(5)}, metadata={"pandas": json.dumps({"index_columns": [index]})})
+        folder = folder_of(pa.table({"fee": [9], "id": [7]}), spaced, row_group_size=2)
+        right = [(110 - 2 * fee, fee) for fee in range(5)] + [(7, 9)]
+        self.assert_both_give(folder, "SELECT id, fee FROM {} ORDER BY fee", right)
+        self.assert_both_give(folder, "SELECT count(*) FROM {} WHERE id = 104", [(1,)])
+
+
+class Folders(lake.LakeTest):
+    def add(self, table, folder):
+        Path(table.path, folder).mkdir()
+        pq.write_table(pa.table({"n": [1]}), f"{table.path}/{folder}/a.parquet")
+
+    def test_a_column_keeps_its_type_while_that_holds_all_folders(self):
+        table = Parquet(FOLDER, pa.table({"n": [1], "month": [12]}), "month")
+        self.attach("t", table)
+        self.run_sql("CREATE VIEW v AS TABLE t; CREATE CAPTURE total AS SELECT sum(month) FROM t")
+        self.add(table, "month=01")
+        self.run_sql("ALTER TABLE t REFRESH COLUMNS")
+        self.run_sql("REFRESH CAPTURE total")
+        self.assertEqual((self.rows("SELECT month FROM v WHERE month < 5"), self.rows("TABLE total")), ([(1,)], [(13,)]))
+        self.attach("texts", table)
+        Path(table.path, "month=01/a.parquet").unlink()
+        self.assertEqual(self.rows("SELECT month FROM texts"), [("12",)])
+        self.add(table, "month=1.5")
+        self.assert_fails("TABLE t", "55000", "another type")
+
+    def test_two_spellings_of_a_fraction_are_not_made_one_value(self):
+        table = Parquet(FOLDER, pa.table({"n": [1], "app": ["1.1"]}), "app")
+        self.attach("t", table)
+        self.add(table, "app=1.10")
+        self.assert_fails("TABLE t", "55000", "another type")
+        self.run_sql("ALTER TABLE t REFRESH COLUMNS")
+        self.assertEqual(self.rows("SELECT DISTINCT app FROM t ORDER BY 1"), [("1.1",), ("1.10",)])
+
+    def test_each_statement_tells_of_a_later_file_that_is_left_out(self):
+        table = Parquet(FOLDER, pa.table({"n": [1]}))
+        self.attach("t", table)
+        Path(table.path, "_SUCCESS").write_text("done")
+        self.run_sql("CREATE CAPTURE total AS SELECT sum(n) FROM t")
+        self.assertNotIn("_SUCCESS", " ".join(self.notices))
+        self.add(table, "_late")
+        for statement in ("TABLE t", "REFRESH CAPTURE total"):
+            self.notices.clear()
+            self.run_sql(statement)
+            self.assertIn("_late/a.parquet", " ".join(self.notices), statement)
