@@ -2,9 +2,6 @@
 
 Testers (models) read each of these in the code, or saw it once. None is proved. One that repeats gets a page in [bugs/](bugs/README.md), and one that is shown to be no bug leaves this list.
 
-## Could lose data
-
-
 ## Could be wrong
 
 - Spark's default CSV, `"plan \"Gold\""`, loads as `plan \Gold\`, and its intervals as numbers.

@@ -29,6 +29,14 @@ impl View {
         View { state: Arc::default(), ..self }
     }
 
+    /// The same for work that also needs to know which writes run, and what is proposed or superseded.
+    pub fn without_pins(self) -> View {
+        let State { proposals, writes, superseded, is_migrating, .. } = &*self.state;
+        let (proposals, writes, superseded) = (proposals.clone(), writes.clone(), superseded.clone());
+        let state = State { proposals, writes, superseded, is_migrating: *is_migrating, ..State::default() };
+        View { state: Arc::new(state), ..self }
+    }
+
     /// The incarnation of the member at an address, as far as the controller has told.
     pub fn process_at(&self, address: &str) -> Option<u64> {
         self.state.processes.get(&self.map.find(address)?).copied()
@@ -103,6 +111,7 @@ impl KnownProposal {
     }
 }
 
+#[derive(Clone)]
 pub(crate) struct KnownWrite {
     pub id: WriteId,
     pub stamp: Revision,

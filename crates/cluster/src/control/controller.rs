@@ -140,6 +140,7 @@ impl Controller<'_> {
             return Ok(false);
         }
         claim = claim.read(Read::Prefix, record::HEARTBEATS).read(Read::Stamp, record::MAP);
+        claim = claim.read(Read::Stamp, record::EPOCH).read(Read::Stamp, record::RENOUNCED);
         let outcome = self.catalog.transact(&claim).await?;
         if !is_ours(&outcome)? {
             return Ok(false);
@@ -181,7 +182,8 @@ impl Controller<'_> {
         // The heartbeats must be newer than the map: a node that came up in between has no heartbeat among them.
         if view.map_stamp == outcome.stamp(record::MAP) {
             let has_interrupted = self.interrupt_abandoned_writes(&view).await?;
-            let unneeded = [self.settled_writes(&view), self.unread_manifests(&view)].concat();
+            let kept_before = self.unsettled_recovery(&view, &outcome);
+            let unneeded = [self.settled_writes(&view), self.unread_manifests(&view, kept_before)].concat();
             if !unneeded.is_empty() && self.are_interruptions_secure(&view, has_interrupted).await {
                 self.forget(&unneeded).await?;
             }
@@ -443,11 +445,20 @@ impl Controller<'_> {
         committed.into_iter().map(|(key, _)| key).chain(surplus_failures(failures.collect())).collect()
     }
 
-    /// The keys of the superseded manifests that can be released.
+    /// The revision of the last recovery while a member may have gone on without it, or else 0. The operator may yet choose that
+    /// side, whose names list the files from before. A purge erases them all the same.
+    fn unsettled_recovery(&self, view: &View, outcome: &Outcome) -> Revision {
+        let recovered = outcome.stamp(record::EPOCH);
+        let is_unheard = |it: &Member| self.heartbeats.get(&it.address).is_none_or(|heard| heard.stamp < recovered);
+        let is_unsettled = view.map.members.values().any(|member| !member.retiring && is_unheard(member));
+        if is_unsettled && outcome.stamp(record::RENOUNCED) < recovered { recovered } else { 0 }
+    }
+
+    /// The keys of the superseded manifests that can be released. Those of writes before `kept_before` count as read.
     ///
     /// A manifest that is `carried` has its segments kept by later ones of its name. So while it is read, the first of
     /// those that is not carried stays too.
-    fn unread_manifests<'a>(&self, view: &'a View) -> Vec<&'a String> {
+    fn unread_manifests<'a>(&self, view: &'a View, kept_before: Revision) -> Vec<&'a String> {
         let mut pinned: BTreeSet<_> = self.live_heartbeats(view).flat_map(|(_, heartbeat)| &heartbeat.pinned).collect();
         // One that has another name is safe, and will be listed as superseded again when it loses that.
         for pin in view.state.pins() {
@@ -457,7 +468,9 @@ impl Controller<'_> {
         let mut relied_on = BTreeSet::new();
         let mut released = Vec::new();
         for (stamp, key, superseded) in &view.state.superseded {
-            let is_read = *stamp > seen_by_all || pinned.contains(&superseded.manifest);
+            let is_read = *stamp > seen_by_all
+                || pinned.contains(&superseded.manifest)
+                || superseded.manifest.write().0 < kept_before;
             let keeps_earlier = !superseded.carried && relied_on.remove(&superseded.name);
             if is_read && superseded.carried {
                 relied_on.insert(&superseded.name);

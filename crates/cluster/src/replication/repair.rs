@@ -204,6 +204,8 @@ impl Repair {
         let mut shards = held_shards(&view);
         shards.extend(files.iter().filter(stays).filter_map(Segment::shard));
         let part = UNREACHABLE_TIMEOUT.scope(Duration::ZERO, self.trees.part(manifests.clone(), shards, None)).await;
+        // The disk may stall at any time, and what is pinned here then stays on every node.
+        let view = view.without_pins();
         let before = std::mem::replace(&mut agenda.named, Arc::new(part));
         *self.trees.named.lock() = agenda.named.clone();
         let dropped = if is_survey { BTreeSet::new() } else { &before.beyond(&agenda.named) - &files };

@@ -15,7 +15,7 @@ use super::{
     CALM_BETWEEN_ROUNDS, HEALS_WITHIN, ROUNDS, await_copies, await_tidy, describe, fewest_copies, for_each_seed,
 };
 use super::{healthy, paused_runtime};
-use crate::catalog::{Transaction, record};
+use crate::catalog::{Keys, Transaction, record};
 use crate::control::retirement::retire;
 use crate::node::Node;
 use crate::placement::COPIES;
@@ -558,4 +558,48 @@ async fn health_counts_the_copies_of_what_an_open_write_has_in_use() {
     assert_eq!(missing().await, COPIES as u64);
     write.discard().await;
     assert_eq!(missing().await, 0);
+}
+
+async fn drop_name(node: &Node, name: &str) {
+    let write = node.committer.begin(name, Bytes::new()).await.unwrap();
+    write.commit(Vec::new(), async |_| Ok(Decision::of(name, Change::Remove))).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn files_from_before_a_recovery_stay_while_a_node_may_be_on_its_other_side() {
+    for way_out in ["return", "retirement", "purge"] {
+        let world = loaded(7).await;
+        let writer = node(&world, 0);
+        let old = load(&writer, "old").await;
+        world.kill(6);
+        sleep(MINUTE).await;
+        world.catalog.lock().run(&Transaction::default().put(record::EPOCH, &1u64)).unwrap();
+        let new = load(&writer, "new").await;
+        join_all(["old", "new"].map(|name| drop_name(&writer, name))).await;
+        sleep(MINUTE).await;
+        let is_kept = |segment: &Segment| (0..6).any(|index| world.segments_on(index).contains(segment));
+        assert!(old.iter().all(is_kept) && !new.iter().any(is_kept));
+        match way_out {
+            "return" => world.mend(),
+            "retirement" => retire(&writer.catalog, &address(6)).await.unwrap(),
+            _ => crate::replication::given_up::renounce(&writer.catalog).await.unwrap(),
+        }
+        sleep(MINUTE).await;
+        assert!(!old.iter().any(is_kept), "{way_out}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_disk_that_stalls_while_it_collects_keeps_nothing_on_the_others() {
+    let world = loaded(7).await;
+    let (rack, writer) = rack(&world);
+    let segments = load(&writer, "erased").await;
+    sleep(MINUTE).await;
+    world.stall_writes(rack[0]);
+    drop_name(&writer, "table").await;
+    sleep(MINUTE).await;
+    drop_name(&writer, "erased").await;
+    sleep(MINUTE).await;
+    let others = world.nodes().into_iter().filter(|index| *index != rack[0]);
+    assert!(others.flat_map(|index| world.segments_on(index)).all(|segment| !segments.contains(&segment)));
 }

@@ -58,6 +58,8 @@ pub struct Machine {
     pub is_cut_off: bool,
     /// It reaches only others that are.
     pub is_behind_cut: bool,
+    /// As the map is to have it.
+    pub is_ailing: bool,
     /// For each answer to a client. It keeps up with its leader all the same.
     pub etcd_takes: Duration,
     /// The nodes that have called it, and its etcd.

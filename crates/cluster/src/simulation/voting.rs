@@ -70,6 +70,7 @@ impl Site {
             leader.inspect(|&leader| drop(self.0.lock().append(leader, |_| ())));
             let leader = leader.filter(|&leader| self.0.lock().machines[leader].etcd_takes < SECOND);
             for (index, member) in map.members.values_mut().enumerate() {
+                member.is_ailing = self.0.lock().machines[index].is_ailing;
                 let node = self.node(index).filter(|node| node.opened.is_cancelled());
                 match node {
                     Some(node) if leader.is_some_and(|leader| self.0.lock().reaches(index, leader)) => {
@@ -383,4 +384,13 @@ async fn founders_that_lack_a_seed_wait_for_the_order() {
     assert!(!has_log(&site));
     let _order = site.node(0).unwrap().known.lock().founding.order();
     site.within(10, "founding", has_log).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_only_spare_node_keeps_the_vote_of_one_that_ails() {
+    let site = Site::found(0, &[6]).await;
+    site.0.lock().machines[4].is_ailing = true;
+    sleep(60 * SECOND).await;
+    assert_eq!(site.voters(), [0, 1, 2, 3, 5].into());
+    assert_eq!(site.0.lock().additions, 4 + 1);
 }

@@ -143,7 +143,9 @@ impl Leader {
         let node = known.node_at(&member.address);
         let (condition, is_given_up) = self.troubles.judge(member, seen, node.is_some_and(|it| !it.is_up()), look);
         // Votes are not passed round among nodes whose disks are all bad.
-        let ails = node.is_some_and(|node| node.is_ailing) && known.has_spare(all);
+        let has_successor =
+            known.map.as_ref().is_some_and(|map| all.voters().count() > voters_wanted(map.node_count()));
+        let ails = node.is_some_and(|node| node.is_ailing) && (has_successor || known.has_spare(all));
         let retires = node.is_some_and(|node| node.retiring);
         let leaves = seen.report.as_ref().is_some_and(|report| report.is_leaving);
         Seat {
