@@ -73,6 +73,12 @@ impl Write {
         self.tidy(&self.fence(reason)).await;
     }
 
+    /// Gives the write up as if this node had died, for another to find among the interrupted ones.
+    pub async fn abandon(self) {
+        let reason = format!("{INTERRUPTED}, node {}", self.record.coordinator);
+        self.fail(&reason).await;
+    }
+
     /// Gives the write up, leaving no failure for anyone to read.
     pub async fn discard(self) {
         self.tidy(&Transaction::default().set(&self.key, None)).await;

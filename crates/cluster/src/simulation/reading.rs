@@ -182,28 +182,26 @@ async fn superseding_a_version_that_is_read_does_not_make_the_cluster_whole() {
 #[tokio::test(start_paused = true)]
 async fn what_no_name_lists_is_repaired_after_its_shard_has_gone_to_another_group() {
     for is_temporary in [false, true] {
-        let world = loaded(12).await;
+        let world = loaded(26).await;
         let reader = node(&world, 0);
         let version = reader.manifests.lookup("table").await.unwrap().unwrap();
         let (write, staged) = stage(&reader, "temporary").await;
-        let mut segments = version.segments().to_vec();
-        if is_temporary {
-            segments = staged.iter().map(|it| it.segment).collect();
-            write.set_in_use(segments.iter().copied().collect());
-        }
+        write.set_in_use(staged.iter().map(|it| it.segment).collect());
+        let segment = if is_temporary { staged[0].segment } else { version.segments()[0] };
         load(&reader, "table").await;
-        // The last change has the map forget who held the shards at first.
-        for added in [13, 1, 1] {
-            (0..added).for_each(|_| world.add_node());
-            sleep(MINUTE).await;
-        }
-        for index in 1..12 {
-            timeout(MINUTE, healthy(&world)).await.expect("the cluster heals");
-            world.wipe(index);
-            world.mend();
+        // Its copies are where they were, on former holders that the map has forgotten.
+        let map = reader.catalog.view().map;
+        let (likely, machine) = (map.likely_places(&segment), |id| machine_at(map.address(id)));
+        let strays = Vec::from_iter(map.up().filter(|id| !likely.contains(id)).map(machine).filter(|it| *it != 0));
+        let content = reader.fetcher.borrow(segment).await.unwrap();
+        for index in world.nodes() {
+            world.harm(index, |machine| match strays[..COPIES].contains(&index) {
+                true => drop(machine.disk.insert(segment, content.clone())),
+                false => drop(machine.disk.remove(&segment)),
+            });
         }
         timeout(MINUTE, healthy(&world)).await.expect("the cluster heals");
-        assert!(segments.iter().all(|segment| world.copies_of(segment) >= COPIES), "{is_temporary}");
+        outlasts_three_losses(&world, &strays[..COPIES], &reader, segment).await;
     }
 }
 

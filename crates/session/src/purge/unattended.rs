@@ -3,6 +3,7 @@
 //! Before its commit, a purge *announces* the captures that it is to refresh: it begins a write to each, which is never
 //! committed, and whose note describes the purge. It withdraws those writes when it ends, whether it has succeeded, failed or
 //! been cancelled. If its node dies instead, they stay in the catalog as interrupted, and the controller's node takes over.
+//! A node whose disk cannot take the refreshes leaves them in the same way, and each further takeover falls to a node by lot.
 //!
 //! A capture is refreshed here only if the commit was made and it is still `unpurged`, so it does no harm to finish a purge
 //! twice, or one that was never committed.
@@ -28,9 +29,19 @@ const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(500);
 const REFRESH_TRIES_MAX: u32 = 20;
 /// A refresh that brings its node down must not go round the cluster for ever.
 const TAKEOVERS_MAX: u32 = 8;
+/// After so many takeovers it is not one node's disk that is at fault, and the purge waits where it is.
+const HANDOVERS_MAX: u32 = 5;
+const DISK_TRIED_EVERY: Duration = Duration::from_secs(30);
+const DISK_ERRORS: [Code; 2] = [Code::DISK_FULL, Code::IO];
+/// These say nothing about the capture either.
+const PASSING_ERRORS: [Code; 5] =
+    [Code::UNREACHABLE, Code::OUTCOME_UNKNOWN, CONFLICT, Code::OVERLOADED, Code::OUT_OF_MEMORY];
 
 /// The writes that announce a purge. Dropping it withdraws them.
-pub(super) struct Announcement(Vec<Write>);
+pub(super) struct Announcement {
+    writes: Vec<Write>,
+    takeovers: u32,
+}
 
 impl Announcement {
     pub async fn make(call: &Call, purged: &[PinnedTable], takeovers: u32) -> Result<Announcement> {
@@ -45,20 +56,25 @@ impl Announcement {
         let purge = Some(Purge { tables: purged.to_vec(), settings, takeovers });
         let note = encode(&Note { kind: Kind::Table, owner: call.user.name.clone(), purge });
         let writes = names.iter().map(|name| call.dataflow.cluster.begin(name, note.clone()));
-        try_join_all(writes).await.map(Announcement).map_err(from_cluster)
+        try_join_all(writes).await.map(|writes| Announcement { writes, takeovers }).map_err(from_cluster)
     }
 
     /// Tells whether it is sure that no node takes the purge over.
     pub async fn withdraw(mut self) -> bool {
-        !join_all(std::mem::take(&mut self.0).into_iter().map(Write::discard_unseen)).await.contains(&false)
+        !join_all(std::mem::take(&mut self.writes).into_iter().map(Write::discard_unseen)).await.contains(&false)
     }
 
     /// Returns at once. From now on the writes outlast a node that stops, since no client would learn of that.
     pub fn finish_unattended(mut self, call: &Call, sent_by: String, purged: Vec<PinnedTable>) {
-        let writes = std::mem::take(&mut self.0);
-        let call = Call { notices: Arc::new(drop), ..afresh(call) };
+        let writes = std::mem::take(&mut self.writes);
+        let (call, may_hand_over) = (Call { notices: Arc::new(drop), ..afresh(call) }, self.takeovers < HANDOVERS_MAX);
         scheduler::spawn_detached(async move {
-            finish(call, &sent_by, &purged).await;
+            while finish(call.clone(), &sent_by, &purged).await.is_err() {
+                if may_hand_over {
+                    return drop(join_all(writes.into_iter().map(Write::abandon)).await);
+                }
+                sleep(DISK_TRIED_EVERY).await;
+            }
             discard(writes).await;
         });
     }
@@ -67,7 +83,7 @@ impl Announcement {
 impl Drop for Announcement {
     fn drop(&mut self) {
         if let Ok(runtime) = tokio::runtime::Handle::try_current() {
-            runtime.spawn(discard(std::mem::take(&mut self.0)));
+            runtime.spawn(discard(std::mem::take(&mut self.writes)));
         }
     }
 }
@@ -111,13 +127,16 @@ async fn keep_taking_over(engine: Engine, accounts: Arc<dyn Authority>) {
     let watching = async {
         loop {
             sleep(LOOK_AGAIN_AFTER).await;
-            let is_controller = cluster.controller().as_deref() == Some(cluster.address());
-            if !is_controller || orphans(cluster.interrupted_writes()).next().is_none() {
+            let is_ours = |orphan: &Orphan| match orphan.purge.takeovers {
+                0 => cluster.controller().as_deref() == Some(cluster.address()),
+                takeovers => cluster.answers_for(&format!("takeover {takeovers}")),
+            };
+            if !orphans(cluster.interrupted_writes()).any(|orphan| is_ours(&orphan)) {
                 continue;
             }
-            // Another node may have been controller since this one last looked.
+            // Another node may have had the turn since this one last looked.
             let Ok((_, interrupted)) = cluster.pending_and_interrupted().await else { continue };
-            for orphan in orphans(interrupted) {
+            for orphan in Vec::from_iter(orphans(interrupted).filter(is_ours)) {
                 if let Err(error) = take_over(&engine, accounts.clone(), orphan).await {
                     tracing::warn!(%error, "a purge that was interrupted could not be taken over yet");
                 }
@@ -175,7 +194,8 @@ pub(crate) async fn finish_restored(call: &Call, purges: Vec<(String, Purge)>) {
 }
 
 /// Does the second half of a purge once its commit is settled. A capture that cannot be refreshed stays `unpurged`.
-async fn finish(mut call: Call, sent_by: &str, purged: &[PinnedTable]) {
+/// It fails only if a disk has kept one from being refreshed.
+async fn finish(mut call: Call, sent_by: &str, purged: &[PinnedTable]) -> Result<()> {
     let unattended = || Interrupt::new(&Canceller::default(), None);
     call.interrupt = unattended();
     let captures = loop {
@@ -187,12 +207,16 @@ async fn finish(mut call: Call, sent_by: &str, purged: &[PinnedTable]) {
         }
         sleep(LOOK_AGAIN_AFTER).await;
     };
+    let mut outcome = Ok(());
     for name in &captures {
         for _ in 0..REFRESH_TRIES_MAX {
             call.interrupt = unattended();
             let refreshed = call.interrupt.guard(Box::pin(refresh_if_unpurged(&call, sent_by, name, purged))).await;
-            if !refreshed.is_err_and(|error| [Code::UNREACHABLE, Code::OUTCOME_UNKNOWN, CONFLICT].contains(&error.code))
-            {
+            let Err(error) = refreshed else { break };
+            if !PASSING_ERRORS.contains(&error.code) {
+                if DISK_ERRORS.contains(&error.code) {
+                    outcome = Err(error);
+                }
                 break;
             }
             sleep(LOOK_AGAIN_AFTER).await;
@@ -201,6 +225,7 @@ async fn finish(mut call: Call, sent_by: &str, purged: &[PinnedTable]) {
             }
         }
     }
+    outcome
 }
 
 /// Whether the commit has been made, or never will be. Other writes may keep a table pending, but they move it on too.
@@ -231,6 +256,7 @@ async fn refresh_if_unpurged(call: &Call, sent_by: &str, name: &str, purged: &[P
     if !now.is_unpurged(origin).await? {
         return Ok(());
     }
+    fail::fail_point!("purge::unattended", |_| Err(exact::Error::new(Code::DISK_FULL, "a failpoint was reached")));
     let refreshed = refresh(call, name, purged).await;
     tracing::info!(
         target: "audit",

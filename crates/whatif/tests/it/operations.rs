@@ -213,3 +213,19 @@ fn a_health_that_cannot_be_had_is_not_repeated() {
     let metrics = http.get("/metrics").1;
     assert!(!metrics.contains("whatif_nodes_up") && !metrics.contains("whatif_under_replicated"), "{metrics}");
 }
+
+#[test]
+fn a_purge_without_its_client_outlasts_a_full_disk() -> anyhow::Result<()> {
+    let mut service = Service::start(WHATIF, 1)?;
+    service.restart_with(0, &[("FAILPOINTS", "purge::committed=return(calls);purge::unattended=2*return")])?;
+    let mut client = service.connect(0)?;
+    client.execute("CREATE TABLE calls AS SELECT n FROM generate_series(7, 8) n")?;
+    client.execute("CREATE CAPTURE bills AS SELECT n, count(*) FROM calls GROUP BY 1")?;
+    client.execute("DELETE FROM calls WHERE n = 7")?;
+    assert!(client.run("PURGE TABLE calls")?.is_err());
+    while !client.execute("TABLE whatif.pending")?.rows.is_empty() {
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    assert_eq!(client.execute("SELECT sum(n) FROM bills")?.scalar(), Some("8"));
+    Ok(())
+}
