@@ -1,13 +1,14 @@
 //! `GRANT role TO member`, and `REVOKE`. A membership is kept in the member's account.
 
-use bytes::Bytes;
+use std::collections::BTreeMap;
+
 use cluster::Cluster;
 use exact::{Code, Error, Result};
 use language::{MembershipChange, Name};
 use serde::{Deserialize, Serialize};
 use session::{Authority, RoleRef, unknown_role};
 
-use crate::users::{self, Account, Accounts, Actor, Standing};
+use crate::users::{self, Account, Accounts, Actor, Standing, Stored};
 
 /// That a role has another's privileges. It lapses when that one is dropped.
 #[derive(Clone, Serialize, Deserialize)]
@@ -30,44 +31,47 @@ pub async fn of_roles(cluster: &Cluster, names: &[Name], has_admin_option: bool)
     Ok(memberships)
 }
 
-/// All is checked first, and then each member is changed by itself.
+/// Changes all the members' accounts in one commit.
 pub async fn change(cluster: &Cluster, by: &Actor, change: &MembershipChange) -> Result<()> {
-    let accounts: &dyn Authority = &Accounts(cluster.clone());
     let memberships = of_roles(cluster, &change.roles, change.admin_option).await?;
-    let mut members = vec![];
-    for name in &change.members {
-        let member = accounts.get(name).await?;
-        if users::built_in(&name.text).is_some() {
-            return Err(Error::unsupported(format_args!("a membership of \"{}\"", name.text)).at(name.position));
-        }
-        for role in &change.roles {
-            if !change.is_revoke && accounts.get(role).await?.has(&member.reference()) {
-                let message = format!("role \"{}\" is a member of role \"{}\"", role.text, name.text);
+    let decide = |stored: &Stored, by: &Standing| {
+        let mut changed = BTreeMap::new();
+        let above = if change.is_revoke { BTreeMap::new() } else { at_or_above(stored, &memberships)? };
+        for name in &change.members {
+            if users::built_in(&name.text).is_some() {
+                return Err(Error::unsupported(format_args!("a membership of \"{}\"", name.text)).at(name.position));
+            }
+            let mut account = stored.account(&name.text)?.ok_or_else(|| unknown_role(&name.text).at(name.position))?;
+            if let Some((role, _)) = above.get(&name.text) {
+                let message = format!("role \"{role}\" is a member of role \"{}\"", name.text);
                 return Err(Error::new(Code::new(b"0LP01"), message));
             }
-        }
-        let mut dropped = vec![];
-        for Membership { role, .. } in users::find(cluster, &name.text).await?.map_or(vec![], |it| it.member_of) {
-            dropped.extend(accounts.now(&role).await?.is_none().then_some(role));
-        }
-        members.push((&name.text, dropped));
-    }
-    for (place, (member, dropped)) in members.iter().enumerate() {
-        let decide = |stored: Option<&Bytes>, by: &Standing| {
-            memberships.iter().try_for_each(|membership| permit(by, &membership.role))?;
-            let mut account: Account =
-                format::decode(stored.ok_or_else(|| unknown_role(member))?).map_err(Error::internal)?;
-            account.member_of.retain(|membership| !dropped.contains(&membership.role));
+            account.member_of.retain(|membership| !stored.has_dropped(&membership.role));
             memberships.iter().for_each(|membership| apply(&mut account.member_of, membership, change.is_revoke));
-            Ok(Some(account))
-        };
-        let in_part = |error: Error| {
-            Error::new(Code::OUTCOME_UNKNOWN, format!("only some members were changed: {}", error.message))
-                .with_hint("It is safe to send the statement again.")
-        };
-        by.update(cluster, member, decide).await.map_err(|error| if place > 0 { in_part(error) } else { error })?;
+            changed.insert(name.text.clone(), account);
+        }
+        memberships.iter().try_for_each(|membership| permit(by, &membership.role))?;
+        // They are written as they are, so that of two grants which would make a cycle, one is decided again.
+        changed.extend(above.into_iter().map(|(name, (_, account))| (name, account)));
+        Ok(changed)
+    };
+    by.update_all(cluster, decide).await
+}
+
+/// The accounts of these memberships' roles, and of all that those are members of. Each has the role from which it is reached.
+fn at_or_above(stored: &Stored, memberships: &[Membership]) -> Result<BTreeMap<String, (RoleRef, Account)>> {
+    let mut pending = Vec::from_iter(memberships.iter().map(|it| (it.role.clone(), it.role.clone())));
+    let mut found = BTreeMap::new();
+    while let Some((first, role)) = pending.pop() {
+        if !found.contains_key(&role.name)
+            && !stored.has_dropped(&role)
+            && let Some(account) = stored.account(&role.name)?
+        {
+            pending.extend(account.member_of.iter().map(|membership| (first.clone(), membership.role.clone())));
+            found.insert(role.name, (first, account));
+        }
     }
-    Ok(())
+    Ok(found)
 }
 
 fn permit(by: &Standing, role: &RoleRef) -> Result<()> {

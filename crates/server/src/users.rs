@@ -1,7 +1,9 @@
 //! Accounts, which live in the catalog, and the statements that change them.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
-use cluster::Cluster;
+use cluster::{Cluster, Decision, Names};
 use exact::{Code, Error, Result};
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -52,6 +54,13 @@ impl Account {
         let role = if self.is_administrator { Role::Administrator } else { Role::Analyst };
         let user = built_in(name).unwrap_or_else(|| User { id: self.id, ..User::new(name, role) });
         Identity { user, quotas: self.quotas.clone() }
+    }
+
+    fn encoded(&self) -> Result<Bytes> {
+        if self.member_of.len() > MEMBERSHIPS_MAX {
+            return Err(limits::exceeded(format!("a role can be a direct member of {MEMBERSHIPS_MAX} others")));
+        }
+        Ok(format::encode(self))
     }
 
     /// Its user, with all groups.
@@ -167,6 +176,21 @@ pub fn tag(action: UserAction) -> &'static str {
     }
 }
 
+/// All accounts at one instant, by name.
+pub struct Stored<'a>(BTreeMap<&'a str, &'a Bytes>);
+
+impl Stored<'_> {
+    /// The account of this name.
+    pub fn account(&self, name: &str) -> Result<Option<Account>> {
+        self.0.get(name).map(|bytes| format::decode(bytes).map_err(Error::internal)).transpose()
+    }
+
+    /// Whether the role is sure to be gone.
+    pub fn has_dropped(&self, role: &RoleRef) -> bool {
+        built_in(&role.name).is_none() && self.account(&role.name).is_ok_and(|it| it.is_none_or(|it| it.id != role.id))
+    }
+}
+
 /// Whoever changes an account.
 pub struct Actor {
     pub signed_in: RoleRef,
@@ -201,15 +225,42 @@ impl Actor {
         decide: impl Fn(Option<&Bytes>, &Standing) -> Result<Option<Account>> + Send + Sync,
     ) -> Result<()> {
         scheduler::Account::current().begin_commit()?;
-        let decide = |stored: Option<&Bytes>, own: Option<&Bytes>| match decide(stored, &self.standing(own)?)? {
-            Some(account) if account.member_of.len() > MEMBERSHIPS_MAX => {
-                Err(limits::exceeded(format!("a role can be a direct member of {MEMBERSHIPS_MAX} others")))
-            }
-            account => Ok(account.map(|account| format::encode(&account))),
+        let decide = |stored: Option<&Bytes>, own: Option<&Bytes>| {
+            decide(stored, &self.standing(own)?)?.map(|account| account.encoded()).transpose()
         };
         let (key, own_key) = (format!("{KEY_PREFIX}{name}"), key_of(&self.signed_in.name));
         let decide = |stored: Option<&Bytes>, own: Option<&Bytes>| decide(stored, own).map_err(to_cluster);
         cluster.update_value(&key, own_key.as_deref(), decide).await.map_err(from_cluster)
+    }
+
+    /// The same for several accounts, all or none. `decide` gives them by name.
+    pub async fn update_all(
+        &self,
+        cluster: &Cluster,
+        decide: impl Fn(&Stored, &Standing) -> Result<BTreeMap<String, Account>> + Send + Sync,
+    ) -> Result<()> {
+        let decide = |now: &Names| {
+            let stored =
+                Stored(now.values().filter_map(|(key, it)| Some((key.strip_prefix(KEY_PREFIX)?, it))).collect());
+            let by = self.standing(stored.0.get(self.signed_in.name.as_str()).copied())?;
+            let mut decision =
+                Decision { relied_on: Vec::from_iter(key_of(&self.signed_in.name)), ..Decision::default() };
+            for (name, account) in decide(&stored, &by)? {
+                decision.values.insert(format!("{KEY_PREFIX}{name}"), account.encoded()?);
+            }
+            Result::<_>::Ok(decision)
+        };
+        // What is refused, or changes nothing, needs no more voters than a read.
+        let now = cluster.fresh_names(|_| false).await.map_err(from_cluster)?;
+        let (values, pending) = (decide(&now)?.values, cluster.pending().await.map_err(from_cluster)?.values);
+        let is_unchanged = |(key, old): &(&str, &Bytes)| values.get(*key) == Some(old) && !pending.contains(*key);
+        if now.values().filter(is_unchanged).count() == values.len() {
+            return Ok(());
+        }
+        drop(now);
+        scheduler::Account::current().begin_commit()?;
+        let write = cluster.begin("", Bytes::new()).await.map_err(from_cluster)?;
+        write.commit(vec![], async |now| decide(&now).map_err(to_cluster)).await.map_err(from_cluster)
     }
 }
 

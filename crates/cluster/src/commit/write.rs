@@ -164,8 +164,9 @@ impl Write {
             let (view, names) = committer.manifests.fresh_names(|_| true).await?;
             let decision = decide(names.clone()).await?;
             let staged: BTreeSet<_> = staged.iter().chain(&decision.staged).map(Staged::segment).collect();
-            if decision.changes.is_empty() || staged.iter().any(|segment| segment.write() != self.id) {
-                return Err(Error::Invalid("a commit changes a name, and takes only what was staged for it".into()));
+            let is_empty = decision.changes.is_empty() && decision.values.is_empty();
+            if is_empty || staged.iter().any(|segment| segment.write() != self.id) {
+                return Err(Error::Invalid("a commit changes something, and takes only what was staged for it".into()));
             }
             let values = Vec::from_iter(decision.values.keys().map(|key| format!("{}{key}", record::VALUES)));
             let keys = decision.changes.keys().map(|name| record::name_key(name)).chain(values.clone()).collect();

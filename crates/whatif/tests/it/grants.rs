@@ -103,3 +103,33 @@ fn an_owner_needs_usage_of_the_schema_to_name_what_is_in_it() {
         assert_eq!(both.run_as("bob", sql), [Some("42501".to_owned()), Some("42501".to_owned())], "{sql}");
     }
 }
+
+#[test]
+fn a_change_of_memberships_is_whole_or_absent() {
+    let mut service = Service::start(WHATIF, 1).unwrap();
+    let roles = "CREATE ROLE staff; CREATE ROLE ann IN ROLE staff; CREATE ROLE bob IN ROLE staff";
+    service.connect(0).unwrap().execute(roles).unwrap();
+    service.kill(0).unwrap();
+    // The node dies as soon as its first swap is made.
+    service.restart_with(0, &[("FAILPOINTS", "commit::swapped=return")]).unwrap();
+    assert!(service.connect(0).unwrap().run("REVOKE staff FROM ann, bob").is_err());
+    service.kill(0).unwrap();
+    service.restart(0).unwrap();
+    assert_eq!(value(&mut service.connect(0).unwrap(), "SELECT count(*) FROM pg_auth_members"), "0");
+}
+
+#[test]
+fn two_grants_at_once_make_no_cycle() {
+    let service = Service::start(WHATIF, 1).unwrap();
+    let mut two = [(); 2].map(|()| service.connect(0).unwrap());
+    for n in 0..10 {
+        two[0].execute(&format!("CREATE ROLE a{n}; CREATE ROLE b{n}; CREATE ROLE c{n} IN ROLE a{n}")).unwrap();
+        let grants = [format!("GRANT c{n} TO b{n}"), format!("GRANT b{n} TO a{n}")];
+        let mut codes = std::thread::scope(|scope| {
+            let sent = Vec::from_iter(two.iter_mut().zip(&grants).map(|(one, sql)| scope.spawn(|| one.run(sql))));
+            Vec::from_iter(sent.into_iter().map(|it| it.join().unwrap().unwrap().err().map(|failure| failure.code)))
+        });
+        codes.sort();
+        assert_eq!(codes, [None, Some("0LP01".to_owned())]);
+    }
+}
