@@ -129,10 +129,10 @@ impl Mismatch {
         };
         let name = quote_relation(&holder.table.name);
         let hint = match holder.view() {
-            Some(view) => format!(
-                "See that its query means what it should with the names of today, and make it again: \
-                 CREATE OR REPLACE VIEW {name} AS {}",
-                view.query
+            // Without the query: no right has been checked yet.
+            Some(_) => format!(
+                "See that its query, which pg_views has, means what it should with the names of today. \
+                 Then make it again: CREATE OR REPLACE VIEW {name} AS …"
             ),
             None => format!(
                 "REFRESH SCENARIO {name} takes its names for what they mean today. CREATE OR REPLACE SCENARIO gives it others."

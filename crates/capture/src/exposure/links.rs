@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use algebra::{Plan, Source};
-use exact::{Column, Expr, Function, Type};
+use algebra::{JoinKind, Plan, Source};
+use exact::{Column, Columns, Expr, Function, Type};
 use itertools::Itertools;
 
 /// A table, and a position among its columns.
@@ -17,13 +17,23 @@ pub(super) struct Link<'a> {
     pub is_equality: bool,
 }
 
-/// All equalities, all comparisons of two tables, and whatever else decides in a condition which rows go together.
+/// All equalities, all comparisons of two tables, and whatever else decides which rows go together, in a condition or a grouping.
 pub(super) fn links(query: &Plan) -> BTreeSet<Link<'_>> {
     let mut operators = vec![];
     query.walk(&mut |operator| operators.push(operator));
     let mut lineage = Lineage::default();
     operators.into_iter().rev().for_each(|operator| lineage.take_in(operator));
+    lineage.link_hidden_groups(query, Shown::Rows(&lineage.of(query.columns())));
     lineage.links
+}
+
+/// What the result tells of an operator's rows.
+#[derive(Clone)]
+enum Shown<'s, 'a> {
+    /// It has each of them, with values that are made of these columns.
+    Rows(&'s BTreeSet<TableColumn<'a>>),
+    /// It has each of their groups by these keys, with those keys.
+    Groups(Columns),
 }
 
 #[derive(Default)]
@@ -85,6 +95,46 @@ impl<'a> Lineage<'a> {
         }
     }
 
+    /// A grouping puts a row together with the others that have its key, as a join of the table with itself would. That tells
+    /// nothing new only if the result has each such group anyway. An amount with a fraction is taken for no key.
+    fn link_hidden_groups(&mut self, operator: &'a Plan, mut shown: Shown<'_, 'a>) {
+        let is_shown = |key: &Column| match &shown {
+            Shown::Rows(origins) => self.of([*key]).is_subset(origins),
+            Shown::Groups(keys) => keys.contains(key),
+        };
+        let mut hidden = vec![];
+        match operator {
+            Plan::Aggregate { keys, aggregates, .. } => {
+                let distinct = aggregates.iter().filter(|(_, aggregate)| aggregate.distinct);
+                hidden.extend(distinct.flat_map(|(_, aggregate)| aggregate.argument.columns()));
+                hidden.extend(keys.iter().filter(|key| !is_shown(key)));
+                shown = Shown::Groups(keys.iter().copied().filter(is_shown).collect());
+            }
+            Plan::Window { window, .. } => hidden.extend(window.partition.iter().filter(|key| !is_shown(key))),
+            Plan::Extend { column, value, .. } => match &mut shown {
+                Shown::Groups(keys) if keys.contains(column) => keys.extend(copied(value)),
+                _ => {}
+            },
+            _ => {}
+        }
+        for origin in self.of(hidden.into_iter().filter(|key: &Column| key.ty.scale() == 0 && !key.ty.is_float())) {
+            self.link(origin, origin, false);
+        }
+        for (place, input) in operator.inputs().into_iter().enumerate() {
+            let of_input = match (operator, &shown) {
+                (Plan::Union { columns, .. }, Shown::Groups(keys)) => {
+                    let pairs = columns.iter().zip(input.columns());
+                    Shown::Groups(pairs.filter(|(own, _)| keys.contains(own)).map(|(_, theirs)| theirs).collect())
+                }
+                (Plan::Join { kind: JoinKind::Left | JoinKind::Mark(_), .. }, _) if place == 0 => shown.clone(),
+                (Plan::Join { kind: JoinKind::Inner, on, .. }, _) if on.is_empty() => shown.clone(),
+                (Plan::Join { .. } | Plan::Filter { .. } | Plan::Limit { .. }, _) => Shown::Groups(Columns::default()),
+                _ => shown.clone(),
+            };
+            self.link_hidden_groups(input, of_input);
+        }
+    }
+
     fn link(&mut self, a: TableColumn<'a>, b: TableColumn<'a>, is_equality: bool) {
         self.links.extend([(a, b), (b, a)].map(|(own, other)| Link { own, other, is_equality }));
     }
@@ -96,5 +146,18 @@ impl<'a> Lineage<'a> {
 
     fn of(&self, columns: impl IntoIterator<Item = Column>) -> BTreeSet<TableColumn<'a>> {
         columns.into_iter().filter_map(|column| self.origins.get(&column)).flatten().copied().collect()
+    }
+}
+
+/// The column that a key is, but for its spelling or for being NULL in the grouping sets that lack it.
+fn copied(value: &Expr) -> Option<Column> {
+    match value {
+        Expr::Column(column) => Some(*column),
+        Expr::Call { function: Function::Canonical | Function::Spelled, args, .. } => copied(&args[0]),
+        Expr::Call { function: Function::Case, args, .. } => match &args[..] {
+            [_, key, otherwise] if otherwise.literal().is_some_and(exact::Value::is_null) => copied(key),
+            _ => None,
+        },
+        _ => None,
     }
 }

@@ -60,8 +60,9 @@ pub(crate) async fn check(call: &Call, entry: &Entry, capture: &Capture, changes
                 let table = quote_relation(table);
                 let line =
                     key.map_or(format!("INSERT INTO {table}"), |key| format!("UPDATE {table} SET {}", quote(key)));
-                let hint =
-                    format!("ALL and SET * do not let you choose a join's key. The capture's owner can add {line}.");
+                let hint = format!(
+                    "ALL and SET * do not let you choose the key of a join or of a group that is not shown. The capture's owner can add {line}."
+                );
                 return Err(refusal(denied, column, hint));
             }
         }

@@ -115,3 +115,15 @@ fn a_role_outlasts_reset_all_and_null_resets_a_setting() {
     assert_eq!(value(&mut admin, "SELECT set_config('search_path', NULL, false)"), r#""$user", public"#);
     assert_eq!(refusal(&mut admin, "SELECT set_config(NULL, 'x', false)"), "22004");
 }
+
+#[test]
+fn a_broken_view_keeps_its_text_to_itself() {
+    let Company { mut admin, mut bob, service: _service, .. } = company(1);
+    admin.execute("CREATE TABLE other (a integer)").unwrap();
+    admin
+        .execute("CREATE VIEW deal AS SELECT * FROM (WHAT IF (DELETE FROM other) SELECT a + 4711 FROM other) q")
+        .unwrap();
+    admin.execute("DROP TABLE other").unwrap();
+    let failure = format!("{:?}", bob.run("TABLE deal").unwrap().unwrap_err());
+    assert!(failure.contains("deal") && !failure.contains("4711"), "{failure}");
+}

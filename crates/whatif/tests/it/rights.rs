@@ -519,3 +519,31 @@ fn a_capture_without_an_owner_gives_new_rows_only_to_those_who_may_read_them() {
     assert_denied(&mut bob, &["TABLE copy"]);
     assert_eq!(value(&mut ann, "SELECT count(*) FROM copy"), "2");
 }
+
+#[test]
+fn the_key_of_a_group_that_is_not_shown_is_chosen_only_under_a_line_that_names_it() {
+    let Company { mut admin, mut ann, service: _service, .. } = company(1);
+    let of_each = "SELECT id, region, sum(spent) AS bill FROM customers GROUP BY 1, 2";
+    for (query, is_hidden) in [
+        (format!("SELECT max(bill) FROM ({of_each}) b"), true),
+        (format!("SELECT id % 2, max(bill), count(id) FROM ({of_each}) b GROUP BY 1"), true),
+        (format!("{of_each} ORDER BY 3 DESC LIMIT 1"), true),
+        (format!("{of_each} HAVING sum(spent) > 1000"), true),
+        ("SELECT sum(spent) FROM customers GROUP BY id".into(), true),
+        ("SELECT max(bill) FROM (SELECT sum(spent) OVER (PARTITION BY id) AS bill FROM customers) b".into(), true),
+        ("SELECT count(DISTINCT id) FROM customers".into(), true),
+        (format!("{of_each} ORDER BY 3"), false),
+        ("SELECT id, region, sum(spent) FROM customers WHERE spent > 0 GROUP BY ROLLUP (id, region)".into(), false),
+        ("SELECT id, percentile_disc(0.5) WITHIN GROUP (ORDER BY spent) FROM customers GROUP BY 1".into(), false),
+        ("SELECT id, sum(spent) / (SELECT sum(spent) FROM customers) FROM customers GROUP BY 1".into(), false),
+    ] {
+        admin
+            .execute(&format!("CREATE OR REPLACE CAPTURE c AS {query} ALLOW (ALL); GRANT SELECT ON c TO ann"))
+            .unwrap();
+        for statement in ["INSERT INTO customers VALUES (2, 'x', 'south', 9000)", "UPDATE customers SET id = 2"] {
+            let code = ann.run(&format!("WHAT IF ({statement}) TABLE c")).unwrap().err().map(|failure| failure.code);
+            assert_eq!(code.as_deref(), is_hidden.then_some("42501"), "{statement} on {query}");
+        }
+        ann.execute("WHAT IF (UPDATE customers SET spent = spent * 2) TABLE c").unwrap();
+    }
+}
