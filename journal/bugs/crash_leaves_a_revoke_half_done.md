@@ -1,17 +1,15 @@
-# A crash leaves the `REVOKE` of a role from several members half done
+# A crash leaves `REVOKE role FROM a, b, …` half done for good
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester (a model) of the promises
 
-**How it showed.** The node was killed during a `REVOKE` from 150 members. After its restart nothing was pending, the first had lost the role, and most still had it.
+**How it showed.** The first members had lost the role and the others kept it, with nothing pending.
 
-**Cause.** `memberships::change` in `server/src/memberships.rs` commits once for each member.
+**Cause.** Each member's account had a commit of its own.
 
-**Fix.** None yet. One statement makes one commit.
+**Fix.** One swap changes all the accounts (`Actor::update_all`).
 
-**Way round.** Send the statement again after a lost connection.
+**Test.** `a_change_of_memberships_is_whole_or_absent` in `whatif/tests/it/grants.rs`.
 
-**Test.** `bugs/open/wrong/crash_leaves_a_revoke_half_done.py`.
-
-**Cost.** None.
+**Cost.** A statement can name only as many members as one commit takes, which is about a thousand. It gets `54000` beyond that.

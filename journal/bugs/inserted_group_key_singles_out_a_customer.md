@@ -1,17 +1,15 @@
-# Under `ALLOW (ALL)`, a user without the table reads a chosen customer's total, if the capture groups or partitions by customer
+# Under `ALLOW (ALL)`, a user without the table reads a chosen customer's total, if the capture groups by customer
 
-State: open
+State: mended
 Class: security
 Found by: a tester (a model) of access
 
-**How it showed.** A capture shows only the largest bill, and has no `BY`. A grantee inserts a call of 1,000,000 for customer 7, and subtracts that from the answer.
+**How it showed.** She inserted a huge call for that customer, and subtracted it from the largest bill.
 
-**Cause.** `Lineage::group_by` in `capture/src/exposure/links.rs` links a grouping's key only to other tables' columns. So a key that joins a table's rows to each other counts as none.
+**Cause.** Only columns that the query compares counted as keys, and not those by which it puts a table's rows together.
 
-**Fix.** None yet. Count the keys of groups and partitions as columns that pick rows.
+**Fix.** The key of a grouping, a partition or a `DISTINCT` aggregate counts too, unless the result shows each of its groups with its key. A key that is an amount with a fraction does not count, so that a fee which is carried along in `GROUP BY` can still be scaled.
 
-**Way round.** Grant such a capture with narrower lines than `ALL`.
+**Test.** `the_key_of_a_group_that_is_not_shown_is_chosen_only_under_a_line_that_names_it` in `whatif/tests/it/rights.rs`.
 
-**Test.** `bugs/open/security/inserted_group_key_singles_out_a_customer.py`.
-
-**Cost.** None.
+**Cost.** Under `ALL`, such a user can no longer insert into that table or set such a key, until the owner adds a line for it.

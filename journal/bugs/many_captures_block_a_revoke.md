@@ -1,17 +1,15 @@
-# Once a table has a thousand captures, no `REVOKE` on it can commit, and the analyst who made them goes on reading
+# Once a table has a thousand captures, no `REVOKE` on it can commit
 
-State: open
+State: mended
 Class: security
 Found by: a tester (a model) of the design
 
-**How it showed.** An analyst with only `SELECT` made 1,000 clones. The `REVOKE` got `53400`, "the catalog cannot change 1002 names at once".
+**How it showed.** An analyst cloned her capture until the `REVOKE` got `53400`, and went on reading.
 
-**Cause.** `announce_to_captures` in `tables/src/commit.rs` rewrites each of the table's pins in that one commit. Nothing bounds their number.
+**Cause.** That commit writes each of the table's pins again, and nothing bounded them.
 
-**Fix.** None yet. Rewrite no pins for a grant, or refuse the capture that would make that commit too large.
+**Fix.** A new capture is refused if one commit could no longer change all of its table's pins. Analysts leave a quarter of that room. A table that has too many already needs some dropped first.
 
-**Way round.** Drop some of the captures first.
+**Test.** `a_table_with_as_many_captures_as_it_takes_can_be_revoked_and_dropped` in `session/tests/it/overlaps.rs`.
 
-**Test.** `bugs/open/security/many_captures_block_a_revoke.py`.
-
-**Cost.** None.
+**Cost.** A table can have some 900 captures, or 550 with the longest names.

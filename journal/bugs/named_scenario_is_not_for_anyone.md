@@ -1,17 +1,15 @@
 # The reference says that anyone can use a named scenario, but it takes a grant
 
-State: open
+State: mended
 Class: refused
 Found by: a tester (a model) of access
 
-**How it showed.** A user who may read the table gets `42501` until she has `USAGE` of the scenario, as `docs/access.md` says.
+**How it showed.** A user who might read the table got `42501` until she was granted `USAGE`.
 
-**Cause.** "Anyone can use it" in `docs/sql.md` is probably older than grants.
+**Cause.** The sentence in docs/sql.md was older than grants, and contradicted docs/access.md.
 
-**Fix.** None yet. That sentence is mistaken, and should be corrected.
+**Fix.** The sentence. The program is as it was: a scenario's text may hold prices that are not for everyone.
 
-**Way round.** Grant `USAGE`.
-
-**Test.** `bugs/open/refused/named_scenario_is_not_for_anyone.py`.
+**Test.** `grants_are_passed_on_kept_and_forgotten_as_in_postgresql` in `whatif/tests/it/rights.rs` has the rule.
 
 **Cost.** None.

@@ -1,17 +1,15 @@
-# Once 800 clones with long names pin a table, no right on it can be revoked, and it cannot be dropped
+# Once 800 clones with long names pin a table, it can be neither revoked nor dropped
 
-State: open
+State: mended
 Class: refused
 Found by: a tester (a model) of durability
 
-**How it showed.** `REVOKE` and `DROP TABLE` get `53400`, "the catalog cannot change 802 names at once". [An analyst can bring that about](many_captures_block_a_revoke.md).
+**How it showed.** `REVOKE` and `DROP TABLE` got `53400`.
 
-**Cause.** `announce_to_captures` and `remove_pins_of` in `tables/src/commit.rs` change every pin in one proposal, which may have 512 KiB.
+**Cause.** As in [many_captures_block_a_revoke.md](many_captures_block_a_revoke.md).
 
-**Fix.** None yet. Bound the pins when a capture is made, so that its table can always be revoked, purged and dropped.
+**Fix.** The same bound, which goes by the bytes of the names.
 
-**Way round.** Drop some of the clones first.
+**Test.** `a_table_with_as_many_captures_as_it_takes_can_be_revoked_and_dropped` in `session/tests/it/overlaps.rs`.
 
-**Test.** `bugs/open/refused/table_with_many_clones_takes_no_revoke.py`.
-
-**Cost.** None.
+**Cost.** The same.

@@ -6,7 +6,7 @@
 //! | Part | Changed by | If another has changed it meanwhile |
 //! |---|---|---|
 //! | content | `CREATE OR REPLACE` | it is replaced all the same, since the new owes nothing to it |
-//! | content | `REFRESH`, `ALTER … ALLOW`, `ACCEPT` | `40001` |
+//! | content | `REFRESH`, `ALTER … ALLOW`, `ACCEPT` | `40001`, and the session runs it again |
 //! | schedule | `REFRESH EVERY`, `MANUALLY` | the later holds |
 //! | owner, grants and comments | transactions (`tables::commit`) | `40001` |
 //!
@@ -222,6 +222,10 @@ struct Commit<'a> {
 
 #[async_trait]
 impl Publishing for Commit<'_> {
+    fn is_administrators(&self) -> bool {
+        self.call.user.is_administrator()
+    }
+
     async fn begin_attempt(&self, write: WriteId, names: &[&str]) {
         // Any attempt before has certainly failed.
         self.call.interrupt.return_from_commit();

@@ -17,7 +17,6 @@ use crate::access::{self, Writes};
 use crate::names::{Names, Resolver};
 use crate::outcome::{Description, Outcome};
 use crate::resolve::Resolved;
-use crate::upkeep::despite_schedule;
 use crate::{alter, change, date_style, definition, drop, external, purge, query, questions};
 
 /// Checks a statement without running it. It is inside `depth` others.
@@ -287,12 +286,10 @@ async fn carry_out(
         Command::CloneCapture(clone) => {
             build::clone(call, scope, clone).boxed().await.map(|()| Outcome::Done("CREATE CAPTURE".into()))
         }
-        Command::RefreshCapture(names) => despite_schedule(call, scope, |call, scope| async move {
-            build::refresh(&call, &scope, names, build::Occasion::Asked).await
-        })
-        .boxed()
-        .await
-        .map(|()| Outcome::Done("REFRESH CAPTURE".into())),
+        Command::RefreshCapture(names) => {
+            let refreshed = build::refresh(call, scope, names, build::Occasion::Asked).boxed().await;
+            refreshed.map(|()| Outcome::Done("REFRESH CAPTURE".into()))
+        }
         Command::ScheduleCapture { name, period } => {
             build::schedule(call, scope, name, *period).boxed().await.map(|()| Outcome::Done("ALTER CAPTURE".into()))
         }
@@ -300,10 +297,7 @@ async fn carry_out(
             build::accept(call, scope, &alter.name).boxed().await.map(|()| Outcome::Done("ALTER CAPTURE".into()))
         }
         Command::AlterCapture(alter) => {
-            despite_schedule(call, scope, |call, scope| async move { build::alter(&call, &scope, alter).await })
-                .boxed()
-                .await
-                .map(|()| Outcome::Done("ALTER CAPTURE".into()))
+            build::alter(call, scope, alter).boxed().await.map(|()| Outcome::Done("ALTER CAPTURE".into()))
         }
         Command::CreateScenario(create) => {
             let text = resolved.kept_text.clone().expect("it is a scenario's statement");

@@ -16,15 +16,13 @@ use scheduler::{Kept, SessionMemory};
 use statement::{Authority, Call, Canceller, Interrupt, Notices, Quotas, Reruns, Role, Rows, Settings, User};
 use tables::{Aspect, CONFLICT, Named, Need, Right, Temporary, Transaction};
 
-use crate::access::{Writes, check_read_only, may_be_tried_again, target_of_rows};
+use crate::access::{Writes, attempts_max, check_read_only, target_of_rows};
 use crate::dispatch::{describe, run};
 use crate::names::Resolver;
 use crate::outcome::{Description, Outcome};
 use crate::transaction::{BlockStatus, Ended, Left, State};
 
-/// How often a statement that is a transaction of its own is run, while it keeps conflicting with others.
-const MAX_ATTEMPTS: u32 = 50;
-/// After so many, the others are asked to let it go first.
+/// After so many attempts of a statement that keeps conflicting, the others are asked to let it go first.
 const ATTEMPTS_BEFORE_PRECEDENCE: u32 = 3;
 /// About how much larger an entry is in memory.
 const DECODED_PER_ENCODED: usize = 2;
@@ -468,7 +466,7 @@ impl Session {
                 Some(held) => held.during(self.attempt(&call, held.loader(), statement).boxed()).boxed().await,
             };
             let has_lost = outcome.as_ref().is_err_and(|error| error.code == CONFLICT);
-            if !(has_lost && call.is_autocommit && may_be_tried_again(&statement.command)) || attempts == MAX_ATTEMPTS {
+            if !(has_lost && call.is_autocommit) || attempts == attempts_max(&statement.command) {
                 return outcome;
             }
             // An analyst could make a statement as slow as they like, and keep defeating it.

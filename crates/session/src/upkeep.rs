@@ -17,13 +17,12 @@ use exact::{Code, Error, Result};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use language::{Name, quote};
-use statement::{Call, Role, Scope, User};
+use statement::{Role, Scope, User};
 use tables::{CONFLICT, Entry, Found, Transaction, Upkeep, from_cluster, is_pin};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 use crate::engine::Engine;
-use crate::purge::afresh;
 use crate::session::Session;
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
@@ -35,8 +34,6 @@ const PAUSES_MAX: [Duration; 2] = [Duration::from_secs(8), Duration::from_secs(6
 /// Nobody tells us of a write to a lake, so a capture that is old enough has it asked this often.
 const LAKE_LOOKS_A_PERIOD: u32 = 10;
 const LAKE_GAP_MAX: Duration = Duration::from_secs(30);
-/// How often a statement is tried while the schedule's refreshes come between.
-const ASKED_TRIES_MAX: u32 = 5;
 
 /// Gives a session of an entry's owner, with the rights and quotas of today.
 pub type SignIn = Box<dyn Fn(Arc<Entry>) -> BoxFuture<'static, Result<Session>> + Send + Sync>;
@@ -204,25 +201,4 @@ impl Wait {
         self.until.is_some_and(|until| Instant::now() >= until)
             || self.manifests.iter().any(|(name, manifest)| cluster.known_manifest(name) != *manifest)
     }
-}
-
-/// Makes the captures of the scope again. The client has done nothing wrong if a scheduled refresh comes between, and so it is tried again.
-pub(crate) async fn despite_schedule<F: Future<Output = Result<()>> + Send>(
-    call: &Call,
-    scope: &Scope,
-    remake: impl Fn(Call, Scope) -> F,
-) -> Result<()> {
-    let mut outcome = Box::pin(remake(call.clone(), scope.clone())).await;
-    let has_schedule = scope.stored.values().any(|found| is_scheduled(&found.entry));
-    for _ in 1..ASKED_TRIES_MAX {
-        if !(has_schedule && outcome.as_ref().is_err_and(|error| error.code == CONFLICT)) {
-            break;
-        }
-        call.interrupt.return_from_commit();
-        let (call, mut now) = (afresh(call), Scope::default());
-        call.transaction.open_fresh().await?;
-        now.add(&call.transaction, Vec::from_iter(scope.stored.keys().cloned())).await?;
-        outcome = Box::pin(remake(call, now)).await;
-    }
-    outcome
 }

@@ -15,7 +15,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use cluster::Names;
+use cluster::{Cluster, Names, Weight};
 use exact::{Code, Error, Result};
 
 use crate::entry::{Entry, Found};
@@ -153,6 +153,25 @@ pub(crate) fn capture_of(pin: &str) -> Option<&str> {
 
 pub(crate) fn pins_of_table(names: &Names, table: Id) -> Vec<String> {
     names.starting_with(&pin_name(table, "")).map(str::to_owned).collect()
+}
+
+/// Fails unless the table can have one more pin. A `REVOKE`, `PURGE` or `DROP` changes all its pins in one commit, and must stay
+/// possible. Analysts leave a quarter of the room, so that they keep no administrator from capturing the table.
+pub(crate) fn check_room_for_pin(
+    cluster: &Cluster,
+    names: &Names,
+    table: &Entry,
+    pin: &str,
+    may_fill: bool,
+) -> Result<()> {
+    let pins = pins_of_table(names, table.id);
+    let all = pins.iter().map(String::as_str).chain([pin]);
+    let spare = all.clone().step_by(3).filter(|_| !may_fill);
+    if cluster.lots(all.chain(spare), |name| Weight::of_removal(name)).len() == 1 {
+        return Ok(());
+    }
+    let message = format!("\"{}\" has {} captures, and can have no more", table.table.name, pins.len());
+    Err(Error::new(Code::LIMIT_EXCEEDED, message).with_hint("Drop some. whatif.captures lists them."))
 }
 
 pub(crate) fn pins_of_capture(names: &Names, capture: &str) -> impl Iterator<Item = String> {

@@ -14,7 +14,7 @@ use crate::entry::{Entry, Found};
 use crate::errors::{CONFLICT, from_cluster, to_cluster};
 use crate::listing::Listing;
 use crate::needs::Grounds;
-use crate::pins::{pin_name, pins_of_capture};
+use crate::pins::{check_room_for_pin, pin_name, pins_of_capture};
 
 /// A capture or a scenario that is ready to be committed.
 pub struct Publication {
@@ -26,9 +26,12 @@ pub struct Publication {
     pub source: Option<Found>,
 }
 
-/// What [`publish`] needs from the statement that asks for it. All are called in each attempt, in this order.
+/// What [`publish`] needs from the statement that asks for it. The last three are called in each attempt, in this order.
 #[async_trait]
 pub trait Publishing: Sync {
+    /// Whether it may take the last of a table's room for captures.
+    fn is_administrators(&self) -> bool;
+
     /// It may wait for others' turns.
     async fn begin_attempt(&self, write: WriteId, names: &[&str]);
 
@@ -113,6 +116,12 @@ pub async fn publish(
         for (place, (each, listing)) in all.iter().zip(&mut merged).enumerate() {
             let current = Found::among(&names, &each.entry.table.name).await?;
             let grounds = statement.merge(place, &mut listing.entry, current.as_ref().map(|it| &*it.entry)).await?;
+            for Found { entry: table, .. } in &each.tables {
+                let pin = pin_name(table.id, &each.entry.table.name);
+                if !names.contains(&pin) {
+                    check_room_for_pin(cluster, &names, table, &pin, statement.is_administrators())?;
+                }
+            }
             each.decide(listing, current, &names, &mut decision).await?;
             grounds.add_to(&mut decision);
         }

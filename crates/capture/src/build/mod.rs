@@ -19,7 +19,7 @@ mod why_not;
 
 use dataflow::{Stored, statistics};
 use exact::{Error, Result, Value, ZoneRules};
-use futures::future::{OptionFuture, join};
+use futures::future::{OptionFuture, join, join_all, try_join_all};
 use language::{CreateCapture, Definition, Table};
 use statement::{Call, Rows, Scope};
 use tables::{Body, Encoded, Entry, Format, Kind, Origin, PinnedTable, Publication, Relation, Upkeep};
@@ -236,31 +236,27 @@ async fn make(call: &Call, all: Vec<Bound>) -> Result<()> {
     call.transaction.narrow_to(&Vec::from_iter(names.iter().map(String::as_str)));
 
     // All is staged under the first one's write. Those of the others only list them as running, or as failed.
-    let write = call.begin(Kind::Capture, &names[0]).await?;
+    let mut writes = vec![call.begin(Kind::Capture, &names[0]).await?];
+    writes.extend(try_join_all(names[1..].iter().map(|name| call.begin(Kind::Capture, name))).await?);
     let mut built = vec![];
     for (bound, name) in all.into_iter().zip(&names) {
-        let own_write = if built.is_empty() { None } else { Some(call.begin(Kind::Capture, name).await?) };
         if names.len() > 1 {
             call.notice(format!("refreshing capture \"{name}\""));
         }
-        match (Box::pin(build(bound, &write)).await, own_write) {
-            (Ok(publication), own_write) => {
-                built.push(publication);
-                OptionFuture::from(own_write.map(cluster::Write::discard)).await;
-            }
-            (Err(error), None) => {
-                write.fail(error.without_values()).await;
-                return Err(error);
-            }
-            (Err(error), Some(own_write)) => {
-                join(own_write.fail(error.without_values()), write.discard()).await;
+        match Box::pin(build(bound, &writes[0])).await {
+            Ok(publication) => built.push(publication),
+            Err(error) => {
+                let own = writes.remove(built.len());
+                join(own.fail(error.without_values()), join_all(writes.into_iter().map(cluster::Write::discard))).await;
                 return Err(error);
             }
         }
     }
+    // Before the commit, or a crash just after it would have them listed as failed.
+    join_all(writes.drain(1..).map(cluster::Write::discard)).await;
     let is_due = |it: &&Publication| incremental::is_any_due(it.entry.relations.iter(), call.dataflow.thresholds);
     let unmerged = Vec::from_iter(built.iter().map(|it| &it.0).filter(is_due).map(|it| it.entry.table.name.clone()));
-    commit::publish(call, write, built).await?;
+    commit::publish(call, writes.remove(0), built).await?;
     unmerged.iter().for_each(|name| incremental::merge_later(call, name));
     announce(call, &names);
     Ok(())

@@ -83,9 +83,9 @@ impl Weight {
         Weight::of_value(name, &[])
     }
 
-    /// For a name that is removed. Its manifest is also noted as superseded.
+    /// For a name that is removed, or gets another manifest with the same files. Its manifest is also noted as superseded.
     pub fn of_removal(name: &str) -> Weight {
-        Weight { operations: 3, bytes: 4 * name.len() + 2 * CHANGE_BYTES }
+        Weight { operations: 3, bytes: 4 * name.len() + CHANGE_BYTES }
     }
 
     /// For a value that is set.

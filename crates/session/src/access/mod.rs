@@ -23,4 +23,4 @@ mod writes;
 
 pub(crate) use annotate::{annotate, role_to_act_as};
 pub(crate) use needs::clear;
-pub(crate) use writes::{Writes, check_read_only, may_be_tried_again, only_appends_to, target_of_rows};
+pub(crate) use writes::{Writes, attempts_max, check_read_only, only_appends_to, target_of_rows};

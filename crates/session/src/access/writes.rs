@@ -62,10 +62,14 @@ impl Writes {
     }
 }
 
-/// Whether a conflict leaves no trace of the command. A capture that cannot be committed is listed as failed.
-pub(crate) fn may_be_tried_again(command: &Command) -> bool {
-    Writes::of(command) != Writes::Alone
-        || matches!(command, Command::Drop(_) | Command::Purge(_) | Command::ScheduleCapture { .. })
+/// How often the command is run while it keeps conflicting with others, if it is a transaction of its own.
+pub(crate) fn attempts_max(command: &Command) -> u32 {
+    match command {
+        Command::Backup { .. } | Command::Restore { .. } => 1,
+        // Each attempt may take hours, and is listed as failed.
+        Command::CreateCapture(_) | Command::RefreshCapture(_) | Command::AlterCapture(_) => 5,
+        _ => 50,
+    }
 }
 
 /// Whether the command adds rows to this table without reading it.

@@ -133,7 +133,7 @@ fn is_from_before(capture: &Entry, purged: &[PinnedTable]) -> bool {
 }
 
 /// The same call in a transaction of its own, which has no snapshot yet.
-pub(crate) fn afresh(call: &Call) -> Call {
+fn afresh(call: &Call) -> Call {
     let transaction = Transaction::new(call.dataflow.cluster.clone(), &call.user.name, Arc::default());
     Call { transaction: Arc::new(transaction), clearance: Default::default(), ..call.clone() }
 }

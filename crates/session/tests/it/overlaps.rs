@@ -1,13 +1,15 @@
-//! Two writes that overlap end as they would have in some order, or one gets `40001` and changes nothing.
+//! Two writes that overlap end as they would have in some order, and neither is run again without need.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::sync::{Arc, Once, mpsc};
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, ok};
 use session::{Authority, Role, User};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
+use tokio::time::timeout;
 
 use crate::node::{Client, Node};
 
@@ -34,26 +36,32 @@ async fn outcome(client: &mut Client, sql: &str) -> String {
 thread_local! {
     /// What this thread does when it next is about to commit.
     static BEFORE_COMMIT: RefCell<Option<Box<dyn FnOnce()>>> = RefCell::default();
+    static COMMITS_BEGUN: Cell<usize> = Cell::default();
 }
 
-/// Holds the `slow` statement back before its commit, until the `other` has ended. Gives both outcomes.
-async fn overlapped(node: &Node, slow: &str, other: &str) -> [String; 2] {
+/// Holds the `slow` statement back before its commit, until the `other` has ended. Gives both outcomes, and how often the slow
+/// one has come to a commit.
+async fn overlapped(node: &Node, slow: &str, other: &str) -> ([String; 2], usize) {
     static HOOK: Once = Once::new();
-    HOOK.call_once(|| {
-        fail::cfg_callback("commit::staged", || BEFORE_COMMIT.take().into_iter().for_each(|hold| hold())).unwrap();
-    });
+    let hook = || {
+        COMMITS_BEGUN.set(COMMITS_BEGUN.get() + 1);
+        BEFORE_COMMIT.take().into_iter().for_each(|hold| hold());
+    };
+    HOOK.call_once(|| fail::cfg_callback("commit::staged", hook).unwrap());
     let (mut one, slow) = (client(node), slow.to_owned());
     let ((arrive, has_arrived), (release, is_released)) = (oneshot::channel(), mpsc::channel());
     let held = tokio::task::spawn_blocking(move || {
         BEFORE_COMMIT.set(Some(Box::new(move || arrive.send(()).map(|()| is_released.recv().unwrap()).unwrap())));
+        COMMITS_BEGUN.set(0);
         let outcome = Handle::current().block_on(outcome(&mut one, &slow));
         assert!(BEFORE_COMMIT.take().is_none(), "{slow} gave {outcome} before any commit");
-        outcome
+        (outcome, COMMITS_BEGUN.get())
     });
     has_arrived.await.unwrap();
     let other = outcome(&mut client(node), other).await;
     release.send(()).unwrap();
-    [held.await.unwrap(), other]
+    let (slow, attempts) = held.await.unwrap();
+    ([slow, other], attempts)
 }
 
 const SET_UP: &str = "
@@ -75,29 +83,20 @@ async fn state(client: &mut Client) -> String {
     format!("{state:?} {:?}", capture.map(|it| (&it.grants, &it.comment)))
 }
 
-/// The outcomes and the state after some of two statements, which are run in this order.
-async fn in_turn(node: &Node, set_up: &str, both: [&str; 2], order: &[usize]) -> ([String; 2], String) {
-    let (mut client, mut outcomes) = (client(node), ["40001"; 2].map(str::to_owned));
-    client.run(set_up).await;
-    for &place in order {
-        outcomes[place] = outcome(&mut client, both[place]).await;
-    }
-    (outcomes, state(&mut client).await)
-}
-
-/// Each of the `others` beside the `slow` statement, which may conflict only with those that are marked.
+/// Each of the `others` beside the `slow` statement, which must end as if it had come last. Only those that are marked may have it
+/// start again.
 async fn check_pairs(set_up: &str, slow: &str, others: &[(&str, bool)]) {
     let node = Node::start().await;
+    let mut ann = client(&node);
     for &(other, may_conflict) in others {
-        client(&node).run(set_up).await;
-        let got = (overlapped(&node, slow, other).await, state(&mut client(&node)).await);
-        let mut allowed = vec![];
-        for order in [&[1, 0][..], &[1], &[0, 1]].into_iter().filter(|order| may_conflict || order.len() == 2) {
-            if !allowed.contains(&got) {
-                allowed.push(in_turn(&node, set_up, [slow, other], order).await);
-            }
-        }
-        assert!(allowed.contains(&got), "{other}\nduring {slow}\ngave {got:#?}\nand in turn {allowed:#?}");
+        ann.run(set_up).await;
+        let (outcomes, attempts) = overlapped(&node, slow, other).await;
+        let got = (outcomes, state(&mut ann).await);
+        ann.run(set_up).await;
+        let first = outcome(&mut ann, other).await;
+        let in_turn = ([outcome(&mut ann, slow).await, first], state(&mut ann).await);
+        assert_eq!(got, in_turn, "{other} during {slow}");
+        assert!(attempts == 1 || may_conflict, "{other} has had {slow} start again");
     }
 }
 
@@ -150,14 +149,14 @@ async fn a_new_class_conflicts_only_with_a_change_of_content() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_schedule_undoes_nothing() {
-    check_pairs(SET_UP, SCHEDULE, &writes(false)).await;
+    check_pairs(SET_UP, SCHEDULE, &writes(true)).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_refresh_fails_if_its_owner_loses_the_table_meanwhile() {
     let node = Node::start().await;
     client(&node).run(&format!("{SET_UP}; GRANT SELECT ON s.t TO ann; ALTER CAPTURE s.c OWNER TO ann")).await;
-    assert_eq!(overlapped(&node, "REFRESH CAPTURE s.c", "REVOKE SELECT ON s.t FROM ann").await, ["42501", "done"]);
+    assert_eq!(overlapped(&node, "REFRESH CAPTURE s.c", "REVOKE SELECT ON s.t FROM ann").await.0, ["42501", "done"]);
 }
 
 #[tokio::test]
@@ -225,4 +224,61 @@ async fn loads_that_overlap_a_rebuild_take_each_file_once() {
     ann.run("BEGIN; TRUNCATE t").await;
     bob.run("INSERT INTO t VALUES ('sunday')").await;
     assert_eq!(ann.run(&format!("COMMIT; {new}; SELECT count(*) FROM t")).await, "3");
+}
+
+/// Is asked in each attempt to commit, and has a row inserted unless that is made to wait.
+struct Inserter(Arc<Node>);
+
+impl Authority for Inserter {
+    fn find<'a>(&'a self, name: &'a str) -> BoxFuture<'a, exact::Result<Option<User>>> {
+        let mut rival = client(&self.0);
+        let insert = tokio::spawn(async move { rival.run("INSERT INTO s.t VALUES (0)").await });
+        timeout(Duration::from_millis(200), insert).then(|_| Roles.find(name)).boxed()
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_refresh_that_keeps_losing_to_inserts_takes_its_turn() {
+    let node = Arc::new(Node::start().await);
+    let mut ann = client(&node);
+    ann.run(SET_UP).await;
+    ann.session.set_authority(Arc::new(Inserter(node.clone())));
+    ann.run("REFRESH CAPTURE s.c").await;
+    assert_eq!(client(&node).run("SELECT count(*) < 100 FROM s.t").await, "t");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_capture_of_a_refresh_is_listed_from_its_start() {
+    let node = Node::start().await;
+    let (mut ann, cluster) = (client(&node), node.engine.cluster().clone());
+    ann.run(SET_UP).await;
+    let (sender, heard) = mpsc::channel();
+    let notices: session::Notices = Arc::new(move |_| {
+        let pending = tokio::task::block_in_place(|| Handle::current().block_on(cluster.pending()));
+        sender.send(pending.unwrap().names).unwrap();
+    });
+    let refresh = &language::parse("REFRESH CAPTURE s.c, s.source").unwrap()[0];
+    ann.session.execute(refresh, &[], &notices).await.unwrap();
+    assert!(heard.recv().unwrap().contains("s.source"));
+    assert_eq!(ann.run("SELECT DISTINCT state FROM whatif.captures").await, "committed");
+}
+
+#[tokio::test]
+async fn a_table_with_as_many_captures_as_it_takes_can_be_revoked_and_dropped() {
+    let node = Node::start().await;
+    let (mut admin, mut eve) = (client(&node), node.client_as("eve", Role::Analyst));
+    let (schema, long) = ("s".repeat(63), "c".repeat(58));
+    admin.run(&format!("CREATE SCHEMA {schema} AUTHORIZATION eve; CREATE TABLE t (a integer)")).await;
+    admin.run("GRANT SELECT ON t TO bob; CREATE CAPTURE c AS SELECT count(*) FROM t").await;
+    let mut made = 0;
+    for client in [&mut eve, &mut admin] {
+        let before = made;
+        while outcome(client, &format!("CREATE CAPTURE {schema}.{long}{made} CLONE c")).await == "done" {
+            made += 1;
+            assert!(made < 1000, "nothing bounds them");
+        }
+        assert!(made > before + 50, "{before}, then {made}");
+    }
+    assert_eq!(admin.code(&format!("CREATE CAPTURE {schema}.{long}more CLONE c")).await, "53400");
+    admin.run("REFRESH CAPTURE c; REVOKE SELECT ON t FROM bob; DROP TABLE t").await;
 }
