@@ -51,6 +51,7 @@ mod refresh;
 mod relaxed_sql;
 mod revocations;
 mod rights;
+mod secrets;
 mod shuffle;
 mod time_zones;
 mod tpch;

@@ -1,0 +1,106 @@
+//! Two databases that differ only in what a user may not read give her the same rows, notices and errors.
+
+use bench::{Connection, Service};
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use crate::WHATIF;
+use crate::access::sign_in;
+
+/// She may read the northern fees through a view, ask two captures of the sums by region, and add rows. The names differ, and so
+/// does who pays what in the south.
+fn company(names: [&str; 3], southern_fees: [u32; 2]) -> (Service, Connection) {
+    let service = Service::start(WHATIF, 1).unwrap();
+    let ([a, b, c], [one, other]) = (names, southern_fees);
+    let set_up = format!(
+        "CREATE TABLE people (id integer, name text, region text, fee integer);
+         INSERT INTO people VALUES (1, '{a}', 'north', 10), (2, '{b}', 'south', {one}), (3, '{c}', 'south', {other});
+         CREATE VIEW north AS SELECT id, fee FROM people WHERE region = 'north';
+         CREATE CAPTURE fees AS SELECT region, sum(fee) AS fee FROM people GROUP BY 1 ALLOW (ALL; DELETE FROM people BY (region));
+         CREATE CAPTURE lent AS SELECT region, sum(fee) AS fee FROM people GROUP BY 1 ALLOW (ALL);
+         CREATE VIEW total AS SELECT sum(fee) AS fee FROM lent;
+         CREATE USER ann PASSWORD 'x'; GRANT SELECT ON north, total, fees TO ann; GRANT INSERT ON people TO ann"
+    );
+    service.connect(0).unwrap().execute(&set_up).unwrap();
+    let mut ann = sign_in(&service, "ann", Some("x")).unwrap();
+    ann.execute("CREATE CAPTURE one AS SELECT 1 AS fee; CREATE TEMP TABLE own AS SELECT 1 AS fee").unwrap();
+    ann.execute("SET count_changes = on; CREATE SCENARIO s AS (DELETE FROM people WHERE name = 'Id' AND id = fee)")
+        .unwrap();
+    (service, ann)
+}
+
+struct Statements(StdRng);
+
+impl Statements {
+    fn pick(&mut self, among: &[&str]) -> String {
+        (*among.choose(&mut self.0).unwrap()).to_owned()
+    }
+
+    fn table(&mut self) -> String {
+        self.pick(&["people", "people", r#"whatif."people of s #0/1""#])
+    }
+
+    fn scenario(&mut self) -> String {
+        let picked =
+            self.pick(&["name = 'Ida'", "name = 'Ki'", "fee > 25", "name::integer > 0", "id = 2", "region = 'south'"]);
+        let table = self.table();
+        match self.0.random_range(0..7) {
+            0 | 1 => format!("DELETE FROM {table} WHERE {picked}"),
+            2 => format!("UPDATE {table} SET fee = fee * 2 WHERE {picked}"),
+            3 => format!("UPDATE {table} SET region = name"),
+            4 => format!("UPDATE own SET fee = (SELECT count(*) FROM {table} WHERE {picked})"),
+            5 => format!("DELETE FROM own USING {table} p WHERE p.fee = own.fee * 20"),
+            _ => "SCENARIO s".into(),
+        }
+    }
+
+    /// An item of `FROM` that has a column `fee`.
+    fn item(&mut self, depth: u32) -> String {
+        let capture = self.pick(&["one", "one", "fees", "lent"]);
+        match self.0.random_range(0..if depth == 0 { 10 } else { 8 }) {
+            0..=2 => self.pick(&["north", "north", "total", "fees", "own", "s.fees", "s.one"]),
+            3..=5 => format!("what_if('{capture}', $${}$$)", self.scenario()),
+            6 if self.0.random() => self.table(),
+            6 => format!("sources('{capture}', 'people', 'true')"),
+            7 => "answer('SELECT 1 AS fee')".into(),
+            _ => format!("(WHAT IF ({}) {})", self.scenario(), self.select(depth + 1)),
+        }
+    }
+
+    fn select(&mut self, depth: u32) -> String {
+        let lender = self.pick(&["", "north n, ", "north n, ", "total t, ", "north n, answer('SELECT 2') q, "]);
+        format!("SELECT max(a.fee) AS fee FROM {lender}{} a, {} b", self.item(depth), self.item(depth))
+    }
+
+    fn statement(&mut self) -> String {
+        let (select, scenario) = (self.select(0), self.scenario());
+        match self.0.random_range(0..12) {
+            0 => format!("WHAT IF ({scenario}) {select}"),
+            1 => format!("WHAT IF ({scenario}) COMPARE {select}"),
+            2 => format!("WHAT IF ({scenario}) SWEEP $n IN ({select}) SELECT $n, fee FROM one"),
+            3 => format!("EXPLAIN {select}"),
+            4 => format!("BEGIN; INSERT INTO people (fee) {select}"),
+            5 => format!("BEGIN; UPDATE own SET fee = ({select}); TABLE own"),
+            6 => format!("BEGIN; CREATE TEMP TABLE copied AS {select}; TABLE copied"),
+            7 => format!("BEGIN; CREATE TEMP VIEW seen AS {select}; TABLE seen"),
+            _ => select,
+        }
+    }
+}
+
+#[test]
+fn what_a_user_may_not_read_changes_nothing_that_she_is_told() {
+    let mut both = [company(["Ida", "Kim", "Lou"], [20, 30]), company(["7", "Kit", "Max"], [49, 1])];
+    let (mut statements, mut answered) = (Statements(StdRng::seed_from_u64(1)), 0);
+    for _ in 0..1500 {
+        let sql = statements.statement();
+        let [one, other] = both.each_mut().map(|(_, ann)| {
+            let told = (ann.run(&sql).unwrap().map(|answer| answer.rows), std::mem::take(&mut ann.notices));
+            ann.execute("ROLLBACK").map(|_| told).unwrap()
+        });
+        assert_eq!(one, other, "{sql}");
+        answered += usize::from(one.0.is_ok());
+    }
+    assert!(answered > 100, "only {answered} were answered");
+}
