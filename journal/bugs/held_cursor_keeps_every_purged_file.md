@@ -1,17 +1,15 @@
-# A held cursor on a `COMPARE` or a `SWEEP` keeps the purged rows of every table on the disk, though no transaction is open
+# A held cursor on a `COMPARE` or a `SWEEP` keeps the purged rows of every table on the disks
 
-State: open
+State: mended
 Class: security
 Found by: a tester (a model) of access
 
-**How it showed.** A user with no grant holds a cursor on `COMPARE SELECT 1`. `PURGE` of another's table succeeded, and the erased row was on the disk 40 s later. Her session is `idle`, so no timeout ends it.
+**How it showed.** A user without any grant kept an erased row there for as long as her idle session lasted.
 
-**Cause.** Probably an exploration's stream keeps its `Subject` (`capture/src/explore/mod.rs`), and with it the transaction's snapshot of all names.
+**Cause.** Such a statement asks its scenarios as its rows are read, and so keeps its transaction's snapshot of all names.
 
-**Fix.** None yet. A result owns the files that it reads, and no transaction.
+**Fix.** For a held cursor it computes all its rows when it is declared, as PostgreSQL does at the commit.
 
-**Way round.** After a purge, end the sessions that are older.
+**Test.** `a_held_cursor_on_a_comparison_keeps_no_purged_row_on_the_disk` in `whatif/tests/it/revocations.rs`.
 
-**Test.** `bugs/open/security/held_cursor_keeps_every_purged_file.py`.
-
-**Cost.** None.
+**Cost.** Those rows must fit the memory for results, and their errors come at `DECLARE`.

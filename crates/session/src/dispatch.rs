@@ -227,7 +227,10 @@ async fn run_resolved(
     let scope = Arc::new(scope);
     if let Command::Explore { how, select, .. } = &statement.command {
         let in_from = questions::in_from(call, loader, inner, depth);
-        return explore::answer(call, &scope, in_from, &what_if, how, select).boxed().await.map(Outcome::Rows);
+        // It asks its scenarios as its rows are read, and until then keeps the snapshot of all names.
+        let rows = explore::answer(call, &scope, in_from, &what_if, how, select).boxed().await?;
+        let is_held = call.is_held && depth == 0;
+        return Ok(Outcome::Rows(if is_held { rows.at_hand(&call.dataflow).boxed().await? } else { rows }));
     }
     let recipient = if depth == 0 { Recipient::Client } else { Recipient::Statement };
     carry_out(call, loader, &scope, &what_if, resolved, recipient).await

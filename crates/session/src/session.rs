@@ -39,6 +39,8 @@ pub struct Session {
     state: State,
     /// Set while a statement runs that was opened earlier.
     moment: Option<Moment>,
+    /// Set while a cursor `WITH HOLD` is opened.
+    pub is_opening_held_cursor: bool,
     /// Tells whether a statement has run since a portal was bound.
     statements_run: u64,
     named: Named,
@@ -85,6 +87,7 @@ impl Session {
             user: Arc::new(user.clone()),
             current_user: Arc::new(user),
             moment: None,
+            is_opening_held_cursor: false,
             statements_run: 0,
             named: Named::default(),
             has_committed: false,
@@ -611,6 +614,7 @@ impl Session {
             dataflow: self.dataflow(),
             transaction: self.transaction(),
             is_autocommit: self.block_status() == BlockStatus::Idle,
+            is_held: self.is_opening_held_cursor,
             user: self.current_user.clone(),
             authority: self.authority.clone(),
             clearance: Default::default(),

@@ -27,6 +27,8 @@ pub struct Call {
     pub transaction: Arc<Transaction>,
     /// Whether the transaction is this statement's alone, and ends with it.
     pub is_autocommit: bool,
+    /// Whether its rows are for a cursor that outlasts the transaction, and so must not keep that.
+    pub is_held: bool,
     /// As of the statement's start.
     pub user: Arc<User>,
     pub authority: Arc<dyn Authority>,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use dataflow::{Batches, Dataflow, batch_of};
 use exact::{Result, Type, Value};
-use futures::{StreamExt, TryFutureExt};
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use language::Field;
 
 /// A result, which may still be being computed.
@@ -30,6 +30,16 @@ impl Rows {
         let start = || start().map_ok(|Rows { fields, batches, tag }| ((fields, tag), batches));
         let ((fields, tag), batches) = dataflow.when_there_is_room(start).await?;
         Ok(Rows { fields, batches, tag })
+    }
+
+    /// The same rows, all computed, so that they keep nothing but memory.
+    pub async fn at_hand(mut self, dataflow: &Dataflow) -> Result<Rows> {
+        let mut held = dataflow.node.transit.hold();
+        while let Some(batch) = self.batches.try_next().await? {
+            held.push(batch)?;
+        }
+        let batches = futures::stream::iter(0..held.batches().len()).map(move |at| Ok(held.batches()[at].clone()));
+        Ok(Rows { batches: batches.boxed(), ..self })
     }
 
     /// Lines for a person, as `EXPLAIN` returns them.

@@ -88,8 +88,10 @@ impl Connection {
         self.check_room_for_portal(name)?;
         let moment = self.socket.attend(self.conversation.moment(query)).await??;
         self.conversation.session.look_from(moment);
+        self.conversation.session.is_opening_held_cursor = is_held;
         let started = self.start_in_session(query, arguments, &Formats::default(), Preface::Nothing, |_| Ok(())).await;
         self.conversation.session.look_from(None);
+        self.conversation.session.is_opening_held_cursor = false;
         let mut running = started?.expect("a cursor's statement has rows");
         // It is no failure to be closed before the last row.
         running.entry.end(Ok(0));

@@ -261,7 +261,7 @@ fn a_merge_of_layers_gives_way_to_whatever_commits_first() -> Result<()> {
     Ok(())
 }
 
-fn is_in_a_file(folder: &Path, wanted: &str) -> bool {
+pub fn is_in_a_file(folder: &Path, wanted: &str) -> bool {
     std::fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path()).any(|path| {
         let has_it = |bytes: Vec<u8>| bytes.windows(wanted.len()).any(|bytes| bytes == wanted.as_bytes());
         is_in_a_file(&path, wanted) || std::fs::read(&path).is_ok_and(has_it)

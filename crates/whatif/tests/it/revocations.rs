@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use crate::access::{refusal, sign_in};
+use crate::governing::eventually;
+use crate::refresh::is_in_a_file;
 use crate::rights::{Company, SECRET, assert_denied, company, value};
 
 #[test]
@@ -126,4 +128,22 @@ fn a_broken_view_keeps_its_text_to_itself() {
     admin.execute("DROP TABLE other").unwrap();
     let failure = format!("{:?}", bob.run("TABLE deal").unwrap().unwrap_err());
     assert!(failure.contains("deal") && !failure.contains("4711"), "{failure}");
+}
+
+#[test]
+fn a_held_cursor_on_a_comparison_keeps_no_purged_row_on_the_disk() {
+    let Company { mut admin, mut ann, service, .. } = company(1);
+    const ERASED: &str = "zQ8#kW2!vB7%";
+    admin.execute(&format!("CREATE TABLE people AS SELECT '{ERASED}' AS name; GRANT SELECT ON sales TO ann")).unwrap();
+    let scenario = "WHAT IF (UPDATE customers SET spent = spent * 2)";
+    let swept = "WHAT IF (UPDATE customers SET spent = $n) SWEEP $n IN (1, 2) SELECT * FROM sales";
+    let queries =
+        ["COMPARE SELECT 1", &format!("{scenario} COMPARE TABLE sales"), swept, &format!("{scenario} TABLE sales")];
+    for (number, query) in queries.iter().enumerate() {
+        ann.execute(&format!("BEGIN; TABLE sales; DECLARE k{number} CURSOR WITH HOLD FOR {query}; COMMIT")).unwrap();
+    }
+    assert!(is_in_a_file(&service.data(0).join("store"), ERASED));
+    admin.execute("DELETE FROM people; PURGE TABLE people").unwrap();
+    eventually("the row is on no disk", || !is_in_a_file(&service.data(0).join("store"), ERASED));
+    assert_eq!(ann.execute("FETCH ALL FROM k2").unwrap().rows.len(), 6);
 }
