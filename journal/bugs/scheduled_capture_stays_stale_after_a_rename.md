@@ -1,17 +1,15 @@
-# A capture whose schedule has followed the rename of its table is shown as stale for ever, and ever further behind
+# A scheduled capture stayed stale after its table was renamed
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester (a model) of changing data
 
-**How it showed.** After the rename the capture refreshes itself and has the new rows. But `stale` stays true and `behind` grows, and no refresh clears them.
+**How it showed.** The schedule followed the rename, and `whatif.captures` said `stale` for ever.
 
-**Cause.** `Transaction::is_stale` in `tables/src/pins.rs` looks a table up by its captured name. The schedule goes by its id.
+**Cause.** `is_stale` looked each table up by its captured name, and the schedule by its id.
 
-**Fix.** None yet. Go by the id in both.
+**Fix.** It goes by the id, unless the capture is refreshed by hand and another table has the name.
 
-**Way round.** Replace the capture, with the new name in its query.
+**Test.** `versions::a_rename_makes_a_capture_stale_only_if_its_refresh_would_find_another_table`.
 
-**Test.** `bugs/open/wrong/scheduled_capture_stays_stale_after_a_rename.py`.
-
-**Cost.** None.
+**Cost.** A rename alone no longer makes any capture stale.

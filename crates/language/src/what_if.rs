@@ -210,9 +210,20 @@ impl Step {
         if self.is_joined { relations_in(&self.verb) } else { BTreeSet::new() }
     }
 
+    fn in_statement(&self) -> String {
+        format!("WHAT IF ({}) VALUES (1)", self.resolved_text.as_ref().unwrap_or(&self.text))
+    }
+
+    /// All its words, if it may take columns of this relation without naming them there: by `*`, `NATURAL` or a list of aliases.
+    pub fn words_if_it_takes(&self, relation: &str) -> Result<Option<BTreeSet<String>>> {
+        let text = self.in_statement();
+        let takes = |it: &Mention| it.name == relation && it.is_read() && !it.is_in_question && it.columns_taken > 0;
+        Ok((self.is_joined && Mention::all_within(&text)?.iter().any(takes)).then(|| crate::identifiers(&text)))
+    }
+
     /// What may be the names of columns in it, for each of its [names](Step::names) that is a relation's.
     pub fn columns_written(&self, has_column: crate::HasColumn) -> Result<BTreeMap<String, BTreeSet<String>>> {
-        let text = format!("WHAT IF ({}) VALUES (1)", self.resolved_text.as_ref().unwrap_or(&self.text));
+        let text = self.in_statement();
         let mentions = Mention::all_in(&text)?;
         Ok(mentions
             .iter()

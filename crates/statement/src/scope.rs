@@ -59,6 +59,8 @@ pub struct Renamed {
     pub declaration: Declaration,
     /// For each of those names, the one by which the capture knows the table.
     pub captured_names: BTreeMap<String, String>,
+    /// For those whose columns have moved since: their captured positions, in the order of today.
+    pub listed: BTreeMap<String, Vec<usize>>,
     /// The names that cannot be matched to its tables, nor told from them. A statement that has one fails.
     pub refusals: BTreeMap<String, Error>,
 }

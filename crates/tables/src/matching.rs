@@ -9,12 +9,13 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use exact::{Code, Error, Result};
-use language::{Table, quote_relation};
+use language::{Mention, Rewritten, Table, quote_relation, quote_with_schema};
 
 use crate::entry::Entry;
 use crate::records::{Binding, BoundColumn, Id, Origin, PinnedTable};
 use crate::reference::{AMBIGUOUS_RELATION, Mismatch, Reference};
 use crate::transaction::Transaction;
+use crate::write_out::with_columns;
 
 /// A name for a column that no statement is to find by its own.
 pub(crate) fn name_apart(name: &str, id: Id) -> String {
@@ -59,6 +60,12 @@ impl<'a> Candidates<'a> {
 
     fn called(&self, name: &str) -> Option<usize> {
         self.all.iter().position(|candidate| candidate.now == Some(name))
+    }
+
+    /// The one with the id, or else the dropped one whose name this has taken.
+    fn successor(&self, name: &str, id: Id) -> Option<usize> {
+        let with_id = self.all.iter().position(|candidate| candidate.id == id);
+        with_id.or_else(|| self.captured_as(name).filter(|place| self.all[*place].now.is_none()))
     }
 
     /// Whether the capture meant this id by the name, until it was made again.
@@ -160,6 +167,11 @@ impl<'a> CapturedTables<'a> {
         (&self.origin.tables[place].name, self.now[place].as_ref().map(|now| now.table.name.as_str()))
     }
 
+    /// Those that have not been dropped, as they are now.
+    pub fn today(&self) -> impl Iterator<Item = &Table> {
+        self.now.iter().flatten().map(|now| &now.table)
+    }
+
     /// Both names of each table.
     pub fn all_names(&self) -> BTreeSet<&str> {
         (0..self.now.len())
@@ -210,9 +222,49 @@ impl<'a> CapturedTables<'a> {
         }) {
             return Ok(());
         }
-        let message = format!("the columns of \"{}\" are in other places than when it was captured", now.table.name);
-        Err(Error::new(Code::AMBIGUOUS_COLUMN, message)
-            .with_hint("List the columns in the INSERT, or REFRESH CAPTURE."))
+        Err(self.places_error(place).with_hint("List the columns in the INSERT, or REFRESH CAPTURE."))
+    }
+
+    /// The error for a statement that goes by the places of a table's columns, which the capture cannot follow.
+    pub fn places_error(&self, place: usize) -> Error {
+        let (then, now) = self.names(place);
+        let message =
+            format!("the columns of \"{}\" are in other places than when it was captured", now.unwrap_or(then));
+        Error::new(Code::AMBIGUOUS_COLUMN, message).with_hint("Name the columns, or REFRESH CAPTURE.")
+    }
+
+    /// For each column that the table at this place has today, its place among the captured ones. Absent if the two agree as far as
+    /// both go.
+    pub fn places_today(&self, place: usize, holder: Option<&Entry>) -> Option<Vec<Option<usize>>> {
+        let (now, columns) = (self.now[place].as_deref().or(holder)?, self.columns(place));
+        let places = Vec::from_iter(now.column_ids().map(|(name, id)| columns.successor(name, id)));
+        let is_moved = |(today, then): (usize, &Option<usize>)| match then {
+            Some(then) => *then != today,
+            None => today < columns.all.len(),
+        };
+        places.iter().enumerate().any(is_moved).then_some(places)
+    }
+
+    /// A query that has the captured names, for the same tables and columns under those of today. A table that has been dropped
+    /// keeps its name, which a reload will have taken.
+    pub fn query_of_today(&self, query: &str) -> Result<String> {
+        let mut replacements = vec![];
+        for mention in Mention::all_in(query)? {
+            let Some(place) = self.tables().captured_as(&mention.name) else { continue };
+            let (Some(now), columns) = (&self.now[place], self.columns(place)) else { continue };
+            let mut item = quote_with_schema(&now.table.name);
+            let today = now.column_ids().map(|(name, id)| (columns.successor(name, id), name));
+            let mut kept = Vec::from_iter(today.filter_map(|(then, name)| Some((then?, name))));
+            kept.sort();
+            let kept = kept.into_iter().map(|(then, name)| (name, columns.all[then].captured_as));
+            if !kept.clone().eq(now.column_ids().map(|(name, _)| (name, name))) {
+                item = with_columns(kept, &item);
+            } else if now.table.name == mention.name {
+                continue;
+            }
+            replacements.push((mention.clone(), mention.replaced_by(item)));
+        }
+        Ok(Rewritten::new(query, replacements).text)
     }
 
     /// The error for a change to a [`TableMatch::Namesake`].

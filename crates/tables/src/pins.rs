@@ -119,10 +119,15 @@ impl Transaction {
     }
 
     /// Whether one of a capture's tables has changed since it was made. An external one has, unless
-    /// [`Transaction::ask_lakes`] has shown otherwise.
+    /// [`Transaction::ask_lakes`] has shown otherwise. A rename changes nothing, unless the next refresh would go by the name, and find
+    /// another table.
     pub async fn is_stale(&self, origin: &Origin) -> Result<bool> {
         for table in &origin.tables {
-            match self.find(&table.name).await {
+            let now = match self.find(&table.name).await {
+                Ok(Some(found)) if !matches!(origin.upkeep, crate::Upkeep::Every { .. }) => Ok(Some(found)),
+                _ => self.find_by_id(table.id, &table.name).await,
+            };
+            match now {
                 Ok(Some(found)) if table.is_with(&found.entry, self.lake_fingerprint(table.id)) => {}
                 Err(error) if error.code != UNREADABLE => return Err(error),
                 _ => return Ok(true),

@@ -283,6 +283,10 @@ impl Relations for Database<'_> {
         if self.is_captured(name) { &[] } else { self.scope.order(name) }
     }
 
+    fn listed(&self, name: &str) -> Option<&[usize]> {
+        Some(self.renamed?.listed.get(name)?)
+    }
+
     fn declared(&self, name: &str, position: usize) -> Option<Declared> {
         match self.is_captured(name) {
             true => Declared::of(&self.relation(name)?.columns[position]),

@@ -32,7 +32,9 @@ pub async fn match_names(scope: &mut Scope, transaction: &Transaction, scenarios
 }
 
 fn is_plain(renamed: &Renamed) -> bool {
-    renamed.refusals.is_empty() && renamed.captured_names.iter().all(|(name, captured)| name == captured)
+    renamed.refusals.is_empty()
+        && renamed.listed.is_empty()
+        && renamed.captured_names.iter().all(|(name, captured)| name == captured)
 }
 
 async fn renamed(
@@ -47,7 +49,12 @@ async fn renamed(
     let mut matches = vec![];
     for name in tables.all_names() {
         let (holder, own) = (transaction.find_readable(name).await?.map(|found| found.entry), naming(name));
-        let (written, contested) = columns_written(transaction, declaration, name, &own).await?;
+        let (mut written, contested) = columns_written(transaction, declaration, name, &own).await?;
+        let words =
+            own.iter().filter_map(|step| step.words_if_it_takes(name).transpose()).collect::<Result<Vec<_>>>()?;
+        // A `*` carries the names of today to wherever they are written, and `NATURAL` goes by them all.
+        let is_meant = |column: &&str| words.iter().any(|words| words.contains(*column) || words.contains("natural"));
+        written.extend(holder.iter().flat_map(|it| it.column_ids()).map(|it| it.0).filter(is_meant).map(str::to_owned));
         let changes = || own.iter().filter(|step| step.table().is_some_and(|table| table.text == name));
         let matched = tables.typed(name, holder.as_deref()).and_then(|found| match found {
             TableMatch::Own(place, id) => {
@@ -56,7 +63,15 @@ async fn renamed(
                     name: name.into(),
                     ..tables.name_as_typed(place, captured(place), holder.as_deref(), &written, &contested)?
                 };
-                Ok(Some(Match { place, table, meant: (!own.is_empty()).then_some((name, id)) }))
+                let today = tables.places_today(place, holder.as_deref()).filter(|_| !words.is_empty());
+                let listed =
+                    today.map(|today| listed(&table, today, &written).ok_or_else(|| tables.places_error(place)));
+                Ok(Some(Match {
+                    place,
+                    table,
+                    listed: listed.transpose()?,
+                    meant: (!own.is_empty()).then_some((name, id)),
+                }))
             }
             TableMatch::Namesake(place) => {
                 // Whoever changes both tables can tell them apart, and whoever only reads one misses nothing. To read the
@@ -72,20 +87,27 @@ async fn renamed(
     for (name, reference) in &scope.references {
         let named = |place| {
             let meant = Some((reference.binding().name.as_str(), tables.id_meant(place, reference.binding())));
-            Ok(Match { place, table: tables.name_as_stored(place, captured(place), name, reference)?, meant })
+            Ok(Match {
+                place,
+                table: tables.name_as_stored(place, captured(place), name, reference)?,
+                listed: None,
+                meant,
+            })
         };
         matches.extend(tables.stored(reference).transpose().map(|place| (name.as_str(), place.and_then(named))));
     }
 
     let declaration = Declaration { tables: BTreeMap::new(), ..declaration.clone() };
-    let mut renamed = Renamed { declaration, captured_names: BTreeMap::new(), refusals: BTreeMap::new() };
+    let mut renamed =
+        Renamed { declaration, captured_names: BTreeMap::new(), listed: BTreeMap::new(), refusals: BTreeMap::new() };
     for (name, matched) in &matches {
         let name = (*name).to_owned();
         match matched {
             Ok(own) if matches.iter().flat_map(|(_, other)| other).any(|other| own.collides_with(other)) => {
                 renamed.refusals.insert(name, tables.namesake_error(own.place));
             }
-            Ok(Match { place, table, .. }) => {
+            Ok(Match { place, table, listed, .. }) => {
+                renamed.listed.extend(listed.clone().map(|listed| (name.clone(), listed)));
                 renamed.captured_names.insert(name.clone(), captured(*place).name.clone());
                 renamed.declaration.tables.insert(name, table.clone());
             }
@@ -93,6 +115,16 @@ async fn renamed(
         }
     }
     Ok(renamed)
+}
+
+/// The positions of a captured table's columns in the order of `today`, and then of the dropped ones that are `written`. Absent if a
+/// new column stands before one of them.
+fn listed(table: &Table, mut today: Vec<Option<usize>>, written: &BTreeSet<String>) -> Option<Vec<usize>> {
+    while today.pop_if(|last| last.is_none()).is_some() {}
+    let kept: Vec<usize> = today.into_iter().collect::<Option<_>>()?;
+    let dropped =
+        (0..table.columns.len()).filter(|at| !kept.contains(at) && written.contains(&table.columns[*at].name));
+    Some(kept.iter().copied().chain(dropped).collect())
 }
 
 /// What these statements may write as columns of a table, and those of them that another relation beside it has too.
@@ -134,6 +166,8 @@ struct Match<'a> {
     place: usize,
     /// Under that name, and with its columns as the statements name them.
     table: Table,
+    /// See [`Renamed::listed`].
+    listed: Option<Vec<usize>>,
     /// The name as it was written, and what it meant then. Absent if no statement has it.
     meant: Option<(&'a str, Id)>,
 }

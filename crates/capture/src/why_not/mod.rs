@@ -112,7 +112,12 @@ async fn explanations(call: &Call, scope: &Scope, name: &Name, what_if: &WhatIf,
     if findings.has_row() {
         let sql = report.relaxed_sql(Set::EMPTY)?;
         searched.check(&sql, Set::EMPTY, findings.row_mut()).await?;
-        rows.push(report.explanation(Set::EMPTY, &sql, &findings, FurtherClues::None));
+        rows.push(report.explanation(
+            Set::EMPTY,
+            &written::for_today(call, found, sql).await?,
+            &findings,
+            FurtherClues::None,
+        ));
     } else {
         let with_switches = relaxations.declare(&capture.declaration);
         let mut explanations = Searcher::new(&inquiry, &question.whole, &with_switches).await?.run().await?;
@@ -138,7 +143,7 @@ async fn explanations(call: &Call, scope: &Scope, name: &Name, what_if: &WhatIf,
                 (_, Some((findings, relaxations))) => FurtherClues::OnTables(relaxations, findings),
                 _ => FurtherClues::None,
             };
-            rows.push(report.explanation(*set, &sql, findings, clues));
+            rows.push(report.explanation(*set, &written::for_today(call, found, sql).await?, findings, clues));
         }
         if let Some(size) = explanations.undecided_from {
             call.notice(report.cut_short(size, &mut rows)?);

@@ -7,17 +7,41 @@ use dataflow::{Executor, statistics};
 use exact::{Code, Error, Expr, Result, Value};
 use futures::TryStreamExt;
 use itertools::Itertools;
-use language::{Binder, Command, Field, OperatorKind, Query, Statement};
+use language::tokens::name_behind_alias;
+use language::{Binder, Command, CreateCapture, Field, OperatorKind, Query, Statement};
 use statement::Call;
+use tables::{CapturedTables, Found};
 use whynot::{Outline, Relaxations, Set};
 
 use crate::ask::Asked;
 use crate::data_error::unless_about_data;
+use crate::stored::Capture;
 
 /// Whether each limit has a position of its own, as it may not in a capture of version 0.2.
 pub(super) fn tells_limits_apart(relaxations: &Relaxations) -> bool {
     let limits = relaxations.operators().iter().filter(|operator| operator.kind == OperatorKind::Limit);
     limits.map(|limit| limit.position).all_unique()
+}
+
+/// Relaxed SQL that has been checked over the captured tables, with the names that those and their columns have now.
+pub(super) async fn for_today(call: &Call, capture: &Found, sql: String) -> Result<String> {
+    let tables = CapturedTables::of(&call.transaction, &capture.entry).await?;
+    if tables.are_as_captured() {
+        return Ok(sql);
+    }
+    let sql = tables.query_of_today(&sql)?;
+    if !language::identifiers(&sql).iter().any(|name| name_behind_alias(name).is_some()) {
+        return Ok(sql);
+    }
+    // PostgreSQL knows no schema before an alias's columns. Printing the query as it is bound writes the alias there.
+    let mut today = Capture::of(&capture.entry)?.expect("it is a capture").declaration.tables.clone();
+    today.extend(tables.today().map(|table| (table.name.clone(), table.clone())));
+    let printed = || {
+        let create = CreateCapture::parse(&format!("CREATE CAPTURE c AS {sql} ALLOW (WHY NOT)"))?;
+        Binder::new(&today, &[]).capture(&create)?.why_not.expect("it is allowed").source.relaxed(&[], &[], &[])
+    };
+    // It cannot be bound if a column has been dropped, and then tells that to whoever runs it.
+    Ok(printed().unwrap_or(sql))
 }
 
 fn compare(row: &[Value], other: &[Value]) -> Ordering {

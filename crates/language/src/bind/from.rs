@@ -190,7 +190,10 @@ impl Binder<'_> {
 
     /// The rows of a table, a capture or a system view.
     pub(super) fn scan(&mut self, name: &Name) -> Result<(Plan, Columns)> {
-        let (scanned, columns) = self.columns_of(name)?;
+        let (scanned, mut columns) = self.columns_of(name)?;
+        if let Some(listed) = self.relations.listed(&name.text) {
+            columns = listed.iter().map(|position| columns[*position].clone()).collect();
+        }
         let order = self.relations.order(&name.text);
         Ok((self.builder.scan(Source::Named(name.text.clone()), scanned, order), columns))
     }

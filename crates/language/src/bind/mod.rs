@@ -95,6 +95,11 @@ pub trait Relations {
         &[]
     }
 
+    /// The positions of the columns that it shows in `FROM`, in the order of `*`, unless that is all in their own.
+    fn listed(&self, _name: &str) -> Option<&[usize]> {
+        None
+    }
+
     /// The limit that the relation's column at this position is declared with.
     fn declared(&self, name: &str, position: usize) -> Option<Declared> {
         Declared::of(&self.relation(name)?.columns[position])

@@ -32,6 +32,21 @@ async fn a_capture_is_stale_from_a_change_until_its_refresh() {
 }
 
 #[tokio::test]
+async fn a_rename_makes_a_capture_stale_only_if_its_refresh_would_find_another_table() {
+    let (_node, mut client) = start().await;
+    client.run("ALTER TABLE t RENAME TO u").await;
+    assert_eq!(client.run(STATE).await, "f");
+    client.run("CREATE TABLE t (n integer)").await;
+    assert_eq!(client.run(STATE).await, "t");
+    client.run("DROP TABLE t; ALTER TABLE u RENAME TO t").await;
+    client.run("ALTER CAPTURE c REFRESH EVERY '1 day'").await;
+    client.run("ALTER TABLE t RENAME TO u; CREATE TABLE t (n integer)").await;
+    assert_eq!(client.run(STATE).await, "f");
+    client.run("INSERT INTO u VALUES (0, 5)").await;
+    assert_eq!(client.run(STATE).await, "t");
+}
+
+#[tokio::test]
 async fn the_present_of_a_capture_is_when_it_was_last_made_or_refreshed() {
     let (_node, mut client) = start().await;
     let is_current = "SELECT at = captured_at, at < now() FROM timed, whatif.captures WHERE name = 'timed'";

@@ -292,3 +292,33 @@ fn sql_that_binds_to_another_plan_and_lacks_the_row_is_refused() {
     assert_eq!(refusal.code, "0A000");
     assert!(refusal.hint.is_some_and(|hint| hint.contains("it is not the query that was searched")));
 }
+
+#[test]
+fn the_names_are_those_of_today() -> anyhow::Result<()> {
+    let (service, oracle) = (Service::start(WHATIF, 1)?, Oracle::start()?);
+    let mut both = [service.connect(0)?, Connection::to_oracle(&oracle)?];
+    let queries = [
+        "SELECT kind FROM calls WHERE paid",
+        "SELECT kind FROM (SELECT * FROM public.calls c (a, b) JOIN shops ON shops.id = b - 2) x WHERE paid",
+        "SELECT public.calls.kind FROM public.calls JOIN old.calls ON old.calls.x = 1 WHERE public.calls.paid",
+    ];
+    both.iter_mut().try_for_each(|client| client.execute(TABLES).map(drop))?;
+    for (number, query) in queries.iter().enumerate() {
+        both[0].execute(&format!("CREATE CAPTURE q{number} AS {query} ALLOW (WHY NOT)"))?;
+    }
+    for change in [
+        "ALTER TABLE shops ADD COLUMN paid boolean",
+        "ALTER TABLE calls RENAME kind TO sort; ALTER TABLE calls RENAME day TO kind",
+        "ALTER TABLE calls RENAME TO talks; CREATE TABLE calls (id integer)",
+    ] {
+        both.iter_mut().try_for_each(|client| client.execute(change).map(drop))?;
+        for (number, wanted) in (0..queries.len()).flat_map(|number| [(number, "a"), (number, "z")]) {
+            let explanation = both[0].execute(&format!("WHY NOT q{number} WHERE kind = '{wanted}'"))?.rows.remove(0);
+            let rerun = format!("SELECT FROM ({}) r WHERE kind = '{wanted}'", explanation[2].as_ref().unwrap());
+            for client in &mut both {
+                assert_eq!(client.execute(&rerun)?.rows.len(), 1, "{rerun}");
+            }
+        }
+    }
+    Ok(())
+}
