@@ -1,17 +1,15 @@
-# `CREATE CAPTURE` runs out of memory on 100 rows when a value passes through some 20 steps of `coalesce(x + fee, 0)`
+# A capture's plan doubled with each `coalesce`
 
-State: open
+State: mended
 Class: refused
 Found by: a tester (a model) of the evaluator
 
-**How it showed.** The query takes milliseconds. Its capture doubles with each step: 18 take 500 MiB, and 22 get `53200`, with the node over its limit.
+**How it showed.** 22 steps of `coalesce(x + fee, 0)` over 100 rows got `53200`.
 
-**Cause.** Probably `provenance/src/split/linear.rs`. `coalesce` becomes a `CASE` on `null_test`, which copies the tests of all the steps before.
+**Cause.** Each became a `CASE` on a test for NULL, which copied the tests of the steps before.
 
-**Fix.** None yet. Reuse an operand only through one function that declines past a size.
+**Fix.** A `coalesce` whose test would have over 200 nodes stays as it is.
 
-**Way round.** Put the `coalesce` around `fee` alone, where that means the same.
+**Test.** `copying::steps_under_a_sum`.
 
-**Test.** `bugs/open/refused/capture_doubles_with_each_coalesce.py`.
-
-**Cost.** None.
+**Cost.** Past that size its operands are kept in the terms' keys.

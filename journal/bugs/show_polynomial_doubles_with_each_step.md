@@ -1,15 +1,15 @@
-# `SHOW POLYNOMIAL … LIMIT 1` takes all of a node's memory for a capture that adds interest for 24 months
+# `SHOW POLYNOMIAL` doubled with each step
 
-State: open
+State: mended
 Class: refused
 Found by: a tester (a model) of the design
 
-**How it showed.** The capture has 100 rows, and its scenarios take milliseconds. The statement fills the node, and gets `53200`.
+**How it showed.** One term of a capture that adds interest for 24 months filled the node's memory.
 
-**Cause.** Probably `Polynomials::spelled` in `provenance/src/show.rs`, which writes a computed column out at each use.
+**Cause.** A computed column was spelled at each of its uses.
 
-**Fix.** None yet. Shorten the text past a size.
+**Fix.** One that takes over 2,000 characters is spelled once, under a number.
 
-**Test.** `bugs/open/refused/show_polynomial_doubles_with_each_step.py`.
+**Test.** `copying::steps_under_a_sum`.
 
 **Cost.** None.

@@ -50,7 +50,12 @@ pub struct Cache {
     pub(crate) doubted: Notify,
     /// Held by whoever fills the cache from many terms, so that a node starts one such pass at a time.
     pub long_pass: tokio::sync::Mutex<()>,
+    /// The places of those that hold that or wait for it, and that nobody awaits.
+    pub line_for_long_pass: tokio::sync::Semaphore,
 }
+
+/// A flood of shapes leaves a node no more passes to make than this.
+const LONG_PASSES_MAX: usize = 4;
 
 type Slot = (TypeId, Segment, [u8; 32]);
 
@@ -80,7 +85,13 @@ impl Entry {
 
 impl Cache {
     pub(crate) fn new(quota_bytes: usize) -> Cache {
-        Cache { quota_bytes, state: Mutex::default(), doubted: Notify::new(), long_pass: Default::default() }
+        Cache {
+            quota_bytes,
+            state: Mutex::default(),
+            doubted: Notify::new(),
+            long_pass: Default::default(),
+            line_for_long_pass: tokio::sync::Semaphore::new(LONG_PASSES_MAX),
+        }
     }
 
     /// The most that one thing should take, in all its parts. More would push out too much else.

@@ -14,7 +14,7 @@ pub struct Column {
     pub ty: Type,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Expr {
     Column(Column),
     Literal(Value, Type),
@@ -25,6 +25,33 @@ pub enum Expr {
         args: Vec<Expr>,
         ty: Type,
     },
+}
+
+/// A rewrite that uses an operand twice doubles the tree, so copying is where memory goes. A large copy can be stopped. A small one
+/// cannot, and so may be made while something is half changed.
+impl Clone for Expr {
+    fn clone(&self) -> Expr {
+        fn copy(expr: &Expr, calls: &mut usize) -> Expr {
+            const CALLS_A_CHECKPOINT: usize = 1024;
+            match expr {
+                Expr::Column(column) => Expr::Column(*column),
+                Expr::Literal(value, ty) => Expr::Literal(value.clone(), *ty),
+                Expr::Parameter(place, ty) => Expr::Parameter(*place, *ty),
+                Expr::Call { function, args, ty } => {
+                    *calls += 1;
+                    if calls.is_multiple_of(CALLS_A_CHECKPOINT) {
+                        governor::checkpoint();
+                    }
+                    Expr::Call {
+                        function: function.clone(),
+                        args: args.iter().map(|arg| copy(arg, calls)).collect(),
+                        ty: *ty,
+                    }
+                }
+            }
+        }
+        copy(self, &mut 0)
+    }
 }
 
 impl From<Column> for Expr {
@@ -96,6 +123,14 @@ impl Expr {
         governor::checkpoint();
         visit(self);
         self.args().iter().for_each(|arg| arg.walk(visit));
+    }
+
+    /// Whether it has at most so many nodes. A rewrite that copies operands asks this of what it makes, and declines otherwise.
+    pub fn fits(&self, nodes_max: usize) -> bool {
+        fn left(expr: &Expr, nodes: usize) -> Option<usize> {
+            expr.args().iter().try_fold(nodes.checked_sub(1)?, |nodes, arg| left(arg, nodes))
+        }
+        left(self, nodes_max).is_some()
     }
 
     /// The columns that it reads.

@@ -19,6 +19,9 @@ use crate::vary::over;
 /// Marks a gap in a printed expression. No SQL text can hold it.
 const GAP: char = '\0';
 
+/// A column that takes more characters is spelled once, under a number, and not at each of its uses.
+const SPELLED_CHARS_MAX: usize = 2000;
+
 /// Pieces of text, and expressions whose values go between them.
 type Phrase = Vec<Expr>;
 
@@ -33,6 +36,8 @@ struct Speller<'a> {
     guards: Vec<Expr>,
     /// Whether conditions are still applied, since an operator above counts the rows that pass.
     keeps_filters: bool,
+    /// How many columns have been given a number.
+    numbered: usize,
     fresh: Fresh,
 }
 
@@ -49,6 +54,7 @@ impl Polynomials {
             conditions: vec![],
             guards: vec![],
             keeps_filters: false,
+            numbered: 0,
             fresh: Fresh::after([residual]),
         };
         let cell = listed(fields.iter().zip(&outputs).map(|(field, column)| named(&field.name, *column)), ", ");
@@ -107,7 +113,10 @@ impl Speller<'_> {
         }
         self.keeps_filters = kept_filters;
         match &plan {
-            Plan::Extend { column, value, .. } => _ = self.computed.insert(*column, value.clone()),
+            Plan::Extend { column, value, .. } => match self.spell(value) {
+                phrase if is_long(&phrase) => self.define(*column, phrase),
+                _ => _ = self.computed.insert(*column, value.clone()),
+            },
             Plan::Vary { vary, .. } => self.name_variables(vary),
             Plan::Join { kind, on, .. } if !kind.is_existence_test() => self.note(on),
             Plan::Window { input, window } if is_live(input) => {
@@ -115,13 +124,24 @@ impl Speller<'_> {
                     let arguments = listed(call.arguments.iter().map(|argument| self.spell(argument)), ", ");
                     let keys = listed(window.sort_keys().iter().map(|key| self.spell(&key.column.into())), ", ");
                     let phrase = [called(&call.function, arguments), vec![text(" over (")], keys, vec![text(")")]];
-                    self.variables.insert(*column, phrase.concat());
+                    self.define(*column, phrase.concat());
                 }
             }
             _ => {}
         }
         self.guard(&mut plan);
         Ok(plan)
+    }
+
+    /// Has a column spelled so. A long phrase stands among the conditions, as `[#1 := …]`.
+    fn define(&mut self, column: Column, mut phrase: Phrase) {
+        if is_long(&phrase) {
+            self.numbered += 1;
+            let number = format!("#{}", self.numbered);
+            self.note_spelled([vec![text(&format!("{number} := "))], phrase].concat());
+            phrase = vec![text(&number)];
+        }
+        self.variables.insert(column, phrase);
     }
 
     /// Keeps an operator from failing on the rows that the conditions below it would have dropped.
@@ -138,7 +158,7 @@ impl Speller<'_> {
         let Plan::Aggregate { additive, .. } = &mut groups else { unreachable!("it is an aggregate") };
         *additive = false;
         let (terms, on, folds) = self.terms_of(&groups)?;
-        self.variables.extend(groups.defines().into_iter().zip(folds));
+        groups.defines().into_iter().zip(folds).for_each(|(column, fold)| self.define(column, fold));
         for key in &on {
             let [twin, Expr::Column(key)] = key.args() else { unreachable!("it compares a key with its twin") };
             self.computed.insert(*key, twin.clone());
@@ -254,6 +274,11 @@ impl Speller<'_> {
 
 fn text(text: &str) -> Expr {
     Expr::Literal(Value::Text(text.into()), Type::Text)
+}
+
+fn is_long(phrase: &Phrase) -> bool {
+    let chars = |piece: &Expr| if let Some(Value::Text(text)) = piece.literal() { text.len() } else { 1 };
+    phrase.iter().map(chars).sum::<usize>() > SPELLED_CHARS_MAX
 }
 
 fn written(phrase: Phrase) -> Result<Expr> {

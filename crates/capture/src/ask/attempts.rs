@@ -86,8 +86,9 @@ pub(super) async fn answer_keeping(
     let mut select =
         BoundSelect { call, plan: &plan, tables: &tables, asked, keeps_plan, care: Care::None, may_lose_levels: true };
     let mut verdicts = try_join_all(asked.iter().map(|asked| presume(call, asked))).await?;
+    let mut wanted = vec![];
     loop {
-        let attempt = select.attempt(&verdicts);
+        let attempt = select.attempt(&verdicts, &mut wanted);
         let (outcome, is_plain) = if verdicts.iter().any(|verdict| matches!(verdict, Verdict::Presumed(_))) {
             let settling =
                 try_join_all(asked.iter().zip(&verdicts).map(|(asked, verdict)| settle(call, asked, verdict)));
@@ -119,10 +120,11 @@ pub(super) async fn answer_keeping(
                 select = BoundSelect { plan: gated.get_or_init(|| plan), care: Care::Gated, ..select };
             }
             outcome => {
-                let answered = outcome?;
+                let mut answered = outcome?;
                 for (asked, verdict) in asked.iter().zip(&verdicts) {
                     asked.note_edition(verdict.valuation().is_none())?;
                 }
+                answered.flow.batches = Wanted::begin_with(wanted, answered.flow.batches);
                 return Ok(answered);
             }
         }
@@ -229,7 +231,7 @@ impl BoundSelect<'_> {
     }
 
     /// What came of running the plan, and whether all of it was plain. The outer error is of planning, and is final.
-    async fn attempt(&self, verdicts: &[Verdict<'_>]) -> Result<(Result<Answered>, bool)> {
+    async fn attempt(&self, verdicts: &[Verdict<'_>], wanted: &mut Vec<Wanted>) -> Result<(Result<Answered>, bool)> {
         if let Some((mut evaluation, inputs)) = self.narrow(verdicts) {
             let plan = evaluation.plan.take();
             let method = Method::Terms { evaluation: Box::new(evaluation), done: vec![], standing: Standing::NARROW };
@@ -237,8 +239,6 @@ impl BoundSelect<'_> {
         }
         let (mut methods, mut parts, mut is_plain) = (vec![], vec![], true);
         let mut is_light = self.tables.is_empty();
-        // Held until the plan has run, so that making a missing level or baseline does not delay it.
-        let (mut all_levels, mut wanted) = (vec![], vec![]);
         for (asked, verdict) in self.asked.iter().zip(verdicts) {
             let (plan, inputs) = if let Verdict::Rerun(reason) = verdict {
                 is_light = false;
@@ -248,16 +248,15 @@ impl BoundSelect<'_> {
                 let valuation = verdict.valuation().expect("it is no rerun");
                 let mut levels =
                     levels::for_scenario(self.call, asked.found, asked.capture, valuation, self.may_lose_levels).await;
-                let (mut evaluation, inputs, done) = match self.evaluate(asked, &levels, valuation, &mut wanted).await {
+                let (mut evaluation, inputs, done) = match self.evaluate(asked, &levels, valuation, wanted).await {
                     Err(error) if self.care == Care::None => return Ok((Err(error), false)),
                     evaluated => evaluated?,
                 };
                 let plan = evaluation.plan.take();
-                levels.note(evaluation.want);
+                wanted.extend(levels.wanted(evaluation.want));
                 is_light &= evaluation.is_light;
                 is_plain &= evaluation.form == Form::Plain;
                 methods.push(Method::Terms { evaluation: Box::new(evaluation), done, standing: levels.standing() });
-                all_levels.push(levels);
                 let needs_gates = self.care == Care::Gated && asked.capture.query().has_failing_subquery();
                 (if needs_gates { provenance::gated(plan)? } else { plan }, inputs)
             };

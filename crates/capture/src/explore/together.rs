@@ -9,13 +9,14 @@ use algebra::{Goal, Source};
 use dataflow::{Batches, Dataflow, Input, Inputs, LOST, Priority};
 use exact::{Code, Error, Result, Value};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use provenance::{Joint, Points, Rows};
+use parking_lot::Mutex;
+use provenance::{Joint, Points, Rows, Want};
 use term_executor::Batch;
 
 use super::Subject;
 use super::keeper::{Keeper, gather, rows_of};
 use super::points::{Answers, Point};
-use crate::levels;
+use crate::levels::{self, Wanted};
 
 /// Fewer points are as quick one by one.
 pub(super) const POINTS_MIN: usize = 8;
@@ -27,6 +28,8 @@ pub(super) struct Together {
     joint: Joint,
     inputs: Inputs,
     points: Points,
+    /// The making of its level, until some points have been answered.
+    wanted: Mutex<Option<Wanted>>,
 }
 
 impl Subject {
@@ -56,14 +59,15 @@ impl Subject {
         }
         let valuation = admission.conclude(&outcomes)?;
 
-        let levels = levels::for_scenario(call, family.found, family.capture, &valuation, true).await;
+        let mut levels = levels::for_scenario(call, family.found, family.capture, &valuation, true).await;
+        let wanted = Mutex::new(levels.wanted(Want::default()));
         let mut keeper = Keeper::new(self, &family, &levels)?;
         let planning = levels.polynomials().joint(&valuation, &family.points, call.settings.thresholds(), &mut keeper);
         let Some(joint) = planning.await? else { return Ok(None) };
         metrics::counter!("whatif_sweeps_in_one_plan_total").increment(1);
         metrics::counter!("whatif_sweeps_by_outcomes_total").increment(joint.picks.into());
         let inputs = keeper.inputs(&joint.plan);
-        Ok(Some(Together { dataflow: dataflow.clone(), joint, inputs, points: family.points.clone() }))
+        Ok(Some(Together { dataflow: dataflow.clone(), joint, inputs, points: family.points.clone(), wanted }))
     }
 }
 
@@ -116,6 +120,7 @@ impl Together {
     async fn run(&self, slice: Range<usize>) -> Result<Vec<Batches>> {
         let inputs = with_points(&self.dataflow, self.inputs.clone(), &self.points, slice.clone())?;
         let held = Arc::new(gather(&self.dataflow, (self.joint.plan.clone(), inputs), Goal::Answer, u64::MAX).await?);
+        self.wanted.lock().take().into_iter().for_each(Wanted::begin);
         let Rows { count, columns } = rows_of(&held, &self.joint.plan.columns());
         let (all, mut start) = (Vec::from_iter(0..count), 0);
         let of_point = |number: usize| {

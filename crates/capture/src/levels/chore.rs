@@ -6,13 +6,14 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
 use cluster::StatementId;
-use dataflow::{Key, Node, Priority};
+use dataflow::{Batches, Key, Node, Priority};
 use exact::Result;
-use futures::FutureExt;
 use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt, stream};
 use scheduler::Account;
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
@@ -23,7 +24,7 @@ const HEAD_START: Duration = Duration::from_millis(2);
 const PATIENCE_MAX: Duration = Duration::from_millis(250);
 /// Between the starts of two attempts at one chore.
 const REPEAT_AFTER: Duration = Duration::from_secs(5);
-/// For one attempt, with the wait for its turn. It also bounds how many are waiting.
+/// For one attempt, with the wait for its turn.
 const TIMEOUT: Duration = Duration::from_secs(300);
 
 /// Work that fills a node's cache under one key.
@@ -34,17 +35,30 @@ pub(crate) struct Chore {
     runtime: Handle,
 }
 
-/// Begins a chore when it is dropped, by when its scenario has shown how long it takes without.
+/// A chore that a scenario would have gained from. It is begun only once that has its answer, so that one which is refused or stopped
+/// costs nothing later.
 pub(crate) struct Wanted {
-    chore: Option<Chore>,
+    chore: Chore,
     since: Instant,
 }
 
-impl Drop for Wanted {
-    fn drop(&mut self) {
-        if let Some(chore) = self.chore.take() {
-            chore.begin_after(HEAD_START, self.since.elapsed());
+impl Wanted {
+    /// Its scenario has been answered, and so has shown how long it takes without.
+    pub fn begin(self) {
+        self.chore.begin_after(HEAD_START, self.since.elapsed());
+    }
+
+    /// Begins them all with the first of these rows, or at their end if there are none.
+    pub fn begin_with(mut all: Vec<Wanted>, mut batches: Batches) -> Batches {
+        if all.is_empty() {
+            return batches;
         }
+        let next = move |context: &mut Context| {
+            let next = ready!(batches.poll_next_unpin(context));
+            std::mem::take(&mut all).into_iter().filter(|_| !matches!(next, Some(Err(_)))).for_each(Wanted::begin);
+            Poll::Ready(next)
+        };
+        stream::poll_fn(next).boxed()
     }
 }
 
@@ -93,7 +107,7 @@ impl Chore {
     }
 
     pub fn wanted(self, since: Instant) -> Wanted {
-        Wanted { chore: Some(self), since }
+        Wanted { chore: self, since }
     }
 
     /// Begins an attempt unless one is under way, and gives what tells of its end.

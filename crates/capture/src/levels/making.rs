@@ -11,7 +11,6 @@ use exact::{Code, Error, Result};
 use futures::future::OptionFuture;
 use provenance::{CostContext, Footprint, TermQuery, TermSink, Want};
 use tables::{Found, Upkeep, from_cluster};
-use tokio::runtime::Handle;
 
 use super::{CachedLevel, Chore, Levels, Listed, NotWorthMaking, count, forget_sharded, smallest_covering};
 use crate::ask::prepare;
@@ -35,22 +34,8 @@ pub(super) struct Order {
     pub live: Footprint,
     pub context: CostContext,
     pub want: Want,
-}
-
-/// Places its order when it is dropped, by when its scenario has shown what it wants.
-pub(super) struct Pending {
-    pub order: Order,
-    pub since: Instant,
-    pub runtime: Handle,
-}
-
-impl Drop for Pending {
-    fn drop(&mut self) {
-        if !self.order.is_refused() {
-            let _runtime = self.runtime.enter();
-            drop(self.order.clone().chore().wanted(self.since));
-        }
-    }
+    /// Whether it is given up if the line for long passes is full. The next scenario of its shape orders it again.
+    pub gives_way: bool,
 }
 
 impl Order {
@@ -127,6 +112,9 @@ impl Order {
             Levels { found, capture, cached, own: None, pending: None }
         };
         let is_long = effort == Effort::Make && at_hand().polynomials().needs_shards(live);
+        let is_full = |_| Error::new(NOT_MADE, "too many levels are waiting to be made");
+        let _place =
+            (is_long && self.gives_way).then(|| cache.line_for_long_pass.try_acquire()).transpose().map_err(is_full)?;
         let _turn = OptionFuture::from(is_long.then(|| cache.long_pass.lock())).await;
         // Whoever had the turn may have made a smaller one.
         let finer = at_hand();

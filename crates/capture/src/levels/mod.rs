@@ -8,6 +8,7 @@
 //! while that is made    reads the level at hand too; one that leaves the node no pause first waits a little
 //! later ones            read the new level, or know at once that it was not worth making
 //! first on another node  fetches it from its owners
+//! refused or stopped     orders nothing
 //! ```
 //!
 //! A level is known by its capture's manifest and its footprint. That names lines of the manifest's own `ALLOW`, and so
@@ -32,11 +33,10 @@ use futures::FutureExt;
 use provenance::{Footprint, Polynomials, Valuation, Want};
 use statement::{Call, LevelCache};
 use tables::Found;
-use tokio::runtime::Handle;
 
 pub(crate) use self::ahead::make_ahead;
 pub(crate) use self::chore::{Attempt, Chore, Wanted, in_background};
-use self::making::{Order, Pending};
+use self::making::Order;
 pub use self::survey::{Listed, Usage, serve, survey};
 use crate::cost_context;
 use crate::stored::{Capture, terms_among};
@@ -66,13 +66,14 @@ impl Drop for CachedLevel {
 /// Kept in place of a level.
 struct NotWorthMaking(Want);
 
-/// The levels from which one scenario is answered. If it lacks its own, that is begun when this is dropped.
+/// The levels from which one scenario is answered.
 pub(crate) struct Levels<'a> {
     found: &'a Found,
     capture: &'a Capture,
     cached: Option<Arc<CachedLevel>>,
     own: Option<Own>,
-    pending: Option<Box<Pending>>,
+    /// For its own, if it lacks that, and since when.
+    pending: Option<(Box<Order>, Instant)>,
 }
 
 /// Why a scenario does not read a level for just its footprint.
@@ -121,6 +122,7 @@ pub(crate) async fn for_scenario<'a>(
             live: needed.clone(),
             context,
             want: Want::default(),
+            gives_way: mode != LevelCache::Wait,
         };
         let may_be_elsewhere = call.dataflow.cluster.node_count() > 1 && committed.needs_shards(&needed);
         match (mode, cache.get::<Attempt>(&key)) {
@@ -132,8 +134,7 @@ pub(crate) async fn for_scenario<'a>(
                     order.clone().try_to_fetch().boxed().await;
                 }
                 let is_missing = cache.get::<CachedLevel>(&key).is_none();
-                levels.pending =
-                    is_missing.then(|| Box::new(Pending { order, since: Instant::now(), runtime: Handle::current() }));
+                levels.pending = is_missing.then(|| (Box::new(order), Instant::now()));
             }
         }
         own = cache.get(&key);
@@ -198,9 +199,11 @@ impl Levels<'_> {
         cached.cloned().unwrap_or_else(|| self.capture.polynomials.input(self.found, id))
     }
 
-    /// Tells what its own level could do for the scenario.
-    pub fn note(&mut self, want: Want) {
-        self.pending.iter_mut().for_each(|pending| pending.order.want = want);
+    /// The making of the scenario's own level, if it lacks that. `want` is what that could do for it.
+    pub fn wanted(&mut self, want: Want) -> Option<Wanted> {
+        let (order, since) = self.pending.take()?;
+        let order = Order { want, ..*order };
+        (!order.is_refused()).then(|| order.chore().wanted(since))
     }
 
     pub fn standing(&self) -> Standing {

@@ -50,7 +50,7 @@ impl Renewal {
         });
         if manifest != self.manifest && found.entry.id == self.id && has_same_plans {
             let key = key_of(manifest, &live, context);
-            let order = Order { dataflow, found, manifest, key, live, context, want };
+            let order = Order { dataflow, found, manifest, key, live, context, want, gives_way: false };
             if !order.is_fleeting() {
                 order.chore().begin();
             }

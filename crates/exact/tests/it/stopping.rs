@@ -61,3 +61,16 @@ fn values_do_not_grow_without_bound() {
     let made = Expr::call(Function::Append, vec![column.clone(), column]).unwrap().evaluate(1, &|_| texts.clone());
     assert_eq!(made.err().map(|error| error.code), Some(Code::new(b"54000")));
 }
+
+#[test]
+fn only_a_large_copy_is_stopped() {
+    let doubled = |times| (0..times).fold(Expr::from(true), |expr, _| Expr::all([expr.clone(), expr]));
+    for (expr, is_stopped) in [(doubled(4), false), (doubled(12), true)] {
+        let scope = Scope::new(Default::default());
+        let copy = scope.run(|| {
+            scope.abandon();
+            expr.clone()
+        });
+        assert_eq!(copy.is_err(), is_stopped);
+    }
+}

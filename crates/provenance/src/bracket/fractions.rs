@@ -68,6 +68,8 @@ impl Fractions {
             }
             _ => Fraction::whole(value)?,
         };
+        // Each quotient adds digits. A column that is used twice doubles their count, and the factors with it.
+        (fraction.quotients <= DIGITS_MAX).then_some(())?;
         // Integers must still overflow.
         Some(if fraction.quotients == 0 { Fraction { numerator: value.clone(), ..fraction } } else { fraction })
     }

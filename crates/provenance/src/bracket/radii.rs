@@ -7,6 +7,9 @@ use exact::{Column, Expr, Function, Numeric, Type, Value};
 use super::{call, roundings};
 use crate::build::{is_true, not, only_if};
 
+/// Of a value that is only near, and of its radius. Each rule copies operands.
+const NODES_MAX: usize = 4000;
+
 /// For each column that is only near its true value, that of its radius.
 #[derive(Default)]
 pub(super) struct Radii(pub HashMap<Column, Column>);
@@ -29,7 +32,7 @@ impl Radii {
         columns.into_iter().any(|column| self.0.contains_key(&column))
     }
 
-    /// None if it does something to such a column for which there is no rule.
+    /// None if it does something to such a column for which there is no rule, or too much.
     pub fn of(&self, expr: &Expr) -> Option<Near> {
         use Function::*;
         let Expr::Call { function, args, ty } = expr else {
@@ -53,6 +56,10 @@ impl Radii {
             Equal | NotEqual | Less | LessOrEqual | Greater | GreaterOrEqual => (Some(may_be_equal()?), None),
             NullIf => (Some(may_be_equal()?), near[0].radius.clone()),
             Add | Subtract => (None, Some(both()?)),
+            Multiply if is_exact(0) || is_exact(1) => {
+                let factor = usize::from(is_exact(1));
+                (None, Some(call(Multiply, [&call(Abs, [&args[factor]])?, &radii[1 - factor]])?))
+            }
             Multiply => {
                 let largest = call(Add, [&call(Abs, [&args[0]])?, &radii[0]])?;
                 let own = call(Multiply, [&call(Abs, [&args[1]])?, &radii[0]])?;
@@ -80,7 +87,10 @@ impl Radii {
             args: vec![only_if(not(is_true(doubt)), true.into())],
             ty: Type::Bool,
         });
-        Some(Near { value: only_if(is_sure, with(args)), radius })
+        let is_changed = !(0..args.len()).all(is_exact);
+        let value = only_if(is_sure, with(args));
+        let fits = !is_changed || radius.iter().chain([&value]).all(|expr| expr.fits(NODES_MAX));
+        fits.then_some(Near { value, radius })
     }
 }
 

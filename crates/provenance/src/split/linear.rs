@@ -9,6 +9,9 @@ use super::polynomial::{factors, is_ring_operation, product};
 use super::quotients::is_quotient;
 use crate::build::{choose, is_null};
 
+/// A test for NULL copies the conditions inside its operand, which may be such tests themselves.
+const NULL_TEST_NODES_MAX: usize = 200;
+
 impl Distributor<'_, '_> {
     /// The same expression, of the same type or of a wider one with the same scale.
     pub(super) fn respelled(&self, expr: &Expr) -> Result<Expr> {
@@ -45,7 +48,7 @@ impl Distributor<'_, '_> {
             Coalesce
                 if ty.is_number()
                     && args.len() == 2
-                    && let Some(is_null) = self.null_test(&args[0]) =>
+                    && let Some(is_null) = self.null_test(&args[0]).filter(|test| test.fits(NULL_TEST_NODES_MAX)) =>
             {
                 let [first, second] = as_before()?.try_into().expect("there are two");
                 Ok(choose(is_null, second, first))

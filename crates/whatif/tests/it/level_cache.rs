@@ -62,6 +62,18 @@ fn the_first_of_a_shape_does_not_wait_and_other_values_find_its_level() -> Resul
     Ok(())
 }
 
+/// Levels are made in the order in which they were ordered.
+#[test]
+fn a_scenario_that_gets_no_answer_orders_no_level() -> Result<()> {
+    let mut star = wide(1, "on")?;
+    assert!(star.client.run("WHAT IF (DELETE FROM f WHERE h < 12) SELECT 1 / (count(*) - 12) FROM c")?.is_err());
+    star.client.execute("WHAT IF (DELETE FROM f WHERE b < 90) SELECT * FROM c")?;
+    let answered = "DELETE FROM f BY (b)".to_owned();
+    eventually("the level is made", || cached(&mut star, "allows").contains(&answered));
+    assert_eq!(cached(&mut star, "allows"), [answered]);
+    Ok(())
+}
+
 #[test]
 fn no_long_pass_is_made_for_a_version_that_its_schedule_will_soon_replace() -> Result<()> {
     let mut star = wide(1, "on")?;

@@ -6,6 +6,7 @@ mod backups;
 mod bounds;
 mod clients;
 mod cluster;
+mod copying;
 mod cursors;
 mod demo;
 mod dialect;
