@@ -1,17 +1,15 @@
-# Under `ROLLUP` or `CUBE`, the detail of `WHY NOT` says that a filter held back more rows than the table has
+# `WHY NOT` counted held rows once for each subtotal
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester (a model) of questions
 
-**How it showed.** A filter holds back two rows of a table of three. Under `ROLLUP` the detail said four.
+**How it showed.** Under `ROLLUP`, a filter was said to have held back four rows of a table of three.
 
-**Cause.** `Findings::observe` in `whynot/src/evidence.rs` adds up the counts of all matching rows, subtotals too.
+**Cause.** The counts of all matching rows were added up, and a subtotal has the same source rows again.
 
-**Fix.** None yet. Count a source row once, or give no number.
+**Fix.** Where several rows of a query with subtotals match, the detail gives its examples and no count. An outer aggregate that itself adds subtotals to their details still counts both.
 
-**Way round.** Name all the keys in the condition.
+**Test.** `golden/why_not_says_only_what_holds.slt`.
 
-**Test.** `bugs/open/wrong/why_not_counts_held_rows_once_for_each_subtotal.py`.
-
-**Cost.** None.
+**Cost.** That count.

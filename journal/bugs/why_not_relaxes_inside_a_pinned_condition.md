@@ -1,15 +1,15 @@
-# `WHY NOT` relaxes a condition that `EXCEPT` lists, if that has a subquery: it drops the subquery's own WHERE
+# `WHY NOT` relaxed inside a pinned condition
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester (a model) of questions
 
-**How it showed.** `EXISTS (SELECT 1 FROM consents k WHERE k.id = c.id)` is listed under `EXCEPT`. An explanation dropped its `WHERE`, which lets in every customer.
+**How it showed.** `EXISTS (SELECT 1 FROM consents k WHERE k.id = c.id)` was pinned. An explanation dropped its inner `WHERE`, which lets everybody through.
 
-**Cause.** `Switches::switch` in `language/src/bind/relax.rs` withholds the switch of the pinned conjunct only. Those inside it already have theirs.
+**Cause.** Only the conjunct's own switch was withheld. Those inside it had been given theirs already.
 
-**Fix.** None yet. Give no switch to anything within a pinned condition.
+**Fix.** No operator gets a switch while a pinned conjunct is being bound.
 
-**Test.** `bugs/open/wrong/why_not_relaxes_inside_a_pinned_condition.py`.
+**Test.** `golden/why_not_says_only_what_holds.slt`.
 
-**Cost.** None.
+**Cost.** A capture of format 2 with such switches answers `WHY NOT` by reruns until it is refreshed.

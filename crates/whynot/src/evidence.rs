@@ -283,6 +283,8 @@ fn compared(test: &Expr) -> Option<(Expr, About)> {
 #[derive(Debug, Default)]
 pub struct Findings {
     rows: u64,
+    /// How many of them meet the question.
+    pub(crate) matches: u64,
     /// The first row that meets the question, and its number among all.
     pub(crate) first: Option<(Vec<Value>, u64)>,
     /// Each clue, combined over all rows that meet the question.
@@ -297,6 +299,7 @@ impl Findings {
         if value(width + clues.len()) != Value::Bool(true) {
             return;
         }
+        self.matches += 1;
         self.first.get_or_insert_with(|| ((0..width).map(&value).collect(), self.rows));
         self.clues.resize(clues.len(), Value::Null);
         for ((so_far, clue), at) in self.clues.iter_mut().zip(clues).zip(width..) {

@@ -19,6 +19,8 @@ pub struct Report<'a> {
     pub relaxations: &'a Relaxations,
     /// Of the query, just bound.
     pub wording: &'a Wording,
+    /// The relaxable query, as it is bound.
+    pub plan: &'a algebra::Plan,
     /// The query's.
     pub fields: &'a [Field],
     pub parameters: &'a [Parameter],
@@ -68,12 +70,12 @@ impl Report<'_> {
                     FurtherClues::OnTables(relaxations, findings) => clues_of(*at, relaxations, findings),
                     _ => clues_of(*at, self.relaxations, findings),
                 };
-                let mut sentences = self.about_condition(operator, &own);
+                let mut sentences = self.about_condition((*at, operator), &own, findings);
                 if let FurtherClues::WithoutScenario(relaxations, findings) = further
                     && let earlier = clues_of(*at, relaxations, findings)
                     && earlier.len() > own.len()
                 {
-                    let mut more = self.about_condition(operator, &earlier);
+                    let mut more = self.about_condition((*at, operator), &earlier, findings);
                     more[0].insert_str(0, "  Without the scenario, ");
                     sentences.extend(more);
                 }
@@ -135,7 +137,12 @@ impl Report<'_> {
         }
     }
 
-    fn about_condition(&self, operator: &Operator, own: &[(&Clue, &Value)]) -> Vec<String> {
+    fn about_condition(
+        &self,
+        (at, operator): (usize, &Operator),
+        own: &[(&Clue, &Value)],
+        findings: &Findings,
+    ) -> Vec<String> {
         let ends = |wanted: fn(&About) -> bool| {
             let end = |fold| own.iter().find(|(clue, _)| clue.fold == fold && wanted(&clue.about));
             let ((clue, least), (_, greatest)) = (end(Fold::Min)?, end(Fold::Max)?);
@@ -146,7 +153,12 @@ impl Report<'_> {
             return vec![format!("{name} held back rows that this one depends on.")];
         };
         let noun = if operator.kind == OperatorKind::Having { "group" } else { "row" };
-        let rows = format!("{count} {noun}{}", if *count == 1 { "" } else { "s" });
+        let rows = match count {
+            1 => format!("1 {noun}"),
+            // A subtotal counts the same rows again.
+            _ if findings.matches > 1 && self.wording.may_have_subtotals() => format!("{noun}s"),
+            _ => format!("{count} {noun}s"),
+        };
         let examples = match ends(|about| matches!(about, About::Key { .. })) {
             Some((About::Key { table, column }, keys)) => {
                 format!(", such as {table} with {column} {}", keys.spelled("and"))
@@ -160,14 +172,32 @@ impl Report<'_> {
         if let (Some(subject), Some((About::Subject { low, high }, values))) =
             (&operator.subject, ends(|about| matches!(about, About::Subject { .. })))
         {
-            let nearest = self.nearest(subject, &values, low.as_ref(), high.as_ref()).unwrap_or_default();
+            let nearest = self.nearest(subject, &values, *count, low.as_ref(), high.as_ref());
+            let nearest = nearest.filter(|_| !self.is_joined_to_itself(at)).unwrap_or_default();
             sentences.push(format!("  There {subject} is {}.{nearest}", values.spelled("to")));
         }
         sentences
     }
 
-    /// The condition with the nearest constant that lets a held row through, if all lie on one side of it.
-    fn nearest(&self, subject: &str, held: &Ends, low: Option<&Expr>, high: Option<&Expr>) -> Option<String> {
+    /// Whether both sides of a join have the operator, as two uses of a `WITH` query do. The clues are only of one.
+    fn is_joined_to_itself(&self, operator: usize) -> bool {
+        let switch = Expr::Parameter(self.relaxations.switches().start + operator, Type::Bool);
+        let is_in = |expr: &Expr| expr.contains(&|part| *part == switch);
+        let has_it = |side: &algebra::Plan| side.contains(&|node| node.exprs().into_iter().any(is_in));
+        self.plan
+            .contains(&|node| matches!(node, algebra::Plan::Join { left, right, .. } if has_it(left) && has_it(right)))
+    }
+
+    /// The condition with the nearest constant that lets a held row through, if all lie on one side of it. Of a `count` of several,
+    /// some may have NULL, which the ends do not show and no constant lets through.
+    fn nearest(
+        &self,
+        subject: &str,
+        held: &Ends,
+        count: i64,
+        low: Option<&Expr>,
+        high: Option<&Expr>,
+    ) -> Option<String> {
         let (low, high) = (low.and_then(|low| self.value_of(low)), high.and_then(|high| self.value_of(high)));
         let (sign, nearest, furthest) = if low.as_ref().is_some_and(|low| held.greatest.compare(low).is_le()) {
             (">=", held.greatest, held.least)
@@ -177,10 +207,11 @@ impl Report<'_> {
             return None;
         };
         let (near, far) = (literal(nearest, held.ty), literal(furthest, held.ty));
+        let through = if count == 1 { "them through" } else { "through those that are not NULL there" };
         Some(match (low == high, near == far) {
-            (true, true) => format!(" {subject} = {near} would let them through."),
+            (true, true) => format!(" {subject} = {near} would let {through}."),
             (true, false) => format!(" The nearest constant that lets some through is {near}."),
-            (false, true) => format!(" {subject} {sign} {near} would let them through."),
+            (false, true) => format!(" {subject} {sign} {near} would let {through}."),
             (false, false) => {
                 format!(" {subject} {sign} {near} would let the nearest through, and {sign} {far} the furthest.")
             }

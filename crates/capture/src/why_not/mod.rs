@@ -75,6 +75,9 @@ async fn explanations(call: &Call, scope: &Scope, name: &Name, what_if: &WhatIf,
         Some(valuation) => Inquiry::over_terms(call, found, capture, &valuation)?,
         None => None,
     };
+    // The terms of format 2 have switches inside pinned conditions too.
+    let over_terms =
+        over_terms.filter(|(inquiry, _)| inquiry.relaxations.operators().len() == relaxable.operators.len());
     asked.note_edition(over_terms.is_none())?;
     let mut declaration = capture.declaration.clone();
     if over_terms.is_none() {
@@ -91,6 +94,7 @@ async fn explanations(call: &Call, scope: &Scope, name: &Name, what_if: &WhatIf,
     let relaxations = &*inquiry.relaxations;
     let report = Report {
         relaxations,
+        plan: &relaxable.plan,
         wording: &relaxable.source,
         fields: &capture.fields,
         parameters: &declaration.parameters,

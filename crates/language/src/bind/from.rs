@@ -99,7 +99,7 @@ impl Binder<'_> {
 
     pub(super) fn conjuncts<'q>(&mut self, clause: Option<&'q ast::Expr>, name: &str) -> Result<Vec<Conjunct<'q>>> {
         let conjuncts = clause.into_iter().flat_map(|clause| operands_of(clause, &BinaryOperator::And));
-        conjuncts.map(|written| Ok(Conjunct { written, bound: self.predicate(written, name)? })).collect()
+        conjuncts.map(|written| self.conjunct(written, name)).collect()
     }
 
     fn joined(&mut self, item: &ast::TableWithJoins, mut moved: MovedConjuncts) -> Result<(Plan, Scope)> {

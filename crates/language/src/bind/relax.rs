@@ -31,6 +31,8 @@ struct Relaxing {
     first_switch: usize,
     /// What `EXCEPT` lists, and whether the query has it.
     pins: Vec<(Name, bool)>,
+    /// Whether a pinned conjunct is being bound. To relax anything in its subqueries would relax it.
+    is_in_pinned: bool,
     found: Vec<(Operator, OperatorLabel)>,
     /// The position and width of each branch of a set operation, until something is found to inherit an order.
     branches: Vec<(u32, usize)>,
@@ -80,6 +82,18 @@ impl OperatorLabel {
 }
 
 impl Binder<'_> {
+    /// A conjunct of the clause of this name.
+    pub(super) fn conjunct<'q>(&mut self, written: &'q ast::Expr, name: &str) -> Result<Conjunct<'q>> {
+        let is_pinned = self.switches.0.as_ref().is_some_and(|relaxing| {
+            !relaxing.is_in_pinned
+                && relaxing.pins.iter().any(|(pin, _)| pin.text == unparenthesized(written).to_string())
+        });
+        self.switches.0.iter_mut().for_each(|relaxing| relaxing.is_in_pinned |= is_pinned);
+        let bound = self.predicate(written, name);
+        self.switches.0.iter_mut().for_each(|relaxing| relaxing.is_in_pinned &= !is_pinned);
+        Ok(Conjunct { written, bound: bound? })
+    }
+
     /// The query of a capture, bound again with switches.
     pub(super) fn relaxable(&mut self, text: &str, pins: &[Name], tables: &[&Table]) -> Result<Relaxable> {
         let tree = parse::query(text)?;
@@ -94,6 +108,7 @@ impl Binder<'_> {
         self.switches.0 = Some(Relaxing {
             first_switch,
             pins: pins.iter().map(|pin| (pin.clone(), false)).collect(),
+            is_in_pinned: false,
             found: Vec::new(),
             branches: Vec::new(),
             joined_lists: Notes::default(),
@@ -219,7 +234,7 @@ impl Switches {
     /// The switch of a new operator. None if nothing is being relaxed, or if it is pinned.
     fn switch(&mut self, kind: OperatorKind, at: Option<u32>, label: impl FnOnce() -> OperatorLabel) -> Option<Expr> {
         let relaxing = self.0.as_mut()?;
-        let (label, mut pinned) = (label(), false);
+        let (label, mut pinned) = (label(), relaxing.is_in_pinned);
         let spellings = label.spellings();
         for (_, used) in relaxing.pins.iter_mut().filter(|(pin, _)| spellings.contains(&pin.text)) {
             (*used, pinned) = (true, true);

@@ -143,6 +143,11 @@ impl Wording {
         parse::query(&self.text).is_ok_and(|query| limit.is_limit_of(&query))
     }
 
+    /// Whether it has a word for `ROLLUP`, `CUBE` or `GROUPING SETS`.
+    pub fn may_have_subtotals(&self) -> bool {
+        crate::identifiers(&self.text).iter().any(|word| ["rollup", "cube", "sets"].contains(&word.as_str()))
+    }
+
     /// Whether relaxed SQL may order the rows of a join otherwise than the plan does, so that only running it tells its rows.
     pub fn may_order_otherwise(&self) -> bool {
         self.notes.joins_numbered_rows
