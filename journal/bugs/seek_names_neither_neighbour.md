@@ -1,17 +1,15 @@
-# Where the result moves in steps, `SEEK`'s "nearest" is neither of the two values between which it passes the target
+# `SEEK` named neither neighbour of the crossing
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester (a model) of questions
 
-**How it showed.** Fees are kept to the cent, so revenue is flat between roundings. The detail named two factors, and the answer was a third, from further along the flat part.
+**How it showed.** Where the result moves in steps, `nearest` came with whichever value of the nearer step was tried first.
 
-**Cause.** `Tried::nearest` in `capture/src/explore/seek.rs` takes the least of all tried values that are equally near.
+**Cause.** `Tried::nearest` took the least of the values that were equally near.
 
-**Fix.** None yet. Where there is a crossing, choose between its two values.
+**Fix.** Among those, one beside the crossing comes first.
 
-**Way round.** Take the values from `detail`.
-
-**Test.** `bugs/open/wrong/seek_names_neither_neighbour.py`.
+**Test.** `questions::seek_names_a_neighbour_of_the_crossing`.
 
 **Cost.** None.

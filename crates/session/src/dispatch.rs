@@ -211,8 +211,13 @@ async fn run_resolved(
     if scope.stored.values().any(|found| found.entry.external().is_some()) {
         external::prepare(call, &mut scope, &mentioned, &statement.command).boxed().await?;
     }
+    if !call.captures_around.is_empty() {
+        let read = what_if.steps().iter().flat_map(|step| step.relations()).chain(mentioned.clone()).collect();
+        call.turn_to_pinned(&mut scope, &read).boxed().await?;
+    }
     for question in inner.iter().filter(|question| !question.is_repeated) {
-        let rows = question.ask(call, loader, &question.around, depth).boxed().await?;
+        let beside = question.step.as_ref().map(|_| Box::new(call.beside(&scope, &mentioned)));
+        let rows = question.ask(beside.as_deref().unwrap_or(call), loader, &question.around, depth).boxed().await?;
         let described = question.describe(resolver, &question.around, &call.point, depth).boxed().await;
         scope.results.insert(question.name.clone(), described.map_or_else(|_| questions::in_order(), |it| it.1));
         scope.views.insert(question.name.clone(), rows);

@@ -109,7 +109,11 @@ impl Question {
                 _ => (statement.relations(), &[][..], vec![]),
             };
             read.extend(own.steps().iter().flat_map(|step| step.relations()));
-            let mut reach = Reach { declarations: declarations(&scope, &read)?, inputs: BTreeMap::new() };
+            let mut reach = Reach {
+                declarations: declarations(&scope, &read)?,
+                captures: scope.captures_read(&read),
+                inputs: BTreeMap::new(),
+            };
 
             // Its own inputs hide those of the same names, except from the queries that give its points and its target.
             let is_hidden = |input: &&str| axes.iter().any(|axis| axis.name.text == *input);
@@ -128,6 +132,7 @@ impl Question {
                 let within = question.reach(resolver, if is_in_a_query { inputs } else { &free }, depth).await?;
                 if Answer::is_question(&question.name) && read.contains(&question.name) {
                     reach.declarations.extend(within.declarations);
+                    reach.captures.extend(within.captures);
                 }
                 for (input, scale) in within.inputs {
                     let known = reach.inputs.entry(input).or_default();

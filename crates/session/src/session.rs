@@ -611,6 +611,7 @@ impl Session {
         Call {
             dates: language::Dates::default(),
             editions: Arc::default(),
+            captures_around: Arc::default(),
             dataflow: self.dataflow(),
             transaction: self.transaction(),
             is_autocommit: self.block_status() == BlockStatus::Idle,

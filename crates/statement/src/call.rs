@@ -38,6 +38,9 @@ pub struct Call {
     pub dates: Dates,
     /// Where a sweep or a search has got to.
     pub point: Arc<[Coordinate]>,
+    /// The captures that a statement around it asks, if this is a part of that one's scenario or gives its points. It then reads
+    /// their tables as they were captured.
+    pub captures_around: Arc<[tables::Found]>,
     pub notices: Notices,
     pub interrupt: Interrupt,
     pub reruns: Arc<Reruns>,

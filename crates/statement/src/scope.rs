@@ -8,7 +8,7 @@ use dataflow::{Input, Inputs};
 use exact::{Code, Error, Result};
 use lake::{Caveat, Reading};
 use language::{Answer, Declaration, Declared, Name, Table};
-use tables::{Entry, Found, Kind, Reference, Transaction, unknown};
+use tables::{Entry, Found, Kind, PinnedTable, Reference, Transaction, unknown};
 
 /// What the names in one statement stand for. Names that stand for nothing are left for the binder to report.
 #[derive(Clone, Default)]
@@ -37,6 +37,7 @@ pub struct Scope {
 pub struct Reach {
     /// Those of the captures that it reads under that statement's scenario. A table counts as a capture of only itself.
     pub declarations: Vec<Declaration>,
+    pub captures: Vec<Found>,
     /// The inputs that it reads, each with the places of a column that it gives the input as it is.
     pub inputs: BTreeMap<String, Option<u16>>,
 }
@@ -94,6 +95,13 @@ impl Scope {
         self.stored.get(name).is_some_and(|found| found.entry.kind() == Kind::Capture)
     }
 
+    /// The captures among these names, and those that the questions among them are known to reach.
+    pub fn captures_read(&self, names: &BTreeSet<String>) -> Vec<Found> {
+        let own = names.iter().filter(|name| self.is_capture(name)).map(|name| &self.stored[name]);
+        let reached = names.iter().filter_map(|name| self.reaches.get(name)).flat_map(|reach| &reach.captures);
+        own.chain(reached).cloned().collect()
+    }
+
     /// What the name stands for, which must be of this kind.
     pub fn get(&self, kind: Kind, name: &Name) -> Result<&Found> {
         let found = self.stored.get(&name.text).ok_or_else(|| unknown(kind, name))?;
@@ -120,6 +128,28 @@ impl Scope {
 }
 
 impl crate::Call {
+    /// The same call for a part of the scenario of a statement that reads these names, or for its points.
+    pub fn beside(&self, scope: &Scope, names: &BTreeSet<String>) -> crate::Call {
+        let captures = [&self.captures_around[..], &scope.captures_read(names)].concat();
+        crate::Call { captures_around: captures.into(), ..self.clone() }
+    }
+
+    /// Has those of these tables that the captures around it were made from read at the pinned versions, under the names of today.
+    pub async fn turn_to_pinned(&self, scope: &mut Scope, names: &BTreeSet<String>) -> Result<()> {
+        for (_, now) in scope.stored.iter_mut().filter(|(name, _)| names.contains(*name)) {
+            let pin = self.captures_around.iter().find_map(|capture| {
+                Some((capture, capture.entry.origin()?.tables.iter().find(|table| table.id == now.entry.id)?))
+            });
+            if let Some((capture, pinned)) =
+                pin.filter(|(_, pinned)| pinned.in_lake.is_some() || !pinned.is(&now.entry))
+            {
+                let (then, today) = (self.pinned(&capture.entry, &pinned.name).await?, PinnedTable::of(&now.entry));
+                *now = today.expect("it is a table").named_as_captured(then, &BTreeSet::new());
+            }
+        }
+        Ok(())
+    }
+
     /// Gives the external tables of the scope their rows, but for the `idle` ones. Errors name paths, so the user's rights must
     /// have been checked.
     pub async fn ask_lakes(&self, scope: &mut Scope, idle: &[String]) -> Result<()> {

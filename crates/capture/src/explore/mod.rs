@@ -210,7 +210,8 @@ impl Subject {
 
     /// The rows of a statement's question, after the `earlier` statements. It is asked once for those, unless an input `is_reached`.
     async fn in_statement(&self, call: &Call, name: &str, earlier: WhatIf, is_reached: bool) -> Result<(Table, Input)> {
-        let ask = || (self.in_from)(call.clone(), name.to_owned(), earlier.clone());
+        let ask =
+            || (self.in_from)(call.beside(&self.scope, &self.select.relations()), name.to_owned(), earlier.clone());
         if is_reached {
             return ask().await;
         }
@@ -218,6 +219,16 @@ impl Subject {
         let key = (name.to_owned(), self.what_if.steps().iter().positions(has).collect());
         let kept = self.questions.lock().entry(key).or_default().clone();
         kept.get_or_try_init(ask).await.cloned()
+    }
+
+    /// For these queries of the baseline, which give the points or the target. They read the captures' tables as those were captured.
+    async fn at_baseline(&self, queries: Vec<&Select>) -> Result<Subject> {
+        let mut subject = Subject { call: self.call.beside(&self.scope, &self.select.relations()), ..self.clone() };
+        if !queries.is_empty() {
+            let read = queries.into_iter().flat_map(Select::relations).collect();
+            subject.call.turn_to_pinned(Arc::make_mut(&mut subject.scope), &read).await?;
+        }
+        Ok(subject)
     }
 
     fn call_at(&self, mut point: Vec<Coordinate>) -> Call {

@@ -39,7 +39,8 @@ pub(super) async fn answer(subject: Subject, axis: &Axis, target: &Select, field
     let ticks =
         ticks(&mut subject.call.binder(&*subject.scope), &subject.scope, &subject.what_if, std::slice::from_ref(axis))?
             .remove(0);
-    let target = number(subject.ask(&WhatIf::default(), target, vec![]).await?.batches, "target").await?;
+    let baseline = subject.at_baseline(vec![target]).await?;
+    let target = number(baseline.ask(&WhatIf::default(), target, vec![]).await?.batches, "target").await?;
     let last = u128::from(ticks.count - 1);
     let survey = (0..=STRETCHES).map(|part| (last * u128::from(part) / u128::from(STRETCHES)) as u64).dedup();
     let mut trials = Trials { subject, ticks: &ticks, ahead: Some(BTreeMap::new()) };
@@ -136,13 +137,14 @@ impl Tried {
         sides.tuple_windows().find(|((_, a), (_, b))| a.is_ne() && a != b).map(|((low, _), (high, _))| (low, high))
     }
 
-    /// Of several that are equally near, the least value.
+    /// Of several that are equally near, one beside the crossing, or else the least value.
     fn nearest(&self) -> (u64, &Numeric) {
         let distance = |result: &Numeric| match result.plus(&self.target.negated()) {
             below if result.compare(&self.target).is_lt() => below.negated(),
             above => above,
         };
-        let nearest = self.results.iter().min_by(|(_, a), (_, b)| distance(a).compare(&distance(b)));
+        let beside = self.crossing().into_iter().flat_map(|(low, high)| self.results.range(low..=high));
+        let nearest = beside.chain(&self.results).min_by(|(_, a), (_, b)| distance(a).compare(&distance(b)));
         nearest.map(|(index, result)| (*index, result)).expect("a range has a value")
     }
 

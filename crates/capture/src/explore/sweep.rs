@@ -16,7 +16,8 @@ const AXES_MAX: usize = 8;
 const VALUES_MAX: u64 = 2_000_000;
 
 pub(super) async fn answer(subject: Subject, axes: &[Axis], fields: &[Field]) -> Result<Batches> {
-    let axes = with_values(&subject, axes).await?;
+    let baseline = subject.at_baseline(axes.iter().filter_map(|axis| Some(axis.query()?.0)).collect()).await?;
+    let axes = with_values(&baseline, axes).await?;
     let count = count_points(&axes)?;
     for Ticks { name, .. } in axes.iter().filter(|ticks| ticks.mixes_integers_and_fractions()) {
         subject.call.notice(format!(

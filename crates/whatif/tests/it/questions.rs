@@ -176,3 +176,32 @@ fn seek_tries_integers_and_bigints_apart() -> Result<()> {
     assert_eq!(found.rows[0][..2], [Some("exact".into()), Some("6000000000".into())]);
     Ok(())
 }
+
+#[test]
+fn points_targets_and_questions_in_statements_see_the_tables_as_captured() -> Result<()> {
+    let (_service, mut client) = started()?;
+    let in_statement = "UPDATE plans SET fee = (SELECT max_baseline FROM (COMPARE SELECT max(fee) FROM plans) q)";
+    let axis = "WHAT IF (UPDATE plans SET fee = $fee) SWEEP $fee IN (SELECT max(fee) FROM plans)";
+    let statements = [
+        format!("{axis} TABLE fees"),
+        format!("{axis} SELECT total_scenario FROM (COMPARE TABLE fees) c"),
+        format!("WHAT IF ({in_statement}) TABLE fees"),
+        format!("WHAT IF ({in_statement}) COMPARE TABLE fees"),
+        "WHAT IF (UPDATE plans SET fee = $fee) SEEK $fee FROM 0 TO 9 SO THAT (TABLE fees) = (SELECT 4 * max(fee) FROM plans)".into(),
+    ];
+    let answers =
+        |client: &mut Connection| statements.iter().map(|it| Ok(client.execute(it)?.rows)).collect::<Result<Vec<_>>>();
+    let before = answers(&mut client)?;
+    client.execute("UPDATE plans SET fee = 2")?;
+    assert_eq!(answers(&mut client)?, before);
+    Ok(())
+}
+
+#[test]
+fn seek_names_a_neighbour_of_the_crossing() -> Result<()> {
+    let (_service, mut client) = started()?;
+    let found =
+        client.execute("WHAT IF (UPDATE plans SET fee = $n / 100) SEEK $n FROM 0 TO 999 SO THAT (TABLE fees) = 6.5")?;
+    assert_eq!(found.rows[0][..2], [Some("nearest".into()), Some("399".into())]);
+    Ok(())
+}
