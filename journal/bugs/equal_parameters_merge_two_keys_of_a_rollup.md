@@ -12,6 +12,7 @@ key, where PostgreSQL has NULL.
 **Fix.** Among grouping sets, calls that are bound alike from different placeholders are different spellings, and are
 marked as `k % 2` and `mod(k, 2)` are (`language/src/bind/spelling.rs`). Two keys that read no column, and differ only
 in placeholders with equal values, are refused as twins.
+The marks do not count where keys are looked for as they are planned, since PostgreSQL plans with the values.
 
 **Test.** `parameters::keys_with_different_parameters_are_different_keys`, against PostgreSQL.
 

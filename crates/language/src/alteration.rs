@@ -92,6 +92,7 @@ impl TableColumn {
         self.unrounded_default = number.and_then(|number| bind::column_default(&number.0, &unlimited).ok());
         self.uncast_default = written.and_then(|written| match bind::free_constant(&written.0) {
             Ok((value, Some(ty))) if ty.is_moment() && ty != self.ty => Some((value, ty)),
+            Ok((value @ Value::Text(_), None | Some(Type::Text))) if self.has_cut(&value) => Some((value, Type::Text)),
             _ => None,
         });
         Ok(())
@@ -111,8 +112,13 @@ impl TableColumn {
         let column = Written::column(&Name { text: old.name.clone(), position: 1 });
         self.default = column.assigned_to(self, &table)?.evaluate_row(&|_| value.clone())?;
         self.unrounded_default.clone_from(&old.unrounded_default);
-        self.uncast_default = (ty.is_moment() && ty != self.ty).then(|| (value.clone(), ty));
+        self.uncast_default = ((ty.is_moment() && ty != self.ty) || self.has_cut(value)).then(|| (value.clone(), ty));
         Ok(())
+    }
+
+    /// Whether its length has cut trailing spaces off the text that its default was made from.
+    fn has_cut(&self, written: &Value) -> bool {
+        self.max_chars.is_some() && matches!(written, Value::Text(_)) && *written != self.default
     }
 }
 

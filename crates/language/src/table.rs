@@ -24,7 +24,7 @@ pub struct TableColumn {
     pub default: Value,
     /// A number that is the default, with the digits that it was written with. Another type rounds it anew.
     pub unrounded_default: Option<Value>,
-    /// A date or a time that is the default, with the type that it was written in. Another type casts it anew.
+    /// A date, a time or a text that is the default, as it was written and with its type then. Another type casts it anew.
     pub uncast_default: Option<(Value, Type)>,
 }
 

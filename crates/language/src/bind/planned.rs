@@ -5,7 +5,7 @@
 
 use exact::{Expr, Function, Type, Value};
 
-use super::spelling::{is_marked, mark};
+use super::spelling::{is_marked, mark, unmark_placeholders};
 
 #[derive(Clone, PartialEq)]
 pub(super) enum Planned {
@@ -218,6 +218,7 @@ fn keep_apart(expr: &mut Expr) {
         args.push(placeholder(0, *ty));
     }
     for arg in args {
+        unmark_placeholders(arg);
         keep_apart(arg);
         if function.operator().is_some() && !is_constant && has_limits(arg) {
             mark(arg);

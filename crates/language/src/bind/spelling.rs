@@ -18,7 +18,8 @@ use super::types::declared;
 use super::typing::Operand;
 use crate::Name;
 
-const MARKS_OF_NAMES_MAX: usize = 2;
+/// More than any name has.
+const MARKS_A_PLACEHOLDER: usize = 3;
 /// The functions that have a namesake or an operator, each with its number of marks.
 const SECOND_NAMES: [(&str, usize); 14] = [
     ("abs", 1),
@@ -68,7 +69,7 @@ impl Binder<'_> {
         let alike = Vec::from_iter(self.calls_with_placeholders.iter().filter(|(call, _)| call == value));
         let (known, count) = (alike.iter().position(|(_, own)| *own == names), alike.len());
         self.calls_with_placeholders.extend(known.is_none().then(|| (value.clone(), names)));
-        (known.unwrap_or(count) + 1) * (MARKS_OF_NAMES_MAX + 1)
+        (known.unwrap_or(count) + 1) * MARKS_A_PLACEHOLDER
     }
 
     /// The subject of a simple `CASE`, whose comparisons PostgreSQL never takes for keys, or of `AT TIME ZONE 'UTC'`, which
@@ -150,6 +151,15 @@ pub(super) fn mark(value: &mut Expr) {
 
 pub(super) fn is_marked(value: &Expr) -> bool {
     matches!(value, Expr::Call { function: Function::Cast, args, ty } if args[0].ty() == *ty && !value.columns().is_empty())
+}
+
+/// Takes off a value's marks that stand for placeholders. PostgreSQL plans with their values in their places.
+pub(super) fn unmark_placeholders(value: &mut Expr) {
+    loop {
+        let mut inner = std::iter::successors(Some(&*value), |it| is_marked(it).then(|| &it.args()[0]));
+        let Some(inner) = inner.nth(MARKS_A_PLACEHOLDER) else { return };
+        *value = inner.clone();
+    }
 }
 
 /// Takes off the marks.

@@ -36,6 +36,13 @@ fn stray_line_end(byte: u8) -> Error {
         .with_hint("All lines must end as the first does, and a value that has a line end must be quoted.")
 }
 
+/// Spark writes `"plan \"Gold\""`, which would be read as `plan \Gold\`. Nothing that doubles its quotes writes the like.
+#[cold]
+fn backslashed_quote() -> Error {
+    malformed("a field goes on after a closing quote that follows a backslash")
+        .with_hint("If backslashes escape its quotes, as Spark's do, give the option ESCAPE '\\'.")
+}
+
 impl<'a> Reader<'a> {
     pub fn new(bytes: &'a [u8], dialect: &'a Dialect) -> Reader<'a> {
         let mut special = [false; 256];
@@ -138,6 +145,13 @@ impl<'a> Reader<'a> {
                 [first, next, ..] if first == escape && (next == quote || next == escape) => (next, 2),
                 [first, ..] if first == quote => {
                     self.at += 1;
+                    let goes_on = |next: &u8| ![self.dialect.delimiter, b'\n', b'\r'].contains(next);
+                    if escape == quote
+                        && self.bytes[..self.at - 1].ends_with(b"\\")
+                        && self.rest().first().is_some_and(goes_on)
+                    {
+                        return Err(backslashed_quote());
+                    }
                     return Ok(());
                 }
                 [first, ..] => (first, 1),

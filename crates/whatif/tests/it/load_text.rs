@@ -141,3 +141,13 @@ fn a_decimal_comma_is_no_delimiter_and_floats_have_it_too() {
     assert_eq!(node.load("a;1,5\n", options), "a|1.5");
     assert_says(node.load("a;1.500\n", options), &["22P02"]);
 }
+
+#[test]
+fn quotes_that_backslashes_escape_are_not_misread() {
+    let mut node = Loading::start("name text, n integer");
+    let sparks = r#""plan \"Gold\"",1"#;
+    assert_says(node.load(sparks, "FORMAT csv"), &["22P04", "ESCAPE"]);
+    assert_eq!(node.load(sparks, r"FORMAT csv, ESCAPE '\'"), r#"plan "Gold"|1"#);
+    assert_eq!(node.load(r#""C:\",1"#, "FORMAT csv"), r"C:\|1");
+    assert_eq!(node.load(r#""a\""b",1"#, "FORMAT csv"), r#"a\"b|1"#);
+}

@@ -93,6 +93,8 @@ fn keys_with_different_parameters_are_different_keys() {
         "SELECT s / $1, s / $2, s FROM t GROUP BY ROLLUP (s, s / $1)",
         "SELECT s / $1, $2 + 0, count(*) FROM t GROUP BY ROLLUP (s / $1) HAVING s / $1 > 1 OR count(*) > 1",
         "SELECT s / $1, s / $2, count(*) FROM t GROUP BY ROLLUP (1, 2)",
+        "SELECT s / $1, s / $2, s / $2 + 1 FROM t GROUP BY ROLLUP (s / $1, s / $2)",
+        "SELECT s / $1, s / $2, count(*) FROM t GROUP BY ROLLUP (s / $1)",
     ];
     let statements = statements.map(|sql| (sql, &[23, 23][..], &["60", "60"][..]));
     assert_all_as_postgres("CREATE TABLE t (s integer); INSERT INTO t VALUES (70), (130)", &statements, "SELECT 1");

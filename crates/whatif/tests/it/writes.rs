@@ -295,3 +295,12 @@ fn a_batch_for_many_shards_is_made_into_files_by_their_holders() {
         assert!(stored.equals(&sent, false), "{condition}");
     }
 }
+
+#[test]
+fn a_default_that_a_length_has_cut_is_whole_again_in_a_longer_column() {
+    let mut node = crate::loading::Loading::start("n integer, s varchar(2) DEFAULT 'ab   '");
+    for (n, ty) in [(1, "varchar(2)"), (2, "varchar(3)"), (3, "text")] {
+        assert_eq!(node.run(&format!("ALTER TABLE t ALTER s TYPE {ty}; INSERT INTO t (n) VALUES ({n})")), "");
+    }
+    assert_eq!(node.run("SELECT n, length(s) FROM t"), "1|2 2|3 3|5");
+}

@@ -17,7 +17,7 @@ use iceberg::spec::TableMetadata;
 use language::string_literal;
 
 use super::manifests::object_at;
-use super::{decoded, metadata_in};
+use super::{UnknownColumns, decoded, metadata_in};
 use crate::files::{File, NO_SUCH_FILE, Stores, path_of};
 use crate::formats::{Location, child};
 use crate::snapshot::Object;
@@ -32,6 +32,7 @@ const FOLDERS_SEARCHED_MAX: usize = 32;
 pub(super) struct Metadata {
     object: Object,
     pub table: TableMetadata,
+    pub unknown_columns: UnknownColumns,
 }
 
 /// How a file is numbered.
@@ -44,17 +45,18 @@ enum Scheme {
 }
 
 /// Also gives the file's name, if it was guessed.
-pub(super) async fn find(stores: &Stores, location: &Location) -> Result<(TableMetadata, Option<String>)> {
+pub(super) async fn find(stores: &Stores, location: &Location) -> Result<(Metadata, Option<String>)> {
     let (bucket, root) = location.root()?;
     let search = Search { stores, location, bucket };
     let (parent, name) = root.rsplit_once('/').unwrap_or(("", root));
     if name == GUESS {
-        let Metadata { object, table } = search.latest_in(parent, true).await?;
-        Ok((table, Some(object.file.name().to_owned())))
+        let latest = search.latest_in(parent, true).await?;
+        let name = latest.object.file.name().to_owned();
+        Ok((latest, Some(name)))
     } else if is_metadata(name) {
-        Ok((search.read(&stores.find(bucket, root).await?).await?.table, None))
+        Ok((search.read(&stores.find(bucket, root).await?).await?, None))
     } else {
-        Ok((search.latest_in(&child(root, "metadata"), false).await?.table, None))
+        Ok((search.latest_in(&child(root, "metadata"), false).await?, None))
     }
 }
 
@@ -67,7 +69,8 @@ struct Search<'a> {
 impl Search<'_> {
     async fn read(&self, file: &File) -> Result<Metadata> {
         let object = Object { bucket: self.bucket.map(str::to_owned), file: file.clone() };
-        Ok(Metadata { table: decoded(self.stores, &object, metadata_in).await?, object })
+        let (table, unknown_columns) = decoded(self.stores, &object, metadata_in).await?;
+        Ok(Metadata { object, table, unknown_columns })
     }
 
     async fn latest_in(&self, folder: &str, may_guess: bool) -> Result<Metadata> {

@@ -12,8 +12,8 @@ use roaring::RoaringTreemap;
 use serde::Deserialize;
 
 use super::avro::{AvroFile, by_id, field, number, partition_field, text};
-use super::decoded;
 use super::values::{partition_value, value};
+use super::{decoded, take_unknown_columns};
 use crate::columns::{Columns, LakeColumn};
 use crate::files::{File, Stores};
 use crate::formats::{Location, bucket_named, several_at_once};
@@ -149,8 +149,10 @@ struct PartitionField {
 impl Written {
     fn in_notes(notes: &HashMap<String, Vec<u8>>) -> Result<Written> {
         let note = |name: &str| notes.get(name).ok_or_else(|| malformed(format_args!("it has no {name}")));
+        let mut schema = serde_json::from_slice(note("schema")?).map_err(malformed)?;
+        take_unknown_columns(&mut schema);
         Ok(Written {
-            schema: serde_json::from_slice(note("schema")?).map_err(malformed)?,
+            schema: serde_json::from_value(schema).map_err(malformed)?,
             partitioning: serde_json::from_slice(note("partition-spec")?).map_err(malformed)?,
         })
     }

@@ -83,6 +83,17 @@ class IcebergPartitions(lake.LakeTest):
         self.attach("t", table)
         self.assertEqual(self.rows(f"SELECT * FROM t WHERE tenant = '{tenant}'"), [(10, tenant)])
 
+    def test_a_column_of_a_type_that_the_library_lacks_is_left_out(self):
+        nested = pa.table({"n": [1], "place": [b"x"], "tags": [["a"]], "by": [{"a": 1}], "fee": [Decimal("1.5")]})
+        table = Iceberg(FOLDER, nested)
+        for file in Path(table.path, "metadata").glob("*"):
+            # In a manifest the name must keep its length.
+            for written in (b'"type":"binary"', b'"type": "binary"'):
+                file.write_bytes(file.read_bytes().replace(written, written.replace(b"binary", b"sphere")))
+        self.attach("t", table)
+        self.assertIn('column "place" is left out, since its type sphere is not supported', self.notices)
+        self.assertEqual(self.rows("TABLE t"), [(1, Decimal("1.5"))])
+
     def test_a_field_that_a_manifest_lacks_is_an_error(self):
         table = Iceberg(FOLDER, pa.table({"n": [1], "region": ["North"]}), "region")
         (manifest,) = Path(table.path, "metadata").glob("*-m0.avro")
