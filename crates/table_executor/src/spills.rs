@@ -10,7 +10,9 @@ use datafusion::error::Result;
 use datafusion::execution::disk_manager::{DEFAULT_MAX_TEMP_DIRECTORY_SIZE, DiskManagerMode};
 use datafusion::execution::{DiskManager, SpillFile, TempFileFactory};
 
-/// DataFusion's own files, under a limit that follows the room on their disk.
+use crate::spill_file::Checked;
+
+/// DataFusion's own files, checked, and under a limit that follows the room on their disk.
 pub(crate) struct Spills {
     files: Arc<DiskManager>,
     folder: PathBuf,
@@ -32,7 +34,7 @@ impl TempFileFactory for Spills {
             let bytes_max = self.files.used_disk_space().midpoint(free_bytes);
             self.files.set_max_temp_directory_size(bytes_max.min(DEFAULT_MAX_TEMP_DIRECTORY_SIZE))?;
         }
-        self.files.create_tmp_file(description)
+        Ok(Arc::new(Checked::new(self.files.create_tmp_file(description)?)))
     }
 }
 
