@@ -118,10 +118,17 @@ export function useAnswer(question, round = 0) {
 
 export const useSql = (sql, round) => useAnswer({ sql }, round);
 
+/** Has the outcome of work whose part of the page has gone meanwhile, as its `detail`. */
+export const LATE_OUTCOME = "late outcome";
+
 /** Work that a button starts, once at a time. `start` takes a function of an abort signal. */
 export function useAction() {
-  const [state, setState] = useState({});
+  const [state, setShown] = useState({});
   const isBusy = useRef(false);
+  const isGone = useRef(false);
+  useLayoutEffect(() => () => void (isGone.current = true), []);
+  const setState = (detail) =>
+    isGone.current ? dispatchEvent(new CustomEvent(LATE_OUTCOME, { detail })) : setShown(detail);
   async function start(work) {
     if (isBusy.current) return;
     isBusy.current = true;

@@ -1,5 +1,5 @@
 // The page: signing in, and moving between the captures, the data, the named scenarios and the cluster.
-import { hasSignedIn, signIn, signOut, useKept, useSql, useTicks } from "./api.js";
+import { LATE_OUTCOME, hasSignedIn, signIn, signOut, useKept, useSql, useTicks } from "./api.js";
 import { Bench, adopt, startFrom } from "./bench.js";
 import { readCatalog } from "./catalog.js";
 import { Cluster, Health, Stale } from "./cluster.js";
@@ -9,6 +9,8 @@ import { Scenarios } from "./scenario/saved.js";
 import { html, render, useEffect, useRef, useState } from "./vendor/libraries.js";
 
 const REFRESH_MS = 5000;
+/** What the server last said of its health is shown for so many further polls. */
+const SILENT_TICKS_MAX = 2;
 
 /** A shared link is a capture's name and a draft. It is taken in once, and then leaves the address. */
 function followLink() {
@@ -47,6 +49,10 @@ function App() {
   const ticks = useTicks(REFRESH_MS);
   const { catalog, error, reload } = useCatalog(ticks);
   const health = useSql(catalog && !isRefusal(error) && "SELECT * FROM whatif.health", ticks);
+  const known =
+    ticks - (health.asked?.round ?? ticks) > SILENT_TICKS_MAX
+      ? { error: { message: "The server does not answer." } }
+      : health;
   // A name has two rows while its capture is being replaced.
   const captures = catalog?.captures.filter(({ state }) => state === "committed") ?? [];
   const isPlaced = place.page || captures.some(({ name }) => name === place.capture);
@@ -72,15 +78,42 @@ function App() {
       </div>
       <div class="tabs end">
         ${tab({ page: "Data" }, "Data")} ${tab({ page: "Scenarios" }, "Scenarios")}
-        ${tab({ page: "Cluster" }, "Cluster ", html`<${Health} outcome=${health} />`)}
+        ${tab({ page: "Cluster" }, "Cluster ", html`<${Health} outcome=${known} />`)}
       </div>
       <span class="quiet">${catalog.user}</span>
       ${hasSignedIn() && html`<button class="link" onClick=${signOut}>Sign out</button>`}
     </nav>
+    <${LateOutcomes} />
     ${capture && html`<${Bench} key=${capture.name} listed=${capture} ...${shared} />`}
     ${here.page === "Data" && html`<${Data} ...${shared} />`}
     ${here.page === "Scenarios" && html`<${Scenarios} captures=${captures} ...${shared} />`}
-    ${here.page === "Cluster" && html`<${Cluster} captures=${catalog.captures} health=${health.result} ticks=${ticks} />`}`;
+    ${here.page === "Cluster" && html`<${Cluster} captures=${catalog.captures} health=${known.result} ticks=${ticks} />`}`;
+}
+
+/** A write goes on when the analyst leaves its page, and she must still learn how it ended. */
+function LateOutcomes() {
+  const [outcomes, setOutcomes] = useState([]);
+  useEffect(() => {
+    const note = ({ detail }) => (detail.error || detail.result?.tags) && setOutcomes((last) => [...last, detail]);
+    addEventListener(LATE_OUTCOME, note);
+    return () => removeEventListener(LATE_OUTCOME, note);
+  }, []);
+  return outcomes.map(
+    (own) =>
+      html`<div class="caution" role="status">
+        <p>
+          What you left running has
+          ${own.error ? `failed: ${own.error.message}` : `ended: ${own.result.tags.join(", ")}`}
+        </p>
+        <button
+          class="icon"
+          aria-label="Dismiss"
+          onClick=${() => setOutcomes(outcomes.filter((other) => other !== own))}
+        >
+          ×
+        </button>
+      </div>`,
+  );
 }
 
 const Brand = () => html`<h1><img src="icon.svg" alt="" />whatif</h1>`;

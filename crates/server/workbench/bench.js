@@ -32,12 +32,14 @@ const VIEWS = new Map([
 
 const keyOf = (name) => `draft of ${name}`;
 
+const draftOf = (name) => JSON.parse(sessionStorage.getItem(keyOf(name))) ?? { steps: [] };
+
 /** The steps that the draft had stay behind the new ones, switched off. */
-function redraft(name, { steps, ...settings }) {
-  const last = JSON.parse(sessionStorage.getItem(keyOf(name))) ?? { steps: [] };
-  const others = last.steps.filter(({ id }) => !steps.some((step) => step.id === id));
-  const all = [...steps, ...others.map((step) => ({ ...step, isOff: true }))];
-  sessionStorage.setItem(keyOf(name), JSON.stringify({ ...last, ...settings, steps: all }));
+function redraft(name, draft) {
+  const spelt = ({ typing, sql, ...step }) => JSON.stringify({ ...step, isOff: false, text: typing ?? sql });
+  const others = draftOf(name).steps.filter((step) => !draft.steps.map(spelt).includes(spelt(step)));
+  const steps = [...draft.steps, ...others.map((step) => ({ ...step, id: Math.random(), isOff: true }))];
+  sessionStorage.setItem(keyOf(name), JSON.stringify({ ...draft, steps }));
 }
 
 /** Takes a draft from a link. A link could hold any SQL, so typed statements are not run until the analyst says so. */
@@ -47,7 +49,7 @@ export function adopt(name, draft) {
 }
 
 export const startFrom = (name, scenario) =>
-  redraft(name, { steps: [{ id: Math.random(), kind: "saved", name: scenario }] });
+  redraft(name, { ...draftOf(name), steps: [{ id: Math.random(), kind: "saved", name: scenario }] });
 
 export function Bench({ listed, catalog, reload }) {
   const [{ capture, error }, setDescribed] = useState({});
@@ -72,7 +74,7 @@ function Described({ capture, catalog, reload }) {
     .toReversed()
     .sort((a, b) => !b.no_total - !a.no_total || isInteger(a.type) - isInteger(b.type));
   const measure = measures.find(({ name }) => name === draft.measure) ?? measures[0];
-  const filterable = capture.columns.map((column) => ({ ...column, home: capture }));
+  const filterable = capture.columns.map((column) => ({ ...column, home: capture, captured_at: capture.version }));
   const view = VIEWS.has(draft.view) ? draft.view : "Overview";
   const { doubt, ...filtered } = filtering(draft.filters ?? [], capture);
   const doubted = useSql(doubt, capture.version);
@@ -90,7 +92,7 @@ function Described({ capture, catalog, reload }) {
     round: capture.version + catalog.scenarios.map(({ statements }) => statements),
     onInspect: setCell,
   };
-  const obstacle = view !== "Definition" && (unfinished(draft.steps) ?? unfiltered(doubted, filtered));
+  const obstacle = view !== "Definition" && (unfinished(draft.steps, capture) ?? unfiltered(doubted, filtered));
   const isSummed = view !== "Definition" && view !== "Row by row";
   const wouldMislead = isSummed && measure?.no_total && draft.summed !== measure.name;
   return html`<main class="bench">

@@ -62,15 +62,16 @@ export async function describe(capture, catalog) {
     tables,
     keys: keys.map((key, index) => ({ ...key, distinct: Number(sample?.rows[0][index + 1] ?? 0) })),
     measures: columns.filter(({ role, type }) => isFigure(type) && role !== "key"),
-    classes: classesOf(description, tables, catalog, capture.definition ?? ""),
+    classes: classesOf(description, tables, catalog, capture),
   };
 }
 
-function classesOf(description, tables, catalog, definition) {
+function classesOf(description, tables, catalog, { definition, captured_at }) {
   return [...Map.groupBy(records(description), (row) => row.class)].map(([text, rows]) => {
     const { action, table, scope } = rows[0];
     const relation = table && catalog.relation(table);
-    const columns = rows.flatMap((row) => (row.column === null ? [] : columnOf(row, relation, tables, definition)));
+    const described = (row) => columnOf({ ...row, captured_at }, relation, tables, definition ?? "");
+    const columns = rows.filter((row) => row.column !== null).map(described);
     const [set, by] = ["set", "by"].map((use) => columns.filter((column) => column.use === use));
     return { text, action, table, relation, scope, set, by };
   });

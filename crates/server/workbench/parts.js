@@ -1,5 +1,5 @@
 // Small things that several panels show.
-import { useSql, useTicks } from "./api.js";
+import { run, useAction, useSql, useTicks } from "./api.js";
 import { amount, change, grouped, tone } from "./decimal.js";
 import { isFigure } from "./sql.js";
 import { Papa, html, useEffect, useRef, useState } from "./vendor/libraries.js";
@@ -98,17 +98,21 @@ export function Copy({ label, text }) {
 /** A spreadsheet would run a text that begins so as a formula, unless an apostrophe comes first. */
 const asText = (value) => value?.replace(/^(?=\s*[=+\-@]|[\t\r])/, "'");
 
-export function Export({ result: { columns, rows } }) {
-  function download() {
+/** Of a view that shows only some rows, or subtotals among them, it takes `whole`: a statement, and perhaps names for its columns. */
+export function Export({ result, whole }) {
+  const exporting = useAction();
+  async function download(signal) {
+    const { columns, rows } = whole ? await run(whole.sql, signal) : result;
     const areFigures = columns.map(({ type }) => isFigure(type));
     const lines = rows.map((row) => row.map((value, place) => (areFigures[place] ? value : asText(value))));
-    const header = columns.map(({ name }) => asText(name));
+    const header = columns.map(({ name }, place) => asText(whole?.names?.[place] ?? name));
     const csv = Papa.unparse([header, ...lines], { newline: "\n", quotes: (value) => value === "" });
     const href = URL.createObjectURL(new Blob([csv, "\n"], { type: "text/csv" }));
     Object.assign(document.createElement("a"), { href, download: "result.csv" }).click();
     URL.revokeObjectURL(href);
   }
-  return html`<button onClick=${download}>Export CSV</button>`;
+  return html`<button disabled=${exporting.isBusy} onClick=${() => exporting.start(download)}>Export CSV</button>
+    <${Problem} error=${exporting.error} />`;
 }
 
 export const elapsed = ({ elapsed_us }) => `${(elapsed_us / 1000).toFixed(elapsed_us < 10_000 ? 1 : 0)} ms`;

@@ -22,6 +22,7 @@ export function NewValue(props) {
   const isAsked = isKey && isGiven(value) && !added.includes(value);
   const found = useSql(
     isAsked && `SELECT 1 FROM ${home.relation} WHERE ${equals({ name: homeName, type }, value)} LIMIT 1`,
+    column.captured_at,
   );
   return html`<${Picker} ...${props} /> ${
       !found.isStale &&
@@ -37,9 +38,9 @@ function Picker({ column, value = "", unset, added = [], onChange }) {
   const [prefix, setPrefix] = useState("");
   const id = useId();
   const isListed = column.values && (column.hasDomain || !column.isKey);
-  const all = useSql(!isListed && column.home.relation && valuesSql(column, ""));
+  const all = useSql(!isListed && column.home.relation && valuesSql(column, ""), column.captured_at);
   const settled = useSettled(prefix);
-  const matching = useSql(settled && all.result && valuesSql(column, settled));
+  const matching = useSql(settled && all.result && valuesSql(column, settled), column.captured_at);
   const rows = all.result?.rows ?? column.values?.map((own) => [own]) ?? (all.isStale ? [] : null);
   if (rows && rows.length <= OPTIONS_MAX) {
     const options = rows.map(([own, title]) =>

@@ -101,7 +101,7 @@ export function Builder({ capture, catalog, reload, draft, edit, statements, rou
       html`<section class="card night">
         <${Editor} label="The scenario" text=${whatIf(statements)} />
         <footer>
-          <${Save} obstacle=${unfinished(steps)} ...${{ statements, catalog, reload }} />
+          <${Save} obstacle=${unfinished(steps, capture)} ...${{ statements, edit, catalog, reload }} />
           <${Copy} label="Copy link" text=${link} />
         </footer>
       </section>`
@@ -113,7 +113,7 @@ function Step({ step, number, report, edit, onRaise, onRemove, inserted, capture
   const line = classOf(step, capture);
   const ofClass = (verb, Body) =>
     line
-      ? [verb, subjectOf(line), html`<${Body} ...${{ step, line, edit, inserted }} />`]
+      ? [verb, subjectOf(line), html`<${Body} ...${{ step, line, edit, inserted, capture }} />`]
       : ["Left out", "", html`<p class="quiet">The capture no longer declares <code>${step.class}</code>.</p>`];
   const [verb, subject, body] = {
     lever: () => ofClass(VERBS[line?.action], Lever),

@@ -2,7 +2,7 @@
 import { fromDigits, grouped, scaleOf, toDigits, ungrouped } from "../decimal.js";
 import { Field } from "../parts.js";
 import { Filters, NewValue } from "../picker.js";
-import { isDecimal, isGiven } from "../sql.js";
+import { isDecimal, isGiven, isInteger } from "../sql.js";
 import { html } from "../vendor/libraries.js";
 import { isProportional, isQuantity } from "./steps.js";
 
@@ -22,9 +22,11 @@ export function Lever({ step, line, edit, inserted }) {
     const set = (own, value) => ({ ...step[own], [column.name]: own === part ? value : undefined });
     const props = { column, value, onChange: (own) => edit({ to: set("to", own), percent: set("percent", own) }) };
     const Control = controlOf(step, column, line);
+    const isRounded = part === "percent" && isGiven(value) && isInteger(column.type);
     return html`<div class="control ${isGiven(value) && "set"}">
       <code title=${column.name}>${column.name}</code>
       <${Control} unset=${column.default ?? "as is"} added=${inserted(column)} ...${props} />
+      ${isRounded && html`<p class="caution">${column.name} holds whole numbers, so each new value is rounded.</p>`}
     </div>`;
   }
   return html`${line.set.map(control)}

@@ -5,25 +5,32 @@ import { Empty, Problem, Select, named } from "../parts.js";
 import { joined, quote } from "../sql.js";
 import { html, useState } from "../vendor/libraries.js";
 
-export function Save({ statements, obstacle, catalog, reload }) {
+export function Save({ statements, edit, obstacle, catalog, reload }) {
   const [isOpen, setOpen] = useState(false);
   const [saved, setSaved] = useState({});
   const text = joined(statements);
   function onClose(name) {
     setOpen(false);
-    if (name) setSaved({ name, text });
+    if (!name) return;
+    const own = `SCENARIO ${quote(name)}`;
+    // It now has the statements that were around it, which would apply twice.
+    if (statements.includes(own)) edit({ steps: [{ id: Math.random(), kind: "saved", name }] });
+    setSaved({ name, text: statements.includes(own) ? own : text });
   }
-  if (isOpen) return html`<${Naming} ...${{ text, obstacle, catalog, reload, onClose }} />`;
+  if (isOpen) return html`<${Naming} ...${{ statements, obstacle, catalog, reload, onClose }} />`;
   if (obstacle) return html`<button class="primary" disabled>Save as…</button><span>${obstacle}</span>`;
   return html`<button class="primary" onClick=${() => setOpen(true)}>Save as…</button>
     ${saved.text === text && html`<span role="status">Saved as ${saved.name}</span>`}`;
 }
 
-function Naming({ text, obstacle, catalog, reload, onClose }) {
+function Naming({ statements, obstacle, catalog, reload, onClose }) {
   const [name, setName] = useState("");
   const saving = useAction();
-  const exists = catalog.scenarios.some((own) => own.name === name);
+  const exists = catalog.scenarios.find((own) => own.name === name);
   async function save() {
+    // A scenario cannot be built on itself, so what it was is written out.
+    const former = exists?.statements.replace(/^\s*\(|\)\s*$/g, "").replace(/[\s;]+$/, "");
+    const text = joined(statements.map((own) => (exists && own === `SCENARIO ${quote(name)}` ? former : own)));
     await run(`CREATE ${exists ? "OR REPLACE " : ""}SCENARIO ${quote(name)} AS (\n  ${text}\n)`);
     await reload();
     onClose(name);
@@ -38,6 +45,7 @@ function Naming({ text, obstacle, catalog, reload, onClose }) {
       aria-label="Name"
       placeholder="A name"
       required
+      pattern=".*\\S.*"
       ref=${focusOnce}
       value=${name}
       onInput=${(event) => setName(event.target.value)}

@@ -1,10 +1,11 @@
 // A price sheet: a grid of new values by key, to be typed in or pasted from a spreadsheet.
 import { useSql } from "../api.js";
+import { isStale } from "../cluster.js";
 import { plainest } from "../decimal.js";
 import { Field, Labelled, named } from "../parts.js";
-import { isDecimal, isGiven, isNumber, quote, where } from "../sql.js";
+import { isDecimal, isGiven, isNumber, quote, string, where } from "../sql.js";
 import { Papa, html } from "../vendor/libraries.js";
-import { isQuantity, namingColumn, scopeOf } from "./steps.js";
+import { isQuantity, namingColumn, noteOf, scopeOf } from "./steps.js";
 
 const ROWS_MAX = 300;
 
@@ -15,7 +16,7 @@ export function newSheet(line) {
   return {
     id: Math.random(),
     kind: "sheet",
-    class: line.text,
+    ...noteOf(line),
     key,
     column: line.set.find(isQuantity).name,
     entries: [],
@@ -36,18 +37,23 @@ function pastedEntries(pasted, { key, column }, keys) {
   return lines.slice(1).map((cells) => places.map((place) => cells[place] ?? ""));
 }
 
-export function Sheet({ step, line, edit }) {
+export function Sheet({ step, line, edit, capture }) {
+  // The figures rest on the rows as they were captured. Once the table has moved on, only those that fed one can be had.
+  const rows = isStale(capture)
+    ? `sources(${string(capture.relation)}, ${string(line.relation)}, 'true')`
+    : line.relation;
   const [key, column] = [step.key, step.column].map(quote);
   const filter = where([`${key} IS NOT NULL`, ...scopeOf(line)]);
   const { result } = useSql(
-    `SELECT ${key}, min(${column}), max(${column}) FROM ${line.relation}${filter} GROUP BY 1 ORDER BY 1 LIMIT ${ROWS_MAX}`,
+    `SELECT ${key}, min(${column}), max(${column}) FROM ${rows}${filter} GROUP BY 1 ORDER BY 1 LIMIT ${ROWS_MAX}`,
+    capture.version,
   );
   const type = line.by.find(({ name }) => name === step.key)?.type ?? "text";
   const spelt = (own) => (isNumber(type) && isDecimal(own) ? plainest(own) : own);
   const now = new Map(
     result?.rows.map(([own, least, most]) => [spelt(own), least === most ? least : `${least} to ${most}`]),
   );
-  const isWhole = result && now.size < ROWS_MAX;
+  const isWhole = result && !isStale(capture) && now.size < ROWS_MAX;
   const entries = new Map(step.entries);
   const keys = [...new Set([...now.keys(), ...entries.keys()])];
   const enter = (more) =>
@@ -77,13 +83,13 @@ export function Sheet({ step, line, edit }) {
         label="Set"
         options=${named(line.set.filter(isQuantity))}
         value=${step.column}
-        onChange=${(name) => edit({ column: name })}
+        onChange=${(name) => edit({ column: name, entries: [] })}
       />
       <${Labelled}
         label="for each"
         options=${named(line.by)}
         value=${step.key}
-        onChange=${(name) => edit({ key: name })}
+        onChange=${(name) => edit({ key: name, entries: [] })}
       />
     </div>
     <div class="sheet">

@@ -9,7 +9,25 @@ import { conditionsOf, isDecimal, isGiven, isNumber, isText, literal, quote, whe
 
 const NEW_LINE = "\n    ";
 
-export const classOf = (step, capture) => capture.classes.find(({ text }) => text === step.class);
+/** What a step notes of its class: its text, and what it is about, which stays when the class is made wider. */
+export const noteOf = (line) => ({ class: line.text, about: aboutOf(line) });
+
+const aboutOf = ({ action, table, scope, set }) => JSON.stringify([action, table ?? set[0].name, scope]);
+
+const hasAll = (columns, names) => names.every((name) => columns.some((column) => column.name === name));
+
+/** Whether the class has every column that the step gives a value or picks rows by. */
+function admits(line, { kind, key, column, to, percent, filters }) {
+  if (kind === "sheet") return hasAll(line.set, [column]) && hasAll(line.by, [key]);
+  const moved = [to, percent].flatMap((values) => Object.keys(values).filter((name) => isGiven(values[name])));
+  const picking = filters.filter(({ value }) => isGiven(value)).map(({ name }) => name);
+  return hasAll(line.set, moved) && hasAll(line.by, picking);
+}
+
+export function classOf(step, { classes }) {
+  const fitting = step.class ? classes.filter((line) => admits(line, step)) : [];
+  return fitting.find(({ text }) => text === step.class) ?? fitting.find((line) => aboutOf(line) === step.about);
+}
 
 export const isQuantity = (column) => isNumber(column.type) && !column.isKey && !column.hasDomain;
 
@@ -31,7 +49,7 @@ export const namingColumn = ({ by }) => by.find(({ values, type }) => values && 
 export function newLever(line) {
   const naming = namingColumn(line);
   const filters = naming ? [{ name: naming.name }] : [];
-  return { id: Math.random(), kind: "lever", class: line.text, to: {}, percent: {}, filters };
+  return { id: Math.random(), kind: "lever", ...noteOf(line), to: {}, percent: {}, filters };
 }
 
 export const firstSteps = ({ classes }) =>
@@ -102,9 +120,11 @@ export const insertedBy = (steps, capture) => (column) =>
   });
 
 /** Says so if the screen shows something that is not in the statements. There is then nothing to answer or to save. */
-export function unfinished(steps) {
-  for (const [index, { isOff, typing, sql = "", percent = {} }] of steps.entries()) {
+export function unfinished(steps, capture) {
+  for (const [index, step] of steps.entries()) {
+    const { isOff, typing, sql = "", percent = {} } = step;
     if (isOff) continue;
+    if (step.class && !classOf(step, capture)) return `Statement ${index + 1} is no longer declared. Switch it off.`;
     if (typing !== undefined && typing !== sql) return `Apply statement ${index + 1} first, or switch it off.`;
     const wrong = Object.values(percent).find((value) => isGiven(value) && !isDecimal(value));
     if (wrong) return `“${wrong}” in statement ${index + 1} is no percentage. Write one such as -2.5.`;

@@ -1,5 +1,5 @@
 // The statement behind a pivot: its cells and subtotals, for the baseline and any number of scenarios.
-import { onSide, sidesSql } from "./view.js";
+import { nameOf, onSide, sidesSql } from "./view.js";
 
 /** The most values that are shown of each key. */
 export const VALUES_MAX = { down: 50, across: 24 };
@@ -44,7 +44,22 @@ WHERE ${shown} ORDER BY ${used.map((axis) => `${axis}_place`).join(", ")}`;
 )
 SELECT ${["*", ...changes].join(",\n  ")}
 FROM ${used.length ? cut : "cells"}`;
-  return { sql, ...axes, sides, measure: scope.measure };
+  return { sql, ...axes, sides, measure: scope.measure, whole: allCells(scope, keys, sides) };
+}
+
+/** Every cell and no subtotal, so that a column adds up to its total. */
+function allCells(scope, keys, sides) {
+  const [axes, measure] = [Object.keys(keys), nameOf(scope.measure)];
+  const figures = sides.flatMap(({ name }, side) => [
+    [`${measure}: ${name}`, onSide(side)],
+    ...(side ? [[`change: ${name}`, `coalesce(${onSide(side)}, 0) - coalesce(${onSide(0)}, 0)`]] : []),
+  ]);
+  const scenarios = sides.map(({ statements }) => statements);
+  const grouping = axes.length ? ` GROUP BY ${axes} ORDER BY ${axes}` : "";
+  return {
+    sql: `WITH ${sidesSql(scope, keys, scenarios)} SELECT ${[...axes, ...figures.map(([, sql]) => sql)]} FROM sides${grouping}`,
+    names: [...axes.map((axis) => keys[axis].name), ...figures.map(([name]) => name)],
+  };
 }
 
 /** The cells by their places, and the subtotals along each axis. */

@@ -1,6 +1,6 @@
 // What lies behind a cell: the records that fed it, or why it is not there.
 import { Switch } from "../parts.js";
-import { joined, string, text } from "../sql.js";
+import { joined, string, text, whatIf } from "../sql.js";
 import { Rows } from "../tables.js";
 import { html, useLayoutEffect, useRef, useState } from "../vendor/libraries.js";
 import { View } from "./view.js";
@@ -26,6 +26,7 @@ export function Evidence({ capture, statements, onKeys, onFigures, round, cell, 
   const rest = [condition, ...(statements.length ? [joined(statements)] : [])].map(text).join(", ");
   const table = capture.tables.find(({ name }) => name === chosen) ?? capture.tables[0];
   const whyNot = `SELECT * FROM why_not(${string(capture.relation)}, ${rest})`;
+  const steps = `${whatIf(statements)} COMPARE STEPWISE SELECT count(*) AS size FROM ${capture.relation} WHERE ${condition}`;
   const sources =
     table &&
     `SELECT * FROM sources(${string(capture.relation)}, ${string(table.relation)}, ${rest}) LIMIT ${SOURCES_MAX}`;
@@ -42,14 +43,16 @@ export function Evidence({ capture, statements, onKeys, onFigures, round, cell, 
   >
     <header><code>${condition}</code><button class="icon" aria-label="Close" onClick=${onClose}>×</button></header>
     ${isWider && html`<p class="caution" role="status">This is for the whole cell, without the filter ${onFigures.join(" AND ")}.</p>`}
+    ${cell.hasVanished && html`<${View} title="Why it vanishes" question=${{ sql: steps }} round=${round} draw=${culprit} />`}
     ${
       cell.isMissing
-        ? html`<${View}
+        ? (!cell.hasVanished || /\bWHY\s+NOT\b/i.test(capture.definition)) &&
+          html`<${View}
             key="why not"
             title="Why not"
             question=${{ sql: whyNot }}
             round=${round}
-            draw=${(rows) => rows.map(explanation)}
+            draw=${(rows) => rows.filter(({ verdict }) => !cell.hasVanished || verdict === "explained").map(explanation)}
           />`
         : html`<${View}
             key="sources"
@@ -62,6 +65,16 @@ export function Evidence({ capture, statements, onKeys, onFigures, round, cell, 
     }
     ${!cell.isMissing && !table && html`<p class="quiet">None of the capture's tables is there for you to read.</p>`}
   </aside>`;
+}
+
+function culprit(steps) {
+  const last = steps.findLast(({ size_before, size_after }) => size_before !== "0" && size_after === "0");
+  return (
+    last &&
+    html`<div class="explanation">
+      <h3>Its last row goes with <code>${last.statement}</code></h3>
+    </div>`
+  );
 }
 
 const listed = (rows, _, result) =>

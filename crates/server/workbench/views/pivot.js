@@ -99,7 +99,7 @@ function Grid({ cube: { at, downs, acrosses }, asked, onInspect }) {
     const conditions = [down && equals(asked.down, down.down), across && equals(asked.across, across.across)].filter(
       Boolean,
     );
-    const onClick = () => onInspect({ conditions, isMissing: !own?.rows_1 });
+    const onClick = () => onInspect({ conditions, isMissing: !own?.rows_1, hasVanished: Boolean(own) && !own.rows_1 });
     if (!own?.rows_1) {
       const title = own?.rows_0 && `It was ${amount(own.total_0)}`;
       return html`<td>

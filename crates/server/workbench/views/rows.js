@@ -12,14 +12,18 @@ export function RowByRow({ capture, draft, edit, statements, conditions, round }
   const keys = capture.keys.filter(({ name, role }) => role === "key" || matched.includes(name));
   const list = keys.map(({ name }) => quote(name)).join(", ");
   // COMPARE holds both sides in memory, and merges them in the order of the keys. Its first rows need only each side's first.
-  const side = `SELECT * FROM ${capture.relation}${where(conditions)}${list && ` ORDER BY ${list}`} LIMIT ${ROWS_MAX}`;
-  const sql = `SELECT * FROM (${whatIf(statements)} COMPARE${list && ` BY (${list})`}\n${side}\n) AS compared LIMIT ${ROWS_MAX}`;
+  const all = `${whatIf(statements)} COMPARE${list && ` BY (${list})`}\nSELECT * FROM ${capture.relation}${where(conditions)}`;
+  const sql = `SELECT * FROM (${all}${list && ` ORDER BY ${list}`} LIMIT ${ROWS_MAX}\n) AS compared LIMIT ${ROWS_MAX}`;
   const tick = ({ name }) =>
     html`<${Tick} isOn=${matched.includes(name)} onChange=${() => edit({ matched: toggled(matched, name) })}>
       Match by ${name}
     <//>`;
   const controls = capture.keys.filter(({ role }) => role === "stored").map(tick);
-  return html`<${View} title="Each row and its baseline" question=${{ sql }} ...${{ round, controls, draw }} />`;
+  return html`<${View}
+    title="Each row and its baseline"
+    question=${{ sql, whole: { sql: all } }}
+    ...${{ round, controls, draw }}
+  />`;
 }
 
 const draw = (rows, _, result) =>

@@ -42,7 +42,7 @@ export function Sweep(scope) {
   const inputs = inputsOf(scope);
   const input = inputs.find(({ id }) => id === draft.swept) ?? inputs[0];
   const range = { ...input?.range, ...(draft.range?.id === input?.id && draft.range) };
-  const number = (value) => literal(ungrouped(String(value)), "numeric");
+  const number = (value) => literal(ungrouped(String(value).replace(/^\s*\+|%\s*$/g, "")), "numeric");
   const over = (verb, step) =>
     `${whatIf(statementsOf(draft.steps, capture, input))}\n${verb} $swept FROM ${number(range.from)} TO ${number(range.to)} STEP ${number(step)}`;
   const total = totalSql(scope);

@@ -63,7 +63,10 @@ export function Frame({ title, answer: { asked, result, error, isStale, retry, c
       html`<div class="night">
         <${Editor} label="The view's statement" text=${asked.sql} error=${error} />
         <footer>
-          <${Copy} label="Copy SQL" text=${() => asked.sql} />${result && html`<${Export} result=${result} />`}
+          <${Copy}
+            label="Copy SQL"
+            text=${() => asked.sql}
+          />${result && html`<${Export} result=${result} whole=${asked.whole} />`}
         </footer>
       </div>`
     }

@@ -2,6 +2,7 @@
 import { COLOURS, Plot, colourOf } from "../chart.js";
 import { amount, change } from "../decimal.js";
 import { Empty } from "../parts.js";
+import { statementOf } from "../scenario/steps.js";
 import { whatIf } from "../sql.js";
 import { html } from "../vendor/libraries.js";
 import { Amount, Change, View, totalSql } from "./view.js";
@@ -13,16 +14,24 @@ export function Waterfall(scope) {
     </div>`;
   }
   const sql = `${whatIf(scope.statements)} COMPARE STEPWISE ${totalSql(scope)}`;
+  const numbers = scope.draft.steps.flatMap((step, index) => (statementOf(step, scope.capture) ? index + 1 : []));
   return html`<${View}
     title="What each statement contributed"
-    question=${{ sql }}
+    question=${{ sql, numbers }}
     round=${scope.round}
     draw=${draw}
   />`;
 }
 
-function draw(steps) {
-  if (!steps.length) return html`<${Empty} title="No statement bears on this capture" />`;
+/** Bars have the list's `numbers`. If an item of that stands for several statements, they have letters instead. */
+function draw(rows, { numbers }) {
+  if (!rows.length) return html`<${Empty} title="No statement bears on this capture" />`;
+  const letters = (index) =>
+    (index < 26 ? "" : letters(Math.floor(index / 26) - 1)) + String.fromCharCode(65 + (index % 26));
+  const steps = rows.map((row, index) => ({
+    ...row,
+    step: rows.length === numbers.length ? numbers[index] : letters(index),
+  }));
   const [first, last] = [steps[0].total_before, steps.at(-1).total_after];
   // The axis is cut, since the steps are usually small beside the totals.
   const levels = [first, ...steps.map((step) => step.total_after)].map(Number);

@@ -3,7 +3,7 @@
 import csv
 import io
 import sys
-from unittest import TestCase, main
+from unittest import TestCase, expectedFailure, main
 
 import psycopg
 import pyarrow
@@ -185,7 +185,7 @@ class Levers(Workbench):
             expect(self.page.locator(".table")).to_contain_text("0.015")
             expect(self.page.locator(".tile")).to_have_count(0)
 
-    def test_the_first_rows_of_a_long_capture_are_those_of_the_whole_comparison(self):
+    def test_the_first_rows_of_a_long_capture_are_those_of_the_whole_comparison_and_the_export_has_all(self):
         sql = """CREATE TABLE items AS SELECT nullif(n, 7) AS id, 1.00 AS fee FROM generate_series(1, 3000) n;
           CREATE CAPTURE listed AS SELECT * FROM items ALLOW (DELETE FROM items)"""
         self.make(sql, "DROP CAPTURE listed; DROP TABLE items", "listed")
@@ -197,8 +197,11 @@ class Levers(Workbench):
         self.expect_text("The first 2,000 rows")
         self.click("SQL")
         whole = self.ask(f"WHAT IF ({scenario}) COMPARE BY (id) SELECT * FROM listed")
-        shown = [(int(row[0]), row[-1]) for row in list(csv.reader(io.StringIO(self.exported())))[1:]]
-        self.assertEqual(shown, [(row[0], row[-1]) for row in whole[:2000]])
+        self.click("Copy SQL")
+        expect(self.button("Copied")).to_be_visible()
+        self.assertEqual(self.ask(self.page.evaluate("navigator.clipboard.readText()")), whole[:2000])
+        exported = [(row[0], row[-1]) for row in list(csv.reader(io.StringIO(self.exported())))[1:]]
+        self.assertEqual(exported, [(str(row[0] or ""), row[-1]) for row in whole])
 
     def offers(self):
         sql = """CREATE TABLE offers AS SELECT n AS id, 'a' AS family, 1.00 AS fee FROM generate_series(1, 400) n;
@@ -287,6 +290,108 @@ class Levers(Workbench):
         self.page.get_by_role("button", name="Cluster").click()
         expect(self.tile("Nodes up")).to_have_text("1 of 1")
         expect(self.page.locator(".capture.committed")).to_have_count(2)
+
+
+class Drafts(Workbench):
+    CAPTURE = """CREATE OR REPLACE CAPTURE takings AS SELECT shop, kind, sum(price + fee) AS total FROM wares GROUP BY 1, 2
+      ALLOW (UPDATE wares SET {} BY (shop, kind); DELETE FROM wares BY (shop))"""
+
+    def setUp(self):
+        super().setUp()
+        rows = "('east', 'a', 10.00, 1), ('east', 'b', 20.00, 2), ('west', 'a', 40.00, 4)"
+        table = f"CREATE TABLE wares AS SELECT * FROM (VALUES {rows}) v (shop, kind, price, fee)"
+        self.make(f"{table}; {self.CAPTURE.format('price, fee')}", "DROP CAPTURE takings; DROP TABLE wares", "takings")
+
+    def test_an_export_of_cells_has_names_and_no_subtotals(self):
+        self.slide("price", "10")
+        expect(self.tile("Difference")).to_have_text("+7.00")
+        self.click("SQL")
+        self.assertEqual(
+            self.exported().splitlines(),
+            ["shop,kind,total: Baseline,total: Scenario,change: Scenario"]
+            + ["east,a,11.00,12.0000,1.0000", "east,b,22.00,24.0000,2.0000", "west,a,44.00,48.0000,4.0000"],
+        )
+
+    def test_a_sheet_shows_the_captured_values_and_keeps_no_entry_for_another_column(self):
+        self.click("Sheet for wares")
+        self.enter("price of west", "50")
+        self.database.execute("UPDATE wares SET price = 60.50 WHERE shop = 'west'")
+        expect(self.field("Stale")).to_be_visible()
+        expect(self.page.locator(".sheet td.quiet")).to_have_text(["10.00 to 20.00", "40.00"])
+        self.database.execute("REFRESH CAPTURE takings")
+        expect(self.page.locator(".sheet td.quiet")).to_have_text(["10.00 to 20.00", "60.50"])
+        self.field("Set").select_option("fee")
+        expect(self.field("fee of west")).to_have_value("")
+        expect(self.tile("Difference")).to_have_text("0")
+
+    def test_a_link_gives_its_senders_figures_and_keeps_later_edits(self):
+        self.slide("price", "10")
+        self.click("Copy link")
+        expect(self.button("Copied")).to_be_visible()
+        self.slide("price", "20")
+        results = self.page.locator(".results")
+        results.get_by_label("Add a filter").select_option("kind")
+        results.get_by_label("kind", exact=True).select_option("b")
+        expect(self.tile("Difference")).to_have_text("+4.00")
+        self.page.goto(self.page.evaluate("navigator.clipboard.readText()"))
+        expect(self.tile("Difference")).to_have_text("+7.00")
+        expect(self.field("Statement 2").get_by_label("price, in percent")).to_have_value("+20%")
+
+    def test_the_waterfall_has_the_lists_numbers_and_a_cell_names_what_removes_it(self):
+        self.click("Remove wares")
+        self.field("Statement 2").get_by_label("shop", exact=True).select_option("west")
+        expect(self.tile("Difference")).to_have_text("−44.00")
+        self.button("vanishes").first.click()
+        expect(self.field("Why it vanishes")).to_contain_text("DELETE FROM wares")
+        self.page.keyboard.press("Escape")
+        self.click("Waterfall")
+        expect(self.page.locator(".figures .number")).to_have_text(["2"])
+
+    def test_a_sweep_takes_percent_signs_and_a_whole_number_is_said_to_be_rounded(self):
+        self.slide("fee", "3")
+        self.expect_text("fee holds whole numbers")
+        self.click("Sweep")
+        self.enter("from", "-20%")
+        self.enter("to", "+20%")
+        self.expect_text("Met exactly")
+        expect(self.field("Sweep")).to_have_attribute("aria-busy", "false")
+        expect(self.page.get_by_role("alert")).to_have_count(0)
+
+    def test_a_scenario_that_was_built_on_is_saved_under_its_name(self):
+        self.make("CREATE SCENARIO dearer AS (UPDATE wares SET fee = fee + 1;)", "DROP SCENARIO dearer", "takings")
+        self.slide("price", "10")
+        self.field("A saved scenario").select_option("dearer")
+        self.click("Save as…")
+        self.enter("Name", "dearer")
+        self.expect_text("Saved as dearer")
+        self.assertEqual(self.ask("SELECT sum(total) FROM dearer.takings"), [(87,)])
+        expect(self.tile("Difference")).to_have_text("+10.00")
+
+    def test_a_lever_outlasts_a_wider_class_and_is_not_left_out_in_silence(self):
+        self.slide("price", "10")
+        self.database.execute(self.CAPTURE.format("fee"))
+        self.expect_text("Statement 1 is no longer declared")
+        expect(self.page.locator(".tile")).to_have_count(0)
+        self.database.execute(self.CAPTURE.format("fee, price"))
+        expect(self.tile("Difference")).to_have_text("+7.00")
+
+    def test_a_write_that_ends_after_its_page_was_left_is_reported(self):
+        held = []
+        self.page.route("**/api/sql", lambda it: held.append(it) if "UPDATE w" in it.request.post_data else it.fallback())
+        self.run_sql("UPDATE wares SET fee = 0")
+        self.click("Scenarios")
+        held[0].fallback()
+        expect(self.page.get_by_text("What you left running has ended: UPDATE 3")).to_be_visible()
+
+    def test_a_server_that_has_fallen_silent_is_not_called_healthy(self):
+        expect(self.page.locator("nav")).to_contain_text("1 of 1 up")
+        self.page.route("**/api/sql", lambda _: None)
+        expect(self.page.locator("nav")).to_contain_text("unreachable")
+
+    @expectedFailure
+    def test_an_empty_total_is_not_called_null(self):
+        self.run_sql(f"{HALVED} SELECT sum(rate) FROM plans WHERE false")
+        self.assertNotEqual(self.tile("Scenario").inner_text(), "null")
 
 
 class Typed(Workbench):
