@@ -26,9 +26,14 @@ one. So a capture that is renamed, granted or cloned before it was reviewed is s
 - **Zones in `ALLOW`** that its recorded rules lack.
 - **Over a lake.**
 
-The last had a wrong first guess: that doubt is enough. A capture in doubt is rerun over its pin, and an Iceberg pin has the misread
-partition as a NULL constant of each file, so the rerun is as wrong. Taking the constants out would leave the pin's statistics, which
-were made from them. So such a column is refused in that pin, until the refresh. A partition that is truly NULL in every file is refused with it.
+The last had two wrong guesses. The first was that doubt is enough. But a capture in doubt is rerun over its pin, and an Iceberg pin
+has the misread partition as a NULL constant of each file, so the rerun is as wrong. The second was to refuse a column that is NULL
+in all of a pin's files. A tester then found a partition that was misread in only some, and a pin of metadata that was never committed,
+from which `ALTER CAPTURE … ALLOW` made new terms without a doubt. So the pin itself is marked, and is handed to nobody, unless it is of a
+named metadata file and has no NULL partition.
+
+A doubt that only the log told of shut out the readers of scheduled captures, who may not rerun. So the entry has the reason, which
+`whatif.captures` shows, and which makes a schedule due at once.
 
 Every capture loses its basis, in doubt or not, so that its next refresh starts afresh.
 

@@ -10,7 +10,7 @@ Found by: a tester (a model) of changing data
 checkpoint was reached while those were made.
 
 **Fix.** Only the condition has the whole key. A row that meets it is one of the listed ones, so the values are looked up by as few columns as tell
-those apart (`Constants::into_found`), which is mostly one. Making and indexing a lookup reach checkpoints. Sharing the keys in memory was
+those apart (`Constants::into_found`), which is mostly one. A tester of that fix found that it could choose a long text, so those come last. Making and indexing a lookup reach checkpoints. Sharing the keys in memory was
 not enough, since a plan is encoded for other nodes with a copy for each use.
 
 **Test.** `governing::an_update_of_the_wide_rows_that_differ_stays_within_memory` and `constants::tests::a_row_that_is_there_is_found_by_few_columns`.

@@ -8,7 +8,8 @@ Found by: a tester (a model) of the workbench
 
 **Cause.** Only **Sign out** emptied what the tab keeps.
 
-**Fix.** The tab notes whose work it keeps. The first answer for another user empties it and loads the page again (`keepTabFor`).
+**Fix.** The tab notes whose work it keeps. The first answer for another user empties it and loads the page again (`keepTabFor`). A tester of that found that a sign-in which
+fails for another cause than its password brought her page back, so a refusal also drops the catalog.
 
 **Test.** `clients/workbench_https.py`.
 

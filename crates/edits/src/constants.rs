@@ -5,6 +5,9 @@ use std::cmp::Reverse;
 use exact::{Expr, Function, Type, Value};
 use foldhash::{HashMap, HashSet};
 
+/// A longer text costs a lookup more than a number does.
+const SHORT_BYTES_MAX: usize = 32;
+
 /// Rows that have been read, and how a row of the changed table finds its own among them.
 pub(crate) struct Constants {
     key: Vec<Expr>,
@@ -40,14 +43,15 @@ impl Constants {
         (condition, Constants { key: telling.iter().map(|place| self.key[*place].clone()).collect(), rows: self.rows })
     }
 
-    /// Some of the key's columns in which no two rows agree. Those with the most values are tried first.
+    /// Some of the key's columns in which no two rows agree. Long texts are tried last, and before them those with few values.
     fn telling_columns(&self) -> Vec<usize> {
         let mut places = Vec::from_iter(0..self.key.len());
         if places.len() <= 1 {
             return places;
         }
         let values = |place: usize| self.rows.iter().inspect(|_| governor::checkpoint()).map(move |row| &row[place]);
-        places.sort_by_cached_key(|place| Reverse(HashSet::from_iter(values(*place)).len()));
+        let is_long = |value: &Value| matches!(value, Value::Text(text) if text.len() > SHORT_BYTES_MAX);
+        places.sort_by_cached_key(|at| (values(*at).any(is_long), Reverse(HashSet::from_iter(values(*at)).len())));
         // Rows have the same number here as long as they agree in the columns so far.
         let (mut groups, mut group_count) = (vec![0; self.rows.len()], 0);
         places.retain(|place| {
@@ -130,5 +134,12 @@ mod tests {
             assert_eq!([at(&condition, n), at(&found.value(0, Type::Int8), n)], [Value::Bool(true), Value::Int(n * n)]);
         }
         assert_ne!(at(&condition, 60), Value::Bool(true));
+    }
+
+    #[test]
+    fn a_long_text_is_no_key_where_a_number_will_do() {
+        let [note, id] = [(0, Type::Text), (1, Type::Int8)].map(|(id, ty)| Expr::from(Column { id, ty }));
+        let row = |n: i64| vec![Value::Text(n.to_string().repeat(99).as_str().into()), Value::Int(n)];
+        assert_eq!(Constants::new(vec![note, id.clone()], (0..9).map(row).collect()).into_found().1.key, [id]);
     }
 }

@@ -132,16 +132,9 @@ pub(crate) fn exactly(value: &Value) -> Bounds {
 }
 
 impl Snapshot {
-    /// The same, but that a partition column gives this error if no file has a value for it. Absent if there is none such.
-    pub fn refusing_null_partitions(&self, error: &Error) -> Option<Snapshot> {
-        let is_null = |position: &usize| {
-            let mut constants = self.files.iter().filter_map(|(_, file)| file.constants.get(position)).peekable();
-            constants.peek().is_some() && constants.all(Value::is_null)
-        };
-        let refuse =
-            |shown: &Result<usize>| shown.clone().and_then(|at| if is_null(&at) { Err(error.clone()) } else { Ok(at) });
-        let shown = Vec::from_iter(self.shown.iter().map(refuse));
-        (shown != self.shown).then(|| Snapshot { shown, ..self.clone() })
+    /// Whether some file has NULL for a partition column.
+    pub fn has_null_partition(&self) -> bool {
+        self.files.iter().any(|(_, file)| file.constants.values().any(Value::is_null))
     }
 
     pub(crate) fn new(fingerprint: u64, columns: Columns, mut files: Vec<DataFile>) -> Snapshot {

@@ -1,7 +1,7 @@
 //! From the records of format 1, as the steps have left them, to those of today.
 
 use exact::Result;
-use tables::{Body, Encoded, Entry, Id, NamedScenario, Note, Origin, PinnedTable, Purge, Version, View};
+use tables::{Body, Entry, Id, NamedScenario, Note, Origin, PinnedTable, Purge, Version, View};
 
 use crate::identities::{Identities, id_of};
 use crate::{v1, v2};
@@ -19,6 +19,7 @@ pub(crate) fn entry(old: &v1::Entry, identities: &Identities) -> Result<Entry> {
             let superseded = identities.superseded(&tables);
             let origin = Origin {
                 refreshed: None,
+                doubt: None,
                 definition,
                 over_tables,
                 arguments,
@@ -27,8 +28,7 @@ pub(crate) fn entry(old: &v1::Entry, identities: &Identities) -> Result<Entry> {
                 superseded,
                 upkeep: Default::default(),
             };
-            let capture = v2::reviewed(capture(*encoded)?, &origin, &table.name);
-            Body::Capture(origin, Encoded::new(&capture))
+            v2::reviewed(origin, capture(*encoded)?, &table.name)
         }
         v1::Body::Scenario(text) => Body::Scenario(NamedScenario { text, names: identities.asked(old) }),
         v1::Body::View(view) => {

@@ -5,7 +5,6 @@
 //! basis, and its next refresh starts afresh. Until then, one that a known mistake can have reached is in doubt.
 
 use capture::Capture;
-use exact::{Code, Error};
 use language::StoredAs;
 use tables::{Body, Encoded, Entry, Origin, decode};
 
@@ -20,7 +19,7 @@ pub(crate) fn is_due(body: &[u8], entry: &Entry) -> bool {
     match &entry.body {
         // A capture's own record outlasts a rename, a grant or a clone.
         Body::Capture(_, encoded) => format::version_of(encoded.bytes()) == FORMAT,
-        _ => format::version_of(body) == FORMAT && without_misread_partitions(entry).is_some(),
+        _ => format::version_of(body) == FORMAT && may_be_misread(entry),
     }
 }
 
@@ -29,10 +28,10 @@ pub(crate) fn converted(body: &[u8], entry: &Entry) -> Option<Entry> {
     if !is_due(body, entry) {
         return None;
     }
-    let Body::Capture(origin, encoded) = &entry.body else { return without_misread_partitions(entry) };
+    let Body::Capture(origin, encoded) = &entry.body else { return Some(entry.clone().maybe_misread()) };
     let name = &entry.table.name;
-    match contained(|| Ok(Encoded::new(&reviewed(decode(encoded.bytes())?, origin, name)))) {
-        Ok(capture) => Some(Entry { body: Body::Capture(origin.clone(), capture), ..entry.clone() }),
+    match contained(|| Ok(reviewed(origin.clone(), decode(encoded.bytes())?, name))) {
+        Ok(body) => Some(Entry { body, ..entry.clone() }),
         Err(cause) => {
             tracing::error!(name, cause = cause.message, "an entry cannot be migrated, and is kept as it was");
             None
@@ -40,25 +39,26 @@ pub(crate) fn converted(body: &[u8], entry: &Entry) -> Option<Entry> {
     }
 }
 
-/// An Iceberg partition that was not found by its name was pinned as NULL, so a rerun would be as wrong as the terms.
-fn without_misread_partitions(pin: &Entry) -> Option<Entry> {
-    let external = pin.external().filter(|external| external.location.stored_as == StoredAs::Iceberg)?;
-    let message =
-        format!("another version may have misread the partitions of {} that were captured", external.location);
-    let refusal = Error::new(Code::UNDECLARED, message).with_hint("REFRESH CAPTURE makes it from the tables of today.");
-    Some(pin.clone().with_lake_snapshot(external.snapshot().ok()?.refusing_null_partitions(&refusal)?))
+/// Whether it is a pin over which a rerun could be as wrong as the terms. An Iceberg folder's highest metadata was taken for
+/// its current one, and a partition that was not found by its name for NULL.
+fn may_be_misread(pin: &Entry) -> bool {
+    pin.external().filter(|external| external.location.stored_as == StoredAs::Iceberg).is_some_and(|external| {
+        let is_named = external.location.path.ends_with(".metadata.json");
+        external.snapshot().is_ok_and(|snapshot| !is_named || snapshot.has_null_partition())
+    })
 }
 
-/// The capture, with the doubts that its terms deserve if a program of format 2 or before made them.
-pub(crate) fn reviewed(mut capture: Capture, origin: &Origin, name: &str) -> Capture {
+/// A capture with the doubts that its terms deserve, if a program of format 2 or before made them.
+pub(crate) fn reviewed(origin: Origin, mut capture: Capture, name: &str) -> Body {
     capture.basis = None;
-    if let Some(doubt) = doubt(&capture, origin) {
+    let doubt = doubt(&capture, &origin).inspect(|doubt| {
         tracing::warn!(name, doubt, "a capture is in doubt");
         let doubts = &mut capture.doubts;
         // Its owner has not accepted this doubt.
         (doubts.may_be_wrong, doubts.why_not_may_be_wrong, doubts.accepted_under) = (true, true, None);
-    }
-    capture
+    });
+    let doubt = doubt.map(str::to_owned).or_else(|| Some(capture.doubts.check_all().err()?.message));
+    Body::Capture(Origin { doubt, ..origin }, Encoded::new(&capture))
 }
 
 fn doubt(capture: &Capture, origin: &Origin) -> Option<&'static str> {

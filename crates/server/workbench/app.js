@@ -34,7 +34,8 @@ function useCatalog(ticks) {
     const number = ++reads.begun;
     const next = await readCatalog().then(
       (catalog) => ({ catalog, error: null }),
-      (error) => ({ error }),
+      // Once a password is refused, nothing of its user is shown until somebody has signed in.
+      (error) => ({ error, ...(isRefusal(error) && { catalog: null }) }),
     );
     if (number < reads.shown) return;
     reads.shown = number;
@@ -98,13 +99,11 @@ function LateOutcomes() {
     addEventListener(LATE_OUTCOME, note);
     return () => removeEventListener(LATE_OUTCOME, note);
   }, []);
+  const ending = ({ error, result }) => (error ? `failed: ${error.message}` : `ended: ${result.tags.join(", ")}`);
   return outcomes.map(
     (own) =>
       html`<div class="caution" role="status">
-        <p>
-          What you left running has
-          ${own.error ? `failed: ${own.error.message}` : `ended: ${own.result.tags.join(", ")}`}
-        </p>
+        <p>What you left running has ${ending(own)}</p>
         <button
           class="icon"
           aria-label="Dismiss"

@@ -1,7 +1,7 @@
 // One capture: the scenario on the left, and the views of what it comes to on the right.
 //
 // All that the analyst has chosen is one object, the draft: the scenario's `steps`, the `view`, and the views' settings.
-import { useKept, useSql } from "./api.js";
+import { useKept } from "./api.js";
 import { describe } from "./catalog.js";
 import { Empty, Labelled, Problem, named } from "./parts.js";
 import { Filters } from "./picker.js";
@@ -11,7 +11,7 @@ import { isInteger } from "./sql.js";
 import { html, useEffect, useState } from "./vendor/libraries.js";
 import { About, Age } from "./views/about.js";
 import { Evidence } from "./views/evidence.js";
-import { filtering } from "./views/filters.js";
+import { useFiltering } from "./views/filters.js";
 import { Movers } from "./views/movers.js";
 import { Overview, SideBySide } from "./views/pivot.js";
 import { RowByRow } from "./views/rows.js";
@@ -76,8 +76,10 @@ function Described({ capture, catalog, reload }) {
   const measure = measures.find(({ name }) => name === draft.measure) ?? measures[0];
   const filterable = capture.columns.map((column) => ({ ...column, home: capture, captured_at: capture.version }));
   const view = VIEWS.has(draft.view) ? draft.view : "Overview";
-  const { doubt, ...filtered } = filtering(draft.filters ?? [], capture);
-  const doubted = useSql(doubt, capture.version);
+  const statements = statementsOf(draft.steps, capture);
+  // Views are asked again when the capture or a named scenario has changed under them.
+  const round = capture.version + catalog.scenarios.map((own) => own.statements);
+  const { obstacle: unfiltered, ...filtered } = useFiltering(draft.filters ?? [], capture, statements, round);
   const scope = {
     capture,
     catalog,
@@ -86,13 +88,12 @@ function Described({ capture, catalog, reload }) {
     edit,
     measure,
     keys: capture.keys.filter(({ name }) => name !== measure?.name),
-    statements: statementsOf(draft.steps, capture),
+    statements,
     ...filtered,
-    // Views are asked again when the capture or a named scenario has changed under them.
-    round: capture.version + catalog.scenarios.map(({ statements }) => statements),
+    round,
     onInspect: setCell,
   };
-  const obstacle = view !== "Definition" && (unfinished(draft.steps, capture) ?? unfiltered(doubted, filtered));
+  const obstacle = view !== "Definition" && (unfinished(draft.steps, capture) ?? unfiltered);
   const isSummed = view !== "Definition" && view !== "Row by row";
   const wouldMislead = isSummed && measure?.no_total && draft.summed !== measure.name;
   return html`<main class="bench">
@@ -119,13 +120,6 @@ function Described({ capture, catalog, reload }) {
     </div>
     ${cell && !obstacle && html`<${Evidence} ...${scope} cell=${cell} onClose=${() => setCell(null)} />`}
   </main>`;
-}
-
-/** Says so until it is known that the filters pick the same rows on all sides. */
-function unfiltered({ isStale, error, result }, { onFigures }) {
-  if (isStale) return "The rows are being picked.";
-  if (!result?.rows.length) return error?.message;
-  return `Of some rows with the same keys, not all meet ${onFigures.join(" AND ")}, so a scenario's cannot be picked. Filter on a key.`;
 }
 
 function NoTotal(scope) {

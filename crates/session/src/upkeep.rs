@@ -135,11 +135,14 @@ impl Keeper {
             return Ok(());
         };
         let Upkeep::Every { period, error, .. } = &origin.upkeep else { return Ok(()) };
-        if let Some(left) = Duration::from_micros(period.span() as u64).checked_sub(origin.age()) {
+        let is_in_doubt = origin.doubt.is_some();
+        if let Some(left) =
+            Duration::from_micros(period.span() as u64).checked_sub(origin.age()).filter(|_| !is_in_doubt)
+        {
             wait.until = Some(Instant::now() + left);
             return Ok(());
         }
-        let mut is_due = error.is_some();
+        let mut is_due = error.is_some() || is_in_doubt;
         for pinned in &origin.tables {
             wait.note(&pinned.name, now.find(&pinned.name).await?.as_ref());
             let table = now.find_by_id(pinned.id, &pinned.name).await?;

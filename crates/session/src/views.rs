@@ -154,8 +154,9 @@ impl<'a> Views<'a> {
             // The files of a table that it keeps for its variables take no more room than they did.
             let own = || entry.relations.iter().filter(|relation| relation.format == Format::Terms);
             let owner = self.authority.shown(&entry.owner).await?;
+            let doubt = origin.doubt.as_ref().map_or(Value::Null, |doubt| text(&format!("in doubt: {doubt}")));
             let terms = own().map(|relation| relation.statistics.rows).sum();
-            let mut row = vec![text(&entry.table.name), text("committed"), text(&owner), Value::Null, fraction(1.0)];
+            let mut row = vec![text(&entry.table.name), text("committed"), text(&owner), doubt, fraction(1.0)];
             row.extend([terms, Relation::bytes_of(own())].map(count));
             row.extend([
                 text(&origin.definition),

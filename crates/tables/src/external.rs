@@ -48,6 +48,9 @@ pub struct External {
     pub shard_count: u32,
     /// Whether it is read for a capture's sake, as it was then.
     is_pinned: bool,
+    /// Set by a migration, for a pin whose snapshot may not be what the lake had.
+    #[serde(default)]
+    pub(crate) may_be_misread: bool,
 }
 
 /// What a transaction has learnt of lakes.
@@ -112,7 +115,15 @@ impl Entry {
     ) -> Entry {
         let home = if let Distribution::Sharded { key, .. } = &mut distribution { key.take() } else { None };
         let mut entry = Entry::new_table(owner, table, distribution, None);
-        let external = External { location, columns, home, snapshot: None, shard_count: 0, is_pinned: false };
+        let external = External {
+            location,
+            columns,
+            home,
+            snapshot: None,
+            shard_count: 0,
+            is_pinned: false,
+            may_be_misread: false,
+        };
         Arc::make_mut(&mut entry.relations[0]).external = Some(Arc::new(external));
         entry
     }
@@ -127,9 +138,9 @@ impl Entry {
         Some(self.external()?.snapshot.as_ref()?.fingerprint)
     }
 
-    /// The same version of an external table, with its rows described otherwise.
-    pub fn with_lake_snapshot(mut self, snapshot: Snapshot) -> Entry {
-        Arc::make_mut(&mut self.relations[0]).external_mut().snapshot = Some(Arc::new(snapshot));
+    /// The same pin of an external table, which is to be read no more.
+    pub fn maybe_misread(mut self) -> Entry {
+        Arc::make_mut(&mut self.relations[0]).external_mut().may_be_misread = true;
         self
     }
 

@@ -80,12 +80,15 @@ impl Transaction {
             tables.find(|pinned| pinned.name == table).ok_or_else(|| Error::internal(format!("{table} has no pin")))?;
         let capture = &capture.table.name;
         self.note_named(&table.name);
-        Found::among(&self.snapshot().await?, &pin_name(table.id, capture)).await?.ok_or_else(|| {
-            let message = format!("the version of \"{}\" that capture \"{capture}\" was made from is gone", table.name);
-            Error::new(Code::UNDECLARED, message).with_hint(
-                "It still answers the scenarios that it declares. REFRESH CAPTURE makes it from the tables of today.",
-            )
-        })
+        let lack = match Found::among(&self.snapshot().await?, &pin_name(table.id, capture)).await? {
+            Some(pin) if pin.entry.external().is_some_and(|it| it.may_be_misread) => "may have been misread",
+            Some(pin) => return Ok(pin),
+            None => "is gone",
+        };
+        let message = format!("the version of \"{}\" that capture \"{capture}\" was made from {lack}", table.name);
+        Err(Error::new(Code::UNDECLARED, message).with_hint(
+            "It still answers the scenarios that it declares. REFRESH CAPTURE makes it from the tables of today.",
+        ))
     }
 
     /// Whether some capture answers scenarios that were made for this table, which may have been dropped.

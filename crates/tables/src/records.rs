@@ -68,6 +68,9 @@ pub struct Origin {
     pub superseded: Vec<(String, Id)>,
     /// How it was last refreshed, in words for the user.
     pub refreshed: Option<String>,
+    /// Why a migration has put its terms in doubt, until they are accepted or made again.
+    #[serde(default)]
+    pub doubt: Option<String>,
     #[serde(default)]
     pub upkeep: Upkeep,
 }

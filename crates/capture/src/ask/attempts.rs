@@ -152,7 +152,10 @@ fn may_be_the_evaluators(error: &Error) -> bool {
 
 /// What can be told from the scenario's text and the columns' ranges, before any validation query has run.
 async fn presume<'a>(call: &Call, asked: &'a Asked<'_>) -> Result<Verdict<'a>> {
+    // That a lake has let a pinned file go shows only in the scan, which is too late to turn to the terms.
+    let reads_a_lake = || asked.found.entry.origin().is_some_and(|it| it.tables.iter().any(|it| it.in_lake.is_some()));
     let is_better_rerun = asked.capture.doubts.prefers_a_rerun(&asked.database.scenario)
+        && !reads_a_lake()
         && !call.settings.refuses_undeclared()
         && asked.database.inputs(asked.capture.query()).boxed().await.is_ok();
     if asked.traced.is_some() || is_better_rerun {

@@ -17,7 +17,8 @@ pub async fn accept(call: &Call, scope: &Scope, name: &Name) -> Result<()> {
         return Ok(());
     };
     let accept = |entry: &mut Entry| {
-        let Body::Capture(_, encoded) = &mut entry.body else { unreachable!("it is a capture") };
+        let Body::Capture(origin, encoded) = &mut entry.body else { unreachable!("it is a capture") };
+        origin.doubt = None;
         let mut accepted: Capture = decode(&encode(encoded.get::<Capture>()?))?;
         accepted.doubts.accepted_under = Some(ZoneEdition::our_version().into());
         *encoded = Encoded::new(&accepted);

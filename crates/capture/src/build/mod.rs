@@ -154,6 +154,7 @@ async fn prepare(call: Call, scope: Scope, create: CreateCapture, made: Made) ->
         tables: pinned,
         superseded,
         refreshed: None,
+        doubt: None,
         upkeep: Upkeep::default(),
     };
     Ok(Bound { call, scope, create, definition, zones, intent: made.intent, origin, previous: None })

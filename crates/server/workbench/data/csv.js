@@ -55,11 +55,13 @@ function typed(column, columns, delimiter) {
   return precision ? { name, type: `numeric(${precision},${scale})`, spelt: MARKS[mark] } : { name, type: "text" };
 }
 
+/** `columns` have the names and the types that they are loaded under. */
 async function plainly(records, columns) {
   const quoted = (text) => `"${text.replaceAll('"', '""')}"`;
   function field(value, index) {
     const { type, spelt = String } = columns[index];
-    return value === null || (value === "" && type !== "text") ? "" : quoted(spelt(value));
+    if (value === null || (value === "" && type !== "text")) return "";
+    return quoted(type === "text" ? value : spelt(value));
   }
   const [parts, lines] = [[], []];
   function visit(cells) {
@@ -80,5 +82,5 @@ export async function readCsv(file) {
   });
   if (!seen) throw new Error("The file is empty.");
   const columns = seen.map((column) => typed(column, seen, records.delimiter));
-  return { columns, options: "FORMAT csv, HEADER", data: await plainly(records, columns) };
+  return { columns, options: "FORMAT csv, HEADER", dataFor: (loaded) => plainly(records, loaded) };
 }

@@ -103,7 +103,8 @@ function Schema({ title, relations, onPreview }) {
 function Result({ result }) {
   const tone = (notice) => (NO_IMPACT.test(notice) ? "caution" : "quiet");
   const notices = result.notices.map((notice) => html`<p class=${tone(notice)} role="status">${notice}</p>`);
-  if (result.baseline) return html`<${Compared} result=${result}>${notices}<//>`;
+  const tags = result.tags.length > 1 && html`<p class="quiet">${result.tags.join(", ")}</p>`;
+  if (result.baseline) return html`<${Compared} result=${result}>${tags}${notices}<//>`;
   return html`<section class="card" aria-label="Result">
     <header>
       <h2>${result.tags.join(", ")}</h2>

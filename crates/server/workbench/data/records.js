@@ -57,12 +57,14 @@ export async function recordsOf(file) {
   const { isOneColumn, ...dialect } = await dialectOf(file);
   function each(visit, { tellsNull } = {}) {
     const cast = tellsNull && ((value, { quoting }) => (value || quoting ? value : null));
+    let hasBegun = false;
+    const isEmpty = (cells) => cells.every((cell) => cell === "" || cell === null);
     const options = { ...dialect, skip_empty_lines: !isOneColumn, ...(cast && { cast }) };
-    return parse(
-      file,
-      options,
-      (cells) => (isOneColumn || cells.some((cell) => cell !== "" && cell !== null)) && visit(cells),
-    );
+    return parse(file, options, (cells) => {
+      if (isEmpty(cells) && !(isOneColumn && hasBegun)) return;
+      hasBegun = true;
+      visit(cells);
+    });
   }
   return { delimiter: dialect.delimiter, each };
 }

@@ -18,18 +18,28 @@ const nameOf = (text, otherwise) =>
 
 async function prepare(file) {
   const isParquet = (await file.slice(0, 4).text()) === "PAR1";
-  const { columns, options, data = file } = await (isParquet ? readParquet(file) : readCsv(file));
+  const { columns: found, options, dataFor = () => file } = await (isParquet ? readParquet(file) : readCsv(file));
   const table = quote(nameOf(file.name.replace(/\.[^.]*$/, ""), "upload"));
   // A Parquet file's columns are taken by name.
-  const spelt = (name, index) => (isParquet ? name.toLowerCase() : nameOf(name, `column${index + 1}`));
-  const names = columns.map(({ name }, index) => spelt(name, index));
-  const list = columns.map(({ type, remark }, index) => {
-    const isRepeated = !isParquet && names.indexOf(names[index]) < index;
-    return `  ${quote(isRepeated ? `${names[index]}_${index + 1}` : names[index])} ${type}${remark ? ` /* ${remark} */` : ""}`;
-  });
+  const names = found.map(({ name }, index) => (isParquet ? name.toLowerCase() : nameOf(name, `column${index + 1}`)));
+  const unique = (name, index) => (!isParquet && names.indexOf(name) < index ? `${name}_${index + 1}` : name);
+  const columns = found.map((column, index) => ({ ...column, name: unique(names[index], index) }));
+  const list = columns.map(({ name, type, remark }) => `  ${quote(name)} ${type}${remark ? ` /* ${remark} */` : ""}`);
   const distribution = file.size <= REPLICATED_BYTES_MAX ? " DISTRIBUTED REPLICATED" : "";
-  const sql = `CREATE TABLE ${table} (\n${list.join(",\n")}\n)${distribution};\nCOPY ${table} FROM STDIN (${options})`;
-  return { sql, data };
+  return {
+    sql: `CREATE TABLE ${table} (\n${list.join(",\n")}\n)${distribution};\nCOPY ${table} FROM STDIN (${options})`,
+    dataFor: (sql) => dataFor(asEdited(columns, sql)),
+  };
+}
+
+/** A column that the analyst has made a text, under its name or on its line, is sent as the file spells it. */
+function asEdited(columns, sql) {
+  const texts = [...sql.matchAll(/("[^"]+"|[\p{L}\d_]+)\s+(?:text|varchar|char)/giu)];
+  const lineOf = ({ index }) => sql.slice(0, index).split("\n").length - 2;
+  const isRenamed = ([, name]) => !columns.some((column) => quote(column.name) === name.toLowerCase());
+  const isText = ({ name }, place) =>
+    texts.some((own) => own[1].toLowerCase() === quote(name) || (isRenamed(own) && lineOf(own) === place));
+  return columns.map((column, place) => (isText(column, place) ? { ...column, type: "text" } : column));
 }
 
 const outcomeOf = ({ tag }) => (tag.startsWith("COPY ") ? `Loaded ${counted(tag.slice(5))}` : tag);
@@ -40,7 +50,8 @@ export function Upload({ file, reload, onClose }) {
   const [edited, setEdited] = useState(null);
   useEffect(() => void preparing.start(() => prepare(file)), []);
   const sql = edited ?? preparing.result?.sql;
-  const load = () => loading.start((signal) => upload(sql, preparing.result.data, signal).finally(reload));
+  const load = () =>
+    loading.start(async (signal) => upload(sql, await preparing.result.dataFor(sql), signal).finally(reload));
   return html`<section class="card view" aria-label="Upload">
     <header>
       <h2>${file.name} <span class="quiet">${size(file.size)}</span></h2>

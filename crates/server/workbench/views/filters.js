@@ -1,40 +1,61 @@
 // What the filters above the views mean. They pick the same rows on every side of a comparison.
 //
-// A key is the same on all sides. A figure is not, so a filter on one picks rows by their baseline. If each side were
-// filtered by its own figures, a price cut would bring more rows under a limit, and show as a rise.
+// A filter on a key holds on each side. One on a figure picks rows by their baseline, and follows those by the fewest keys
+// that tell rows apart. If each side were filtered by its own figures, a price cut would bring more rows under a limit,
+// and show as a rise.
+import { useSql } from "../api.js";
 import { conditionsOf, quote, string, where } from "../sql.js";
+import { under } from "./view.js";
 
-/** The columns that tell a row of the scenario which row of the baseline it is. */
-function identityOf({ columns, keys, classes }) {
-  const isGrouped = columns.every(({ role }) => role !== "stored");
-  const isSet = ({ name }) =>
-    classes.some(({ action, set }) => action === "update" && set.some((own) => own.name === name));
-  return isGrouped ? keys : keys.filter((key) => !isSet(key));
+/** The columns that may tell rows apart, with those last that a scenario is likely to change. */
+function candidatesOf({ keys, classes }, filters) {
+  const isSet = ({ name }) => classes.some(({ set }) => set.some((own) => own.name === name));
+  const risk = (key) => isSet(key) + 2 * (key.role !== "key" && filters.some(({ name }) => name === key.name));
+  return keys.toSorted((a, b) => risk(a) - risk(b) || b.distinct - a.distinct).map(({ name }) => quote(name));
+}
+
+const groupedBy = (names) => (names.length ? ` GROUP BY ${names}` : "");
+
+/** Whether the row at hand has the `identity` of one of `rows`. */
+function isAmong(rows, identity) {
+  const pairs = identity.map((name, index) => [name, `"other ${index + 1}"`]);
+  const same = pairs.map((pair) => pair.join(" IS NOT DISTINCT FROM "));
+  return `EXISTS (SELECT FROM (SELECT ${pairs.map((pair) => pair.join(" AS "))} FROM ${rows}) AS others${where(same)})`;
 }
 
 /**
- * `conditions` hold on any side. They are those `onKeys`, and one for all those `onFigures`, which is right only if the
- * query `doubt` has no row.
+ * `conditions` hold on any side. They are those `onKeys`, and one for all those `onFigures`. With an `obstacle`, they would
+ * not pick the same rows.
  */
-export function filtering(filters, capture) {
-  const identity = identityOf(capture).map(({ name }) => name);
+export function useFiltering(filters, capture, statements, round) {
   const [onKeys, onFigures] = [true, false].map((isKey) =>
     conditionsOf(
       filters,
-      capture.columns.filter(({ name }) => identity.includes(name) === isKey),
+      capture.columns.filter(({ role }) => (role === "key") === isKey),
     ),
   );
-  if (!onFigures.length) return { conditions: onKeys, onKeys, onFigures };
   const baseline = `what_if(${string(capture.relation)}, '')`;
-  const pairs = identity.map((name, index) => [quote(name), `"baseline ${index + 1}"`]);
-  const picked = `SELECT ${pairs.map((pair) => pair.join(" AS ")).join(", ")} FROM ${baseline}${where([...onKeys, ...onFigures])}`;
-  const same = pairs.map((pair) => pair.join(" IS NOT DISTINCT FROM "));
-  const groups = identity.length ? ` GROUP BY ${identity.map(quote)}` : "";
+  const candidates = candidatesOf(capture, filters);
   const isPicked = `(${onFigures.join(" AND ")}) IS TRUE`;
-  return {
-    conditions: [...onKeys, `EXISTS (SELECT FROM (${picked}) AS picked${where(same)})`],
-    doubt: `SELECT 1 FROM ${baseline}${where(onKeys)}${groups} HAVING bool_or(${isPicked}) AND NOT bool_and(${isPicked}) LIMIT 1`,
-    onKeys,
-    onFigures,
-  };
+  const hasGroup = (names, test) => `EXISTS (SELECT FROM ${baseline}${groupedBy(names)} HAVING ${test})`;
+  const isMixed = hasGroup(candidates, `bool_or(${isPicked}) AND NOT bool_and(${isPicked})`);
+  const repeats = candidates.map((_, count) => hasGroup(candidates.slice(0, count), "count(*) > 1"));
+  const survey = useSql(onFigures.length > 0 && `SELECT ${[isMixed, ...repeats]}`, round);
+  const [mixed, ...repeated] = (!survey.isStale && survey.result?.rows[0]) || [];
+  const identity = repeated.includes("f") ? candidates.slice(0, repeated.indexOf("f")) : candidates;
+  const [picked, scenario] = [`${baseline}${where([...onKeys, ...onFigures])}`, under(capture, statements)];
+  // If some rows go and others come, they may be the same ones under new keys.
+  const hasLost = `EXISTS (SELECT FROM ${picked} AND NOT ${isAmong(scenario, identity)})`;
+  const hasNew = `EXISTS (SELECT FROM ${scenario} WHERE NOT ${isAmong(baseline, identity)})`;
+  const moved = useSql(mixed === "f" && statements.length > 0 && `SELECT ${hasLost} AND ${hasNew}`, round);
+
+  function obstacle() {
+    const figures = onFigures.join(" AND ");
+    if (survey.isStale || (moved.isStale && !moved.asked)) return "The rows are being picked.";
+    if (mixed === "t") return `Of some rows with the same keys, not all meet ${figures}. Filter on a key.`;
+    if (moved.result?.rows[0][0] !== "t") return survey.error?.message;
+    return `The scenario changes ${identity.join(" or ")}, so the rows with ${figures} cannot be followed. Filter on a key.`;
+  }
+  const conditions = onFigures.length ? [...onKeys, isAmong(picked, identity)] : onKeys;
+  return { conditions, onKeys, onFigures, obstacle: obstacle() };
 }

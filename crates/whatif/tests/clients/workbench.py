@@ -248,15 +248,18 @@ class Levers(Workbench):
     def test_a_filter_on_a_figure_picks_the_same_rows_on_both_sides(self):
         sql = """CREATE TABLE dues AS SELECT n AS who, nullif(n % 2, 0) AS kind, n * 10.00 AS fee FROM generate_series(1, 20) n;
           CREATE CAPTURE bills AS SELECT who, kind, sum(fee) AS bill FROM dues GROUP BY 1, 2 ALLOW (UPDATE dues SET fee);
+          CREATE CAPTURE banded AS SELECT fee > 50 AS is_large, fee::int AS bill, who FROM dues ALLOW (UPDATE dues SET fee);
+          CREATE CAPTURE moving AS SELECT fee, sum(fee) AS bill FROM dues GROUP BY 1 ALLOW (UPDATE dues SET fee);
           CREATE CAPTURE nameless AS SELECT sum(fee) AS bill FROM dues GROUP BY who ALLOW (UPDATE dues SET fee)"""
-        self.make(sql, "DROP CAPTURE bills, nameless; DROP TABLE dues", "bills")
+        self.make(sql, "DROP CAPTURE bills, banded, moving, nameless; DROP TABLE dues", "bills")
         results = self.page.locator(".results")
 
-        def cut_and_filter():
+        def cut_and_filter(limit="100.00"):
             self.slide("fee", "-50")
+            results.get_by_label("Sum of").select_option("bill")
             results.get_by_label("Add a filter").select_option("bill")
             results.get_by_label("Operator").select_option("≤")
-            results.get_by_label("bill", exact=True).select_option("100.00")
+            results.get_by_label("bill", exact=True).select_option(limit)
 
         cut_and_filter()
         expect(self.tile("Difference")).to_have_text("−275.00")
@@ -265,6 +268,12 @@ class Levers(Workbench):
         expect(self.tile("Go up")).to_have_text("0")
         self.click("Waterfall")
         self.expect_text("−275.00")
+        self.click("banded")
+        cut_and_filter("100")
+        expect(self.tile("Difference")).to_have_text("−275")
+        self.click("moving")
+        cut_and_filter("200.00")
+        self.expect_text("The scenario changes fee")
         self.click("nameless")
         cut_and_filter()
         self.expect_text("Of some rows with the same keys, not all meet bill <= 100.00")
@@ -322,7 +331,7 @@ class Drafts(Workbench):
         expect(self.page.locator(".sheet td.quiet")).to_have_text(["10.00 to 20.00", "60.50"])
         self.field("Set").select_option("fee")
         expect(self.field("fee of west")).to_have_value("")
-        expect(self.tile("Difference")).to_have_text("0")
+        expect(self.tile("Difference")).to_have_text("0.00")
 
     def test_a_link_gives_its_senders_figures_and_keeps_later_edits(self):
         self.slide("price", "10")
@@ -380,7 +389,7 @@ class Drafts(Workbench):
         self.page.route("**/api/sql", lambda it: held.append(it) if "UPDATE w" in it.request.post_data else it.fallback())
         self.run_sql("UPDATE wares SET fee = 0")
         self.click("Scenarios")
-        held[0].fallback()
+        held[0].continue_()
         expect(self.page.get_by_text("What you left running has ended: UPDATE 3")).to_be_visible()
 
     def test_a_server_that_has_fallen_silent_is_not_called_healthy(self):
@@ -545,7 +554,8 @@ class Files(Workbench):
             ("a;b;c\n1.250;0.5;x\n2;1;y\n", ["1.250|0.5|x", "2.000|1.0|y"]),
             ("sep=;\nProdukt;Preis, netto\nTee;2,50\n", ["Tee|2.50"]),
             ("Price €,Price $\n1.250,2\n3,4\n", ["1.250|2", "3.000|4"]),
-            ("n\n1\n\n2\n", ["1", "2", "None"]),
+            ("\nn\n1\n\n2\n", ["1", "2", "None"]),
+            ("b,a b,a_b\n1,2,3\n", ["1|2|3"]),
         ]
         for number, (content, rows) in enumerate(files):
             self.load(f"sheet{number}.csv", content.encode())
@@ -553,6 +563,15 @@ class Files(Workbench):
             self.expect_text(f"Loaded {len(rows)} row")
             self.assertEqual(sorted("|".join(map(str, row)) for row in self.ask(f"TABLE sheet{number}")), rows)
             self.click("Close")
+
+    def test_a_column_that_is_made_a_text_keeps_its_dots(self):
+        self.offer("parts.csv", b"code;price\n100.200.300;1,50\n")
+        statements = self.field("The table's statements")
+        expect(statements).to_contain_text("code numeric")
+        statements.fill(statements.inner_text().replace("code numeric(18,0)", "code text"))
+        self.click("Load")
+        self.expect_text("Loaded 1 row")
+        self.assertEqual(self.ask("SELECT code, price::text FROM parts"), [("100.200.300", "1.50")])
 
     def test_a_csv_file_that_cannot_be_read_for_certain_names_the_cause(self):
         for content, says in [

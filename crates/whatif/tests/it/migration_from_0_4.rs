@@ -177,3 +177,30 @@ fn sums_that_a_refresh_stored_wrongly_are_not_shown() -> Result<()> {
     assert!(!is_in_doubt(&mut restored.connect(0)?, "fees")?);
     check(&restored)
 }
+
+/// Version 0.4.0 made the folder from `doubted.sql`.
+#[test]
+fn a_doubt_is_listed_and_ends_only_by_a_refresh_or_an_acceptance() -> Result<()> {
+    let mut service = Service::start(WHATIF, 1)?;
+    service.wipe(0)?;
+    fs::create_dir(service.data(0))?;
+    tar("--extract", &formats().join("doubted.tar.gz"), service.data(0))?;
+    service.set_flag(0, "--import-folder", "/tmp");
+    service.restart(0)?;
+    let listed = "SELECT string_agg(name, ' ' ORDER BY name) FROM whatif.captures WHERE reason LIKE 'in doubt%'";
+    // A schedule waits neither for its period nor for a write.
+    await_answer(&service, 0, listed, "of_renamed of_replaced of_uncommitted")?;
+    let client = &mut service.connect(0)?;
+    assert!(!is_in_doubt(client, "scheduled")?);
+    for table in ["uncommitted", "renamed"] {
+        for statement in ["TABLE of_#", "ALTER CAPTURE of_# ALLOW (DELETE FROM #)"] {
+            let failure = client.run(&statement.replace('#', table))?.expect_err("its pin is as wrong as its terms");
+            assert!(failure.to_string().contains("may have been misread"), "{failure}");
+        }
+    }
+    assert!(client.run("TABLE of_replaced")?.is_err());
+    client.execute("ALTER CAPTURE of_replaced ACCEPT")?;
+    assert_eq!(scalar(client, "WHAT IF (UPDATE replaced SET amount = amount * 2) TABLE of_replaced")?, "60");
+    assert_eq!(scalar(client, listed)?, "of_renamed of_uncommitted");
+    Ok(())
+}
