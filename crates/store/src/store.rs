@@ -80,7 +80,8 @@ impl Store {
         }
         for entry in fs::read_dir(&checksums)? {
             let name = entry?.file_name();
-            if !segments.join(&name).try_exists()? {
+            // One damaged inode must not keep the others from being read.
+            if segments.join(&name).try_exists().is_ok_and(|is_there| !is_there) {
                 fs::remove_file(checksums.join(name))?;
             }
         }

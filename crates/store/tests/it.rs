@@ -193,3 +193,14 @@ fn each_arrival_is_told_once() {
     let ids = [1, 2, 3, 4].map(|byte| put(&store, &[byte; 100]));
     assert_eq!((store.take_arrivals(), store.take_arrivals()), (ids.to_vec(), vec![]));
 }
+
+#[test]
+fn a_segment_that_cannot_be_looked_at_keeps_its_checksums_and_stops_no_start() {
+    let folder = tempfile::tempdir().unwrap();
+    Store::open(folder.path()).unwrap();
+    let [segment, checksums] = ["segments/a", "checks/a"].map(|name| folder.path().join(name));
+    std::os::unix::fs::symlink(&segment, &segment).unwrap();
+    std::fs::write(&checksums, "kept").unwrap();
+    Store::open(folder.path()).unwrap();
+    assert!(checksums.try_exists().unwrap());
+}

@@ -179,11 +179,17 @@ impl Archive {
         for number in first..first + NUMBERS_TRIED_MAX {
             let key = Archive::key_of_backup(number);
             if self.shelf.put(&key, bytes.clone(), false).await.map_err(self.blame())? {
-                if let Err(error) = self.check_mark(mark).await {
-                    self.shelf.try_to_remove(&key).await;
-                    return Err(error);
+                // It had the mark a moment ago, and a store that fails now has deleted nothing.
+                if self.lists(mark).await.unwrap_or(true) {
+                    return Ok(number);
                 }
-                return Ok(number);
+                self.shelf.try_to_remove(&key).await;
+                let is_listed = self.lists(&key).await.unwrap_or(true);
+                return Err(if is_listed {
+                    Error { code: Code::OUTCOME_UNKNOWN, ..self.deleted() }
+                } else {
+                    self.deleted()
+                });
             }
         }
         Err(Error::new(tables::CONFLICT, format!("too many others are making backups at \"{}\"", self.path)))
@@ -199,8 +205,18 @@ impl Archive {
         self.put(&key, Bytes::from_static(b"\n")).await.map(|()| key)
     }
 
+    pub async fn has(&self, key: &str) -> bool {
+        matches!(self.shelf.get(key).await, Ok(Some(_)))
+    }
+
+    /// A backup needs no right to read.
+    async fn lists(&self, key: &str) -> Result<bool> {
+        let (folder, name) = key.rsplit_once('/').expect("each file is in a folder");
+        Ok(self.shelf.sizes_in(folder).await.map_err(self.blame())?.contains_key(name))
+    }
+
     pub async fn check_mark(&self, key: &str) -> Result<()> {
-        self.shelf.get(key).await.map_err(self.blame())?.map(drop).ok_or_else(|| self.deleted())
+        if self.lists(key).await? { Ok(()) } else { Err(self.deleted()) }
     }
 
     pub fn deleted(&self) -> Error {

@@ -208,7 +208,7 @@ impl Job for Transfer {
     async fn run(&self, loader: &Loader, shard: Shard) -> Result<Copied> {
         let left = Ok(Copied { left: vec![shard], ..Copied::default() });
         let Ok(archive) = Archive::at(loader, &self.path) else { return left };
-        if archive.check_mark(&self.mark).await.is_err() {
+        if !archive.has(&self.mark).await {
             return left;
         }
         match self.copy(loader, shard).await {

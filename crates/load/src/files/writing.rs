@@ -61,9 +61,11 @@ fn unsure(cause: impl std::fmt::Display) -> Error {
         .with_hint("Look at the file, or write it again.")
 }
 
-/// A store that has not plainly refused a request may have carried it out.
+/// A store that has not plainly refused a request, at its first try, may have carried it out.
 pub(super) fn refused_or_unsure(cause: object_store::Error) -> Error {
-    if matches!(cause, object_store::Error::Generic { .. }) { unsure(cause) } else { failed(cause) }
+    // The library tells only in its message that it has tried again.
+    let was_repeated = cause.to_string().contains(" retries, max_retries: ");
+    if was_repeated || matches!(cause, object_store::Error::Generic { .. }) { unsure(cause) } else { failed(cause) }
 }
 
 fn exists(path: impl std::fmt::Display) -> Error {

@@ -35,10 +35,19 @@ struct Bucket {
     ignores_ranges: bool,
     /// So many reads are still to be told to slow down.
     throttled: usize,
+    refuses_reads: bool,
+    /// Once it has this key, it refuses to be listed or written.
+    expires_with: Option<&'static str>,
     /// Is shown each key before it is written, and may lose the answer.
     before_write: Option<Meddler>,
     clients: BTreeSet<SocketAddr>,
     sent_bytes: usize,
+}
+
+impl Bucket {
+    fn has_expired(&self) -> bool {
+        self.expires_with.is_some_and(|key| self.objects.contains_key(key))
+    }
 }
 
 type Meddler = Box<dyn FnMut(&mut BTreeMap<String, Vec<u8>>, &str) -> bool + Send>;
@@ -52,7 +61,7 @@ fn tag(content: &[u8]) -> String {
 
 async fn list(State(bucket): State<Shared>, Query(query): Query<BTreeMap<String, String>>) -> Response {
     let (bucket, prefix) = (bucket.lock().unwrap(), &query["prefix"]);
-    if !prefix.starts_with(bucket.granted) {
+    if !prefix.starts_with(bucket.granted) || bucket.has_expired() {
         return StatusCode::FORBIDDEN.into_response();
     }
     let object = |(key, content): (&String, &Vec<u8>)| {
@@ -87,7 +96,7 @@ async fn read(
         bucket.throttled -= 1;
         return StatusCode::SERVICE_UNAVAILABLE.into_response();
     }
-    if !key.starts_with(bucket.granted) {
+    if !key.starts_with(bucket.granted) || bucket.refuses_reads {
         return StatusCode::FORBIDDEN.into_response();
     }
     let Some(content) = bucket.objects.get(&key).cloned() else { return StatusCode::NOT_FOUND.into_response() };
@@ -116,6 +125,9 @@ async fn read(
 }
 
 async fn write(State(bucket): State<Shared>, Path(key): Path<String>, content: bytes::Bytes) -> Response {
+    if bucket.lock().unwrap().has_expired() {
+        return StatusCode::FORBIDDEN.into_response();
+    }
     let Bucket { objects, before_write, .. } = &mut *bucket.lock().unwrap();
     let is_answer_lost = before_write.as_mut().is_some_and(|meddle| meddle(objects, &key));
     objects.insert(key, content.to_vec());
@@ -342,4 +354,23 @@ async fn an_export_that_has_replaced_its_file_does_not_say_that_it_failed() {
     assert_eq!(client.run(export).await, "COPY 1");
     bucket.lock().unwrap().before_write = Some(Box::new(|_, _| true));
     assert_eq!(client.code(export).await, "40003");
+}
+
+#[tokio::test]
+async fn an_export_that_is_refused_only_when_it_is_repeated_is_in_doubt() {
+    let (_node, mut client, bucket) = start(&[], 1).await;
+    bucket.lock().unwrap().expires_with = Some("t/a");
+    bucket.lock().unwrap().before_write = Some(Box::new(|_, _| true));
+    let export = "COPY (SELECT 'new') TO 's3://lake/t/a' (OVERWRITE)";
+    assert_eq!(client.code(export).await, "40003");
+    assert_eq!(client.code(export).await, "58000");
+}
+
+#[tokio::test]
+async fn a_backup_needs_no_right_to_read_and_no_store_after_its_record() {
+    let (_node, mut client, bucket) = start(&[], 0).await;
+    bucket.lock().unwrap().refuses_reads = true;
+    assert!(client.run("BACKUP TO 's3://lake/a'").await.starts_with("1|"));
+    bucket.lock().unwrap().expires_with = Some("a/backups/2");
+    assert!(client.run("BACKUP TO 's3://lake/a'").await.starts_with("2|"));
 }
