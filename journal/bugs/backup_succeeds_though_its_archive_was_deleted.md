@@ -8,7 +8,7 @@ Found by: a tester (a model) of durability
 
 **Cause.** Nothing looked again at what had been written.
 
-**Fix.** A backup goes over its files again, until one listing finds them all. It also looks for its mark after each pass and after writing its record, and takes the record back if the mark has gone.
+**Fix.** A backup goes over its files again, until one listing finds them all. It also looks for its mark after each pass and after writing its record, and fails if the mark has gone.
 
 **Test.** `copy_s3::a_backup_whose_files_are_deleted_meanwhile_fails_or_can_be_restored`.
 

@@ -8,7 +8,7 @@ Found by: a tester (a model) of the mends of founding, disks and backups
 
 **Cause.** The mend of [a deleted archive](backup_succeeds_though_its_archive_was_deleted.md) took any error of its last look for a deletion.
 
-**Fix.** Only a listing without the mark fails the backup, and with 40003 unless its record is then seen to be gone.
+**Fix.** Only a listing without the mark fails the backup, and with 40003.
 
 **Test.** `copy_s3::a_backup_needs_no_right_to_read_and_no_store_after_its_record`.
 

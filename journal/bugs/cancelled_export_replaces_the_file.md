@@ -8,8 +8,8 @@ Found by: a tester (a model) of the promises
 
 **Cause.** The statement could be interrupted in its last step, which went on.
 
-**Fix.** It passes the point of no return just before the file appears, on S3 and in a folder. If that step fails without a plain refusal, the code is 40003.
+**Fix.** In a folder, it passes the point of no return just before the file gets its name. On S3, a stop during the last request gives 40003, as does a failure that is no plain refusal.
 
 **Test.** `copy_s3::an_export_that_has_replaced_its_file_does_not_say_that_it_failed`.
 
-**Cost.** The upload of the last parts cannot be cancelled.
+**Cost.** After 40003 the client must look at the file.

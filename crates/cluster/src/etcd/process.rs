@@ -227,7 +227,9 @@ pub(super) fn set_aside(folder: &Path, why: Aside) -> Result<Option<PathBuf>> {
             }
         }
     };
-    log::shrink(&log_folder(folder))?;
+    if let Err(error) = log::shrink(&log_folder(folder)) {
+        tracing::warn!(%error, "a log that is set aside keeps its room");
+    }
     if matches!(why, Aside::Unproven) && aside.try_exists()? {
         fs::remove_dir_all(&aside)?;
     }

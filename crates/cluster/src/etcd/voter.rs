@@ -32,12 +32,14 @@ impl Voter {
         connections: Arc<Connections>,
     ) -> Result<Arc<Voter>> {
         let host = Local::prepare(data.join(FOLDER), peering.address.parse()?, connections)?;
+        // The others know it too. But a node that may have had one is not new.
+        let saved = host.saved_membership();
         let known = Known {
             peering: Arc::new(peering.clone()),
             cluster: settings.cluster.clone(),
-            has_history: was_claimed(data)?,
+            has_history: was_claimed(data)? || saved.is_err(),
             founding: settings.founding.clone(),
-            membership: host.saved_membership()?,
+            membership: saved.unwrap_or_default(),
             ..Known::default()
         };
         Supervisor::new(host, settings.folder.clone(), known).await
@@ -207,5 +209,17 @@ mod tests {
             assert_eq!(voter.known.lock().complained.is_some(), has_complained);
             tokio::time::advance(2 * CALLED_WITHIN).await;
         }
+    }
+
+    #[tokio::test]
+    async fn a_node_that_cannot_read_its_membership_or_its_log_starts_and_can_learn_again() {
+        let folder = tempfile::tempdir().unwrap();
+        for unreadable in ["voter/membership", "voter/etcd/member/wal/0.wal"] {
+            std::fs::create_dir_all(folder.path().join(unreadable)).unwrap();
+        }
+        let voter = first_voter(folder.path()).await;
+        assert!(!voter.known.lock().is_new());
+        voter.discard(&mut None).await.unwrap();
+        assert!(folder.path().join("voter/set-aside-unproven/member/wal/0.wal").try_exists().unwrap());
     }
 }

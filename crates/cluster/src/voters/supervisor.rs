@@ -261,7 +261,8 @@ impl<H: Host> Supervisor<H> {
     /// Does away with the log, by deleting it or setting it aside.
     pub async fn discard(&self, process: &mut Option<H::Process>) -> Result<()> {
         self.known.lock().state = VoterState::Idle;
-        let state = self.halt(process).await?;
+        // One that cannot be read is set aside, like one that is damaged.
+        let state = self.halt(process).await.unwrap_or(VoterState::Idle);
         let aside = self.known.lock().reason_to_keep_log(state);
         self.host.remove_log(aside).await?;
         self.note(|known| {
@@ -276,7 +277,7 @@ impl<H: Host> Supervisor<H> {
         let known = &mut *self.known.lock();
         disk.cannot_resume |= known.is_hindered == Some(true);
         // A log is not given up for a learner that might not start.
-        disk.cannot_join |= known.is_log_unread || known.is_hindered.unwrap_or(known.state != VoterState::Idle);
+        disk.cannot_join |= known.is_hindered.unwrap_or(known.state != VoterState::Idle);
         known.disk = disk;
         Ok(disk)
     }

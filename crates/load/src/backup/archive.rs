@@ -183,13 +183,8 @@ impl Archive {
                 if self.lists(mark).await.unwrap_or(true) {
                     return Ok(number);
                 }
-                self.shelf.try_to_remove(&key).await;
-                let is_listed = self.lists(&key).await.unwrap_or(true);
-                return Err(if is_listed {
-                    Error { code: Code::OUTCOME_UNKNOWN, ..self.deleted() }
-                } else {
-                    self.deleted()
-                });
+                // The record may have outlived its files. It stays, since the number may be another backup's by now.
+                return Err(Error { code: Code::OUTCOME_UNKNOWN, ..self.deleted() });
             }
         }
         Err(Error::new(tables::CONFLICT, format!("too many others are making backups at \"{}\"", self.path)))

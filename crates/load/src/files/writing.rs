@@ -34,12 +34,18 @@ pub async fn write_file(call: &Call, loader: &Loader, path: &str, content: Conte
     let _permit = loader.loads.statements.permit().await?;
     let (pool, content) = (loader.dataflow.node.pools.of(Priority::Bulk), compressed(name, content));
     let interrupt = call.interrupt.clone();
-    let commit = move || interrupt.pass_point_of_no_return();
     if let Some((bucket, key)) = on_s3(path)? {
         let bucket = Bucket::new(loader.stores(), bucket)?;
         if !overwrites && bucket.has(key).await.map_err(|cause| failed(cause).with_hint(UNSEEN))? {
             return Err(exists(path));
         }
+        // A store may be silent for minutes, so the statement can still be stopped, with its outcome unknown.
+        let commit = move || {
+            interrupt.pass_point_of_no_return()?;
+            interrupt.reword_stops(|reason| unsure(reason.message));
+            interrupt.return_from_commit();
+            Ok(())
+        };
         return pool.spawn(upload(bucket.writer(key).map_err(failed)?, content, commit)).await;
     }
     let (folders, folder) = (loader.loads.origins.export_folders.clone(), format!("{folder}/"));
@@ -47,7 +53,7 @@ pub async fn write_file(call: &Call, loader: &Loader, path: &str, content: Conte
         Error::new(error.code, format!("\"{path}\" is not in a folder that COPY may write to"))
             .with_hint("Name an existing folder under the node's --export-folder, or use psql's \\copy.")
     })?;
-    let path = folder.join(name);
+    let (path, commit) = (folder.join(name), move || interrupt.pass_point_of_no_return());
     pool.spawn(async move { write_locally(&path, content, overwrites, 0o666, commit).await }).await
 }
 
