@@ -201,9 +201,9 @@ impl Binder<'_> {
                     let ty = argument.and_then(|at| match self.typing.arguments[at] {
                         Argument::Array(_, ty) => Some(ty),
                         _ => {
-                            let earlier = self.typing.settled_arrays.get(&at).copied();
-                            self.typing.settled_arrays.entry(at).or_insert(wanted);
-                            earlier
+                            let first = *self.typing.settled_arrays.entry(at).or_insert(wanted);
+                            // Two uses that are written alike must be bound alike, as a key and its output column are.
+                            Some(first).filter(|first| first.oid_and_size() != wanted.oid_and_size())
                         }
                     });
                     let Some(text) = text else {

@@ -48,6 +48,7 @@ fn an_array_is_not_taken_for_one_value() {
             ("UPDATE t SET n = $1", &[INTEGERS], &["{1}"]),
             ("SELECT $1::integer", &[INTEGERS], &["{1}"]),
             ("SELECT count(*) FROM t WHERE $1 IS NULL OR name = ANY ($1)", &[TEXTS], names),
+            ("SELECT n * 0.5 = ANY ($1), count(*) FROM t GROUP BY n * 0.5 = ANY ($1)", &[], &["{0.50,1.125}"]),
             ("SELECT $1::text", &[TEXTS], &[r#"{ "tea" , "a b",NULL}"#]),
             ("UPDATE t SET name = $1 WHERE n = 3", &[INTEGERS], &["{01, 2}"]),
         ],

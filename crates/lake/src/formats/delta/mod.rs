@@ -7,6 +7,7 @@ mod engine;
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
+use arrow::array::StringArray;
 use delta_kernel::scan::state::ScanFile;
 use delta_kernel::schema::{DataType, PrimitiveType};
 use delta_kernel::table_features::ColumnMappingMode;
@@ -164,7 +165,7 @@ fn columns(snapshot: &SnapshotRef) -> (Contents, Vec<Partitioning>) {
 /// Each with its deleted rows. It stops once they are too many.
 fn files(snapshot: &SnapshotRef, engine: &dyn Engine) -> KernelResult<Vec<(ScanFile, RoaringTreemap)>> {
     let mut files = vec![];
-    for batch in snapshot.clone().scan_builder().build()?.scan_metadata(engine)? {
+    for batch in snapshot.clone().scan_builder().without_row_transforms().build()?.scan_metadata(engine)? {
         files = batch?.visit_scan_files(files, Vec::push)?;
         if files.len() > MAX_FILES {
             break;
@@ -180,7 +181,16 @@ fn files(snapshot: &SnapshotRef, engine: &dyn Engine) -> KernelResult<Vec<(ScanF
 impl Partitioning {
     fn value_in(&self, file: &ScanFile, ty: Type) -> Option<Value> {
         let Some(text) = file.partition_values.get(&self.name) else { return Some(Value::Null) };
-        value_of(&self.own.parse_scalar(text).ok()?.to_array(1).ok()?, ty)
+        // The log keeps a value as it was written, also once the column has been widened.
+        let is_narrower = match ty {
+            Type::Decimal { scale, .. } => text.split_once('.').is_none_or(|(_, places)| places.len() < scale.into()),
+            Type::Timestamp => PrimitiveType::Date.parse_scalar(text).is_ok(),
+            _ => false,
+        };
+        match self.own.parse_scalar(text) {
+            Ok(value) => value_of(&value.to_array(1).ok()?, ty),
+            Err(_) => value_of(&StringArray::from(vec![text.as_str()]), ty).filter(|_| is_narrower),
+        }
     }
 }
 

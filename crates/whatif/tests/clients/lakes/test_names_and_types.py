@@ -111,6 +111,29 @@ class DeltaColumns(lake.LakeTest):
         self.attach("t", table)
         self.assertEqual(self.rows("SELECT n, unit_price FROM t ORDER BY 1"), [(1, None), (2, "5")])
 
+    def test_a_partition_column_that_was_widened(self):
+        widenings = [
+            (pa.array([date(2026, 1, 2)]), "date", "timestamp_ntz", datetime(2026, 1, 2)),
+            (pa.array([7], pa.int32()), "integer", "decimal(12,2)", 7),
+            (pa.array([Decimal("1.25")]), "decimal(3,2)", "decimal(9,4)", Decimal("1.25")),
+        ]
+        features = ["typeWidening", "timestampNtz"]
+        protocol = {"minReaderVersion": 3, "minWriterVersion": 7}
+        protocol |= {"readerFeatures": features, "writerFeatures": features}
+        for values, before, after, right in widenings:
+            table = Delta(FOLDER, pa.table({"n": [1], "v": values}), "v")
+            # deltalake cannot widen a column, so the commit is written as the protocol has it.
+            (first,) = Path(table.path, "_delta_log").glob("*.json")
+            (metadata,) = (it["metaData"] for it in map(json.loads, first.read_text().splitlines()) if "metaData" in it)
+            schema = json.loads(metadata["schemaString"])
+            changes = {"delta.typeChanges": [{"fromType": before, "toType": after}]}
+            schema["fields"][1] |= {"type": after, "metadata": changes}
+            commit = [{"protocol": protocol}, {"metaData": metadata | {"schemaString": json.dumps(schema)}}]
+            first.with_name(f"{1:020}.json").write_text("\n".join(map(json.dumps, commit)))
+            self.run_sql("DROP TABLE IF EXISTS t")
+            self.attach("t", table)
+            self.assertEqual(self.rows("SELECT v FROM t"), [(right,)])
+
 
 class Period(pa.ExtensionType):
     """As pandas writes it."""
