@@ -1,15 +1,15 @@
-# `trace()` does not find the calls of a customer who has no row, if the key is a numeric, is under `ROLLUP`, or the value comes first
+# `trace()` carried only some keys across a join
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester (a model) of questions
 
-**How it showed.** Customer 7 has two calls and no row in `customers`. `trace()` said that none came to the join, for a key of `numeric(10,0)`, under `ROLLUP`, and for `7 = customer_id`.
+**How it showed.** The calls of a customer who has no row were not found if the key was a `numeric`, was under `ROLLUP`, or came after its value.
 
-**Cause.** `carry_keys` in `whynot/src/trace/mod.rs` rests on `provenance::across`. That is an optimisation, and knows only a bare column that equals a literal of its own type.
+**Cause.** It relied on the evaluator's `across`, which is an optimisation and knows few forms.
 
-**Fix.** None yet. Carry every equality that the manual names, and hold the counts to PostgreSQL's.
+**Fix.** `listed_key` finds the key on either side, behind a cast and behind a grouping set's mask. Keys of two different types are carried only if both are integers.
 
-**Test.** `bugs/open/wrong/trace_carries_only_some_keys_across_a_join.py`.
+**Test.** `golden/trace_finds_lost_rows.slt`.
 
 **Cost.** None.

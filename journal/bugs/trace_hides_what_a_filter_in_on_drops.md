@@ -1,17 +1,16 @@
-# `trace()` says that a join drops nothing, if it drops rows by a filter in its `ON` and the condition is about the joined table
+# `trace()` hid what a filter in `ON` dropped
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester (a model) of questions
 
-**How it showed.** `ON … AND cu.status = 'active'` drops two of the North's three calls. `trace()` said that one came and none was dropped.
+**How it showed.** Two of the North's three calls were lost to `ON … AND cu.status = 'active'`. It said that one came and none was dropped.
 
-**Cause.** `Wanted::before_joining` finds a row's region by the whole `ON`, so a row that fails it has none.
+**Cause.** Which rows are wanted was decided by the whole `ON`, so a row that failed it had no region.
 
-**Fix.** None yet. Find the partner by the join's keys, and count the rest of `ON` as what drops.
+**Fix.** For an inner join it is decided by the conjuncts that link both sides, and a row that fails another counts as dropped. An `ON` that can raise an error is
+still taken whole, since a filter may be its guard.
 
-**Way round.** Put the filter in `WHERE`.
-
-**Test.** `bugs/open/wrong/trace_hides_what_a_filter_in_on_drops.py`.
+**Test.** `golden/trace_finds_lost_rows.slt`.
 
 **Cost.** None.

@@ -1,17 +1,15 @@
-# `trace()` says that no row came and none was dropped, for a missing group whose key is a `date_part()` or a plain numeric
+# `trace()` lost a missing group whose key was a float or a plain numeric
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester (a model) of questions
 
-**How it showed.** No call of March is billable, so a report by `date_part('month', day)` lacks it. `trace()` gave 0 and 0, where 31 came and 31 were dropped.
+**How it showed.** March was missing from a report by `date_part`, and it gave 0 and 0.
 
-**Cause.** Probably `Wanted::before_computing` in `whynot/src/trace/wanted.rs`. A key with several spellings is shown through a `min`, so a condition on it passes for one on an aggregate.
+**Cause.** Such a key is shown through a `min` of its spellings, so a condition on it passed for one on an aggregate, which only existing groups meet.
 
-**Fix.** None yet. Treat such a column as the key that it is.
+**Fix.** The condition is turned to the key itself (`spelled_keys`).
 
-**Way round.** Use `extract`, or cast the key to `numeric(p, s)`.
-
-**Test.** `bugs/open/wrong/trace_loses_a_missing_group_of_floats.py`.
+**Test.** `golden/trace_finds_lost_rows.slt`.
 
 **Cost.** None.

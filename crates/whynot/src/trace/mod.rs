@@ -13,6 +13,7 @@
 //! comes down to a few rows of each table, which are read once, and also finds the calls of a customer who has no row.
 
 mod count;
+mod keys;
 mod wanted;
 
 use std::collections::HashMap;
@@ -24,7 +25,8 @@ use provenance::across;
 
 pub use self::count::{Count, Tally, fields};
 use self::count::{Fates, number};
-use self::wanted::{Wanted, is_over, renaming};
+use self::keys::{carry_keys, conjuncts, links_and_filters, spelled_keys};
+use self::wanted::{Wanted, is_over, renaming, substitute};
 
 /// The plans for one question.
 pub struct Trace<'a> {
@@ -135,6 +137,11 @@ impl<'a> Trace<'a> {
     fn computed(&mut self, plan: &Plan, input: &Plan, mut wanted: Wanted) -> Result<Plan> {
         let keys = if let Plan::Aggregate { keys, .. } = plan { keys.clone() } else { input.columns() };
         let mut operator = self.unmarked(plan);
+        for (shown, key) in spelled_keys(plan) {
+            let on_values =
+                wanted.conditions.iter_mut().filter(|condition| !condition.tells_synonyms_apart(&shown.into()));
+            on_values.for_each(|condition| substitute(condition, &renaming(&[shown], &[key])));
+        }
         if self.goal == Goal::Partners {
             wanted.conditions.retain(|condition| is_over(condition, &keys));
         }
@@ -186,7 +193,11 @@ impl<'a> Trace<'a> {
         }
         let implied = if kind == JoinKind::Full { vec![] } else { across(&wanted.conditions, left, &on) };
         let partner = self.unmarked(right).filter(implied.clone());
-        let ours = self.rows(left, wanted.clone().before_joining(kind, partner.clone(), &on))?;
+        let (links, filters) = match kind {
+            JoinKind::Inner if self.goal != Goal::Partners => links_and_filters(&on, [left, right]),
+            _ => (on.clone(), vec![]),
+        };
+        let ours = self.rows(left, wanted.clone().before_joining(kind, partner.clone(), &links))?;
 
         let own = wanted.conditions.iter().filter(|condition| is_over(condition, &right.columns()));
         let narrowing = Vec::from_iter(own.cloned().chain(implied));
@@ -204,7 +215,7 @@ impl<'a> Trace<'a> {
         };
         match marked {
             Some((mark, keys)) if self.goal != Goal::Partners => {
-                let fates = self.fates(kind, [ours.clone(), theirs.clone()], &on, keys, &wanted)?;
+                let fates = self.fates(kind, [ours.clone(), theirs.clone()], [&links, &filters], keys, &wanted)?;
                 self.counts.push(fates.counted(mark, &mut self.fresh)?);
             }
             Some((mark, _)) if kind != JoinKind::Full => {
@@ -226,18 +237,21 @@ impl<'a> Trace<'a> {
         &mut self,
         kind: JoinKind,
         [ours, theirs]: [Plan; 2],
-        on: &[Expr],
+        [on, filters]: [&[Expr]; 2],
         keys: Vec<Expr>,
         wanted: &Wanted,
     ) -> Result<Fates> {
         let (mut read, columns) = (wanted.reads(), ours.columns());
-        read.extend(on.iter().chain(&keys).flat_map(Expr::columns));
+        read.extend(on.iter().chain(filters).chain(&keys).flat_map(Expr::columns));
         let telling = read.into_iter().filter(|column| columns.contains(column)).collect();
         let [coming, becoming, is_partner] = [Type::Int8, Type::Int8, Type::Bool].map(|ty| self.fresh.column(ty));
         let has_rows = Expr::call(Function::Greater, vec![coming.into(), number(0)])?;
         let alike = ours.aggregate(telling, vec![(coming, Aggregate::count_rows())]).filter(vec![has_rows]);
         let (outer, made) = match kind {
-            JoinKind::Inner => (JoinKind::Left, Aggregate::new(Fold::Count, is_partner.into(), false)?),
+            JoinKind::Inner => {
+                let passing = vec![Expr::all(filters.to_vec()), is_partner.into(), Expr::null(Type::Bool)];
+                (JoinKind::Left, Aggregate::new(Fold::Count, Expr::call(Function::Case, passing)?.simplify()?, false)?)
+            }
             _ => (kind, Aggregate::count_rows()),
         };
         let columns = alike.columns();
@@ -245,23 +259,5 @@ impl<'a> Trace<'a> {
         let pairs = wanted.among(pairs, (kind != JoinKind::Full).then_some(&columns), &mut self.fresh);
         let rows = pairs.aggregate(columns, vec![(becoming, made)]);
         Ok(Fates { rows, keys, coming: coming.into(), becoming: becoming.into() })
-    }
-}
-
-/// Moves each condition that only lists values of a key on one side of a join to the other side.
-fn carry_keys(wanted: &mut Wanted, side: &Plan, on: &[Expr]) {
-    let is_only_a_list =
-        |condition: &Expr| !condition.contains(&|it| matches!(it, Expr::Call { function: Function::And, .. }));
-    for condition in wanted.conditions.iter_mut().filter(|condition| is_only_a_list(condition)) {
-        if let Some(carried) = across(std::slice::from_ref(condition), side, on).into_iter().next() {
-            *condition = carried;
-        }
-    }
-}
-
-fn conjuncts(condition: Expr) -> Vec<Expr> {
-    match condition {
-        Expr::Call { function: Function::And, args, .. } => args.into_iter().flat_map(conjuncts).collect(),
-        single => Vec::from_iter((single != true.into()).then_some(single)),
     }
 }

@@ -30,7 +30,7 @@ fn same(left: &[Column], right: &[Column]) -> Vec<Expr> {
     pairs.map(|args| Expr::Call { function: Function::Same, args, ty: Type::Bool }).collect()
 }
 
-fn substitute(expr: &mut Expr, values: &HashMap<Column, Expr>) {
+pub(super) fn substitute(expr: &mut Expr, values: &HashMap<Column, Expr>) {
     expr.replace(&mut |part| if let Expr::Column(column) = part { values.get(column).cloned() } else { None });
 }
 
