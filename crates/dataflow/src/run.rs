@@ -159,8 +159,8 @@ impl Dataflow {
                     // That a cached piece is lost must show before any row is sent.
                     let may_be_lost = step.inputs.values().any(|it| matches!(it, Input::Cached(it) if !it.is_merged()));
                     let task = ShardTask::new(step, combine, source.clone(), is_encoded);
-                    // Captures and scenarios turn to other plans when memory is short.
-                    let is_plain = goal == Goal::Answer && !self.is_awaited;
+                    // Captures, and scenarios on the term executor, turn to other plans when memory is short.
+                    let is_plain = goal == Goal::Answer && (!self.is_awaited || executor == Executor::Tables);
                     let task = Arc::new(if is_plain { task.with_shrinking_waves() } else { task });
                     let may_come_in_waves = executor == Executor::Tables
                         && !is_encoded

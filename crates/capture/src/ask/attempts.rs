@@ -83,8 +83,16 @@ pub(super) async fn answer_keeping(
 ) -> Result<Answered> {
     let (plan, tables) = database.readable(database.edited(plan)).await?;
     let gated = OnceLock::new();
-    let mut select =
-        BoundSelect { call, plan: &plan, tables: &tables, asked, keeps_plan, care: Care::None, may_lose_levels: true };
+    let mut select = BoundSelect {
+        call,
+        plan: &plan,
+        tables: &tables,
+        asked,
+        keeps_plan,
+        care: Care::None,
+        may_lose_levels: true,
+        is_long: false,
+    };
     let mut verdicts = try_join_all(asked.iter().map(|asked| presume(call, asked))).await?;
     let mut wanted = vec![];
     loop {
@@ -108,6 +116,13 @@ pub(super) async fn answer_keeping(
                 select.may_lose_levels = false;
             }
             Err(error) if !is_plain && may_be_the_evaluators(&error) => select.care = Care::Plain,
+            Err(error)
+                if error.code == Code::OUT_OF_MEMORY
+                    && !error.is_crowded_out()
+                    && select.may_turn_to_tables(&verdicts) =>
+            {
+                (select.is_long, select.may_lose_levels) = (true, false);
+            }
             Err(error) if error.code.may_depend_on_rows() && select.may_need_gates() => {
                 // The query as it was bound shows best which rows ask for a subquery. So it is rerun, if that can be.
                 for (asked, verdict) in asked.iter().zip(&mut verdicts) {
@@ -224,6 +239,8 @@ struct BoundSelect<'a> {
     care: Care,
     /// Whether it may read cached levels that stay beside their shards.
     may_lose_levels: bool,
+    /// Whether its rows have proved too many for the term executor, which gathers them all at once.
+    is_long: bool,
 }
 
 impl BoundSelect<'_> {
@@ -231,6 +248,11 @@ impl BoundSelect<'_> {
     fn may_need_gates(&self) -> bool {
         let mut plans = self.asked.iter().map(|asked| asked.capture.query()).chain([self.plan]);
         self.care != Care::Gated && plans.any(Plan::has_failing_subquery)
+    }
+
+    /// Whether it reads terms, and has yet to try the table executor.
+    fn may_turn_to_tables(&self, verdicts: &[Verdict<'_>]) -> bool {
+        !self.is_long && self.call.settings.fast_paths() && verdicts.iter().any(|verdict| verdict.valuation().is_some())
     }
 
     /// What came of running the plan, and whether all of it was plain. The outer error is of planning, and is final.
@@ -317,7 +339,11 @@ impl BoundSelect<'_> {
         let of_tables = inputs.iter().filter(|(source, _)| matches!(source, algebra::Source::Named(_)));
         let is_for_terms =
             !self.asked.is_empty() && of_tables.map(|(_, input)| input.rows()).sum::<u64>() <= TABLE_ROWS_FEW;
-        let executor = if is_for_terms && self.call.settings.fast_paths() { Executor::Terms } else { Executor::Tables };
+        let executor = if is_for_terms && !self.is_long && self.call.settings.fast_paths() {
+            Executor::Terms
+        } else {
+            Executor::Tables
+        };
         let mut flow = dataflow.run_or_gather(plan, inputs, executor).await?;
         if is_plain {
             return if self.may_need_gates() { flow.begun().await } else { Ok(flow) };

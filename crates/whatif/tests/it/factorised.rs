@@ -327,3 +327,22 @@ fn terms_keep_the_scale_of_each_number() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn an_answer_that_does_not_fit_the_node_is_streamed() -> Result<()> {
+    let mut service = Service::start(WHATIF, 1)?;
+    service.set_flag(0, "--memory-mib", "512");
+    service.restart(0)?;
+    let mut client = service.connect(0)?;
+    client.execute(
+        "CREATE TABLE plans DISTRIBUTED REPLICATED AS SELECT i AS plan, i / 100.0 AS rate FROM generate_series(0, 19) i;
+         CREATE TABLE calls AS SELECT i AS id, i % 20 AS plan, repeat(md5(i::text), 20) AS note FROM generate_series(1, 300000) i",
+    )?;
+    client.execute("CREATE CAPTURE c AS SELECT id, note, id * rate FROM calls JOIN plans USING (plan) ALLOW (UPDATE plans SET rate)")?;
+    for (scenario, rows) in
+        [("UPDATE plans SET rate = rate * 0.9", 300_000), ("DELETE FROM calls WHERE id = 1", 299_999)]
+    {
+        assert_eq!(client.execute(&format!("WHAT IF ({scenario}) TABLE c"))?.rows.len(), rows);
+    }
+    Ok(())
+}
