@@ -8,7 +8,8 @@ Found by: a tester (a model) of questions
 
 **Cause.** The grain took no sum under `DISTINCT` for a key, and could not see into a question.
 
-**Fix.** A `SELECT` in `FROM` hands on its plan, which the grain follows as it does a capture's. A sum is a key where the other columns leave out a key of its grouping.
+**Fix.** A `SELECT` in `FROM` hands on its plan, which the grain follows as it does a capture's. A sum is a key where nothing else is selected, from all the groups of one grouping.
+Elsewhere only the values could tell, and it takes `BY`.
 
 **Test.** `questions::compare_finds_the_keys_of_a_question_and_of_distinct`.
 

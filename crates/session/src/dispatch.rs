@@ -63,7 +63,11 @@ async fn describe_resolved(
             let query = binder.query(select)?;
             (Some(query.fields), questions::shape_of(query.plan, &mut binder, &scope)?)
         }
-        _ => (fields(&mut binder, &scope, &what_if, statement)?, questions::in_order()),
+        _ => {
+            let fields = fields(&mut binder, &scope, &what_if, statement)?;
+            let shape = questions::in_order(fields.as_deref().unwrap_or_default());
+            (fields, shape)
+        }
     };
     // The binder is now at a point of the sweep, if the statement is one.
     ask::check_scenario(&mut binder, &scope, &mentioned, &what_if)?;
@@ -219,7 +223,7 @@ async fn run_resolved(
         let beside = question.step.as_ref().map(|_| Box::new(call.beside(&scope, &mentioned)));
         let rows = question.ask(beside.as_deref().unwrap_or(call), loader, &question.around, depth).boxed().await?;
         let described = question.describe(resolver, &question.around, &call.point, depth).boxed().await;
-        scope.results.insert(question.name.clone(), described.map_or_else(|_| questions::in_order(), |it| it.1));
+        scope.results.insert(question.name.clone(), described.map_or_else(|_| questions::in_order(&[]), |it| it.1));
         scope.views.insert(question.name.clone(), rows);
     }
     questions::describe_repeated(resolver, statement, (&mut scope, &what_if, &inner), &call.point, depth)

@@ -87,8 +87,14 @@ impl Names {
 
         // Like any subquery, a question in parentheses is asked under the scenario around it.
         let mut repeated = BTreeSet::new();
-        if matches!(statement.command, Command::Explore { .. }) {
-            repeated.extend(names_read(mentioned.clone(), &what_if).into_iter().filter(|it| Answer::is_question(it)));
+        if let Command::Explore { how, .. } = &statement.command {
+            // A call's name spells out its strings.
+            let has_input = |name: &str| {
+                how.axes().iter().any(|axis| name.to_lowercase().contains(&format!("${}", axis.name.text)))
+            };
+            let read = names_read(mentioned.clone(), &what_if);
+            let inner = lookup.inner.iter().map(|(name, _)| name).filter(|name| read.contains(*name));
+            repeated.extend(inner.filter(|name| Answer::is_question(name) || has_input(name)).cloned());
         }
         if repeated.iter().any(|name| lookup.around.contains_key(name)) {
             return Err(asked_twice());

@@ -50,10 +50,12 @@ pub(crate) struct Question {
 }
 
 impl Question {
-    /// With these statements before its own, which are read at this point.
+    /// With these statements before its own, which are read at this point. `why_not()` and `trace()` take only their own.
     pub fn under(&self, around: &WhatIf, point: &[Coordinate]) -> Statement {
         let mut statement = self.statement.clone();
-        statement.command.put_under(&around.at(point));
+        if Answer::is_question(&self.name) {
+            statement.command.put_under(&around.at(point));
+        }
         statement
     }
 
@@ -156,18 +158,14 @@ fn declarations(scope: &Scope, names: &BTreeSet<String>) -> Result<Vec<Declarati
 
 /// Whether `$input` is written in what a command asks, in its `own` statements, or in the strings of its calls in `FROM`.
 fn reads_input(command: &Command, own: &WhatIf, scope: &Scope, input: &str) -> bool {
-    let is_in = |what_if: &WhatIf| what_if.steps().iter().any(|step| step.reads_input(input));
-    let is_in_call = |(_, answer): &(Table, Answer)| match answer {
-        Answer::WhatIf { what_if, .. } => is_in(what_if),
-        Answer::Sources { what_if, condition, .. } => is_in(what_if) || condition.reads_input(input),
-        Answer::Statement(_) => false,
-    };
     let is_asked = match command {
         Command::Select { select, .. } | Command::Explore { select, .. } => select.reads_input(input),
         Command::WhyNot { condition, .. } => condition.reads_input(input),
         _ => false,
     };
-    is_asked || is_in(own) || scope.answers.values().any(is_in_call)
+    is_asked
+        || own.steps().iter().any(|step| step.reads_input(input))
+        || scope.answers.values().any(|(_, call)| explore::call_reads_input(call, input))
 }
 
 /// Gives the scope the columns of the questions that are asked once.
@@ -210,7 +208,7 @@ pub(crate) async fn describe_repeated(
     let points = explore::points_of_each_type(&mut resolver.binder(scope, point), scope, what_if, how.axes(), select)?;
     for question in at_points {
         let varies = scope.reaches.get(&question.name).is_some_and(|reach| !reach.inputs.is_empty());
-        let (mut fields, mut shape) = (vec![], in_order());
+        let (mut fields, mut shape) = (vec![], ResultShape::default());
         for own in &points[..if varies { points.len() } else { 1 }] {
             let described = question.describe(resolver, &question.around, &[own, point].concat(), depth).await;
             let there;
@@ -219,8 +217,10 @@ pub(crate) async fn describe_repeated(
         }
         if varies {
             // A column's places may depend on an input's value, as those of `round(x, $n)` do.
-            fields.iter_mut().filter(|field| field.ty.is_numeric()).for_each(|field| field.ty = Type::Numeric);
-            shape = ResultShape { order: shape.order, ..ResultShape::default() };
+            let computed =
+                fields.iter_mut().filter(|field| field.ty.is_numeric() && field.declared_type() == Type::Numeric);
+            computed.for_each(|field| (field.ty, field.declared) = (Type::Numeric, None));
+            shape = ResultShape { order: shape.order, ..in_order(&fields) };
         }
         question.declare(scope, (fields, shape));
     }
@@ -251,9 +251,10 @@ fn deeper(depth: usize) -> Result<usize> {
     Err(Error::new(Code::LIMIT_EXCEEDED, format!("more than {DEPTH_MAX} statements stand in each other's FROM")))
 }
 
-/// What any question but a `SELECT` hands on beside its columns.
-pub(crate) fn in_order() -> ResultShape {
-    ResultShape { order: vec![SortKey::ascending(ROW_NUMBER)], ..ResultShape::default() }
+/// What any question but a `SELECT` hands on beside its columns, which are these.
+pub(crate) fn in_order(fields: &[Field]) -> ResultShape {
+    let declared = fields.iter().map(|field| field.declared).collect();
+    ResultShape { order: vec![SortKey::ascending(ROW_NUMBER)], declared, query: None }
 }
 
 /// What a `SELECT` hands on, whose plan this binder has just made.
@@ -266,7 +267,7 @@ pub(crate) fn shape_of(plan: Plan, binder: &mut Binder, scope: &Scope) -> Result
     let plan = grain::through_captures(plan, scope)?;
     let number = Fresh::after([&plan]).column(ROW_NUMBER.ty);
     let query = Some(Arc::new(plan.extend(number, Expr::null(number.ty))));
-    Ok(ResultShape { order: if is_sorted { in_order().order } else { vec![] }, declared, query })
+    Ok(ResultShape { order: if is_sorted { in_order(&[]).order } else { vec![] }, declared, query })
 }
 
 fn no_rows(fields: &[Field]) -> Input {

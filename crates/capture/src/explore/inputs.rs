@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use exact::{Code, Error, Result};
-use language::{Axis, Binder, Declaration, Name, Select, Ticks, WhatIf};
+use language::{Answer, Axis, Binder, Declaration, Name, Select, Ticks, WhatIf};
 use statement::{Reach, Scope};
 
 use crate::ask;
@@ -47,9 +47,20 @@ fn is_used(scope: &Scope, what_if: &WhatIf, select: &Select, input: &str) -> Res
     Ok(false)
 }
 
-/// Whether one of the questions among these names reads the input.
+/// Whether one of the questions or calls among these names reads the input.
 pub(super) fn is_read_in(scope: &Scope, names: &BTreeSet<String>, input: &str) -> bool {
     reaches(scope, names).any(|reach| reach.inputs.contains_key(input))
+        || names.iter().filter_map(|name| scope.answers.get(name)).any(|(_, call)| call_reads_input(call, input))
+}
+
+/// Whether `$input` is written in the strings of `what_if()` or `sources()`, or in the named scenarios that they bring.
+pub fn call_reads_input(call: &Answer, input: &str) -> bool {
+    let is_in = |what_if: &WhatIf| what_if.steps().iter().any(|step| step.reads_input(input));
+    match call {
+        Answer::WhatIf { what_if, .. } => is_in(what_if),
+        Answer::Sources { what_if, condition, .. } => is_in(what_if) || condition.reads_input(input),
+        Answer::Statement(_) => false,
+    }
 }
 
 fn reaches<'a>(scope: &'a Scope, names: &BTreeSet<String>) -> impl Iterator<Item = &'a Reach> {

@@ -29,6 +29,7 @@ use parking_lot::Mutex;
 use statement::{Call, Notices, Rows, Scope};
 use tokio::sync::OnceCell;
 
+pub use self::inputs::call_reads_input;
 use self::inputs::{is_read_in, ticks, with_inputs};
 use crate::ask;
 
@@ -144,6 +145,7 @@ pub fn widen(own: &mut Vec<Field>, point: &[Coordinate], fields: Vec<Field>) -> 
         let read_as = if field.ty.is_number() { Type::Numeric } else { field.ty };
         let as_literal = (has_untyped && there.ty == Type::Text).then_some(read_as);
         field.ty = field.ty.common(there.ty).or(as_literal).ok_or_else(differs)?;
+        field.declared = field.declared.filter(|own| Some(*own) == there.declared);
     }
     Ok(())
 }
@@ -188,17 +190,17 @@ impl Subject {
         tokio::task::yield_now().await;
         let call = self.call_at(point.clone());
         let (mut scope, mut is_reached) = (self.scope.clone(), false);
-        let steps = if self.scope.views.keys().any(|name| Answer::is_question(name)) { what_if.steps() } else { &[] };
+        let steps = if self.scope.views.keys().any(|name| self.repeats(name)) { what_if.steps() } else { &[] };
         for (place, step) in steps.iter().enumerate() {
             let names = step.relations();
             let is_asked_about = point.iter().any(|input| is_read_in(&self.scope, &names, &input.name));
-            for name in names.into_iter().filter(|name| Answer::is_question(name)) {
+            for name in names.into_iter().filter(|name| self.repeats(name)) {
                 let rows = self.in_statement(&call, &name, what_if.first(place), is_reached || is_asked_about).await?;
                 Arc::make_mut(&mut scope).views.insert(name, rows);
             }
             is_reached |= is_asked_about || point.iter().any(|input| step.reads_input(&input.name));
         }
-        for name in select.relations().into_iter().filter(|name| Answer::is_question(name)) {
+        for name in select.relations().into_iter().filter(|name| self.repeats(name)) {
             let rows = (self.in_from)(call.clone(), name.clone(), what_if.clone()).await?;
             Arc::make_mut(&mut scope).views.insert(name, rows);
         }
@@ -206,6 +208,11 @@ impl Subject {
             ask::select(&call, &scope, what_if, select, Recipient::Statement, None)
         })
         .await
+    }
+
+    /// Whether the rows of this name are asked for at each point.
+    fn repeats(&self, name: &str) -> bool {
+        Answer::is_question(name) || self.scope.reaches.contains_key(name)
     }
 
     /// The rows of a statement's question, after the `earlier` statements. It is asked once for those, unless an input `is_reached`.

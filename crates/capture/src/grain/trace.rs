@@ -138,10 +138,8 @@ impl Trace {
             Plan::Join { kind, left, right, on } => self.join(*kind, [(left, &inputs[0]), (right, &inputs[1])], on),
             Plan::Aggregate { keys, aggregates, .. } => {
                 self.group(keys, aggregates);
-                if let Some(identity) = &inputs[0].identity
-                    && !self.are_among(identity, keys)
-                {
-                    // Rows may fall together here, so a sum among the keys is needed to tell the groups apart.
+                if keys.iter().all(|key| self.origin(*key) == Origin::Regrouped) && has_all_groups(plan.inputs()[0]) {
+                    // Several groups' sums are told apart by nothing but themselves.
                     let sums = plan.columns().into_iter().filter(|own| self.origin(*own) == Origin::Regrouped);
                     self.set_origins(sums.collect(), Origin::Key);
                 }
@@ -322,6 +320,14 @@ impl Trace {
                 self.origins.insert(*column, key);
             }
         }
+    }
+}
+
+/// Whether its rows are all the groups of an aggregate with keys, of which there may be any number.
+fn has_all_groups(plan: &Plan) -> bool {
+    match plan {
+        Plan::Extend { input, .. } | Plan::Keep { input, .. } | Plan::Sort { input, .. } => has_all_groups(input),
+        _ => matches!(plan, Plan::Aggregate { keys, .. } if !keys.is_empty()),
     }
 }
 

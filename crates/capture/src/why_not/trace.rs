@@ -22,6 +22,7 @@ const HELD_ROWS_MAX: u64 = 100_000;
 pub(super) async fn rows(call: &Call, scope: &Scope, name: &Name, what_if: &WhatIf, question: &Expr) -> Result<Rows> {
     let subqueries = AtomicUsize::new(0);
     let asked = ask::under(call, scope, name, what_if, &subqueries).await?;
+    asked.note_edition(true)?;
     let (query, values) = (traceable(&asked)?, asked.parameters());
     asked.database.run_changes().await?;
     let rows = async |tests_fallible_last| {

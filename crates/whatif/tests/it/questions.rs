@@ -62,6 +62,18 @@ fn each_point_equals_its_scenario_written_out() -> Result<()> {
         ),
         (String::new(), "SELECT total_baseline FROM (COMPARE SELECT total FROM revenue WHERE plan_id = $x) c".into(), &["1", "2"]),
         (String::new(), "SELECT * FROM (WHAT IF () SELECT round(total / 7, $x) FROM fees) q".into(), &["1", "4"]),
+        (String::new(), "SELECT * FROM what_if('fees', 'UPDATE plans SET fee = $x')".into(), &["1", "2"]),
+        (
+            "UPDATE plans SET rate = 0".into(),
+            "SELECT rows_in FROM trace('revenue', 'plan_id <= $x'), fees".into(),
+            &["0", "1", "2", "3", "4", "5", "6", "7"],
+        ),
+        (
+            "UPDATE plans SET fee = (SELECT total FROM what_if('fees', 'UPDATE plans SET fee = $x'));
+             UPDATE plans SET fee = (SELECT * FROM (WHAT IF () TABLE fees) q)".into(),
+            "TABLE fees".into(),
+            &["1", "2"],
+        ),
         (String::new(), "SELECT n / 2 FROM (WHAT IF () SELECT $x AS n FROM fees) q".into(), &["3", "3.5"]),
     ];
     for (statements, select, values) in cases {
@@ -203,5 +215,36 @@ fn seek_names_a_neighbour_of_the_crossing() -> Result<()> {
     let found =
         client.execute("WHAT IF (UPDATE plans SET fee = $n / 100) SEEK $n FROM 0 TO 999 SO THAT (TABLE fees) = 6.5")?;
     assert_eq!(found.rows[0][..2], [Some("nearest".into()), Some("399".into())]);
+    Ok(())
+}
+
+#[test]
+fn a_sum_beside_a_key_under_distinct_is_compared() -> Result<()> {
+    let (_service, mut client) = started()?;
+    for select in [
+        "plan_id::text, total FROM revenue",
+        "plan_id, total FROM revenue JOIN calls USING (plan_id)",
+        "total FROM revenue WHERE plan_id = 1",
+    ] {
+        let compare = format!("WHAT IF (UPDATE plans SET rate = 1) COMPARE SELECT DISTINCT {select}");
+        assert_eq!(client.execute(&format!("SELECT DISTINCT change FROM ({compare}) c"))?.scalar(), Some("changed"));
+    }
+    Ok(())
+}
+
+#[test]
+fn an_exploration_in_from_hands_on_declared_types() -> Result<()> {
+    let (_service, mut client) = started()?;
+    let compare = "COMPARE BY (fee) SELECT fee FROM plans";
+    for question in [
+        compare,
+        "SWEEP $x IN (1, 2) SELECT fee, $x AS n FROM plans",
+        &format!("SWEEP $x IN (1, 2) SELECT * FROM ({compare} WHERE plan_id = $x) c"),
+    ] {
+        client.execute(&format!("DROP VIEW IF EXISTS asked; CREATE VIEW asked AS SELECT fee FROM ({question}) q"))?;
+        let listed =
+            client.execute("SELECT numeric_precision FROM information_schema.columns WHERE table_name = 'asked'")?;
+        assert_eq!(listed.scalar(), Some("8"), "{question}");
+    }
     Ok(())
 }

@@ -158,6 +158,9 @@ fn a_whole_definition_and_a_whole_statement_go_by_one_edition() -> Result<()> {
     assert_eq!(scalar(&mut client, &difference("id = -id")), "0");
     assert!(client.run(&difference("place = ''"))?.is_err_and(|failure| failure.to_string().starts_with("WI001")));
 
+    let traced = client.run("SELECT * FROM accepted, trace('accepted', 'true')")?;
+    assert!(traced.is_err_and(|failure| failure.to_string().starts_with("WI001")));
+
     client.execute("DELETE FROM calls WHERE id = 1")?;
     client.notices.clear();
     client.execute("REFRESH CAPTURE scoped")?;
