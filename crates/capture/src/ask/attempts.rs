@@ -117,9 +117,7 @@ pub(super) async fn answer_keeping(
             }
             Err(error) if !is_plain && may_be_the_evaluators(&error) => select.care = Care::Plain,
             Err(error)
-                if error.code == Code::OUT_OF_MEMORY
-                    && !error.is_crowded_out()
-                    && select.may_turn_to_tables(&verdicts) =>
+                if error.code == Code::OUT_OF_MEMORY && !error.is_crowded_out() && select.may_turn_to_tables() =>
             {
                 (select.is_long, select.may_lose_levels) = (true, false);
             }
@@ -250,9 +248,9 @@ impl BoundSelect<'_> {
         self.care != Care::Gated && plans.any(Plan::has_failing_subquery)
     }
 
-    /// Whether it reads terms, and has yet to try the table executor.
-    fn may_turn_to_tables(&self, verdicts: &[Verdict<'_>]) -> bool {
-        !self.is_long && self.call.settings.fast_paths() && verdicts.iter().any(|verdict| verdict.valuation().is_some())
+    /// Whether it may have been on the term executor, as a rerun of few rows is too.
+    fn may_turn_to_tables(&self) -> bool {
+        !self.is_long && self.call.settings.fast_paths() && !self.asked.is_empty()
     }
 
     /// What came of running the plan, and whether all of it was plain. The outer error is of planning, and is final.
