@@ -12,4 +12,4 @@ Found by: a tester (a model) of the operator's tools
 
 **Test.** `an_old_snapshot_shows_no_dropped_table_to_the_owner_of_its_capture` in `whatif/tests/it/revocations.rs`.
 
-**Cost.** One more look-up for a rerun in a transaction block.
+**Cost.** One more look-up for an analyst's rerun.

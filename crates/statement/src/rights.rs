@@ -24,9 +24,8 @@ impl Call {
         self.transaction.note_named(table);
         self.check_shows_rows(capture, table).await?;
         let version = self.transaction.pinned_unchecked(capture, table).await?;
-        // A pin goes with its table, but a block's snapshot may still have both.
-        if !self.is_autocommit
-            && !self.user.reads_all()
+        // A pin goes with its table, but the snapshot may still have both.
+        if !self.user.reads_all()
             && Box::pin(self.to_read(source(capture, table)?)).await?.is_none()
             && let Some(seen) = self.transaction.find_by_id(version.entry.id, table).await?
             && !self.user.owns(&seen.entry)

@@ -82,8 +82,9 @@ impl Version {
         // Whoever has rewritten the table counts as the earlier, but may be the later to commit.
         let has_rewritten = self.rewritten_in > base.number;
         let own_stamp = |address| self.loaded.0.get(address).filter(|own| base.loaded.0.get(address) != Some(own));
-        if appended().any(|(address, stamp)| own_stamp(address).is_some_and(|own| stamp.1 || (has_rewritten && own.1)))
-        {
+        // A file that the base has was taken for new by neither, whatever its stamp says of earlier loads.
+        let mut unknown = appended().filter(|(address, _)| !base.loaded.0.contains_key(address));
+        if unknown.any(|(address, stamp)| own_stamp(address).is_some_and(|own| stamp.1 || (has_rewritten && own.1))) {
             return Err(conflict(name, "loaded from the same files"));
         }
         let loaded = self.loaded.with(appended().map(|(address, stamp)| (*address, *stamp)));

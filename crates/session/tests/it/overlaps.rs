@@ -220,6 +220,12 @@ async fn loads_that_overlap_a_rebuild_take_each_file_once() {
         bob.run(&format!("BEGIN; {between}; COMMIT")).await;
         assert_eq!(ann.code("COMMIT").await, "40001", "{between} during {block}");
     }
+    // Neither takes it for new, though an earlier load did.
+    ann.run(&new).await;
+    std::fs::write(node.import("tuesday.csv"), "again").unwrap();
+    ann.run(&format!("BEGIN; {}", copy("tuesday.csv", ""))).await;
+    bob.run(&copy("tuesday.csv", "")).await;
+    ann.run("COMMIT").await;
     // Rows that come from no file still commute with it.
     ann.run("BEGIN; TRUNCATE t").await;
     bob.run("INSERT INTO t VALUES ('sunday')").await;
@@ -281,4 +287,21 @@ async fn a_table_with_as_many_captures_as_it_takes_can_be_revoked_and_dropped() 
     }
     assert_eq!(admin.code(&format!("CREATE CAPTURE {schema}.{long}more CLONE c")).await, "53400");
     admin.run("REFRESH CAPTURE c; REVOKE SELECT ON t FROM bob; DROP TABLE t").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_table_that_is_dropped_during_a_statement_is_not_for_the_owner_of_its_capture() {
+    let node = Arc::new(Node::start().await);
+    client(&node).run(&format!("{SET_UP}; ALTER CAPTURE s.c OWNER TO ann")).await;
+    let mut ann = Client { session: node.engine.session(User::new("ann", Role::Analyst)) };
+    ann.run("CREATE TEMP TABLE own (a integer)").await;
+    let other = node.clone();
+    let notices: session::Notices = Arc::new(move |_| {
+        let dropping = async { client(&other).run("DROP TABLE IF EXISTS s.t").await };
+        tokio::task::block_in_place(|| Handle::current().block_on(dropping));
+    });
+    // The question's notice comes after the snapshot, and before the pin is read.
+    let sql = "SELECT * FROM (WHAT IF (DELETE FROM own) SELECT 1) q, sources('s.c', 's.t', 'true')";
+    let error = ann.session.execute(&language::parse(sql).unwrap()[0], &[], &notices).await.err().unwrap();
+    assert!(error.code.as_str() == "42501" && error.hint.is_some_and(|hint| hint.contains("dropped")));
 }
