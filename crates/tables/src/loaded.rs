@@ -3,8 +3,8 @@
 //! The record is part of the table's version, so it commits with the files' rows or not at all. Deleting rows leaves it
 //! alone, or an expired month would come back with the next load. `TRUNCATE` empties it.
 //!
-//! Appends never conflict, but loads from files can, since they read and write this record. If two loads both find a file
-//! new, only one may add its rows. Nor may a load overlap a `TRUNCATE`. The second to commit gets `40001`, and finds the record
+//! Appends never conflict, but loads from files can, since they read and write this record. If a load has taken a file for
+//! new, no other that overlaps it may add its rows. Nor may a load overlap a `TRUNCATE`. The second to commit gets `40001`, and finds the record
 //! as it is when it tries again.
 
 use std::collections::BTreeMap;
@@ -79,12 +79,9 @@ impl Version {
             return Err(conflict(name, "truncated or loaded from files"));
         }
         let appended = || appender.loaded.since(&base.loaded);
-        // Whoever has rewritten the table counts as the earlier, but may be the later to commit.
-        let has_rewritten = self.rewritten_in > base.number;
-        let own_stamp = |address| self.loaded.0.get(address).filter(|own| base.loaded.0.get(address) != Some(own));
         // A file that the base has was taken for new by neither, whatever its stamp says of earlier loads.
         let mut unknown = appended().filter(|(address, _)| !base.loaded.0.contains_key(address));
-        if unknown.any(|(address, stamp)| own_stamp(address).is_some_and(|own| stamp.1 || (has_rewritten && own.1))) {
+        if unknown.any(|(address, stamp)| self.loaded.0.get(address).is_some_and(|own| stamp.1 || own.1)) {
             return Err(conflict(name, "loaded from the same files"));
         }
         let loaded = self.loaded.with(appended().map(|(address, stamp)| (*address, *stamp)));

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, ok};
-use session::{Authority, Role, User};
+use session::{Authority, Role, RoleRef, User};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
@@ -41,14 +41,14 @@ thread_local! {
 
 /// Holds the `slow` statement back before its commit, until the `other` has ended. Gives both outcomes, and how often the slow
 /// one has come to a commit.
-async fn overlapped(node: &Node, slow: &str, other: &str) -> ([String; 2], usize) {
+async fn overlapped(node: &Node, mut one: Client, slow: &str, other: &str) -> ([String; 2], usize) {
     static HOOK: Once = Once::new();
     let hook = || {
         COMMITS_BEGUN.set(COMMITS_BEGUN.get() + 1);
         BEFORE_COMMIT.take().into_iter().for_each(|hold| hold());
     };
     HOOK.call_once(|| fail::cfg_callback("commit::staged", hook).unwrap());
-    let (mut one, slow) = (client(node), slow.to_owned());
+    let slow = slow.to_owned();
     let ((arrive, has_arrived), (release, is_released)) = (oneshot::channel(), mpsc::channel());
     let held = tokio::task::spawn_blocking(move || {
         BEFORE_COMMIT.set(Some(Box::new(move || arrive.send(()).map(|()| is_released.recv().unwrap()).unwrap())));
@@ -90,7 +90,7 @@ async fn check_pairs(set_up: &str, slow: &str, others: &[(&str, bool)]) {
     let mut ann = client(&node);
     for &(other, may_conflict) in others {
         ann.run(set_up).await;
-        let (outcomes, attempts) = overlapped(&node, slow, other).await;
+        let (outcomes, attempts) = overlapped(&node, client(&node), slow, other).await;
         let got = (outcomes, state(&mut ann).await);
         ann.run(set_up).await;
         let first = outcome(&mut ann, other).await;
@@ -156,7 +156,10 @@ async fn a_schedule_undoes_nothing() {
 async fn a_refresh_fails_if_its_owner_loses_the_table_meanwhile() {
     let node = Node::start().await;
     client(&node).run(&format!("{SET_UP}; GRANT SELECT ON s.t TO ann; ALTER CAPTURE s.c OWNER TO ann")).await;
-    assert_eq!(overlapped(&node, "REFRESH CAPTURE s.c", "REVOKE SELECT ON s.t FROM ann").await.0, ["42501", "done"]);
+    assert_eq!(
+        overlapped(&node, client(&node), "REFRESH CAPTURE s.c", "REVOKE SELECT ON s.t FROM ann").await.0,
+        ["42501", "done"]
+    );
 }
 
 #[tokio::test]
@@ -220,8 +223,11 @@ async fn loads_that_overlap_a_rebuild_take_each_file_once() {
         bob.run(&format!("BEGIN; {between}; COMMIT")).await;
         assert_eq!(ann.code("COMMIT").await, "40001", "{between} during {block}");
     }
+    // This DELETE finds no row, so the rebuild is a mere append.
+    ann.run(&format!("TRUNCATE t; BEGIN; {deleted}")).await;
+    bob.run(&new).await;
+    assert_eq!(ann.code("COMMIT").await, "40001");
     // Neither takes it for new, though an earlier load did.
-    ann.run(&new).await;
     std::fs::write(node.import("tuesday.csv"), "again").unwrap();
     ann.run(&format!("BEGIN; {}", copy("tuesday.csv", ""))).await;
     bob.run(&copy("tuesday.csv", "")).await;
@@ -304,4 +310,18 @@ async fn a_table_that_is_dropped_during_a_statement_is_not_for_the_owner_of_its_
     let sql = "SELECT * FROM (WHAT IF (DELETE FROM own) SELECT 1) q, sources('s.c', 's.t', 'true')";
     let error = ann.session.execute(&language::parse(sql).unwrap()[0], &[], &notices).await.err().unwrap();
     assert!(error.code.as_str() == "42501" && error.hint.is_some_and(|hint| hint.contains("dropped")));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_statement_that_starts_again_has_its_rights_checked_again() {
+    let node = Node::start().await;
+    client(&node)
+        .run(&format!("{SET_UP}; {SCHEDULE}; GRANT SELECT ON s.t TO PUBLIC; ALTER CAPTURE s.c OWNER TO team"))
+        .await;
+    // She was in the team when her statement began, and `Roles` has her in none.
+    let member = User { groups: vec![RoleRef::first("team")], ..User::new("ann", Role::Analyst) };
+    let mut ann = Client { session: node.engine.session(member) };
+    ann.session.set_authority(Arc::new(Roles));
+    let (outcomes, attempts) = overlapped(&node, ann, ALLOW, "REFRESH CAPTURE s.c").await;
+    assert_eq!((outcomes.join(" "), attempts), ("42501 done".to_owned(), 2));
 }
