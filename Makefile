@@ -58,6 +58,7 @@ lint: build-tools $(PYTHON)/requirements.txt $(WORKBENCH)/node_modules
 	cargo fmt --all --check
 	cargo clippy --release --locked --workspace --all-targets -- -D warnings
 	scripts/lint-python
+	scripts/list-bugs --check
 	npm --prefix $(WORKBENCH) run --silent lint
 
 $(WORKBENCH)/node_modules: $(WORKBENCH)/package-lock.json

@@ -30,7 +30,7 @@ The last had two wrong guesses. The first was that doubt is enough. But a captur
 has the misread partition as a NULL constant of each file, so the rerun is as wrong. The second was to refuse a column that is NULL
 in all of a pin's files. A tester then found a partition that was misread in only some, and a pin of metadata that was never committed,
 from which `ALTER CAPTURE … ALLOW` made new terms without a doubt. So the pin itself is marked, and is handed to nobody, unless it is of a
-named metadata file and has no NULL partition.
+named metadata file and has no NULL partition. The next tester showed the same of Delta's bounds, and of folders `1.1` and `1.10`, so those pins are marked too.
 
 A doubt that only the log told of shut out the readers of scheduled captures, who may not rerun. So the entry has the reason, which
 `whatif.captures` shows, and which makes a schedule due at once.

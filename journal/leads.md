@@ -4,30 +4,28 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 
 ## Could be wrong
 
-- Spark's default CSV, `"plan \"Gold\""`, loads as `plan \Gold\`, and its intervals as numbers.
-- Folders `app=1.1` and `app=1.10` become one group. A folder table leaves out files under `_late/` without a word.
-- A question inside a scenario's statement reads a captured table as it is now, and a plain subquery there as it was captured. A sweep's axis reads today's too, so step 3 of `docs/pricing.md` mixes two versions.
-- The constants that `WHY NOT` suggests ignore NULLs, and the second use of a `WITH` query.
-- `MERGE` computes its source more than once.
-- After a crash in `REFRESH CAPTURE a, b`, only `a` may be listed as failed.
-- A `varchar(2)` default of `'ab   '` stays `'ab'` after a change to `text`.
-- `unique::plain` may think that a cast of large integers to floats keeps them apart. A sort-merge join compares intervals as text. A distribution key can be altered to `float8`.
+- A sort-merge join compares intervals as text. Joins of three million rows were right, but nobody confirmed that they took that join.
 - In [26 questions about a few customers](fuzzing.md) we answered where PostgreSQL failed. Nobody has looked whose row fails.
-- `pg_export_snapshot()` gives an empty text.
+- A group's key or `min` of floats can be `0` in one answer of a capture and `-0` in the next.
+- `set_config` gives its argument back, and not the setting's normal form.
 
 ## Could leak
 
-- In an open transaction, an owner whose right was revoked reads a dropped table through `sources()`.
-- A broken view's hint gives its text to anybody. A view answers though its owner may not read the table.
-- Two grants of roles at once may make a cycle.
+- A shuffle's scratch files were still on the disks 19 s after the last read, so purged rows may outlast "within seconds".
+- A transaction's old snapshot may still serve after a table has moved to a closed schema, or was given away and dropped.
+- A grant option can be given back to its grantor, which PostgreSQL refuses.
+- The audit line of a `BACKUP` took 499 kB for 1,700 names, and journald splits lines at 48 kB.
 
 ## Could hang or starve
 
 - One lost piece voids a level that lies beside its shards, and the scans that follow starve its remaking. That may be why [scans back up](bugs/scans_back_up_during_repair.md). A trial showed it only at times, and its control has failed.
 - A capture of a `CUBE` of 12 keys with `WHY NOT` leaves its node busy long after it has returned.
-- Shuffles may be refused when a whole zone's disks fill (`LEFT_OUT_MAX`).
+- Shuffles may be refused when a whole zone's disks fill (`LEFT_OUT_MAX`), and above 48 nodes loads too.
+- A scheduled refresh that keeps getting `WI002` never sets `refresh_error`.
 
 ## Could be refused
 
 - `DROP ROLE a, b`; `BETWEEN SYMMETRIC`; a bound parameter in a question in `FROM`; `SEEK` on a median; `ALLOW (SCENARIO s)` after a rename; a sweep of 20,000 points on 512 MiB.
 - The file that `COPY … TO 'x.parquet.gz'` writes; a Delta table with a half-written checkpoint; a folder table with a hidden column of two types.
+- A `GRANT` on several tables, or of several privileges, of which its sender may pass on only some. PostgreSQL does those.
+- A sum over a text of 19 kB in each row, on the tables, though its capture answers.

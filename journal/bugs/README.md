@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 581 are mended, and 135 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 704 are mended, and 95 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -8,70 +8,40 @@ Each has a page: how it showed, its cause, its fix and its test. 581 are mended,
 | Bug | Class |
 |---|---|
 | [Three voters of five on old images of their disks start an old catalog, and answer without an acknowledged load](three_old_images_start_an_old_catalog.md) | lost |
-| [`COMPARE` on an accepted capture takes its baseline from a time zone's old rules and its scenario from the new, and shows a false difference](accepted_capture_compares_two_editions.md) | wrong |
-| [An analyst's `SEEK` without `STEP` goes by whole numbers if its `SELECT` has a question in `FROM`. An administrator's goes by cents](analysts_seek_over_a_question_goes_by_whole_numbers.md) | wrong |
-| [A backup has rows that were sent seconds after its `taken_at`, so the drill for a lost cluster loads them twice](backup_has_rows_from_after_its_taken_at.md) | wrong |
-| [A view's computed column is listed with a precision and scale that nobody declared, so a table made from the listing rounds](computed_column_is_listed_with_a_made_up_scale.md) | wrong |
-| [A crash leaves the `REVOKE` of a role from several members half done](crash_leaves_a_revoke_half_done.md) | wrong |
-| [A new column of a Delta table shows the values of a dropped one, whose name differs only by a hyphen for an underscore](delta_column_takes_a_dropped_columns_values.md) | wrong |
-| [DuckDB's `postgres_query` loses digits of a numeric(p,s) column, which it keeps from PostgreSQL](duckdb_reads_a_what_if_as_floats.md) | wrong |
 | [Of equal numbers in a sorted subquery, a group may keep another than PostgreSQL's](equal_numbers_ignore_a_sorted_subquerys_order.md) | wrong |
-| [Two keys of a `ROLLUP` become one if their parameters happen to be equal, and the subtotals pass for rows of detail](equal_parameters_merge_two_keys_of_a_rollup.md) | wrong |
 | [An upload with a bad value is said to be `committed_in_part`, though nothing was committed](failed_upload_says_committed_in_part.md) | wrong |
 | [A fault of memory can reach an answer](fault_of_memory_can_reach_an_answer.md) | wrong |
 | [`whatif.health` counts a rotten copy until something reads it](health_counts_a_rotten_copy.md) | wrong |
 | [A one-time test over no rows raises no error in some subqueries of `FROM`](inner_one_time_test_raises_no_error.md) | wrong |
 | [A condition outside a `MATERIALIZED` query can hide an error inside it](materialized_is_no_fence.md) | wrong |
 | [A column of a materialised `WITH` query that nobody reads may raise no error](materialized_query_skips_an_unused_column.md) | wrong |
-| [With two of three nodes dead, `/metrics` goes on saying that three are up and that no copy is missing](metrics_say_whole_with_most_nodes_dead.md) | wrong |
-| [`COPY` with `NEW_FILES` loads a file twice if its folder also has a link to it, such as `latest`](new_files_loads_a_linked_file_twice.md) | wrong |
-| [A node that was not given the new time zones goes on answering a capture by the old rules, with neither a notice nor an error](node_with_old_time_zones_answers_from_old_terms.md) | wrong |
 | [In a query that also has `current_user` or reads `pg_catalog`, `now()` is the statement's time, and not the transaction's](now_beside_current_user_is_another_time.md) | wrong |
-| [A month that pandas shows as 2026-03 is loaded from Parquet as 674](pandas_period_is_loaded_as_its_ordinal.md) | wrong |
-| [A transaction that renames a view commits though the view has been dropped meanwhile, and so brings it back with its grants](rename_brings_back_a_dropped_view.md) | wrong |
-| [After new rules for a time zone, a capture's rerun takes its parameter's default from the old rules and its query from the new](rerun_keeps_a_default_of_the_old_time_zone.md) | wrong |
 | [A named scenario of 0.2.3 whose column was dropped and added again takes the new column after the upgrade](scenario_of_0_2_takes_a_column_that_was_added_again.md) | wrong |
-| [A capture whose schedule has followed the rename of its table is shown as stale for ever, and ever further behind](scheduled_capture_stays_stale_after_a_rename.md) | wrong |
 | [`SEEK` can miss a turn between two values that it tried, and still gives a verdict](seek_misses_a_turn_between_two_values.md) | wrong |
-| [Where the result moves in steps, `SEEK`'s "nearest" is neither of the two values between which it passes the target](seek_names_neither_neighbour.md) | wrong |
-| [While one lake does not answer, `/metrics` has no `whatif_capture_behind_*` at all, also for captures of ordinary tables](silent_lake_hides_every_captures_lag.md) | wrong |
 | [`sources()` leaves out the rows that reach a cell through a window's frame](sources_leave_out_a_windows_frame.md) | wrong |
 | [`trace()` does not find the calls of a customer who has no row, if the key is a numeric, is under `ROLLUP`, or the value comes first](trace_carries_only_some_keys_across_a_join.md) | wrong |
 | [`trace()` says that a filter drops nothing, if the column asked about comes from a subquery that looks up a range](trace_hides_drops_before_a_correlated_lookup.md) | wrong |
 | [`trace()` says that a join drops nothing, if it drops rows by a filter in its `ON` and the condition is about the joined table](trace_hides_what_a_filter_in_on_drops.md) | wrong |
 | [`trace()` says that no row came and none was dropped, for a missing group whose key is a `date_part()` or a plain numeric](trace_loses_a_missing_group_of_floats.md) | wrong |
 | [After the upgrade, a view that names the columns of a `COMPARE` shows the difference under the name of the baseline](upgrade_shifts_the_columns_of_a_compare_view.md) | wrong |
-| [Under `ROLLUP` or `CUBE`, the detail of `WHY NOT` says that a filter held back more rows than the table has](why_not_counts_held_rows_once_for_each_subtotal.md) | wrong |
-| [`WHY NOT` relaxes a condition that `EXCEPT` lists, if that has a subquery: it drops the subquery's own WHERE](why_not_relaxes_inside_a_pinned_condition.md) | wrong |
+| [The workbench has some smaller faults](workbench_has_small_faults.md) | wrong |
 | [Six analysts leave a capture under a tenth of a node's time](capture_starves_beside_a_few_analysts.md) | crash |
-| [While others insert single rows, a `REFRESH` of several captures does its work, then cannot commit, and fails](inserts_keep_a_refresh_from_committing.md) | crash |
 | [Seven of 999 machines vanished under overload, perhaps out of memory](machines_vanish_under_overload.md) | crash |
 | [A node can be resident at a quarter above `--memory-mib`](resident_memory_passes_the_limit.md) | crash |
 | [While a backup writes to a slow archive, a load from local files waits until it is nearly done](slow_backup_holds_up_loads.md) | crash |
 | [A one-row `UPDATE` never commits beside a few analysts and three captures, though it is quick beside either](small_write_waits_behind_starved_work.md) | crash |
-| [An administrator's `CREATE OR REPLACE … CLONE` hands a secret capture to the analyst who took the name, if both are in one group](administrators_clone_goes_to_whoever_took_the_name.md) | security |
 | [`PURGE` succeeds though a node that was retired while dead still has the rows](dead_nodes_disk_keeps_purged_rows.md) | security |
-| [A demoted administrator's open cursor goes on giving rows that she may no longer read](demoted_administrators_cursor_goes_on.md) | security |
-| [A held cursor on a `COMPARE` or a `SWEEP` keeps the purged rows of every table on the disk, though no transaction is open](held_cursor_keeps_every_purged_file.md) | security |
-| [Under `ALLOW (ALL)`, a user without the table reads a chosen customer's total, if the capture groups or partitions by customer](inserted_group_key_singles_out_a_customer.md) | security |
 | [A kill can lose audit lines that wait for a stalled reader](kill_loses_queued_audit_lines.md) | security |
-| [Once a table has a thousand captures, no `REVOKE` on it can commit, and the analyst who made them goes on reading](many_captures_block_a_revoke.md) | security |
 | [Values that version 0.2 quoted in a failure stay in the voters' files after `PURGE`](old_failure_texts_stay_in_the_voters_files.md) | security |
-| [A user who is shut out of a schema can still drop her tables there, or move them out and read them](owner_needs_no_usage_of_the_schema.md) | security |
-| [`PURGE` fills a dropped user's capture with today's rows, for whomever she had granted it to](purge_refreshes_a_dropped_users_capture.md) | security |
-| [A backup that falls inside a `PURGE` restores a capture that keeps the erased customer for good, and has lost its pinned tables](restored_purge_is_never_finished.md) | security |
-| [No `REVOKE` stops a cursor whose rows come from a question in `FROM`](revoke_misses_a_cursor_over_a_question.md) | security |
-| [`REVOKE SELECT` on a table stops neither a cursor nor an uncommitted write that reads its rows through `sources()`](revoke_misses_cursors_and_commits_on_sources.md) | security |
 | [A capture, refresh or clone waits without a bound for a restarted holder to read its disk](capture_waits_for_a_restarted_holder.md) | faults |
-| [A clock that runs ahead for a few seconds stops `REFRESH EVERY` for as long as it was ahead, and nothing tells of it](clock_jump_stops_a_schedule.md) | faults |
 | [Under overload a query can go for many minutes without a reply](crowded_query_goes_a_minute_without_a_reply.md) | faults |
 | [While one node of five runs on a failed disk, every write on the other nodes takes ten seconds, for as long as that node runs](every_write_waits_ten_seconds_for_a_failed_disk.md) | faults |
 | [Five nodes with two down refuse writes](five_nodes_with_two_down_refuse_writes.md) | faults |
 | [If all nodes get other addresses at once, their folders can neither start nor be recovered](folders_do_not_start_at_new_addresses.md) | faults |
-| [After a cluster grows past 24 nodes, some files of a temporary table are never repaired, and the cluster never becomes whole](growth_past_a_group_strands_unnamed_files.md) | faults |
 | [While S3 is unavailable, captures of ordinary tables are no longer refreshed on their schedule](lake_outage_stops_all_scheduled_refreshes.md) | faults |
 | [A scenario that takes seconds waits more than 2 s longer when nodes are lost](long_scenario_redoes_a_lost_nodes_share.md) | faults |
 | [After a power cut that two of five machines do not survive, a name that was being committed cannot be read](name_unreadable_after_power_cut.md) | faults |
+| [One full disk stops the schedules of its node's captures, and nothing says so](one_full_disk_stops_schedules_in_silence.md) | faults |
 | [One disk of five that is below its reserve has every write that is sent to its node refused with `53100`](one_short_disk_refuses_its_clients_writes.md) | faults |
 | [With `--etcd`, one zone that cannot reach etcd stops every read and write in the other zones too, for as long as it lasts](one_zone_cut_from_own_etcd_stops_all_zones.md) | faults |
 | [With no fault at all, nodes lose their leases and refuse reads, once a few thousand names change beside open transactions](open_transactions_overflow_the_delegates_heartbeat.md) | faults |
@@ -84,51 +54,41 @@ Each has a page: how it showed, its cause, its fix and its test. 581 are mended,
 | [A shuffle can take ten seconds to notice a fault](shuffle_takes_ten_seconds_to_notice_a_fault.md) | faults |
 | [Sixty nodes that share 32 cores with their clients do not pass the promise check](sixty_starved_nodes_fail_the_check.md) | faults |
 | [A disk or link that is merely slow does not have its node put aside](slow_disk_or_link_is_not_noticed.md) | faults |
+| [A stalled disk stops the schedules of its node's captures](stalled_disk_stops_its_nodes_schedules.md) | faults |
+| [Three full disks in two placement groups have a shuffle refused](three_full_disks_in_two_groups_refuse_a_shuffle.md) | faults |
 | [On six nodes with one dead, a voter that is retired never leaves, and nothing says what it waits for](voter_never_retires_beside_a_dead_node.md) | faults |
+| [A voter whose own file system stalls counts as sound](voter_on_a_stalled_file_system_counts_as_sound.md) | faults |
 | [Voters that hold no room ahead all exit, if their disks fill just as a file of their logs ends](voters_without_room_ahead_outgrow_a_log_file.md) | faults |
 | [While a zone drops 30% of its packets, a write takes about 10 s](writes_crawl_beside_a_lossy_zone.md) | faults |
 | [Writes once took 42 s to resume after a zone's loss](writes_resume_late_after_a_zones_loss.md) | faults |
 | [Writes stall while a zone drops half its packets](writes_stall_beside_a_lossy_zone.md) | faults |
 | [Under many times the capacity, a large cluster's writes starve, and it is slow to recover](writes_starve_under_heavy_overload.md) | faults |
 | [`ALLOW (SCENARIO name)` does not admit that very scenario, if it sets a parameter outside the declared values](allow_scenario_leaves_out_its_parameter.md) | refused |
-| [An archive on S3 takes objects in deeper folders for its own files, so its latest backup can be neither listed nor restored](archive_on_s3_lists_what_lies_deeper.md) | refused |
-| [`CREATE CAPTURE` runs out of memory on 100 rows when a value passes through some 20 steps of `coalesce(x + fee, 0)`](capture_doubles_with_each_coalesce.md) | refused |
 | [A capture can fail on a row that a `WITH` query has left out, if another such query uses it](captured_query_used_twice_lacks_a_fence.md) | refused |
 | [A change fails on a row that its guard leaves out, if the guard's branches share a condition](change_tests_a_guard_with_or_too_late.md) | refused |
 | [Trailing spaces beside a `character` are refused where they change nothing](character_refuses_spaces_that_do_not_matter.md) | refused |
-| [`COMPARE` does not take a number for a key that `DISTINCT` makes of a sum, or that a view's `WHAT IF` groups by](compare_misses_the_keys_of_distinct_and_questions.md) | refused |
+| [dbt's snapshots and incremental models fail once a source's `varchar` is widened](dbt_cannot_widen_a_varchar.md) | refused |
+| [A Delta table cannot be read once a partition column is widened](delta_is_refused_after_a_partition_column_is_widened.md) | refused |
 | [A query of a local Delta table fails now and then while its writer commits: a log file is said to have changed](delta_read_fails_beside_a_commit.md) | refused |
-| [A `GRANT` on a capture makes its running `REFRESH CAPTURE` fail with `40001`, after all the work is done](grant_fails_a_running_refresh.md) | refused |
 | [A user without the table is refused `SET fee = fee * factor` if the factor is joined by a range of a `BY` column](grantee_cannot_scale_a_value_by_bands.md) | refused |
-| [Whoever holds a grant option is refused `GRANT ALL` and `REVOKE ALL`, which in PostgreSQL mean all that she may pass on](grantor_cannot_say_all.md) | refused |
 | [A held cursor over its own transaction's rows gets `WI002` once they are deleted](held_cursor_loses_its_own_transactions_rows.md) | refused |
-| [An Iceberg table of format 1 cannot be read once a partition field has been dropped and a row added](iceberg_is_refused_after_a_partition_field_is_dropped.md) | refused |
-| [An Iceberg table that is partitioned by a column such as "région" cannot be read](iceberg_is_refused_for_a_partition_with_an_accent.md) | refused |
-| [An Iceberg table that is partitioned by a uuid column cannot be read](iceberg_partitioned_by_a_uuid_is_refused.md) | refused |
 | [After a lake's column is renamed and `REFRESH COLUMNS` is run, a capture's schedule stops for good](lake_capture_does_not_follow_a_renamed_column.md) | refused |
-| [A folder table with month=10, 11 and 12 can no longer be read once month=01 arrives](month_01_breaks_a_folder_table.md) | refused |
+| [A table whose shard has a quarter of a node's memory in rows cannot be purged, updated whole or read out](large_shard_can_never_be_purged_or_updated.md) | refused |
+| [A `LIMIT` after a deep `OFFSET` runs out of memory](limit_after_a_deep_offset_runs_out_of_memory.md) | refused |
 | [More rare requests fail where PostgreSQL answers](more_small_differences_from_postgresql.md) | refused |
-| [The reference says that anyone can use a named scenario, but it takes a grant](named_scenario_is_not_for_anyone.md) | refused |
-| [If two `CREATE OR REPLACE CAPTURE`s of a new name overlap, the later commit breaks the views that were made over the earlier](overlapping_replace_cuts_a_view_off_its_capture.md) | refused |
+| [A Delta table with a column of a user-defined type cannot be read](one_unknown_type_makes_a_lake_table_unreadable.md) | refused |
 | [Beside a table, `pg_class` is said not to exist](pg_class_beside_a_table_does_not_exist.md) | refused |
 | [A pipeline's first statement is described at one snapshot, and run at another](pipeline_is_described_at_another_snapshot.md) | refused |
-| [A question inside a sweep cannot read the sweep's input, nor follow a statement that does](question_in_a_sweep_cannot_read_its_input.md) | refused |
 | [A few subqueries still fail on a row that PostgreSQL never computes them for](rare_subqueries_fail_on_unneeded_rows.md) | refused |
 | [`REFRESH COLUMNS` breaks every view of a table whose lake has dropped a column, though no view reads that column](refresh_columns_breaks_views_of_other_columns.md) | refused |
-| [`REFRESH CAPTURE` crashes with `XX000`, every time, once a lake has lost the rows with a group's min or max](refresh_crashes_when_a_lake_loses_an_extreme.md) | refused |
-| [After a `GRANT` on a table, the next refresh of each of its captures starts afresh, and says that the pinned version is gone or was restored](refresh_starts_afresh_after_a_grant.md) | refused |
 | [Under a scenario that is not declared, `WHY NOT` gives `53400` where only one operator can affect the row](rerun_why_not_gives_up_on_idle_operators.md) | refused |
 | [After a restore into another number of shards, a scheduled capture over a view never refreshes itself again, and `PURGE` fails on it](restore_into_other_shards_stops_a_schedule.md) | refused |
 | [A pattern on S3 is refused if another key under its folder has two slashes in a row](s3_key_with_two_slashes_fails_a_pattern.md) | refused |
-| [`SHOW POLYNOMIAL … LIMIT 1` takes all of a node's memory for a capture that adds interest for 24 months](show_polynomial_doubles_with_each_step.md) | refused |
 | [A shuffled join or `DISTINCT` aggregate of long values is refused for memory](shuffled_long_rows_do_not_spill.md) | refused |
 | [A few rare requests have another outcome than in PostgreSQL](small_differences_from_postgresql.md) | refused |
 | [Once a captured table is dropped, a scenario's subquery over a column that no class reads gets `WI001`](subquery_over_a_dropped_table_is_refused.md) | refused |
-| [A sweep says that nothing uses an input which its named scenario does use](sweep_overlooks_a_named_scenarios_input.md) | refused |
-| [Once 800 clones with long names pin a table, no right on it can be revoked, and it cannot be dropped](table_with_many_clones_takes_no_revoke.md) | refused |
 | [A time that ends in a zone's abbreviation gets `22007`, and PostgreSQL loads it](timestamp_with_a_zones_abbreviation_is_called_invalid.md) | refused |
 | [A constant fails in the unread column of a subquery that limits or picks its rows](unread_constant_fails_under_a_limit.md) | refused |
-| [`CREATE OR REPLACE VIEW` is refused when a factor goes from 0.9 to 0.95](view_cannot_be_replaced_with_another_factor.md) | refused |
 | [Where over 16 operators can affect a row, `WHY NOT` may stop early or give `53400`](why_not_gives_up_past_sixteen_operators.md) | refused |
 | [`WHY NOT` is refused for a capture that calls `age()` with one argument, even about a row that is present](why_not_refuses_a_query_with_age.md) | refused |
 | [A table of 1,200 columns with long names can never be purged, so its deleted rows cannot be erased](wide_table_can_never_be_purged.md) | refused |
@@ -149,6 +109,9 @@ Each has a page: how it showed, its cause, its fix and its test. 581 are mended,
 |---|---|
 | [An UPDATE stored wrong values if only a subquery's aggregate read one of its columns](aggregate_in_a_change_hides_columns.md) |  |
 | [One `ALTER TABLE` that changes two types stores wrong values](alter_using_reads_altered_columns.md) | As in PostgreSQL, a statement cannot retype or drop a column that it adds. |
+| [A backup whose archive is deleted while it runs reports success](backup_succeeds_though_its_archive_was_deleted.md) | A second listing of each shard's folder. |
+| [A backup of 520 users who are each in 14 groups can never be restored](backup_with_many_memberships_cannot_be_restored.md) | None. The backups were sound, and restore now. |
+| [A `COPY … TO` that fails with 57014 has replaced its file](cancelled_export_replaces_the_file.md) | The upload of the last parts cannot be cancelled. |
 | [A capture was committed though the table files that it needs had only two copies](capture_committed_on_two_copies.md) | Every commit asks twice for all the files that its new manifests list. After the loss of a node, a write to a table waits until that table has its three copies again, and one to a table with a file that is lost for good is refused. |
 | [A capture was acknowledged with two good copies of a file that it pins](capture_counts_an_unread_copy.md) |  |
 | [A small compressed file was skipped as a header](compressed_file_is_taken_for_a_header.md) |  |
@@ -158,9 +121,12 @@ Each has a page: how it showed, its cause, its fix and its test. 581 are mended,
 | [A node that failed at every start kept its shards, on two copies](crash_loop_keeps_its_shards.md) | After the controller is killed and restarted, the role is vacant for about 4 s. |
 | [A node that reached only the catalog kept its shards and was given more, whose copies it could never fetch](cut_off_node_is_given_shards.md) | A partition that spares the catalog and lasts about a minute now moves the shards of its smaller side, and their votes if other nodes are free, as any other partition does. |
 | [A catalog that had lost a name, and the same writes of two stamps, was believed](damage_to_two_stamps_passes_for_version_0_2.md) | An optional field in each heartbeat, and a key during an upgrade. A node that finds the stamps so also reads all heartbeats. |
+| [After a `DELETE` of three rows, an `integer` column with large even steps cannot be read](delete_leaves_an_integer_column_unreadable.md) | A scan that reads an `integer` or `date` column whose values span over 2³¹ decodes all rows of the row groups that it does not pass over. Other scans are as before. |
 | [The `COMMIT` of a user who was demoted gives no error and saves nothing](demotion_rolls_back_in_silence.md) |  |
+| [If the archive's disk fails to stat the latest backup, `RESTORE` succeeds with the one before](disk_error_hides_the_latest_backup_from_restore.md) |  |
 | [A load was acknowledged with all its copies on nodes that were exiting](drained_nodes_still_take_copies.md) |  |
 | [A transaction that rebuilds a table throws away writes that were acknowledged meanwhile](drop_table_loses_concurrent_writes.md) | A block that drops or renames a table cannot commit while others keep writing to it. |
+| [In the editor, `BEGIN`, `DELETE` and `ROLLBACK` all succeeded, and the rows were gone](editor_forgets_its_session_between_runs.md) | In the editor, `SET` has to be `SET LOCAL`, and a run has to drop its temporary tables. |
 | [Nodes that found their keys missing from etcd deleted every file](etcd_without_our_keys_deletes_every_file.md) | A new key, `clusters/<id>`. One more condition and read in each transaction, and two more transactions at a node's start. |
 | [The copies on a failed or full disk were never made again while its node ran](failed_disk_is_never_repaired.md) | One small synced write every 2 s on each node of a cluster. The map and heartbeats have new optional fields. |
 | [A node on a disk from the cluster's early days brings back the old catalog beside the living one](first_node_resumes_alone_from_an_old_disk.md) | After all nodes have stopped, the cluster serves about 5 s later. |
@@ -168,10 +134,13 @@ Each has a page: how it showed, its cause, its fix and its test. 581 are mended,
 | [One node on another cluster's folder keeps the others from ever starting their catalog](foreign_folder_stops_the_catalog_for_good.md) | Memberships have new fields, which 0.2 ignores. |
 | [After the catalog had forgotten, a node with an older view deleted the files of new writes](forgotten_view_collects_new_writes.md) | A node that has not reached the catalog for 19 s collects nothing until it does. |
 | [An analyst could fill etcd's quota, and the cluster never answered again](full_etcd_quota_kills_cluster.md) | One more entry a second in the voters' log. |
+| [`recover --give-up` loses a table from before the split, if the side that is given up had truncated it](give_up_loses_a_table_that_the_other_side_reloaded.md) | After a recovery, dropping older data makes no room until the lost nodes are back or retired. |
+| [After a cluster grows past 24 nodes, files that no name lists are never repaired, and an open transaction loses them](growth_past_a_group_strands_unnamed_files.md) | A file that is in use and truly lost is searched for in each pass of repair. Searches share their sweeps. |
 | [Two losses while a voter retires or restarts destroy the catalog](healthy_voter_removed_before_its_successor_votes.md) | For a moment there are six voters. We now write three records of etcd's log format, which we only read before. A restart no longer gives a voter a fresh database. |
 | [A swap that outlived the failure of its write named files that had been collected](late_swap_names_collected_files.md) | While fewer than four voters are in touch, the files of dead nodes' writes and the versions that were replaced just before keep their room. Each pass of repair and each round of the controller that would free them then takes a second longer. |
 | [Files that were lost for good stopped the repair of every later file in their shard](lost_files_stop_their_shards_repair.md) |  |
 | [A catalog that had lost one stamp beside its names passed as whole, and every node deleted every file](lost_stamp_turns_the_ledger_off.md) |  |
+| [A lost zone whose machines return empty before its network does founds a second cluster](lost_zone_founds_a_second_cluster.md) | One command, once, for a first start with a seed missing, or with one `--zone` on all founders. |
 | [A catalog that was founded again in an empty etcd got the old cluster's id, and the nodes deleted their files](new_catalog_takes_the_old_clusters_id.md) |  |
 | [Nodes restarted under another spelling of their addresses deleted the last copies of files](node_takes_itself_for_another_holder.md) | A header of some 60 bytes on each request. Nodes of 0.2 neither send nor check it. |
 | [Nodes that were off build on a restored etcd, and the others then accept the loss of what they acknowledged](node_that_saw_less_builds_on_an_old_catalog.md) | One more key in each proposal, and about 64 more in each read of the state. While a member is down, one more for each start of a node that writes. |
@@ -182,12 +151,15 @@ Each has a page: how it showed, its cause, its fix and its test. 581 are mended,
 | [A cluster that was stopped node by node lost everything with one zone](one_zone_gets_every_vote.md) | While one zone alone is up, it has four voters of five. Retiring the other zones' nodes ends that. |
 | [The only seed, emptied while all other nodes are off, answers from an empty cluster and acknowledges writes that are then gone](only_seed_founds_anew_while_all_are_off.md) | One command, once, for a cluster of one or two founders. |
 | [A Parquet file whose total is 0 gave no rows](parquet_without_a_total_loads_no_rows.md) |  |
+| [One passing error of the disk while a lone node starts makes it replace its catalog with an empty one](passing_error_at_start_replaces_a_lone_nodes_catalog.md) | A start fails on such an error, and must be tried again. A node whose log stays unreadable must be stopped before a recovery. |
 | [The present voters throw the true catalog away for one that three former voters have resumed](present_voters_yield_to_three_former_ones.md) | One write to etcd for each election. Up to two logs that were set aside stay in a node's folder. |
+| [A clone that once had a schedule loses its answers to the next `PURGE`](purge_refreshes_a_clone_that_was_once_scheduled.md) | A stored field. A scheduled clone stays `unpurged` until it is refreshed. |
 | [A passing read error made a node delete intact files](read_error_deletes_good_files.md) | Quarantine is no longer bounded for files that nothing has replaced. |
 | [`whatif cluster recover` through a minority that is merely cut off takes back what the living majority acknowledged](recover_through_a_cut_off_minority_wins.md) | One node that returns with changes which a recovery has overlooked stops the cluster, until it is stopped or the command is run again. Each transaction has one more condition. A new flag, and a message that earlier versions refuse: upgrade every node before a recovery. |
 | [A recovery destroys all that follows a damaged record in the log that it goes on from](recovery_cuts_off_a_damaged_log.md) |  |
 | [A recovery from a log with a damaged record leaves the voters with different databases](recovery_from_a_cut_log_splits_the_voters.md) | If the log was shorter than 10,000 entries, that voter takes snapshots more often until it next starts. |
 | [A recovery goes on from a voter with a damaged database, and gives up the sound one](recovery_goes_on_from_a_damaged_database.md) | One more read of the catalog in a recovery. After such damage the command must be run twice. |
+| [`CREATE OR REPLACE CAPTURE` undoes the `ALTER CAPTURE`s that were acknowledged while it ran](replace_undoes_a_schedule_and_an_owner.md) | Each attempt to commit looks up the owner and its rights. |
 | [Backups that were tried out at other addresses joined the original, and took its rows with them](restore_drill_takes_the_originals_rows.md) | One small file. A node that moves, and whose seeds are all new, needs a living node among them. It once found its cluster without. |
 | [A restore takes an empty cluster's backup for the latest](restore_takes_another_clusters_backup.md) | A restore without a number reads the record of every backup. |
 | [A retired node joined again when its machine next booted, and took data with it](retired_node_rejoins_at_its_next_boot.md) | Two small files in the folder. A folder that was retired under 0.2 has neither. |
@@ -195,6 +167,7 @@ Each has a page: how it showed, its cause, its fix and its test. 581 are mended,
 | [A retiring node whose reads failed for a time left with the only copies](retiring_node_leaves_with_files_that_it_could_not_read.md) | A node cannot retire while it has an unreadable or damaged file that no other node has, until that table is dropped. |
 | [Retiring nodes that paused were struck off, and exited with the only copies](retiring_nodes_struck_off_before_handing_over.md) | A dead node stays listed until repair is done, and so for as long as any file is lost for good, or any holder runs 0.2. Heartbeats have a new optional field. |
 | [A catalog that had lost a name, and one write of the ledger's stamp, was believed](rolled_back_stamp_passes_for_version_0_2.md) | One more empty key in each change of the state, and an optional field in the ledger. While nodes of version 0.2.1 write, the controller rewrites the ledger up to once a second. |
+| [A file that has rotted in an archive spoils a later backup](rotten_archive_file_spoils_a_later_backup.md) | Each backup reads all that it shares with earlier ones, as `VERIFY` did. On S3 that is a request for each file. |
 | [The rows after a line `\.` were dropped](rows_after_an_end_marker_are_dropped.md) |  |
 | [Rows without columns were reported as stored, and were not](rows_without_columns_are_dropped.md) | None. Version 0.2 already refused to drop a table's last column. |
 | [A DELETE of a few rows emptied the table, since `live.orders.id` was read as `staging.orders.id`](schema_of_a_column_is_ignored.md) | A wrong schema, or one before an alias, is now `42P01` as in PostgreSQL. For what 0.2 stored, see `stored_text_of_0_2_is_refused`. |
@@ -225,11 +198,15 @@ Each has a page: how it showed, its cause, its fix and its test. 581 are mended,
 |---|---|
 | [Rows vanished in some runs of a query over a float sum or over groups of a plain numeric](a_subquery_computed_twice_disagrees.md) | Only in what is computed twice: the terms of one float sum are sorted, and have to fit in one node's memory, and `min`, `max` and group keys of plain numerics, floats and intervals go through text. `Function::Spelled` is a new variant, so a node of 0.2 refuses such plans. |
 | [A query with the word `version` or `current_user` in it is computed in floats, or loses its error](a_word_sends_a_query_to_another_engine.md) | Such constructs get `0A000` beside the catalog's relations. No document offered them. |
+| [`COMPARE` on an accepted capture had its sides in two editions of a time zone](accepted_capture_compares_two_editions.md) | That statement is refused until the capture is refreshed. |
 | [A subquery's column that was added since the capture reads the outer table's](added_column_in_a_subquery_reads_the_outer_one.md) |  |
 | [The difference of two times on `pg_catalog` had no days](age_on_pg_catalog_has_no_days.md) |  |
+| [An analyst's `SEEK` over a question went by whole numbers](analysts_seek_over_a_question_goes_by_whole_numbers.md) |  |
 | [A question in `FROM` brought the session's scenario, though it read no capture](answer_takes_the_sessions_scenario_without_a_capture.md) | Under `SET scenario`, a question's names are looked up once more. |
 | [An array on `pg_catalog` was spelt in Arrow's way](array_on_pg_catalog_is_misspelt.md) |  |
+| [A parameter that is declared `text[]` is compared as one text](array_parameter_is_taken_for_a_text.md) | `SELECT $1` and `concat($1)` of an array gave its text as it was sent, and are refused now. Cast it to text. |
 | [The declared type of an array parameter is thrown away, so `= ANY($1)` finds the wrong rows](array_parameter_loses_its_type.md) | A capture made with such a parameter has a variant that version 0.2 does not read. |
+| [A backup has rows that were sent seconds after its `taken_at`](backup_has_rows_from_after_its_taken_at.md) | At times one more read of the catalog. |
 | [With a view in the statement, the baseline over HTTP is the scenario itself](baseline_is_the_scenario.md) | The baseline's audit line has the bare query as its text. |
 | [The baseline over HTTP is of a later snapshot, so others' writes show as the scenario's effect](baseline_reads_another_snapshot.md) |  |
 | [A byte order mark stayed in the first key](byte_order_mark_stays_in_the_first_key.md) |  |
@@ -245,23 +222,30 @@ Each has a page: how it showed, its cause, its fix and its test. 581 are mended,
 | [A named scenario gave the baseline after a swap of columns in a reloaded table](column_swap_after_a_reload_gives_the_baseline.md) | 16 bytes or so in a scenario's entry for each such table. [A view's own statements](views_question_misses_a_reload.md) have a check of their own. |
 | [`COMMIT AND CHAIN` is not understood](commit_and_chain_is_not_understood.md) |  |
 | [COMPARE took a float column for part of the key](compare_takes_floats_for_keys.md) |  |
+| [A view's computed column is listed with a precision and scale that nobody declared](computed_column_is_listed_with_a_made_up_scale.md) |  |
 | [`CREATE TABLE AS` gave a plain `numeric` for a `CASE` whose condition is a constant](constant_case_loses_the_declared_scale.md) |  |
 | [Under ROLLUP, an expression over a key that is a constant date differed in the totals](constant_date_in_a_rollup.md) |  |
 | [A total showed NULL for a constant expression that contains a key](constant_key_of_a_rollup_hides_its_uses.md) |  |
 | [Deleted rows left a remainder in a corrected sum over two windows](correction_over_two_windows_leaves_a_remainder.md) | Further sort keys for each window after the first. |
 | [A correlated subquery failed on rows that match no outer row](correlated_subquery_fails_on_other_keys.md) | The second try reads the outer rows once more. An `EXISTS` may now answer where PostgreSQL's plan, a semi join, fails. |
 | [count_changes gave a notice twice, once for two statements, or not at all](count_changes_repeats_or_omits_notices.md) | With `count_changes` on, a sweep is never in one plan. |
+| [A crash leaves `REVOKE role FROM a, b, …` half done for good](crash_leaves_a_revoke_half_done.md) | A statement can name only as many members as one commit takes, which is about a thousand. It gets `54000` beyond that. |
 | [CREATE TABLE AS lost a column's declared scale, so later writes were not rounded](create_table_as_guesses_the_scale.md) | A capture has a new field, `declared`, which is safe to lose. Columns of a capture of 0.2 count as plain numerics until it is refreshed. |
 | [A header in another order swapped two columns](csv_header_in_another_order_swaps_columns.md) |  |
 | [`current_setting` was null for a setting of the client's own](current_setting_is_null.md) | A setting that only PostgreSQL has gets `42704`, as it does from `SHOW`, and no longer null. |
 | [A cursor sees writes that came after it was opened, and gives rows that were rolled back](cursor_reads_the_wrong_moment.md) |  |
+| [A bit that flipped in a spilled file reached the answer](damage_to_a_spill_reaches_the_answer.md) | A copy and a CRC of all that is spilled, and eight bytes for each write. |
 | [01/04/2026 was always loaded as 4 January](day_first_dates_cannot_be_declared.md) |  |
 | [Two overlapping DDL statements leave a view that reads the wrong relation, or a table without a schema](ddl_races_break_dependencies.md) | One of the two gets `40001`, or is tried again if it stands alone. |
 | [A decimal comma passed for the delimiter, and floats had none](decimal_comma_is_misread.md) |  |
 | [A default keeps its old rounding after `ALTER … TYPE`](default_keeps_its_old_rounding.md) | An optional field in manifests. |
 | [A default that is a time lost its hours when the column's type changed](default_time_is_cast_twice.md) | A column has a new field, `uncast_default`, which is safe to lose. Defaults that are already stored lack it. |
+| [A new column of a Delta table shows the values of a dropped one whose name is alike](delta_column_takes_a_dropped_columns_values.md) |  |
 | [A view's question gives the baseline after a swap of columns, once another column is dropped](drop_column_lifts_the_views_refusal.md) | None of its own. |
+| [After a capture's factor goes from 0.9 to 0.95, DuckDB reads a view of it ten times too large](duckdb_reads_a_view_ten_times_too_large.md) | A query on `pg_attribute` or `information_schema.columns` binds each such view that its user may see, and passes once over each capture's record. DuckDB reads a computed `numeric` as a `DOUBLE`, as it does from PostgreSQL, unless the query casts it. |
+| [DuckDB's `postgres_query` loses digits of a `numeric(p,s)` column](duckdb_reads_a_what_if_as_floats.md) |  |
 | [An empty node at a former voter's address joined that cluster, whatever its seeds](empty_node_is_drawn_into_another_cluster.md) | An emptied voter that shares no seed with the others now waits for one of its own to answer, as any other node does. If none ever does, as when it lists only itself, it waits until it is given the cluster's seeds. It used to be taken back, but to the node the two cases look alike. |
+| [Two keys of a `ROLLUP` become one if their parameters are equal](equal_parameters_merge_two_keys_of_a_rollup.md) | `SELECT s / $1 … GROUP BY ROLLUP (s / $2)` gets `42803` also when the two are equal, as in PostgreSQL. |
 | [A backslash in an array's unquoted member protected nothing](escape_in_an_array_is_lost.md) |  |
 | [A restore that was tried out on an etcd of its own made the original answer with its rows](etcd_drill_answers_for_the_original.md) | One optional field in a notice. With `--etcd`, a write through a node that has only just joined can wait until the others' next heartbeat, 1.5 s in a small cluster. |
 | [A restore that is tried out at a dead node's address, on an etcd of its own, makes the original answer with its rows](etcd_drill_at_a_dead_nodes_address.md) | The first request from a process waits for one read of the catalog, and 200 ms at most. |
@@ -275,7 +259,9 @@ Each has a page: how it showed, its cause, its fix and its test. 581 are mended,
 | [`CREATE TABLE AS` gave another scale than PostgreSQL to a constant `CASE` in some subqueries](folded_case_loses_its_scale_on_the_way_up.md) | Forms that were right are refused too, such as a constant `CASE` in a view. |
 | [`CREATE TABLE AS` gave a scale to a `CASE` that PostgreSQL does not fold](folded_case_rounds_what_postgresql_keeps.md) | Where PostgreSQL does fold such a `CASE`, the column had no scale, as in 0.2.2. [Most of those](folded_case_loses_its_scale_on_the_way_up.md) have it now. |
 | [`COPY` of `s3://bucket/calls/` loaded the object `calls` in the folder's place](folder_is_taken_for_an_object.md) |  |
+| [A folder table leaves out files that arrive under `_late/`, with no notice](folder_table_leaves_out_later_files_in_silence.md) |  |
 | [A folder such as `month=3` gave NULL if it was a link](folder_values_go_missing.md) | One optional field in the description of a file that nodes send each other. |
+| [The folders `app=1.1` and `app=1.10` become one value](folders_1_1_and_1_10_become_one_value.md) |  |
 | [Two files whose hashes share 32 bits are read with one footer](footer_cache_confuses_files.md) |  |
 | [A scenario with a table's former name still gave the baseline after a drop, and in a subquery](former_name_is_lost_on_the_way.md) | An optional field in a capture's record. |
 | [Just after a voter was replaced, one old disk and two stopped voters let a node answer without an acknowledged write, for a few seconds](former_quorum_answers_the_old_way.md) | In that case the catalog waits for one more voter with a good log. A voter that has missed the replacement of two others learns anew. A log that last ran under an earlier version has no electorate, and is not held back. |
@@ -289,10 +275,19 @@ Each has a page: how it showed, its cause, its fix and its test. 581 are mended,
 | [A header in nearly the columns' words swapped them](header_in_other_words_swaps_columns.md) |  |
 | [`pg_table_is_visible` was true for a table that another hides](hidden_table_is_visible_in_pg_catalog.md) |  |
 | [HTTP answers 503, "nothing happened", after a write of the same request has committed](http_says_nothing_happened_after_a_write.md) | A request of several statements is no longer tried again by the node after a conflict. |
+| [An Iceberg table that was moved from Hadoop's catalog to another goes on showing its old rows](iceberg_is_stale_after_a_move_to_another_catalog.md) | Up to two more files are read for each statement, and `version-hint.text`. |
+| [An Iceberg table goes on showing its old rows after `write.metadata.path` is set](iceberg_is_stale_after_its_metadata_path_is_set.md) | Two more listings for each statement, and one for each further folder of the table that is neither its data nor a partition, up to 32. |
+| [Iceberg metadata that a writer wrote and failed to commit is read as the table](iceberg_metadata_that_was_never_committed_is_read.md) | Most existing Iceberg tables are refused, and their schedules stop, until an administrator sets their location. A guess can still read what was not committed, and says so in each statement. |
+| [An Iceberg partition column whose name has a space, a hyphen, a dot or a first digit is NULL](iceberg_partition_with_an_odd_name_is_null.md) | Captures and pins that were made from such a table are wrong until they are refreshed. |
 | [Of a numeric, `fee + 2` and `fee + 2::numeric` were two keys of grouping sets](implied_cast_of_a_number_makes_two_keys.md) | Such a query gets `0A000`, and a stored capture of one `WI001`. So does one that has both keys in every set, as in `GROUP BY fee + 2, fee + 2::numeric, ROLLUP (k)`, which version 0.2.2 answered rightly. Since [a later fix](quoted_number_makes_a_twin_key.md) the plain cases are one key, and are answered. |
 | [An `IN` list lost its members to one that only seemed to fail](in_list_loses_its_members.md) |  |
+| [`COPY … INFER` changes the integers of one file if another has that column as a float](infer_rounds_integers_beside_a_float_file.md) | Such a column is a `numeric`, so a NaN or an infinity in it fails the load. Tables that were loaded before keep their rounded values. |
+| [`INFER` loads the slot `2026-03-01 10:00-11:00` as an instant](infer_takes_a_time_slot_for_an_offset.md) | An instant west of Greenwich that is written with a space and without seconds is inferred as text. |
 | [An inferred scale rounded the next file](inferred_scale_rounds_later_files.md) |  |
+| [A sweep's statements took the values of an inner question's input](inner_question_takes_a_sweeps_input.md) | A copy of the statements for each question at each point. |
+| [A timestamp with a zone becomes a `timestamp` of local clocks, if Arrow wrote it for Spark](int96_with_a_zone_loses_its_instant.md) | An external table over such files gets `55000` for the column until `REFRESH COLUMNS`. Tables that `INFER` made keep their local clocks. |
 | [A capture that a crash interrupted was pushed out of `whatif.captures` by other people's conflicts](interrupted_capture_is_not_listed.md) | Nodes cache up to 512 failures. |
+| [After a crash in `REFRESH CAPTURE a, b`, only `a` is listed as failed](interrupted_refresh_of_two_reports_only_one.md) |  |
 | [An interval on `pg_catalog` was written in ISO 8601](interval_on_pg_catalog_is_misspelt.md) |  |
 | [On `pg_catalog`, three days were not longer than one](intervals_on_pg_catalog_are_compared_by_their_parts.md) |  |
 | [An UPDATE with a subquery reported a NULL where PostgreSQL reports a later column's overflow](joined_update_checks_not_null_too_early.md) |  |
@@ -310,10 +305,12 @@ Each has a page: how it showed, its cause, its fix and its test. 581 are mended,
 | [`CREATE TABLE AS` gave a scale out of a subquery with `LIMIT ALL`](limit_all_gives_a_scale.md) | A `WITH` query with `LIMIT ALL` now [loses a scale](folded_case_loses_its_scale_on_the_way_up.md), as one with any other limit does. |
 | [Only the first page of a spoilt S3 listing was loaded](listing_ends_early_in_silence.md) |  |
 | [A literal that was the subject of a `CASE` lost its trailing spaces beside a `character`](literal_subject_of_case_loses_its_spaces.md) |  |
+| [A load that overlaps a `TRUNCATE` leaves a file's rows in the table twice, though `NEW_FILES` is used](load_beside_a_truncate_takes_a_file_twice.md) | A stored field. The later of the two gets `40001`, or is run again if it is a transaction by itself. |
 | [An alias of over 63 bytes stayed whole on `pg_catalog`](long_alias_on_pg_catalog_stays_whole.md) |  |
 | [A name of over 63 bytes was not truncated](long_names_are_not_truncated.md) | A statement that has a long name goes through the list of all relations. A name inside a bound parameter of `what_if` is not truncated, and has to be written as it is stored. |
 | [A point that is an error by itself was answered in a sweep of eight points or more](long_sweep_hides_an_error.md) | A sweep in one plan binds its statements once for each point. |
 | [A `character` that `USING` had merged with a `text` was compared with its trailing spaces](merged_character_keeps_trailing_spaces.md) | That refusal, also where the value is only shown, which version 0.2.2 answered rightly. An older capture with such a join is bound to another plan, and so is rerun until it is refreshed. |
+| [With two of three nodes dead, `/metrics` goes on saying that all is whole](metrics_say_whole_with_most_nodes_dead.md) |  |
 | [After the migration, a scenario changed a table that had swapped names with its own](migrated_scenario_changes_another_table.md) | While the old table is kept, to ask the reloaded one itself takes `REFRESH SCENARIO`, as after any later reload. |
 | [After the migration, a view or a scenario took two swapped columns for each other](migrated_view_shows_swapped_columns.md) | Such a text is also refused where 0.2.3 answered by the name. |
 | [The migration took a column that was dropped and added again for the captured one](migration_takes_an_added_column_for_a_dropped_one.md) | None. If no later column is left, format 1 cannot tell this from a change of type, and the two count as one, as they did in 0.2.3. |
@@ -322,8 +319,10 @@ Each has a page: how it showed, its cause, its fix and its test. 581 are mended,
 | [A named scenario changed a dropped table that had lost its name before the scenario was made](named_scenario_passes_to_a_dropped_namesake.md) |  |
 | [A named scenario changed a table that had lost its name before the scenario was made](named_scenario_passes_to_a_former_namesake.md) | An optional field in every entry. A scenario that an earlier version made lacks it. A table stays ruled out if it gets the name back and loses it once more. A statement that is written in the question itself means every table that has had the name. |
 | [A correlated subquery over groups, DISTINCT or a window failed on a row that matches no outer one](nested_source_fails_on_other_keys.md) | The second try reads the outer rows once more. Eleven of those 700 now answer where PostgreSQL fails, as we did: it computes the subquery for rows that the answer does not need, mostly to hash an `EXISTS`. |
+| [`COPY` with `NEW_FILES` loads a file twice if its folder also has a link to it](new_files_loads_a_linked_file_twice.md) |  |
 | [A view that was made today was respelled as if version 0.2 had stored it](new_view_is_respelled.md) | A manifest has a new field, `is_spelled_anew`, which is safe to lose. |
 | [A change that took effect was said to have none](no_effect_notice_is_false.md) |  |
+| [A node with superseded time zones answered captures by them](node_with_old_time_zones_answers_from_old_terms.md) | A node that is behind refuses those captures until it is restarted with the latest rules. |
 | [Nodes loaded their own, different files of one name, size and time](nodes_load_their_own_files_of_one_name.md) | Where every machine has its own equal copy of the files, one node now reads them all. Use a shared volume or S3 for a large load. |
 | [On `pg_catalog`, `now()::text` lacked its zone, and an interval's text could not be cast back](now_as_text_on_pg_catalog_lacks_its_zone.md) |  |
 | [A capture missed the error of an operand beside a CASE that is NULL](null_case_hides_another_operands_error.md) | What the branches of such a `CASE` read tells terms apart, so there may be more of them. Captures that are already stored keep their terms. |
@@ -343,6 +342,9 @@ Each has a page: how it showed, its cause, its fix and its test. 581 are mended,
 | [A subquery that PostgreSQL runs before it reads any row raised no error if there were none](one_time_test_raises_no_error.md) |  |
 | [An outer join lost rows if it told 1.0 from 1.00 in what a window had picked](outer_join_computes_a_window_twice.md) | Such a side is gathered, and has to fit in memory. So is one that aggregates or sorts by a `numeric`, a float or an `interval` after its rows were numbered. |
 | [An outer join lost rows if it told 1.0 from 1.00 in a minimum or a group's key](outer_join_computes_other_spellings_twice.md) | Such a side is gathered, and has to fit in memory. So is one that aggregates, sorts or limits by such a value again. A comparison by value is planned as before. |
+| [A key that pandas wrote as its index is NULL in each file whose keys are evenly spaced](pandas_index_is_null_where_its_ids_are_consecutive.md) | `INFER` and `REFRESH COLUMNS` give such files one more column than before. |
+| [A month that pandas shows as 2026-03 is loaded from Parquet as 674](pandas_period_is_loaded_as_its_ordinal.md) | An external table that has such a column as a `bigint` needs `REFRESH COLUMNS`. |
+| [One parameter for a date and a timestamp stores midnight in the timestamp](parameter_for_two_columns_loses_its_time.md) |  |
 | [A bound parameter without a type got a new one at each use](parameter_has_a_type_for_each_use.md) |  |
 | [A damaged Parquet file was loaded with wrong values, though its checksums showed the damage](parquet_checksums_are_ignored.md) | A CRC-32 over each page that has one. |
 | [A Parquet float lost its cents](parquet_float_loses_digits_in_numeric.md) |  |
@@ -364,23 +366,29 @@ Each has a page: how it showed, its cause, its fix and its test. 581 are mended,
 | [A question in a view's `FROM` looked up its names each time that it was read](question_in_a_view_finds_its_tables_late.md) | A lasting view whose question names a temporary table is refused, as any other is. |
 | [COMPARE over a question in FROM showed the scenario's figures on both sides](question_in_from_is_asked_once.md) | The inner question runs once for each side or point. The same text in two places that have different scenarios gets `0A000`. |
 | [A question in `FROM` read what is stored in the place of a query of the `WITH` around it](question_in_from_overlooks_a_with.md) | Whoever meant what is stored has to write its schema. |
+| [After a clean stop that one of five nodes does not survive, `whatif cluster recover` says to drop intact tables](recover_says_to_drop_intact_tables.md) | The command waits for nodes that are joining. |
+| [A refresh after a reload counted a formerly heavy key's rows twice](refresh_after_a_reload_counts_a_formerly_heavy_key_twice.md) | The one refresh after such a reload exchanges rows, or starts afresh. |
+| [A refresh kept terms whose scope had been judged by other time zones](refresh_keeps_terms_whose_scope_had_other_time_zones.md) | Such a capture is rerun after any new edition, until it is refreshed. |
 | [A scenario for `prices` changed a refreshed capture of `old_prices`](refreshed_capture_of_the_old_table_takes_the_scenario.md) | None. Until it is refreshed, the scenario does go on changing such a capture, as docs/sql.md says. |
 | [A `regclass` as text was a number, and `has_schema_privilege` was always true](regclass_as_text_is_a_number.md) | None. Without the cast to text, it is [still shown as a number](more_small_differences_from_postgresql.md). |
 | [`'Plans'::regclass` was not folded](regclass_keeps_its_case.md) | Capitals now need quotes there, and an unknown name is an error, as in PostgreSQL. |
 | [Two FETCH FIRST ROW ONLY were one operator to relaxed_sql, which dropped both](relaxed_sql_drops_two_limits_for_one.md) | A capture of 0.2 with two such limits answers `WHY NOT` by reruns until it is refreshed. |
 | [Relaxed SQL was checked to bind, but not to be the query that was searched](relaxed_sql_is_not_held_to_its_plan.md) | An explanation whose outline differs needlessly costs a run of its query. |
 | [WHY NOT named a condition on now() or current_date, but left it in relaxed_sql](relaxed_sql_keeps_a_condition_on_now.md) | Each `WHY NOT` binds the capture's query again, which also mends captures of 0.2, and binds each relaxed query. |
+| [`relaxed_sql` kept the names from before a rename](relaxed_sql_keeps_the_names_before_a_rename.md) | Each explanation looks its tables up in the catalog's snapshot. |
 | [relaxed_sql dropped a quote from some names and typed strings](relaxed_sql_loses_quotes.md) |  |
 | [An explanation did not hold in PostgreSQL where ordered rows were joined before relaxed SQL numbered them](relaxed_sql_numbers_a_whole_join.md) | Such relaxed SQL is longer. That for an alias has a further join, so it is run on the pinned versions before it is returned. |
 | [An explanation did not hold in PostgreSQL where tied rows of a sorted subquery were joined to several partners](relaxed_sql_numbers_rows_too_coarsely.md) | Such a query has one more window, which is partitioned and so is spread over the nodes. Its equal rows are numbered otherwise than before, and than in a capture made before. Each such explanation costs a run of its query. Once the tables are gone that run cannot be made, so the two other differences then go unchecked. |
 | [When a relaxed join's conjuncts moved to WHERE, a bare name came to mean another column](relaxed_sql_rebinds_a_moved_name.md) |  |
 | [relaxed_sql did not run in PostgreSQL if a sorted branch of a UNION had NULL as a column](relaxed_sql_sorts_by_an_untyped_literal.md) |  |
 | [An explanation did not hold in PostgreSQL where relaxed SQL could not name the order of a window's ties](relaxed_sql_still_leaves_ties_open.md) | Such relaxed SQL is longer. A window with `lag` or the like computes a `row_number` too if another follows. Rows that are alike may be paired otherwise with the results of two windows than before. |
+| [A transaction that renames a view brings it back, though it has been dropped meanwhile](rename_brings_back_a_dropped_view.md) |  |
 | [Once a column was replaced by another of its name, declared scenarios failed or gave the baseline](replaced_column_refuses_declared_scenarios.md) | That refusal lasts until the capture is refreshed, and goes by the name anywhere in a statement that changes or reads the table. At first it went by all statements, and so refused those about other tables. |
 | [A machine that woke after it had been replaced shared its successor's lease, and missed writes](replaced_machine_answers_the_old_way.md) | A node that returns after a reboot, on another disk or from 0.2, while the map still has it as up, waits up to a lease (7 s) before it serves. |
 | [An object that was overwritten during its load gave rows of both versions](replaced_object_loads_a_mixture.md) | One optional field in the description of a file that nodes send each other. |
 | [A change reported a NULL in a `NOT NULL` column where PostgreSQL reports another value's overflow](rerun_checks_not_null_before_other_values.md) |  |
 | [A rerun missed an error beside a constant that its scenario had assigned](rerun_folds_an_assigned_constant.md) | Such a rerun reads the column that it overwrites, and tests conditions on it row by row. |
+| [A rerun took a parameter's default from the old time zones](rerun_keeps_a_default_of_the_old_time_zone.md) |  |
 | [A resumed read through a store that ignores ranges loaded its first rows twice](resumed_read_doubles_rows.md) |  |
 | [After a `DELETE` that was sent again had been acknowledged, other nodes still showed the row](retried_delete_leaves_other_nodes_stale.md) | None beyond that. |
 | [A few conjuncts of a change were tested in another order than in PostgreSQL](rewritten_conjunct_has_another_cost.md) |  |
@@ -389,11 +397,18 @@ Each has a page: how it showed, its cause, its fix and its test. 581 are mended,
 | [A named scenario was not listed among the schemas](scenario_is_not_among_the_schemas.md) |  |
 | [While a named scenario was being replaced, a node could answer the old way after another had shown the new](scenario_is_read_the_old_way_after_it_was_shown.md) | While a write commits, a statement that looks its name up is resolved twice, and waits for the catalog. One with over 16 questions in its `FROM` does so for any write. Such a rename writes one more manifest for each capture of the table. A view no longer waits for a write to something that it does not read. |
 | [After a table was renamed, its captures answered scenarios on it with the baseline](scenario_on_a_renamed_table_is_ignored.md) | A scenario looks up the current entry of each of its capture's tables. A sweep over a capture with renamed tables goes point by point. |
+| [A scenario's `*` had the captured order of columns](scenario_star_has_the_old_order_of_columns.md) | A sweep with such a statement asks its points one by one, as after a rename. |
+| [A scheduled capture stayed stale after its table was renamed](scheduled_capture_stays_stale_after_a_rename.md) | A rename alone no longer makes any capture stale. |
 | [With a search path, a `SELECT` finds its names in one snapshot and reads them in the next](search_path_reads_two_snapshots.md) |  |
+| [`SEEK` cut its values to 32 bits](seek_cuts_its_values_to_32_bits.md) | A search across that limit asks its points one by one. A vector whose bounds do not prove a fit is read once more. |
+| [`SEEK` named neither neighbour of the crossing](seek_names_neither_neighbour.md) |  |
 | [SEEK and SWEEP went by whole numbers if the input went into an INSERT or into a table that was asked directly](seek_takes_whole_steps.md) |  |
 | [`SERIALIZABLE` commits although a system view that it read has changed](serializable_ignores_system_views.md) | More `40001` under `SERIALIZABLE`. Other commits wait for the two steps of one that has listed names. Serializable commits that looked up the same schema take turns. A block's snapshot is now also taken by `whatif.captures`. |
 | [`SERIALIZABLE` commits although a view or a named scenario that it read has been replaced](serializable_ignores_views_and_scenarios.md) |  |
+| [`set_config(name, NULL, …)` succeeds and does nothing](set_config_to_null_keeps_the_scenario.md) |  |
 | [After SET scenario, INSERT … SELECT from a capture stored the baseline](set_scenario_is_ignored_by_writes.md) |  |
+| [`COMPARE SHAPLEY` asked a statement's question only once](shapley_asks_a_statements_question_once.md) | The question of the nth statement runs up to 2ⁿ⁻¹ times. One that `what_if()`'s string has too, word for word, is refused as standing under two scenarios. |
+| [While one lake does not answer, `/metrics` has no capture's lag](silent_lake_hides_every_captures_lag.md) | A scrape takes 3 s while a lake is silent. |
 | [Some rare spellings were misread or refused](small_misreadings.md) |  |
 | [A few rare inputs were stored otherwise than in PostgreSQL](small_misreadings_of_loads.md) | An array that is sent as text is read once more. |
 | [Several rare spellings were misread or wrongly refused](small_misreadings_of_sql.md) |  |
@@ -404,6 +419,7 @@ Each has a page: how it showed, its cause, its fix and its test. 581 are mended,
 | [With a correlated subquery, sources() returned other rows of the outer table](sources_gives_rows_that_fed_nothing.md) |  |
 | [Under OR, sources() returned every row of an IN's subquery, and rows for a NOT EXISTS](sources_of_a_membership_test.md) |  |
 | [Spark's 0001-01-01 was loaded as 30 December 1 BC](spark_legacy_dates_are_two_days_out.md) |  |
+| [Spark's quotes in CSV, and its intervals in Parquet, are misread in silence](sparks_csv_and_intervals_are_misread.md) | PostgreSQL loads such a field, without its quotes, and we do not. Spark's doubled backslash in a field without a quote still needs `ESCAPE`, since nothing tells it from two. |
 | [The error of a stable constant was missed where PostgreSQL computes it without a row](stable_constant_error_is_missed_without_rows.md) | A few more queries fail without a row where PostgreSQL answers, as they did in 0.2.2: 5 of 900 that were aimed at this. |
 | [`whatif.captures` called a capture fresh that the same transaction read stale](stale_is_not_of_the_snapshot.md) | A transaction that is open lists a capture that commits later as `running`. At first it did not list it at all, so one that it had seen running vanished. |
 | [A time zone in the start-up packet is ignored](start_up_time_zone_is_ignored.md) | Other clients that ask for a zone get `0A000`. |
@@ -417,6 +433,8 @@ Each has a page: how it showed, its cause, its fix and its test. 581 are mended,
 | [A node whose machine had been suspended woke with a lease that seemed valid](suspended_machine_answers_the_old_way.md) | A forward jump of the wall clock costs one heartbeat. |
 | [After a table was reloaded by a swap of names, a named scenario gave the baseline](swapped_table_gives_the_baseline.md) | Optional fields in every entry. For a name that a table took later, see [`late_name_is_lost_with_its_table`](late_name_is_lost_with_its_table.md). |
 | [A sweep over the places of round() rounded every point's result to those of the first](sweep_rounds_to_its_first_point.md) |  |
+| [A sweep's axis and a statement's question read a captured table as it was today](sweeps_axis_reads_todays_table.md) | Such a query cannot read a column that is newer than the capture, nor a lake's files that are gone. |
+| [A sweep's input did not set a parameter of a capture in a question](swept_parameter_misses_a_question_in_from.md) | A sweep resolves each of its questions once more, before its first point. |
 | [After `40003` the system views said that a load had not happened, and it took effect later](system_views_do_not_tell_after_40003.md) | A new column. The view takes a heartbeat. |
 | [After `40003`, a transaction's writes to temporary tables were undone while its others took effect](temporary_half_of_a_commit_in_doubt.md) | The client has to connect again and make its temporary tables anew, even if the commit turns out to have failed. |
 | [A purge whose session was terminated gave an error that says that nothing was written](terminated_purge_hides_its_effect.md) |  |
@@ -435,6 +453,9 @@ Each has a page: how it showed, its cause, its fix and its test. 581 are mended,
 | [Once a capture's tables were dropped, a subquery that no row asked for raised its error under a scenario](unasked_subquery_fails_without_its_tables.md) | A scenario or a relaxed query that truly fails, in a capture with a subquery that can, runs twice. |
 | [The files of a failed Databricks job were loaded](uncommitted_databricks_files_are_loaded.md) |  |
 | [A capture that a purge could not refresh forgets that its table was renamed](unpurged_capture_forgets_a_rename.md) | A question to a capture whose table was dropped looks through the catalog's entries, once for each such table. On five busy nodes with four dropped tables, the median went from 0.8 to 2 ms, and with 950 tables from 1–3 to 6–16 ms, or 20 during commits. With two nodes paused just after a large commit, a first answer took 1.1 s in place of under 10 ms. |
+| [After the upgrade, a capture was rerun over an Iceberg pin that was as wrong as its terms](upgrade_reruns_a_misread_iceberg_snapshot.md) | A right capture of an Iceberg folder gets `WI001` too, until it is refreshed or accepted. |
+| [An upload lost rows, quotes and digits](upload_is_typed_and_loaded_by_two_readers.md) | The page reads a file twice, and its libraries are 87 kB larger. A file that is not in UTF-8 or UTF-16 is refused, where its `COPY` could be given an `ENCODING`. |
+| [An upload read `1.250` as one and a quarter, and `2,50` as two fields](upload_misreads_decimal_commas.md) |  |
 | [After `40003` a change to a user, or probably to a view, can take effect though the system views showed no sign of it](users_view_does_not_tell_after_40003.md) | A new view, and a new column. One more transaction of the catalog for a commit of several names, and two for a change to a user. A query on `pg_roles` takes a heartbeat, and so is refused without the catalog. |
 | [The merged column of JOIN USING showed 1 where PostgreSQL shows 1.00](using_shows_the_other_sides_digits.md) |  |
 | [A view did not keep the columns that a question in its `FROM` read](view_does_not_bind_its_question.md) | An optional field in a view's record, which a view of an earlier version lacks. A view whose question has a `*` gets `42703` once a column of anything that the question reads is dropped or renamed, even one that it does not use. |
@@ -445,13 +466,25 @@ Each has a page: how it showed, its cause, its fix and its test. 581 are mended,
 | [A view's question gives the baseline after some reloads](views_question_misses_a_reload.md) | Such views have to be made again, or their captures refreshed. The checks go by the view's words, so a word that only looks like the column or the scenario counts too. A scenario that version 0.2 made does not record its tables, and is not checked; nor is one that only another scenario names. [One refusal is still needless](view_is_refused_for_a_table_that_its_scenario_leaves.md), and so is [another](view_is_refused_after_a_rename_and_back.md). [A dropped column lifts the second refusal.](drop_column_lifts_the_views_refusal.md) |
 | [After a reload, a swap of columns turns a view's question to the other column](views_question_turns_to_a_swapped_column.md) |  |
 | [A WHERE over a large capture lost rows when the scenario was answered by a correction](where_hides_a_doubtful_correction.md) | One `CASE` for each corrected value of each group. |
+| [`WHY NOT` counted held rows once for each subtotal](why_not_counts_held_rows_once_for_each_subtotal.md) | That count. |
+| [`WHY NOT` relaxed inside a pinned condition](why_not_relaxes_inside_a_pinned_condition.md) | A capture of format 2 with such switches answers `WHY NOT` by reruns until it is refreshed. |
+| [`WHY NOT` suggested a constant that did not help](why_not_suggests_a_constant_that_does_not_help.md) | Fewer suggestions, also under some correlated subqueries. |
 | [A change whose `WHERE` widens an integer could succeed where PostgreSQL fails](widened_conjunct_is_tested_too_early.md) |  |
+| [A `varchar(2)` default of `'ab   '` stays `'ab'` after the column becomes `text`](widened_varchar_default_loses_its_spaces.md) | Defaults that were cut before stay so. |
 | [`width_bucket` differed from PostgreSQL 15 just below the upper bound](width_bucket_differs_near_the_upper_bound.md) | Such a value is now counted as beyond the range, which is PostgreSQL's answer and not the mathematical one. A capture that has stored the old bucket keeps it until it is refreshed. |
 | [A parameter without a type got it from a window's keys, and in PostgreSQL from the select list](window_settles_a_parameter_too_early.md) | Such a query, and a change with an untyped parameter that reads other tables, is bound twice. |
 | [The workbench answered or saved another scenario than the one on the screen](workbench_answers_other_than_it_shows.md) |  |
+| [Exports had unnamed columns and unmarked subtotals, or only 2,000 rows](workbench_exports_what_it_draws_from.md) | Such an export is a further request. |
 | [A workbench lever that was filtered on the empty text changed all rows](workbench_filter_on_empty_string.md) |  |
+| [With a filter on a figure, the workbench showed a rise for a price cut](workbench_filters_each_side_by_its_own_figure.md) | Such a filter adds a semi-join to each side, and two requests. |
+| [A write committed without a report, and a paused server was shown as up](workbench_keeps_silent_about_outcomes.md) |  |
+| [A lever was left out when its class was made wider, and a scenario was saved without it](workbench_leaves_out_a_lever.md) |  |
+| [After a refresh, a lever read "as is" while its value still applied](workbench_lever_hides_its_value.md) |  |
+| [A link showed other figures than its sender saw](workbench_link_keeps_the_readers_filter.md) |  |
 | [The workbench shows differences under "Values of", and a rise from a loss as a negative percentage](workbench_mislabels_figures.md) |  |
+| [The waterfall misnumbered statements, and a cell that vanished named none](workbench_misnames_the_statement_at_fault.md) |  |
 | [A double click on Run ran an `INSERT` twice](workbench_runs_a_double_click_twice.md) |  |
+| [A sheet showed another version's values, and its entries passed to another column](workbench_sheet_shows_another_version.md) | While the capture is stale, a row that feeds no figure has no "now". |
 | [The workbench showed a difference of 0, or a total twice over](workbench_shows_no_difference_or_a_double_total.md) | Averages, extremes and aggregates that a join may repeat get no total. |
 | [The workbench took an integer figure for a key](workbench_takes_an_integer_figure_for_a_key.md) |  |
 | [The workbench took a float for a key, and sorted floats as text](workbench_takes_floats_for_keys.md) |  |
@@ -471,6 +504,7 @@ Each has a page: how it showed, its cause, its fix and its test. 581 are mended,
 | [A stream of inserts keeps `ALTER TABLE` and `PURGE` from ever committing](appends_starve_an_alter.md) | Other writers of those names wait for such a statement: for about as long as it runs, or two seconds if its node dies. |
 | [One `Bind` took a node to many times its memory](bind_passes_memory_limit.md) | A `Bind` of more than 128 bytes opens one more account. That was not measured. |
 | [A join's small side was copied for every node, and other statements failed for that memory](broadcast_join_fails_others_for_memory.md) |  |
+| [A cached level of a compounded sum took all memory](cached_level_of_compounded_sum_eats_memory.md) | A counter in each copy of an expression. |
 | [A statement that was stopped during a shuffle ran on, unseen, on every node](cancelled_shuffle_runs_on.md) | An exchange's request has one more field, which 0.2 ignores. |
 | [A capture that followed a write in its message could not be stopped](capture_after_a_write_cannot_be_stopped.md) |  |
 | [A capture over two left joins aborted the node](capture_with_two_left_joins_kills_the_node.md) | The query is planned once for each such question. |
@@ -483,8 +517,10 @@ Each has a page: how it showed, its cause, its fix and its test. 581 are mended,
 | [Two idle connections kept every statement over 8 KiB off their node](idle_clients_stop_long_statements.md) | A long statement is parsed again if its `Bind` or `Execute` has not arrived with its `Parse`. |
 | [Eight silent `COPY FROM STDIN` stopped every write on their node](idle_copies_block_all_writes.md) | More than eight loads from slow clients can run at once. They share the same buffers. |
 | [One analyst's half-read results made other users' smaller statements fail for memory](idle_cursors_fail_others_for_memory.md) | A query that is crowded out does its work again, and may repeat its notices. One that can never fit hears so up to a minute later on a busy node. |
+| [A stream of inserts keeps a `REFRESH` of several captures from committing](inserts_keep_a_refresh_from_committing.md) | Others' commits to those tables wait for one attempt. |
 | [A window that gave one very long number to every row took the node to many times its memory](large_numeric_in_window_passes_memory_limit.md) |  |
 | [`GROUP BY` on a long text took nodes to many times their memory](long_group_key_passes_memory_limit.md) |  |
+| [A `MERGE` of wide rows that differ took a node to twice its memory](merge_of_changed_wide_rows_passes_memory_limit.md) | Counting each key column's values once. |
 | [Merging small files of text that compresses well took a node far past its memory](merging_small_files_passes_memory_limit.md) | An optional field for each file in a manifest, about 20 bytes. Files that version 0.2 wrote have no size, and are not merged. |
 | [An aggregate or a window function in the wrong place before IN killed the node](misplaced_call_before_in_kills_the_node.md) |  |
 | [A node whose log is not read stops answering](node_hangs_when_its_log_is_not_read.md) | `kill -9` loses the lines that are queued, but [no statement runs before its own has left](killed_node_loses_lines_queued_for_a_pipe.md). |
@@ -496,6 +532,7 @@ Each has a page: how it showed, its cause, its fix and its test. 581 are mended,
 | [A short query on `pg_catalog` is planned for ever, and keeps all others out](pg_catalog_planning_cannot_be_stopped.md) | Such a query gets `53200`. |
 | [A query on `pg_catalog` with a large `LIMIT` ends the node](pg_catalog_query_ends_node.md) | Other functions, `unnest` and grouping sets get `0A000` on `pg_catalog`. |
 | [`regexp_replace` and `SIMILAR TO` on `pg_catalog` outlast a timeout](pg_catalog_replacement_cannot_be_stopped.md) | On `pg_catalog`, `SIMILAR TO` gets `0A000`, and so do the replacements that are refused on tables, such as those with a quantifier that is not greedy. |
+| [Refused scenarios kept the nodes busy](refused_scenarios_keep_nodes_busy.md) | A scenario that always passes its timeout no longer gets a level. Many new shapes at once get theirs over several rounds. |
 | [A regular expression could not be stopped](regular_expression_cannot_be_stopped.md) | Such searches are slower. Groups of a match whose bytes times the pattern's states pass 2²⁸ are refused with `54000`. |
 | [A session could make its node hold any amount of memory, a little at a time](session_state_passes_memory_limit.md) | A session keeps at most 1/32 of `--memory-mib` or 8 MiB, and all together an eighth. One user's many connections can fill that eighth, and others then keep only 32 KiB each. |
 | [A file that got shorter during its load made `COPY` spin for ever](shortened_file_hangs_the_load.md) |  |
@@ -520,6 +557,7 @@ Each has a page: how it showed, its cause, its fix and its test. 581 are mended,
 | [A scenario that is refused still tells which rows it picked](a_refused_scenario_tells_its_rows.md) |  |
 | [A temporary view keeps the rights of a group that its user has left](a_temporary_view_outlasts_a_membership.md) |  |
 | [A view shows its hidden rows to whoever can change its filter](a_view_lends_to_whoever_steers_it.md) | A view that joins an answer to a table needs a grant on that table too. |
+| [An administrator's `CREATE OR REPLACE … CLONE` hands a capture to the analyst who took the name](administrators_clone_goes_to_whoever_took_the_name.md) | An administrator who replaces the capture or scenario of her own group now becomes its owner, as she does with any analyst's. |
 | [An analyst can keep every writer from committing](analyst_holds_up_all_writers.md) |  |
 | [One analyst can take every connection, and keep the administrator out](analyst_locks_administrator_out.md) | Analysts have three places fewer. |
 | [An analyst's capture takes the place of a table in an administrator's statement](analyst_shadows_a_table.md) | `42501` in other schemas, and a hidden name has to be written with its schema. |
@@ -530,48 +568,70 @@ Each has a page: how it showed, its cause, its fix and its test. 581 are mended,
 | [An analyst's scenario decided what an administrator's statement read](analysts_scenario_takes_a_missing_schemas_place.md) | Another analyst's scenario has to be chosen by `SET scenario`, or written as the schema. An analyst can make such a statement fail until the scenario is dropped or the path mended. |
 | [The audit log had only successes for writes whose implicit commit had failed](audit_hides_a_failed_commit.md) | One more line in the log for each such commit. |
 | [A table can be read, altered or dropped without its name reaching the audit log](audit_line_does_not_name_the_table.md) |  |
+| [The audit line of a `BACKUP` lists no relations](backup_is_logged_without_relations.md) | The line is as long as the list of all names. |
+| [The error of a broken view gives its whole text to a user who has no privilege on it](broken_view_tells_anybody_its_text.md) |  |
+| [A reader of a view got the values that it hides from the bounds of her own copy](copy_of_a_view_shows_a_value_that_it_hides.md) | One more pass over each number that is stored. `DESCRIBE CAPTURE` scans each column that it describes. |
 | [Other users of the machine can read the data folder](data_folder_is_readable_by_all.md) | A backup must run as the folder's owner. |
 | [A demoted administrator can still commit a `DROP TABLE`](demoted_administrator_commits_writes.md) |  |
 | [A demoted administrator could still make herself another account](demoted_administrator_creates_a_user.md) | One more read of the catalog for such a change, unless `whatif` makes it. |
+| [A demoted administrator's open cursor goes on giving rows](demoted_administrators_cursor_goes_on.md) | A query of any administrator but `whatif` looks its user up twice a second, and so needs the catalog as an analyst's does. |
 | [An administrator who was demoted during her commit still dropped a table](demotion_lands_between_check_and_swap.md) | One more condition in a swap. Any change to a user has her commits decided again. |
 | [An analyst filled the disk with captures that she had dropped](dropped_captures_fill_the_disk.md) | On a disk that is nearly full, a capture can [wait for a few seconds](capture_is_refused_just_after_a_drop.md) after another was dropped. Each capture of an analyst's reads the manifests that are superseded. |
 | [A user who had been dropped came back after a voter had stalled](dropped_user_comes_back.md) | One more transaction for each change of a user. |
+| [A held cursor on a `COMPARE` or a `SWEEP` keeps the purged rows of every table on the disks](held_cursor_keeps_every_purged_file.md) | Those rows must fit the memory for results, and their errors come at `DECLARE`. |
 | [`CREATE TABLE IF NOT EXISTS` settled for an analyst's capture](if_not_exists_settles_for_an_analysts_capture.md) | PostgreSQL skips whoever owns the relation. |
 | [Errors told the names behind a link that leaves an `--import-folder`, and a link could be swapped after the check](import_folder_tells_of_links_that_leave_it.md) |  |
+| [Under `ALLOW (ALL)`, a user without the table reads a chosen customer's total, if the capture groups by customer](inserted_group_key_singles_out_a_customer.md) | Under `ALL`, such a user can no longer insert into that table or set such a key, until the owner adds a line for it. |
 | [A statement whose node was killed left no audit line](killed_node_leaves_no_audit_line.md) | About twice the lines in the log, and one more write to it before each statement. |
 | [A killed node lost the lines that were queued for its log's reader](killed_node_loses_lines_queued_for_a_pipe.md) | A reader that stalls stops statements once the pipe is full, which is usually at 64 KiB and no longer at 4 MiB. Where the log is no file, each statement waits for the log's thread once or twice; that was not timed. A kill can still lose a queued line of a statement's end, and those of what an administrator may do during a stall, which includes ending sessions. |
 | [Any user of the machine could read the logs of `whatif cluster up`](local_clusters_logs_are_anybodys.md) | Whatever collects those logs as another user has to be given the right. |
+| [Once a table has a thousand captures, no `REVOKE` on it can commit](many_captures_block_a_revoke.md) | A table can have some 900 captures, or 550 with the longest names. |
 | [A new user with a dropped user's name can drop that user's captures](new_user_owns_a_dropped_users_captures.md) |  |
+| [Whoever signed in next on a tab saw the last user's drafts, and her new password](next_user_of_a_tab_sees_the_last_ones_work.md) |  |
 | [Values that version 0.2 quoted in a failure stayed in a lone node's `catalog.redb` after `PURGE`](old_failure_texts_stay_in_the_lone_catalog.md) | That purge makes a few more syncs, during which the catalog waits, and needs room for a second copy of it. |
 | [One file that could not be removed kept others on a retired node's disk](one_bad_file_keeps_a_retiring_nodes_store_full.md) |  |
+| [A `PURGE` whose node dies is never finished if the controller's disk is full](orphaned_purge_gives_up_for_one_full_disk.md) | Those takeovers count towards the eight after which a purge that kills its nodes is given up. |
 | [A `PURGE` whose node died stayed half done while the controller was of an earlier version](orphaned_purge_waits_for_an_old_controller.md) | A new topic of broadcast, which earlier versions decline. While a purge waits, each node asks every other once in 5 s. |
+| [A user who is shut out of a schema can still drop her tables there, or move them out](owner_needs_no_usage_of_the_schema.md) |  |
 | [The peer port had no bound on sockets that had not shaken hands](peer_port_takes_any_number_of_sockets.md) |  |
 | [In a query on `pg_catalog`, a bound parameter can break out of its string](pg_catalog_parameter_is_injected.md) |  |
 | [A `PURGE` whose node paused could commit after another node had given it up](purge_commits_after_it_was_given_up.md) | The write of such a purge is lost with its node's lease, like any other, and the statement begins again or fails. |
 | [A `PURGE` stayed half done if its node stopped](purge_in_doubt_dies_with_its_node.md) | A write's note has a new optional field. A purge makes one more transaction of the catalog, or three if its tables have no captures. A purge that was committed is finished even if its user has since been demoted. So is one that was cancelled while the catalog was out of reach, though its `WI004` does not say so. |
 | [A `PURGE` that gets `40003` can stay half done](purge_in_doubt_stays_half_done.md) | Two more transactions of the catalog for each capture of a purged table. A capture can be refreshed after the statement has ended. |
 | [A number that was set to NULL survives `PURGE` as a bound in the manifest](purge_keeps_nulled_number_as_bound.md) | `PURGE` reads those columns once. |
+| [An erased number stayed in the bounds of other files through every `PURGE`](purge_keeps_the_erased_number_in_other_files_bounds.md) | The first `PURGE` of an older table reads all its columns but the texts. Later ones read none, where they used to read each that had a NULL. |
 | [An erased value stays in the catalog, in a failed capture's reason](purge_leaves_value_in_failed_capture.md) | The stored reason says less. |
 | [The files of a temporary table that was rolled back outlived a `PURGE`](purge_misses_a_rolled_back_temporary_copy.md) |  |
 | [After a catalog was restored from a backup, `PURGE` left the erased rows on the disks](purge_misses_files_after_a_restore.md) | A new key, `renounced`, which older versions pass over. A node with such files reads the catalog once more in each pass of repair. |
 | [Rows that were rolled back outlive a `PURGE` if they were written with a temporary table that remains](purge_misses_rolled_back_rows_beside_a_temporary_table.md) | The copying, for at most a fifth of a session's time, and the room for a second copy meanwhile. A session that never pauses, or keeps a cursor on a temporary table, is not swept. |
 | [`PURGE` succeeded and left the erased rows, while another table had lost a list](purge_overlooks_a_lost_list.md) |  |
+| [`PURGE` fills a dropped user's capture with today's rows, for whomever she had granted it to](purge_refreshes_a_dropped_users_capture.md) | Such a capture needs `REASSIGN OWNED BY pg_dropped` to keep its grants through a purge. |
 | [A damaged copy kept purged rows on the disk for ever](purge_skips_quarantine.md) |  |
 | [`PURGE` succeeded and erased nothing while another table's manifest was lost](purge_succeeds_beside_a_lost_manifest.md) | No purge succeeds until what is unreadable has been restored or dropped. |
 | [While one node repaired its disk, no node removed purged or dropped files](purge_waits_for_a_repair.md) |  |
 | [A `PURGE` that fails with an ordinary error has taken effect in part](refused_purge_takes_effect.md) | A new code, and a new column. |
+| [`RESET ALL` undoes `SET ROLE`, so a pool's connection gets its login's rights back](reset_all_gives_up_the_role.md) |  |
+| [A backup that falls inside a `PURGE` restores a capture that keeps the erased customer](restored_purge_is_never_finished.md) | A new field in a backup's record. |
 | [A retired node's disk kept the replicated tables, and no `PURGE` reached them](retired_disk_keeps_purged_rows.md) | A retiring node may exit up to 15 s later. Its disk is no longer a fourth copy of the replicated tables. |
+| [Once a grantor has become the owner, `REVOKE` of what she granted takes nothing away](revoke_does_nothing_after_a_change_of_owner.md) | As in PostgreSQL, a former owner keeps no grant that she had before. |
+| [No `REVOKE` stops a cursor whose rows come from a question in `FROM`](revoke_misses_a_cursor_over_a_question.md) |  |
+| [`REVOKE` stops neither a cursor nor an open write that reads a table through `sources()`](revoke_misses_cursors_and_commits_on_sources.md) | A member of `pg_read_all_data` has the table looked up, as other analysts have. |
+| [An analyst whose `SELECT` was revoked reads the table again once it is dropped, if she has a transaction open](revoked_owner_reads_a_dropped_table.md) | One more look-up for a rerun in a transaction block. |
 | [With `--etcd`, the nodes of a second cluster, with other credentials, joined the first](second_cluster_on_one_etcd_joins_the_first.md) |  |
 | [One analyst's query spilled until the disk was full](spills_fill_the_disk.md) | A query that would spill more than half of the free room is refused, an administrator's too. |
+| [While one node's disk is stalled, purged rows stay on the disks of all the others](stalled_disk_keeps_purged_rows_on_all_other_disks.md) | Each pass copies the list of writes and of superseded manifests. |
 | [A stranger takes 500 MiB of a node with HTTP headers that never end](strangers_http_headers_take_memory.md) | Longer headers get 431. |
 | [An analyst's temporary table fills the disks, whatever their quotas](temporary_table_fills_the_disk.md) | Past 16 MiB, each file of an analyst's asks the nodes for their room. |
+| [Two `GRANT`s of roles at once both succeed, and make a cycle](two_grants_make_a_cycle_of_roles.md) |  |
 | [A purge that was finished without its client left no audit line](unattended_purge_leaves_no_audit_line.md) |  |
+| [Whoever may read a view can read the whole table behind it, with a `what_if()` beside the view](view_lends_its_whole_table_beside_what_if.md) | An analyst's scenario collects each statement's names once more. |
 
 ## Mended: refusals and waits under faults
 
 | Bug | What the fix costs |
 |---|---|
 | [Queries on pg_catalog and statements on users ignore the session's `unreachable_timeout`](catalog_query_ignores_unreachable_timeout.md) | A query that first waits for its turn and then computes without a break can take up to 40 s in all. |
+| [A clock that runs ahead for a few seconds stops `REFRESH EVERY` for as long as it was ahead](clock_jump_stops_a_schedule.md) | Until it is refreshed, such a capture's `behind` is that distance. |
 | [A node that was cloned from another's disk votes as that one](cloned_disk_votes_as_its_original.md) |  |
 | [The counters to alert on were missing from `/metrics` until they first grew](counters_are_absent_until_they_grow.md) |  |
 | [A node that was cut off logged that the catalog does not start](cut_off_node_says_the_catalog_does_not_start.md) |  |
@@ -634,6 +694,7 @@ Each has a page: how it showed, its cause, its fix and its test. 581 are mended,
 | [A cluster on small disks that it has filled itself never starts again](small_full_disks_never_start_again.md) |  |
 | [A sound node took itself for cut off when half of a small cluster's disks stalled, and gave the catalog's lead away](sound_node_hands_the_lead_to_a_stalled_one.md) | A leader that is really cut off from just one or two nodes, which are most of its group, keeps the lead. |
 | [A spill on a full disk gives 58030](spill_on_a_full_disk_has_the_wrong_code.md) |  |
+| [On six nodes, the successor of a voter whose disk stalls is promoted and removed again and again](stalled_voters_successor_is_removed_again_and_again.md) |  |
 | [On a starved machine, a write just after the loss of two voters was refused](starved_cluster_refuses_a_write_after_two_losses.md) | While learners fail one after another, a write is refused after 50 s and not 28. |
 | [An empty node took notice of another cluster's write, and then stopped all of its own](strangers_notice_stops_a_sound_cluster.md) |  |
 | [A node that had been struck off gave `WI002` at once, for a shuffle](struck_off_node_refuses_a_shuffle_at_once.md) |  |
@@ -655,14 +716,17 @@ Each has a page: how it showed, its cause, its fix and its test. 581 are mended,
 | Bug | What the fix costs |
 |---|---|
 | [`pg_stat_activity` shows a statement without its comments](activity_drops_a_leading_comment.md) |  |
+| [An archive on S3 takes objects in deeper folders for its own files](archive_on_s3_lists_what_lies_deeper.md) |  |
 | [A `SELECT` with neither columns nor `FROM` was a syntax error](bare_select_is_a_syntax_error.md) |  |
 | [On a node with little memory, a lone statement could be refused for what caches held](caches_do_not_give_way.md) |  |
+| [A capture's plan doubled with each `coalesce`](capture_doubles_with_each_coalesce.md) | Past that size its operands are kept in the terms' keys. |
 | [CREATE CAPTURE failed on a NaN in a row that the query's WHERE drops](capture_fails_on_a_row_that_its_query_drops.md) | A plan that fails so for good is tried once more before its error is given. |
 | [An analyst's capture was refused just after she had dropped or replaced others](capture_is_refused_just_after_a_drop.md) | Where an open transaction keeps them, the refusal comes after the work and those 8 s. |
 | [Common queries on `pg_catalog` were refused once its subqueries and privileges were true](catalog_queries_newly_refused.md) | None. [Some subqueries still fail](more_small_differences_from_postgresql.md). To undo the first fix would bring back wrong nulls in their place. |
 | [Trailing spaces beside a `character` were refused where they were only shown](character_refuses_spaces_that_are_only_shown.md) | An older capture that compares with such a subquery's column is bound to another plan, and so is rerun until it is refreshed. |
 | [`whatif cluster up` never started its cluster again once a node had been retired](cluster_up_fails_after_a_retirement.md) |  |
 | [`COMPARE` ignored a key of `GROUP BY` that is a number](compare_ignores_an_integer_key.md) | Where other columns told the rows apart already, the result has `plan_id` in place of three columns. `BY` gives the old ones. |
+| [`COMPARE` missed the keys of `DISTINCT` and of questions](compare_misses_the_keys_of_distinct_and_questions.md) | Such a `COMPARE` that happened to have no two rows alike now shows those columns once, as keys. |
 | [A materialised query failed on an unread column, though a contradiction inside an OR leaves it unread](contradiction_inside_an_or_fails_on_an_unread_column.md) | Under such a condition that is no contradiction, an unread column raises no error, as in 0.2.2. |
 | [A materialised query failed on an unread column, though a contradiction with `NOT` leaves it unread](contradiction_with_denials_fails_on_an_unread_column.md) | Under such a condition that is no contradiction, an unread column raises its error only if some row passes. |
 | [On small nodes under far too many scenarios, a few were refused for memory and not delayed](crowded_scenarios_are_still_refused.md) | Under such a load a query may [wait for minutes with no reply](crowded_query_goes_a_minute_without_a_reply.md), where it was refused within one. The operators' pool and the budget for rows in transit can be overdrawn by that one statement, so the node's own limit is reached more often. |
@@ -675,19 +739,27 @@ Each has a page: how it showed, its cause, its fix and its test. 581 are mended,
 | [An everyday capture of an earlier version could not be read once its tables were dropped](everyday_older_capture_is_lost_with_its_tables.md) | From its terms, such a capture [can miss an overflow](older_capture_skips_an_overflow.md), as it did in the version that made it. |
 | [After two names were swapped, a declared statement that failed was called undeclared](failing_statement_after_a_swap_is_refused.md) |  |
 | [A flag from an outer join had a new table refused](flag_of_an_outer_join_refuses_a_new_table.md) |  |
+| [A `GRANT` on a capture makes its running `REFRESH CAPTURE` fail with `40001`](grant_fails_a_running_refresh.md) |  |
+| [Whoever holds a grant option is refused `GRANT ALL` and `REVOKE ALL`](grantor_cannot_say_all.md) |  |
 | [`grouping` missed a key that reads the clock](grouping_misses_a_key_that_reads_the_clock.md) |  |
 | [Two harmless changes are taken for conflicts](harmless_changes_are_taken_for_conflicts.md) | None of its own. |
+| [An Iceberg table of format 1 cannot be read once a partition field has been dropped](iceberg_is_refused_after_a_partition_field_is_dropped.md) | The metadata's JSON is passed over once more. |
+| [An Iceberg table that is partitioned by a column such as "région" cannot be read](iceberg_is_refused_for_a_partition_with_an_accent.md) |  |
+| [An Iceberg table that is partitioned by a `uuid` column cannot be read](iceberg_partitioned_by_a_uuid_is_refused.md) |  |
 | [Grouping sets with `k + 2` beside `k + 02` or `k + 2::integer` were refused](idle_cast_makes_a_twin_key.md) |  |
 | [JDBC could list neither foreign keys nor types](jdbc_cannot_list_keys_or_types.md) |  |
 | [After its columns had changed, a JDBC connection's `SELECT *` failed for ever](jdbc_never_prepares_again.md) |  |
 | [Under several grouping sets, a key that is an `AND` got `42803` inside a wider one](key_inside_a_wider_and_is_not_found.md) | Such a query is still not answered. |
 | [A group key that is an `AND` or an `OR` was not found](key_that_is_an_and_is_not_found.md) | `x AND a AND b` is answered too, which PostgreSQL refuses. With `WHY NOT`, such a `HAVING` gets `0A000`. |
 | [`CREATE TABLE (LIKE …)` was not refused by name](like_is_taken_for_a_column.md) | A new table's column that is called `like` has to be quoted, as in PostgreSQL. |
+| [Of two `REFRESH CAPTURE`s that overlap, one gets `40001` and is not tried again](lone_refresh_is_not_retried_after_a_conflict.md) | The work is done again, and the lost attempt is listed as failed. |
 | [A text file on S3 that took over three minutes could never be loaded](long_read_from_s3_always_fails.md) |  |
 | [One long text in a table kept its captures from being made](long_text_in_table_refuses_capture.md) | Conditions on such a column are not decided by its range. |
 | [A condition failed on rows that a materialised query had left out, if another `WITH` query used it](materialized_query_inside_another_is_no_fence.md) | That of a fence, in those places. A stored capture that says `MATERIALIZED` and now gets a fence is bound to another plan, so it is rerun until it is refreshed: see `unfenced_capture_is_refused`. |
 | [After `RIGHT JOIN … USING` of a `character`, a query grouped by the right side could not show the merged column](merged_character_is_not_its_right_side.md) |  |
+| [A folder table with `month=10`, 11 and 12 can no longer be read once `month=01` arrives](month_01_breaks_a_folder_table.md) | While the guess differs from the table's type, each statement passes once over the list of files. |
 | [A named scenario that read a view was accepted, and failed at every use](named_scenario_cannot_read_a_view.md) |  |
+| [The reference says that anyone can use a named scenario, but it takes a grant](named_scenario_is_not_for_anyone.md) |  |
 | [No capture could be made while `pg_temp` was first in the search path](no_capture_while_pg_temp_is_first.md) |  |
 | [An older capture that is in doubt cannot be read once its tables are dropped](older_capture_in_doubt_is_lost_with_its_tables.md) | An accepted capture may give a number in place of an error. |
 | [A subquery failed though a one-time test that is written after it is false](one_time_test_comes_after_a_subquery.md) |  |
@@ -696,11 +768,13 @@ Each has a page: how it showed, its cause, its fix and its test. 581 are mended,
 | [`ONLY (t AS x)` was accepted, and a table named `only` took no list of columns](only_takes_an_alias_in_its_parentheses.md) | An error about such a table points at the parenthesis before it. |
 | [Ordinary CSV files were refused, and their errors named no cause](ordinary_csv_files_are_refused.md) |  |
 | [A capture that version 0.2.1 made with gates was doubted, since gates are now put elsewhere](other_gates_put_a_capture_in_doubt.md) |  |
+| [Of two replacements of a new name that overlap, the later breaks the views over the earlier](overlapping_replace_cuts_a_view_off_its_capture.md) |  |
 | [Parquet with a dictionary of decimals or booleans was refused](parquet_dictionaries_are_refused.md) |  |
 | [A prepared query on `pg_catalog` failed if it had an alias of over 63 bytes](prepared_long_alias_on_pg_catalog_fails.md) |  |
 | [A prepared statement gets a protocol violation after its table has gained or lost a column](prepared_statement_breaks_the_protocol_after_ddl.md) |  |
 | [psql's `\password` always failed](psql_password_is_refused.md) |  |
 | [A query was refused in its own turn, because others took the room out of theirs](query_is_refused_in_its_turn_while_others_are_served.md) | A query that can never find room is refused later while others in line do. |
+| [A question in a sweep could not read the sweep's input](question_in_a_sweep_cannot_read_its_input.md) | The numeric columns of a question that reads an input are described without a scale. |
 | [A question in `FROM` could not read a view, and `SEEK` took no quoted target](question_in_from_cannot_read_a_view.md) | A question in `FROM` is parsed once more. |
 | [Grouping sets with `k + 2` beside `k + '2'` were refused](quoted_number_makes_a_twin_key.md) |  |
 | [A few rare uses of parentheses are syntax errors](rare_parentheses_are_refused.md) |  |
@@ -709,13 +783,16 @@ Each has a page: how it showed, its cause, its fix and its test. 581 are mended,
 | [Layers of subqueries that can fail were refused as too complex](recipes_make_a_plan_too_large.md) | Such a statement is bound twice, and may fail on a row that it drops. Four to six such layers, with several conditions each, still take up to ten times as long to plan as in 0.2.1. |
 | [`whatif cluster recover` told the operator to drop names that no statement knows](recovery_lists_internal_names.md) |  |
 | [A refresh crashes on a grouping over a `UNION ALL`](refresh_crashes_on_groups_over_a_union.md) |  |
+| [A refresh crashed once a lake had lost a group's least value](refresh_crashes_when_a_lake_loses_an_extreme.md) |  |
 | [A refresh fails on terms that hold a percentile or a mode](refresh_loses_track_of_a_percentile.md) |  |
+| [After a `GRANT` on a table, the next refresh of each of its captures starts afresh](refresh_starts_afresh_after_a_grant.md) |  |
 | [WHY NOT was refused for a query that had one of the names which relaxed SQL adds](relaxed_sql_takes_the_querys_names.md) |  |
 | [WHY NOT was refused where a subquery had the `*` of a relation that relaxed SQL numbers](relaxed_sql_widens_an_outer_star.md) |  |
 | [With only a named scenario in the search path, no capture was found](scenario_alone_in_search_path_finds_nothing.md) |  |
 | [A declared scenario whose subquery counts a captured table's rows was refused once that table was dropped](scenario_cannot_count_a_dropped_table.md) | One more stored column for each folded table of variables. Where the counts are needed, the time grows with the dropped table's rows: 0.25 s for 12 million. Under `count_changes = on` that is so for every scenario, which was before answered at once, with a notice that its rows could not be counted. |
 | [A join without rows failed on an unread column of the second of two materialised queries](second_unread_query_fails_beside_an_empty_join.md) | Otherwise the unread columns of the second query raise no error, as in version 0.2.2. |
 | [`generate_series` was refused in the select list of `DISTINCT ON`](series_under_distinct_on_is_refused.md) |  |
+| [`SHOW POLYNOMIAL` doubled with each step](show_polynomial_doubles_with_each_step.md) |  |
 | [A large join was refused for memory under `shrink_thresholds`](shrunk_thresholds_refuse_a_join.md) | Tests that shrink the thresholds over larger tables cross fewer boundaries of batches. |
 | [Four rare requests on `pg_catalog` were refused by the fixes of others](small_new_refusals.md) | A misspelt name in those schemas is NULL too. [Two other new refusals](harmless_changes_are_taken_for_conflicts.md) stay. |
 | [A join under `ORDER BY` and `LIMIT` failed on an unread column in a row that PostgreSQL does not reach](sorted_join_under_a_limit_fails_on_an_unread_column.md) | Where PostgreSQL does sort such a join, the unread column raises no error, as in version 0.2.2. |
@@ -726,9 +803,11 @@ Each has a page: how it showed, its cause, its fix and its test. 581 are mended,
 | [A view, capture or scenario that version 0.2 stored failed if its text was now refused](stored_text_of_0_2_is_refused.md) | Each text that is not marked is tokenised once more on each node. `whatif.captures` shows the new spelling. |
 | [The ALLOW line that a rerun suggested did not parse](suggested_allow_line_does_not_work.md) |  |
 | [The line that was suggested for a parameter outside its domain got 42710 from ALTER CAPTURE](suggested_parameter_line_is_refused.md) |  |
+| [A sweep overlooked an input that its named scenario used](sweep_overlooks_a_named_scenarios_input.md) |  |
 | [A sweep over quoted dates or NULL failed with a type error](sweep_refuses_quoted_values.md) |  |
 | [`TABLE pg_stat_activity` was a syntax error](table_of_pg_catalog_is_a_syntax_error.md) | A query on `pg_catalog` is cut into tokens once more. |
 | [With `--etcd`, a table with about forty captures could be neither purged nor dropped](table_with_forty_captures_cannot_be_purged.md) | Such a commit is tried again whenever any other change comes between its two steps. |
+| [Once 800 clones with long names pin a table, it can be neither revoked nor dropped](table_with_many_clones_takes_no_revoke.md) | The same. |
 | [Three windows over a small table with text were refused for memory](three_windows_over_text_run_out_of_memory.md) | Text that is a small part of its buffers is copied once more before a sort. |
 | [`statement_timeout` counted the client's time between two fetches](timeout_runs_while_a_portal_rests.md) |  |
 | [`unreachable_timeout` was ignored if it was set in the course of a transaction](timeout_set_in_a_transaction_is_ignored.md) |  |
@@ -738,7 +817,10 @@ Each has a page: how it showed, its cause, its fix and its test. 581 are mended,
 | [`--unreachable-timeout-s` did nothing for statements](unreachable_timeout_flag_is_ignored.md) | Whoever gives the flag less than 10 now has statements refused that much sooner. |
 | [An unused `WITH` query failed on a constant under `EXISTS`](unused_with_fails_in_exists.md) |  |
 | [Updating a temporary table again and again uses up its user's quota](updated_temporary_table_fills_its_quota.md) | A transaction that writes to a temporary table usually takes two more round trips to the catalog. A replaced file counts for as long as one of the same write is in use. |
+| [After the upgrade, a scheduled capture stayed in doubt while its tables were quiet](upgrade_shuts_out_the_readers_of_a_scheduled_capture.md) | Each such capture is made afresh just after the upgrade. |
+| [An accepted capture got `WI001` once its lake had let a file go](upgrade_silences_a_capture_whose_lake_has_moved_on.md) |  |
 | [`INSERT … VALUES … LIMIT` was a syntax error](values_with_a_limit_cannot_be_inserted.md) |  |
+| [`CREATE OR REPLACE VIEW` is refused when a factor goes from 0.9 to 0.95](view_cannot_be_replaced_with_another_factor.md) | A replacement that changes the length of a `varchar` is refused now, as in PostgreSQL. |
 | [Dropping or retyping a column that a view has never seen breaks the view for good](view_dies_when_later_column_changes.md) |  |
 | [A view's question is refused after a column is renamed and renamed back](view_is_refused_after_a_rename_and_back.md) | None of its own. |
 | [A view is refused after a reload of a table that its scenario does not change](view_is_refused_for_a_table_that_its_scenario_leaves.md) | None of its own. |
@@ -748,6 +830,7 @@ Each has a page: how it showed, its cause, its fix and its test. 581 are mended,
 | [With WHY NOT in ALLOW, a query that runs could not be captured](why_not_makes_the_capture_fail.md) | Such a capture needs its pinned versions for `WHY NOT`. |
 | [WHY NOT under a scenario that is not declared got WI001, though the same WHAT IF was rerun](why_not_refuses_undeclared_scenarios.md) | Each set of operators that such a search tries is a rerun. |
 | [The workbench compared nothing if a key with a fraction and an `integer` each tell the rows apart](workbench_compares_nothing_beside_an_integer.md) |  |
+| [The workbench refused a sweep from `-20%`, and saving a scenario that was built on](workbench_refuses_plain_input.md) |  |
 
 ## Mended: too slow
 

@@ -132,9 +132,9 @@ pub(crate) fn exactly(value: &Value) -> Bounds {
 }
 
 impl Snapshot {
-    /// Whether some file has NULL for a partition column.
-    pub fn has_null_partition(&self) -> bool {
-        self.files.iter().any(|(_, file)| file.constants.values().any(Value::is_null))
+    /// What its files have for the partition columns.
+    pub fn partition_values(&self) -> impl Iterator<Item = &Value> {
+        self.files.iter().flat_map(|(_, file)| file.constants.values())
     }
 
     pub(crate) fn new(fingerprint: u64, columns: Columns, mut files: Vec<DataFile>) -> Snapshot {

@@ -5,6 +5,7 @@
 //! basis, and its next refresh starts afresh. Until then, one that a known mistake can have reached is in doubt.
 
 use capture::Capture;
+use exact::Value;
 use language::StoredAs;
 use tables::{Body, Encoded, Entry, Origin, decode};
 
@@ -39,13 +40,18 @@ pub(crate) fn converted(body: &[u8], entry: &Entry) -> Option<Entry> {
     }
 }
 
-/// Whether it is a pin over which a rerun could be as wrong as the terms. An Iceberg folder's highest metadata was taken for
-/// its current one, and a partition that was not found by its name for NULL.
+/// Whether it is a pin over which a rerun could be as wrong as the terms.
 fn may_be_misread(pin: &Entry) -> bool {
-    pin.external().filter(|external| external.location.stored_as == StoredAs::Iceberg).is_some_and(|external| {
-        let is_named = external.location.path.ends_with(".metadata.json");
-        external.snapshot().is_ok_and(|snapshot| !is_named || snapshot.has_null_partition())
-    })
+    let Some((external, Ok(snapshot))) = pin.external().map(|it| (it, it.snapshot())) else { return false };
+    let mut partitions = snapshot.partition_values();
+    match external.location.stored_as {
+        // Folders such as `1.1` and `1.10` became one number, and a time slot an instant.
+        StoredAs::Parquet => partitions.any(|value| matches!(value, Value::Numeric(_) | Value::Timestamp(_))),
+        // A folder's highest metadata was taken for its current one, and a partition that was not found for NULL.
+        StoredAs::Iceberg => !external.location.path.ends_with(".metadata.json") || partitions.any(Value::is_null),
+        // A file's bounds could be those of a dropped column with a like name, of which no trace is left.
+        StoredAs::Delta => true,
+    }
 }
 
 /// A capture with the doubts that its terms deserve, if a program of format 2 or before made them.

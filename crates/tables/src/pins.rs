@@ -80,15 +80,14 @@ impl Transaction {
             tables.find(|pinned| pinned.name == table).ok_or_else(|| Error::internal(format!("{table} has no pin")))?;
         let capture = &capture.table.name;
         self.note_named(&table.name);
-        let lack = match Found::among(&self.snapshot().await?, &pin_name(table.id, capture)).await? {
-            Some(pin) if pin.entry.external().is_some_and(|it| it.may_be_misread) => "may have been misread",
+        let (lack, comfort) = match Found::among(&self.snapshot().await?, &pin_name(table.id, capture)).await? {
+            Some(pin) if pin.entry.external().is_some_and(|it| it.may_be_misread) => ("may have been misread", ""),
             Some(pin) => return Ok(pin),
-            None => "is gone",
+            None => ("is gone", "It still answers the scenarios that it declares. "),
         };
         let message = format!("the version of \"{}\" that capture \"{capture}\" was made from {lack}", table.name);
-        Err(Error::new(Code::UNDECLARED, message).with_hint(
-            "It still answers the scenarios that it declares. REFRESH CAPTURE makes it from the tables of today.",
-        ))
+        Err(Error::new(Code::UNDECLARED, message)
+            .with_hint(format!("{comfort}REFRESH CAPTURE makes it from the tables of today.")))
     }
 
     /// Whether some capture answers scenarios that were made for this table, which may have been dropped.

@@ -7,11 +7,19 @@ import { useSql } from "../api.js";
 import { conditionsOf, quote, string, where } from "../sql.js";
 import { under } from "./view.js";
 
-/** The columns that may tell rows apart, with those last that a scenario is likely to change. */
+/**
+ * The columns that may tell rows apart, with those last that a scenario is likely to change. Between the `tied` first ones
+ * there is nothing to choose, and one may be a rank that passes from row to row, so they count only together.
+ */
 function candidatesOf({ keys, classes }, filters) {
   const isSet = ({ name }) => classes.some(({ set }) => set.some((own) => own.name === name));
   const risk = (key) => isSet(key) + 2 * (key.role !== "key" && filters.some(({ name }) => name === key.name));
-  return keys.toSorted((a, b) => risk(a) - risk(b) || b.distinct - a.distinct).map(({ name }) => quote(name));
+  const order = (a, b) => risk(a) - risk(b) || b.distinct - a.distinct;
+  const sorted = keys.toSorted(order);
+  return {
+    candidates: sorted.map(({ name }) => quote(name)),
+    tied: keys.filter((key) => !order(key, sorted[0])).length,
+  };
 }
 
 const groupedBy = (names) => (names.length ? ` GROUP BY ${names}` : "");
@@ -35,14 +43,14 @@ export function useFiltering(filters, capture, statements, round) {
     ),
   );
   const baseline = `what_if(${string(capture.relation)}, '')`;
-  const candidates = candidatesOf(capture, filters);
+  const { candidates, tied } = candidatesOf(capture, filters);
   const isPicked = `(${onFigures.join(" AND ")}) IS TRUE`;
   const hasGroup = (names, test) => `EXISTS (SELECT FROM ${baseline}${groupedBy(names)} HAVING ${test})`;
   const isMixed = hasGroup(candidates, `bool_or(${isPicked}) AND NOT bool_and(${isPicked})`);
   const repeats = candidates.map((_, count) => hasGroup(candidates.slice(0, count), "count(*) > 1"));
   const survey = useSql(onFigures.length > 0 && `SELECT ${[isMixed, ...repeats]}`, round);
   const [mixed, ...repeated] = (!survey.isStale && survey.result?.rows[0]) || [];
-  const identity = repeated.includes("f") ? candidates.slice(0, repeated.indexOf("f")) : candidates;
+  const identity = repeated.includes("f") ? candidates.slice(0, Math.max(tied, repeated.indexOf("f"))) : candidates;
   const [picked, scenario] = [`${baseline}${where([...onKeys, ...onFigures])}`, under(capture, statements)];
   // If some rows go and others come, they may be the same ones under new keys.
   const hasLost = `EXISTS (SELECT FROM ${picked} AND NOT ${isAmong(scenario, identity)})`;

@@ -250,8 +250,10 @@ class Levers(Workbench):
           CREATE CAPTURE bills AS SELECT who, kind, sum(fee) AS bill FROM dues GROUP BY 1, 2 ALLOW (UPDATE dues SET fee);
           CREATE CAPTURE banded AS SELECT fee > 50 AS is_large, fee::int AS bill, who FROM dues ALLOW (UPDATE dues SET fee);
           CREATE CAPTURE moving AS SELECT fee, sum(fee) AS bill FROM dues GROUP BY 1 ALLOW (UPDATE dues SET fee);
+          CREATE CAPTURE ranked AS SELECT 'no. ' || rank() OVER (ORDER BY abs(fee - 52)) AS place, who, fee AS bill FROM dues
+            ALLOW (UPDATE dues SET fee);
           CREATE CAPTURE nameless AS SELECT sum(fee) AS bill FROM dues GROUP BY who ALLOW (UPDATE dues SET fee)"""
-        self.make(sql, "DROP CAPTURE bills, banded, moving, nameless; DROP TABLE dues", "bills")
+        self.make(sql, "DROP CAPTURE bills, banded, moving, ranked, nameless; DROP TABLE dues", "bills")
         results = self.page.locator(".results")
 
         def cut_and_filter(limit="100.00"):
@@ -274,6 +276,9 @@ class Levers(Workbench):
         self.click("moving")
         cut_and_filter("200.00")
         self.expect_text("The scenario changes fee")
+        self.click("ranked")
+        cut_and_filter()
+        self.expect_text("The scenario changes place or who")
         self.click("nameless")
         cut_and_filter()
         self.expect_text("Of some rows with the same keys, not all meet bill <= 100.00")

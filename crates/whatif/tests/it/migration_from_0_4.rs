@@ -189,10 +189,10 @@ fn a_doubt_is_listed_and_ends_only_by_a_refresh_or_an_acceptance() -> Result<()>
     service.restart(0)?;
     let listed = "SELECT string_agg(name, ' ' ORDER BY name) FROM whatif.captures WHERE reason LIKE 'in doubt%'";
     // A schedule waits neither for its period nor for a write.
-    await_answer(&service, 0, listed, "of_renamed of_replaced of_uncommitted")?;
+    await_answer(&service, 0, listed, "of_delta of_renamed of_replaced of_uncommitted of_versions")?;
     let client = &mut service.connect(0)?;
     assert!(!is_in_doubt(client, "scheduled")?);
-    for table in ["uncommitted", "renamed"] {
+    for table in ["uncommitted", "renamed", "versions", "delta"] {
         for statement in ["TABLE of_#", "ALTER CAPTURE of_# ALLOW (DELETE FROM #)"] {
             let failure = client.run(&statement.replace('#', table))?.expect_err("its pin is as wrong as its terms");
             assert!(failure.to_string().contains("may have been misread"), "{failure}");
@@ -201,6 +201,6 @@ fn a_doubt_is_listed_and_ends_only_by_a_refresh_or_an_acceptance() -> Result<()>
     assert!(client.run("TABLE of_replaced")?.is_err());
     client.execute("ALTER CAPTURE of_replaced ACCEPT")?;
     assert_eq!(scalar(client, "WHAT IF (UPDATE replaced SET amount = amount * 2) TABLE of_replaced")?, "60");
-    assert_eq!(scalar(client, listed)?, "of_renamed of_uncommitted");
+    assert_eq!(scalar(client, listed)?, "of_delta of_renamed of_uncommitted of_versions");
     Ok(())
 }

@@ -1,0 +1,15 @@
+# A `LIMIT` after a deep `OFFSET` runs out of memory
+
+State: open
+Class: refused
+Found by: a tester (a model) of the core's evaluator
+
+**How it showed.** `ORDER BY … OFFSET 300000 LIMIT 5` over six million rows got `53200` on 512 MiB. Without the `LIMIT` it was answered.
+
+**Cause.** Not confirmed. Under a limit each shard sorts too, and past 100,000 rows those are whole sorts, which probably starve each other.
+
+**Fix.** None yet. Leave the `LIMIT` out, and fetch from a cursor.
+
+**Test.** `bugs/open/refused/limit_after_a_deep_offset_runs_out_of_memory.py` is expected to fail.
+
+**Cost.** None.
