@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 704 are mended, and 95 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 726 are mended, and 94 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -12,6 +12,7 @@ Each has a page: how it showed, its cause, its fix and its test. 704 are mended,
 | [An upload with a bad value is said to be `committed_in_part`, though nothing was committed](failed_upload_says_committed_in_part.md) | wrong |
 | [A fault of memory can reach an answer](fault_of_memory_can_reach_an_answer.md) | wrong |
 | [`whatif.health` counts a rotten copy until something reads it](health_counts_a_rotten_copy.md) | wrong |
+| [An Iceberg folder shows old rows after its catalog has moved the metadata without a sign](iceberg_is_stale_after_a_move_that_leaves_no_sign.md) | wrong |
 | [A one-time test over no rows raises no error in some subqueries of `FROM`](inner_one_time_test_raises_no_error.md) | wrong |
 | [A condition outside a `MATERIALIZED` query can hide an error inside it](materialized_is_no_fence.md) | wrong |
 | [A column of a materialised `WITH` query that nobody reads may raise no error](materialized_query_skips_an_unused_column.md) | wrong |
@@ -19,10 +20,7 @@ Each has a page: how it showed, its cause, its fix and its test. 704 are mended,
 | [A named scenario of 0.2.3 whose column was dropped and added again takes the new column after the upgrade](scenario_of_0_2_takes_a_column_that_was_added_again.md) | wrong |
 | [`SEEK` can miss a turn between two values that it tried, and still gives a verdict](seek_misses_a_turn_between_two_values.md) | wrong |
 | [`sources()` leaves out the rows that reach a cell through a window's frame](sources_leave_out_a_windows_frame.md) | wrong |
-| [`trace()` does not find the calls of a customer who has no row, if the key is a numeric, is under `ROLLUP`, or the value comes first](trace_carries_only_some_keys_across_a_join.md) | wrong |
 | [`trace()` says that a filter drops nothing, if the column asked about comes from a subquery that looks up a range](trace_hides_drops_before_a_correlated_lookup.md) | wrong |
-| [`trace()` says that a join drops nothing, if it drops rows by a filter in its `ON` and the condition is about the joined table](trace_hides_what_a_filter_in_on_drops.md) | wrong |
-| [`trace()` says that no row came and none was dropped, for a missing group whose key is a `date_part()` or a plain numeric](trace_loses_a_missing_group_of_floats.md) | wrong |
 | [After the upgrade, a view that names the columns of a `COMPARE` shows the difference under the name of the baseline](upgrade_shifts_the_columns_of_a_compare_view.md) | wrong |
 | [The workbench has some smaller faults](workbench_has_small_faults.md) | wrong |
 | [Six analysts leave a capture under a tenth of a node's time](capture_starves_beside_a_few_analysts.md) | crash |
@@ -31,6 +29,7 @@ Each has a page: how it showed, its cause, its fix and its test. 704 are mended,
 | [While a backup writes to a slow archive, a load from local files waits until it is nearly done](slow_backup_holds_up_loads.md) | crash |
 | [A one-row `UPDATE` never commits beside a few analysts and three captures, though it is quick beside either](small_write_waits_behind_starved_work.md) | crash |
 | [`PURGE` succeeds though a node that was retired while dead still has the rows](dead_nodes_disk_keeps_purged_rows.md) | security |
+| [A `REVOKE` stops neither an open cursor nor an uncommitted write, if the table is dropped afterwards](drop_undoes_a_revoke_for_cursors_and_commits.md) | security |
 | [A kill can lose audit lines that wait for a stalled reader](kill_loses_queued_audit_lines.md) | security |
 | [Values that version 0.2 quoted in a failure stay in the voters' files after `PURGE`](old_failure_texts_stay_in_the_voters_files.md) | security |
 | [A capture, refresh or clone waits without a bound for a restarted holder to read its disk](capture_waits_for_a_restarted_holder.md) | faults |
@@ -68,7 +67,6 @@ Each has a page: how it showed, its cause, its fix and its test. 704 are mended,
 | [A change fails on a row that its guard leaves out, if the guard's branches share a condition](change_tests_a_guard_with_or_too_late.md) | refused |
 | [Trailing spaces beside a `character` are refused where they change nothing](character_refuses_spaces_that_do_not_matter.md) | refused |
 | [dbt's snapshots and incremental models fail once a source's `varchar` is widened](dbt_cannot_widen_a_varchar.md) | refused |
-| [A Delta table cannot be read once a partition column is widened](delta_is_refused_after_a_partition_column_is_widened.md) | refused |
 | [A query of a local Delta table fails now and then while its writer commits: a log file is said to have changed](delta_read_fails_beside_a_commit.md) | refused |
 | [A user without the table is refused `SET fee = fee * factor` if the factor is joined by a range of a `BY` column](grantee_cannot_scale_a_value_by_bands.md) | refused |
 | [A held cursor over its own transaction's rows gets `WI002` once they are deleted](held_cursor_loses_its_own_transactions_rows.md) | refused |
@@ -84,6 +82,7 @@ Each has a page: how it showed, its cause, its fix and its test. 704 are mended,
 | [Under a scenario that is not declared, `WHY NOT` gives `53400` where only one operator can affect the row](rerun_why_not_gives_up_on_idle_operators.md) | refused |
 | [After a restore into another number of shards, a scheduled capture over a view never refreshes itself again, and `PURGE` fails on it](restore_into_other_shards_stops_a_schedule.md) | refused |
 | [A pattern on S3 is refused if another key under its folder has two slashes in a row](s3_key_with_two_slashes_fails_a_pattern.md) | refused |
+| [A new cluster waits for `cluster init` if a seed is spelt otherwise than its `--peer`](seeds_by_host_name_no_longer_found_a_cluster.md) | refused |
 | [A shuffled join or `DISTINCT` aggregate of long values is refused for memory](shuffled_long_rows_do_not_spill.md) | refused |
 | [A few rare requests have another outcome than in PostgreSQL](small_differences_from_postgresql.md) | refused |
 | [Once a captured table is dropped, a scenario's subquery over a column that no class reads gets `WI001`](subquery_over_a_dropped_table_is_refused.md) | refused |
@@ -111,7 +110,7 @@ Each has a page: how it showed, its cause, its fix and its test. 704 are mended,
 | [One `ALTER TABLE` that changes two types stores wrong values](alter_using_reads_altered_columns.md) | As in PostgreSQL, a statement cannot retype or drop a column that it adds. |
 | [A backup whose archive is deleted while it runs reports success](backup_succeeds_though_its_archive_was_deleted.md) | A second listing of each shard's folder. |
 | [A backup of 520 users who are each in 14 groups can never be restored](backup_with_many_memberships_cannot_be_restored.md) | None. The backups were sound, and restore now. |
-| [A `COPY … TO` that fails with 57014 has replaced its file](cancelled_export_replaces_the_file.md) | The upload of the last parts cannot be cancelled. |
+| [A `COPY … TO` that fails with 57014 has replaced its file](cancelled_export_replaces_the_file.md) | After 40003 the client must look at the file. |
 | [A capture was committed though the table files that it needs had only two copies](capture_committed_on_two_copies.md) | Every commit asks twice for all the files that its new manifests list. After the loss of a node, a write to a table waits until that table has its three copies again, and one to a table with a file that is lost for good is refused. |
 | [A capture was acknowledged with two good copies of a file that it pins](capture_counts_an_unread_copy.md) |  |
 | [A small compressed file was skipped as a header](compressed_file_is_taken_for_a_header.md) |  |
@@ -129,6 +128,8 @@ Each has a page: how it showed, its cause, its fix and its test. 704 are mended,
 | [In the editor, `BEGIN`, `DELETE` and `ROLLBACK` all succeeded, and the rows were gone](editor_forgets_its_session_between_runs.md) | In the editor, `SET` has to be `SET LOCAL`, and a run has to drop its temporary tables. |
 | [Nodes that found their keys missing from etcd deleted every file](etcd_without_our_keys_deletes_every_file.md) | A new key, `clusters/<id>`. One more condition and read in each transaction, and two more transactions at a node's start. |
 | [The copies on a failed or full disk were never made again while its node ran](failed_disk_is_never_repaired.md) | One small synced write every 2 s on each node of a cluster. The map and heartbeats have new optional fields. |
+| [A `COPY … TO` of over 10 MiB fails with 58000, and has replaced its file](failed_export_in_parts_has_replaced_its_file.md) | It goes by the words of `object_store`'s message, which that test holds. |
+| [A `BACKUP` that finds its archive deleted removes a later backup's record](failing_backup_deletes_anothers_record.md) | After that error `SHOW BACKUPS` may list a backup whose files are gone, and the next must be taken. |
 | [A node on a disk from the cluster's early days brings back the old catalog beside the living one](first_node_resumes_alone_from_an_old_disk.md) | After all nodes have stopped, the cluster serves about 5 s later. |
 | [One flipped bit in a lone node's catalog made it forget a table and delete its files](flipped_bit_in_lone_catalog_deletes_table.md) | A start reads the whole file. |
 | [One node on another cluster's folder keeps the others from ever starting their catalog](foreign_folder_stops_the_catalog_for_good.md) | Memberships have new fields, which 0.2 ignores. |
@@ -207,6 +208,7 @@ Each has a page: how it showed, its cause, its fix and its test. 704 are mended,
 | [A parameter that is declared `text[]` is compared as one text](array_parameter_is_taken_for_a_text.md) | `SELECT $1` and `concat($1)` of an array gave its text as it was sent, and are refused now. Cast it to text. |
 | [The declared type of an array parameter is thrown away, so `= ANY($1)` finds the wrong rows](array_parameter_loses_its_type.md) | A capture made with such a parameter has a variant that version 0.2 does not read. |
 | [A backup has rows that were sent seconds after its `taken_at`](backup_has_rows_from_after_its_taken_at.md) | At times one more read of the catalog. |
+| [A `BACKUP` that fails with an error other than 40003 exists all the same](backup_that_failed_is_listed.md) |  |
 | [With a view in the statement, the baseline over HTTP is the scenario itself](baseline_is_the_scenario.md) | The baseline's audit line has the bare query as its text. |
 | [The baseline over HTTP is of a later snapshot, so others' writes show as the scenario's effect](baseline_reads_another_snapshot.md) |  |
 | [A byte order mark stayed in the first key](byte_order_mark_stays_in_the_first_key.md) |  |
@@ -221,6 +223,7 @@ Each has a page: how it showed, its cause, its fix and its test. 704 are mended,
 | [ORDER BY and LIMIT after a query in parentheses applied to its result](clauses_after_a_parenthesis.md) | A clause that comes twice is now `42601`, as in PostgreSQL. |
 | [A named scenario gave the baseline after a swap of columns in a reloaded table](column_swap_after_a_reload_gives_the_baseline.md) | 16 bytes or so in a scenario's entry for each such table. [A view's own statements](views_question_misses_a_reload.md) have a check of their own. |
 | [`COMMIT AND CHAIN` is not understood](commit_and_chain_is_not_understood.md) |  |
+| [`COMPARE` of a `DISTINCT` said that every row vanished](compare_of_distinct_says_that_every_row_vanished.md) |  |
 | [COMPARE took a float column for part of the key](compare_takes_floats_for_keys.md) |  |
 | [A view's computed column is listed with a precision and scale that nobody declared](computed_column_is_listed_with_a_made_up_scale.md) |  |
 | [`CREATE TABLE AS` gave a plain `numeric` for a `CASE` whose condition is a constant](constant_case_loses_the_declared_scale.md) |  |
@@ -242,6 +245,7 @@ Each has a page: how it showed, its cause, its fix and its test. 704 are mended,
 | [A default that is a time lost its hours when the column's type changed](default_time_is_cast_twice.md) | A column has a new field, `uncast_default`, which is safe to lose. Defaults that are already stored lack it. |
 | [A new column of a Delta table shows the values of a dropped one whose name is alike](delta_column_takes_a_dropped_columns_values.md) |  |
 | [A view's question gives the baseline after a swap of columns, once another column is dropped](drop_column_lifts_the_views_refusal.md) | None of its own. |
+| [DuckDB read the key of a view of `COMPARE` as a float](duckdb_reads_a_compare_views_key_as_a_float.md) |  |
 | [After a capture's factor goes from 0.9 to 0.95, DuckDB reads a view of it ten times too large](duckdb_reads_a_view_ten_times_too_large.md) | A query on `pg_attribute` or `information_schema.columns` binds each such view that its user may see, and passes once over each capture's record. DuckDB reads a computed `numeric` as a `DOUBLE`, as it does from PostgreSQL, unless the query casts it. |
 | [DuckDB's `postgres_query` loses digits of a `numeric(p,s)` column](duckdb_reads_a_what_if_as_floats.md) |  |
 | [An empty node at a former voter's address joined that cluster, whatever its seeds](empty_node_is_drawn_into_another_cluster.md) | An emptied voter that shares no seed with the others now waits for one of its own to answer, as any other node does. If none ever does, as when it lists only itself, it waits until it is given the cluster's seeds. It used to be taken back, but to the node the two cases look alike. |
@@ -366,6 +370,7 @@ Each has a page: how it showed, its cause, its fix and its test. 704 are mended,
 | [A question in a view's `FROM` looked up its names each time that it was read](question_in_a_view_finds_its_tables_late.md) | A lasting view whose question names a temporary table is refused, as any other is. |
 | [COMPARE over a question in FROM showed the scenario's figures on both sides](question_in_from_is_asked_once.md) | The inner question runs once for each side or point. The same text in two places that have different scenarios gets `0A000`. |
 | [A question in `FROM` read what is stored in the place of a query of the `WITH` around it](question_in_from_overlooks_a_with.md) | Whoever meant what is stored has to write its schema. |
+| [A rebuild of an empty table by `DELETE` and `COPY` beside a `NEW_FILES` load leaves each file in it twice](rebuild_of_an_empty_table_takes_files_twice.md) | A plain load in a transaction block gets `40001` if `NEW_FILES` has taken one of its files meanwhile. |
 | [After a clean stop that one of five nodes does not survive, `whatif cluster recover` says to drop intact tables](recover_says_to_drop_intact_tables.md) | The command waits for nodes that are joining. |
 | [A refresh after a reload counted a formerly heavy key's rows twice](refresh_after_a_reload_counts_a_formerly_heavy_key_twice.md) | The one refresh after such a reload exchanges rows, or starts afresh. |
 | [A refresh kept terms whose scope had been judged by other time zones](refresh_keeps_terms_whose_scope_had_other_time_zones.md) | Such a capture is rerun after any new edition, until it is refreshed. |
@@ -445,6 +450,10 @@ Each has a page: how it showed, its cause, its fix and its test. 704 are mended,
 | [`AT TIME ZONE` on `pg_catalog` gave the time in UTC](time_zone_on_pg_catalog_is_passed_over.md) | That refusal, also of a `timestamp` constant, which was answered rightly. With `'UTC'` the type stayed `timestamptz` until [a later fix](pg_catalog_keeps_some_of_datafusions_ways.md). |
 | [A `timestamp` on `pg_catalog` was shown as a `timestamptz`](timestamp_on_pg_catalog_gets_a_zone.md) | One more relation is derived when the listing changes. |
 | [A what-if's count or sum over no matching rows gave no row at all](total_over_no_rows_has_no_row.md) |  |
+| [`trace()` beside an accepted capture mixed two editions of a time zone](trace_beside_an_accepted_capture_mixes_two_editions.md) | That statement is refused until the capture is refreshed. |
+| [`trace()` carried only some keys across a join](trace_carries_only_some_keys_across_a_join.md) |  |
+| [`trace()` hid what a filter in `ON` dropped](trace_hides_what_a_filter_in_on_drops.md) |  |
+| [`trace()` lost a missing group whose key was a float or a plain numeric](trace_loses_a_missing_group_of_floats.md) |  |
 | [A long name was not found among `COMPARE`'s columns, nor in `pg_catalog`](truncated_name_is_not_found.md) | `COMPARE`'s columns for a name of 62 or 63 bytes are truncated alike, and get `42702` if a query around it names one. |
 | [Two processes of one address could both hold its lease](twin_takes_over_within_a_heartbeat.md) |  |
 | [Two images from when the cluster had three nodes answer without an acknowledged load](two_images_from_before_the_cluster_grew.md) | On three or four nodes, a power cut that ruins a voter's disk takes `whatif cluster recover`. |
@@ -453,7 +462,7 @@ Each has a page: how it showed, its cause, its fix and its test. 704 are mended,
 | [Once a capture's tables were dropped, a subquery that no row asked for raised its error under a scenario](unasked_subquery_fails_without_its_tables.md) | A scenario or a relaxed query that truly fails, in a capture with a subquery that can, runs twice. |
 | [The files of a failed Databricks job were loaded](uncommitted_databricks_files_are_loaded.md) |  |
 | [A capture that a purge could not refresh forgets that its table was renamed](unpurged_capture_forgets_a_rename.md) | A question to a capture whose table was dropped looks through the catalog's entries, once for each such table. On five busy nodes with four dropped tables, the median went from 0.8 to 2 ms, and with 950 tables from 1–3 to 6–16 ms, or 20 during commits. With two nodes paused just after a large commit, a first answer took 1.1 s in place of under 10 ms. |
-| [After the upgrade, a capture was rerun over an Iceberg pin that was as wrong as its terms](upgrade_reruns_a_misread_iceberg_snapshot.md) | A right capture of an Iceberg folder gets `WI001` too, until it is refreshed or accepted. |
+| [After the upgrade, a capture was rerun over a lake's pin that was as wrong as its terms](upgrade_reruns_a_misread_iceberg_snapshot.md) | A right capture of an Iceberg folder or a Delta table gets `WI001` too, until it is refreshed or accepted. |
 | [An upload lost rows, quotes and digits](upload_is_typed_and_loaded_by_two_readers.md) | The page reads a file twice, and its libraries are 87 kB larger. A file that is not in UTF-8 or UTF-16 is refused, where its `COPY` could be given an `ENCODING`. |
 | [An upload read `1.250` as one and a quarter, and `2,50` as two fields](upload_misreads_decimal_commas.md) |  |
 | [After `40003` a change to a user, or probably to a view, can take effect though the system views showed no sign of it](users_view_does_not_tell_after_40003.md) | A new view, and a new column. One more transaction of the catalog for a commit of several names, and two for a change to a user. A query on `pg_roles` takes a heartbeat, and so is refused without the catalog. |
@@ -613,10 +622,12 @@ Each has a page: how it showed, its cause, its fix and its test. 704 are mended,
 | [`RESET ALL` undoes `SET ROLE`, so a pool's connection gets its login's rights back](reset_all_gives_up_the_role.md) |  |
 | [A backup that falls inside a `PURGE` restores a capture that keeps the erased customer](restored_purge_is_never_finished.md) | A new field in a backup's record. |
 | [A retired node's disk kept the replicated tables, and no `PURGE` reached them](retired_disk_keeps_purged_rows.md) | A retiring node may exit up to 15 s later. Its disk is no longer a fourth copy of the replicated tables. |
+| [A former member of a capture's owner commits `ALTER CAPTURE … ALLOW`, if a refresh came between](retried_alter_capture_forgets_its_rights.md) |  |
 | [Once a grantor has become the owner, `REVOKE` of what she granted takes nothing away](revoke_does_nothing_after_a_change_of_owner.md) | As in PostgreSQL, a former owner keeps no grant that she had before. |
 | [No `REVOKE` stops a cursor whose rows come from a question in `FROM`](revoke_misses_a_cursor_over_a_question.md) |  |
 | [`REVOKE` stops neither a cursor nor an open write that reads a table through `sources()`](revoke_misses_cursors_and_commits_on_sources.md) | A member of `pg_read_all_data` has the table looked up, as other analysts have. |
-| [An analyst whose `SELECT` was revoked reads the table again once it is dropped, if she has a transaction open](revoked_owner_reads_a_dropped_table.md) | One more look-up for a rerun in a transaction block. |
+| [An analyst whose `SELECT` was revoked reads the table again once it is dropped, if she has a transaction open](revoked_owner_reads_a_dropped_table.md) | One more look-up for an analyst's rerun. |
+| [An analyst whose `SELECT` was revoked reads the table, if it is dropped while a lone statement of hers runs](revoked_owner_reads_a_table_dropped_during_her_statement.md) | One more look-up for an analyst's rerun. |
 | [With `--etcd`, the nodes of a second cluster, with other credentials, joined the first](second_cluster_on_one_etcd_joins_the_first.md) |  |
 | [One analyst's query spilled until the disk was full](spills_fill_the_disk.md) | A query that would spill more than half of the free room is refused, an administrator's too. |
 | [While one node's disk is stalled, purged rows stay on the disks of all the others](stalled_disk_keeps_purged_rows_on_all_other_disks.md) | Each pass copies the list of writes and of superseded manifests. |
@@ -630,6 +641,8 @@ Each has a page: how it showed, its cause, its fix and its test. 704 are mended,
 
 | Bug | What the fix costs |
 |---|---|
+| [A bad sector in a voter's log leaves five nodes with four voters for good](bad_sector_in_a_voters_log_is_never_mended.md) | Such a log keeps the room that was allocated for it. |
+| [A bad sector in `voter/membership` keeps a node from starting](bad_sector_in_the_membership_keeps_a_node_from_starting.md) |  |
 | [Queries on pg_catalog and statements on users ignore the session's `unreachable_timeout`](catalog_query_ignores_unreachable_timeout.md) | A query that first waits for its turn and then computes without a break can take up to 40 s in all. |
 | [A clock that runs ahead for a few seconds stops `REFRESH EVERY` for as long as it was ahead](clock_jump_stops_a_schedule.md) | Until it is refreshed, such a capture's `behind` is that distance. |
 | [A node that was cloned from another's disk votes as that one](cloned_disk_votes_as_its_original.md) |  |
@@ -637,6 +650,7 @@ Each has a page: how it showed, its cause, its fix and its test. 704 are mended,
 | [A node that was cut off logged that the catalog does not start](cut_off_node_says_the_catalog_does_not_start.md) |  |
 | [A relay that could not reach its placement group made the whole group seem down](cut_off_relay_hides_its_whole_group.md) | The first broadcast after a node of another group dies waits for its silence twice. |
 | [An emptied node that shared no seed with its cluster waited, and did not say for what](emptied_node_waits_without_a_word.md) |  |
+| [While S3 does not answer, no timeout or cancel stops a `COPY … TO`](export_to_a_silent_store_cannot_be_stopped.md) |  |
 | [One false alarm made a shuffle wait for a stalled disk](false_alarm_brings_back_a_stalled_disk.md) | 200 ms for each fault past the second. |
 | [On slow disks, a shuffle was refused for one lost node](false_alarms_use_up_a_shuffles_attempts.md) | After four alarms, a shuffle that cannot succeed is refused two attempts later. |
 | [A node that nobody had retired exited with success, as if it had been](forgotten_node_exits_as_retired.md) |  |
@@ -663,6 +677,7 @@ Each has a page: how it showed, its cause, its fix and its test. 704 are mended,
 | [Once every seed has been retired, a new node with the same `--seeds` never joins](no_node_joins_once_the_seeds_are_retired.md) | Such a node joins 6 s later. One whose copy of the credentials is older than the retirements has no way to the cluster, and still logs that it needs a living seed. |
 | [Whole folders at new addresses can neither start nor be recovered](no_restore_at_new_addresses.md) |  |
 | [Many nodes that start at once keep the first voter from adding a second](nodes_that_start_at_once_never_form.md) | One more hop on each call to the catalog. |
+| [One damaged inode among a node's segments keeps it from starting](one_bad_inode_keeps_a_node_from_starting.md) |  |
 | [One stalled disk hung every other node's writes](one_stalled_disk_hangs_every_write.md) | A write can wait about 17 s when a disk first stalls. |
 | [Overload alone takes the answers a second to near nothing](overload_takes_busy_nodes_for_dead.md) | Under overload, reads get `53000`. |
 | [A node that did not trust its etcd's certificate said only that the catalog was unreachable](own_etcds_refusal_is_called_unreachable.md) |  |
@@ -717,11 +732,13 @@ Each has a page: how it showed, its cause, its fix and its test. 704 are mended,
 |---|---|
 | [`pg_stat_activity` shows a statement without its comments](activity_drops_a_leading_comment.md) |  |
 | [An archive on S3 takes objects in deeper folders for its own files](archive_on_s3_lists_what_lies_deeper.md) |  |
+| [A `BACKUP` whose key may list and write, but not read, fails](backup_needs_to_read_its_bucket.md) | Such a key cannot check the files that the archive has, so each backup writes them all again. |
 | [A `SELECT` with neither columns nor `FROM` was a syntax error](bare_select_is_a_syntax_error.md) |  |
 | [On a node with little memory, a lone statement could be refused for what caches held](caches_do_not_give_way.md) |  |
 | [A capture's plan doubled with each `coalesce`](capture_doubles_with_each_coalesce.md) | Past that size its operands are kept in the terms' keys. |
 | [CREATE CAPTURE failed on a NaN in a row that the query's WHERE drops](capture_fails_on_a_row_that_its_query_drops.md) | A plan that fails so for good is tried once more before its error is given. |
 | [An analyst's capture was refused just after she had dropped or replaced others](capture_is_refused_just_after_a_drop.md) | Where an open transaction keeps them, the refusal comes after the work and those 8 s. |
+| [A capture with a long answer could not be read](capture_with_a_long_answer_cannot_be_read.md) | Such a statement is begun two or three times, as is one that cannot fit at all. |
 | [Common queries on `pg_catalog` were refused once its subqueries and privileges were true](catalog_queries_newly_refused.md) | None. [Some subqueries still fail](more_small_differences_from_postgresql.md). To undo the first fix would bring back wrong nulls in their place. |
 | [Trailing spaces beside a `character` were refused where they were only shown](character_refuses_spaces_that_are_only_shown.md) | An older capture that compares with such a subquery's column is bound to another plan, and so is rerun until it is refreshed. |
 | [`whatif cluster up` never started its cluster again once a node had been retired](cluster_up_fails_after_a_retirement.md) |  |
@@ -733,6 +750,7 @@ Each has a page: how it showed, its cause, its fix and its test. 704 are mended,
 | [Sweeps in `FROM` that each fit alone got `53200`](crowded_statement_in_from_is_refused.md) | Its finished points are computed again. A sweep that has sent rows to its client can still be refused. |
 | [An expression over `current_date` alone failed though there was no row](current_date_fails_without_rows.md) | A statement that has a stable value and a constant that fails is bound twice. |
 | [Once its tables were dropped, a capture refused declared scenarios with a subquery, and all under count_changes](declared_scenario_fails_once_its_table_is_dropped.md) |  |
+| [A Delta table cannot be read once its partition column has been widened](delta_is_refused_after_a_partition_column_is_widened.md) |  |
 | [A `DISTINCT` aggregate of long values was refused for memory, and did not spill](distinct_of_long_values_does_not_spill.md) | The work for a wave that did not fit is lost. A query of which even one shard's rows do not fit is refused later than it was, and may have sent rows by then. One that cannot spill also gets further, and is stopped by the node's limit: a window over long values took 234 of 256 MiB, where it had taken 191, and 513 of 512. The node survived. |
 | [`variance(DISTINCT x)` was refused](distinct_variance_is_refused.md) |  |
 | [A capture of version 0.2 or 0.2.1 with a subquery in a select list of FROM was refused once its tables were gone](eager_capture_of_0_2_1_is_refused.md) | One more binding of a capture whose plan differs. From its terms, a scenario may fail on a row that the outer condition drops, as it did before. Of 148 random captures of 0.2.1 with such subqueries, 72 were in doubt, and 4 still are. Those have an `IN` or `EXISTS` behind a `CASE`. That doubt is needless, and a regression that remains: such a capture is rerun until it is refreshed, and gets `WI001` once its tables are gone. Its script would need the old program. |
@@ -770,6 +788,7 @@ Each has a page: how it showed, its cause, its fix and its test. 704 are mended,
 | [A capture that version 0.2.1 made with gates was doubted, since gates are now put elsewhere](other_gates_put_a_capture_in_doubt.md) |  |
 | [Of two replacements of a new name that overlap, the later breaks the views over the earlier](overlapping_replace_cuts_a_view_off_its_capture.md) |  |
 | [Parquet with a dictionary of decimals or booleans was refused](parquet_dictionaries_are_refused.md) |  |
+| [Two plain `COPY`s of one file conflict, if `NEW_FILES` has ever taken a file of that name](plain_loads_conflict_over_a_file_that_once_was_new.md) |  |
 | [A prepared query on `pg_catalog` failed if it had an alias of over 63 bytes](prepared_long_alias_on_pg_catalog_fails.md) |  |
 | [A prepared statement gets a protocol violation after its table has gained or lost a column](prepared_statement_breaks_the_protocol_after_ddl.md) |  |
 | [psql's `\password` always failed](psql_password_is_refused.md) |  |
@@ -788,6 +807,7 @@ Each has a page: how it showed, its cause, its fix and its test. 704 are mended,
 | [After a `GRANT` on a table, the next refresh of each of its captures starts afresh](refresh_starts_afresh_after_a_grant.md) |  |
 | [WHY NOT was refused for a query that had one of the names which relaxed SQL adds](relaxed_sql_takes_the_querys_names.md) |  |
 | [WHY NOT was refused where a subquery had the `*` of a relation that relaxed SQL numbers](relaxed_sql_widens_an_outer_star.md) |  |
+| [A rerun of long rows did not shrink its waves](rerun_of_long_rows_does_not_shrink_its_waves.md) | A wave that does not fit is run again. |
 | [With only a named scenario in the search path, no capture was found](scenario_alone_in_search_path_finds_nothing.md) |  |
 | [A declared scenario whose subquery counts a captured table's rows was refused once that table was dropped](scenario_cannot_count_a_dropped_table.md) | One more stored column for each folded table of variables. Where the counts are needed, the time grows with the dropped table's rows: 0.25 s for 12 million. Under `count_changes = on` that is so for every scenario, which was before answered at once, with a notice that its rows could not be counted. |
 | [A join without rows failed on an unread column of the second of two materialised queries](second_unread_query_fails_beside_an_empty_join.md) | Otherwise the unread columns of the second query raise no error, as in version 0.2.2. |
@@ -803,6 +823,7 @@ Each has a page: how it showed, its cause, its fix and its test. 704 are mended,
 | [A view, capture or scenario that version 0.2 stored failed if its text was now refused](stored_text_of_0_2_is_refused.md) | Each text that is not marked is tokenised once more on each node. `whatif.captures` shows the new spelling. |
 | [The ALLOW line that a rerun suggested did not parse](suggested_allow_line_does_not_work.md) |  |
 | [The line that was suggested for a parameter outside its domain got 42710 from ALTER CAPTURE](suggested_parameter_line_is_refused.md) |  |
+| [A sweep missed its input in a call's string](sweep_misses_its_input_in_a_calls_string.md) |  |
 | [A sweep overlooked an input that its named scenario used](sweep_overlooks_a_named_scenarios_input.md) |  |
 | [A sweep over quoted dates or NULL failed with a type error](sweep_refuses_quoted_values.md) |  |
 | [`TABLE pg_stat_activity` was a syntax error](table_of_pg_catalog_is_a_syntax_error.md) | A query on `pg_catalog` is cut into tokens once more. |

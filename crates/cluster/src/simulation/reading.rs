@@ -222,3 +222,31 @@ async fn a_file_is_not_called_lost_while_its_nodes_have_yet_to_join() {
     let found = other.monitor.incomplete_names().await.unwrap();
     assert_eq!(found, Incomplete { lost: vec!["table".into()], silent: addresses, unsure: vec![] });
 }
+
+#[tokio::test(start_paused = true)]
+async fn what_no_name_lists_is_repaired_after_the_cluster_has_grown_past_a_group() {
+    for is_temporary in [false, true] {
+        let world = loaded(12).await;
+        let reader = node(&world, 0);
+        let version = reader.manifests.lookup("table").await.unwrap().unwrap();
+        let (write, staged) = stage(&reader, "temporary").await;
+        let mut segments = version.segments().to_vec();
+        if is_temporary {
+            segments = staged.iter().map(|it| it.segment).collect();
+            write.set_in_use(segments.iter().copied().collect());
+        }
+        load(&reader, "table").await;
+        // The last change has the map forget who held the shards at first.
+        for added in [13, 1, 1] {
+            (0..added).for_each(|_| world.add_node());
+            sleep(MINUTE).await;
+        }
+        for index in 1..12 {
+            timeout(MINUTE, healthy(&world)).await.expect("the cluster heals");
+            world.wipe(index);
+            world.mend();
+        }
+        timeout(MINUTE, healthy(&world)).await.expect("the cluster heals");
+        assert!(segments.iter().all(|segment| world.copies_of(segment) >= COPIES), "{is_temporary}");
+    }
+}

@@ -190,7 +190,8 @@ async fn a_list_that_cannot_be_read_spares_all_that_it_may_name() {
         assert_eq!(world.copies_of(&garbage) == 0, tier > 0, "only an index spares the other shards");
         if !is_superseded {
             let other = world.nodes().into_iter().map(|it| node(&world, it)).find(|it| !Arc::ptr_eq(it, &reader));
-            assert_eq!(other.unwrap().monitor.incomplete_names().await.unwrap().lost, ["table"]);
+            let incomplete = other.unwrap().monitor.incomplete_names().await.unwrap();
+            assert_eq!((incomplete.lost, incomplete.unsure), (vec!["table".to_owned()], vec![]));
             assert!(matches!(reader.trees.check_lists(&version).await, Err(Error::Lost(_))));
             assert!(reader.monitor.health().await.unwrap().missing_copies > 0);
             let holder = machine_at(reader.catalog.view().map.address(reader.catalog.view().map.holders_of(&list)[0]));
