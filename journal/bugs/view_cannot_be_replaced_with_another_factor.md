@@ -8,8 +8,7 @@ Found by: a tester (a model) of clients
 
 **Cause.** The binder's types were compared, whose digits follow from the literal's.
 
-**Fix.** Declared types are compared. Where the old view's limits are not sure to be those of today, because it reads a
-capture or is of an earlier format, only names and types are.
+**Fix.** Declared types are compared, with those that the old view has now.
 
 **Test.** `listed_types::a_view_is_listed_and_replaced_as_in_postgresql`.
 

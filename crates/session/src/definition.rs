@@ -7,6 +7,7 @@ use statement::{Call, Scope};
 use tables::{Annotations, Body, Entry, Kind, View};
 
 use crate::listed_types;
+use crate::names::Resolver;
 use crate::outcome::Outcome;
 
 /// Gives the new table, unless `IF NOT EXISTS` found its name taken.
@@ -84,6 +85,7 @@ pub(crate) fn truncate(call: &Call, scope: &Scope, names: &[Name]) -> Result<Out
 /// `query` is its query as it is to be kept, `fields` are that one's, and `scope` has what it reads.
 pub(crate) async fn create_view(
     call: &Call,
+    resolver: Resolver<'_>,
     scope: &Scope,
     fields: &[Field],
     create: &CreateView,
@@ -98,7 +100,12 @@ pub(crate) async fn create_view(
         Some(old) if create.or_replace => {
             call.user.check_may_remove(&old.entry, Kind::View)?;
             let were_lasting = old.entry.view().is_some_and(|view| view.has_lasting_types);
-            check_only_gains(&table, &old.entry.table, were_lasting)?;
+            // A copy, which cannot move the statement's snapshot.
+            let (seen, mut listed) = (call.transaction.frozen().await?, old.entry.table.clone());
+            let resolver = Resolver { transaction: &seen, scenario: None, ..resolver };
+            let fields_now = listed_types::of_view(resolver, &old.entry).await;
+            fields_now.iter().for_each(|fields| listed_types::declare(&mut listed, fields));
+            check_only_gains(&table, &listed, were_lasting || fields_now.is_some())?;
             // Or the views over it might be left with limits that it no longer has.
             has_lasting_types &= were_lasting;
             replaced = Some(old.entry);

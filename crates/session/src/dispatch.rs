@@ -242,7 +242,7 @@ async fn run_resolved(
         return Ok(Outcome::Rows(if is_held { rows.at_hand(&call.dataflow).boxed().await? } else { rows }));
     }
     let recipient = if depth == 0 { Recipient::Client } else { Recipient::Statement };
-    carry_out(call, loader, &scope, &what_if, resolved, recipient).await
+    carry_out(call, loader, resolver, &scope, &what_if, resolved, recipient).await
 }
 
 async fn tell_of_different_ages(call: &Call, resolver: Resolver<'_>, names: &Names) {
@@ -258,6 +258,7 @@ async fn tell_of_different_ages(call: &Call, resolver: Resolver<'_>, names: &Nam
 async fn carry_out(
     call: &Call,
     loader: &Loader,
+    resolver: Resolver<'_>,
     scope: &Arc<Scope>,
     what_if: &WhatIf,
     resolved: &Resolved<'_>,
@@ -279,7 +280,7 @@ async fn carry_out(
                 Err(error) if error.code.is_about_data() => call.binder(&**scope).fields(&create.select)?,
                 bound => bound?.fields,
             };
-            definition::create_view(call, scope, &fields, written, query).await
+            definition::create_view(call, resolver, scope, &fields, written, query).boxed().await
         }
         Command::CreateSchema { name, if_not_exists, owner } => {
             definition::create_schema(call, name, *if_not_exists, owner.as_ref()).await

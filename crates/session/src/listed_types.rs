@@ -31,7 +31,9 @@ pub(crate) async fn entries(resolver: Resolver<'_>) -> Result<Vec<Arc<Entry>>> {
         let fields = match entry.kind() {
             _ if !resolver.user.may_see(entry) => None,
             Kind::Capture => Some(of_capture(entry)),
-            Kind::View if !has_lasting_types(entry.id.0, &views, &mut lasting) => Some(of_view(resolver, entry).await),
+            Kind::View if !has_lasting_types(entry.id.0, &views, &mut lasting) => {
+                Some(of_view(resolver, entry).await.unwrap_or_else(|| without_limits(entry)))
+            }
             _ => None,
         };
         listed.push(fields.map_or_else(
@@ -71,11 +73,9 @@ fn of_capture(entry: &Entry) -> Vec<Field> {
     fields
 }
 
-async fn of_view(resolver: Resolver<'_>, entry: &Entry) -> Vec<Field> {
+/// Its columns as they are now. Absent if it cannot be read.
+pub(crate) async fn of_view(resolver: Resolver<'_>, entry: &Entry) -> Option<Vec<Field>> {
     let (schema, name) = entry.table.name.split_once('.').unwrap_or(("public", &entry.table.name));
-    let describing = async {
-        let statement = Statement::parse(&format!("SELECT * FROM {}.{}", quote(schema), quote(name))).ok()?;
-        describe(resolver, &statement, 0).await.ok()?.fields
-    };
-    describing.await.unwrap_or_else(|| without_limits(entry))
+    let statement = Statement::parse(&format!("SELECT * FROM {}.{}", quote(schema), quote(name))).ok()?;
+    describe(resolver, &statement, 0).await.ok()?.fields
 }

@@ -48,6 +48,8 @@ fn the_views_of_a_capture_are_listed_with_its_types_of_today() {
     relations.iter().for_each(|it| assert_eq!(node.run(&types_of(it)), "numeric numeric(9,2) bigint", "{it}"));
     assert_eq!(node.run(&capture("sum(fee * 0.95) AS a, sum(fee)::numeric(9,3) AS b, sum(fee) AS c")), "");
     relations.iter().for_each(|it| assert_eq!(node.run(&types_of(it)), "numeric numeric(9,3) numeric", "{it}"));
+    assert_eq!(node.run("CREATE OR REPLACE VIEW v AS SELECT * FROM c"), "");
+    assert_says(node.run("CREATE OR REPLACE VIEW v AS SELECT a, b, c::bigint FROM c"), &["42P16"]);
 }
 
 #[test]
