@@ -14,5 +14,5 @@ Found by: a tester (a model) of lakes and files
 **Test.** `test_names_and_types.py` in `crates/whatif/tests/clients/lakes`:
 `test_numbers_beside_a_file_of_floats_keep_their_digits`.
 
-**Cost.** Such a column is a `numeric`, so a NaN or an infinity in it fails the load. Tables that were loaded before
+**Cost.** With large integers it is a `numeric`, so a NaN or an infinity in it fails the load. Tables that were loaded before
 keep their rounded values.

@@ -94,7 +94,7 @@ impl Scan {
     }
 
     pub async fn open(self: Arc<Self>, file: Arc<DataFile>) -> Result<Arc<OpenFile>> {
-        let parquet = file.object.open(&self.lakes.stores).await?;
+        let parquet = file.object.open_for(&self.lakes.stores, &self.snapshot.columns).await?;
         if parquet.rows() != file.rows {
             return Err(file.object.file.changed());
         }

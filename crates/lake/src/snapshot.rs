@@ -71,6 +71,15 @@ impl Object {
         Ok(Object { bucket: self.bucket.clone(), file: stores.find(self.bucket.as_deref(), &self.file.key).await? })
     }
 
+    /// As a file of the table that has these columns.
+    pub async fn open_for(&self, stores: &Stores, columns: &Columns) -> Result<Arc<ParquetFile>> {
+        let mut parquet = self.open(stores).await?;
+        if !columns.table.is_empty() {
+            Arc::get_mut(&mut parquet).expect("it was just opened").ignore_extensions();
+        }
+        Ok(parquet)
+    }
+
     pub async fn open(&self, stores: &Stores) -> Result<Arc<ParquetFile>> {
         let opening =
             async { ParquetFile::open(stores.open(self.bucket.as_deref(), &self.file).await?, self.file.bytes).await };

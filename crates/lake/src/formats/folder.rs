@@ -1,7 +1,7 @@
 //! A folder of Parquet files. Its state is its listing, and its columns are all that any file or folder name has.
 
 use std::borrow::Cow;
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use exact::{Bounds, DateOrder, Error, Result, Type};
@@ -143,24 +143,27 @@ impl Reading {
 fn with_folders_as(snapshot: &Snapshot, position: usize, ty: Type) -> Option<Snapshot> {
     let mut columns = Columns::clone(&snapshot.columns);
     columns.all[position].ty = ty;
-    let (mut files, mut texts) = (vec![], BTreeSet::new());
+    let (mut files, mut texts) = (vec![], BTreeMap::new());
     for file in snapshot.data_files() {
         let (mut file, paths) = (DataFile::clone(file), file.object.file.paths());
         let mut folders = paths.iter().flat_map(|path| folder_values(path));
         if let Some((name, text)) = folders.find(|(name, _)| position_of(&columns, name) == Some(position)) {
-            file.constants.insert(position, folder_value(&name, text, ty, DateOrder::Undeclared).ok()?);
-            texts.insert(text.to_owned());
+            let value = folder_value(&name, text, ty, DateOrder::Undeclared).ok()?;
+            texts.insert(text.to_owned(), value.to_text(ty));
+            file.constants.insert(position, value);
         }
         files.push(file);
     }
     // A text holds anything, and an integer is read from nothing that it would change.
     let holds = ty == Type::Text
         || ty.is_integer()
-        || match Shape::of_folders(&texts.iter().map(String::as_str).collect_vec()) {
+        || match Shape::of_folders(&texts.keys().map(String::as_str).collect_vec()) {
             Shape::Unseen => true,
-            Shape::Of(own) => is_lossless(own, ty),
+            Shape::Of(own) => is_lossless(own, ty) && own != Type::Timestamptz,
         };
-    holds.then(|| Snapshot::new(snapshot.fingerprint, columns, files))
+    // `code=7` and `code=007` are two folders.
+    let stay_apart = !ty.is_integer() || texts.values().flatten().all_unique();
+    (holds && stay_apart).then(|| Snapshot::new(snapshot.fingerprint, columns, files))
 }
 
 /// That of the column which a folder's name stands for.

@@ -157,6 +157,11 @@ impl Convention {
         self.julian_in.is_none()
     }
 
+    /// Has its stored numbers be its values.
+    pub fn make_literal(&mut self) {
+        self.period = Ok(None);
+    }
+
     /// Whether its stored numbers are its values.
     pub fn is_literal(&self) -> bool {
         matches!(self.period, Ok(None))

@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
 use arrow::datatypes::{DataType, Field, Schema};
-use exact::{Code, Error, Result, Type};
+use exact::{Bounds, Code, Error, Result, Type, Value};
 use futures::FutureExt;
 use itertools::Itertools;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ParquetRecordBatchReader};
@@ -84,6 +84,28 @@ impl ParquetFile {
             Ok(Arc::new(ParquetFile { ranges, footer, fields, conventions, index }))
         })
         .await
+    }
+
+    /// Takes its integers for just that, as a table's format does that gives them their types.
+    pub(crate) fn ignore_extensions(&mut self) {
+        let both = self.footer.schema().fields().iter().zip(self.footer.parquet_schema().root_schema().get_fields());
+        for ((field, convention), (read, stored)) in self.fields.iter_mut().zip(&mut self.conventions).zip(both) {
+            convention.make_literal();
+            field.ty = type_of(read, stored, convention);
+        }
+    }
+
+    /// Whether a `double precision` is sure to hold each value of a field.
+    pub fn fits_a_float(&self, field: usize) -> bool {
+        let is_exact =
+            |end: &Value| matches!(end, Value::Int(number) if number.unsigned_abs() <= 1 << f64::MANTISSA_DIGITS);
+        let fit =
+            |bounds: &Bounds| bounds.range.as_ref().is_some_and(|(least, most)| is_exact(least) && is_exact(most));
+        match self.fields[field].ty {
+            Ok(Some(Type::Int8)) => self.bounds(field, Type::Int8).iter().all(fit),
+            Ok(ty) => ty.is_none_or(|ty| ty.is_float() || ty.is_integer()),
+            Err(_) => false,
+        }
     }
 
     pub fn fields(&self) -> &[StoredField] {

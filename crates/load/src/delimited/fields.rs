@@ -39,7 +39,7 @@ fn stray_line_end(byte: u8) -> Error {
 /// Spark writes `"plan \"Gold\""`, which would be read as `plan \Gold\`. Nothing that doubles its quotes writes the like.
 #[cold]
 fn backslashed_quote() -> Error {
-    malformed("a field goes on after a closing quote that follows a backslash")
+    malformed("a field has a backslash before a quote, and goes on after its closing quote")
         .with_hint("If backslashes escape its quotes, as Spark's do, give the option ESCAPE '\\'.")
 }
 
@@ -140,15 +140,19 @@ impl<'a> Reader<'a> {
 
     /// Reads from after an opening quote to after the closing one.
     fn quoted(&mut self, Quoting { quote, escape }: Quoting) -> Result<()> {
+        let start = self.at;
         loop {
             let (byte, skip) = match self.bytes[self.at..] {
                 [first, next, ..] if first == escape && (next == quote || next == escape) => (next, 2),
                 [first, ..] if first == quote => {
                     self.at += 1;
-                    let goes_on = |next: &u8| ![self.dialect.delimiter, b'\n', b'\r'].contains(next);
-                    if escape == quote
-                        && self.bytes[..self.at - 1].ends_with(b"\\")
-                        && self.rest().first().is_some_and(goes_on)
+                    let is_end = |next: &u8| [self.dialect.delimiter, b'\n', b'\r'].contains(next);
+                    // In `"55\""`, a backslash and a doubled quote leave the field open until the next one's opening quote.
+                    let has_run_on = |four: &[u8]| four[..3] == [b'\\', quote, quote] && is_end(&four[3]);
+                    let inside = &self.bytes[start..self.at - 1];
+                    if self.rest().first().is_some_and(|next| !is_end(next))
+                        && escape == quote
+                        && (inside.ends_with(b"\\") || inside.windows(4).any(has_run_on))
                     {
                         return Err(backslashed_quote());
                     }

@@ -91,6 +91,8 @@ fn column(name: &str, ty: Type) -> TableColumn {
 /// Those that are `listed`, or else all that any file has.
 async fn of_parquet(loader: &Loader, files: &Files, listed: &[Name]) -> Result<Vec<TableColumn>> {
     let mut columns = listed.iter().map(|name| (name.text.clone(), None::<Type>)).collect_vec();
+    // The names of those that a float may not hold.
+    let mut are_exact = std::collections::BTreeSet::new();
     for file in &files.files {
         let in_file = |error: Error| Error { message: format!("{}: {}", files.origin(file), error.message), ..error };
         let found = ParquetFile::open(files.open(loader, file).await?, file.bytes).await.map_err(in_file)?;
@@ -102,6 +104,7 @@ async fn of_parquet(loader: &Loader, files: &Files, listed: &[Name]) -> Result<V
         for (name, so_far) in &mut columns {
             let Some(&place) = places_of(name, &names).first() else { continue };
             let Some(ty) = types[place].clone().map_err(in_file)? else { continue };
+            are_exact.extend((!found.fits_a_float(place)).then(|| name.clone()));
             let ty = if ty == Type::Uuid { Type::Text } else { ty };
             let earlier = so_far.unwrap_or(ty);
             let message = || format!("column \"{name}\" is of type {ty}, and in another file of type {earlier}");
@@ -109,7 +112,9 @@ async fn of_parquet(loader: &Loader, files: &Files, listed: &[Name]) -> Result<V
                 Some(common_type(earlier, ty).ok_or_else(|| in_file(Error::new(Code::TYPE_MISMATCH, message())))?);
         }
     }
-    Ok(columns.iter().map(|(name, ty)| column(name, ty.unwrap_or(Type::Text))).collect())
+    // Beside small integers, floats stay floats: a `numeric` has no NaN and no infinity.
+    let settled = |name, ty| if ty == Type::Numeric && !are_exact.contains(name) { Type::Float8 } else { ty };
+    Ok(columns.iter().map(|(name, ty)| column(name, settled(name, ty.unwrap_or(Type::Text)))).collect())
 }
 
 /// All of type text. Without a header, the statement is made to list them.

@@ -147,6 +147,7 @@ fn quotes_that_backslashes_escape_are_not_misread() {
     let mut node = Loading::start("name text, n integer");
     let sparks = r#""plan \"Gold\"",1"#;
     assert_says(node.load(sparks, "FORMAT csv"), &["22P04", "ESCAPE"]);
+    assert_says(node.load("\"TV 55\\\"\",1\n\"TV 65\\\"\",2\n", "FORMAT csv"), &["22P04", "ESCAPE"]);
     assert_eq!(node.load(sparks, r"FORMAT csv, ESCAPE '\'"), r#"plan "Gold"|1"#);
     assert_eq!(node.load(r#""C:\",1"#, "FORMAT csv"), r"C:\|1");
     assert_eq!(node.load(r#""a\""b",1"#, "FORMAT csv"), r#"a\"b|1"#);

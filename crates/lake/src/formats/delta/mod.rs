@@ -120,7 +120,7 @@ async fn by_its_footer(
     columns: &Columns,
     constants: BTreeMap<usize, Value>,
 ) -> Result<DataFile> {
-    let parquet = object.open(stores).await?;
+    let parquet = object.open_for(stores, columns).await?;
     let file = DataFile::new(object, parquet.rows(), constants, vec![]);
     let bounds = |(position, column): (usize, &LakeColumn)| {
         file.place_of(columns, position, &parquet).map(|place| match place {

@@ -111,6 +111,11 @@ class DeltaColumns(lake.LakeTest):
         self.attach("t", table)
         self.assertEqual(self.rows("SELECT n, unit_price FROM t ORDER BY 1"), [(1, None), (2, "5")])
 
+    def test_an_integer_is_what_the_log_says_whatever_its_file_notes(self):
+        notes = {"ARROW:extension:name": "pandas.period", "ARROW:extension:metadata": '{"freq": "M"}'}
+        self.attach("t", Delta(FOLDER, pa.table([[648]], pa.schema([pa.field("month", pa.int64(), metadata=notes)]))))
+        self.assertEqual(self.rows("TABLE t"), [(648,)])
+
     def test_a_partition_column_that_was_widened(self):
         widenings = [
             (pa.array([date(2026, 1, 2)]), "date", "timestamp_ntz", datetime(2026, 1, 2)),
@@ -167,6 +172,11 @@ class ParquetFiles(lake.LakeTest):
                 for folder in (folder_of(*files), folder_of(*reversed(files))):
                     self.assert_both_give(folder, "SELECT v FROM {} ORDER BY 1", [(0.5,), (value,)])
 
+    def test_floats_beside_small_integers_are_loaded_as_floats(self):
+        folder = folder_of(pa.table({"v": [2**53]}), pa.table({"v": [float("inf")]}))
+        self.run_sql(f"COPY t FROM '{folder}' (FORMAT parquet, INFER)")
+        self.assertEqual(self.rows("SELECT v FROM t ORDER BY 1"), [(2**53,), (float("inf"),)])
+
     def test_an_instant_that_was_written_for_spark_stays_one(self):
         start, paris = datetime(2026, 10, 25, 0, 50, tzinfo=UTC), pa.timestamp("ns", "Europe/Paris")
         end = start + timedelta(minutes=20)
@@ -213,6 +223,14 @@ class Folders(lake.LakeTest):
         self.assertEqual(self.rows("SELECT month FROM texts"), [("12",)])
         self.add(table, "month=1.5")
         self.assert_fails("TABLE t", "55000", "another type")
+
+    def test_a_later_folder_loses_neither_its_offset_nor_what_tells_it_apart(self):
+        for first, later in (("2024-01-01 06:00:00", "2024-01-01 10:00:00+02:00"), ("7", "007")):
+            table = Parquet(FOLDER, pa.table({"n": [1], "k": [first]}), "k")
+            self.run_sql("DROP TABLE IF EXISTS t")
+            self.attach("t", table)
+            self.add(table, f"k={later}")
+            self.assert_fails("TABLE t", "55000", "another type")
 
     def test_two_spellings_of_a_fraction_are_not_made_one_value(self):
         table = Parquet(FOLDER, pa.table({"n": [1], "app": ["1.1"]}), "app")
