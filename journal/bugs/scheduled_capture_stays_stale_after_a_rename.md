@@ -8,7 +8,7 @@ Found by: a tester (a model) of changing data
 
 **Cause.** `is_stale` looked each table up by its captured name, and the schedule by its id.
 
-**Fix.** It goes by the id, unless the capture is refreshed by hand and another table has the name.
+**Fix.** It goes by the id, unless another table has the name, which `REFRESH CAPTURE` would read. A first fix went by the id alone under a schedule, and so hid a swap.
 
 **Test.** `versions::a_rename_makes_a_capture_stale_only_if_its_refresh_would_find_another_table`.
 

@@ -220,7 +220,7 @@ async fn run_resolved(
         call.turn_to_pinned(&mut scope, &read).boxed().await?;
     }
     for question in inner.iter().filter(|question| !question.is_repeated) {
-        let beside = question.step.as_ref().map(|_| Box::new(call.beside(&scope, &mentioned)));
+        let beside = (!mentioned.contains(&question.name)).then(|| Box::new(call.beside(&scope, &mentioned)));
         let rows = question.ask(beside.as_deref().unwrap_or(call), loader, &question.around, depth).boxed().await?;
         let described = question.describe(resolver, &question.around, &call.point, depth).boxed().await;
         scope.results.insert(question.name.clone(), described.map_or_else(|_| questions::in_order(&[]), |it| it.1));

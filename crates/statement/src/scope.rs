@@ -97,7 +97,11 @@ impl Scope {
 
     /// The captures among these names, and those that the questions among them are known to reach.
     pub fn captures_read(&self, names: &BTreeSet<String>) -> Vec<Found> {
-        let own = names.iter().filter(|name| self.is_capture(name)).map(|name| &self.stored[name]);
+        let called = names.iter().filter_map(|name| match &self.answers.get(name)?.1 {
+            Answer::WhatIf { capture, .. } | Answer::Sources { capture, .. } => Some(&capture.text),
+            Answer::Statement(_) => None,
+        });
+        let own = names.iter().chain(called).filter(|name| self.is_capture(name)).map(|name| &self.stored[name]);
         let reached = names.iter().filter_map(|name| self.reaches.get(name)).flat_map(|reach| &reach.captures);
         own.chain(reached).cloned().collect()
     }
@@ -135,16 +139,25 @@ impl crate::Call {
     }
 
     /// Has those of these tables that the captures around it were made from read at the pinned versions, under the names of today.
+    /// One stays as it is if they have pinned different versions, or if its columns have other places or types, as it was described with.
     pub async fn turn_to_pinned(&self, scope: &mut Scope, names: &BTreeSet<String>) -> Result<()> {
         for (_, now) in scope.stored.iter_mut().filter(|(name, _)| names.contains(*name)) {
-            let pin = self.captures_around.iter().find_map(|capture| {
+            let pins = Vec::from_iter(self.captures_around.iter().filter_map(|capture| {
                 Some((capture, capture.entry.origin()?.tables.iter().find(|table| table.id == now.entry.id)?))
-            });
-            if let Some((capture, pinned)) =
-                pin.filter(|(_, pinned)| pinned.in_lake.is_some() || !pinned.is(&now.entry))
-            {
+            }));
+            let Some((capture, pinned)) = pins.first() else { continue };
+            let agree = pins.iter().all(|(_, other)| (other.number, other.in_lake) == (pinned.number, pinned.in_lake));
+            if agree && (pinned.in_lake.is_some() || !pinned.is(&now.entry)) {
                 let (then, today) = (self.pinned(&capture.entry, &pinned.name).await?, PinnedTable::of(&now.entry));
-                *now = today.expect("it is a table").named_as_captured(then, &BTreeSet::new());
+                let then = today.expect("it is a table").named_as_captured(then, &BTreeSet::new());
+                let mut columns = now.entry.table.columns.iter().enumerate();
+                let are_in_place = then.entry.table.columns.len() <= columns.len()
+                    && columns.all(|(at, own)| {
+                        then.entry.table.columns.get(at).is_none_or(|old| (&old.name, old.ty) == (&own.name, own.ty))
+                    });
+                if are_in_place {
+                    *now = then;
+                }
             }
         }
         Ok(())

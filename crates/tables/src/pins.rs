@@ -121,12 +121,12 @@ impl Transaction {
     }
 
     /// Whether one of a capture's tables has changed since it was made. An external one has, unless
-    /// [`Transaction::ask_lakes`] has shown otherwise. A rename changes nothing, unless the next refresh would go by the name, and find
+    /// [`Transaction::ask_lakes`] has shown otherwise. A rename changes nothing, unless `REFRESH CAPTURE`, which goes by the name, would find
     /// another table.
     pub async fn is_stale(&self, origin: &Origin) -> Result<bool> {
         for table in &origin.tables {
             let now = match self.find(&table.name).await {
-                Ok(Some(found)) if !matches!(origin.upkeep, crate::Upkeep::Every { .. }) => Ok(Some(found)),
+                Ok(Some(found)) => Ok(Some(found)),
                 _ => self.find_by_id(table.id, &table.name).await,
             };
             match now {

@@ -41,6 +41,8 @@ async fn a_rename_makes_a_capture_stale_only_if_its_refresh_would_find_another_t
     client.run("DROP TABLE t; ALTER TABLE u RENAME TO t").await;
     client.run("ALTER CAPTURE c REFRESH EVERY '1 day'").await;
     client.run("ALTER TABLE t RENAME TO u; CREATE TABLE t (n integer)").await;
+    assert_eq!(client.run(STATE).await, "t");
+    client.run("DROP TABLE t").await;
     assert_eq!(client.run(STATE).await, "f");
     client.run("INSERT INTO u VALUES (0, 5)").await;
     assert_eq!(client.run(STATE).await, "t");

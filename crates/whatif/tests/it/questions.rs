@@ -196,6 +196,7 @@ fn points_targets_and_questions_in_statements_see_the_tables_as_captured() -> Re
     let axis = "WHAT IF (UPDATE plans SET fee = $fee) SWEEP $fee IN (SELECT max(fee) FROM plans)";
     let statements = [
         format!("{axis} TABLE fees"),
+        format!("SELECT * FROM what_if('fees', '{in_statement}')"),
         format!("{axis} SELECT total_scenario FROM (COMPARE TABLE fees) c"),
         format!("WHAT IF ({in_statement}) TABLE fees"),
         format!("WHAT IF ({in_statement}) COMPARE TABLE fees"),
@@ -206,6 +207,15 @@ fn points_targets_and_questions_in_statements_see_the_tables_as_captured() -> Re
     let before = answers(&mut client)?;
     client.execute("UPDATE plans SET fee = 2")?;
     assert_eq!(answers(&mut client)?, before);
+
+    client.execute("CREATE CAPTURE newer AS SELECT sum(fee) AS total FROM plans ALLOW (ALL)")?;
+    assert_eq!(
+        client.execute(&format!("WHAT IF ({in_statement}) SELECT newer.total FROM fees, newer"))?.scalar(),
+        Some("4.00")
+    );
+    client.execute("ALTER TABLE plans DROP COLUMN plan_id")?;
+    let first = client.execute("SWEEP $x IN (SELECT max(x) FROM plans p (x)) SELECT $x FROM fees")?;
+    assert_eq!(first.rows[0][0].as_deref(), Some("0.020000"));
     Ok(())
 }
 
