@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 726 are mended, and 94 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 731 are mended, and 94 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -263,6 +263,7 @@ Each has a page: how it showed, its cause, its fix and its test. 726 are mended,
 | [`CREATE TABLE AS` gave another scale than PostgreSQL to a constant `CASE` in some subqueries](folded_case_loses_its_scale_on_the_way_up.md) | Forms that were right are refused too, such as a constant `CASE` in a view. |
 | [`CREATE TABLE AS` gave a scale to a `CASE` that PostgreSQL does not fold](folded_case_rounds_what_postgresql_keeps.md) | Where PostgreSQL does fold such a `CASE`, the column had no scale, as in 0.2.2. [Most of those](folded_case_loses_its_scale_on_the_way_up.md) have it now. |
 | [`COPY` of `s3://bucket/calls/` loaded the object `calls` in the folder's place](folder_is_taken_for_an_object.md) |  |
+| [A folder table drops a later folder's offset, or its leading zeros beside the same number](folder_table_drops_a_later_folders_offset.md) | A table with both `month=1` and `month=01` needs `REFRESH COLUMNS`, and then has texts. |
 | [A folder table leaves out files that arrive under `_late/`, with no notice](folder_table_leaves_out_later_files_in_silence.md) |  |
 | [A folder such as `month=3` gave NULL if it was a link](folder_values_go_missing.md) | One optional field in the description of a file that nodes send each other. |
 | [The folders `app=1.1` and `app=1.10` become one value](folders_1_1_and_1_10_become_one_value.md) |  |
@@ -285,7 +286,7 @@ Each has a page: how it showed, its cause, its fix and its test. 726 are mended,
 | [An Iceberg partition column whose name has a space, a hyphen, a dot or a first digit is NULL](iceberg_partition_with_an_odd_name_is_null.md) | Captures and pins that were made from such a table are wrong until they are refreshed. |
 | [Of a numeric, `fee + 2` and `fee + 2::numeric` were two keys of grouping sets](implied_cast_of_a_number_makes_two_keys.md) | Such a query gets `0A000`, and a stored capture of one `WI001`. So does one that has both keys in every set, as in `GROUP BY fee + 2, fee + 2::numeric, ROLLUP (k)`, which version 0.2.2 answered rightly. Since [a later fix](quoted_number_makes_a_twin_key.md) the plain cases are one key, and are answered. |
 | [An `IN` list lost its members to one that only seemed to fail](in_list_loses_its_members.md) |  |
-| [`COPY … INFER` changes the integers of one file if another has that column as a float](infer_rounds_integers_beside_a_float_file.md) | Such a column is a `numeric`, so a NaN or an infinity in it fails the load. Tables that were loaded before keep their rounded values. |
+| [`COPY … INFER` changes the integers of one file if another has that column as a float](infer_rounds_integers_beside_a_float_file.md) | With large integers it is a `numeric`, so a NaN or an infinity in it fails the load. Tables that were loaded before keep their rounded values. |
 | [`INFER` loads the slot `2026-03-01 10:00-11:00` as an instant](infer_takes_a_time_slot_for_an_offset.md) | An instant west of Greenwich that is written with a space and without seconds is inferred as text. |
 | [An inferred scale rounded the next file](inferred_scale_rounds_later_files.md) |  |
 | [A sweep's statements took the values of an inner question's input](inner_question_takes_a_sweeps_input.md) | A copy of the statements for each question at each point. |
@@ -425,6 +426,7 @@ Each has a page: how it showed, its cause, its fix and its test. 726 are mended,
 | [Under OR, sources() returned every row of an IN's subquery, and rows for a NOT EXISTS](sources_of_a_membership_test.md) |  |
 | [Spark's 0001-01-01 was loaded as 30 December 1 BC](spark_legacy_dates_are_two_days_out.md) |  |
 | [Spark's quotes in CSV, and its intervals in Parquet, are misread in silence](sparks_csv_and_intervals_are_misread.md) | PostgreSQL loads such a field, without its quotes, and we do not. Spark's doubled backslash in a field without a quote still needs `ESCAPE`, since nothing tells it from two. |
+| [Spark's CSV loses rows where values end in a quote](sparks_csv_loses_rows_that_end_in_a_quote.md) |  |
 | [The error of a stable constant was missed where PostgreSQL computes it without a row](stable_constant_error_is_missed_without_rows.md) | A few more queries fail without a row where PostgreSQL answers, as they did in 0.2.2: 5 of 900 that were aimed at this. |
 | [`whatif.captures` called a capture fresh that the same transaction read stale](stale_is_not_of_the_snapshot.md) | A transaction that is open lists a capture that commits later as `running`. At first it did not list it at all, so one that it had seen running vanished. |
 | [A time zone in the start-up packet is ignored](start_up_time_zone_is_ignored.md) | Other clients that ask for a zone get `0A000`. |
@@ -751,6 +753,7 @@ Each has a page: how it showed, its cause, its fix and its test. 726 are mended,
 | [An expression over `current_date` alone failed though there was no row](current_date_fails_without_rows.md) | A statement that has a stable value and a constant that fails is bound twice. |
 | [Once its tables were dropped, a capture refused declared scenarios with a subquery, and all under count_changes](declared_scenario_fails_once_its_table_is_dropped.md) |  |
 | [A Delta table cannot be read once its partition column has been widened](delta_is_refused_after_a_partition_column_is_widened.md) |  |
+| [A Delta table that was written from a frame with a pandas period cannot be read](delta_with_a_pandas_period_is_unreadable.md) |  |
 | [A `DISTINCT` aggregate of long values was refused for memory, and did not spill](distinct_of_long_values_does_not_spill.md) | The work for a wave that did not fit is lost. A query of which even one shard's rows do not fit is refused later than it was, and may have sent rows by then. One that cannot spill also gets further, and is stopped by the node's limit: a window over long values took 234 of 256 MiB, where it had taken 191, and 513 of 512. The node survived. |
 | [`variance(DISTINCT x)` was refused](distinct_variance_is_refused.md) |  |
 | [A capture of version 0.2 or 0.2.1 with a subquery in a select list of FROM was refused once its tables were gone](eager_capture_of_0_2_1_is_refused.md) | One more binding of a capture whose plan differs. From its terms, a scenario may fail on a row that the outer condition drops, as it did before. Of 148 random captures of 0.2.1 with such subqueries, 72 were in doubt, and 4 still are. Those have an `IN` or `EXISTS` behind a `CASE`. That doubt is needless, and a regression that remains: such a capture is rerun until it is refreshed, and gets `WI001` once its tables are gone. Its script would need the old program. |
@@ -765,6 +768,7 @@ Each has a page: how it showed, its cause, its fix and its test. 726 are mended,
 | [An Iceberg table that is partitioned by a column such as "région" cannot be read](iceberg_is_refused_for_a_partition_with_an_accent.md) |  |
 | [An Iceberg table that is partitioned by a `uuid` column cannot be read](iceberg_partitioned_by_a_uuid_is_refused.md) |  |
 | [Grouping sets with `k + 2` beside `k + 02` or `k + 2::integer` were refused](idle_cast_makes_a_twin_key.md) |  |
+| [`INFER` refuses a NaN or an infinity if another file has the column as integers](infer_refuses_a_nan_beside_a_file_of_integers.md) | An external table has a `numeric` there, since later files may have larger integers, and fails on a NaN. It was refused altogether before. |
 | [JDBC could list neither foreign keys nor types](jdbc_cannot_list_keys_or_types.md) |  |
 | [After its columns had changed, a JDBC connection's `SELECT *` failed for ever](jdbc_never_prepares_again.md) |  |
 | [Under several grouping sets, a key that is an `AND` got `42803` inside a wider one](key_inside_a_wider_and_is_not_found.md) | Such a query is still not answered. |
@@ -841,6 +845,7 @@ Each has a page: how it showed, its cause, its fix and its test. 726 are mended,
 | [After the upgrade, a scheduled capture stayed in doubt while its tables were quiet](upgrade_shuts_out_the_readers_of_a_scheduled_capture.md) | Each such capture is made afresh just after the upgrade. |
 | [An accepted capture got `WI001` once its lake had let a file go](upgrade_silences_a_capture_whose_lake_has_moved_on.md) |  |
 | [`INSERT … VALUES … LIMIT` was a syntax error](values_with_a_limit_cannot_be_inserted.md) |  |
+| [A view of a capture cannot be replaced by its own text once the capture's types have changed](view_cannot_be_replaced_after_its_captures_type_changes.md) | A replacement binds the old view too. |
 | [`CREATE OR REPLACE VIEW` is refused when a factor goes from 0.9 to 0.95](view_cannot_be_replaced_with_another_factor.md) | A replacement that changes the length of a `varchar` is refused now, as in PostgreSQL. |
 | [Dropping or retyping a column that a view has never seen breaks the view for good](view_dies_when_later_column_changes.md) |  |
 | [A view's question is refused after a column is renamed and renamed back](view_is_refused_after_a_rename_and_back.md) | None of its own. |
