@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 731 are mended, and 94 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 735 are mended, and 95 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -63,6 +63,7 @@ Each has a page: how it showed, its cause, its fix and its test. 731 are mended,
 | [Writes stall while a zone drops half its packets](writes_stall_beside_a_lossy_zone.md) | faults |
 | [Under many times the capacity, a large cluster's writes starve, and it is slow to recover](writes_starve_under_heavy_overload.md) | faults |
 | [`ALLOW (SCENARIO name)` does not admit that very scenario, if it sets a parameter outside the declared values](allow_scenario_leaves_out_its_parameter.md) | refused |
+| [A sweep's axis is refused over a captured table that has lost a column, or changed a type](axis_is_refused_after_a_column_is_dropped.md) | refused |
 | [A capture can fail on a row that a `WITH` query has left out, if another such query uses it](captured_query_used_twice_lacks_a_fence.md) | refused |
 | [A change fails on a row that its guard leaves out, if the guard's branches share a condition](change_tests_a_guard_with_or_too_late.md) | refused |
 | [Trailing spaces beside a `character` are refused where they change nothing](character_refuses_spaces_that_do_not_matter.md) | refused |
@@ -368,6 +369,7 @@ Each has a page: how it showed, its cause, its fix and its test. 731 are mended,
 | [PURGE of a temporary table succeeded, and left its deleted rows on the disk](purge_leaves_a_temporary_tables_rows.md) | The error also comes if the unused file was another temporary table's. |
 | [PURGE let a capture's bare name pass to another table](purge_lets_a_bare_name_pass_to_another_table.md) | Such a capture stays `unpurged` until it is refreshed, even if the bare name always meant the other table. |
 | [PURGE turned a capture to the table or the column that had taken a name](purge_turns_a_capture_to_another_table.md) | Such a capture stays `unpurged` until it is refreshed, replaced or dropped, as one whose table has only been renamed did already. A column counts if its old name occurs anywhere in the definition. |
+| [A question in a statement gave one capture another's version of a table](question_in_a_statement_takes_the_first_captures_version.md) | A question in a statement could be asked once for each capture, and is refused instead. |
 | [A question in a view's `FROM` looked up its names each time that it was read](question_in_a_view_finds_its_tables_late.md) | A lasting view whose question names a temporary table is refused, as any other is. |
 | [COMPARE over a question in FROM showed the scenario's figures on both sides](question_in_from_is_asked_once.md) | The inner question runs once for each side or point. The same text in two places that have different scenarios gets `0A000`. |
 | [A question in `FROM` read what is stored in the place of a query of the `WITH` around it](question_in_from_overlooks_a_with.md) | Whoever meant what is stored has to write its schema. |
@@ -404,6 +406,7 @@ Each has a page: how it showed, its cause, its fix and its test. 731 are mended,
 | [While a named scenario was being replaced, a node could answer the old way after another had shown the new](scenario_is_read_the_old_way_after_it_was_shown.md) | While a write commits, a statement that looks its name up is resolved twice, and waits for the catalog. One with over 16 questions in its `FROM` does so for any write. Such a rename writes one more manifest for each capture of the table. A view no longer waits for a write to something that it does not read. |
 | [After a table was renamed, its captures answered scenarios on it with the baseline](scenario_on_a_renamed_table_is_ignored.md) | A scenario looks up the current entry of each of its capture's tables. A sweep over a capture with renamed tables goes point by point. |
 | [A scenario's `*` had the captured order of columns](scenario_star_has_the_old_order_of_columns.md) | A sweep with such a statement asks its points one by one, as after a rename. |
+| [A scenario's `*` kept a dropped last column](scenario_star_keeps_a_dropped_last_column.md) |  |
 | [A scheduled capture stayed stale after its table was renamed](scheduled_capture_stays_stale_after_a_rename.md) | A rename alone no longer makes any capture stale. |
 | [With a search path, a `SELECT` finds its names in one snapshot and reads them in the next](search_path_reads_two_snapshots.md) |  |
 | [`SEEK` cut its values to 32 bits](seek_cuts_its_values_to_32_bits.md) | A search across that limit asks its points one by one. A vector whose bounds do not prove a fit is read once more. |
@@ -478,6 +481,7 @@ Each has a page: how it showed, its cause, its fix and its test. 731 are mended,
 | [After a reload, a swap of columns turns a view's question to the other column](views_question_turns_to_a_swapped_column.md) |  |
 | [A WHERE over a large capture lost rows when the scenario was answered by a correction](where_hides_a_doubtful_correction.md) | One `CASE` for each corrected value of each group. |
 | [`WHY NOT` counted held rows once for each subtotal](why_not_counts_held_rows_once_for_each_subtotal.md) | That count. |
+| [`WHY NOT` relaxed the `WITH` query of a pinned condition](why_not_relaxes_a_pinned_conditions_with_query.md) | Such a query is not relaxed for its other readers either, since relaxed SQL has it once. |
 | [`WHY NOT` relaxed inside a pinned condition](why_not_relaxes_inside_a_pinned_condition.md) | A capture of format 2 with such switches answers `WHY NOT` by reruns until it is refreshed. |
 | [`WHY NOT` suggested a constant that did not help](why_not_suggests_a_constant_that_does_not_help.md) | Fewer suggestions, also under some correlated subqueries. |
 | [A change whose `WHERE` widens an integer could succeed where PostgreSQL fails](widened_conjunct_is_tested_too_early.md) |  |
@@ -758,6 +762,7 @@ Each has a page: how it showed, its cause, its fix and its test. 731 are mended,
 | [`variance(DISTINCT x)` was refused](distinct_variance_is_refused.md) |  |
 | [A capture of version 0.2 or 0.2.1 with a subquery in a select list of FROM was refused once its tables were gone](eager_capture_of_0_2_1_is_refused.md) | One more binding of a capture whose plan differs. From its terms, a scenario may fail on a row that the outer condition drops, as it did before. Of 148 random captures of 0.2.1 with such subqueries, 72 were in doubt, and 4 still are. Those have an `IN` or `EXISTS` behind a `CASE`. That doubt is needless, and a regression that remains: such a capture is rerun until it is refreshed, and gets `WI001` once its tables are gone. Its script would need the old program. |
 | [An everyday capture of an earlier version could not be read once its tables were dropped](everyday_older_capture_is_lost_with_its_tables.md) | From its terms, such a capture [can miss an overflow](older_capture_skips_an_overflow.md), as it did in the version that made it. |
+| [A scenario with `EXISTS (SELECT * …)` was refused after a reload](exists_star_is_refused_after_a_reload.md) | It goes by a whole statement, so a `*` over another table in it counts too, as do `NATURAL` and `DISTINCT *`. |
 | [After two names were swapped, a declared statement that failed was called undeclared](failing_statement_after_a_swap_is_refused.md) |  |
 | [A flag from an outer join had a new table refused](flag_of_an_outer_join_refuses_a_new_table.md) |  |
 | [A `GRANT` on a capture makes its running `REFRESH CAPTURE` fail with `40001`](grant_fails_a_running_refresh.md) |  |

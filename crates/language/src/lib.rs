@@ -15,6 +15,7 @@ mod limits;
 mod mention;
 mod name_list;
 mod parse;
+mod places;
 mod query;
 mod relaxable;
 mod rights;

@@ -221,6 +221,11 @@ impl Step {
         Ok((self.is_joined && Mention::all_within(&text)?.iter().any(takes)).then(|| crate::identifiers(&text)))
     }
 
+    /// At most how many of the first columns of a relation that it reads are taken by their places.
+    pub fn places_read(&self) -> usize {
+        crate::places::places_taken(&self.verb)
+    }
+
     /// What may be the names of columns in it, for each of its [names](Step::names) that is a relation's.
     pub fn columns_written(&self, has_column: crate::HasColumn) -> Result<BTreeMap<String, BTreeSet<String>>> {
         let text = self.in_statement();

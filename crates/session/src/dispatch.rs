@@ -216,7 +216,14 @@ async fn run_resolved(
         external::prepare(call, &mut scope, &mentioned, &statement.command).boxed().await?;
     }
     if !call.captures_around.is_empty() {
-        let read = what_if.steps().iter().flat_map(|step| step.relations()).chain(mentioned.clone()).collect();
+        // A capture gives the statements its own version of a table that it has.
+        let has = |name: &String, table: &String| {
+            let origin = scope.stored.get(name).and_then(|found| found.entry.origin());
+            origin.is_some_and(|origin| origin.tables.iter().any(|own| own.name == *table))
+        };
+        let in_steps = what_if.steps().iter().flat_map(|step| step.relations());
+        let read =
+            in_steps.filter(|table| !mentioned.iter().all(|name| has(name, table))).chain(mentioned.clone()).collect();
         call.turn_to_pinned(&mut scope, &read).boxed().await?;
     }
     for question in inner.iter().filter(|question| !question.is_repeated) {

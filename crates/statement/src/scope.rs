@@ -139,25 +139,53 @@ impl crate::Call {
     }
 
     /// Has those of these tables that the captures around it were made from read at the pinned versions, under the names of today.
-    /// One stays as it is if they have pinned different versions, or if its columns have other places or types, as it was described with.
+    /// Fails where that cannot be done, since today's rows would mix two versions in one answer.
     pub async fn turn_to_pinned(&self, scope: &mut Scope, names: &BTreeSet<String>) -> Result<()> {
-        for (_, now) in scope.stored.iter_mut().filter(|(name, _)| names.contains(*name)) {
-            let pins = Vec::from_iter(self.captures_around.iter().filter_map(|capture| {
-                Some((capture, capture.entry.origin()?.tables.iter().find(|table| table.id == now.entry.id)?))
-            }));
-            let Some((capture, pinned)) = pins.first() else { continue };
-            let agree = pins.iter().all(|(_, other)| (other.number, other.in_lake) == (pinned.number, pinned.in_lake));
-            if agree && (pinned.in_lake.is_some() || !pinned.is(&now.entry)) {
+        for (name, now) in scope.stored.iter_mut().filter(|(name, _)| names.contains(*name)) {
+            let refusal = |code, capture: &Found, what: String| {
+                let capture = language::quote_relation(&capture.entry.table.name);
+                Error::new(code, what).with_hint(format!(
+                    "A sweep's points, a target and a question in a statement read \"{name}\" as it was captured. \
+                     Send REFRESH CAPTURE {capture}, or write the values out."
+                ))
+            };
+            let mut pins = vec![];
+            for capture in self.captures_around.iter() {
+                let tables = || capture.entry.origin().into_iter().flat_map(|origin| &origin.tables);
+                if let Some(pinned) = tables().find(|table| table.id == now.entry.id) {
+                    pins.push((capture, pinned));
+                } else if let Some(old) = tables().find(|table| table.name == *name)
+                    && self.transaction.find_by_id(old.id, &old.name).await?.is_none()
+                {
+                    let what =
+                        format!("the \"{name}\" that capture \"{}\" was made from is gone", capture.entry.table.name);
+                    return Err(refusal(Code::UNDECLARED, capture, what));
+                }
+            }
+            pins.sort_by_key(|(_, pinned)| pinned.number);
+            let Some(&(capture, pinned)) = pins.first() else { continue };
+            let own = &capture.entry.table.name;
+            if let Some((other, _)) =
+                pins.iter().find(|(_, it)| (it.number, it.in_lake) != (pinned.number, pinned.in_lake))
+            {
+                let other = &other.entry.table.name;
+                let what = format!("captures \"{own}\" and \"{other}\" have different versions of \"{name}\"");
+                let hint = "Ask each in a statement of its own, or send REFRESH CAPTURE for both.";
+                return Err(Error::new(Code::new(b"42P09"), what).with_hint(hint));
+            }
+            if pinned.in_lake.is_some() || !pinned.is(&now.entry) {
                 let (then, today) = (self.pinned(&capture.entry, &pinned.name).await?, PinnedTable::of(&now.entry));
                 let then = today.expect("it is a table").named_as_captured(then, &BTreeSet::new());
-                let mut columns = now.entry.table.columns.iter().enumerate();
-                let are_in_place = then.entry.table.columns.len() <= columns.len()
-                    && columns.all(|(at, own)| {
-                        then.entry.table.columns.get(at).is_none_or(|old| (&old.name, old.ty) == (&own.name, own.ty))
-                    });
-                if are_in_place {
-                    *now = then;
+                // The statement has been described with the columns of today.
+                let (old, new) = (&then.entry.table.columns, &now.entry.table.columns);
+                if old.len() > new.len()
+                    || old.iter().zip(new).any(|(old, new)| (&old.name, old.ty) != (&new.name, new.ty))
+                {
+                    let what =
+                        format!("the columns of \"{name}\" have other places or types than in capture \"{own}\"");
+                    return Err(refusal(Code::AMBIGUOUS_COLUMN, capture, what));
                 }
+                *now = then;
             }
         }
         Ok(())

@@ -233,8 +233,8 @@ impl<'a> CapturedTables<'a> {
         Error::new(Code::AMBIGUOUS_COLUMN, message).with_hint("Name the columns, or REFRESH CAPTURE.")
     }
 
-    /// For each column that the table at this place has today, its place among the captured ones. Absent if the two agree as far as
-    /// both go.
+    /// For each column that the table at this place has today, its place among the captured ones. Absent if it still starts
+    /// with all of those.
     pub fn places_today(&self, place: usize, holder: Option<&Entry>) -> Option<Vec<Option<usize>>> {
         let (now, columns) = (self.now[place].as_deref().or(holder)?, self.columns(place));
         let places = Vec::from_iter(now.column_ids().map(|(name, id)| columns.successor(name, id)));
@@ -242,7 +242,7 @@ impl<'a> CapturedTables<'a> {
             Some(then) => *then != today,
             None => today < columns.all.len(),
         };
-        places.iter().enumerate().any(is_moved).then_some(places)
+        (places.len() < columns.all.len() || places.iter().enumerate().any(is_moved)).then_some(places)
     }
 
     /// A query that has the captured names, for the same tables and columns under those of today. A table that has been dropped

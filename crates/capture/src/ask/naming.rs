@@ -50,8 +50,12 @@ async fn renamed(
     for name in tables.all_names() {
         let (holder, own) = (transaction.find_readable(name).await?.map(|found| found.entry), naming(name));
         let (mut written, contested) = columns_written(transaction, declaration, name, &own).await?;
-        let words =
-            own.iter().filter_map(|step| step.words_if_it_takes(name).transpose()).collect::<Result<Vec<_>>>()?;
+        let (mut words, mut places_read) = (vec![], 0);
+        for step in &own {
+            let Some(own_words) = step.words_if_it_takes(name)? else { continue };
+            words.push(own_words);
+            places_read = places_read.max(step.places_read());
+        }
         // A `*` carries the names of today to wherever they are written, and `NATURAL` goes by them all.
         let is_meant = |column: &&str| words.iter().any(|words| words.contains(*column) || words.contains("natural"));
         written.extend(holder.iter().flat_map(|it| it.column_ids()).map(|it| it.0).filter(is_meant).map(str::to_owned));
@@ -64,8 +68,12 @@ async fn renamed(
                     ..tables.name_as_typed(place, captured(place), holder.as_deref(), &written, &contested)?
                 };
                 let today = tables.places_today(place, holder.as_deref()).filter(|_| !words.is_empty());
-                let listed =
-                    today.map(|today| listed(&table, today, &written).ok_or_else(|| tables.places_error(place)));
+                let now = tables.today().find(|now| Some(&*now.name) == tables.names(place).1);
+                let now = now.or(holder.as_deref().map(|holder| &holder.table));
+                let is_needed =
+                    |at: usize| at < places_read || now.is_some_and(|now| is_meant(&&*now.columns[at].name));
+                let listed = today
+                    .map(|today| listed(&table, &today, &written, is_needed).ok_or_else(|| tables.places_error(place)));
                 Ok(Some(Match {
                     place,
                     table,
@@ -118,10 +126,17 @@ async fn renamed(
 }
 
 /// The positions of a captured table's columns in the order of `today`, and then of the dropped ones that are `written`. Absent if a
-/// new column stands before one of them.
-fn listed(table: &Table, mut today: Vec<Option<usize>>, written: &BTreeSet<String>) -> Option<Vec<usize>> {
-    while today.pop_if(|last| last.is_none()).is_some() {}
-    let kept: Vec<usize> = today.into_iter().collect::<Option<_>>()?;
+/// new column, for which the capture has no values, stands at a place that `is_needed`.
+fn listed(
+    table: &Table,
+    today: &[Option<usize>],
+    written: &BTreeSet<String>,
+    is_needed: impl Fn(usize) -> bool,
+) -> Option<Vec<usize>> {
+    if today.iter().enumerate().any(|(at, then)| then.is_none() && is_needed(at)) {
+        return None;
+    }
+    let kept = Vec::from_iter(today.iter().flatten().copied());
     let dropped =
         (0..table.columns.len()).filter(|at| !kept.contains(at) && written.contains(&table.columns[*at].name));
     Some(kept.iter().copied().chain(dropped).collect())

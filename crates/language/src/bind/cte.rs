@@ -21,6 +21,7 @@ pub(super) struct Ctes(Vec<Cte>);
 
 struct Cte {
     name: String,
+    position: u32,
     rows: BoundQuery,
     /// What it says about `MATERIALIZED`, if anything.
     materialized: Option<bool>,
@@ -58,6 +59,7 @@ impl Binder<'_> {
     /// A copy of the query of this name, if there is one.
     pub(super) fn cte(&mut self, name: &str) -> Result<Option<BoundQuery>> {
         let Some(cte) = self.ctes.0.iter_mut().rfind(|known| known.name == name) else { return Ok(None) };
+        self.switches.note_with_query(cte.position);
         let mut copy = self.builder.copy_plan(&cte.rows.plan)?;
         let (outputs, unsteady) = (copy.columns(), unsteady_columns(&copy));
         for (column, original) in outputs.iter().zip(&cte.rows.outputs) {
@@ -85,7 +87,8 @@ impl Binder<'_> {
                 return Err(Error::new(Code::new(b"42712"), message).at(start(name.span)));
             }
             self.count_relation()?;
-            let mut rows = self.rows(&cte.query, Consumer::Query)?;
+            let position = start(name.span);
+            let mut rows = self.in_with_query(position, |binder| binder.rows(&cte.query, Consumer::Query))?;
             rename(rows.outputs.iter_mut().map(|output| &mut output.name), &cte.alias)?;
             let materialized = cte.materialized.map(|said| said == ast::CteAsMaterialized::Materialized);
             let columns = rows.plan.columns();
@@ -94,7 +97,7 @@ impl Binder<'_> {
             {
                 self.builder.forget_recipes(&columns);
             }
-            self.ctes.0.push(Cte { name: name.value.clone(), rows, materialized, uses: Vec::new() });
+            self.ctes.0.push(Cte { name: name.value.clone(), position, rows, materialized, uses: Vec::new() });
         }
         Ok(())
     }

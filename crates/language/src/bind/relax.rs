@@ -33,6 +33,8 @@ struct Relaxing {
     pins: Vec<(Name, bool)>,
     /// Whether a pinned conjunct is being bound. To relax anything in its subqueries would relax it.
     is_in_pinned: bool,
+    /// The positions of the `WITH` queries that pinned conjuncts are known to read.
+    pinned_queries: BTreeSet<u32>,
     found: Vec<(Operator, OperatorLabel)>,
     /// The position and width of each branch of a set operation, until something is found to inherit an order.
     branches: Vec<(u32, usize)>,
@@ -84,14 +86,23 @@ impl OperatorLabel {
 impl Binder<'_> {
     /// A conjunct of the clause of this name.
     pub(super) fn conjunct<'q>(&mut self, written: &'q ast::Expr, name: &str) -> Result<Conjunct<'q>> {
-        let is_pinned = self.switches.0.as_ref().is_some_and(|relaxing| {
-            !relaxing.is_in_pinned
-                && relaxing.pins.iter().any(|(pin, _)| pin.text == unparenthesized(written).to_string())
-        });
+        let is_it = |(pin, _): &(Name, bool)| pin.text == unparenthesized(written).to_string();
+        let bound =
+            self.pinned_if(|relaxing| relaxing.pins.iter().any(is_it), |binder| binder.predicate(written, name))?;
+        Ok(Conjunct { written, bound })
+    }
+
+    /// Binds the `WITH` query at this position.
+    pub(super) fn in_with_query<T>(&mut self, at: u32, bind: impl FnOnce(&mut Self) -> T) -> T {
+        self.pinned_if(|relaxing| relaxing.pinned_queries.contains(&at), bind)
+    }
+
+    fn pinned_if<T>(&mut self, test: impl FnOnce(&Relaxing) -> bool, bind: impl FnOnce(&mut Self) -> T) -> T {
+        let is_pinned = self.switches.0.as_ref().is_some_and(|relaxing| !relaxing.is_in_pinned && test(relaxing));
         self.switches.0.iter_mut().for_each(|relaxing| relaxing.is_in_pinned |= is_pinned);
-        let bound = self.predicate(written, name);
+        let bound = bind(self);
         self.switches.0.iter_mut().for_each(|relaxing| relaxing.is_in_pinned &= !is_pinned);
-        Ok(Conjunct { written, bound: bound? })
+        bound
     }
 
     /// The query of a capture, bound again with switches.
@@ -109,14 +120,25 @@ impl Binder<'_> {
             first_switch,
             pins: pins.iter().map(|pin| (pin.clone(), false)).collect(),
             is_in_pinned: false,
+            pinned_queries: BTreeSet::new(),
             found: Vec::new(),
             branches: Vec::new(),
             joined_lists: Notes::default(),
             peers: Vec::new(),
             wording: Wording { text: text.to_owned(), arguments, now: self.typing.now, notes, ..Wording::default() },
         });
-        // Its positions count from the start of the query, not of the statement.
-        let plan = self.query(&Select::of(tree)).map_err(|error| Error { position: None, ..error })?.plan;
+        let (select, typing) = (Select::of(tree), self.typing.clone());
+        let pinned = |binder: &Self| binder.switches.0.as_ref().map(|relaxing| relaxing.pinned_queries.len());
+        // A `WITH` query has its switches before a pinned conjunct is found to read it.
+        let plan = loop {
+            let known = pinned(self);
+            // Its positions count from the start of the query, not of the statement.
+            let plan = self.query(&select).map_err(|error| Error { position: None, ..error })?.plan;
+            if pinned(self) == known {
+                break plan;
+            }
+            self.start_again(typing.clone(), Some(first_switch));
+        };
         self.subqueries.first_switch = None;
         let Relaxing { pins, found, wording, .. } = self.switches.0.take().expect("it was set above");
 
@@ -148,6 +170,13 @@ impl Switches {
         let Wording { text, arguments, now, notes, .. } = std::mem::take(wording);
         let notes = Notes { new_names: notes.new_names, ..Notes::default() };
         *wording = Wording { text, arguments, now, notes, ..Wording::default() };
+    }
+
+    /// Notes that the `WITH` query at this position is read.
+    pub(super) fn note_with_query(&mut self, at: u32) {
+        if let Some(relaxing) = self.0.as_mut().filter(|relaxing| relaxing.is_in_pinned) {
+            relaxing.pinned_queries.insert(at);
+        }
     }
 
     /// Notes the number of columns at an `ORDER BY` or a limit whose ties can show.

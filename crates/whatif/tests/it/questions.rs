@@ -209,13 +209,20 @@ fn points_targets_and_questions_in_statements_see_the_tables_as_captured() -> Re
     assert_eq!(answers(&mut client)?, before);
 
     client.execute("CREATE CAPTURE newer AS SELECT sum(fee) AS total FROM plans ALLOW (ALL)")?;
-    assert_eq!(
-        client.execute(&format!("WHAT IF ({in_statement}) SELECT newer.total FROM fees, newer"))?.scalar(),
-        Some("4.00")
-    );
+    let both = format!("WHAT IF ({in_statement}) SELECT newer.total FROM fees, newer");
+    let refusal = |client: &mut Connection, text: &str| format!("{:?}", client.execute(text).map(|it| it.rows));
+    assert!(refusal(&mut client, &both).contains("have different versions of"));
+    client.execute("REFRESH CAPTURE fees")?;
+    assert_eq!(client.execute(&both)?.scalar(), Some("4.00"));
+
+    let first = "SWEEP $x IN (SELECT max(x) FROM plans p (x)) SELECT $x FROM fees";
     client.execute("ALTER TABLE plans DROP COLUMN plan_id")?;
-    let first = client.execute("SWEEP $x IN (SELECT max(x) FROM plans p (x)) SELECT $x FROM fees")?;
-    assert_eq!(first.rows[0][0].as_deref(), Some("0.020000"));
+    assert!(refusal(&mut client, first).contains("have other places or types"));
+    client.execute("CREATE OR REPLACE CAPTURE fees AS SELECT sum(fee) AS total FROM plans ALLOW (ALL)")?;
+    assert_eq!(client.execute(first)?.rows[0][0].as_deref(), Some("0.020000"));
+    client.execute("DROP TABLE plans")?;
+    client.execute("CREATE TABLE plans AS SELECT 1 AS fee")?;
+    assert!(refusal(&mut client, first).contains("was made from is gone"));
     Ok(())
 }
 
