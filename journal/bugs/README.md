@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 735 are mended, and 95 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 737 are mended, and 96 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -63,7 +63,7 @@ Each has a page: how it showed, its cause, its fix and its test. 735 are mended,
 | [Writes stall while a zone drops half its packets](writes_stall_beside_a_lossy_zone.md) | faults |
 | [Under many times the capacity, a large cluster's writes starve, and it is slow to recover](writes_starve_under_heavy_overload.md) | faults |
 | [`ALLOW (SCENARIO name)` does not admit that very scenario, if it sets a parameter outside the declared values](allow_scenario_leaves_out_its_parameter.md) | refused |
-| [A sweep's axis is refused over a captured table that has lost a column, or changed a type](axis_is_refused_after_a_column_is_dropped.md) | refused |
+| [A sweep's axis is refused if it goes by the places of a captured table's moved columns, or reads one whose type has changed](axis_is_refused_after_a_column_is_dropped.md) | refused |
 | [A capture can fail on a row that a `WITH` query has left out, if another such query uses it](captured_query_used_twice_lacks_a_fence.md) | refused |
 | [A change fails on a row that its guard leaves out, if the guard's branches share a condition](change_tests_a_guard_with_or_too_late.md) | refused |
 | [Trailing spaces beside a `character` are refused where they change nothing](character_refuses_spaces_that_do_not_matter.md) | refused |
@@ -87,6 +87,7 @@ Each has a page: how it showed, its cause, its fix and its test. 735 are mended,
 | [A shuffled join or `DISTINCT` aggregate of long values is refused for memory](shuffled_long_rows_do_not_spill.md) | refused |
 | [A few rare requests have another outcome than in PostgreSQL](small_differences_from_postgresql.md) | refused |
 | [Once a captured table is dropped, a scenario's subquery over a column that no class reads gets `WI001`](subquery_over_a_dropped_table_is_refused.md) | refused |
+| [A sweep whose axis reads a captured lake gets `WI001` once the captured files are gone](sweep_is_refused_once_its_axis_lake_has_moved_on.md) | refused |
 | [A time that ends in a zone's abbreviation gets `22007`, and PostgreSQL loads it](timestamp_with_a_zones_abbreviation_is_called_invalid.md) | refused |
 | [A constant fails in the unread column of a subquery that limits or picks its rows](unread_constant_fails_under_a_limit.md) | refused |
 | [Where over 16 operators can affect a row, `WHY NOT` may stop early or give `53400`](why_not_gives_up_past_sixteen_operators.md) | refused |
@@ -208,6 +209,7 @@ Each has a page: how it showed, its cause, its fix and its test. 735 are mended,
 | [An array on `pg_catalog` was spelt in Arrow's way](array_on_pg_catalog_is_misspelt.md) |  |
 | [A parameter that is declared `text[]` is compared as one text](array_parameter_is_taken_for_a_text.md) | `SELECT $1` and `concat($1)` of an array gave its text as it was sent, and are refused now. Cast it to text. |
 | [The declared type of an array parameter is thrown away, so `= ANY($1)` finds the wrong rows](array_parameter_loses_its_type.md) | A capture made with such a parameter has a variant that version 0.2 does not read. |
+| [A sweep's axis missed a column that was added since the capture](axis_misses_a_column_added_since_the_capture.md) | It goes by words, so another table's column of that name is refused too. |
 | [A backup has rows that were sent seconds after its `taken_at`](backup_has_rows_from_after_its_taken_at.md) | At times one more read of the catalog. |
 | [A `BACKUP` that fails with an error other than 40003 exists all the same](backup_that_failed_is_listed.md) |  |
 | [With a view in the statement, the baseline over HTTP is the scenario itself](baseline_is_the_scenario.md) | The baseline's audit line has the bare query as its text. |
@@ -479,6 +481,7 @@ Each has a page: how it showed, its cause, its fix and its test. 735 are mended,
 | [A view's `INSERT` without a list filled other columns after a reload](views_insert_fills_other_columns.md) |  |
 | [A view's question gives the baseline after some reloads](views_question_misses_a_reload.md) | Such views have to be made again, or their captures refreshed. The checks go by the view's words, so a word that only looks like the column or the scenario counts too. A scenario that version 0.2 made does not record its tables, and is not checked; nor is one that only another scenario names. [One refusal is still needless](view_is_refused_for_a_table_that_its_scenario_leaves.md), and so is [another](view_is_refused_after_a_rename_and_back.md). [A dropped column lifts the second refusal.](drop_column_lifts_the_views_refusal.md) |
 | [After a reload, a swap of columns turns a view's question to the other column](views_question_turns_to_a_swapped_column.md) |  |
+| [`what_if()` gave another answer beside a newer capture](what_if_function_changes_beside_a_newer_capture.md) |  |
 | [A WHERE over a large capture lost rows when the scenario was answered by a correction](where_hides_a_doubtful_correction.md) | One `CASE` for each corrected value of each group. |
 | [`WHY NOT` counted held rows once for each subtotal](why_not_counts_held_rows_once_for_each_subtotal.md) | That count. |
 | [`WHY NOT` relaxed the `WITH` query of a pinned condition](why_not_relaxes_a_pinned_conditions_with_query.md) | Such a query is not relaxed for its other readers either, since relaxed SQL has it once. |

@@ -210,7 +210,8 @@ impl Step {
         if self.is_joined { relations_in(&self.verb) } else { BTreeSet::new() }
     }
 
-    fn in_statement(&self) -> String {
+    /// A whole statement that has it as its scenario, and reads nothing else.
+    pub fn in_statement(&self) -> String {
         format!("WHAT IF ({}) VALUES (1)", self.resolved_text.as_ref().unwrap_or(&self.text))
     }
 

@@ -224,10 +224,13 @@ async fn run_resolved(
         let in_steps = what_if.steps().iter().flat_map(|step| step.relations());
         let read =
             in_steps.filter(|table| !mentioned.iter().all(|name| has(name, table))).chain(mentioned.clone()).collect();
-        call.turn_to_pinned(&mut scope, &read).boxed().await?;
+        let texts = what_if.steps().iter().map(|step| step.in_statement()).chain([statement.text.to_string()]);
+        let texts = Vec::from_iter(texts);
+        call.turn_to_pinned(&mut scope, &read, &texts).boxed().await?;
     }
     for question in inner.iter().filter(|question| !question.is_repeated) {
-        let beside = (!mentioned.contains(&question.name)).then(|| Box::new(call.beside(&scope, &mentioned)));
+        let beside = (!mentioned.contains(&question.name))
+            .then(|| Box::new(call.beside(&scope, &scope.under_question(&question.name, &what_if, &mentioned))));
         let rows = question.ask(beside.as_deref().unwrap_or(call), loader, &question.around, depth).boxed().await?;
         let described = question.describe(resolver, &question.around, &call.point, depth).boxed().await;
         scope.results.insert(question.name.clone(), described.map_or_else(|_| questions::in_order(&[]), |it| it.1));

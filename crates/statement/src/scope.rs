@@ -7,7 +7,7 @@ use algebra::{Plan, SortKey, Source};
 use dataflow::{Input, Inputs};
 use exact::{Code, Error, Result};
 use lake::{Caveat, Reading};
-use language::{Answer, Declaration, Declared, Name, Table};
+use language::{Answer, Declaration, Declared, Mention, Name, Table, WhatIf};
 use tables::{Entry, Found, Kind, PinnedTable, Reference, Transaction, unknown};
 
 /// What the names in one statement stand for. Names that stand for nothing are left for the binder to report.
@@ -106,6 +106,18 @@ impl Scope {
         own.chain(reached).cloned().collect()
     }
 
+    /// Those of the `mentioned` names that are under a statement with this question: the calls whose own scenarios have it, or
+    /// else all.
+    pub fn under_question(&self, question: &str, around: &WhatIf, mentioned: &BTreeSet<String>) -> BTreeSet<String> {
+        let asks = |what_if: &WhatIf| what_if.steps().iter().any(|step| step.relations().contains(question));
+        let calls = mentioned.iter().filter(|name| match self.answers.get(*name) {
+            Some((_, Answer::WhatIf { what_if, .. } | Answer::Sources { what_if, .. })) => asks(what_if),
+            _ => false,
+        });
+        let calls = BTreeSet::from_iter(calls.cloned());
+        if calls.is_empty() || asks(around) { mentioned.clone() } else { calls }
+    }
+
     /// What the name stands for, which must be of this kind.
     pub fn get(&self, kind: Kind, name: &Name) -> Result<&Found> {
         let found = self.stored.get(&name.text).ok_or_else(|| unknown(kind, name))?;
@@ -139,8 +151,11 @@ impl crate::Call {
     }
 
     /// Has those of these tables that the captures around it were made from read at the pinned versions, under the names of today.
-    /// Fails where that cannot be done, since today's rows would mix two versions in one answer.
-    pub async fn turn_to_pinned(&self, scope: &mut Scope, names: &BTreeSet<String>) -> Result<()> {
+    /// Fails where that cannot be done, since today's rows would mix two versions in one answer. The `texts` are all that reads them.
+    pub async fn turn_to_pinned(&self, scope: &mut Scope, names: &BTreeSet<String>, texts: &[String]) -> Result<()> {
+        let words = BTreeSet::from_iter(texts.iter().flat_map(|text| language::identifiers(text)));
+        // The texts do not show what stored scenarios and calls read.
+        let has_hidden_readers = !scope.references.is_empty() || !scope.answers.is_empty();
         for (name, now) in scope.stored.iter_mut().filter(|(name, _)| names.contains(*name)) {
             let refusal = |code, capture: &Found, what: String| {
                 let capture = language::quote_relation(&capture.entry.table.name);
@@ -175,12 +190,21 @@ impl crate::Call {
             }
             if pinned.in_lake.is_some() || !pinned.is(&now.entry) {
                 let (then, today) = (self.pinned(&capture.entry, &pinned.name).await?, PinnedTable::of(&now.entry));
-                let then = today.expect("it is a table").named_as_captured(then, &BTreeSet::new());
-                // The statement has been described with the columns of today.
+                let then = today.expect("it is a table").named_as_captured(then, &words);
+                let takes = |all: Vec<Mention>| all.iter().any(|it| it.name == *name && it.columns_taken > 0);
+                let by_place =
+                    has_hidden_readers || texts.iter().any(|text| Mention::all_within(text).map_or(true, takes));
+                // The statement has been described with the columns of today, so those that it reads must be the same.
                 let (old, new) = (&then.entry.table.columns, &now.entry.table.columns);
-                if old.len() > new.len()
-                    || old.iter().zip(new).any(|(old, new)| (&old.name, old.ty) != (&new.name, new.ty))
-                {
+                let mut fits = !by_place || old.len() <= new.len();
+                for (at, column) in new.iter().enumerate().filter(|(_, it)| by_place || words.contains(&it.name)) {
+                    let Some(place) = old.iter().position(|it| it.name == column.name) else {
+                        let what = format!("column \"{}\" of \"{name}\" is newer than capture \"{own}\"", column.name);
+                        return Err(refusal(Code::UNKNOWN_COLUMN, capture, what));
+                    };
+                    fits &= old[place].ty == column.ty && (!by_place || place == at);
+                }
+                if !fits {
                     let what =
                         format!("the columns of \"{name}\" have other places or types than in capture \"{own}\"");
                     return Err(refusal(Code::AMBIGUOUS_COLUMN, capture, what));

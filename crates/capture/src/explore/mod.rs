@@ -232,8 +232,9 @@ impl Subject {
     async fn at_baseline(&self, queries: Vec<&Select>) -> Result<Subject> {
         let mut subject = Subject { call: self.call.beside(&self.scope, &self.select.relations()), ..self.clone() };
         if !queries.is_empty() {
+            let texts = Vec::from_iter(queries.iter().map(|query| query.tree().to_string()));
             let read = queries.into_iter().flat_map(Select::relations).collect();
-            subject.call.turn_to_pinned(Arc::make_mut(&mut subject.scope), &read).await?;
+            subject.call.turn_to_pinned(Arc::make_mut(&mut subject.scope), &read, &texts).await?;
         }
         Ok(subject)
     }

@@ -212,12 +212,19 @@ fn points_targets_and_questions_in_statements_see_the_tables_as_captured() -> Re
     let both = format!("WHAT IF ({in_statement}) SELECT newer.total FROM fees, newer");
     let refusal = |client: &mut Connection, text: &str| format!("{:?}", client.execute(text).map(|it| it.rows));
     assert!(refusal(&mut client, &both).contains("have different versions of"));
+    assert_eq!(client.execute(&format!("SELECT f.* FROM what_if('fees', '{in_statement}') f, newer"))?.rows, before[1]);
     client.execute("REFRESH CAPTURE fees")?;
     assert_eq!(client.execute(&both)?.scalar(), Some("4.00"));
 
     let first = "SWEEP $x IN (SELECT max(x) FROM plans p (x)) SELECT $x FROM fees";
     client.execute("ALTER TABLE plans DROP COLUMN plan_id")?;
     assert!(refusal(&mut client, first).contains("have other places or types"));
+    client.execute("ALTER TABLE plans ADD COLUMN promo integer")?;
+    client.execute("UPDATE plans SET fee = 3")?;
+    assert_eq!(client.execute(&statements[0])?.rows[0][0].as_deref(), Some("2.00"));
+    assert_eq!(client.execute(&statements[3])?.scalar(), Some("4.00"));
+    let newer = "SWEEP $x IN (SELECT promo FROM (VALUES (9)) o (promo) WHERE promo IN (SELECT promo FROM plans)) SELECT $x FROM fees";
+    assert!(refusal(&mut client, newer).contains("is newer than capture"));
     client.execute("CREATE OR REPLACE CAPTURE fees AS SELECT sum(fee) AS total FROM plans ALLOW (ALL)")?;
     assert_eq!(client.execute(first)?.rows[0][0].as_deref(), Some("0.020000"));
     client.execute("DROP TABLE plans")?;
