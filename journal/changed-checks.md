@@ -110,3 +110,20 @@ A tester (a model) who wrote none of these read them. **None lets a wrong answer
 | `only_the_files_that_change_are_rewritten`, `shop.slt`, `catalog_query_ignores_unreachable_timeout.py` | As strict, for the reasons above. |
 | `refresh.rs`, `rights.rs` | Only additions. Two new tests of refreshes would also pass if those started afresh. |
 | `a_level_beside_its_shards_may_lose_any_node` | Unchanged: 790c9f31 changed the product. That gave no wrong answer, but [a long wait](bugs/awaited_level_waits_for_a_silent_node.md). |
+
+## From b1025e53 to 0.5
+
+Testers (models) who wrote none of these read them. What they did not list is as strict as before, or stricter.
+
+| Check | Verdict |
+|---|---|
+| `simulation/trees.rs`, `incomplete_names` | It had come to ignore `unsure`. Restored. |
+| `simulation/reading.rs`, growth past a group | A quicker case had taken the place of a real growth. Both run. |
+| E52 in `promises/list.md` | It had grown to excuse a move without a sign. That is now [an open bug](bugs/iceberg_is_stale_after_a_move_that_leaves_no_sign.md). |
+| `backups.rs`, a file that rots | Only a plain `BACKUP` is seen to mend it. `VERIFY` now runs the same code. |
+| The Iceberg tests | They attach by `*.metadata.json`, since a catalog's folder is refused. As strict. |
+| The workbench's export of a long capture | Stricter: it has all rows. The first 2,000 are checked through the view's statement. |
+| `describe.out` | As strict, with PostgreSQL's type. |
+| `costs_pass_their_bounds.py`, `waves_repeat_a_joins_copied_side.py` | Two more seeds, and a fixed memory. Both show again. |
+| The tests that replace open bugs' scripts | Some cover less than the script did. Growth past 24 nodes runs only in the simulation. None has an archive at a bucket's root, a rerun after a restored purge, metrics with one node dead, a `WHAT IF` on a node with superseded time zones, a column dropped under Delta's column mapping, or DuckDB and SQLAlchemy themselves for listed types. |
+| `governor`'s test of the alarm | It failed 182 of 3,000 runs. It allocated just the mark, and the process's count may be below zero by what other threads have yet to settle. It now allocates 1 MiB more. |

@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 737 are mended, and 96 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 738 are mended, and 97 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -71,6 +71,7 @@ Each has a page: how it showed, its cause, its fix and its test. 737 are mended,
 | [A query of a local Delta table fails now and then while its writer commits: a log file is said to have changed](delta_read_fails_beside_a_commit.md) | refused |
 | [A user without the table is refused `SET fee = fee * factor` if the factor is joined by a range of a `BY` column](grantee_cannot_scale_a_value_by_bands.md) | refused |
 | [A held cursor over its own transaction's rows gets `WI002` once they are deleted](held_cursor_loses_its_own_transactions_rows.md) | refused |
+| [`INFER` refuses a NaN beside a file of `bigint`s whose range is unknown](infer_refuses_a_nan_beside_a_file_of_no_integers.md) | refused |
 | [After a lake's column is renamed and `REFRESH COLUMNS` is run, a capture's schedule stops for good](lake_capture_does_not_follow_a_renamed_column.md) | refused |
 | [A table whose shard has a quarter of a node's memory in rows cannot be purged, updated whole or read out](large_shard_can_never_be_purged_or_updated.md) | refused |
 | [A `LIMIT` after a deep `OFFSET` runs out of memory](limit_after_a_deep_offset_runs_out_of_memory.md) | refused |
@@ -459,6 +460,7 @@ Each has a page: how it showed, its cause, its fix and its test. 737 are mended,
 | [A what-if's count or sum over no matching rows gave no row at all](total_over_no_rows_has_no_row.md) |  |
 | [`trace()` beside an accepted capture mixed two editions of a time zone](trace_beside_an_accepted_capture_mixes_two_editions.md) | That statement is refused until the capture is refreshed. |
 | [`trace()` carried only some keys across a join](trace_carries_only_some_keys_across_a_join.md) |  |
+| [`trace()` found no rows for a row whose key was a number's text](trace_compares_a_keys_text_with_the_other_sides_spelling.md) |  |
 | [`trace()` hid what a filter in `ON` dropped](trace_hides_what_a_filter_in_on_drops.md) |  |
 | [`trace()` lost a missing group whose key was a float or a plain numeric](trace_loses_a_missing_group_of_floats.md) |  |
 | [A long name was not found among `COMPARE`'s columns, nor in `pg_catalog`](truncated_name_is_not_found.md) | `COMPARE`'s columns for a name of 62 or 63 bytes are truncated alike, and get `42702` if a query around it names one. |

@@ -60,7 +60,8 @@ fn work_that_allocates_past_the_mark_sounds_the_alarm_itself() {
     static GREEDY: LazyLock<Arc<Meter>> = LazyLock::new(Arc::default);
     governor::set_alarm(1 << 30, || GREEDY.stop());
     let outcome = Scope::new(GREEDY.clone()).run(|| {
-        let _block = black_box(Vec::<u8>::with_capacity(1 << 30));
+        // The process's count can be below zero by what the other tests' threads have yet to settle, 128 KiB each.
+        let _block = black_box(Vec::<u8>::with_capacity((1 << 30) + (1 << 20)));
         checkpoint();
     });
     assert!(outcome.is_err());

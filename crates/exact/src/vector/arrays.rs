@@ -99,21 +99,36 @@ impl Vector {
         }
     }
 
-    /// A value that does not fit its type is a broken invariant. Cut to fit, it would be a wrong answer.
-    fn converted<T: ArrowNativeType + TryFrom<i128>>(&self, convert: impl Fn(i128) -> T) -> ScalarBuffer<T> {
+    /// Whether [`Vector::to_arrow`] can take it. Only a vector that was read from damaged bytes may fail this.
+    pub fn fits_its_type(&self) -> bool {
+        match self.ty {
+            Type::Int2 => self.fits::<i16>(),
+            Type::Int4 | Type::Date => self.fits::<i32>(),
+            Type::Int8 | Type::Timestamp | Type::Timestamptz | Type::Time => self.fits::<i64>(),
+            Type::Decimal { precision: Some(..=18), .. } => self.fits::<i64>(),
+            Type::Decimal { precision: Some(_), .. } => self.fits::<i128>(),
+            _ => true,
+        }
+    }
+
+    fn fits<T: TryFrom<i128>>(&self) -> bool {
         let fits = |digits: i128| T::try_from(digits).is_ok();
         let all_fit = |fits_at: &dyn Fn(usize) -> bool| {
             (0..self.len).all(|row| fits_at(row) || self.nulls.as_ref().is_some_and(|nulls| nulls.is_null(row)))
         };
         let value_fits = |value: &Value| value.is_null() || value.digits().is_some_and(fits);
-        let is_whole = match &self.data {
+        match &self.data {
             Data::Narrow { min, max, .. } if fits((*min).into()) && fits((*max).into()) => true,
             Data::Narrow { values, .. } => all_fit(&|row| fits(values[row].into())),
             Data::Wide(values) => size_of::<T>() == size_of::<i128>() || all_fit(&|row| fits(values[row])),
             Data::Constant(value) => value_fits(value) || all_fit(&|_| false),
             _ => all_fit(&|row| value_fits(&self.value(row))),
-        };
-        assert!(is_whole, "a vector's values fit its type, {}", self.ty);
+        }
+    }
+
+    /// A value that does not fit its type is a broken invariant. Cut to fit, it would be a wrong answer.
+    fn converted<T: ArrowNativeType + TryFrom<i128>>(&self, convert: impl Fn(i128) -> T) -> ScalarBuffer<T> {
+        assert!(self.fits::<T>(), "a vector's values fit its type, {}", self.ty);
         match &self.data {
             Data::Narrow { values, .. } => lanes::map(values, |digits| convert(digits.into())),
             Data::Wide(values) => lanes::map(values, convert),

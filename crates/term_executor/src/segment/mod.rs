@@ -128,7 +128,15 @@ impl Terms {
             Ok(frame) => (Some(Scan::batches(frame, names)), None),
             Err(error) => (None, Some(Err(error))),
         };
-        failure.into_iter().chain(batches.into_iter().flatten())
+        let sound = |batch: Batch| {
+            batch
+                .columns
+                .iter()
+                .all(exact::Vector::fits_its_type)
+                .then_some(batch)
+                .ok_or_else(crate::segment::format::damaged)
+        };
+        failure.into_iter().chain(batches.into_iter().flatten().map(move |batch| batch.and_then(sound)))
     }
 
     /// The first `width` columns of about one term in so many, in whole strips. Those are scattered, so that no period in the

@@ -14,6 +14,9 @@ pub(super) fn carry_keys(wanted: &mut Wanted, side: &Plan, on: &[Expr]) {
         if let Some(carried) = across(std::slice::from_ref(condition), side, on).into_iter().next() {
             *condition = carried;
         } else if let Some(key) = listed_key(condition).filter(|key| side.columns().contains(key)) {
+            if condition.tells_synonyms_apart(&key.into()) {
+                continue;
+            }
             let partners = on.iter().filter_map(|link| match link {
                 Expr::Call { function: Function::Equal, args, .. } => {
                     Some([plain_column(&args[0])?, plain_column(&args[1])?])
