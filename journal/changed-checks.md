@@ -126,4 +126,5 @@ Testers (models) who wrote none of these read them. What they did not list is as
 | `describe.out` | As strict, with PostgreSQL's type. |
 | `costs_pass_their_bounds.py`, `waves_repeat_a_joins_copied_side.py` | Two more seeds, and a fixed memory. Both show again. |
 | The tests that replace open bugs' scripts | Some cover less than the script did. Growth past 24 nodes runs only in the simulation. None has an archive at a bucket's root, a rerun after a restored purge, metrics with one node dead, a `WHAT IF` on a node with superseded time zones, a column dropped under Delta's column mapping, or DuckDB and SQLAlchemy themselves for listed types. |
+| `questions::points_targets_and_questions_in_statements…` | Two of its own cases expected today's rows. They now expect an error, and those rows after the capture is made again. |
 | `governor`'s test of the alarm | It failed 182 of 3,000 runs. It allocated just the mark, and the process's count may be below zero by what other threads have yet to settle. It now allocates 1 MiB more. |

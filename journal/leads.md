@@ -4,6 +4,8 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 
 ## Could be wrong
 
+- `COMPARE SELECT DISTINCT total … LIMIT 1` takes the total for a key, so its row vanishes and appears. Version 0.4 paired it.
+- A malformed Delta partition value such as `1239E-3` is rounded to its column's scale.
 - A sort-merge join compares intervals as text. Joins of three million rows were right, but nobody confirmed that they took that join.
 - In [26 questions about a few customers](fuzzing.md) we answered where PostgreSQL failed. Nobody has looked whose row fails.
 - A group's key or `min` of floats can be `0` in one answer of a capture and `-0` in the next.
@@ -11,6 +13,7 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 
 ## Could leak
 
+- A user without the table can still choose a hidden group's key if that has a scale.
 - A shuffle's scratch files were still on the disks 19 s after the last read, so purged rows may outlast "within seconds".
 - A transaction's old snapshot may still serve after a table has moved to a closed schema, or was given away and dropped.
 - A grant option can be given back to its grantor, which PostgreSQL refuses.

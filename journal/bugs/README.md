@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 738 are mended, and 97 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 738 are mended, and 99 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -32,6 +32,7 @@ Each has a page: how it showed, its cause, its fix and its test. 738 are mended,
 | [A `REVOKE` stops neither an open cursor nor an uncommitted write, if the table is dropped afterwards](drop_undoes_a_revoke_for_cursors_and_commits.md) | security |
 | [A kill can lose audit lines that wait for a stalled reader](kill_loses_queued_audit_lines.md) | security |
 | [Values that version 0.2 quoted in a failure stay in the voters' files after `PURGE`](old_failure_texts_stay_in_the_voters_files.md) | security |
+| [A purge whose node has died is given up if the disks are nearly full](orphaned_purge_gives_up_on_a_nearly_full_disk.md) | security |
 | [A capture, refresh or clone waits without a bound for a restarted holder to read its disk](capture_waits_for_a_restarted_holder.md) | faults |
 | [Under overload a query can go for many minutes without a reply](crowded_query_goes_a_minute_without_a_reply.md) | faults |
 | [While one node of five runs on a failed disk, every write on the other nodes takes ten seconds, for as long as that node runs](every_write_waits_ten_seconds_for_a_failed_disk.md) | faults |
@@ -58,6 +59,7 @@ Each has a page: how it showed, its cause, its fix and its test. 738 are mended,
 | [On six nodes with one dead, a voter that is retired never leaves, and nothing says what it waits for](voter_never_retires_beside_a_dead_node.md) | faults |
 | [A voter whose own file system stalls counts as sound](voter_on_a_stalled_file_system_counts_as_sound.md) | faults |
 | [Voters that hold no room ahead all exit, if their disks fill just as a file of their logs ends](voters_without_room_ahead_outgrow_a_log_file.md) | faults |
+| [A purge that waits for room stops the schedules of the captures that it has already refreshed](waiting_purge_stops_other_captures_schedules.md) | faults |
 | [While a zone drops 30% of its packets, a write takes about 10 s](writes_crawl_beside_a_lossy_zone.md) | faults |
 | [Writes once took 42 s to resume after a zone's loss](writes_resume_late_after_a_zones_loss.md) | faults |
 | [Writes stall while a zone drops half its packets](writes_stall_beside_a_lossy_zone.md) | faults |

@@ -1,0 +1,15 @@
+# A purge that waits for room stops the schedules of the captures that it has already refreshed
+
+State: open
+Class: faults
+Found by: a tester (a model) of the mends of disks, loads and purges
+
+**How it showed.** Its node had died, and there was room for one capture but not for another. The first stayed in `whatif.pending`, and its schedule never ran.
+
+**Cause.** Since [such a purge waits](orphaned_purge_gives_up_for_one_full_disk.md), it keeps all its captures announced until the last is refreshed, and a schedule gives way to what is pending.
+
+**Fix.** None yet. Each announcement should end with its capture's refresh. Making room ends it.
+
+**Test.** `bugs/open/faults/waiting_purge_stops_other_captures_schedules.py` is expected to fail.
+
+**Cost.** None.
