@@ -4,7 +4,7 @@ Promise: docs/loading.md: INFER makes a table that holds the files' values. The 
 show that no integer is beyond 2^53, which a count of rows or of NULLs does.
 What happens: 0A000, the value "NaN" is not supported. (Also for small integers that are unsigned or have no statistics.)
 Cause: 5632fa24, ParquetFile::fits_a_float wants a range for each row group, and one without values has none.
-The released program loads both folders: this is what is left of r5_infer_refuses_a_nan_beside_a_file_of_integers.
+The released program loads both folders.
 """
 from pathlib import Path
 import pyarrow as pa
