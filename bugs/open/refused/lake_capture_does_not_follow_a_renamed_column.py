@@ -30,7 +30,7 @@ def catches_up(sql, capture):
 in_lake(f"rows = pa.table({{'fee': [10, 20]}}); catalog.create_namespace('n'); catalog.create_table('n.t', rows.schema, {PLACE!r}).append(rows)")
 with lab.Cluster(flags=["--import-folder", PLACE, "--memory-mib", "1024"]) as cluster:
     sql = cluster.connect()
-    lab.must(sql, f"CREATE EXTERNAL TABLE lake STORED AS iceberg LOCATION '{PLACE}'; CREATE TABLE control AS TABLE lake")
+    lab.must(sql, f"CREATE EXTERNAL TABLE lake STORED AS iceberg LOCATION '{PLACE}/metadata/*.metadata.json'; CREATE TABLE control AS TABLE lake")
     for table in "lake", "control": lab.must(sql, f"CREATE CAPTURE of_{table} AS SELECT sum(fee) FROM {table}")
     in_lake("t = catalog.load_table('n.t'); t.update_schema().rename_column('fee', 'price').commit(); t.append(pa.table({'price': [5]}))")
     lab.must(sql, "ALTER TABLE lake REFRESH COLUMNS; ALTER TABLE control RENAME fee TO price; INSERT INTO control VALUES (5)")

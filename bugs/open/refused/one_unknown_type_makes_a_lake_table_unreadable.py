@@ -1,4 +1,4 @@
-"""One column of a type that the libraries lack makes a whole Iceberg or Delta table unreadable, and Iceberg's is called malformed.
+"""One column of a type that the libraries lack makes a whole Delta table unreadable. Iceberg's half of this is mended.
 
 Promise: docs/lakes.md: a column "whose type we lack … is left out with a notice", and what is not supported is "refused by name (0A000)".
 What happens: an Iceberg table of format 3 gains a `geometry`, `geography` or `unknown` column. Every query gets 22P04, "data did not match any variant of untagged
@@ -47,7 +47,8 @@ def delta(ty):
 STRUCT = {"type": "struct", "fields": [{"name": "type", "type": "byte", "nullable": False, "metadata": {}}]}
 with lab.Cluster(flags=["--memory-mib", "512", "--import-folder", str(LAKE)]) as cluster:
     sql = cluster.connect()
-    for kind in "iceberg", "delta": lab.must(sql, f"CREATE EXTERNAL TABLE {kind[0]} STORED AS {kind} LOCATION '{LAKE / kind}'")
+    for kind, place in ("iceberg", "iceberg/metadata/*.metadata.json"), ("delta", "delta"):
+        lab.must(sql, f"CREATE EXTERNAL TABLE {kind[0]} STORED AS {kind} LOCATION '{LAKE / place}'")
     assert iceberg("variant") and delta(STRUCT), "the control fails"
     read = [iceberg("geometry"), delta({"type": "udt", "class": "org.apache.spark.ml.linalg.VectorUDT", "sqlType": STRUCT})]
 lab.verdict(not all(read), "a column that should be left out makes the table unreadable")
