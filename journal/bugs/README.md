@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 738 are mended, and 99 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 751 are mended, and 88 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -9,19 +9,15 @@ Each has a page: how it showed, its cause, its fix and its test. 738 are mended,
 |---|---|
 | [Three voters of five on old images of their disks start an old catalog, and answer without an acknowledged load](three_old_images_start_an_old_catalog.md) | lost |
 | [Of equal numbers in a sorted subquery, a group may keep another than PostgreSQL's](equal_numbers_ignore_a_sorted_subquerys_order.md) | wrong |
-| [An upload with a bad value is said to be `committed_in_part`, though nothing was committed](failed_upload_says_committed_in_part.md) | wrong |
 | [A fault of memory can reach an answer](fault_of_memory_can_reach_an_answer.md) | wrong |
 | [`whatif.health` counts a rotten copy until something reads it](health_counts_a_rotten_copy.md) | wrong |
 | [An Iceberg folder shows old rows after its catalog has moved the metadata without a sign](iceberg_is_stale_after_a_move_that_leaves_no_sign.md) | wrong |
 | [A one-time test over no rows raises no error in some subqueries of `FROM`](inner_one_time_test_raises_no_error.md) | wrong |
 | [A condition outside a `MATERIALIZED` query can hide an error inside it](materialized_is_no_fence.md) | wrong |
 | [A column of a materialised `WITH` query that nobody reads may raise no error](materialized_query_skips_an_unused_column.md) | wrong |
-| [In a query that also has `current_user` or reads `pg_catalog`, `now()` is the statement's time, and not the transaction's](now_beside_current_user_is_another_time.md) | wrong |
-| [A named scenario of 0.2.3 whose column was dropped and added again takes the new column after the upgrade](scenario_of_0_2_takes_a_column_that_was_added_again.md) | wrong |
 | [`SEEK` can miss a turn between two values that it tried, and still gives a verdict](seek_misses_a_turn_between_two_values.md) | wrong |
 | [`sources()` leaves out the rows that reach a cell through a window's frame](sources_leave_out_a_windows_frame.md) | wrong |
 | [`trace()` says that a filter drops nothing, if the column asked about comes from a subquery that looks up a range](trace_hides_drops_before_a_correlated_lookup.md) | wrong |
-| [After the upgrade, a view that names the columns of a `COMPARE` shows the difference under the name of the baseline](upgrade_shifts_the_columns_of_a_compare_view.md) | wrong |
 | [The workbench has some smaller faults](workbench_has_small_faults.md) | wrong |
 | [Six analysts leave a capture under a tenth of a node's time](capture_starves_beside_a_few_analysts.md) | crash |
 | [Seven of 999 machines vanished under overload, perhaps out of memory](machines_vanish_under_overload.md) | crash |
@@ -70,22 +66,15 @@ Each has a page: how it showed, its cause, its fix and its test. 738 are mended,
 | [A change fails on a row that its guard leaves out, if the guard's branches share a condition](change_tests_a_guard_with_or_too_late.md) | refused |
 | [Trailing spaces beside a `character` are refused where they change nothing](character_refuses_spaces_that_do_not_matter.md) | refused |
 | [dbt's snapshots and incremental models fail once a source's `varchar` is widened](dbt_cannot_widen_a_varchar.md) | refused |
-| [A query of a local Delta table fails now and then while its writer commits: a log file is said to have changed](delta_read_fails_beside_a_commit.md) | refused |
 | [A user without the table is refused `SET fee = fee * factor` if the factor is joined by a range of a `BY` column](grantee_cannot_scale_a_value_by_bands.md) | refused |
 | [A held cursor over its own transaction's rows gets `WI002` once they are deleted](held_cursor_loses_its_own_transactions_rows.md) | refused |
-| [`INFER` refuses a NaN beside a file of `bigint`s whose range is unknown](infer_refuses_a_nan_beside_a_file_of_no_integers.md) | refused |
-| [After a lake's column is renamed and `REFRESH COLUMNS` is run, a capture's schedule stops for good](lake_capture_does_not_follow_a_renamed_column.md) | refused |
 | [A table whose shard has a quarter of a node's memory in rows cannot be purged, updated whole or read out](large_shard_can_never_be_purged_or_updated.md) | refused |
 | [A `LIMIT` after a deep `OFFSET` runs out of memory](limit_after_a_deep_offset_runs_out_of_memory.md) | refused |
 | [More rare requests fail where PostgreSQL answers](more_small_differences_from_postgresql.md) | refused |
-| [A Delta table with a column of a user-defined type cannot be read](one_unknown_type_makes_a_lake_table_unreadable.md) | refused |
-| [Beside a table, `pg_class` is said not to exist](pg_class_beside_a_table_does_not_exist.md) | refused |
 | [A pipeline's first statement is described at one snapshot, and run at another](pipeline_is_described_at_another_snapshot.md) | refused |
 | [A few subqueries still fail on a row that PostgreSQL never computes them for](rare_subqueries_fail_on_unneeded_rows.md) | refused |
-| [`REFRESH COLUMNS` breaks every view of a table whose lake has dropped a column, though no view reads that column](refresh_columns_breaks_views_of_other_columns.md) | refused |
 | [Under a scenario that is not declared, `WHY NOT` gives `53400` where only one operator can affect the row](rerun_why_not_gives_up_on_idle_operators.md) | refused |
 | [After a restore into another number of shards, a scheduled capture over a view never refreshes itself again, and `PURGE` fails on it](restore_into_other_shards_stops_a_schedule.md) | refused |
-| [A pattern on S3 is refused if another key under its folder has two slashes in a row](s3_key_with_two_slashes_fails_a_pattern.md) | refused |
 | [A new cluster waits for `cluster init` if a seed is spelt otherwise than its `--peer`](seeds_by_host_name_no_longer_found_a_cluster.md) | refused |
 | [A shuffled join or `DISTINCT` aggregate of long values is refused for memory](shuffled_long_rows_do_not_spill.md) | refused |
 | [A few rare requests have another outcome than in PostgreSQL](small_differences_from_postgresql.md) | refused |
@@ -250,6 +239,7 @@ Each has a page: how it showed, its cause, its fix and its test. 738 are mended,
 | [A default keeps its old rounding after `ALTER … TYPE`](default_keeps_its_old_rounding.md) | An optional field in manifests. |
 | [A default that is a time lost its hours when the column's type changed](default_time_is_cast_twice.md) | A column has a new field, `uncast_default`, which is safe to lose. Defaults that are already stored lack it. |
 | [A new column of a Delta table shows the values of a dropped one whose name is alike](delta_column_takes_a_dropped_columns_values.md) |  |
+| [A Delta partition value with an exponent and too many places is rounded](delta_partition_with_an_exponent_is_rounded.md) |  |
 | [A view's question gives the baseline after a swap of columns, once another column is dropped](drop_column_lifts_the_views_refusal.md) | None of its own. |
 | [DuckDB read the key of a view of `COMPARE` as a float](duckdb_reads_a_compare_views_key_as_a_float.md) |  |
 | [After a capture's factor goes from 0.9 to 0.95, DuckDB reads a view of it ten times too large](duckdb_reads_a_view_ten_times_too_large.md) | A query on `pg_attribute` or `information_schema.columns` binds each such view that its user may see, and passes once over each capture's record. DuckDB reads a computed `numeric` as a `DOUBLE`, as it does from PostgreSQL, unless the query casts it. |
@@ -262,6 +252,7 @@ Each has a page: how it showed, its cause, its fix and its test. 738 are mended,
 | [An explanation did not hold in PostgreSQL where a window had ties, or string_agg no order](explanation_fails_on_rerun_with_tied_window.md) |  |
 | [An explanation did not hold in PostgreSQL where a window with PARTITION BY read a subquery sorted by a column that it does not give](explanation_fails_where_a_window_inherits_a_hidden_order.md) |  |
 | [On `pg_catalog`, an expression without an alias had another name than in PostgreSQL](expression_on_pg_catalog_has_another_name.md) | The query is parsed once more. |
+| [An upload with a bad value is said to be `committed_in_part`, though nothing was committed](failed_upload_says_committed_in_part.md) |  |
 | [A filter above a window hides that window's error](filter_hides_a_windows_error.md) |  |
 | [A constant that fails in an aggregate's order raised no error under a filter that is never true](filter_hides_the_error_of_a_constant_order.md) | It [also failed](unneeded_aggregate_fails_on_a_constant.md) where nothing reads the aggregate, until that was mended. |
 | [A float parameter with a large range gave wrong answers, even with no scenario](float_parameter_range_is_clamped_wrongly.md) | Such a capture has a term for each float beyond the range too. For what 0.2 made in this way, see `captures_of_0_2_keep_wrong_terms`. |
@@ -336,6 +327,7 @@ Each has a page: how it showed, its cause, its fix and its test. 738 are mended,
 | [A node with superseded time zones answered captures by them](node_with_old_time_zones_answers_from_old_terms.md) | A node that is behind refuses those captures until it is restarted with the latest rules. |
 | [Nodes loaded their own, different files of one name, size and time](nodes_load_their_own_files_of_one_name.md) | Where every machine has its own equal copy of the files, one node now reads them all. Use a shared volume or S3 for a large load. |
 | [On `pg_catalog`, `now()::text` lacked its zone, and an interval's text could not be cast back](now_as_text_on_pg_catalog_lacks_its_zone.md) |  |
+| [In a query that also has `current_user` or reads `pg_catalog`, `now()` is the statement's time, and not the transaction's](now_beside_current_user_is_another_time.md) |  |
 | [A capture missed the error of an operand beside a CASE that is NULL](null_case_hides_another_operands_error.md) | What the branches of such a `CASE` read tells terms apart, so there may be more of them. Captures that are already stored keep their terms. |
 | [A capture missed the error of a subquery's column in a row where another operand is NULL](null_hides_error_of_a_subquerys_column.md) | Such a column is computed for more rows at capture, and perhaps twice. That was not measured. |
 | [A capture missed the error of a `UNION ALL`'s column in a row where another operand is NULL](null_hides_error_under_a_union.md) | Such a column is computed at capture. |
@@ -409,6 +401,7 @@ Each has a page: how it showed, its cause, its fix and its test. 738 are mended,
 | [With a named scenario first in search_path, a capture answered with its baseline](scenario_in_search_path_gives_the_baseline.md) | One look-up for each schema in a path other than the default. |
 | [A named scenario was not listed among the schemas](scenario_is_not_among_the_schemas.md) |  |
 | [While a named scenario was being replaced, a node could answer the old way after another had shown the new](scenario_is_read_the_old_way_after_it_was_shown.md) | While a write commits, a statement that looks its name up is resolved twice, and waits for the catalog. One with over 16 questions in its `FROM` does so for any write. Such a rename writes one more manifest for each capture of the table. A view no longer waits for a write to something that it does not read. |
+| [A named scenario of 0.2.3 whose column was dropped and added again takes the new column after the upgrade](scenario_of_0_2_takes_a_column_that_was_added_again.md) | A scenario that is older than any `DROP COLUMN` or change of type in its table needs `REFRESH SCENARIO`. One that 0.4 has migrated cannot be told from a sound one any more. |
 | [After a table was renamed, its captures answered scenarios on it with the baseline](scenario_on_a_renamed_table_is_ignored.md) | A scenario looks up the current entry of each of its capture's tables. A sweep over a capture with renamed tables goes point by point. |
 | [A scenario's `*` had the captured order of columns](scenario_star_has_the_old_order_of_columns.md) | A sweep with such a statement asks its points one by one, as after a rename. |
 | [A scenario's `*` kept a dropped last column](scenario_star_keeps_a_dropped_last_column.md) |  |
@@ -419,6 +412,7 @@ Each has a page: how it showed, its cause, its fix and its test. 738 are mended,
 | [SEEK and SWEEP went by whole numbers if the input went into an INSERT or into a table that was asked directly](seek_takes_whole_steps.md) |  |
 | [`SERIALIZABLE` commits although a system view that it read has changed](serializable_ignores_system_views.md) | More `40001` under `SERIALIZABLE`. Other commits wait for the two steps of one that has listed names. Serializable commits that looked up the same schema take turns. A block's snapshot is now also taken by `whatif.captures`. |
 | [`SERIALIZABLE` commits although a view or a named scenario that it read has been replaced](serializable_ignores_views_and_scenarios.md) |  |
+| [`set_config` gives its argument back, and not the setting's value](set_config_gives_its_argument_back.md) |  |
 | [`set_config(name, NULL, …)` succeeds and does nothing](set_config_to_null_keeps_the_scenario.md) |  |
 | [After SET scenario, INSERT … SELECT from a capture stored the baseline](set_scenario_is_ignored_by_writes.md) |  |
 | [`COMPARE SHAPLEY` asked a statement's question only once](shapley_asks_a_statements_question_once.md) | The question of the nth statement runs up to 2ⁿ⁻¹ times. One that `what_if()`'s string has too, word for word, is refused as standing under two scenarios. |
@@ -474,6 +468,7 @@ Each has a page: how it showed, its cause, its fix and its test. 738 are mended,
 | [The files of a failed Databricks job were loaded](uncommitted_databricks_files_are_loaded.md) |  |
 | [A capture that a purge could not refresh forgets that its table was renamed](unpurged_capture_forgets_a_rename.md) | A question to a capture whose table was dropped looks through the catalog's entries, once for each such table. On five busy nodes with four dropped tables, the median went from 0.8 to 2 ms, and with 950 tables from 1–3 to 6–16 ms, or 20 during commits. With two nodes paused just after a large commit, a first answer took 1.1 s in place of under 10 ms. |
 | [After the upgrade, a capture was rerun over a lake's pin that was as wrong as its terms](upgrade_reruns_a_misread_iceberg_snapshot.md) | A right capture of an Iceberg folder or a Delta table gets `WI001` too, until it is refreshed or accepted. |
+| [After the upgrade, a view that names the columns of a `COMPARE` shows the difference under the name of the baseline](upgrade_shifts_the_columns_of_a_compare_view.md) | Such a view is described once more for each statement. The migration cannot bind, so it also refuses a view whose keys are all texts. |
 | [An upload lost rows, quotes and digits](upload_is_typed_and_loaded_by_two_readers.md) | The page reads a file twice, and its libraries are 87 kB larger. A file that is not in UTF-8 or UTF-16 is refused, where its `COPY` could be given an `ENCODING`. |
 | [An upload read `1.250` as one and a quarter, and `2,50` as two fields](upload_misreads_decimal_commas.md) |  |
 | [After `40003` a change to a user, or probably to a view, can take effect though the system views showed no sign of it](users_view_does_not_tell_after_40003.md) | A new view, and a new column. One more transaction of the catalog for a commit of several names, and two for a change to a user. A query on `pg_roles` takes a heartbeat, and so is refused without the catalog. |
@@ -764,6 +759,7 @@ Each has a page: how it showed, its cause, its fix and its test. 738 are mended,
 | [An expression over `current_date` alone failed though there was no row](current_date_fails_without_rows.md) | A statement that has a stable value and a constant that fails is bound twice. |
 | [Once its tables were dropped, a capture refused declared scenarios with a subquery, and all under count_changes](declared_scenario_fails_once_its_table_is_dropped.md) |  |
 | [A Delta table cannot be read once its partition column has been widened](delta_is_refused_after_a_partition_column_is_widened.md) |  |
+| [A query of a local Delta table fails now and then while its writer commits: a log file is said to have changed](delta_read_fails_beside_a_commit.md) | One more listing before an error. |
 | [A Delta table that was written from a frame with a pandas period cannot be read](delta_with_a_pandas_period_is_unreadable.md) |  |
 | [A `DISTINCT` aggregate of long values was refused for memory, and did not spill](distinct_of_long_values_does_not_spill.md) | The work for a wave that did not fit is lost. A query of which even one shard's rows do not fit is refused later than it was, and may have sent rows by then. One that cannot spill also gets further, and is stopped by the node's limit: a window over long values took 234 of 256 MiB, where it had taken 191, and 513 of 512. The node survived. |
 | [`variance(DISTINCT x)` was refused](distinct_variance_is_refused.md) |  |
@@ -781,10 +777,12 @@ Each has a page: how it showed, its cause, its fix and its test. 738 are mended,
 | [An Iceberg table that is partitioned by a `uuid` column cannot be read](iceberg_partitioned_by_a_uuid_is_refused.md) |  |
 | [Grouping sets with `k + 2` beside `k + 02` or `k + 2::integer` were refused](idle_cast_makes_a_twin_key.md) |  |
 | [`INFER` refuses a NaN or an infinity if another file has the column as integers](infer_refuses_a_nan_beside_a_file_of_integers.md) | An external table has a `numeric` there, since later files may have larger integers, and fails on a NaN. It was refused altogether before. |
+| [`INFER` refuses a NaN beside a file of `bigint`s whose range is unknown](infer_refuses_a_nan_beside_a_file_of_no_integers.md) | `INFER` reads the `bigint` columns of a file without statistics twice. |
 | [JDBC could list neither foreign keys nor types](jdbc_cannot_list_keys_or_types.md) |  |
 | [After its columns had changed, a JDBC connection's `SELECT *` failed for ever](jdbc_never_prepares_again.md) |  |
 | [Under several grouping sets, a key that is an `AND` got `42803` inside a wider one](key_inside_a_wider_and_is_not_found.md) | Such a query is still not answered. |
 | [A group key that is an `AND` or an `OR` was not found](key_that_is_an_and_is_not_found.md) | `x AND a AND b` is answered too, which PostgreSQL refuses. With `WHY NOT`, such a `HAVING` gets `0A000`. |
+| [After a lake's column is renamed and `REFRESH COLUMNS` is run, a capture's schedule stops for good](lake_capture_does_not_follow_a_renamed_column.md) |  |
 | [`CREATE TABLE (LIKE …)` was not refused by name](like_is_taken_for_a_column.md) | A new table's column that is called `like` has to be quoted, as in PostgreSQL. |
 | [Of two `REFRESH CAPTURE`s that overlap, one gets `40001` and is not tried again](lone_refresh_is_not_retried_after_a_conflict.md) | The work is done again, and the lost attempt is listed as failed. |
 | [A text file on S3 that took over three minutes could never be loaded](long_read_from_s3_always_fails.md) |  |
@@ -799,11 +797,13 @@ Each has a page: how it showed, its cause, its fix and its test. 738 are mended,
 | [A subquery failed though a one-time test that is written after it is false](one_time_test_comes_after_a_subquery.md) |  |
 | [A one-time test failed in a branch or a side of a join that PostgreSQL rules out while it plans](one_time_test_fails_in_a_part_that_is_ruled_out.md) | Where PostgreSQL does make the test beside such conditions, it raises its error here only if some row asks for it, as in version 0.2.2. |
 | [A subquery was run though an earlier one-time test had failed](one_time_test_overtakes_its_guard.md) | Over no rows such a test raises no error, as in 0.2.1. That is part of `inner_one_time_test_raises_no_error`. |
+| [A Delta table with a column of a user-defined type cannot be read](one_unknown_type_makes_a_lake_table_unreadable.md) |  |
 | [`ONLY (t AS x)` was accepted, and a table named `only` took no list of columns](only_takes_an_alias_in_its_parentheses.md) | An error about such a table points at the parenthesis before it. |
 | [Ordinary CSV files were refused, and their errors named no cause](ordinary_csv_files_are_refused.md) |  |
 | [A capture that version 0.2.1 made with gates was doubted, since gates are now put elsewhere](other_gates_put_a_capture_in_doubt.md) |  |
 | [Of two replacements of a new name that overlap, the later breaks the views over the earlier](overlapping_replace_cuts_a_view_off_its_capture.md) |  |
 | [Parquet with a dictionary of decimals or booleans was refused](parquet_dictionaries_are_refused.md) |  |
+| [Beside a table, `pg_class` is said not to exist](pg_class_beside_a_table_does_not_exist.md) |  |
 | [Two plain `COPY`s of one file conflict, if `NEW_FILES` has ever taken a file of that name](plain_loads_conflict_over_a_file_that_once_was_new.md) |  |
 | [A prepared query on `pg_catalog` failed if it had an alias of over 63 bytes](prepared_long_alias_on_pg_catalog_fails.md) |  |
 | [A prepared statement gets a protocol violation after its table has gained or lost a column](prepared_statement_breaks_the_protocol_after_ddl.md) |  |
@@ -817,6 +817,7 @@ Each has a page: how it showed, its cause, its fix and its test. 738 are mended,
 | [A read-only transaction could not write to temporary tables](read_only_refuses_temporary_tables.md) |  |
 | [Layers of subqueries that can fail were refused as too complex](recipes_make_a_plan_too_large.md) | Such a statement is bound twice, and may fail on a row that it drops. Four to six such layers, with several conditions each, still take up to ten times as long to plan as in 0.2.1. |
 | [`whatif cluster recover` told the operator to drop names that no statement knows](recovery_lists_internal_names.md) |  |
+| [`REFRESH COLUMNS` breaks every view of a table whose lake has dropped a column, though no view reads that column](refresh_columns_breaks_views_of_other_columns.md) |  |
 | [A refresh crashes on a grouping over a `UNION ALL`](refresh_crashes_on_groups_over_a_union.md) |  |
 | [A refresh crashed once a lake had lost a group's least value](refresh_crashes_when_a_lake_loses_an_extreme.md) |  |
 | [A refresh fails on terms that hold a percentile or a mode](refresh_loses_track_of_a_percentile.md) |  |
@@ -824,6 +825,7 @@ Each has a page: how it showed, its cause, its fix and its test. 738 are mended,
 | [WHY NOT was refused for a query that had one of the names which relaxed SQL adds](relaxed_sql_takes_the_querys_names.md) |  |
 | [WHY NOT was refused where a subquery had the `*` of a relation that relaxed SQL numbers](relaxed_sql_widens_an_outer_star.md) |  |
 | [A rerun of long rows did not shrink its waves](rerun_of_long_rows_does_not_shrink_its_waves.md) | A wave that does not fit is run again. |
+| [A pattern on S3 is refused if another key under its folder has two slashes in a row](s3_key_with_two_slashes_fails_a_pattern.md) |  |
 | [With only a named scenario in the search path, no capture was found](scenario_alone_in_search_path_finds_nothing.md) |  |
 | [A declared scenario whose subquery counts a captured table's rows was refused once that table was dropped](scenario_cannot_count_a_dropped_table.md) | One more stored column for each folded table of variables. Where the counts are needed, the time grows with the dropped table's rows: 0.25 s for 12 million. Under `count_changes = on` that is so for every scenario, which was before answered at once, with a notice that its rows could not be counted. |
 | [A join without rows failed on an unread column of the second of two materialised queries](second_unread_query_fails_beside_an_empty_join.md) | Otherwise the unread columns of the second query raise no error, as in version 0.2.2. |

@@ -1,6 +1,6 @@
 # A query of a local Delta table fails now and then while its writer commits: a log file is said to have changed
 
-State: open
+State: mended
 Class: refused
 Found by: a tester (a model) of lakes and files
 
@@ -8,10 +8,8 @@ Found by: a tester (a model) of lakes and files
 
 **Cause.** `describe` in `lake/src/files/local.rs` makes a version of the inode's time of change, which an unlink moves. Nothing lists the log again.
 
-**Fix.** None yet. List again, or leave that time out of a log file's version.
+**Fix.** After any failure to read a table's metadata, `Lakes::read` lists it again, and tries again if it has changed, up to eight times. That goes for all formats.
 
-**Way round.** Send the query again.
+**Test.** `a_commit_that_loses_its_first_name_after_the_listing_is_read` in `lake/src/lakes.rs`.
 
-**Test.** `bugs/open/refused/delta_read_fails_beside_a_commit.py`.
-
-**Cost.** None.
+**Cost.** One more listing before an error.

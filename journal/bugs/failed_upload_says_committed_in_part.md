@@ -1,6 +1,6 @@
 # An upload with a bad value is said to be `committed_in_part`, though nothing was committed
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester (a model) of clients
 
@@ -8,10 +8,8 @@ Found by: a tester (a model) of clients
 
 **Cause.** `Session::execute` sets `has_committed` when the copy begins, before it has read any data.
 
-**Fix.** None yet. Set it when something commits.
+**Fix.** It is set once the copy has finished.
 
-**Way round.** Put `SELECT 1;` before the `COPY`.
-
-**Test.** `bugs/open/wrong/failed_upload_says_committed_in_part.py`.
+**Test.** `http::a_request_is_one_transaction_or_says_that_it_was_not`.
 
 **Cost.** None.

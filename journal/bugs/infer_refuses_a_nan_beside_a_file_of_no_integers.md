@@ -1,6 +1,6 @@
 # `INFER` refuses a NaN beside a file of `bigint`s whose range is unknown
 
-State: open
+State: mended
 Class: refused
 Found by: a tester (a model) of the last mends to trace, questions, lakes and views
 
@@ -8,8 +8,8 @@ Found by: a tester (a model) of the last mends to trace, questions, lakes and vi
 
 **Cause.** [No integer may be rounded](infer_rounds_integers_beside_a_float_file.md), so the column is a `numeric` unless the statistics show that a float holds them. A row group without values has no range.
 
-**Fix.** None yet. Create the table first.
+**Fix.** A row group whose footer has no range is read.
 
-**Test.** `bugs/open/refused/infer_refuses_a_nan_beside_a_file_of_no_integers.py` is expected to fail.
+**Test.** `test_floats_stay_floats_beside_a_footer_without_a_range` in `whatif/tests/clients/lakes/test_names_and_types.py`.
 
-**Cost.** None.
+**Cost.** `INFER` reads the `bigint` columns of a file without statistics twice.

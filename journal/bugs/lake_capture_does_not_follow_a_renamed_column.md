@@ -1,6 +1,6 @@
 # After a lake's column is renamed and `REFRESH COLUMNS` is run, a capture's schedule stops for good
 
-State: open
+State: mended
 Class: refused
 Found by: a tester (a model) of lakes and files
 
@@ -8,10 +8,8 @@ Found by: a tester (a model) of lakes and files
 
 **Cause.** `by_ids` in `capture/src/build/refresh.rs` gives the entry its captured names first. `Entry::unchanged_among` then compares those with the lake's.
 
-**Fix.** None yet. Compare by the lake's own ids.
+**Fix.** It compares the lake's names of today with the lake's names that the table has recorded.
 
-**Way round.** Replace the capture, with the new name in its query.
-
-**Test.** `bugs/open/refused/lake_capture_does_not_follow_a_renamed_column.py`.
+**Test.** `LaterColumns` in `whatif/tests/clients/lakes/test_names_and_types.py`.
 
 **Cost.** None.

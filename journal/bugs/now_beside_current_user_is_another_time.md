@@ -1,6 +1,6 @@
 # In a query that also has `current_user` or reads `pg_catalog`, `now()` is the statement's time, and not the transaction's
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester (a model) of clients
 
@@ -8,10 +8,8 @@ Found by: a tester (a model) of clients
 
 **Cause.** `pg_catalog/src/given/mod.rs` takes `began_at` from the clock.
 
-**Fix.** None yet. Give it the transaction's start.
+**Fix.** It is given the transaction's start. Only `clock_timestamp()` reads the clock.
 
-**Way round.** Ask for `now()` in a query of its own.
-
-**Test.** `bugs/open/wrong/now_beside_current_user_is_another_time.py`.
+**Test.** `pg_catalog::the_catalog_answers_as_postgresql_does`.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # A Delta table with a column of a user-defined type cannot be read
 
-State: open
+State: mended
 Class: refused
 Found by: a tester (a model) of the operator's tools, and clients and connectors
 
@@ -8,8 +8,8 @@ Found by: a tester (a model) of the operator's tools, and clients and connectors
 
 **Cause.** The libraries decode the whole schema before a column can be left out.
 
-**Fix.** In part: Iceberg's unknown types are left out. Delta's schema is decoded inside `delta_kernel`.
+**Fix.** Iceberg's unknown types are left out before its library sees them. `delta_kernel` is shown such a column as `binary`, in commits and checkpoints alike (`delta/unknown_types.rs`).
 
-**Test.** `bugs/open/refused/one_unknown_type_makes_a_lake_table_unreadable.py` is expected to fail.
+**Test.** `test_a_column_of_a_type_that_the_library_lacks_is_left_out` in `whatif/tests/clients/lakes/test_names_and_types.py`.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # Beside a table, `pg_class` is said not to exist
 
-State: open
+State: mended
 Class: refused
 Found by: a reader of the documents
 
@@ -9,8 +9,8 @@ but only `pg_catalog.pg_class` gets the `0A000` that says so.
 
 **Cause.** Among other relations, `pg_catalog::mention` counts only a name that has its schema. The query then goes to the binder, which knows no `pg_class`.
 
-**Fix.** None was tried.
+**Fix.** A table may have such a name, so the engine is still asked first. If it does not know a relation that the catalog has, `pg_catalog::blame` gives the `0A000`, in any statement.
 
-**Way round.** Ask in two queries.
+**Test.** `pg_catalog::the_catalog_answers_as_postgresql_does`.
 
-**Test.** `bugs/open/refused/pg_class_beside_a_table_does_not_exist.py`.
+**Cost.** None.

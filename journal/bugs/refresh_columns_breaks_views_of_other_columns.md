@@ -1,17 +1,15 @@
 # `REFRESH COLUMNS` breaks every view of a table whose lake has dropped a column, though no view reads that column
 
-State: open
+State: mended
 Class: refused
 Found by: a tester (a model) of lakes and files
 
 **How it showed.** A view reads only `fee`, and the lake drops `note`. `REFRESH COLUMNS` succeeds without a notice, and the view gets `42703` from then on.
 
-**Cause.** `refresh_columns` in `session/src/external.rs` calls `check_unused` only for a changed type. A view is probably bound to all its tables' columns.
+**Cause.** A view is bound to all its tables' columns, and nothing keeps a lake from dropping one.
 
-**Fix.** None yet. Let the view go on, or refuse the statement.
+**Fix.** A view goes on without a lost column that its text neither names nor can take by place.
 
-**Way round.** Make the view again.
-
-**Test.** `bugs/open/refused/refresh_columns_breaks_views_of_other_columns.py`.
+**Test.** `LaterColumns` in `whatif/tests/clients/lakes/test_names_and_types.py`.
 
 **Cost.** None.

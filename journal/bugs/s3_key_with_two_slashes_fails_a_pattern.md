@@ -1,6 +1,6 @@
 # A pattern on S3 is refused if another key under its folder has two slashes in a row
 
-State: open
+State: mended
 Class: refused
 Found by: a tester (a model), in earlier checks
 
@@ -8,10 +8,8 @@ Found by: a tester (a model), in earlier checks
 
 **Cause.** The whole folder is listed, and `object_store` fails a listing that has such a key.
 
-**Fix.** None yet. List only the pattern's prefix, and pass over odd keys that it does not name.
+**Fix.** Such keys are marked in each page before the library sees it (`lake/src/files/odd_keys.rs`), as are those with `..` or a control character. They fail only a path that may name them.
 
-**Way round.** Name the files, or keep them under a prefix of their own.
-
-**Test.** `bugs/open/refused/s3_key_with_two_slashes_fails_a_pattern.py`.
+**Test.** `copy_s3::an_odd_key_fails_only_a_path_that_names_it`.
 
 **Cost.** None.

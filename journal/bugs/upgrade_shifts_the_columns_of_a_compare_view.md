@@ -1,6 +1,6 @@
 # After the upgrade, a view that names the columns of a `COMPARE` shows the difference under the name of the baseline
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester (a model) of the operator's tools
 
@@ -8,10 +8,9 @@ Found by: a tester (a model) of the operator's tools
 
 **Cause.** No step in `migrate/src/steps` holds a view's stored columns to those that its text has today.
 
-**Fix.** None yet. Hold them so, and refuse a view that differs.
+**Fix.** A replaced capture can change the keys too, so the check is made whenever a view over a question is read (`session/src/view_columns.rs`). One with a `COMPARE` or a list of columns gets `55000` if it has lost a column, or goes by place and has others.
+A view that picks some columns by place shows no such sign, so the migration refuses it (`migrate/src/steps/comparisons.rs`).
 
-**Way round.** Make such views again after the upgrade.
+**Test.** `whatif/tests/formats/other-columns.slt`, on a folder of 0.2.3.
 
-**Test.** `bugs/open/wrong/upgrade_shifts_the_columns_of_a_compare_view.py`. It needs the program of b3086fd in `EARLIER`.
-
-**Cost.** None.
+**Cost.** Such a view is described once more for each statement. The migration cannot bind, so it also refuses a view whose keys are all texts.

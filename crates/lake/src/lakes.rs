@@ -11,6 +11,8 @@ use crate::snapshot::Snapshot;
 
 /// For how many tables a node remembers the last snapshot.
 const REMEMBERED_MAX: usize = 1024;
+/// How often a table's metadata is read, if it changes each time.
+const ATTEMPTS_MAX: usize = 8;
 
 /// What all statements on a node share.
 pub struct Lakes {
@@ -58,8 +60,23 @@ impl Lakes {
     }
 
     /// The table as it is now.
+    ///
+    /// A writer may touch or clear away what has just been listed. So a failure counts only if the table has stood still.
     pub async fn read(&self, location: &Location) -> Result<Arc<Reading>> {
-        let state = State::of(&self.stores, location).await?;
+        let mut state = State::of(&self.stores, location).await?;
+        for _ in 1..ATTEMPTS_MAX {
+            let listed = state.fingerprint();
+            let error = match self.read_in(state, location).await {
+                Err(error) => error,
+                reading => return reading,
+            };
+            state =
+                State::of(&self.stores, location).await.ok().filter(|it| it.fingerprint() != listed).ok_or(error)?;
+        }
+        self.read_in(state, location).await
+    }
+
+    async fn read_in(&self, state: State, location: &Location) -> Result<Arc<Reading>> {
         let last = self.note_use(location, None);
         let mut last = last.lock().await;
         let now = (state.fingerprint(), state.caveat());
@@ -85,5 +102,36 @@ impl Lakes {
             all_bytes -= remembered.remove(0).bytes;
         }
         last
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    const COMMIT: &str = r#"{"protocol":{"minReaderVersion":1,"minWriterVersion":2}}
+{"metaData":{"id":"t","format":{"provider":"parquet","options":{}},"partitionColumns":[],"configuration":{},"schemaString":"{\"type\":\"struct\",\"fields\":[{\"name\":\"a\",\"type\":\"long\",\"nullable\":true,\"metadata\":{}}]}"}}"#;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_commit_that_loses_its_first_name_after_the_listing_is_read() {
+        let folder = tempfile::tempdir().unwrap();
+        let (root, first_name) = (folder.path(), folder.path().join("commit#1"));
+        fs::create_dir(root.join("_delta_log")).unwrap();
+        fs::write(&first_name, COMMIT).unwrap();
+        fs::hard_link(&first_name, root.join(format!("_delta_log/{:020}.json", 0))).unwrap();
+        let lakes = Lakes::new(Stores::new(vec![root.into()], Default::default()), usize::MAX);
+        let location = Location { stored_as: language::StoredAs::Delta, path: root.to_str().unwrap().into() };
+        let turn = lakes.note_use(&location, None).lock_owned().await;
+        let writer = async {
+            // The paused clock moves only once the reader has listed the log, and waits for its turn.
+            tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+            // A file's times are coarse.
+            std::thread::sleep(std::time::Duration::from_millis(20));
+            fs::remove_file(&first_name).unwrap();
+            drop(turn);
+        };
+        assert_eq!(tokio::join!(lakes.read(&location), writer).0.err(), None);
     }
 }

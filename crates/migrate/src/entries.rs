@@ -59,13 +59,14 @@ async fn from_format_1(cluster: &Cluster) -> Result<()> {
     let names = cluster.fresh_names(|_| true).await?;
     let (old, new): (BTreeMap<_, _>, BTreeMap<_, _>) =
         manifests(&names).await?.into_iter().partition(|(_, it)| is_of_format_1(it));
-    let bodies = old.iter().map(|(name, old)| (name.strip_prefix(KEPT).unwrap_or(name).into(), old.body().clone()));
-    let bodies = BTreeMap::from_iter(bodies);
+    let all = || old.iter().map(|(name, old)| (name.strip_prefix(KEPT).unwrap_or(name).to_owned(), old));
+    let bodies = BTreeMap::from_iter(all().map(|(name, old)| (name, old.body().clone())));
+    let writes = BTreeMap::from_iter(all().map(|(name, old)| (name, old.id().write())));
     let mut due = Vec::from_iter(old.iter().filter(|(name, _)| !name.starts_with(KEPT)));
     if !due.is_empty() {
         tracing::info!(entries = due.len(), "migrating");
         let are_all = new.keys().all(|name| bodies.contains_key(name));
-        let converting = tokio::task::spawn_blocking(move || steps::convert_all(&bodies, are_all));
+        let converting = tokio::task::spawn_blocking(move || steps::convert_all(&bodies, &writes, are_all));
         let bodies = converting.await.map_err(|error| Error::Invalid(error.to_string()))?;
         // Names of one manifest share the new one if one commit has them. The longest may have no room for a second name.
         due.sort_by_key(|(name, old)| (name.len() > u8::MAX.into(), old.id()));

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use algebra::Plan;
 use bytes::Bytes;
 use capture::{Artefact, Doubts, WhyNot};
+use cluster::WriteId;
 use exact::{Error, Expr, Result, Value};
 use language::{Argument, Declaration, Declared, Field, Kind, Table};
 use provenance::{Polynomials, Variables};
@@ -64,6 +65,9 @@ pub struct Entry {
     /// operands in a capture's terms. What an earlier version made is looked at more closely.
     #[serde(default)]
     pub is_complete: bool,
+    /// The write that stored it, which its manifest's name tells. Later ones have greater ids.
+    #[serde(skip)]
+    pub stored_by: Option<WriteId>,
 }
 
 /// What only one kind of entry has.

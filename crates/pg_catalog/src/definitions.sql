@@ -3,7 +3,7 @@
 
 -- What there is. The module `given` makes the rows.
 
-CREATE TABLE given.session (user_name name, signed_in name, pid int4, began_at timestamptz, version text);
+CREATE TABLE given.session (user_name name, signed_in name, pid int4, began_at timestamptz, clock timestamptz, version text);
 CREATE TABLE given.path (named name[], searched name[]);
 CREATE TABLE given.settings (name text, setting text, unit text);
 CREATE TABLE given.roles (id oid, name name, is_administrator bool, is_listed bool, can_sign_in bool, is_pending bool);
@@ -174,7 +174,7 @@ CREATE FUNCTION current_timestamp() RETURNS timestamptz RETURN now();
 CREATE FUNCTION current_date() RETURNS date RETURN now();
 CREATE FUNCTION localtimestamp() RETURNS timestamp RETURN now();
 CREATE FUNCTION transaction_timestamp() RETURNS timestamptz RETURN now();
-CREATE FUNCTION clock_timestamp() RETURNS timestamptz RETURN now();
+CREATE FUNCTION clock_timestamp() RETURNS timestamptz RETURN (SELECT clock FROM given.session);
 CREATE FUNCTION pg_backend_pid() RETURNS int4 RETURN (SELECT pid FROM given.session);
 CREATE FUNCTION pg_my_temp_schema() RETURNS oid RETURN coalesce(to_regnamespace('pg_temp'), 0);
 CREATE FUNCTION pg_is_other_temp_schema(wanted oid) RETURNS bool RETURN false;

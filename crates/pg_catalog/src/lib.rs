@@ -18,6 +18,7 @@ mod limits;
 mod mention;
 mod types;
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -25,12 +26,12 @@ use std::time::SystemTime;
 
 use exact::{Error, Result};
 use language::{Argument, Field, Statement};
-use statement::{Rows, User};
+use statement::{Rows, Settings, User};
 use tables::Entry;
 
 use crate::given::Given;
 use crate::interpreter::Compiler;
-pub use crate::mention::{Mention, mention, needs_column_types, needs_pending_users, needs_sessions};
+pub use crate::mention::{Mention, blame, mention, needs_column_types, needs_pending_users, needs_sessions};
 pub use crate::types::{PgType, modifier_of};
 
 /// The interpreter recurses over a query. Only the part that is used takes memory.
@@ -43,12 +44,13 @@ pub struct Surroundings {
     pub signed_in: String,
     /// The process id of the session that asks.
     pub pid: i32,
-    /// As `SHOW` gives them.
-    pub settings: Vec<(String, String)>,
+    /// When its transaction began, in microseconds since 1970.
+    pub began_at: i64,
+    pub settings: Arc<Settings>,
     /// As `RESET` would leave them.
-    pub initial_settings: Vec<(String, String)>,
-    /// The rows of `pg_settings`: a name, a value and its unit.
-    pub settings_in_units: Vec<(&'static str, String, Option<&'static str>)>,
+    pub initial_settings: Arc<Settings>,
+    /// The settings of the client's own that it has ever set. As in PostgreSQL, one that has lost its value is empty.
+    pub custom_names: BTreeSet<String>,
     pub search_path: Vec<String>,
     pub entries: Vec<Arc<Entry>>,
     /// The first is the administrator that every cluster has.
@@ -118,8 +120,7 @@ pub fn answer(
 ) -> Result<Answer> {
     limits::check_text(&statement.text)?;
     if mention(statement) == Mention::Both {
-        return Err(Error::unsupported("reading both pg_catalog and other relations in one query")
-            .with_hint("The views of the schema whatif, such as whatif.tables, can be joined to tables."));
+        return Err(mention::both());
     }
     let truncated = statement.may_have_long_names.then(|| {
         Statement::parse(&language::with_names_truncated(&statement.text, &language::long_names(&statement.text)).text)

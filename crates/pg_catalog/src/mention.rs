@@ -2,6 +2,7 @@
 
 use std::ops::ControlFlow;
 
+use exact::{Code, Error};
 use language::{Command, CopyTo, Name, Select, Statement};
 use sqlparser::ast::{Expr, visit_expressions};
 
@@ -32,16 +33,35 @@ pub enum Mention {
 /// A word in a string or a comment is no mention, nor is an alias.
 pub fn mention(statement: &Statement) -> Mention {
     let Some(select) = query_of(statement) else { return Mention::None };
-    let is_catalog = |name: &String| match name.split_once('.') {
-        Some((schema, _)) => ["pg_catalog", "information_schema"].contains(&schema),
-        None => name.starts_with("pg_") && DEFINITIONS.relation(name).is_some(),
-    };
     let look = |expr: &Expr| if is_servers(expr) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
     match select.relations() {
         relations if relations.is_empty() && visit_expressions(&*select.tree(), look).is_break() => Mention::Function,
-        relations if !relations.is_empty() && relations.iter().all(is_catalog) => Mention::Relations,
+        relations if !relations.is_empty() && relations.iter().all(|name| is_catalog(name)) => Mention::Relations,
         relations if relations.iter().any(|name| name.contains('.') && is_catalog(name)) => Mention::Both,
         _ => Mention::None,
+    }
+}
+
+fn is_catalog(name: &str) -> bool {
+    match name.split_once('.') {
+        Some((schema, _)) => ["pg_catalog", "information_schema"].contains(&schema),
+        None => name.starts_with("pg_") && DEFINITIONS.relation(name).is_some(),
+    }
+}
+
+pub(crate) fn both() -> Error {
+    Error::unsupported("reading both pg_catalog and other relations in one query")
+        .with_hint("The views of the schema whatif, such as whatif.tables, can be joined to tables.")
+}
+
+/// An error of the engine's, with its true cause if that is a relation of the catalog, which the engine does not know.
+pub fn blame(error: Error) -> Error {
+    let unknown = error.message.strip_prefix("relation \"").and_then(|rest| rest.strip_suffix("\" does not exist"));
+    match error.code == Code::UNKNOWN_RELATION
+        && unknown.is_some_and(|name| DEFINITIONS.relation(name).is_some() && is_catalog(name))
+    {
+        true => Error { position: error.position, ..both() },
+        false => error,
     }
 }
 

@@ -202,7 +202,7 @@ impl Conversation {
     pub async fn describe(&self, statement: &Statement, declared: &[Option<Type>]) -> Result<Described> {
         self.govern(async {
             if pg_catalog::mention(statement) == Mention::None {
-                let description = self.session.describe(statement, declared).await?;
+                let description = self.session.describe(statement, declared).await.map_err(pg_catalog::blame)?;
                 return Ok(Described { description, ..Described::default() });
             }
             let pending =
@@ -260,7 +260,7 @@ impl Conversation {
             match self.session.execute(statement, arguments, notices).await {
                 // The node may have learnt of the loss only in the course of the statement.
                 Err(error) if error.code == Code::UNREACHABLE => self.check_may_go_on().await.and(Err(error)),
-                outcome => outcome,
+                outcome => outcome.map_err(pg_catalog::blame),
             }
         }
     }

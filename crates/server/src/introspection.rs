@@ -120,9 +120,10 @@ impl Inquiry<'_> {
             user: session.current_user().clone(),
             signed_in: session.user().name.clone(),
             pid: self.pid,
+            began_at: session.began_at(),
             settings: session.settings(),
             initial_settings: session.initial_settings(),
-            settings_in_units: session.settings_in_units(),
+            custom_names: session.custom_names(),
             search_path: session.search_path(),
             entries: match pg_catalog::needs_column_types(statement) {
                 true => Box::pin(session.listing_with_types()).await?,

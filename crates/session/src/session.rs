@@ -1,5 +1,6 @@
 //! One client's conversation.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -171,6 +172,11 @@ impl Session {
         self.has_committed
     }
 
+    /// To be called once a copy from the client has finished. Outside a block it has then committed.
+    pub fn note_copied(&mut self) {
+        self.has_committed |= self.block_status() == BlockStatus::Idle;
+    }
+
     /// Whether its block has writes that are not committed.
     pub fn has_changes(&self) -> bool {
         self.state.has_changes()
@@ -265,20 +271,23 @@ impl Session {
         self.state.setting(name).map(str::to_owned)
     }
 
-    /// Every setting's name and value.
-    pub fn settings(&self) -> Vec<(String, String)> {
-        let all = self.state.settings().all().chain(self.state.custom_settings());
-        all.map(|(name, value)| (name.to_owned(), value.to_owned())).collect()
+    pub fn settings(&self) -> Arc<Settings> {
+        self.state.settings().clone()
     }
 
-    /// As [`Settings::in_units`].
-    pub fn settings_in_units(&self) -> Vec<(&'static str, String, Option<&'static str>)> {
-        self.state.settings().in_units().collect()
+    /// What `RESET` goes back to.
+    pub fn initial_settings(&self) -> Arc<Settings> {
+        self.state.initial.clone()
     }
 
-    /// The value that `RESET` would give each setting that has one.
-    pub fn initial_settings(&self) -> Vec<(String, String)> {
-        self.state.initial_settings().map(|(name, value)| (name.to_owned(), value.to_owned())).collect()
+    /// The settings of the client's own that it has ever set.
+    pub fn custom_names(&self) -> BTreeSet<String> {
+        self.state.once_set.clone()
+    }
+
+    /// What `now()` gives, in microseconds since 1970.
+    pub fn began_at(&self) -> i64 {
+        self.transaction().began_at
     }
 
     /// As `SET`, or `SET LOCAL`. Without a value, as `RESET`.
@@ -425,7 +434,9 @@ impl Session {
                 // Whatever was committed just now, on this statement's account, was the work of earlier ones.
                 call.interrupt.return_from_commit();
                 let outcome = call.interrupt.guard(self.run_in_transaction(call.clone(), statement)).await;
-                self.has_committed |= outcome.is_ok() && call.is_autocommit && Writes::of(command) != Writes::Nothing;
+                // A copy that awaits its data has written nothing yet.
+                let has_ended = outcome.as_ref().is_ok_and(|outcome| !matches!(outcome, Outcome::CopyIn(_)));
+                self.has_committed |= has_ended && call.is_autocommit && Writes::of(command) != Writes::Nothing;
                 return outcome;
             }
         };

@@ -73,10 +73,10 @@ struct Mark {
 #[derive(Default)]
 pub(crate) struct State {
     /// What the client asked for when it connected. `RESET` goes back to these.
-    initial: Arc<Settings>,
+    pub initial: Arc<Settings>,
     current: Layer,
     /// The names of the client's own that it has set. As in PostgreSQL, one that has lost its value is empty.
-    once_set: BTreeSet<String>,
+    pub once_set: BTreeSet<String>,
     /// The start of the open transaction, then its savepoints. Empty outside one.
     marks: Vec<Mark>,
     /// Made for the block's first query.
@@ -99,19 +99,6 @@ impl State {
     pub fn setting(&self, name: &str) -> Result<&str> {
         let is_once_set = || self.once_set.contains(&name.to_ascii_lowercase());
         self.current.now.get(name).or_else(|unknown| if is_once_set() { Ok("") } else { Err(unknown) })
-    }
-
-    /// The settings of the client's own, which `SHOW ALL` leaves out.
-    pub fn custom_settings(&self) -> impl Iterator<Item = (&str, &str)> {
-        let names: BTreeSet<_> =
-            self.once_set.iter().map(String::as_str).chain(self.current.now.custom_names()).collect();
-        names.into_iter().map(|name| (name, self.current.now.get(name).unwrap_or("")))
-    }
-
-    /// What `RESET` goes back to.
-    pub fn initial_settings(&self) -> impl Iterator<Item = (&str, &str)> {
-        let custom = self.initial.custom_names().map(|name| (name, self.initial.get(name).unwrap_or("")));
-        self.initial.all().chain(custom)
     }
 
     pub fn block_status(&self) -> BlockStatus {

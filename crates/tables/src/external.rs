@@ -197,7 +197,7 @@ impl Entry {
     /// Where each column is among these of the lake, or the error for reading one that is not as it was.
     fn unchanged_among(&self, columns: &Columns) -> Vec<Result<usize>> {
         let (name, now) = (&self.table.name, Vec::from_iter(columns.of_table()));
-        let unchanged = |(ours, place): (&TableColumn, Option<usize>)| {
+        let unchanged = |(ours, place): (TableColumn, Option<usize>)| {
             let change = match place.map(|place| (place, &now[place])) {
                 None => "been dropped",
                 Some((_, now)) if !now.name.eq_ignore_ascii_case(&ours.name) => "been renamed",
@@ -209,7 +209,9 @@ impl Entry {
             let message = format!("column \"{}\" of \"{name}\" has {change} in its lake", ours.name);
             Err(Error::new(Code::new(b"55000"), message).with_hint(hint))
         };
-        self.table.columns.iter().zip(self.places_among(columns)).map(unchanged).collect()
+        // Not the table's own names, which a capture replaces with those that it was made with.
+        let ours = self.external().expect("the table is external").columns.of_table();
+        ours.zip(self.places_among(columns)).map(unchanged).collect()
     }
 }
 

@@ -81,3 +81,4 @@ SELECT current_setting('our.last'), current_setting('our.own')
 -- A relation stays the same through a rename
 SELECT set_config('our.id', 'plans'::regclass::oid::text, false) IS NULL; ALTER TABLE plans RENAME TO tariffs
 SELECT current_setting('our.id')::oid::regclass, table_name, pg_get_viewdef('cheap') LIKE '%tariffs%' FROM information_schema.view_table_usage WHERE view_name = 'cheap'
+SELECT set_config('statement_timeout', '120000', true), current_setting('statement_timeout'), set_config('DateStyle', 'iso, us', true)

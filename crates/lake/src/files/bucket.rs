@@ -25,7 +25,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::selection::Selection;
-use super::{Content, File, Glob, Listing, NO_SUCH_FILE, Stores, table_folders, unreadable};
+use super::{Content, File, Glob, Listing, NO_SUCH_FILE, Stores, odd_keys, table_folders, unreadable};
 
 const MAX_CLIENTS: usize = 64;
 /// S3 asks its clients to slow down while it scales up, for far longer than the library's ten tries last.
@@ -90,7 +90,17 @@ impl Bucket {
             if !found.location.prefix_matches(folder) {
                 return Err(unreadable("the store listed objects outside the folder"));
             }
-            selection.add(describe(&found))?;
+            let file = describe(&found);
+            let Some(tidied) = odd_keys::tidied(&file.key) else {
+                selection.add(file)?;
+                continue;
+            };
+            let odd = unreadable(format_args!(
+                "the key of \"{tidied}\" has an empty or relative folder, or a control character"
+            ));
+            if file.bytes > 0 {
+                [&file.key, &tidied].into_iter().try_for_each(|key| selection.add_unreadable(key, odd.clone()))?;
+            }
         }
         let mut listing = selection.finish()?;
         listing.notices.extend(notices.into_iter().flatten().next());
@@ -343,6 +353,7 @@ impl HttpService for Strict {
         if !has("ListBucket") || (has("IsTruncated>true") && !has_token) {
             return refuse("the store did not give the whole list of the folder's objects");
         }
+        let page = str::from_utf8(&page).map_or(page.clone(), |page| odd_keys::marked_in(page).into());
         Ok(HttpResponse::from_parts(head, page.into()))
     }
 }

@@ -6,6 +6,7 @@
 mod bucket;
 mod commits;
 mod local;
+mod odd_keys;
 mod paths;
 mod selection;
 mod table_folders;

@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
 use arrow::datatypes::{DataType, Field, Schema};
-use exact::{Bounds, Code, Error, Result, Type, Value};
+use exact::{Code, Error, Result, Type, Value};
 use futures::FutureExt;
 use itertools::Itertools;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ParquetRecordBatchReader};
@@ -95,17 +95,32 @@ impl ParquetFile {
         }
     }
 
-    /// Whether a `double precision` is sure to hold each value of a field.
-    pub fn fits_a_float(&self, field: usize) -> bool {
-        let is_exact =
-            |end: &Value| matches!(end, Value::Int(number) if number.unsigned_abs() <= 1 << f64::MANTISSA_DIGITS);
-        let fit =
-            |bounds: &Bounds| bounds.range.as_ref().is_some_and(|(least, most)| is_exact(least) && is_exact(most));
-        match self.fields[field].ty {
-            Ok(Some(Type::Int8)) => self.bounds(field, Type::Int8).iter().all(fit),
-            Ok(ty) => ty.is_none_or(|ty| ty.is_float() || ty.is_integer()),
-            Err(_) => false,
+    /// Whether each value of a field is a float, or an integer that a `double precision` holds. It is read where the footer
+    /// does not tell.
+    pub async fn fits_a_float(self: &Arc<Self>, field: usize) -> Result<bool> {
+        let ty = match self.fields[field].ty.clone()? {
+            Some(ty) if ty == Type::Int8 || ty.is_numeric() => ty,
+            ty => return Ok(ty.is_none_or(|ty| ty.is_float() || ty.is_integer())),
+        };
+        let fits = |value: Value| match value {
+            Value::Int(number) => number.unsigned_abs() <= 1 << f64::MANTISSA_DIGITS,
+            other => other.is_null(),
+        };
+        for (group, bounds) in self.bounds(field, ty).into_iter().enumerate() {
+            let all_fit = match bounds.range {
+                Some((least, most)) => fits(least) && fits(most),
+                None => self.clone().fetch(group, vec![field]).await?.process_results(|mut batches| {
+                    batches.all(|batch| {
+                        let values = exact::Vector::from_foreign(batch.column(0), ty);
+                        values.is_ok_and(|values| (0..batch.num_rows()).all(|row| fits(values.value(row))))
+                    })
+                })?,
+            };
+            if !all_fit {
+                return Ok(false);
+            }
         }
+        Ok(true)
     }
 
     pub fn fields(&self) -> &[StoredField] {

@@ -104,7 +104,9 @@ async fn of_parquet(loader: &Loader, files: &Files, listed: &[Name]) -> Result<V
         for (name, so_far) in &mut columns {
             let Some(&place) = places_of(name, &names).first() else { continue };
             let Some(ty) = types[place].clone().map_err(in_file)? else { continue };
-            are_exact.extend((!found.fits_a_float(place)).then(|| name.clone()));
+            if !are_exact.contains(name) && !found.fits_a_float(place).await.map_err(in_file)? {
+                are_exact.insert(name.clone());
+            }
             let ty = if ty == Type::Uuid { Type::Text } else { ty };
             let earlier = so_far.unwrap_or(ty);
             let message = || format!("column \"{name}\" is of type {ty}, and in another file of type {earlier}");

@@ -19,8 +19,33 @@ impl Identities<'_> {
         let mut used = binding.columns.iter().enumerate().filter(|(_, it)| it.is_used && it.id != Id::UNKNOWN);
         let mut seen = BTreeSet::new();
         used.any(|(place, column)| !seen.insert(column.id) || self.may_have_passed(holder, recorded, binding, place))
+            || self.may_have_been_added_again(holder, recorded, binding)
             || self.is_a_former_name_of_another(holder, recorded, binding)
             || self.captures_of(binding.id).any(|it| self.differs_in_capture(holder, recorded, binding, inserted, it))
+    }
+
+    /// Whether a column of the text's may have been dropped, and another added under its name. No record tells which columns a
+    /// table has lost, but only when it last lost or converted one.
+    fn may_have_been_added_again(
+        &self,
+        holder: &v1::Entry,
+        recorded: Option<&v1::ViewInput>,
+        binding: &Binding,
+    ) -> bool {
+        let Some((now, version)) = self.tables.get(&binding.id) else { return false };
+        let then = recorded.and_then(|input| input.structure);
+        let seen = holder.versions_seen.iter().chain(&then).find(|it| it.0 == version.table).map_or(0, |it| it.1);
+        // That rewrote all its files, so a text is younger if it is younger than any file or manifest since.
+        let since = self.old.values().filter(|entry| structure(entry) == structure(now));
+        let mut writes = since.flat_map(|entry| {
+            let files = entry.relations.iter().flat_map(|relation| relation.loose_files());
+            files.map(|file| file.segment.write()).chain(entry.stored_by)
+        });
+        if version.restructured_in <= seen || writes.any(|write| Some(write) < holder.stored_by) {
+            return false;
+        }
+        let present = || now.table.columns.iter().map(|column| column_id(binding.id, &column.name));
+        binding.columns.iter().any(|column| column.is_used && present().any(|id| id == column.id))
     }
 
     /// A table that took the place of the text's own may have lost one of its names before it did.

@@ -4,6 +4,7 @@
 //! same result: a step draws no random number, and reads no clock.
 
 mod by_position;
+mod comparisons;
 mod flaws;
 mod review;
 mod spelling;
@@ -13,6 +14,7 @@ mod views;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use cluster::WriteId;
 use exact::{Error, Result};
 use futures::FutureExt;
 use tables::{UNREADABLE, Unconverted, encode};
@@ -24,12 +26,17 @@ use crate::v1::{self, Body, Entry, Old, View};
 /// Mends or marks one entry. It sees all entries as the step before it left them.
 type Step = fn(&mut Entry, &Old) -> Result<()>;
 
-const STEPS: &[Step] = &[spelling::respell, views::complete, review::review, time_zones::note_rules];
+const STEPS: &[Step] =
+    &[spelling::respell, views::complete, comparisons::refuse_by_place, review::review, time_zones::note_rules];
 
 /// The new body of each name's manifest. An entry that cannot be converted is kept as it was, with the reason.
 ///
 /// Unless these `are_all` the entries, they were lost when the others were migrated.
-pub(crate) fn convert_all(bodies: &BTreeMap<String, Bytes>, are_all: bool) -> BTreeMap<String, Bytes> {
+pub(crate) fn convert_all(
+    bodies: &BTreeMap<String, Bytes>,
+    writes: &BTreeMap<String, WriteId>,
+    are_all: bool,
+) -> BTreeMap<String, Bytes> {
     let (mut old, mut failures) = (Old::new(), BTreeMap::new());
     for (name, body) in bodies {
         match v1::decode(body) {
@@ -37,7 +44,7 @@ pub(crate) fn convert_all(bodies: &BTreeMap<String, Bytes>, are_all: bool) -> BT
                 let cause = format!("it turned up too late to tell what its names meant; make it again as {text}");
                 failures.insert(name.clone(), Error::new(UNREADABLE, cause));
             }
-            Ok(entry) => _ = old.insert(name.clone(), entry),
+            Ok(entry) => _ = old.insert(name.clone(), Entry { stored_by: writes.get(name).copied(), ..entry }),
             Err(error) => _ = failures.insert(name.clone(), error),
         }
     }
@@ -103,23 +110,27 @@ mod tests {
 
     #[test]
     fn what_cannot_be_converted_is_kept_and_stops_nothing() {
-        let new = convert_all(&bodies(), true);
+        let new = convert_all(&bodies(), &BTreeMap::new(), true);
         let kept: Unconverted = decode(&new["odd"]).unwrap();
         assert_eq!(kept.original, bodies()["odd"]);
         assert!(kept.refusal.message.contains("Unheard"));
         assert_eq!(decode::<tables::Entry>(&new["spring"]).unwrap().owner.name, "ada");
-        assert_eq!(new, convert_all(&bodies(), true), "a resumed migration would go on with other entries");
+        assert_eq!(
+            new,
+            convert_all(&bodies(), &BTreeMap::new(), true),
+            "a resumed migration would go on with other entries"
+        );
     }
 
     #[test]
     fn what_only_administrators_could_change_stays_theirs() {
-        let schema: tables::Entry = decode(&convert_all(&bodies(), true)["sales"]).unwrap();
+        let schema: tables::Entry = decode(&convert_all(&bodies(), &BTreeMap::new(), true)["sales"]).unwrap();
         assert_eq!(schema.owner.name, tables::ADMINISTRATOR);
     }
 
     #[test]
     fn a_text_is_not_bound_without_the_other_entries() {
-        let new = convert_all(&bodies(), false);
+        let new = convert_all(&bodies(), &BTreeMap::new(), false);
         assert!(decode::<Unconverted>(&new["spring"]).unwrap().refusal.message.ends_with("SET $a = 1"));
         assert!(decode::<tables::Entry>(&new["sales"]).is_ok());
     }

@@ -11,7 +11,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use exact::{Code, Error, Result, Type, Value};
 use language::TEMPORARY_SCHEMA;
-use statement::Role;
+use statement::{Role, Settings};
 
 use self::listing::{Listing, Schema};
 use crate::definitions::DEFINITIONS;
@@ -26,12 +26,19 @@ const CAPITALISED: [&str; 3] = ["DateStyle", "IntervalStyle", "TimeZone"];
 pub struct Given {
     around: Surroundings,
     listing: OnceCell<Listing>,
+    /// With what the query has set so far.
+    settings: RefCell<Settings>,
     pub effects: RefCell<Vec<Effect>>,
 }
 
 impl Given {
     pub fn new(around: Surroundings) -> Given {
-        Given { around, listing: OnceCell::new(), effects: RefCell::default() }
+        Given {
+            settings: RefCell::new(Settings::clone(&around.settings)),
+            around,
+            listing: OnceCell::new(),
+            effects: RefCell::default(),
+        }
     }
 
     pub fn listing(&self) -> &Listing {
@@ -43,7 +50,7 @@ impl Given {
         Ok(match name {
             "given.session" => vec![self.session()?],
             "given.path" => vec![self.path()?],
-            "given.settings" => self.around.settings_in_units.iter().map(setting).collect(),
+            "given.settings" => self.settings.borrow().in_units().map(setting).collect(),
             "given.roles" => self.listing().roles.iter().map(|(name, id)| self.role(name, *id)).collect(),
             "given.schemas" => self.listing().schemas.iter().map(|it| self.schema(it)).collect::<Result<_>>()?,
             "given.members" => self.members(),
@@ -69,6 +76,7 @@ impl Given {
             text(&self.around.user.name),
             text(&self.around.signed_in),
             Value::Int(self.around.pid.into()),
+            Value::Timestamp(self.around.began_at),
             time(SystemTime::now()),
             text(version),
         ])
@@ -131,26 +139,25 @@ impl Given {
 
     /// `current_setting`
     pub fn setting(&self, name: &str) -> Result<String> {
-        let set_just_now = self.effects.borrow().iter().rev().find_map(|effect| match effect {
-            Effect::Set { name: set, value, .. } if set.eq_ignore_ascii_case(name) => {
-                Some(value.clone().unwrap_or_else(|| self.initial_setting(name)))
-            }
-            _ => None,
-        });
-        let before = || self.around.settings.iter().find(|(known, _)| known.eq_ignore_ascii_case(name));
-        let unknown = || Error::new(Code::UNKNOWN_OBJECT, format!("unrecognized configuration parameter \"{name}\""));
-        set_just_now.or_else(|| before().map(|(_, value)| value.clone())).ok_or_else(unknown)
+        let is_once_set = self.around.custom_names.contains(&name.to_ascii_lowercase());
+        let value = self.settings.borrow().get(name).map(str::to_owned);
+        value.or_else(|unknown| if is_once_set || self.has_set(name) { Ok(String::new()) } else { Err(unknown) })
     }
 
-    /// As in PostgreSQL, one of the client's own is empty once it has been reset.
-    fn initial_setting(&self, name: &str) -> String {
-        let initial = self.around.initial_settings.iter().find(|(known, _)| known.eq_ignore_ascii_case(name));
-        initial.map(|(_, value)| value.clone()).unwrap_or_default()
+    fn has_set(&self, name: &str) -> bool {
+        self.effects
+            .borrow()
+            .iter()
+            .any(|it| matches!(it, Effect::Set { name: set, .. } if set.eq_ignore_ascii_case(name)))
     }
 
-    /// `set_config`. Gives the new value.
+    /// `set_config`. Gives the new value, as `SHOW` would.
     pub fn set(&self, name: &str, value: Option<&str>, is_local: bool) -> Result<String> {
-        let effect = Effect::Set { name: name.to_lowercase(), value: value.map(str::to_owned), is_local };
+        match value {
+            Some(value) => self.settings.borrow_mut().set(name, value)?,
+            None => self.settings.borrow_mut().reset(name, &self.around.initial_settings)?,
+        }
+        let effect = Effect::Set { name: name.to_ascii_lowercase(), value: value.map(str::to_owned), is_local };
         self.effects.borrow_mut().push(effect);
         self.setting(name)
     }
@@ -167,7 +174,7 @@ impl Given {
     }
 }
 
-fn setting((name, value, unit): &(&str, String, Option<&str>)) -> Row {
+fn setting((name, value, unit): (&str, String, Option<&str>)) -> Row {
     let name = CAPITALISED.into_iter().find(|it| it.eq_ignore_ascii_case(name)).unwrap_or(name);
     vec![text(name), text(value), unit.map_or(Value::Null, text)]
 }

@@ -259,6 +259,7 @@ impl Exchange<'_> {
                 let hint = "Send the data as the body of a request to /api/copy.";
                 let lack = || Error::unsupported("COPY from STDIN without data").with_hint(hint);
                 let copied = load(*copy, self.data.as_mut().ok_or_else(lack)?).await?;
+                self.conversation.session.note_copied();
                 *self.data = None;
                 Ok(Answer { tag: format!("COPY {copied}"), copied, ..Answer::default() })
             }

@@ -204,6 +204,14 @@ async fn only_an_administrator_writes_an_object() {
 }
 
 #[tokio::test]
+async fn an_odd_key_fails_only_a_path_that_names_it() {
+    let (_node, mut client, _) = start(&[("t/a.csv", b"a"), ("t/logs//b.csv", b"b")], 0).await;
+    assert_eq!(lines(&mut client, "t/*.csv").await, "a");
+    assert_eq!(lines(&mut client, "t/logs/*.csv").await, "58P01");
+    assert_eq!(lines(&mut client, "t/").await, "58P01");
+}
+
+#[tokio::test]
 async fn throttling_is_waited_out() {
     let (_node, mut client, bucket) = start(&[("t/a", b"a")], 0).await;
     bucket.lock().unwrap().throttled = 3;

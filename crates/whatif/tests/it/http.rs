@@ -105,6 +105,9 @@ fn a_request_is_one_transaction_or_says_that_it_was_not() {
     assert_eq!(send("BEGIN; INSERT INTO t VALUES (4)").1["error"]["code"], "25001");
     let (status, response) = send("INSERT INTO t VALUES (8); COMMIT; SELECT 1 / 0");
     assert_eq!((status, &response["error"]["committed_in_part"]), (500, &json!(true)));
+    let upload =
+        "POST /api/copy?sql=COPY+t+FROM+STDIN HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/octet-stream";
+    assert_eq!(http.request(upload, "16\nx\n").0, 400);
     assert_eq!(send("SELECT sum(a) FROM t").1["results"][0]["rows"], json!([["9"]]));
 }
 

@@ -37,4 +37,7 @@ fn the_catalog_answers_as_postgresql_does() {
     assert!(failures.is_empty(), "{}", failures.join("\n\n"));
     let day_first = "SET DateStyle = 'ISO, DMY'; SELECT version(), DATE '01/04/2026'";
     assert_eq!(shown(servers[0].run(day_first).unwrap()), "error 0A000");
+    assert_eq!(shown(servers[0].run("SELECT * FROM pg_class, plans").unwrap()), "error 0A000");
+    let [alone, beside] = ["BEGIN; SELECT now()", "SELECT now(), current_user"];
+    assert_eq!(servers[0].execute(alone).unwrap().rows[0][0], servers[0].execute(beside).unwrap().rows[0][0]);
 }

@@ -10,8 +10,9 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use delta_kernel::schema::SchemaRef;
 use delta_kernel::{
-    Engine, EngineData, EvaluationHandler, FileDataReadResultIterator, FileMeta, FileSize, FileSlice, JsonHandler,
-    KernelError, KernelResult, KernelResultIteratorStatic, ParquetFooter, ParquetHandler, PredicateRef, StorageHandler,
+    Engine, EngineData, EvaluationHandler, FileDataReadResultIterator, FileMeta, FileSize, FileSlice,
+    FilteredEngineData, JsonHandler, KernelError, KernelResult, KernelResultIterator, KernelResultIteratorStatic,
+    ParquetFooter, ParquetHandler, PredicateRef, StorageHandler,
 };
 use delta_kernel_default_engine::DefaultEngineBuilder;
 use delta_kernel_default_engine::executor::tokio::TokioBackgroundExecutor;
@@ -24,6 +25,7 @@ use object_store::{
 };
 use url::Url;
 
+use super::unknown_types::disguised;
 use crate::files::{File, Stores};
 use crate::snapshot::Object;
 
@@ -66,7 +68,7 @@ impl Engine for Confined {
     }
 
     fn json_handler(&self) -> Arc<dyn JsonHandler> {
-        self.engine.json_handler()
+        Arc::new(self.clone())
     }
 
     fn parquet_handler(&self) -> Arc<dyn ParquetHandler> {
@@ -101,6 +103,30 @@ impl StorageHandler for Confined {
     }
 }
 
+impl JsonHandler for Confined {
+    fn parse_json(&self, texts: Box<dyn EngineData>, schema: SchemaRef) -> KernelResult<Box<dyn EngineData>> {
+        self.engine.json_handler().parse_json(texts, schema)
+    }
+
+    fn read_json_files(
+        &self,
+        files: &[FileMeta],
+        schema: SchemaRef,
+        predicate: Option<PredicateRef>,
+    ) -> KernelResult<FileDataReadResultIterator> {
+        self.engine.json_handler().read_json_files(files, schema, predicate).map(disguised)
+    }
+
+    fn write_json_file(
+        &self,
+        _: &Url,
+        _: KernelResultIterator<'_, FilteredEngineData>,
+        _: bool,
+    ) -> KernelResult<FileSize> {
+        only_reads()
+    }
+}
+
 impl ParquetHandler for Confined {
     fn read_parquet_files(
         &self,
@@ -109,7 +135,7 @@ impl ParquetHandler for Confined {
         predicate: Option<PredicateRef>,
     ) -> KernelResult<FileDataReadResultIterator> {
         files.iter().try_for_each(|file| self.admit(&file.location))?;
-        self.engine.parquet_handler().read_parquet_files(files, schema, predicate)
+        self.engine.parquet_handler().read_parquet_files(files, schema, predicate).map(disguised)
     }
 
     fn read_parquet_footer(&self, file: &FileMeta) -> KernelResult<ParquetFooter> {

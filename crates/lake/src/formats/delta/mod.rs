@@ -3,6 +3,7 @@
 //! The bounds in the log are cut short or rounded to floats, so those of the files' footers are taken in their place.
 
 mod engine;
+mod unknown_types;
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
@@ -141,7 +142,7 @@ fn columns(snapshot: &SnapshotRef) -> (Contents, Vec<Partitioning>) {
     for field in snapshot.schema().fields() {
         let own = if let DataType::Primitive(own) = field.data_type() { Some(own) } else { None };
         let Some((own, ty)) = own.and_then(|own| Some((own, type_of(own)?))) else {
-            contents.leave_out(&field.name, field.data_type());
+            contents.leave_out(&field.name, unknown_types::as_written(field));
             continue;
         };
         let name = field.physical_name(mode).to_owned();
@@ -182,14 +183,15 @@ impl Partitioning {
     fn value_in(&self, file: &ScanFile, ty: Type) -> Option<Value> {
         let Some(text) = file.partition_values.get(&self.name) else { return Some(Value::Null) };
         // The log keeps a value as it was written, also once the column has been widened.
-        let is_narrower = match ty {
-            Type::Decimal { scale, .. } => text.split_once('.').is_none_or(|(_, places)| places.len() < scale.into()),
+        let read_as = |ty| value_of(&StringArray::from(vec![text.as_str()]), ty);
+        let is_unchanged = |value: &Value| match ty {
+            Type::Decimal { .. } => read_as(Type::Numeric).is_some_and(|whole| whole.compare(value).is_eq()),
             Type::Timestamp => PrimitiveType::Date.parse_scalar(text).is_ok(),
             _ => false,
         };
         match self.own.parse_scalar(text) {
             Ok(value) => value_of(&value.to_array(1).ok()?, ty),
-            Err(_) => value_of(&StringArray::from(vec![text.as_str()]), ty).filter(|_| is_narrower),
+            Err(_) => read_as(ty).filter(is_unchanged),
         }
     }
 }

@@ -2,11 +2,13 @@
 
 import json
 import random
+import time
 import uuid
 from datetime import date, datetime, timedelta, UTC
 from decimal import Decimal
 from pathlib import Path
 
+import deltalake
 import pyarrow as pa
 import pyarrow.parquet as pq
 from pyiceberg.manifest import DataFile
@@ -139,6 +141,65 @@ class DeltaColumns(lake.LakeTest):
             self.attach("t", table)
             self.assertEqual(self.rows("SELECT v FROM t"), [(right,)])
 
+    def test_a_partition_value_is_not_rounded(self):
+        table = Delta(FOLDER, pa.table({"n": [1], "v": [Decimal("1.25")]}), "v")
+        self.attach("t", table)
+        (first,) = Path(table.path, "_delta_log").glob("*.json")
+        written = first.read_text()
+        first.write_text(written.replace('"1.25"', '"12E-1"'))
+        self.assertEqual(self.rows("SELECT v FROM t"), [(Decimal("1.2"),)])
+        first.write_text(written.replace('"1.25"', '"1239E-3"'))
+        self.assert_fails("SELECT v FROM t", "0A000", "not understood")
+
+    def test_a_column_of_a_type_that_the_library_lacks_is_left_out(self):
+        def as_vector(text):
+            return text and text.replace('"binary"', '{"type":"udt","class":"VectorUDT"}')
+
+        table = Delta(FOLDER, pa.table({"n": [1], "v": [b"x"]}))
+        deltalake.DeltaTable(table.location).create_checkpoint()
+        (commit,), (checkpoint,) = (Path(table.path, "_delta_log").glob(it) for it in ("*.json", "*.parquet"))
+        actions = pq.read_table(checkpoint)
+        rows, lines = actions.to_pylist(), list(map(json.loads, commit.read_text().splitlines()))
+        for metadata in filter(None, (action.get("metaData") for action in rows + lines)):
+            metadata["schemaString"] = as_vector(metadata["schemaString"])
+        pq.write_table(pa.Table.from_pylist(rows, actions.schema), checkpoint)
+        commit.unlink()
+        self.attach("t", table)
+        self.assertIn('column "v" is left out, since its type udt is not supported', self.notices)
+        checkpoint.unlink()
+        commit.write_text("\n".join(map(json.dumps, lines)))
+        self.assertEqual(self.rows("TABLE t"), [(1,)])
+
+
+class LaterColumns(lake.LakeTest):
+    def test_a_view_goes_on_without_a_column_that_it_does_not_read(self):
+        table = Iceberg(FOLDER, pa.table({"note": [1], "fee": [10], "rate": [3]}))
+        self.attach("t", table)
+        self.run_sql("CREATE VIEW fees AS SELECT fee, count(*) FROM t GROUP BY 1")
+        needing = ["TABLE t", "SELECT b FROM t AS u (a, b)", "SELECT (SELECT note FROM t) FROM (SELECT 5 AS note) o"]
+        needing.append("SELECT fee FROM t NATURAL JOIN (SELECT 5 AS note) o")
+        for number, query in enumerate(needing):
+            self.run_sql(f"CREATE VIEW v{number} AS {query}")
+        table.table.update_schema().delete_column("note").commit()
+        self.run_sql("ALTER TABLE t REFRESH COLUMNS")
+        self.assertEqual(self.rows("TABLE fees"), [(10, 1)])
+        for number in range(len(needing)):
+            self.assert_fails(f"TABLE v{number}", "42703", "note")
+
+    def test_a_schedule_follows_a_rename(self):
+        table = Iceberg(FOLDER, pa.table({"fee": [10], "rate": [3]}))
+        self.attach("t", table)
+        self.run_sql("CREATE CAPTURE total AS SELECT sum(fee) FROM t")
+        table.table.update_schema().rename_column("fee", "price").commit()
+        table.table.update_schema().rename_column("rate", "toll").commit()
+        table.append(pa.table({"price": [20], "toll": [4]}))
+        self.run_sql("ALTER TABLE t REFRESH COLUMNS")
+        self.run_sql("ALTER CAPTURE total REFRESH EVERY '1 second'")
+        deadline = time.monotonic() + 60
+        while self.rows("TABLE total") == [(10,)] and time.monotonic() < deadline:
+            time.sleep(0.05)
+        self.assertEqual(self.rows("TABLE total"), [(30,)])
+
 
 class Period(pa.ExtensionType):
     """As pandas writes it."""
@@ -176,6 +237,15 @@ class ParquetFiles(lake.LakeTest):
         folder = folder_of(pa.table({"v": [2**53]}), pa.table({"v": [float("inf")]}))
         self.run_sql(f"COPY t FROM '{folder}' (FORMAT parquet, INFER)")
         self.assertEqual(self.rows("SELECT v FROM t ORDER BY 1"), [(2**53,), (float("inf"),)])
+
+    def test_floats_stay_floats_beside_a_footer_without_a_range(self):
+        floats = pa.table({"v": [float("inf")]})
+        for values, ty in (([], pa.int64()), ([None], pa.int64()), ([7], pa.int64()), ([None], pa.decimal128(9, 2))):
+            folder = folder_of(pa.table({"v": pa.array(values, ty)}), floats, write_statistics=values != [7])
+            self.run_sql(f"DROP TABLE IF EXISTS t; COPY t FROM '{folder}' (FORMAT parquet, INFER)")
+            self.assertEqual(self.rows("SELECT max(v) FROM t"), [(float("inf"),)])
+        folder = folder_of(pa.table({"v": [2**53 + 1]}), pa.table({"v": [0.5]}), write_statistics=False)
+        self.assert_both_give(folder, "SELECT max(v) FROM {}", [(2**53 + 1,)])
 
     def test_an_instant_that_was_written_for_spark_stays_one(self):
         start, paris = datetime(2026, 10, 25, 0, 50, tzinfo=UTC), pa.timestamp("ns", "Europe/Paris")
