@@ -1,6 +1,6 @@
 # Six analysts leave a capture under a tenth of a node's time
 
-State: open
+State: mended
 Class: crash
 Found by: a tester (a model) of overload
 
@@ -8,10 +8,8 @@ Found by: a tester (a model) of overload
 
 **Cause.** `PriorityPool::permit` in `dataflow/src/pools.rs` pauses only a scan that has waited over 250 ms. A core is full long before, and then only niceness decides.
 
-**Fix.** None yet. Pause the higher pools whenever a lower one gets less than its measured share. Scenarios would wait a little longer.
+**Fix.** The scheduler measures what each priority gets, and pauses the higher ones while a lower has less than a fifth ([the design](../schedules-and-shares.md)). That replaces the pause of scans that had stood in line.
 
-**Way round.** Capture when there are idle cores.
+**Test.** `scheduler/tests/shares.rs`, and `bugs/timed/capture_starves_beside_a_few_analysts.py`.
 
-**Test.** `bugs/open/crash/capture_starves_beside_a_few_analysts.py`.
-
-**Cost.** None.
+**Cost.** On a full node with bulk work, scenarios lose up to a fifth of their time, in pauses of 10 ms.

@@ -1,6 +1,6 @@
 # While a backup writes to a slow archive, a load from local files waits until it is nearly done
 
-State: open
+State: mended
 Class: crash
 Found by: a tester (a model) of the operator's tools
 
@@ -8,10 +8,8 @@ Found by: a tester (a model) of the operator's tools
 
 **Cause.** `Transfer::copy` in `load/src/backup/transfer.rs` holds a permit of `loads.parts` for all of a shard's copying, and loads need the same permits.
 
-**Fix.** None yet. Hold no shared permit while waiting for an outside store.
+**Fix.** Every request to an object store is timed on its statement's account. A permit of any queue that has mostly been spent waiting so counts against no other statement ([the design](../schedules-and-shares.md)). That goes for loads, exports and scans of lakes too.
 
-**Way round.** Back up to a folder, and copy that.
+**Test.** `a_job_that_waits_for_a_store_keeps_out_only_its_own_statement` in `scheduler`, and `bugs/timed/slow_backup_holds_up_loads.py`.
 
-**Test.** `bugs/open/crash/slow_backup_holds_up_loads.py`.
-
-**Cost.** None.
+**Cost.** Others wait for about a second. The statement that waits keeps its buffers beside theirs.

@@ -1,6 +1,6 @@
 # A one-row `UPDATE` never commits beside a few analysts and three captures, though it is quick beside either
 
-State: open
+State: mended
 Class: crash
 Found by: a tester (a model) of overload
 
@@ -8,8 +8,8 @@ Found by: a tester (a model) of overload
 
 **Cause.** In `scheduler/src/queue.rs` a job that has passed others keeps one of two places for that until it has had 2 s of processor time. [Starved](capture_starves_beside_a_few_analysts.md), that takes minutes.
 
-**Fix.** None yet. Give up the place when the head start is over, and keep each pool's share.
+**Fix.** Such a job leaves its place after 2 s by the clock, and [is no longer starved](capture_starves_beside_a_few_analysts.md).
 
-**Test.** `bugs/open/crash/small_write_waits_behind_starved_work.py`.
+**Test.** `starved_jobs_that_have_passed_leave_their_places_to_newcomers` in `scheduler`, and `bugs/timed/small_write_waits_behind_starved_work.py`.
 
-**Cost.** None.
+**Cost.** More long statements may each have one job in memory: up to two more every 2 s.

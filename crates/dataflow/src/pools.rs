@@ -5,11 +5,8 @@
 //!
 //! Short scans have permits and a line of their own, so they neither wait behind long ones nor are refused for their sake. Nor does a small
 //! write wait behind a capture (see [`scheduler::HEAD_START`]).
-//!
-//! By niceness alone, scans that never end would leave a capture a thirtieth of a core. So scans that have had to wait in line
-//! start none of their work in the first part of each second, while there is bulk work. That is the same part on every node.
 
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::Duration;
 
 use cluster::{Lane, StatementId};
 use exact::Result;
@@ -31,10 +28,6 @@ const JOB_BYTES_MAX: usize = 256 << 20;
 /// Statements with streams that a client is reading. Each holds batches in every operator of its plan.
 const MAX_STREAMS: usize = 16;
 
-const BULK_OF_A_SECOND: Duration = Duration::from_millis(200);
-/// A scan that has waited so long shows that scans would not pause by themselves.
-const LONG_WAIT: Duration = Duration::from_millis(250);
-
 /// A node's pool for each priority.
 pub struct PriorityPools {
     by_priority: [PriorityPool; 3],
@@ -53,12 +46,12 @@ impl PriorityPools {
         let scan = PriorityPool::new(Priority::Scan, 2, cores + 1, job_bytes, Duration::from_millis(500));
         let short = PriorityPool::new(Priority::Scan, 1, cores + 1, job_bytes, Duration::from_millis(50));
         PriorityPools {
-            short_scans: PriorityPool { shares_with: Some(bulk.jobs.clone()), ..short },
+            short_scans: short,
             chores: PriorityPool::new(Priority::Bulk, 3, cores, job_bytes, Duration::from_secs(10)),
             by_priority: [
                 // Far more jobs than cores, so that those that were wrongly thought cheap do not hold up the others.
                 PriorityPool::new(Priority::Interactive, 0, cores + 15, job_bytes / 4, Duration::from_millis(10)),
-                PriorityPool { shares_with: Some(bulk.jobs.clone()), ..scan },
+                scan,
                 bulk,
             ],
         }
@@ -79,8 +72,6 @@ pub struct PriorityPool {
     /// Jobs that wait for other jobs. In the same queue they could take every permit, and wait for ever.
     waiters: Queue,
     streams: Queue,
-    /// The jobs that are left a part of each second.
-    shares_with: Option<Queue>,
     /// What the term executor may hold in one job.
     pub job_bytes: usize,
 }
@@ -89,26 +80,12 @@ impl PriorityPool {
     fn new(priority: Priority, lane: Lane, max_jobs: usize, job_bytes: usize, quantum: Duration) -> PriorityPool {
         let queue = |max_running| Queue::new("statements", max_running, MAX_WAITING_JOBS, quantum);
         let streams = queue(MAX_STREAMS.max(max_jobs));
-        PriorityPool {
-            priority,
-            lane,
-            jobs: queue(max_jobs),
-            waiters: queue(MAX_WAITERS),
-            streams,
-            shares_with: None,
-            job_bytes,
-        }
+        PriorityPool { priority, lane, jobs: queue(max_jobs), waiters: queue(MAX_WAITERS), streams, job_bytes }
     }
 
     /// The right to run a job.
     pub async fn permit(&self, waits_for_others: bool) -> Result<Permit> {
-        let began = Instant::now();
-        let permit = if waits_for_others { &self.waiters } else { &self.jobs }.permit().await?;
-        if began.elapsed() > LONG_WAIT && self.shares_with.as_ref().is_some_and(Queue::is_in_use) {
-            let into_second = Duration::new(0, UNIX_EPOCH.elapsed().unwrap_or_default().subsec_nanos());
-            tokio::time::sleep(BULK_OF_A_SECOND.saturating_sub(into_second)).await;
-        }
-        Ok(permit)
+        if waits_for_others { &self.waiters } else { &self.jobs }.permit().await
     }
 
     /// The right to have streams open to a client. A statement needs only one, since it may leave some streams unread until
@@ -209,21 +186,6 @@ mod tests {
         assert_eq!(interactive.compute(interactive.permit(false).await.unwrap(), || Ok(7)).await, Ok(7));
         drop(endless);
         assert_eq!(bulk.compute(bulk.permit(false).await.unwrap(), || Ok(8)).await, Ok(8));
-    }
-
-    #[tokio::test]
-    async fn a_scan_that_has_stood_in_line_leaves_bulk_work_its_part_of_the_second() {
-        let pools = PriorityPools::new(1, 1 << 30);
-        let (scans, _capture) = (pools.of(Priority::Scan), pools.of(Priority::Bulk).permit(false).await);
-        let ahead = (scans.permit(false).await, scans.permit(false).await);
-        let now = || UNIX_EPOCH.elapsed().unwrap();
-        let second = Duration::from_secs((now() + LONG_WAIT * 2).as_secs() + 1);
-        let leaving = async {
-            tokio::time::sleep(second.saturating_sub(now())).await;
-            drop(ahead);
-        };
-        assert!(tokio::join!(scans.permit(false), leaving).0.is_ok());
-        assert!(now() >= second + BULK_OF_A_SECOND);
     }
 
     #[tokio::test]

@@ -3,9 +3,9 @@
 use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::ptr;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicIsize};
+use std::sync::{Arc, OnceLock};
 
 use crate::alarm;
 use crate::allocator::settle;
@@ -14,6 +14,8 @@ thread_local! {
     /// Null, or the scope whose [`Scope::run`] is innermost on this thread's stack.
     static CURRENT: Cell<*const Scope> = const { Cell::new(ptr::null()) };
 }
+
+static ASIDE: OnceLock<fn()> = OnceLock::new();
 
 /// What one statement holds on this node, and whether all its work must stop.
 #[derive(Default)]
@@ -40,6 +42,7 @@ pub struct Scope {
     pub(crate) meter: Arc<Meter>,
     is_abandoned: AtomicBool,
     pub(crate) owes_alarm: AtomicBool,
+    is_called_aside: AtomicBool,
 }
 
 /// The work was left unfinished. Whatever it was changing must be dropped.
@@ -49,7 +52,18 @@ pub struct Stopped;
 impl Scope {
     /// A scope for work of the statement that has this meter.
     pub fn new(meter: Arc<Meter>) -> Scope {
-        Scope { meter, is_abandoned: AtomicBool::new(false), owes_alarm: AtomicBool::new(false) }
+        Scope {
+            meter,
+            is_abandoned: AtomicBool::new(false),
+            owes_alarm: AtomicBool::new(false),
+            is_called_aside: AtomicBool::new(false),
+        }
+    }
+
+    /// Has its work call `listener` at the next checkpoint, and then go on. A process has only one such listener.
+    pub fn call_aside(&self, listener: fn()) {
+        ASIDE.get_or_init(|| listener);
+        self.is_called_aside.store(true, Relaxed);
     }
 
     /// Ends its work at the next checkpoint. The rest of the statement goes on.
@@ -99,7 +113,9 @@ pub fn has_unwound() -> bool {
 /// that outlives the statement is half changed.
 #[inline]
 pub fn checkpoint() {
-    if with_current(|scope| scope.must_stop() | scope.owes_alarm.load(Relaxed)) == Some(true) {
+    if with_current(|scope| scope.must_stop() | scope.owes_alarm.load(Relaxed) | scope.is_called_aside.load(Relaxed))
+        == Some(true)
+    {
         interrupt();
     }
 }
@@ -108,6 +124,11 @@ pub fn checkpoint() {
 fn interrupt() {
     if with_current(|scope| scope.owes_alarm.swap(false, Relaxed)) == Some(true) {
         alarm::sound();
+    }
+    if with_current(|scope| scope.is_called_aside.swap(false, Relaxed)) == Some(true)
+        && let Some(listener) = ASIDE.get()
+    {
+        listener();
     }
     // A destructor that unwinds while another unwinding is under way aborts the process.
     if with_current(Scope::must_stop) == Some(true) && !std::thread::panicking() {

@@ -41,6 +41,11 @@ impl Job {
         CURRENT.with_borrow(Clone::clone)
     }
 
+    /// See [`Scope::call_aside`].
+    pub fn call_aside(&self, listener: fn()) {
+        self.scope.call_aside(listener);
+    }
+
     pub fn charge(&self, cpu_time: Duration) {
         self.cpu_us.fetch_add(cpu_time.as_micros() as u64, Relaxed);
         self.account.charge(cpu_time);

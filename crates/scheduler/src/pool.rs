@@ -70,6 +70,8 @@ pub(crate) struct Worker {
     /// Counts the beginnings and the ends of polls, so it is odd during one.
     pub polls: AtomicU64,
     pub running: Mutex<Running>,
+    /// See `shares`.
+    pub owes_pause: AtomicBool,
     is_idle: AtomicBool,
 }
 
@@ -125,7 +127,17 @@ pub(crate) fn show_to_watchdog(job: Option<Arc<Job>>) {
     WORKER.with(|worker| worker.get().map(|worker| std::mem::replace(&mut worker.running.lock().job, job)));
 }
 
+/// Leaves the core to a lower priority, if this thread has been told to.
+pub(crate) fn pause_if_owed() {
+    WORKER.with(|worker| worker.get().map(|worker| worker.pause_if_owed()));
+}
+
 impl Worker {
+    /// Whether it polls a task, or has been woken for one.
+    pub fn is_busy(&self) -> bool {
+        !self.is_idle.load(Relaxed)
+    }
+
     fn wake(&self) {
         self.is_idle.store(false, Release);
         self.thread.unpark();
@@ -228,6 +240,7 @@ impl Pool {
             pool: self.priority,
             polls: AtomicU64::new(0),
             running: Mutex::new(Running { job: None, priority: self.priority }),
+            owes_pause: AtomicBool::new(false),
             is_idle: AtomicBool::new(false),
         });
         worker.thread.set_niceness(self.priority.niceness());
@@ -240,6 +253,7 @@ impl Pool {
         while let Some((task, runtime)) = self.next_task(&worker) {
             worker.polls.fetch_add(1, SeqCst);
             watchdog::wake_if_asleep();
+            worker.pause_if_owed();
             let _runtime = runtime.enter();
             task.run();
             resident::join_release();

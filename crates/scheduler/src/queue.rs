@@ -6,7 +6,8 @@
 //!   so on. So a newcomer waits for one job of each other statement, and not for all their shards.
 //! - **A permit that has been used for a whole quantum is overdue.** It still counts against its own statement, but no
 //!   longer against others, whose jobs then share the cores with it. Jobs of the usual length never get that far, so they
-//!   run one after another, in little memory. A permit is also overdue while its statement is held up by its client.
+//!   run one after another, in little memory. A permit is also overdue while its statement is held up by its client,
+//!   and once it has mostly been spent waiting for an outside store.
 
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
@@ -20,8 +21,12 @@ use crate::Account;
 /// How often in a quantum a queue with waiters looks for overdue permits.
 const LOOKS_A_QUANTUM: u32 = 4;
 const LOOK_EVERY_MAX: Duration = Duration::from_millis(100);
-/// How many more jobs than its bound a queue may run for newcomers' sake.
+/// How many more jobs than its bound a queue may run for newcomers' sake. One that has outlasted its head start, and a quantum
+/// by the clock, leaves its place to the next: starved, it could take minutes to become overdue.
 const PASSING_MAX: usize = 2;
+/// A permit has mostly been spent waiting for a store after this long, if that is so many times what its statement has computed.
+const STORE_WAIT_MIN: Duration = Duration::from_secs(1);
+const STORE_WAIT_IN_CPU_TIMES: u32 = 4;
 
 /// Lets some jobs in, keeps some waiting, and turns the rest away.
 #[derive(Clone)]
@@ -53,6 +58,8 @@ struct Holder {
     account: Arc<Account>,
     since: Instant,
     cpu_time_before: Duration,
+    store_wait_before: Duration,
+    has_passed: bool,
 }
 
 struct Waiter {
@@ -119,7 +126,7 @@ impl Queue {
     fn at_once(&self, account: &Arc<Account>) -> Option<Permit> {
         let mut state = self.0.state.lock();
         (state.waiters.is_empty() && state.holders.len() < self.0.running_max)
-            .then(|| self.grant(&mut state, account.clone()))
+            .then(|| self.grant(&mut state, account.clone(), false))
     }
 
     fn join(&self, account: Arc<Account>, shares: bool) -> Result<oneshot::Receiver<Permit>> {
@@ -160,31 +167,39 @@ impl Queue {
         if let Some((place, lease)) = state.next_to_share() {
             return Some((state.waiters.remove(place), Permit { _lease: lease }));
         }
-        let overdue: Vec<_> = state.holders.iter().filter(|holder| holder.is_overdue(self.0.quantum)).collect();
-        let running = state.holders.len() - overdue.len();
-        let free = self.0.running_max.saturating_sub(running);
+        let (overdue, running): (Vec<_>, Vec<_>) =
+            state.holders.iter().partition(|holder| holder.is_overdue(self.0.quantum));
+        let free = self.0.running_max.saturating_sub(running.len());
         let own_overdue =
             |waiter: &Waiter| overdue.iter().filter(|holder| Arc::ptr_eq(&holder.account, &waiter.account)).count();
         let in_turn = (free > 0).then(|| state.waiters.iter().position(|waiter| own_overdue(waiter) < free)).flatten();
-        let place = in_turn.or_else(|| state.next_to_pass().filter(|_| running < self.0.running_max + PASSING_MAX))?;
+        let place = in_turn.or_else(|| state.next_to_pass().filter(|_| self.has_room_to_pass(&running)))?;
 
         let waiter = state.waiters.remove(place);
         if in_turn.is_some() {
             state.round = state.round.max(waiter.round);
         }
-        let permit = self.grant(&mut state, waiter.account.clone());
+        let permit = self.grant(&mut state, waiter.account.clone(), in_turn.is_none());
         Some((waiter, permit))
     }
 
-    fn grant(&self, state: &mut State, account: Arc<Account>) -> Permit {
+    fn has_room_to_pass(&self, running: &[&Holder]) -> bool {
+        let in_place = running.iter().filter(|holder| !holder.has_passed || holder.since.elapsed() < self.0.quantum);
+        in_place.count() < self.0.running_max + PASSING_MAX && !running.iter().any(|it| it.account.has_head_start())
+    }
+
+    fn grant(&self, state: &mut State, account: Arc<Account>, has_passed: bool) -> Permit {
         state.permits_given += 1;
         let number = state.permits_given;
         let lease = Arc::new(Lease { queue: self.clone(), number });
+        let store_wait_before = account.store_requests.lock().waited();
         state.holders.push(Holder {
             number,
             lease: Arc::downgrade(&lease),
             since: Instant::now(),
             cpu_time_before: account.cpu_time(),
+            store_wait_before,
+            has_passed,
             account,
         });
         Permit { _lease: lease }
@@ -193,10 +208,7 @@ impl Queue {
 
 impl State {
     fn next_to_pass(&self) -> Option<usize> {
-        if !self.newcomers_pass || self.holders.iter().any(|holder| holder.account.has_head_start()) {
-            return None;
-        }
-        self.waiters.iter().position(|waiter| waiter.account.has_head_start())
+        self.waiters.iter().position(|waiter| self.newcomers_pass && waiter.account.has_head_start())
     }
 
     /// The place of a waiter that can share a permit of its statement's, and that permit's lease.
@@ -211,8 +223,11 @@ impl State {
 impl Holder {
     /// The clock alone would blame a job that is starved, and processor time alone one whose statement has many cores.
     fn is_overdue(&self, quantum: Duration) -> bool {
-        let has_used_it = self.account.cpu_time() >= self.cpu_time_before + quantum && self.since.elapsed() >= quantum;
-        has_used_it || self.account.is_held_up_by_client()
+        let computed = self.account.cpu_time() - self.cpu_time_before;
+        let store_wait = self.account.store_requests.lock().waited().saturating_sub(self.store_wait_before);
+        (computed >= quantum && self.since.elapsed() >= quantum)
+            || self.account.is_held_up_by_client()
+            || store_wait >= STORE_WAIT_MIN.max(computed * STORE_WAIT_IN_CPU_TIMES)
     }
 }
 

@@ -44,6 +44,12 @@ impl OsThread {
         }
     }
 
+    /// Whether it runs or waits for a core, and is not blocked. Where that cannot be told, it is taken to be.
+    pub fn is_ready_to_run(&self) -> bool {
+        let stat = std::fs::read_to_string(format!("/proc/self/task/{}/stat", self.id)).unwrap_or_default();
+        stat.rsplit_once(") ").is_none_or(|(_, fields)| fields.starts_with('R'))
+    }
+
     /// The processor time that it has used, if that can be told.
     pub fn cpu_time(&self) -> Option<Duration> {
         let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
@@ -60,6 +66,10 @@ impl OsThread {
     }
 
     pub fn set_niceness(&self, _niceness: i32) {}
+
+    pub fn is_ready_to_run(&self) -> bool {
+        false
+    }
 
     pub fn cpu_time(&self) -> Option<Duration> {
         None

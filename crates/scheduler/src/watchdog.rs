@@ -13,9 +13,10 @@ use std::time::{Duration, Instant};
 use exact::{Code, Error};
 
 use crate::pool::{POOLS, Pool, SHORT_POLL, Worker};
+use crate::shares::{Shares, Usage};
 use crate::{Account, Priority, memory};
 
-const TICK: Duration = Duration::from_millis(10);
+pub(crate) const TICK: Duration = Duration::from_millis(10);
 /// A thread overruns when one poll has lasted this long, whether it computes or is blocked.
 const OVERRUN: Duration = Duration::from_millis(30);
 /// The watchdog stops ticking when it has seen no work for this long.
@@ -51,15 +52,18 @@ type Samples = HashMap<*const Worker, Sample>;
 
 fn watch() {
     let mut samples: [Samples; 3] = Default::default();
+    let mut shares = Shares::default();
     let mut last_tick = Instant::now();
     let mut last_work = last_tick;
     loop {
         let elapsed = last_tick.elapsed();
         if elapsed >= TICK {
             last_tick = Instant::now();
+            let mut usage = vec![];
             for (pool, samples) in POOLS.iter().zip(&mut samples) {
-                *samples = inspect(pool, samples, elapsed);
+                *samples = inspect(pool, samples, elapsed, &mut usage);
             }
+            shares.settle(&usage, elapsed);
             memory::relieve();
             if has_work() {
                 last_work = last_tick;
@@ -92,8 +96,8 @@ fn has_work() -> bool {
     POOLS.iter().any(|pool| pool.has_ready_tasks() || pool.workers().iter().any(is_polling))
 }
 
-/// Looks at each of a pool's threads, and gives the samples for the next tick.
-fn inspect(pool: &Pool, before: &Samples, elapsed: Duration) -> Samples {
+/// Looks at each of a pool's threads, adds it to `usage`, and gives the samples for the next tick.
+fn inspect(pool: &Pool, before: &Samples, elapsed: Duration, usage: &mut Vec<Usage>) -> Samples {
     let mut samples = Samples::new();
     let mut overruns = 0;
     let mut demoted = 0;
@@ -104,6 +108,7 @@ fn inspect(pool: &Pool, before: &Samples, elapsed: Duration) -> Samples {
         let is_same_poll = polls == last.polls;
         if is_same_poll && polls % 2 == 0 {
             samples.insert(key, last);
+            usage.push(Usage { worker, priority: pool.priority, used: Duration::ZERO });
             continue;
         }
         let cpu_time = worker.thread.cpu_time().unwrap_or(last.cpu_time + elapsed);
@@ -111,7 +116,9 @@ fn inspect(pool: &Pool, before: &Samples, elapsed: Duration) -> Samples {
         let in_this_poll = if is_same_poll { last.in_this_poll + elapsed } else { Duration::ZERO };
         samples.insert(key, Sample { polls, cpu_time, in_this_poll });
         let account = charge_and_demote(&worker, used);
-        let is_demoted = worker.running.lock().priority != pool.priority;
+        let priority = worker.running.lock().priority;
+        let is_demoted = priority != pool.priority;
+        usage.push(Usage { worker, priority, used });
         overruns += usize::from(is_demoted || in_this_poll >= OVERRUN);
         let Some(account) = account else { continue };
         account.stop_if_late();

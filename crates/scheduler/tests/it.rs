@@ -222,3 +222,25 @@ async fn an_endless_job_keeps_out_only_its_own_statement() {
     assert_eq!(select_all([second, other]).await.0, "another");
     drop(endless);
 }
+
+#[tokio::test]
+async fn starved_jobs_that_have_passed_leave_their_places_to_newcomers() {
+    let queue = Queue::new("tests", 1, 10, Duration::from_millis(20));
+    queue.let_newcomers_pass();
+    let mut starved = vec![];
+    for _ in 0..5 {
+        let account = Account::current();
+        starved.push(account.govern(queue.permit()).await.unwrap());
+        account.lengthen_head_start(Duration::ZERO);
+    }
+}
+
+#[tokio::test]
+async fn a_job_that_waits_for_a_store_keeps_out_only_its_own_statement() {
+    let (queue, backup) = (Queue::new("tests", 1, 10, NEVER), Account::current());
+    let _permit = backup.govern(queue.permit()).await.unwrap();
+    let _put = backup.clone().spawn::<()>(Priority::Bulk, scheduler::await_store(std::future::pending()));
+    let second = backup.govern(queue.permit()).map(|_| "the same statement").boxed();
+    let other = queue.permit().map(|_| "another").boxed();
+    assert_eq!(select_all([second, other]).await.0, "another");
+}

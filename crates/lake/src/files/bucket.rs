@@ -22,6 +22,7 @@ use object_store::{
     collect_bytes,
 };
 use parking_lot::Mutex;
+use scheduler::await_store;
 use tokio::time::Instant;
 
 use super::selection::Selection;
@@ -245,8 +246,9 @@ impl Object {
     async fn ask(&self, range: Range<u64>) -> Result<BoxStream<'static, object_store::Result<Bytes>>> {
         let is_whole = range == (0..self.listed.bytes);
         let options = GetOptions { range: (!is_whole).then(|| range.into()), ..GetOptions::default() };
-        let response =
-            self.store.get_opts(&self.key, options).await.map_err(|cause| not_got(&self.listed.key, cause))?;
+        let response = await_store(self.store.get_opts(&self.key, options))
+            .await
+            .map_err(|cause| not_got(&self.listed.key, cause))?;
         let mut found = describe(&response.meta);
         let listed = self.settled.get_or_init(|| self.listed.settled_by(&found));
         // A header gives the time in whole seconds, if at all.
@@ -271,7 +273,7 @@ impl Object {
                 *response = Some(self.ask(left.clone()).await?);
                 *asked_from = left.start;
             }
-            match response.as_mut().expect("it was just asked for").next().await {
+            match await_store(response.as_mut().expect("it was just asked for").next()).await {
                 Some(Ok(piece)) if piece.len() as u64 <= left.end - left.start => {
                     left.start += piece.len() as u64;
                     return Ok(Some(piece));
@@ -333,7 +335,7 @@ impl HttpService for Strict {
         let refuse = |problem: &str| Err(HttpError::new(HttpErrorKind::Decode, std::io::Error::other(problem)));
         let is_listing = request.uri().query().is_some_and(|query| query.contains("list-type="));
         let range = request.headers().get("range").and_then(|range| range.to_str().ok()).map(str::to_owned);
-        let response = self.execute_patiently(request).await?;
+        let response = await_store(self.execute_patiently(request)).await?;
         if !response.status().is_success() {
             return Ok(response);
         }
@@ -347,7 +349,7 @@ impl HttpService for Strict {
             return Ok(response);
         }
         let (head, body) = response.into_parts();
-        let page = body.bytes().await?;
+        let page = await_store(body.bytes()).await?;
         let has = |text: &str| memchr::memmem::find(&page, text.as_bytes()).is_some();
         let has_token = has("<NextContinuationToken>") && !has("<NextContinuationToken></");
         if !has("ListBucket") || (has("IsTruncated>true") && !has_token) {
