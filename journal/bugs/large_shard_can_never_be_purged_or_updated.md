@@ -1,6 +1,6 @@
 # A table whose shard has a quarter of a node's memory in rows cannot be purged, updated whole or read out
 
-State: open
+State: mended
 Class: refused
 Found by: a tester (a model) of the core's evaluator
 
@@ -8,8 +8,8 @@ Found by: a tester (a model) of the core's evaluator
 
 **Cause.** Rows that pass through the client's node come in waves, and a wave is at least a whole shard.
 
-**Fix.** None yet. A wave should be able to take part of a shard, and a rewrite a few files at a time. More memory or more shards get round it.
+**Fix.** A wave that does not fit shrinks further, to a stretch of one shard's rows (`dataflow/src/portion.rs`). That takes a stage which works row by row on one table, through filters, expressions and joins. The groups or windows of one shard must still fit.
 
-**Test.** `bugs/open/refused/large_shard_can_never_be_purged_or_updated.py` is expected to fail.
+**Test.** `limits::a_shard_that_does_not_fit_the_memory_for_results_is_read_and_written_in_portions` in `session`.
 
-**Cost.** None.
+**Cost.** None where a shard fits. Each portion reads a join's other side again.

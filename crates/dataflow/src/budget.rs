@@ -127,6 +127,11 @@ pub struct Held {
 }
 
 impl Held {
+    /// What it takes of its budget.
+    pub(crate) fn counted_bytes(&self) -> usize {
+        self.claim.as_ref().map_or(0, |claim| claim.bytes)
+    }
+
     pub fn uncounted(batches: Vec<Batch>) -> Held {
         Held { batches, segments: vec![], claim: None }
     }

@@ -4,7 +4,7 @@
 //! Two things keep them from filling a node's memory:
 //!
 //! - Many rows with a single reader are gathered in *waves* of a few shards, each when the last has been read. Their size is
-//!   a guess, so a plain query gathers the shards of one that does not fit again in smaller ones.
+//!   a guess, so a plain query gathers the shards of one that does not fit again in smaller ones, down to a `portion` of one.
 //! - Of a level that a capture merges, every node may have nearly every term, so a relay takes in a dozen times the level.
 //!   Those rows are *encoded* as segments, a tenth of their size, and are combined a batch at a time.
 
@@ -26,6 +26,7 @@ use crate::budget::{Held, is_over_budget};
 use crate::input::{Input, Inputs, statistics};
 use crate::node::Dataflow;
 use crate::pools::{Priority, coordinate};
+use crate::portion::{Portion, WHOLE};
 use crate::release::Release;
 use crate::step::{Executor, Step, StepRequest, scan_part};
 use crate::tasks::Request;
@@ -53,6 +54,14 @@ pub struct Output {
     pub rows: Held,
     /// Of all its shards. Absent if the table executor ran on any.
     pub trace: Option<Trace>,
+}
+
+/// What a scan in waves has yet to gather.
+struct Left {
+    shards: Vec<Shard>,
+    /// How much of the first it has read, and how much of a shard the next wave may take. Both are within [`WHOLE`].
+    read: u64,
+    width: u64,
 }
 
 impl ShardTask {
@@ -109,22 +118,52 @@ impl ShardTask {
 
     /// For a gather of so many shards that has failed: makes the waves smaller, or gives the error back if that cannot help.
     pub(crate) fn shrink_waves(&self, shards: usize, error: Error) -> Result<()> {
-        let can_help = shards > 1 && is_over_budget(&error);
+        let can_help = (shards > 1 || self.step.divisible_source().is_some()) && is_over_budget(&error);
         let shards_max = self.wave_shards_max.as_ref().filter(|_| can_help).ok_or(error)?;
         shards_max.fetch_min(shards.div_ceil(SMALLER_WAVE_ONE_IN), Relaxed);
         Ok(())
     }
 
-    /// Gathers the first of these shards, at most so many. Gives their rows, and the shards that are left.
-    async fn next_wave(self: Arc<Self>, mut left: Vec<Shard>, shards_max: usize) -> Result<(Held, Vec<Shard>)> {
-        loop {
+    /// Gathers the first of what is left, at most so many shards. Gives those rows, and what is left then.
+    async fn next_wave(self: Arc<Self>, mut left: Left, shards_max: usize) -> Result<(Held, Left)> {
+        while (left.read, left.width) == (0, WHOLE) {
             let shrunk = self.wave_shards_max.as_ref().map_or(usize::MAX, |shards| shards.load(Relaxed));
-            let shards = left.len().min(shards_max).min(shrunk);
-            match self.clone().gather(&left[..shards]).await {
-                Ok((output, _)) => return Ok((output.rows, left.split_off(shards))),
+            let shards = left.shards.len().min(shards_max).min(shrunk);
+            match self.clone().gather(&left.shards[..shards]).await {
+                Ok((output, _)) => return Ok((output.rows, Left { shards: left.shards.split_off(shards), ..left })),
                 Err(error) => self.shrink_waves(shards, error)?,
             }
+            if shards == 1 {
+                left.width /= SMALLER_WAVE_ONE_IN as u64;
+            }
         }
+        self.next_portion(left).await
+    }
+
+    /// The same for a part of the first shard.
+    async fn next_portion(&self, mut left: Left) -> Result<(Held, Left)> {
+        let of = self.step.divisible_source().expect("or the waves would not have shrunk so far");
+        let rows = loop {
+            let mut step = self.step.clone();
+            step.portion = Some(Portion { of: of.clone(), stretch: left.read..WHOLE.min(left.read + left.width) });
+            let task = ShardTask::new(step, self.combine.clone(), self.source.clone(), self.is_encoded);
+            match Arc::new(task).gather(&left.shards[..1]).await {
+                Ok((output, _)) => break output.rows,
+                Err(error) if left.width > 1 && is_over_budget(&error) => {
+                    left.width = left.width.div_ceil(SMALLER_WAVE_ONE_IN as u64)
+                }
+                Err(error) => return Err(error),
+            }
+        };
+        left.read += left.width;
+        if left.read >= WHOLE {
+            left = Left { shards: left.shards.split_off(1), read: 0, ..left };
+        }
+        // A few rows that multiply must not leave all later waves tiny.
+        if rows.counted_bytes() < self.step.dataflow.node.transit.limit_bytes() / WAVE_ONE_IN {
+            left.width = (WHOLE / 2).min(2 * left.width);
+        }
+        Ok((rows, left))
     }
 
     /// Gathers each wave when the one before it has been read. The scan ends only once every wave has its receipts.
@@ -133,10 +172,10 @@ impl ShardTask {
             let shards = self.shards();
             let shards_max = (shards.len() / self.waves()).max(1);
             let (task, positions) = (self.clone(), positions.to_vec());
-            let waves = stream::try_unfold(shards, move |left| {
+            let waves = stream::try_unfold(Left { shards, read: 0, width: WHOLE }, move |left| {
                 let task = task.clone();
                 async move {
-                    if left.is_empty() {
+                    if left.shards.is_empty() {
                         return Ok(None);
                     }
                     coordinate(task.next_wave(left, shards_max)).await.map(Some)

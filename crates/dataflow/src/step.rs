@@ -20,6 +20,7 @@ use crate::input::{Input, Inputs, batch_of, statistics};
 use crate::node::{Batches, Dataflow};
 use crate::open_terms::Reason;
 use crate::pools::{Permit, Priority, PriorityPool};
+use crate::portion::Portion;
 use crate::table_file::TableFile;
 use crate::weight::{Weight, weigh};
 use crate::wire::{Packed, compacted, from_arrow, to_arrow};
@@ -55,6 +56,8 @@ pub(crate) struct Step {
     is_short: bool,
     /// Whether the table executor may use several cores for one run.
     is_parallel: bool,
+    /// Present if it is run for only this much of one shard.
+    pub portion: Option<Portion>,
 }
 
 /// A source's rows, within an executor's reach.
@@ -87,6 +90,7 @@ impl Step {
             priority,
             is_short,
             is_parallel: false,
+            portion: None,
         }
     }
 
@@ -398,6 +402,9 @@ impl Step {
             return self.scan_external(source, relation, shards).map(Opened::Scan);
         }
         let mut files = relation.files_for(cluster, shards).await?;
+        if let Some(portion) = self.portion.as_ref().filter(|portion| portion.of == *source) {
+            files = portion.among(files);
+        }
         Ok(match relation.format {
             Format::Parquet => {
                 let selection = Selection::of(&self.plan, source);
@@ -442,6 +449,7 @@ impl Step {
             is_short: self.is_short,
             thresholds: self.dataflow.thresholds,
             zones: self.plan.zone_rules(ZoneRules::default()),
+            portion: self.portion.clone(),
         })
     }
 }
@@ -525,6 +533,7 @@ pub(crate) struct StepRequest {
     thresholds: Thresholds,
     /// As the sender has them.
     zones: ZoneRules,
+    portion: Option<Portion>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -559,7 +568,7 @@ impl StepRequest {
             };
             inputs.insert(source, input);
         }
-        let StepRequest { plan, executor, priority, is_short, thresholds, .. } = self;
+        let StepRequest { plan, executor, priority, is_short, thresholds, portion, .. } = self;
         Ok(Step {
             dataflow: Dataflow { thresholds, ..dataflow.clone() },
             plan,
@@ -568,6 +577,7 @@ impl StepRequest {
             priority,
             is_short,
             is_parallel: false,
+            portion,
         })
     }
 }

@@ -46,6 +46,22 @@ async fn a_join_stops_when_it_is_cancelled_whether_or_not_it_makes_rows() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_shard_that_does_not_fit_the_memory_for_results_is_read_and_written_in_portions() {
+    let node = Node::start_with(|options| options.memory_bytes = LITTLE_MEMORY_BYTES).await;
+    let mut client = node.client();
+    client.numbers("t", "BY (n)", 0, |_| 0).await;
+    client.run("ALTER TABLE t ADD note text").await;
+    for first in (0..400_000).step_by(20_000) {
+        let rows = format!("SELECT n, 1, repeat((n % 10)::text, 400) FROM generate_series({first}, {first} + 19999) n");
+        client.run(&format!("INSERT INTO t {rows}")).await;
+    }
+    for sql in ["DELETE FROM t WHERE n % 1000 = 0", "PURGE TABLE t", "UPDATE t SET k = k + 1"] {
+        client.run(sql).await;
+    }
+    assert_eq!(client.run("SELECT count(*), sum(n), sum(k) FROM t").await, "399600|79920000000|799200");
+}
+
 #[tokio::test]
 async fn a_short_statement_cannot_fill_the_memory_with_long_values() {
     let node = Node::start().await;
