@@ -1,6 +1,6 @@
 # A kill can lose audit lines that wait for a stalled reader
 
-State: open
+State: mended
 Class: security
 Found by: not recorded
 
@@ -8,10 +8,8 @@ Found by: not recorded
 
 **Cause.** `server/src/log.rs` queues in memory the lines that no statement waits for, so that an administrator can still act.
 
-**Fix.** None yet. Such lines could wait on the node's disk.
+**Fix.** Lines that have waited for a tenth of a second are also put into `unread.log` in the data folder, and the next process logs them. An administrator's statement waits for that. The script is replaced, since it looked only at the dead process's pipe.
 
-**Way round.** Log to a file.
+**Test.** The end of `operations::no_statement_is_answered_before_a_pipe_has_taken_its_line`.
 
-**Test.** `bugs/open/security/kill_loses_queued_audit_lines.py`.
-
-**Cost.** None.
+**Cost.** After a kill some lines may come twice. They are still lost if the disk fails too, or the node never starts again.

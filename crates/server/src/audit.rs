@@ -21,6 +21,8 @@ use crate::{Log, users};
 const TARGET: &str = "audit";
 const LOGGED_BYTES_MAX: usize = 4096;
 const COMMENT_BYTES_MAX: usize = 768;
+/// Of one line, as JSON has them. With the text, that stays below the 48 KiB at which journald cuts a line in two.
+const NAMES_BYTES_MAX: usize = 16 << 10;
 
 /// An id for one of a client's statements, and the span that names it in the log.
 pub struct Label {
@@ -50,7 +52,7 @@ pub struct Entry {
     /// What its names turn out to stand for. These are logged in full, whatever the text is padded with.
     pub named: Named,
     /// The relations, as its last announcement had them, and how many were `named` when that was last checked.
-    announced: Mutex<Option<(String, usize)>>,
+    announced: Mutex<Option<(Vec<String>, usize)>>,
     pub started: Instant,
     rows: u64,
     outcome: Code,
@@ -73,7 +75,10 @@ impl Entry {
         }
         self.announce();
         match Log::await_written().await {
-            Err(_) if role == Role::Administrator && self.touches_nothing_stored(statement) => Ok(()),
+            Err(_) if role == Role::Administrator && self.touches_nothing_stored(statement) => {
+                Log::await_on_disk().await;
+                Ok(())
+            }
             written => written,
         }
     }
@@ -99,13 +104,22 @@ impl Entry {
         }
         let names = self.relations();
         if announced.as_ref().is_none_or(|(last, _)| *last != names) {
+            let names = self.first_of(&names);
             tracing::info!(target: TARGET, parent: &self.label.span, names, text = self.text, "running");
         }
         *announced = Some((names, count));
     }
 
-    /// Those whose names have been resolved, and the others as they are written.
-    fn relations(&self) -> String {
+    /// The list for the caller's line. Any others get lines of their own.
+    fn first_of<'a>(&self, lists: &'a [String]) -> &'a str {
+        for names in &lists[1..] {
+            tracing::info!(target: TARGET, parent: &self.label.span, names, "more names");
+        }
+        &lists[0]
+    }
+
+    /// Those whose names have been resolved, and the others as they are written, in lists that each fit a line.
+    fn relations(&self) -> Vec<String> {
         let named = self.named.lock();
         let mut relations = Vec::from_iter(named.iter());
         if !self.written.iter().all(|name| named.contains(name)) {
@@ -113,7 +127,20 @@ impl Entry {
             relations.extend(self.written.difference(&named).filter(|name| !own_names.contains(name.as_str())));
             relations.sort();
         }
-        Vec::from_iter(relations.into_iter().map(|name| language::quote(name))).join(", ")
+        let (mut lists, mut bytes) = (vec![vec![]], 0);
+        for name in relations.into_iter().map(|name| language::quote(name)) {
+            let escapes = name.bytes().filter(|byte| byte.is_ascii_control() || b"\"\\".contains(byte)).count();
+            let own_bytes = name.len() + "u0000".len() * escapes + ", ".len();
+            bytes += own_bytes;
+            match lists.last_mut() {
+                Some(last) if bytes <= NAMES_BYTES_MAX => last.push(name),
+                _ => {
+                    lists.push(vec![name]);
+                    bytes = own_bytes;
+                }
+            }
+        }
+        lists.iter().map(|list| list.join(", ")).collect()
     }
 
     /// Text that did not parse is never logged: nobody can tell which part of it is a password.
@@ -185,7 +212,8 @@ impl Drop for Entry {
         let kind = self.kind;
         let sqlstate = self.outcome.as_str();
         let elapsed = self.started.elapsed();
-        let relations = self.relations();
+        let lists = self.relations();
+        let relations = self.first_of(&lists);
         self.named.lock().clear();
         tracing::info!(
             target: TARGET,

@@ -3,10 +3,16 @@
 //! A file takes each line at once. Anything else has a reader, who may stall, and no thread of the node's must wait for
 //! that. So the lines go through a bounded queue. The log is the record of who asked what, and the queue dies with the
 //! process. So a statement waits until its announcement has left the queue, and is refused if the reader has stalled.
+//!
+//! The lines that stay behind then are also put into a file, the *backlog*, until the reader has taken them all. The next process
+//! begins its log with any backlog that it finds.
 
+use std::collections::VecDeque;
+use std::fs::{self, File};
 use std::io::Write;
 use std::os::fd::AsFd;
-use std::sync::{LazyLock, OnceLock};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, LazyLock, OnceLock};
 use std::time::Duration;
 
 use exact::{Code, Error, Result};
@@ -25,22 +31,45 @@ const STALLED_AFTER_TICKS: u32 = 20;
 /// How long a statement waits for a reader that is merely slow.
 const AWAITED_TICKS_MAX: u32 = 100;
 
-static QUEUE: Mutex<Queue> =
-    Mutex::new(Queue { waiting: Vec::new(), queued_bytes: 0, written_bytes: 0, stalled_at_bytes: None });
+static QUEUE: Mutex<Queue> = Mutex::new(Queue {
+    waiting: VecDeque::new(),
+    queued_bytes: 0,
+    written_bytes: 0,
+    saved_bytes: 0,
+    stalled_at_bytes: None,
+});
 static CHANGED: Condvar = Condvar::new();
 /// Tells statements of each change to `written_bytes`.
 static WRITTEN: LazyLock<watch::Sender<u64>> = LazyLock::new(watch::Sender::default);
 
 struct Queue {
-    waiting: Vec<u8>,
-    /// Since the process began, like the next.
+    /// A line stays until it has been written.
+    waiting: VecDeque<Arc<[u8]>>,
+    /// Since the process began, like the next two.
     queued_bytes: u64,
     written_bytes: u64,
+    /// How far the backlog has reached.
+    saved_bytes: u64,
     /// How much had been written at the last stall. Until more is, nobody need wait to find that out again.
     stalled_at_bytes: Option<u64>,
 }
 
 impl Queue {
+    /// Those that would outlast the process.
+    fn safe_bytes(&self) -> u64 {
+        self.written_bytes.max(self.saved_bytes)
+    }
+
+    /// The lines that would not, the last first.
+    fn unsafe_lines(&self) -> Vec<Arc<[u8]>> {
+        let mut end = self.queued_bytes;
+        let is_unsafe = |line: &&Arc<[u8]>| {
+            end -= line.len() as u64;
+            end >= self.safe_bytes()
+        };
+        self.waiting.iter().rev().take_while(is_unsafe).cloned().collect()
+    }
+
     /// Counting those that are being written.
     fn unwritten_bytes(&self) -> u64 {
         self.queued_bytes - self.written_bytes
@@ -54,6 +83,28 @@ impl Log {
     /// Gives the reader a moment to take what is queued.
     pub fn finish() {
         CHANGED.wait_while_for(&mut QUEUE.lock(), |queue| queue.unwritten_bytes() > 0, LAST_LINES_TIMEOUT);
+    }
+
+    /// Logs the backlog that an earlier process has left in this file, and keeps its own there from now on.
+    pub fn keep_backlog_in(path: PathBuf) {
+        let left = fs::read(&path).unwrap_or_default();
+        left.split_inclusive(|&byte| byte == b'\n')
+            .filter(|line| line.ends_with(b"\n"))
+            .for_each(|line| _ = Log.write(line));
+        if let Err(error) = std::thread::Builder::new().name("backlog".into()).spawn(move || keep_backlog(&path)) {
+            tracing::warn!(%error, "lines that wait for the log's reader are kept only in memory");
+        }
+    }
+
+    /// Returns once all lines so far are written or in the backlog, or the disk has stalled too.
+    pub(crate) async fn await_on_disk() {
+        let wanted_bytes = QUEUE.lock().queued_bytes;
+        for _ in 0..AWAITED_TICKS_MAX {
+            if QUEUE.lock().safe_bytes() >= wanted_bytes {
+                return;
+            }
+            tokio::time::sleep(TICK).await;
+        }
     }
 
     /// Fails if a statement that began now might leave no line.
@@ -99,7 +150,7 @@ impl Write for Log {
         }
         let mut queue = QUEUE.lock();
         if queue.unwritten_bytes() < DROPPING_FROM_BYTES {
-            queue.waiting.extend_from_slice(line);
+            queue.waiting.push_back(line.into());
             queue.queued_bytes += line.len() as u64;
             CHANGED.notify_all();
         } else {
@@ -114,7 +165,7 @@ impl Write for Log {
 }
 
 fn is_file() -> bool {
-    let stream = std::io::stderr().as_fd().try_clone_to_owned().map(std::fs::File::from);
+    let stream = std::io::stderr().as_fd().try_clone_to_owned().map(File::from);
     stream.and_then(|stream| stream.metadata()).is_ok_and(|metadata| metadata.is_file())
 }
 
@@ -122,15 +173,35 @@ fn pass_on() {
     loop {
         let mut queue = QUEUE.lock();
         CHANGED.wait_while(&mut queue, |queue| queue.waiting.is_empty());
-        let lines = std::mem::take(&mut queue.waiting);
+        let line = queue.waiting[0].clone();
         drop(queue);
-        // One by one, so that a slow reader is seen to get on.
-        for line in lines.split_inclusive(|&byte| byte == b'\n') {
-            // There is nowhere to report that the log cannot be written.
-            _ = std::io::stderr().write_all(line);
-            QUEUE.lock().written_bytes += line.len() as u64;
-            WRITTEN.send_modify(|bytes| *bytes += line.len() as u64);
-        }
+        // There is nowhere to report that the log cannot be written.
+        _ = std::io::stderr().write_all(&line);
+        let mut queue = QUEUE.lock();
+        queue.waiting.pop_front();
+        queue.written_bytes += line.len() as u64;
+        drop(queue);
+        WRITTEN.send_modify(|bytes| *bytes += line.len() as u64);
         CHANGED.notify_all();
+    }
+}
+
+/// Saves the lines once any has waited for a tick.
+fn keep_backlog(path: &Path) {
+    let (mut queued_before, mut may_exist) = (QUEUE.lock().queued_bytes, true);
+    loop {
+        std::thread::sleep(TICK);
+        let queue = QUEUE.lock();
+        let is_behind = queue.written_bytes < std::mem::replace(&mut queued_before, queue.queued_bytes);
+        let (lines, is_own) = (if is_behind { queue.unsafe_lines() } else { vec![] }, queue.saved_bytes > 0);
+        drop(queue);
+        if !lines.is_empty() {
+            // An earlier process's lines are among these, as far as they are unread.
+            let file = File::options().create(true).write(true).append(is_own).truncate(!is_own).open(path);
+            _ = file.and_then(|mut file| lines.iter().rev().try_for_each(|line| file.write_all(line)));
+            (QUEUE.lock().saved_bytes, may_exist) = (queued_before, true);
+        } else if !is_behind && std::mem::take(&mut may_exist) {
+            _ = fs::remove_file(path);
+        }
     }
 }

@@ -105,6 +105,7 @@ impl Node {
             cluster = migrate::open(config) => cluster?,
             Err(error) = advise_clients(advice, &sql, &access) => return Err(error),
         };
+        server::Log::keep_backlog_in(flags.data.join("unread.log"));
         let options = engine_options(flags, larkspur);
         scheduler::limit_memory(options.memory_bytes);
         let engine = Engine::open(cluster, options)?;

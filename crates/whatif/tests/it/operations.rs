@@ -201,6 +201,22 @@ fn no_statement_is_answered_before_a_pipe_has_taken_its_line() {
     for number in 0..asked.unwrap() {
         assert!(log.contains(&format!("asked_{number}_")), "statement {number} has no line");
     }
+
+    // The administrator's lines have waited on the disk.
+    let next_log = tempfile::NamedTempFile::new().unwrap();
+    let mut node = command.stderr(next_log.reopen().unwrap()).spawn().unwrap();
+    crate::governing::eventually("it listens", || Connection::open(&address, &Login::default(), TIMEOUT).is_ok());
+    node.kill().and_then(|()| node.wait()).unwrap();
+    assert!((log + &std::fs::read_to_string(next_log).unwrap()).contains("pg_stat_activity"));
+}
+
+#[test]
+fn a_statement_with_many_relations_has_lines_that_journald_leaves_whole() {
+    let service = Service::start(WHATIF, 1).unwrap();
+    let names = Vec::from_iter((0..1000).map(|number| format!("t{number:060}")));
+    service.connect(0).unwrap().execute(&format!("DROP TABLE IF EXISTS {}", names.join(", "))).unwrap();
+    let log = service.log();
+    assert!(names.iter().all(|name| log.contains(name)) && log.lines().all(|line| line.len() < 48 << 10));
 }
 
 #[test]
