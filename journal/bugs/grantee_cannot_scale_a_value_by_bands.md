@@ -1,6 +1,6 @@
 # A user without the table is refused `SET fee = fee * factor` if the factor is joined by a range of a `BY` column
 
-State: open
+State: mended
 Class: refused
 Found by: a tester (a model) of access
 
@@ -8,10 +8,8 @@ Found by: a tester (a model) of access
 
 **Cause.** `Earlier::lending_to` in `capture/src/ask/database.rs` counts the replaced column among those that pick rows, since such a join needs a scan.
 
-**Fix.** None yet. Lend that column for the arithmetic alone.
+**Fix.** If the scan is refused, the statement is cut into the search for each row's partner and the arithmetic (`edits::Search`). Only the search is run, and it must read nothing but `BY` columns. The arithmetic is then judged like any other. To lend the column instead would have put its values into a lookup.
 
-**Way round.** Write one `UPDATE` for each band.
+**Test.** `rights::a_value_is_scaled_by_bands_of_a_by_column_without_the_table`.
 
-**Test.** `bugs/open/refused/grantee_cannot_scale_a_value_by_bands.py`.
-
-**Cost.** None.
+**Cost.** None. Overlapping bands with different factors are still refused, since the choice among them goes by the hidden value.

@@ -233,21 +233,78 @@ fn distinct(plan: Plan, columns: Vec<Column>, fresh: &mut Fresh) -> Plan {
 
 async fn by_distinct_rows(joined: &JoinedChange, reader: &impl Reader) -> Result<Edit> {
     let wanted = new_values(joined);
-    let mut plan = joined.rows.clone();
+    let (table, _) = outcomes(joined, joined.rows.clone(), &joined.reads, &wanted, reader).await?;
+    let (condition, found) = table.into_found();
+    Ok(edit(joined, condition, wanted.iter().enumerate().map(|(place, column)| found.value(place, column.ty))))
+}
+
+/// What a plan gives for each distinct combination of the changed table's columns at these positions, and whether it gives
+/// any of them a choice.
+async fn outcomes(
+    joined: &JoinedChange,
+    mut plan: Plan,
+    reads: &[usize],
+    wanted: &[Column],
+    reader: &impl Reader,
+) -> Result<(Constants, bool)> {
     let mut fresh = Fresh::after([&plan]);
-    let read: BTreeSet<_> = joined.reads.iter().map(|position| joined.row[*position]).collect();
+    let read: BTreeSet<_> = reads.iter().map(|position| joined.row[*position]).collect();
     let read = Vec::from_iter(read);
-    plan = algebra::prune(plan.keep([&read[..], &wanted].concat()));
+    plan = algebra::prune(plan.keep([&read[..], wanted].concat()));
     plan.walk_mut(&mut |node| {
         if matches!(node, Plan::Scan { .. }) && !read.is_empty() && node.columns().contains(&read[0]) {
             let columns = node.columns();
             *node = node.take().aggregate(columns, vec![]);
         }
     });
-    let plan = distinct(plan, [&read[..], &wanted].concat(), &mut fresh);
+    let plan = distinct(plan, [&read[..], wanted].concat(), &mut fresh);
     let own = own_columns(joined);
     let rows = bounded(plan, reader).await?.ok_or_else(too_many)?;
+    let row_count = rows.len();
     let table = Constants::new(read.iter().map(|column| own[column].clone()).collect(), rows);
-    let (condition, found) = table.into_found();
-    Ok(edit(joined, condition, wanted.iter().enumerate().map(|(place, column)| found.value(place, column.ty))))
+    let has_choice = table.row_count() < row_count;
+    Ok((table, has_choice))
+}
+
+/// A statement cut in two, for a reader who may not see all the columns that it reads: the search for each row's partner, and
+/// the arithmetic that follows. Only the first is run.
+pub struct Search<'a> {
+    joined: &'a JoinedChange,
+    plan: Plan,
+    /// Those of the plan's columns that the new values need, beside the row's own.
+    found: Vec<Column>,
+    values: Vec<Expr>,
+    /// The positions of the changed table's columns that the search reads.
+    pub reads: Vec<usize>,
+}
+
+impl Search<'_> {
+    pub fn of(joined: &JoinedChange) -> Search<'_> {
+        let (mut plan, mut values) = (&joined.rows, Vec::from_iter(new_values(joined).into_iter().map(Expr::from)));
+        while let Plan::Keep { input, .. } | Plan::Extend { input, .. } = plan {
+            if let Plan::Extend { column, value, .. } = plan {
+                let definition = BTreeMap::from([(*column, value.clone())]);
+                values.iter_mut().for_each(|value| *value = substituted(value, &definition));
+            }
+            plan = input;
+        }
+        let found = BTreeSet::from_iter(values.iter().flat_map(Expr::columns).filter(|it| !joined.row.contains(it)));
+        let (found, mut scanned) = (Vec::from_iter(found), vec![]);
+        algebra::prune(plan.clone().keep(found.clone())).walk(&mut |node| {
+            scanned.extend(matches!(node, Plan::Scan { .. }).then(|| node.columns()).unwrap_or_default())
+        });
+        let reads = (0..joined.row.len()).filter(|position| scanned.contains(&joined.row[*position])).collect();
+        Search { joined, plan: plan.clone(), found, values, reads }
+    }
+
+    /// As [`inline`]. Absent if the outcome could differ from that one's.
+    pub async fn inline(self, reader: &impl Reader) -> Result<Option<Change>> {
+        let JoinedChange { table, reads, position, .. } = self.joined;
+        let (partners, has_choice) = outcomes(self.joined, self.plan, &self.reads, &self.found, reader).await?;
+        let ((condition, partners), mut known) = (partners.into_found(), own_columns(self.joined));
+        known.extend(self.found.iter().enumerate().map(|(place, column)| (*column, partners.value(place, column.ty))));
+        let values: Result<Vec<_>> = self.values.iter().map(|value| substituted(value, &known).simplify()).collect();
+        let edit = values.ok().filter(|_| !has_choice).map(|values| edit(self.joined, condition, values));
+        Ok(edit.map(|edit| Change { table: table.clone(), edit, reads: reads.clone(), position: *position }))
+    }
 }

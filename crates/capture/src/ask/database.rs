@@ -360,21 +360,30 @@ impl<S: Subqueries> Earlier<'_, S> {
         let bound = call.binder(self.database).change(step, table)?;
         match bound {
             BoundChange::Plain(change) => Ok(change),
-            BoundChange::Joined(joined) => {
-                let lending = self.lending_to(step, &joined).await;
-                let reader = Earlier { database: lending.as_ref().unwrap_or(self.database), ..*self };
-                edits::inline(joined, &reader).boxed().await.map_err(|error| step.blame(error))
-            }
+            BoundChange::Joined(joined) => self.inline(step, joined).boxed().await.map_err(|error| step.blame(error)),
         }
+    }
+
+    async fn inline(&self, step: &Step, joined: language::JoinedChange) -> Result<Change> {
+        let lending = self.lending_to(step, &joined.table, &joined.reads).await;
+        let reader = Earlier { database: lending.as_ref().unwrap_or(self.database), ..*self };
+        let denied = match edits::inline(joined.clone(), &reader).boxed().await {
+            Err(denied) if denied.code == Code::NOT_PERMITTED && lending.is_none() => denied,
+            outcome => return outcome,
+        };
+        // The value that is replaced may be needed only for arithmetic.
+        let search = edits::Search::of(&joined);
+        let Some(database) = &self.lending_to(step, &joined.table, &search.reads).await else { return Err(denied) };
+        search.inline(&Earlier { database, ..*self }).boxed().await?.ok_or(denied)
     }
 
     /// The database in which a statement's own scan of its table needs no right, if it only picks rows as anybody may.
     /// The scan carries out the earlier statements too, and whether it fails would tell which rows those have picked.
-    async fn lending_to(&self, step: &Step, joined: &language::JoinedChange) -> Option<Database<'_>> {
+    async fn lending_to(&self, step: &Step, table: &str, reads: &[usize]) -> Option<Database<'_>> {
         let database = Some(self.database).filter(|it| !it.call.user.reads_all() && !step.is_insert())?;
-        let (table, (found, capture)) = database.captured_name(&joined.table).zip(database.captured)?;
+        let (table, (found, capture)) = database.captured_name(table).zip(database.captured)?;
         let is_read_again = step.relations().iter().any(|name| database.captured_name(name) == Some(table));
-        let is_finer = crate::exposure::first_without_by(&capture.declaration, table, joined.reads.clone()).is_some();
+        let is_finer = crate::exposure::first_without_by(&capture.declaration, table, reads.to_vec()).is_some();
         let is_admitted = capture.admission(database.call, &found.entry, &database.scenario).boxed().await.is_ok();
         (is_admitted && !is_read_again && !is_finer).then(|| Database { being_joined: Some(table), ..database.clone() })
     }

@@ -547,3 +547,22 @@ fn the_key_of_a_group_that_is_not_shown_is_chosen_only_under_a_line_that_names_i
         ann.execute("WHAT IF (UPDATE customers SET spent = spent * 2) TABLE c").unwrap();
     }
 }
+
+#[test]
+fn a_value_is_scaled_by_bands_of_a_by_column_without_the_table() {
+    let Company { mut admin, mut ann, service: _service, .. } = company(1);
+    admin.execute("GRANT SELECT ON sales TO ann").unwrap();
+    let asked = |value: &str, condition: &str| {
+        format!(
+            "WHAT IF (UPDATE customers SET spent = {value} FROM (VALUES ('a', 'o', 2), ('p', 'z', 3)) b (low, high, factor)
+               WHERE region BETWEEN low AND high {condition}) SELECT sum(spent) FROM sales"
+        )
+    };
+    let scaled = asked("spent * factor + 1", "");
+    assert_eq!(value(&mut ann, &scaled), value(&mut admin, &scaled));
+    let tested = "CASE WHEN spent > 10 THEN factor END";
+    assert_denied(
+        &mut ann,
+        &[&asked(tested, ""), &asked("id * factor", ""), &asked("spent * factor", "AND spent > factor")],
+    );
+}
