@@ -14,16 +14,12 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 
 - A user without the table can still choose a hidden group's key if that has a scale.
 - A shuffle's scratch files were still on the disks 19 s after the last read, so purged rows may outlast "within seconds".
-- A transaction's old snapshot may still serve after a table has moved to a closed schema, or was given away and dropped.
-- A grant option can be given back to its grantor, which PostgreSQL refuses.
-- The audit line of a `BACKUP` took 499 kB for 1,700 names, and journald splits lines at 48 kB.
 
 ## Could hang or starve
 
 - One lost piece voids a level that lies beside its shards, and the scans that follow starve its remaking. That may be why [scans back up](bugs/scans_back_up_during_repair.md). A trial showed it only at times, and its control has failed.
 - A capture of a `CUBE` of 12 keys with `WHY NOT` leaves its node busy long after it has returned.
 - Shuffles may be refused when a whole zone's disks fill (`LEFT_OUT_MAX`), and above 48 nodes loads too.
-- A scheduled refresh that keeps getting `WI002` never sets `refresh_error`.
 
 ## Could be refused
 

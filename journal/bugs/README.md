@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 751 are mended, and 88 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 767 are mended, and 74 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -19,25 +19,17 @@ Each has a page: how it showed, its cause, its fix and its test. 751 are mended,
 | [`sources()` leaves out the rows that reach a cell through a window's frame](sources_leave_out_a_windows_frame.md) | wrong |
 | [`trace()` says that a filter drops nothing, if the column asked about comes from a subquery that looks up a range](trace_hides_drops_before_a_correlated_lookup.md) | wrong |
 | [The workbench has some smaller faults](workbench_has_small_faults.md) | wrong |
-| [Six analysts leave a capture under a tenth of a node's time](capture_starves_beside_a_few_analysts.md) | crash |
 | [Seven of 999 machines vanished under overload, perhaps out of memory](machines_vanish_under_overload.md) | crash |
 | [A node can be resident at a quarter above `--memory-mib`](resident_memory_passes_the_limit.md) | crash |
-| [While a backup writes to a slow archive, a load from local files waits until it is nearly done](slow_backup_holds_up_loads.md) | crash |
-| [A one-row `UPDATE` never commits beside a few analysts and three captures, though it is quick beside either](small_write_waits_behind_starved_work.md) | crash |
 | [`PURGE` succeeds though a node that was retired while dead still has the rows](dead_nodes_disk_keeps_purged_rows.md) | security |
-| [A `REVOKE` stops neither an open cursor nor an uncommitted write, if the table is dropped afterwards](drop_undoes_a_revoke_for_cursors_and_commits.md) | security |
-| [A kill can lose audit lines that wait for a stalled reader](kill_loses_queued_audit_lines.md) | security |
 | [Values that version 0.2 quoted in a failure stay in the voters' files after `PURGE`](old_failure_texts_stay_in_the_voters_files.md) | security |
-| [A purge whose node has died is given up if the disks are nearly full](orphaned_purge_gives_up_on_a_nearly_full_disk.md) | security |
 | [A capture, refresh or clone waits without a bound for a restarted holder to read its disk](capture_waits_for_a_restarted_holder.md) | faults |
 | [Under overload a query can go for many minutes without a reply](crowded_query_goes_a_minute_without_a_reply.md) | faults |
 | [While one node of five runs on a failed disk, every write on the other nodes takes ten seconds, for as long as that node runs](every_write_waits_ten_seconds_for_a_failed_disk.md) | faults |
 | [Five nodes with two down refuse writes](five_nodes_with_two_down_refuse_writes.md) | faults |
 | [If all nodes get other addresses at once, their folders can neither start nor be recovered](folders_do_not_start_at_new_addresses.md) | faults |
-| [While S3 is unavailable, captures of ordinary tables are no longer refreshed on their schedule](lake_outage_stops_all_scheduled_refreshes.md) | faults |
 | [A scenario that takes seconds waits more than 2 s longer when nodes are lost](long_scenario_redoes_a_lost_nodes_share.md) | faults |
 | [After a power cut that two of five machines do not survive, a name that was being committed cannot be read](name_unreadable_after_power_cut.md) | faults |
-| [One full disk stops the schedules of its node's captures, and nothing says so](one_full_disk_stops_schedules_in_silence.md) | faults |
 | [One disk of five that is below its reserve has every write that is sent to its node refused with `53100`](one_short_disk_refuses_its_clients_writes.md) | faults |
 | [With `--etcd`, one zone that cannot reach etcd stops every read and write in the other zones too, for as long as it lasts](one_zone_cut_from_own_etcd_stops_all_zones.md) | faults |
 | [With no fault at all, nodes lose their leases and refuse reads, once a few thousand names change beside open transactions](open_transactions_overflow_the_delegates_heartbeat.md) | faults |
@@ -50,12 +42,10 @@ Each has a page: how it showed, its cause, its fix and its test. 751 are mended,
 | [A shuffle can take ten seconds to notice a fault](shuffle_takes_ten_seconds_to_notice_a_fault.md) | faults |
 | [Sixty nodes that share 32 cores with their clients do not pass the promise check](sixty_starved_nodes_fail_the_check.md) | faults |
 | [A disk or link that is merely slow does not have its node put aside](slow_disk_or_link_is_not_noticed.md) | faults |
-| [A stalled disk stops the schedules of its node's captures](stalled_disk_stops_its_nodes_schedules.md) | faults |
 | [Three full disks in two placement groups have a shuffle refused](three_full_disks_in_two_groups_refuse_a_shuffle.md) | faults |
 | [On six nodes with one dead, a voter that is retired never leaves, and nothing says what it waits for](voter_never_retires_beside_a_dead_node.md) | faults |
 | [A voter whose own file system stalls counts as sound](voter_on_a_stalled_file_system_counts_as_sound.md) | faults |
 | [Voters that hold no room ahead all exit, if their disks fill just as a file of their logs ends](voters_without_room_ahead_outgrow_a_log_file.md) | faults |
-| [A purge that waits for room stops the schedules of the captures that it has already refreshed](waiting_purge_stops_other_captures_schedules.md) | faults |
 | [While a zone drops 30% of its packets, a write takes about 10 s](writes_crawl_beside_a_lossy_zone.md) | faults |
 | [Writes once took 42 s to resume after a zone's loss](writes_resume_late_after_a_zones_loss.md) | faults |
 | [Writes stall while a zone drops half its packets](writes_stall_beside_a_lossy_zone.md) | faults |
@@ -66,15 +56,12 @@ Each has a page: how it showed, its cause, its fix and its test. 751 are mended,
 | [A change fails on a row that its guard leaves out, if the guard's branches share a condition](change_tests_a_guard_with_or_too_late.md) | refused |
 | [Trailing spaces beside a `character` are refused where they change nothing](character_refuses_spaces_that_do_not_matter.md) | refused |
 | [dbt's snapshots and incremental models fail once a source's `varchar` is widened](dbt_cannot_widen_a_varchar.md) | refused |
-| [A user without the table is refused `SET fee = fee * factor` if the factor is joined by a range of a `BY` column](grantee_cannot_scale_a_value_by_bands.md) | refused |
 | [A held cursor over its own transaction's rows gets `WI002` once they are deleted](held_cursor_loses_its_own_transactions_rows.md) | refused |
-| [A table whose shard has a quarter of a node's memory in rows cannot be purged, updated whole or read out](large_shard_can_never_be_purged_or_updated.md) | refused |
 | [A `LIMIT` after a deep `OFFSET` runs out of memory](limit_after_a_deep_offset_runs_out_of_memory.md) | refused |
 | [More rare requests fail where PostgreSQL answers](more_small_differences_from_postgresql.md) | refused |
 | [A pipeline's first statement is described at one snapshot, and run at another](pipeline_is_described_at_another_snapshot.md) | refused |
 | [A few subqueries still fail on a row that PostgreSQL never computes them for](rare_subqueries_fail_on_unneeded_rows.md) | refused |
 | [Under a scenario that is not declared, `WHY NOT` gives `53400` where only one operator can affect the row](rerun_why_not_gives_up_on_idle_operators.md) | refused |
-| [After a restore into another number of shards, a scheduled capture over a view never refreshes itself again, and `PURGE` fails on it](restore_into_other_shards_stops_a_schedule.md) | refused |
 | [A new cluster waits for `cluster init` if a seed is spelt otherwise than its `--peer`](seeds_by_host_name_no_longer_found_a_cluster.md) | refused |
 | [A shuffled join or `DISTINCT` aggregate of long values is refused for memory](shuffled_long_rows_do_not_spill.md) | refused |
 | [A few rare requests have another outcome than in PostgreSQL](small_differences_from_postgresql.md) | refused |
@@ -84,7 +71,6 @@ Each has a page: how it showed, its cause, its fix and its test. 751 are mended,
 | [A constant fails in the unread column of a subquery that limits or picks its rows](unread_constant_fails_under_a_limit.md) | refused |
 | [Where over 16 operators can affect a row, `WHY NOT` may stop early or give `53400`](why_not_gives_up_past_sixteen_operators.md) | refused |
 | [`WHY NOT` is refused for a capture that calls `age()` with one argument, even about a row that is present](why_not_refuses_a_query_with_age.md) | refused |
-| [A table of 1,200 columns with long names can never be purged, so its deleted rows cannot be erased](wide_table_can_never_be_purged.md) | refused |
 | [Some captures cost over ten times their query, and some scenarios are slower than their rerun](costs_pass_their_bounds.md) | slow |
 | [A join off the key that takes 18 s on 24 machines did not end in 150 s on 999](join_off_the_key_is_slow_on_a_thousand_nodes.md) | slow |
 | [Long linear sums take about half as long again as in 0.2.3](long_linear_scans_are_slower.md) | slow |
@@ -524,6 +510,7 @@ Each has a page: how it showed, its cause, its fix and its test. 751 are mended,
 | [A cached level of a compounded sum took all memory](cached_level_of_compounded_sum_eats_memory.md) | A counter in each copy of an expression. |
 | [A statement that was stopped during a shuffle ran on, unseen, on every node](cancelled_shuffle_runs_on.md) | An exchange's request has one more field, which 0.2 ignores. |
 | [A capture that followed a write in its message could not be stopped](capture_after_a_write_cannot_be_stopped.md) |  |
+| [Six analysts leave a capture under a tenth of a node's time](capture_starves_beside_a_few_analysts.md) | On a full node with bulk work, scenarios lose up to a fifth of their time, in pauses of 10 ms. |
 | [A capture over two left joins aborted the node](capture_with_two_left_joins_kills_the_node.md) | The query is planned once for each such question. |
 | [Sweeps that crowded each other out waited in a circle](crowded_sweeps_wait_for_each_other.md) | Such queries make more attempts that fail. On a machine that was overloaded too, six of the twelve sweeps then ended within a minute. The others [wait longer](crowded_query_goes_a_minute_without_a_reply.md). |
 | [On a lone node, one damaged manifest stops every `DROP` and every listing](damaged_manifest_blocks_every_drop.md) |  |
@@ -553,6 +540,8 @@ Each has a page: how it showed, its cause, its fix and its test. 751 are mended,
 | [A regular expression could not be stopped](regular_expression_cannot_be_stopped.md) | Such searches are slower. Groups of a match whose bytes times the pattern's states pass 2²⁸ are refused with `54000`. |
 | [A session could make its node hold any amount of memory, a little at a time](session_state_passes_memory_limit.md) | A session keeps at most 1/32 of `--memory-mib` or 8 MiB, and all together an eighth. One user's many connections can fill that eighth, and others then keep only 32 KiB each. |
 | [A file that got shorter during its load made `COPY` spin for ever](shortened_file_hangs_the_load.md) |  |
+| [While a backup writes to a slow archive, a load from local files waits until it is nearly done](slow_backup_holds_up_loads.md) | Others wait for about a second. The statement that waits keeps its buffers beside theirs. |
+| [A one-row `UPDATE` never commits beside a few analysts and three captures, though it is quick beside either](small_write_waits_behind_starved_work.md) | More long statements may each have one job in memory: up to two more every 2 s. |
 | [A node ignored a SIGINT or SIGTERM that came just as it began to serve](stop_signal_is_lost_between_two_waits.md) |  |
 | [An analyst's tiny captures filled every node's memory for good](stored_captures_pass_memory_limit.md) | A new capture or scenario adds up the sizes of all names. Those that commit at the same moment do not see each other, and a folder that is over the bound already is still read whole. |
 | [A few sweeps at once waited a minute for each other, and some failed](sweeps_deadlock_each_other.md) |  |
@@ -593,21 +582,26 @@ Each has a page: how it showed, its cause, its fix and its test. 751 are mended,
 | [A demoted administrator could still make herself another account](demoted_administrator_creates_a_user.md) | One more read of the catalog for such a change, unless `whatif` makes it. |
 | [A demoted administrator's open cursor goes on giving rows](demoted_administrators_cursor_goes_on.md) | A query of any administrator but `whatif` looks its user up twice a second, and so needs the catalog as an analyst's does. |
 | [An administrator who was demoted during her commit still dropped a table](demotion_lands_between_check_and_swap.md) | One more condition in a swap. Any change to a user has her commits decided again. |
+| [A `REVOKE` stops neither an open cursor nor an uncommitted write, if the table is dropped afterwards](drop_undoes_a_revoke_for_cursors_and_commits.md) | Work on a dropped table gets `42501` if its node had no lease at the drop, or has heard of 4 MiB of drops since. |
 | [An analyst filled the disk with captures that she had dropped](dropped_captures_fill_the_disk.md) | On a disk that is nearly full, a capture can [wait for a few seconds](capture_is_refused_just_after_a_drop.md) after another was dropped. Each capture of an analyst's reads the manifests that are superseded. |
 | [A user who had been dropped came back after a voter had stalled](dropped_user_comes_back.md) | One more transaction for each change of a user. |
+| [A grant option can be given back to its grantor](grant_option_goes_back_to_its_grantor.md) |  |
 | [A held cursor on a `COMPARE` or a `SWEEP` keeps the purged rows of every table on the disks](held_cursor_keeps_every_purged_file.md) | Those rows must fit the memory for results, and their errors come at `DECLARE`. |
 | [`CREATE TABLE IF NOT EXISTS` settled for an analyst's capture](if_not_exists_settles_for_an_analysts_capture.md) | PostgreSQL skips whoever owns the relation. |
 | [Errors told the names behind a link that leaves an `--import-folder`, and a link could be swapped after the check](import_folder_tells_of_links_that_leave_it.md) |  |
 | [Under `ALLOW (ALL)`, a user without the table reads a chosen customer's total, if the capture groups by customer](inserted_group_key_singles_out_a_customer.md) | Under `ALL`, such a user can no longer insert into that table or set such a key, until the owner adds a line for it. |
+| [A kill can lose audit lines that wait for a stalled reader](kill_loses_queued_audit_lines.md) | After a kill some lines may come twice. They are still lost if the disk fails too, or the node never starts again. |
 | [A statement whose node was killed left no audit line](killed_node_leaves_no_audit_line.md) | About twice the lines in the log, and one more write to it before each statement. |
 | [A killed node lost the lines that were queued for its log's reader](killed_node_loses_lines_queued_for_a_pipe.md) | A reader that stalls stops statements once the pipe is full, which is usually at 64 KiB and no longer at 4 MiB. Where the log is no file, each statement waits for the log's thread once or twice; that was not timed. A kill can still lose a queued line of a statement's end, and those of what an administrator may do during a stall, which includes ending sessions. |
 | [Any user of the machine could read the logs of `whatif cluster up`](local_clusters_logs_are_anybodys.md) | Whatever collects those logs as another user has to be given the right. |
+| [The audit line of a statement with many relations is longer than journald takes](long_audit_line_is_split_by_journald.md) | A search for a relation has to look at `names` too. |
 | [Once a table has a thousand captures, no `REVOKE` on it can commit](many_captures_block_a_revoke.md) | A table can have some 900 captures, or 550 with the longest names. |
 | [A new user with a dropped user's name can drop that user's captures](new_user_owns_a_dropped_users_captures.md) |  |
 | [Whoever signed in next on a tab saw the last user's drafts, and her new password](next_user_of_a_tab_sees_the_last_ones_work.md) |  |
 | [Values that version 0.2 quoted in a failure stayed in a lone node's `catalog.redb` after `PURGE`](old_failure_texts_stay_in_the_lone_catalog.md) | That purge makes a few more syncs, during which the catalog waits, and needs room for a second copy of it. |
 | [One file that could not be removed kept others on a retired node's disk](one_bad_file_keeps_a_retiring_nodes_store_full.md) |  |
 | [A `PURGE` whose node dies is never finished if the controller's disk is full](orphaned_purge_gives_up_for_one_full_disk.md) | Those takeovers count towards the eight after which a purge that kills its nodes is given up. |
+| [A purge whose node has died is given up if the disks are nearly full](orphaned_purge_gives_up_on_a_nearly_full_disk.md) | A capture that will never fit stays pending until it is dropped. Its tries take at most a quarter of the time. |
 | [A `PURGE` whose node died stayed half done while the controller was of an earlier version](orphaned_purge_waits_for_an_old_controller.md) | A new topic of broadcast, which earlier versions decline. While a purge waits, each node asks every other once in 5 s. |
 | [A user who is shut out of a schema can still drop her tables there, or move them out](owner_needs_no_usage_of_the_schema.md) |  |
 | [The peer port had no bound on sockets that had not shaken hands](peer_port_takes_any_number_of_sockets.md) |  |
@@ -668,6 +662,7 @@ Each has a page: how it showed, its cause, its fix and its test. 751 are mended,
 | [The node with a failed disk said that no copy was missing](health_says_whole_on_a_failed_disk.md) |  |
 | [A founding that is interrupted never goes on](interrupted_founding_waits_for_an_operator.md) |  |
 | [A voter whose node stops in the midst of a recovery resumes among the old members, with the new epoch](interrupted_recovery_resumes_as_an_old_member.md) | After such a crash the command must be run again, unless the other voters are a quorum. |
+| [While S3 is unavailable, captures of ordinary tables are no longer refreshed on their schedule](lake_outage_stops_all_scheduled_refreshes.md) | A node may coordinate two refreshes for each set of buckets. |
 | [One file for which no node had room kept all later ones from their substitutes](large_file_keeps_small_ones_from_substitutes.md) |  |
 | [A scenario that shuffles was refused while one node's disk was full](large_scenario_refused_for_one_node.md) | A new request between nodes, which a node of 0.2 refuses without harm. Each statement finds the fault out for itself, at the price of one attempt. |
 | [A scenario that is too large to be gathered waited for timeouts when nodes fell silent, disks stalled or a link was cut](large_scenario_waits_for_two_paused_nodes.md) | While such a shuffle runs, each node pings each other about seven times a second, and syncs a small file ten times. Each round writes a segment for every shard. A false alarm repeats a round, at most four times a shuffle. Among more than 48 nodes links are not watched, and a cut one still costs timeouts. The request `Watch` and the exchange "round of a shuffle" are new. Beside an older node, a shuffle begins again as a single round. |
@@ -686,6 +681,7 @@ Each has a page: how it showed, its cause, its fix and its test. 751 are mended,
 | [Whole folders at new addresses can neither start nor be recovered](no_restore_at_new_addresses.md) |  |
 | [Many nodes that start at once keep the first voter from adding a second](nodes_that_start_at_once_never_form.md) | One more hop on each call to the catalog. |
 | [One damaged inode among a node's segments keeps it from starting](one_bad_inode_keeps_a_node_from_starting.md) |  |
+| [One full disk stops the schedules of its node's captures, and nothing says so](one_full_disk_stops_schedules_in_silence.md) | Such a capture is 15 s late. One that fails everywhere is tried by up to three nodes, each less and less often. |
 | [One stalled disk hung every other node's writes](one_stalled_disk_hangs_every_write.md) | A write can wait about 17 s when a disk first stalls. |
 | [Overload alone takes the answers a second to near nothing](overload_takes_busy_nodes_for_dead.md) | Under overload, reads get `53000`. |
 | [A node that did not trust its etcd's certificate said only that the catalog was unreachable](own_etcds_refusal_is_called_unreachable.md) |  |
@@ -717,6 +713,7 @@ Each has a page: how it showed, its cause, its fix and its test. 751 are mended,
 | [A cluster on small disks that it has filled itself never starts again](small_full_disks_never_start_again.md) |  |
 | [A sound node took itself for cut off when half of a small cluster's disks stalled, and gave the catalog's lead away](sound_node_hands_the_lead_to_a_stalled_one.md) | A leader that is really cut off from just one or two nodes, which are most of its group, keeps the lead. |
 | [A spill on a full disk gives 58030](spill_on_a_full_disk_has_the_wrong_code.md) |  |
+| [A stalled disk stops the schedules of its node's captures](stalled_disk_stops_its_nodes_schedules.md) | A statement that writes to a scheduled capture through an ailing node may have to start again. |
 | [On six nodes, the successor of a voter whose disk stalls is promoted and removed again and again](stalled_voters_successor_is_removed_again_and_again.md) |  |
 | [On a starved machine, a write just after the loss of two voters was refused](starved_cluster_refuses_a_write_after_two_losses.md) | While learners fail one after another, a write is refused after 50 s and not 28. |
 | [An empty node took notice of another cluster's write, and then stopped all of its own](strangers_notice_stops_a_sound_cluster.md) |  |
@@ -732,6 +729,7 @@ Each has a page: how it showed, its cause, its fix and its test. 751 are mended,
 | [Disks that fill as the catalog reaches its 10,000th change end every voter](voters_all_save_a_snapshot_at_once.md) | A voter keeps up to half as many entries again in memory and in its log. |
 | [Voters exit when every disk fills at once, though each node holds a ballast for that](voters_exit_when_every_disk_fills.md) | 8 MiB on each voter's disk. |
 | [No cluster with credentials could start on etcd 3.7](voters_use_a_flag_that_etcd_3_7_lacks.md) | One more run of `etcd --version` when a voter starts. |
+| [A purge that waits for room stops the schedules of the captures that it has already refreshed](waiting_purge_stops_other_captures_schedules.md) |  |
 | [Two seeds that were lost never get back into the cluster on empty disks](wiped_seeds_never_rejoin.md) |  |
 
 ## Mended: refused wrongly
@@ -769,6 +767,7 @@ Each has a page: how it showed, its cause, its fix and its test. 751 are mended,
 | [After two names were swapped, a declared statement that failed was called undeclared](failing_statement_after_a_swap_is_refused.md) |  |
 | [A flag from an outer join had a new table refused](flag_of_an_outer_join_refuses_a_new_table.md) |  |
 | [A `GRANT` on a capture makes its running `REFRESH CAPTURE` fail with `40001`](grant_fails_a_running_refresh.md) |  |
+| [A user without the table is refused `SET fee = fee * factor` if the factor is joined by a range of a `BY` column](grantee_cannot_scale_a_value_by_bands.md) | None. Overlapping bands with different factors are still refused, since the choice among them goes by the hidden value. |
 | [Whoever holds a grant option is refused `GRANT ALL` and `REVOKE ALL`](grantor_cannot_say_all.md) |  |
 | [`grouping` missed a key that reads the clock](grouping_misses_a_key_that_reads_the_clock.md) |  |
 | [Two harmless changes are taken for conflicts](harmless_changes_are_taken_for_conflicts.md) | None of its own. |
@@ -783,6 +782,7 @@ Each has a page: how it showed, its cause, its fix and its test. 751 are mended,
 | [Under several grouping sets, a key that is an `AND` got `42803` inside a wider one](key_inside_a_wider_and_is_not_found.md) | Such a query is still not answered. |
 | [A group key that is an `AND` or an `OR` was not found](key_that_is_an_and_is_not_found.md) | `x AND a AND b` is answered too, which PostgreSQL refuses. With `WHY NOT`, such a `HAVING` gets `0A000`. |
 | [After a lake's column is renamed and `REFRESH COLUMNS` is run, a capture's schedule stops for good](lake_capture_does_not_follow_a_renamed_column.md) |  |
+| [A table whose shard has a quarter of a node's memory in rows cannot be purged, updated whole or read out](large_shard_can_never_be_purged_or_updated.md) | None where a shard fits. Each portion reads a join's other side again. |
 | [`CREATE TABLE (LIKE …)` was not refused by name](like_is_taken_for_a_column.md) | A new table's column that is called `like` has to be quoted, as in PostgreSQL. |
 | [Of two `REFRESH CAPTURE`s that overlap, one gets `40001` and is not tried again](lone_refresh_is_not_retried_after_a_conflict.md) | The work is done again, and the lost attempt is listed as failed. |
 | [A text file on S3 that took over three minutes could never be loaded](long_read_from_s3_always_fails.md) |  |
@@ -825,6 +825,7 @@ Each has a page: how it showed, its cause, its fix and its test. 751 are mended,
 | [WHY NOT was refused for a query that had one of the names which relaxed SQL adds](relaxed_sql_takes_the_querys_names.md) |  |
 | [WHY NOT was refused where a subquery had the `*` of a relation that relaxed SQL numbers](relaxed_sql_widens_an_outer_star.md) |  |
 | [A rerun of long rows did not shrink its waves](rerun_of_long_rows_does_not_shrink_its_waves.md) | A wave that does not fit is run again. |
+| [After a restore into another number of shards, a scheduled capture over a view never refreshes itself again, and `PURGE` fails on it](restore_into_other_shards_stops_a_schedule.md) |  |
 | [A pattern on S3 is refused if another key under its folder has two slashes in a row](s3_key_with_two_slashes_fails_a_pattern.md) |  |
 | [With only a named scenario in the search path, no capture was found](scenario_alone_in_search_path_finds_nothing.md) |  |
 | [A declared scenario whose subquery counts a captured table's rows was refused once that table was dropped](scenario_cannot_count_a_dropped_table.md) | One more stored column for each folded table of variables. Where the counts are needed, the time grows with the dropped table's rows: 0.25 s for 12 million. Under `count_changes = on` that is so for every scenario, which was before answered at once, with a notice that its rows could not be counted. |
@@ -869,6 +870,7 @@ Each has a page: how it showed, its cause, its fix and its test. 751 are mended,
 | [WHY NOT gave 53400 where only one of many operators could affect the row](why_not_gives_up_on_a_question_that_can_fail.md) |  |
 | [With WHY NOT in ALLOW, a query that runs could not be captured](why_not_makes_the_capture_fail.md) | Such a capture needs its pinned versions for `WHY NOT`. |
 | [WHY NOT under a scenario that is not declared got WI001, though the same WHAT IF was rerun](why_not_refuses_undeclared_scenarios.md) | Each set of operators that such a search tries is a rerun. |
+| [A table of 1,200 columns with long names can never be purged, so its deleted rows cannot be erased](wide_table_can_never_be_purged.md) |  |
 | [The workbench compared nothing if a key with a fraction and an `integer` each tell the rows apart](workbench_compares_nothing_beside_an_integer.md) |  |
 | [The workbench refused a sweep from `-20%`, and saving a scenario that was built on](workbench_refuses_plain_input.md) |  |
 

@@ -1,6 +1,6 @@
 # A `REVOKE` stops neither an open cursor nor an uncommitted write, if the table is dropped afterwards
 
-State: open
+State: mended
 Class: security
 Found by: a tester (a model) of commits and rights
 
@@ -8,11 +8,8 @@ Found by: a tester (a model) of commits and rights
 
 **Cause.** Rights are judged when she next asks. The entry is gone by then, so `check_now` in `statement/src/clearance.rs` goes by the grants that the statement saw.
 
-**Fix.** None yet. Three were weighed, and none built. To refuse whatever was dropped would fail every analyst's running query at each reload. The last manifest has the last grants, but is
-released within a heartbeat. To watch the grants in the background misses a drop that follows at once. A sound fix has the drop leave its entry's last grants in the catalog, for as long as an earlier manifest of it is read.
+**Fix.** A drop leaves the entry's last owner and grants with the nodes, and work that outlasts it is judged by those ([the design](../last-rights.md)). That also keeps an old snapshot from a table that was given away and dropped. A new statement in a block now needs the schema that its table has moved to.
 
-**Way round.** End her sessions with `pg_terminate_backend`.
+**Test.** `work_on_a_dropped_table_is_judged_by_its_last_grants` and `an_old_snapshot_shows_no_table_that_was_moved_out_of_reach_or_given_away_and_dropped` in `whatif/tests/it/revocations.rs`.
 
-**Test.** `bugs/open/security/drop_undoes_a_revoke_for_cursors_and_commits.py`.
-
-**Cost.** None.
+**Cost.** Work on a dropped table gets `42501` if its node had no lease at the drop, or has heard of 4 MiB of drops since.

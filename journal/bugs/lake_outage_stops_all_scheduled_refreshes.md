@@ -1,6 +1,6 @@
 # While S3 is unavailable, captures of ordinary tables are no longer refreshed on their schedule
 
-State: open
+State: mended
 Class: faults
 Found by: a tester (a model) of lakes and files
 
@@ -8,10 +8,8 @@ Found by: a tester (a model) of lakes and files
 
 **Cause.** `Keeper::look` in `session/src/upkeep.rs` asks for a lake's fingerprint while it holds one of its node's two turns, and a 503 is retried for three minutes.
 
-**Fix.** None yet. Hold no turn while waiting for an outside store.
+**Fix.** A look takes no turn, and refreshes take turns only with those that read the same buckets ([the design](../schedules-and-shares.md)).
 
-**Way round.** Send `REFRESH CAPTURE`.
+**Test.** `copy_s3::a_lake_that_is_out_stops_no_schedule_of_another_capture` in `session`.
 
-**Test.** `bugs/open/faults/lake_outage_stops_all_scheduled_refreshes.py`.
-
-**Cost.** None.
+**Cost.** A node may coordinate two refreshes for each set of buckets.

@@ -1,6 +1,6 @@
 # One full disk stops the schedules of its node's captures, and nothing says so
 
-State: open
+State: mended
 Class: faults
 Found by: a tester (a model) of the promises
 
@@ -8,8 +8,8 @@ Found by: a tester (a model) of the promises
 
 **Cause.** `Cluster::answers_for` gives a name's chores to its first holder that is up, whatever its room. The refresh fails there with `53100`, and so does the write that would note the failure.
 
-**Fix.** None yet. Chores should go to a node that can do them. `REFRESH CAPTURE` through another node works.
+**Fix.** The next node in line refreshes a capture that has stayed due for 15 s, whatever the reason ([the design](../schedules-and-shares.md)). Four failures in a row are recorded even if each could pass, as `WI002` can.
 
-**Test.** `bugs/open/faults/one_full_disk_stops_schedules_in_silence.py` is expected to fail.
+**Test.** `upkeep::a_node_that_cannot_refresh_says_why_and_the_next_stands_in`, and `bugs/timed/one_full_disk_stops_schedules_in_silence.py`.
 
-**Cost.** None.
+**Cost.** Such a capture is 15 s late. One that fails everywhere is tried by up to three nodes, each less and less often.

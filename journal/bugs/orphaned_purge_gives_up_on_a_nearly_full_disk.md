@@ -1,6 +1,6 @@
 # A purge whose node has died is given up if the disks are nearly full
 
-State: open
+State: mended
 Class: security
 Found by: a tester (a model) of the mends of disks, loads and purges
 
@@ -8,8 +8,8 @@ Found by: a tester (a model) of the mends of disks, loads and purges
 
 **Cause.** A capture that passes what the disks can spare gets `WI003`, as one does that passes its own budget, and `finish` takes that for the capture's fault.
 
-**Fix.** None yet. The two have to be told apart. `whatif.captures` shows the capture as `unpurged`: send `PURGE` again.
+**Fix.** `WI003` is the capture's fault only if the purge has a `capture_budget`. Otherwise the purge waits, as it now also does after twenty tries that met an outage, overload or a conflict.
 
-**Test.** `bugs/open/security/orphaned_purge_gives_up_on_a_nearly_full_disk.py` is expected to fail.
+**Test.** `upkeep::a_purge_waits_for_room_for_one_capture_and_stops_no_others_schedule`.
 
-**Cost.** None.
+**Cost.** A capture that will never fit stays pending until it is dropped. Its tries take at most a quarter of the time.

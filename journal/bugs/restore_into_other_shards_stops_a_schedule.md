@@ -1,6 +1,6 @@
 # After a restore into another number of shards, a scheduled capture over a view never refreshes itself again, and `PURGE` fails on it
 
-State: open
+State: mended
 Class: refused
 Found by: a tester (a model) of the operator's tools
 
@@ -8,10 +8,8 @@ Found by: a tester (a model) of the operator's tools
 
 **Cause.** `to_be_placed_anew` in `tables/src/restored.rs` raises `restructured_in`, which `check_views_still_fit` takes for a dropped or retyped column.
 
-**Fix.** None yet. A new placement should not count as a change of columns.
+**Fix.** A new placement keeps `restructured_in`. A cluster that has been restored already needs one `REFRESH CAPTURE`.
 
-**Way round.** Replace the capture, or restore into as many shards.
-
-**Test.** `bugs/open/refused/restore_into_other_shards_stops_a_schedule.py`.
+**Test.** `backups::a_purge_follows_a_renamed_column_after_a_restore_into_other_shards`.
 
 **Cost.** None.

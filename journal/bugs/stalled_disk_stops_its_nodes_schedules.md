@@ -1,6 +1,6 @@
 # A stalled disk stops the schedules of its node's captures
 
-State: open
+State: mended
 Class: faults
 Found by: a tester (a model) of the promises
 
@@ -8,8 +8,8 @@ Found by: a tester (a model) of the promises
 
 **Cause.** The refresh blocks on the node's own disk, and its heartbeats keep its write alive. The next holder gives way to whatever is pending.
 
-**Fix.** None yet. The controller could fail an ailing node's writes. Killing the node ends it.
+**Fix.** A schedule gives way to no write of an ailing node. Should that wake up, the second of the two commits fails. To fail all its writes would have cost a long capture for a short stall.
 
-**Test.** `bugs/open/faults/stalled_disk_stops_its_nodes_schedules.py` is expected to fail.
+**Test.** `bugs/timed/stalled_disk_stops_its_nodes_schedules.py`. No quick test shows it, since a node takes 40 s to be found ailing.
 
-**Cost.** None.
+**Cost.** A statement that writes to a scheduled capture through an ailing node may have to start again.

@@ -1,6 +1,6 @@
 # A purge that waits for room stops the schedules of the captures that it has already refreshed
 
-State: open
+State: mended
 Class: faults
 Found by: a tester (a model) of the mends of disks, loads and purges
 
@@ -8,8 +8,8 @@ Found by: a tester (a model) of the mends of disks, loads and purges
 
 **Cause.** Since [such a purge waits](orphaned_purge_gives_up_for_one_full_disk.md), it keeps all its captures announced until the last is refreshed, and a schedule gives way to what is pending.
 
-**Fix.** None yet. Each announcement should end with its capture's refresh. Making room ends it.
+**Fix.** Before it waits, a purge announces just the captures that are left, and withdraws the others.
 
-**Test.** `bugs/open/faults/waiting_purge_stops_other_captures_schedules.py` is expected to fail.
+**Test.** `upkeep::a_purge_waits_for_room_for_one_capture_and_stops_no_others_schedule`.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # A table of 1,200 columns with long names can never be purged, so its deleted rows cannot be erased
 
-State: open
+State: mended
 Class: refused
 Found by: a tester (a model) of durability
 
@@ -8,10 +8,8 @@ Found by: a tester (a model) of durability
 
 **Cause.** `Announcement::make` in `session/src/purge/unattended.rs` puts each column's name and id into a note of at most 64 KiB.
 
-**Fix.** None yet. Keep that note's size apart from the table's width.
+**Fix.** The note has no columns. Nothing read them.
 
-**Way round.** Give the columns shorter names.
-
-**Test.** `bugs/open/refused/wide_table_can_never_be_purged.py`.
+**Test.** `upkeep::a_wide_table_is_purged`.
 
 **Cost.** None.

@@ -301,10 +301,22 @@ impl Cluster {
 
     /// Whether a name's chores are this node's. They pass to another when it is no longer up, so for a moment two may do them.
     pub fn answers_for(&self, name: &str) -> bool {
+        self.place_in_line_for(name) == Some(0)
+    }
+
+    /// How many nodes come before this one for a name's chores, if it is among the few that could stand in.
+    pub fn place_in_line_for(&self, name: &str) -> Option<usize> {
         let view = self.node.catalog.view();
         let shard = store::SegmentId::of(0, 0, name.as_bytes()).scatter() % view.map.shard_count();
         let is_up = |node: &&crate::NodeId| view.map.members.get(node).is_some_and(|member| member.is_up());
-        view.map.holders(shard).iter().find(is_up).is_some_and(|first| Some(*first) == view.me)
+        view.map.holders(shard).iter().filter(is_up).position(|node| Some(*node) == view.me)
+    }
+
+    /// Whether a write to the name is under way, by the catalog itself. One of an ailing node may never end, and does not count.
+    pub async fn is_being_written(&self, name: &str) -> Result<bool> {
+        let view = self.timed(self.node.catalog.refresh()).await?;
+        let is_well = |address: &str| view.map.find(address).is_none_or(|node| !view.map.members[&node].is_ailing);
+        Ok(Pending::coordinated_by(&view.state, is_well).names.contains(name))
     }
 
     /// Returns once the node has been closed.
@@ -381,6 +393,16 @@ impl Cluster {
     /// be read at once is left out.
     pub async fn superseded(&self) -> Vec<Snapshot> {
         self.node.manifests.superseded().await
+    }
+
+    /// The text of one of the [`crate::Decision::epitaphs`]. Absent if this node had no lease then, or has forgotten it.
+    pub async fn epitaph(&self, of: u64) -> Result<Option<Bytes>> {
+        let known = || self.node.catalog.epitaphs.lock().get(of);
+        // A notice removes the name before any view has the epitaph.
+        if known().is_none() {
+            self.timed(self.node.catalog.refresh()).await?;
+        }
+        Ok(known())
     }
 
     /// Every name with its manifest, as this node last heard. It costs no I/O, and may be out of date.

@@ -52,6 +52,7 @@ mod timeout;
 mod transport;
 mod voters;
 
+pub use catalog::epitaphs::Epitaph;
 pub use catalog::migration;
 pub use catalog::proposal::Weight;
 pub use catalog::snapshot::Snapshot;

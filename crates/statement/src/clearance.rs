@@ -3,11 +3,11 @@
 //! Whatever finds that a right is needed records it in the call's one [`Clearance`], which the questions in its `FROM` share.
 //! A right is first judged on the entry that the statement has found. But a block's snapshot may be older than a `REVOKE`,
 //! and so may a running statement or a commit. Each of those judges the whole record again, on the roles and entries as they
-//! are now.
+//! are now. What has been dropped is judged as it was last.
 
 use std::sync::Arc;
 
-use cluster::Names;
+use cluster::{Cluster, Names};
 use exact::{Code, Error, Result};
 use language::{Privilege, is_temporary};
 use tables::{Entry, Found, Grounds, Kind, Need, Needs, Right};
@@ -18,7 +18,7 @@ use crate::user::User;
 /// The rights that one statement has been found to need, and to have. It keeps no snapshot, and its clones are the same record.
 pub type Clearance = Arc<Needs>;
 
-/// What becomes of the grants on something that has been dropped. Whether they were revoked first, nobody can tell.
+/// What becomes of the last grants on something that has been dropped.
 #[derive(Clone, Copy, PartialEq)]
 enum IfDropped {
     /// For work that has begun.
@@ -51,8 +51,19 @@ impl Call {
             && let Some(schema) = self.transaction.schema_of(&entry.table.name).await?
         {
             self.require(&self.user, Some(Privilege::Usage), &schema).await?;
+            if !self.is_autocommit {
+                Box::pin(self.check_present_schema(entry, &schema)).await?;
+            }
         }
         Ok(())
+    }
+
+    /// A block's snapshot may have the entry in a schema that it has left.
+    async fn check_present_schema(&self, entry: &Entry, seen_in: &Entry) -> Result<()> {
+        let names = self.dataflow.cluster.names(|_| false).await.map_err(tables::from_cluster)?;
+        let Some(now) = Found::successor(&names, entry.id, &entry.table.name).await? else { return Ok(()) };
+        let schema = Found::schema_among(&names, &now.table.name).await?.filter(|schema| schema.id != seen_in.id);
+        schema.map_or(Ok(()), |schema| self.user.check(Some(Privilege::Usage), &schema))
     }
 
     /// Has the statement depend on the user's being what they are now: an administrator, or at least a role.
@@ -111,7 +122,8 @@ impl Call {
                         Some(names) => names,
                         none => none.insert(cluster.names(|_| false).await.map_err(tables::from_cluster)?),
                     };
-                    let now = check_now(names, user, *privilege, seen, committed.as_deref(), if_dropped).await?;
+                    let now =
+                        check_now(cluster, names, user, *privilege, seen, committed.as_deref(), if_dropped).await?;
                     grounds.names.extend(now.map(|entry| entry.table.name.clone()));
                     continue;
                 }
@@ -124,6 +136,7 @@ impl Call {
 
 /// Gives the entry as it is now. A transaction's own grants count, unless another has changed them meanwhile.
 async fn check_now(
+    cluster: &Cluster,
     names: &Names,
     user: &User,
     privilege: Option<Privilege>,
@@ -133,12 +146,16 @@ async fn check_now(
 ) -> Result<Option<Arc<Entry>>> {
     let Some(then) = committed else { return user.check(privilege, seen).map(|()| None) };
     let now = Found::successor(names, then.id, &then.table.name).await?;
-    match &now {
-        Some(now) if !now.is_annotated_as(then) => user.check(privilege, now)?,
-        None if if_dropped == IfDropped::Lapse && !user.owns(seen) => return Err(lapsed(seen)),
-        _ => user.check(privilege, seen)?,
+    let last = match &now {
+        Some(now) => now.clone(),
+        None if user.is_administrator() => return Ok(None),
+        None => Arc::new(then.with_last_rights(cluster).await?.ok_or_else(|| lapsed(seen))?),
+    };
+    let judged = if last.is_annotated_as(then) { seen } else { &last };
+    if now.is_none() && if_dropped == IfDropped::Lapse && !user.owns(judged) {
+        return Err(lapsed(seen));
     }
-    Ok(now)
+    user.check(privilege, judged).map(|()| now)
 }
 
 /// The error for what a block still sees, though it has been dropped.

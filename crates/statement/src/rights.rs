@@ -28,7 +28,7 @@ impl Call {
         if !self.user.reads_all()
             && Box::pin(self.to_read(source(capture, table)?)).await?.is_none()
             && let Some(seen) = self.transaction.find_by_id(version.entry.id, table).await?
-            && !self.user.owns(&seen.entry)
+            && !seen.entry.with_last_rights(&self.dataflow.cluster).await?.is_some_and(|last| self.user.owns(&last))
         {
             return Err(lapsed(&seen.entry));
         }
@@ -60,7 +60,11 @@ impl Call {
             None => {
                 let names = self.dataflow.cluster.names(|_| false).await.map_err(from_cluster)?;
                 let now = Found::successor(&names, capture.id, &capture.table.name).await?;
-                vec![(None, now.unwrap_or_else(|| Arc::new(capture.clone())))]
+                let last = match now {
+                    None => capture.with_last_rights(&self.dataflow.cluster).await?.map(Arc::new),
+                    now => now,
+                };
+                vec![(None, last.ok_or_else(|| lapsed(capture))?)]
             }
         };
         let right = |(privilege, now): (Option<Privilege>, Arc<Entry>)| {

@@ -29,6 +29,7 @@ use crate::dependencies::Dependencies;
 use crate::entry::{Entry, Found, begin};
 use crate::errors::{CONFLICT, from_cluster, to_cluster};
 use crate::file::File;
+use crate::last_rights::epitaphs;
 use crate::needs::Grounds;
 use crate::pins::{pins_of_capture, pins_of_table};
 use crate::reads::Reads;
@@ -202,9 +203,20 @@ impl Merge<'_> {
             self.check_unwritten(&dropped.entry, &theirs.entry)?;
             self.remove_pins_of(&dropped.entry);
         }
+        self.decision.epitaphs = epitaphs(self.dropped_by(&changes).await?);
         check_room(self.now, Vec::from_iter(self.changes.values().flatten().map(Arc::as_ref))).await?;
         self.statement.check_rights().await?.add_to(&mut self.decision);
         self.statement.pass_point_of_no_return().map(|()| self.decision)
+    }
+
+    /// The entries that will have no name any more, as they are now.
+    async fn dropped_by(&self, changes: &Changes) -> Result<Vec<Arc<Entry>>> {
+        let (staying, mut dropped) = (BTreeSet::from_iter(changes.values().flatten().map(|ours| ours.id)), vec![]);
+        for name in changes.keys() {
+            let now = Found::readable_among(self.now, name).await?;
+            dropped.extend(now.map(|now| now.entry).filter(|now| !staying.contains(&now.id)));
+        }
+        Ok(dropped)
     }
 
     /// The change to a name that is no table's, if the transaction has left its content alone. A capture keeps its pins.

@@ -11,6 +11,7 @@ use crate::entry::{Body, Entry};
 use crate::errors::{decode, encode};
 use crate::file::File;
 use crate::listed::Labelled;
+use crate::records::Version;
 
 /// While this name stands for anything, no other can be looked up. It is among the pins, which no client sees.
 pub const UNFINISHED_RESTORE: &str = "whatif.pins.restore";
@@ -69,7 +70,12 @@ impl Entry {
     pub fn to_be_placed_anew(&self) -> Option<Entry> {
         let Body::Table(version) = &self.body else { return None };
         let distribution = self.relations[0].statistics.distribution.clone();
-        (distribution != Distribution::Replicated && self.external().is_none())
-            .then(|| self.restructured(self.table.clone(), &[], distribution, version.partition_by.clone()))
+        if distribution == Distribution::Replicated || self.external().is_some() {
+            return None;
+        }
+        let empty = self.restructured(self.table.clone(), &[], distribution, version.partition_by.clone());
+        // Its columns stay as they are.
+        let version = Version { restructured_in: version.restructured_in, ..empty.table_version().clone() };
+        Some(Entry { body: Body::Table(version), ..empty })
     }
 }

@@ -41,6 +41,7 @@ pub(crate) struct CatalogClient {
     pub backend: Arc<dyn Catalog>,
     /// The manifests that this node's readers hold. Its heartbeats report them.
     pub pins: Pins,
+    pub epitaphs: Mutex<super::epitaphs::Epitaphs>,
     /// The keys of the writes that this node coordinates, with their progress. Its heartbeats report them too.
     pub running_writes: Mutex<BTreeMap<String, f32>>,
     /// Keeps a permit when names or the map may have changed. For the engine.
@@ -77,6 +78,7 @@ impl CatalogClient {
             renewed: Notify::new(),
             backend,
             pins: Pins::default(),
+            epitaphs: Mutex::default(),
             running_writes: Mutex::default(),
             changed: Notify::new(),
             changes_heard: 0.into(),
@@ -362,6 +364,7 @@ impl CatalogClient {
         let mut view = View { revision: outcome.revision, map_stamp: outcome.stamp(record::MAP), ..old };
         if with_state {
             view.state = Arc::new(State { digest, ..State::read(&outcome, &self.pins)? });
+            view.state.superseded.iter().flat_map(|(.., it)| &it.epitaph).for_each(|it| self.epitaphs.lock().note(it));
         }
         if with_map && let Some(map) = outcome.get(record::MAP)? {
             view.map = Arc::new(map);

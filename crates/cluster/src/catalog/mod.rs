@@ -12,6 +12,7 @@ pub(crate) mod cache;
 pub(crate) mod clock;
 mod delegate;
 pub(crate) mod embedded;
+pub(crate) mod epitaphs;
 pub(crate) mod errand;
 pub(crate) mod lease;
 pub(crate) mod ledger;

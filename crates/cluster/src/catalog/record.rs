@@ -244,4 +244,6 @@ pub struct Superseded {
     pub carried: bool,
     /// The few shards whose holders have anything to fetch or collect for this change. Absent if any node may.
     pub concerns: Option<Vec<crate::Shard>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub epitaph: Option<crate::Epitaph>,
 }

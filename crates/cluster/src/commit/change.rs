@@ -19,7 +19,7 @@ use crate::catalog::snapshot::Manifest;
 use crate::catalog::view::View;
 use crate::encoding::encode;
 use crate::replication::tree::vouch::Claim;
-use crate::{Draft, Error, Names, Result, Segment, Shard, Snapshot, Staged, WriteId};
+use crate::{Draft, Epitaph, Error, Names, Result, Segment, Shard, Snapshot, Staged, WriteId};
 
 /// A change to more shards than this is said to concern every node, since every node reads the list.
 const CONCERNED_SHARDS_MAX: usize = 128;
@@ -54,6 +54,8 @@ pub struct Decision {
     /// Whether it promises nothing new of the segments of earlier writes, as when each stays with the name that had it. The commit
     /// then asks nobody about those, and one that is lost does not stop it.
     pub promises_only_new: bool,
+    /// What [`crate::Cluster::epitaph`] is to tell of the things that some of the changed names stood for, by those names.
+    pub epitaphs: BTreeMap<String, Epitaph>,
 }
 
 impl Decision {
@@ -81,6 +83,7 @@ pub(super) struct Swap<'a> {
     /// What the write has staged.
     pub staged: BTreeSet<Segment>,
     pub promises_only_new: bool,
+    pub epitaphs: BTreeMap<String, Epitaph>,
     pub promise: Promise,
     pub transaction: Transaction,
 }
@@ -119,7 +122,8 @@ impl Swap<'_> {
                 carried = is_within(old.segments(), new.segments()) && is_within(old.trees(), new.trees());
                 concerns = self.concerned_shards(&old, new, &drafts);
             }
-            let superseded = Superseded { name: name.into(), manifest, carried, concerns };
+            let epitaph = self.epitaphs.remove(name);
+            let superseded = Superseded { name: name.into(), manifest, carried, concerns, epitaph };
             transaction = transaction.put(&format!("{}{}/{name}", record::SUPERSEDED, old.stamp), &superseded);
         }
         let transaction = transaction.bind(&key, old.map(|old| &old.value), new.map(|new| encode(&new.id())));

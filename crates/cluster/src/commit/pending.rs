@@ -20,7 +20,13 @@ pub struct Pending {
 
 impl Pending {
     pub(crate) fn of(state: &State) -> Pending {
-        let declared = state.writes.values().flat_map(|write| write.record.keys());
+        Pending::coordinated_by(state, |_| true)
+    }
+
+    /// Only the running writes of the nodes whose addresses count, and all that is proposed.
+    pub(crate) fn coordinated_by(state: &State, counts: impl Fn(&str) -> bool) -> Pending {
+        let writes = state.writes.values().filter(|write| counts(&write.record.coordinator));
+        let declared = writes.flat_map(|write| write.record.keys());
         let proposed = state.proposals.values().flat_map(|known| known.proposal.bindings());
         let changed = proposed.filter(|(key, new)| state.bindings.get(key).map(|old| &old.value) != new.as_ref());
         let mut pending = Pending::default();

@@ -191,6 +191,7 @@ impl Write {
                 names: &names,
                 staged,
                 promises_only_new: decision.promises_only_new,
+                epitaphs: decision.epitaphs,
                 promise: Promise::default(),
                 transaction,
             };

@@ -173,6 +173,7 @@ impl Granting<'_> {
         // Format 2 kept the grantor of what an owner had passed on before she was that.
         grants.absorb_into_owner(&old.owner);
         for (privilege, grantor) in self.grantors(old, privileges).await? {
+            self.check_no_circle(grants, privilege, grantor.as_ref())?;
             self.apply(grants, privilege, grantor);
         }
         if grants.remove_abandoned() && !self.change.cascade {
@@ -225,6 +226,21 @@ impl Granting<'_> {
         self.privileges(Kind::Table)?.into_iter().for_each(|privilege| self.apply(&mut grants, privilege, None));
         defaults.push((creator.clone(), grants));
         self.call.transaction.put(schema, vec![]);
+        Ok(())
+    }
+
+    /// A grant option cannot be given to a role through which its grantor has it.
+    fn check_no_circle(&self, grants: &Grants, privilege: Privilege, grantor: Option<&RoleRef>) -> Result<()> {
+        let passes_option = self.change.grant_option && !self.change.is_revoke && grantor.is_some();
+        for grantee in self.grantees.iter().flatten().filter(|_| passes_option) {
+            let mut others = grants.clone();
+            others.0.retain(|grant| grant.grantee != Some(grantee.reference()));
+            others.remove_abandoned();
+            if !others.0.iter().any(|it| it.is_grantable && it.privilege == privilege && it.grantee.as_ref() == grantor)
+            {
+                return Err(Error::new(BAD_GRANT, "grant options cannot be granted back to your own grantor"));
+            }
+        }
         Ok(())
     }
 

@@ -14,12 +14,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cluster::{InterruptedWrite, Write};
-use exact::{Code, Result};
+use exact::{Code, Error, Result};
 use futures::future::{join_all, try_join_all};
 use language::{is_temporary, quote};
 use statement::{Authority, Call, Canceller, Interrupt, Role, Settings, User};
 use tables::{ADMINISTRATOR, CONFLICT, Kind, Note, PinnedTable, Purge, decode, encode, from_cluster};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::{afresh, begin_second_half, captures_from_before, refresh};
 use crate::engine::Engine;
@@ -31,16 +31,22 @@ const REFRESH_TRIES_MAX: u32 = 20;
 const TAKEOVERS_MAX: u32 = 8;
 /// After so many takeovers it is not one node's disk that is at fault, and the purge waits where it is.
 const HANDOVERS_MAX: u32 = 5;
-const DISK_TRIED_EVERY: Duration = Duration::from_secs(30);
-const DISK_ERRORS: [Code; 2] = [Code::DISK_FULL, Code::IO];
-/// These say nothing about the capture either.
+const PAUSE_MIN: Duration = Duration::from_secs(30);
+/// A try may take all the room that is left, so a purge that waits leaves that to others for so many times as long.
+const PAUSE_IN_TRIES: u32 = 3;
+/// These say nothing about the capture.
 const PASSING_ERRORS: [Code; 5] =
     [Code::UNREACHABLE, Code::OUTCOME_UNKNOWN, CONFLICT, Code::OVERLOADED, Code::OUT_OF_MEMORY];
 
 /// The writes that announce a purge. Dropping it withdraws them.
 pub(super) struct Announcement {
     writes: Vec<Write>,
+    note: Bytes,
     takeovers: u32,
+}
+
+async fn announce(call: &Call, names: &[String], note: &Bytes) -> Result<Vec<Write>> {
+    try_join_all(names.iter().map(|name| call.dataflow.cluster.begin(name, note.clone()))).await.map_err(from_cluster)
 }
 
 impl Announcement {
@@ -53,10 +59,11 @@ impl Announcement {
         let defaults = Settings::default();
         let changed = call.settings.all().filter(|(name, value)| defaults.get(name) != Ok(value));
         let settings = changed.map(|(name, value)| (name.to_owned(), value.to_owned())).collect();
-        let purge = Some(Purge { tables: purged.to_vec(), settings, takeovers });
+        // A note has little room, and a purge goes by its tables' ids and versions alone.
+        let tables = purged.iter().map(|next| PinnedTable { columns: vec![], ..next.clone() }).collect();
+        let purge = Some(Purge { tables, settings, takeovers });
         let note = encode(&Note { kind: Kind::Table, owner: call.user.name.clone(), purge });
-        let writes = names.iter().map(|name| call.dataflow.cluster.begin(name, note.clone()));
-        try_join_all(writes).await.map(|writes| Announcement { writes, takeovers }).map_err(from_cluster)
+        Ok(Announcement { writes: announce(call, &names, &note).await?, note, takeovers })
     }
 
     /// Tells whether it is sure that no node takes the purge over.
@@ -66,14 +73,24 @@ impl Announcement {
 
     /// Returns at once. From now on the writes outlast a node that stops, since no client would learn of that.
     pub fn finish_unattended(mut self, call: &Call, sent_by: String, purged: Vec<PinnedTable>) {
-        let writes = std::mem::take(&mut self.writes);
+        let (mut writes, note) = (std::mem::take(&mut self.writes), self.note.clone());
         let (call, may_hand_over) = (Call { notices: Arc::new(drop), ..afresh(call) }, self.takeovers < HANDOVERS_MAX);
         scheduler::spawn_detached(async move {
-            while finish(call.clone(), &sent_by, &purged).await.is_err() {
-                if may_hand_over {
+            loop {
+                let began = Instant::now();
+                let left = finish(call.clone(), &sent_by, &purged).await;
+                if left.is_empty() {
+                    break;
+                } else if may_hand_over {
                     return drop(join_all(writes.into_iter().map(Write::abandon)).await);
                 }
-                sleep(DISK_TRIED_EVERY).await;
+                // A schedule gives way to what is announced.
+                if left.len() < writes.len()
+                    && let Ok(fewer) = announce(&call, &left, &note).await
+                {
+                    discard(std::mem::replace(&mut writes, fewer)).await;
+                }
+                sleep(PAUSE_MIN.max(PAUSE_IN_TRIES * began.elapsed())).await;
             }
             discard(writes).await;
         });
@@ -194,8 +211,8 @@ pub(crate) async fn finish_restored(call: &Call, purges: Vec<(String, Purge)>) {
 }
 
 /// Does the second half of a purge once its commit is settled. A capture that cannot be refreshed stays `unpurged`.
-/// It fails only if a disk has kept one from being refreshed.
-async fn finish(mut call: Call, sent_by: &str, purged: &[PinnedTable]) -> Result<()> {
+/// Gives those that wait for the cluster, and are to be tried again.
+async fn finish(mut call: Call, sent_by: &str, purged: &[PinnedTable]) -> Vec<String> {
     let unattended = || Interrupt::new(&Canceller::default(), None);
     call.interrupt = unattended();
     let captures = loop {
@@ -207,16 +224,14 @@ async fn finish(mut call: Call, sent_by: &str, purged: &[PinnedTable]) -> Result
         }
         sleep(LOOK_AGAIN_AFTER).await;
     };
-    let mut outcome = Ok(());
-    for name in &captures {
-        for _ in 0..REFRESH_TRIES_MAX {
+    let mut left = vec![];
+    for name in captures {
+        for tries in 1.. {
             call.interrupt = unattended();
-            let refreshed = call.interrupt.guard(Box::pin(refresh_if_unpurged(&call, sent_by, name, purged))).await;
+            let refreshed = call.interrupt.guard(Box::pin(refresh_if_unpurged(&call, sent_by, &name, purged))).await;
             let Err(error) = refreshed else { break };
-            if !PASSING_ERRORS.contains(&error.code) {
-                if DISK_ERRORS.contains(&error.code) {
-                    outcome = Err(error);
-                }
+            if !PASSING_ERRORS.contains(&error.code) || tries == REFRESH_TRIES_MAX {
+                left.extend(is_the_clusters(&call, &error).then_some(name));
                 break;
             }
             sleep(LOOK_AGAIN_AFTER).await;
@@ -225,7 +240,17 @@ async fn finish(mut call: Call, sent_by: &str, purged: &[PinnedTable]) -> Result
             }
         }
     }
-    outcome
+    left
+}
+
+/// Whether a failure ends when the cluster has room again, or is well.
+fn is_the_clusters(call: &Call, error: &Error) -> bool {
+    match error.code {
+        // Without a budget of its own, a capture has what the disks can spare.
+        Code::OVER_BUDGET => call.settings.capture_budget().is_none(),
+        Code::OUT_OF_MEMORY => false,
+        code => [Code::DISK_FULL, Code::IO].contains(&code) || PASSING_ERRORS.contains(&code),
+    }
 }
 
 /// Whether the commit has been made, or never will be. Other writes may keep a table pending, but they move it on too.
@@ -256,7 +281,11 @@ async fn refresh_if_unpurged(call: &Call, sent_by: &str, name: &str, purged: &[P
     if !now.is_unpurged(origin).await? {
         return Ok(());
     }
-    fail::fail_point!("purge::unattended", |_| Err(exact::Error::new(Code::DISK_FULL, "a failpoint was reached")));
+    fail::fail_point!("purge::unattended", |_| Err(Error::new(Code::DISK_FULL, "a failpoint was reached")));
+    fail::fail_point!("purge::large", name == "large", |_| Err(Error::new(
+        Code::OVER_BUDGET,
+        "a failpoint was reached"
+    )));
     let refreshed = refresh(call, name, purged).await;
     tracing::info!(
         target: "audit",

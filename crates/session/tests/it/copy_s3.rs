@@ -378,3 +378,25 @@ async fn a_backup_needs_no_right_to_read_and_no_store_after_its_record() {
     bucket.lock().unwrap().expires_with = Some("a/backups/2");
     assert!(client.run("BACKUP TO 's3://lake/a'").await.starts_with("2|"));
 }
+
+#[tokio::test]
+async fn a_lake_that_is_out_stops_no_schedule_of_another_capture() {
+    let (node, mut client, bucket) = start(&[], 0).await;
+    client.run("COPY (SELECT 1 AS n) TO 's3://lake/calls/a.parquet' (FORMAT parquet)").await;
+    client.run("CREATE EXTERNAL TABLE lake STORED AS parquet LOCATION 's3://lake/calls/'").await;
+    for (name, query) in [("a", "sum(n) FROM lake"), ("b", "sum(n) FROM lake"), ("c", "count(*) FROM lines")] {
+        client
+            .run(&format!("CREATE CAPTURE {name} AS SELECT {query}; ALTER CAPTURE {name} REFRESH EVERY '1 second'"))
+            .await;
+    }
+    client.run("COPY (SELECT 2 AS n) TO 's3://lake/calls/b.parquet' (FORMAT parquet)").await;
+    bucket.lock().unwrap().throttled = usize::MAX;
+    let (engine, (signed_in, mut refreshes)) = (node.engine.clone(), tokio::sync::mpsc::unbounded_channel());
+    tokio::spawn(node.engine.clone().keep_refreshing(Box::new(move |_| {
+        _ = signed_in.send(());
+        Box::pin(std::future::ready(Ok(engine.session(session::User::new("whatif", session::Role::Administrator)))))
+    })));
+    refreshes.recv().await.and(refreshes.recv().await).unwrap();
+    client.run("INSERT INTO lines VALUES ('x')").await;
+    client.wait_for("TABLE c", "1").await;
+}

@@ -267,3 +267,21 @@ fn a_purge_that_a_backup_fell_into_is_finished_after_the_restore() -> Result<()>
     assert_eq!(client.execute("SELECT sum(n) FROM bills")?.scalar(), Some("8"));
     Ok(())
 }
+
+#[test]
+fn a_purge_follows_a_renamed_column_after_a_restore_into_other_shards() -> Result<()> {
+    let folder = tempfile::tempdir()?;
+    let archive = folder.path().join("archive").display().to_string();
+    let (_lone, mut original) = start(1, 1, folder.path(), LISTS)?;
+    original.execute(
+        "CREATE TABLE t DISTRIBUTED BY (n) AS SELECT generate_series(1, 3) AS n; CREATE VIEW v AS TABLE t;
+        CREATE CAPTURE c AS SELECT sum(n) FROM v; ALTER TABLE t RENAME n TO m",
+    )?;
+    original.execute(&format!("BACKUP TO '{archive}'"))?;
+    let (_cluster, mut restored) = start(3, 1, folder.path(), LISTS)?;
+    for sql in [&format!("RESTORE FROM '{archive}'"), "DELETE FROM t WHERE m = 1", "PURGE TABLE t"] {
+        restored.execute(sql)?;
+    }
+    assert_eq!(restored.execute("TABLE c")?.scalar(), Some("5"));
+    Ok(())
+}

@@ -86,6 +86,16 @@ fn an_owner_revokes_what_she_passed_on_before_she_was_the_owner() {
 }
 
 #[test]
+fn a_grant_option_is_not_given_back() {
+    let mut both = Both::start();
+    both.execute("CREATE TABLE t (a integer); GRANT SELECT ON t TO ann WITH GRANT OPTION");
+    for (from, to) in [("ann", "bob"), ("bob", "cy"), ("bob", "ann"), ("cy", "ann"), ("none", "cy"), ("cy", "ann")] {
+        let [ours, theirs] = both.run_as(from, &format!("GRANT SELECT ON t TO {to} WITH GRANT OPTION"));
+        assert_eq!(ours, theirs, "from {from} to {to}");
+    }
+}
+
+#[test]
 fn an_owner_needs_usage_of_the_schema_to_name_what_is_in_it() {
     let mut both = Both::start();
     both.execute("CREATE SCHEMA AUTHORIZATION bob; CREATE SCHEMA hr; CREATE TABLE hr.t (a integer)");

@@ -91,6 +91,47 @@ fn an_old_snapshot_shows_no_dropped_table_to_the_owner_of_its_capture() {
 }
 
 #[test]
+fn work_on_a_dropped_table_is_judged_by_its_last_grants() {
+    let Company { mut admin, service, .. } = company(1);
+    admin.execute("CREATE TABLE copied (n bigint); GRANT INSERT ON copied TO PUBLIC").unwrap();
+    // So many that a commit has only digests for the last.
+    let tables = Vec::from_iter((100..160).map(|number| format!("t{number}")));
+    admin.execute(&String::from_iter(tables.iter().map(|it| format!("CREATE TABLE {it} AS SELECT 1 AS n;")))).unwrap();
+    admin.execute(&format!("GRANT ALL ON {} TO ann, bob", tables.join(", "))).unwrap();
+    let cases = [("t100", "ann", false), ("t100", "bob", true), ("t158", "ann", false), ("t159", "ann", true)];
+    let begun = cases.map(|(table, user, _)| {
+        let [mut reader, mut writer] = [(); 2].map(|()| sign_in(&service, user, Some("x")).unwrap());
+        reader.execute(&format!("BEGIN; DECLARE k CURSOR FOR TABLE {table}")).unwrap();
+        writer.execute(&format!("BEGIN; INSERT INTO copied TABLE {table}")).unwrap();
+        [(reader, "FETCH ALL FROM k"), (writer, "COMMIT")]
+    });
+    admin.execute("REVOKE SELECT ON t100, t158 FROM ann").unwrap();
+    admin.execute(&format!("DROP TABLE {}; CREATE TABLE t100 (n integer)", tables.join(", "))).unwrap();
+    std::thread::sleep(Duration::from_millis(600));
+    for ((table, user, goes_on), ends) in cases.into_iter().zip(begun) {
+        for (mut connection, sql) in ends {
+            let code = connection.run(sql).unwrap().err().map(|it| it.code);
+            assert_eq!(code.as_deref(), (!goes_on).then_some("42501"), "{user} on {table}: {sql}");
+        }
+    }
+}
+
+#[test]
+fn an_old_snapshot_shows_no_table_that_was_moved_out_of_reach_or_given_away_and_dropped() {
+    let Company { mut admin, mut ann, service: _service, .. } = company(1);
+    admin.execute("CREATE SCHEMA closed").unwrap();
+    let codes = [["ALTER TABLE t SET SCHEMA closed", "SELECT 1"], ["ALTER TABLE t OWNER TO bob", "DROP TABLE t"]].map(
+        |steps| {
+            admin.execute("CREATE TABLE t AS SELECT 1 AS n; ALTER TABLE t OWNER TO ann").unwrap();
+            ann.execute("ROLLBACK; BEGIN; TABLE t").unwrap();
+            steps.iter().for_each(|step| _ = admin.execute(step).unwrap());
+            ann.run("TABLE t").unwrap().err().map(|it| it.code).unwrap_or_default()
+        },
+    );
+    assert_eq!(codes, ["42501"; 2]);
+}
+
+#[test]
 fn a_role_outlasts_reset_all_and_null_resets_a_setting() {
     let Company { mut admin, service: _service, .. } = company(1);
     for (statements, user) in [

@@ -89,3 +89,48 @@ fn one_node_refreshes_and_another_takes_over() -> Result<()> {
     client.execute("SET unreachable_timeout = '60s'; INSERT INTO t VALUES (1)")?;
     await_answer(client, "TABLE c", "4")
 }
+
+#[test]
+fn a_purge_waits_for_room_for_one_capture_and_stops_no_others_schedule() -> Result<()> {
+    let mut service = Service::start(WHATIF, 1)?;
+    service.restart_with(
+        0,
+        &[("FAILPOINTS", "purge::committed=return(t);purge::unattended=10*return;purge::large=return")],
+    )?;
+    let client = &mut service.connect(0)?;
+    client.execute("CREATE TABLE t AS SELECT generate_series(1, 2) AS n; CREATE CAPTURE large AS TABLE t")?;
+    client.execute("CREATE CAPTURE c AS SELECT sum(n) FROM t; DELETE FROM t WHERE n = 1")?;
+    assert!(client.run("PURGE TABLE t")?.is_err());
+    await_answer(client, "TABLE c", "2")?;
+    client.execute("ALTER CAPTURE c REFRESH EVERY '1 second'; INSERT INTO t VALUES (5)")?;
+    await_answer(client, "TABLE c", "7")?;
+    assert_eq!(client.execute("SELECT count(*) FROM whatif.pending WHERE name = 'large'")?.scalar(), Some("1"));
+    Ok(())
+}
+
+#[test]
+fn a_wide_table_is_purged() -> Result<()> {
+    let service = Service::start(WHATIF, 1)?;
+    let client = &mut service.connect(0)?;
+    let columns = String::from_iter((0..1200).map(|number| format!(", c{number:060} integer")));
+    client.execute(&format!("CREATE TABLE t (n integer{columns}); INSERT INTO t VALUES (1), (2)"))?;
+    client.execute("CREATE CAPTURE c AS SELECT sum(n) FROM t; DELETE FROM t WHERE n = 1")?;
+    client.execute("PURGE TABLE t")?;
+    assert_eq!(client.execute("TABLE c")?.scalar(), Some("2"));
+    Ok(())
+}
+
+#[test]
+fn a_node_that_cannot_refresh_says_why_and_the_next_stands_in() -> Result<()> {
+    let mut service = Service::start(WHATIF, 3)?;
+    service.restart_with(2, &[("FAILPOINTS", "upkeep::unreachable=return")])?;
+    crate::cluster::await_health(&service, 2)?;
+    let client = &mut service.connect(0)?;
+    client.execute("SET unreachable_timeout = '60s'; CREATE TABLE t AS SELECT 1 AS n")?;
+    for number in 0..12 {
+        client.execute(&SCHEDULED.replace(" c ", &format!(" c{number} ")))?;
+    }
+    client.execute("INSERT INTO t VALUES (1)")?;
+    await_answer(client, "SELECT max(refresh_error) FROM whatif.captures", "WI002")?;
+    await_answer(client, "SELECT bool_or(stale OR refresh_error IS NOT NULL) FROM whatif.captures", "f")
+}
