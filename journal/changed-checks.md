@@ -123,6 +123,9 @@ Testers (models) who wrote none of these read them. What they did not list is as
 | `backups.rs`, a file that rots | Only a plain `BACKUP` is seen to mend it. `VERIFY` now runs the same code. |
 | The Iceberg tests | They attach by `*.metadata.json`, since a catalog's folder is refused. As strict. |
 | The workbench's export of a long capture | Stricter: it has all rows. The first 2,000 are checked through the view's statement. |
+| `a_log_that_cannot_be_listed_is_not_discarded_as_none` | It expected an error, which [was a bug](bugs/bad_inode_of_a_voters_log_folder_slows_every_write.md). The log must still be whole, now where it is set aside. |
+| `a_gather_stands_in_for_a_scenario_whose_shuffle_cannot_be_staged` | Stricter. Five full disks of seven no longer fail a shuffle, so it goes on to fill all. |
+| `zone_drops_half_its_packets` | Stricter. After its 30 s the loss goes on until a write is acknowledged, which must be within 30 s more. |
 | `describe.out` | As strict, with PostgreSQL's type. |
 | `costs_pass_their_bounds.py`, `waves_repeat_a_joins_copied_side.py` | Two more seeds, and a fixed memory. Both show again. |
 | The tests that replace open bugs' scripts | Some cover less than the script did. Growth past 24 nodes runs only in the simulation. None has an archive at a bucket's root, a rerun after a restored purge, metrics with one node dead, a `WHAT IF` on a node with superseded time zones, a column dropped under Delta's column mapping, or DuckDB and SQLAlchemy themselves for listed types. |

@@ -63,6 +63,7 @@ The model refuted the first draft, which did not always ask for M's index. It mi
 Writing it down showed another hole. After 40 s without a leader, a fourth voter was started beside the quorum, in case the list of members
 was out of date. Now that voters wait for long, three old logs and the best could have started together, and the three have elected each
 other unless a mark had been saved. The fourth now starts only if a quorum runs and a log does have a later change.
+Or else the best log has [a removal that etcd does not know to be committed](bugs/power_cut_after_a_voters_removal_stops_the_catalog.md), and a second log reaches it.
 
 ## What stays
 

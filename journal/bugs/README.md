@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 767 are mended, and 74 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 781 are mended, and 62 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -25,30 +25,19 @@ Each has a page: how it showed, its cause, its fix and its test. 767 are mended,
 | [Values that version 0.2 quoted in a failure stay in the voters' files after `PURGE`](old_failure_texts_stay_in_the_voters_files.md) | security |
 | [A capture, refresh or clone waits without a bound for a restarted holder to read its disk](capture_waits_for_a_restarted_holder.md) | faults |
 | [Under overload a query can go for many minutes without a reply](crowded_query_goes_a_minute_without_a_reply.md) | faults |
-| [While one node of five runs on a failed disk, every write on the other nodes takes ten seconds, for as long as that node runs](every_write_waits_ten_seconds_for_a_failed_disk.md) | faults |
 | [Five nodes with two down refuse writes](five_nodes_with_two_down_refuse_writes.md) | faults |
 | [If all nodes get other addresses at once, their folders can neither start nor be recovered](folders_do_not_start_at_new_addresses.md) | faults |
 | [A scenario that takes seconds waits more than 2 s longer when nodes are lost](long_scenario_redoes_a_lost_nodes_share.md) | faults |
 | [After a power cut that two of five machines do not survive, a name that was being committed cannot be read](name_unreadable_after_power_cut.md) | faults |
-| [One disk of five that is below its reserve has every write that is sent to its node refused with `53100`](one_short_disk_refuses_its_clients_writes.md) | faults |
-| [With `--etcd`, one zone that cannot reach etcd stops every read and write in the other zones too, for as long as it lasts](one_zone_cut_from_own_etcd_stops_all_zones.md) | faults |
-| [With no fault at all, nodes lose their leases and refuse reads, once a few thousand names change beside open transactions](open_transactions_overflow_the_delegates_heartbeat.md) | faults |
-| [After a power cut just as a vote has passed to another node, the catalog never starts, though every node is back on its own disk](power_cut_after_a_voters_removal_stops_the_catalog.md) | faults |
 | [After a power cut that one voter does not survive, the cluster waits for an operator](power_cut_without_one_voter_takes_an_operator.md) | faults |
 | [Reads are refused while something else keeps every disk full, the ballast's room too](reads_stop_while_every_disk_stays_full.md) | faults |
 | [After two losses under load, some scans are refused or wait over ten seconds](scans_back_up_during_repair.md) | faults |
 | [A scenario on a capture that is being changed waits over 2 s if the catalog needs two elections](scenario_waits_out_the_catalogs_elections.md) | faults |
-| [On three nodes in three zones, the loss of one has every query that shuffles refused, after 50 s](shuffle_is_refused_on_three_nodes_with_one_down.md) | faults |
 | [A shuffle can take ten seconds to notice a fault](shuffle_takes_ten_seconds_to_notice_a_fault.md) | faults |
 | [Sixty nodes that share 32 cores with their clients do not pass the promise check](sixty_starved_nodes_fail_the_check.md) | faults |
 | [A disk or link that is merely slow does not have its node put aside](slow_disk_or_link_is_not_noticed.md) | faults |
-| [Three full disks in two placement groups have a shuffle refused](three_full_disks_in_two_groups_refuse_a_shuffle.md) | faults |
-| [On six nodes with one dead, a voter that is retired never leaves, and nothing says what it waits for](voter_never_retires_beside_a_dead_node.md) | faults |
-| [A voter whose own file system stalls counts as sound](voter_on_a_stalled_file_system_counts_as_sound.md) | faults |
 | [Voters that hold no room ahead all exit, if their disks fill just as a file of their logs ends](voters_without_room_ahead_outgrow_a_log_file.md) | faults |
-| [While a zone drops 30% of its packets, a write takes about 10 s](writes_crawl_beside_a_lossy_zone.md) | faults |
 | [Writes once took 42 s to resume after a zone's loss](writes_resume_late_after_a_zones_loss.md) | faults |
-| [Writes stall while a zone drops half its packets](writes_stall_beside_a_lossy_zone.md) | faults |
 | [Under many times the capacity, a large cluster's writes starve, and it is slow to recover](writes_starve_under_heavy_overload.md) | faults |
 | [`ALLOW (SCENARIO name)` does not admit that very scenario, if it sets a parameter outside the declared values](allow_scenario_leaves_out_its_parameter.md) | refused |
 | [A sweep's axis is refused if it goes by the places of a captured table's moved columns, or reads one whose type has changed](axis_is_refused_after_a_column_is_dropped.md) | refused |
@@ -62,7 +51,6 @@ Each has a page: how it showed, its cause, its fix and its test. 767 are mended,
 | [A pipeline's first statement is described at one snapshot, and run at another](pipeline_is_described_at_another_snapshot.md) | refused |
 | [A few subqueries still fail on a row that PostgreSQL never computes them for](rare_subqueries_fail_on_unneeded_rows.md) | refused |
 | [Under a scenario that is not declared, `WHY NOT` gives `53400` where only one operator can affect the row](rerun_why_not_gives_up_on_idle_operators.md) | refused |
-| [A new cluster waits for `cluster init` if a seed is spelt otherwise than its `--peer`](seeds_by_host_name_no_longer_found_a_cluster.md) | refused |
 | [A shuffled join or `DISTINCT` aggregate of long values is refused for memory](shuffled_long_rows_do_not_spill.md) | refused |
 | [A few rare requests have another outcome than in PostgreSQL](small_differences_from_postgresql.md) | refused |
 | [Once a captured table is dropped, a scenario's subquery over a column that no class reads gets `WI001`](subquery_over_a_dropped_table_is_refused.md) | refused |
@@ -380,6 +368,7 @@ Each has a page: how it showed, its cause, its fix and its test. 767 are mended,
 | [A change reported a NULL in a `NOT NULL` column where PostgreSQL reports another value's overflow](rerun_checks_not_null_before_other_values.md) |  |
 | [A rerun missed an error beside a constant that its scenario had assigned](rerun_folds_an_assigned_constant.md) | Such a rerun reads the column that it overwrites, and tests conditions on it row by row. |
 | [A rerun took a parameter's default from the old time zones](rerun_keeps_a_default_of_the_old_time_zone.md) |  |
+| [A node that restarts during a slow commit can take a snapshot without it, just after it was acknowledged](restarted_bystander_misses_an_acknowledged_change.md) |  |
 | [A resumed read through a store that ignores ranges loaded its first rows twice](resumed_read_doubles_rows.md) |  |
 | [After a `DELETE` that was sent again had been acknowledged, other nodes still showed the row](retried_delete_leaves_other_nodes_stale.md) | None beyond that. |
 | [A few conjuncts of a change were tested in another order than in PostgreSQL](rewritten_conjunct_has_another_cost.md) |  |
@@ -643,6 +632,7 @@ Each has a page: how it showed, its cause, its fix and its test. 767 are mended,
 
 | Bug | What the fix costs |
 |---|---|
+| [One bad inode in a voter's folder leaves four voters for good, and each write takes ten seconds](bad_inode_of_a_voters_log_folder_slows_every_write.md) |  |
 | [A bad sector in a voter's log leaves five nodes with four voters for good](bad_sector_in_a_voters_log_is_never_mended.md) | Such a log keeps the room that was allocated for it. |
 | [A bad sector in `voter/membership` keeps a node from starting](bad_sector_in_the_membership_keeps_a_node_from_starting.md) |  |
 | [Queries on pg_catalog and statements on users ignore the session's `unreachable_timeout`](catalog_query_ignores_unreachable_timeout.md) | A query that first waits for its turn and then computes without a break can take up to 40 s in all. |
@@ -652,6 +642,7 @@ Each has a page: how it showed, its cause, its fix and its test. 767 are mended,
 | [A node that was cut off logged that the catalog does not start](cut_off_node_says_the_catalog_does_not_start.md) |  |
 | [A relay that could not reach its placement group made the whole group seem down](cut_off_relay_hides_its_whole_group.md) | The first broadcast after a node of another group dies waits for its silence twice. |
 | [An emptied node that shared no seed with its cluster waited, and did not say for what](emptied_node_waits_without_a_word.md) |  |
+| [While one node of five runs on a failed disk, every write on the other nodes takes ten seconds, for as long as that node runs](every_write_waits_ten_seconds_for_a_failed_disk.md) |  |
 | [While S3 does not answer, no timeout or cancel stops a `COPY … TO`](export_to_a_silent_store_cannot_be_stopped.md) |  |
 | [One false alarm made a shuffle wait for a stalled disk](false_alarm_brings_back_a_stalled_disk.md) | 200 ms for each fault past the second. |
 | [On slow disks, a shuffle was refused for one lost node](false_alarms_use_up_a_shuffles_attempts.md) | After four alarms, a shuffle that cannot succeed is refused two attempts later. |
@@ -682,9 +673,13 @@ Each has a page: how it showed, its cause, its fix and its test. 767 are mended,
 | [Many nodes that start at once keep the first voter from adding a second](nodes_that_start_at_once_never_form.md) | One more hop on each call to the catalog. |
 | [One damaged inode among a node's segments keeps it from starting](one_bad_inode_keeps_a_node_from_starting.md) |  |
 | [One full disk stops the schedules of its node's captures, and nothing says so](one_full_disk_stops_schedules_in_silence.md) | Such a capture is 15 s late. One that fails everywhere is tried by up to three nodes, each less and less often. |
+| [One disk of five that is below its reserve has every write that is sent to its node refused with `53100`](one_short_disk_refuses_its_clients_writes.md) | Each job on such a node stages one segment at a time. |
 | [One stalled disk hung every other node's writes](one_stalled_disk_hangs_every_write.md) | A write can wait about 17 s when a disk first stalls. |
+| [With `--etcd`, one zone that cannot reach etcd stops every read and write in the other zones too, for as long as it lasts](one_zone_cut_from_own_etcd_stops_all_zones.md) |  |
+| [With no fault at all, nodes lose their leases and refuse reads, once a few thousand names change beside open transactions](open_transactions_overflow_the_delegates_heartbeat.md) | Beside a node that holds over 64 old versions, others of that time keep their room as long. |
 | [Overload alone takes the answers a second to near nothing](overload_takes_busy_nodes_for_dead.md) | Under overload, reads get `53000`. |
 | [A node that did not trust its etcd's certificate said only that the catalog was unreachable](own_etcds_refusal_is_called_unreachable.md) |  |
+| [After a power cut just as a vote has passed to another node, the catalog never starts, though every node is back on its own disk](power_cut_after_a_voters_removal_stops_the_catalog.md) | Such a start takes about 25 s. |
 | [A machine that had frozen and been power-cycled was never reached again](power_cycled_node_is_never_reached_again.md) |  |
 | [A query that shuffles was refused because two other nodes could not reach each other](query_refused_for_one_cut_link.md) | The answer comes only after the first attempt has timed out, in about 12 s. |
 | [Just after an outage of the catalog, a transaction that only read could get `40001`](read_only_transaction_gets_40001.md) |  |
@@ -706,6 +701,7 @@ Each has a page: how it showed, its cause, its fix and its test. 767 are mended,
 | [A scenario on a capture that was being changed waited up to 4.4 s when the catalog's leader was lost](scenario_waits_for_the_catalogs_new_leader.md) | One call to each voter for each 0.4 s that a transaction takes, up to five. While no leader answers, up to 40 in a search, which large clusters spread over more time. |
 | [A declared scenario with a subquery waited 8 s for two silent nodes](scenario_with_subquery_waits_for_a_silent_node.md) | A rerun's lagging shards are now hedged too, and on a very busy cluster its shuffle can be begun again up to three times. |
 | [Each scrape of `/metrics` made every node list its segments](scrapes_make_every_node_list_its_segments.md) | Three metrics may be 5 s old. One new request, without which a node asks as before. |
+| [On three nodes in three zones, the loss of one has every query that shuffles refused, after 50 s](shuffle_is_refused_on_three_nodes_with_one_down.md) |  |
 | [On a busy cluster, a shuffle could be refused for two full disks](shuffle_refused_for_full_disks_on_a_busy_cluster.md) |  |
 | [A holder that fell silent and then lost its connection is not asked again](silent_holder_is_never_asked_again.md) |  |
 | [With two nodes in trouble, a read in the simulation took 2.2 s](simulated_read_takes_over_two_seconds.md) |  |
@@ -721,16 +717,21 @@ Each has a page: how it showed, its cause, its fix and its test. 767 are mended,
 | [A retired node that woke to find itself off the map gave `WI002` at once, and not after the timeout](struck_off_node_refuses_at_once.md) |  |
 | [No node could retire while any session had a temporary table](temporary_table_blocks_retiring.md) |  |
 | [A test could take a port's probe for its node, and fail](tests_probe_ports_by_listening.md) |  |
+| [Three full disks in two placement groups have a shuffle refused](three_full_disks_in_two_groups_refuse_a_shuffle.md) |  |
 | [After a restart of all nodes, two that are short of disk keep the catalog down](two_short_disks_keep_the_catalog_down.md) |  |
 | [A version that a transaction held and had yet to read was neither repaired nor counted](unread_version_is_not_repaired.md) | A node reads manifests that its transactions may never need. While it holds one that is lost, each pass and audit takes a second longer. |
 | [A manifest whose copies gave read errors was called lost](unreadable_manifest_is_called_lost.md) | A new request. An older node refuses it, so nothing is called lost until all are upgraded. A manifest whose last file can never be read again stops listings and `DROP`, on a lone node too, until an operator deletes that file. |
 | [Nodes that were upgraded together logged that their sound catalog is damaged](upgrade_logs_that_the_catalog_is_damaged.md) |  |
+| [On six nodes with one dead, a voter that is retired never leaves, and nothing says what it waits for](voter_never_retires_beside_a_dead_node.md) | The catalog then has four voters until a node comes, as health shows. |
+| [A voter whose own file system stalls counts as sound](voter_on_a_stalled_file_system_counts_as_sound.md) |  |
 | [Disks that filled just as a file of the voters' logs ended made them all exit](voters_all_outgrow_a_log_file_at_once.md) | 77 MB on a voter's disk, if that has under 8 GiB free. |
 | [Disks that fill as the catalog reaches its 10,000th change end every voter](voters_all_save_a_snapshot_at_once.md) | A voter keeps up to half as many entries again in memory and in its log. |
 | [Voters exit when every disk fills at once, though each node holds a ballast for that](voters_exit_when_every_disk_fills.md) | 8 MiB on each voter's disk. |
 | [No cluster with credentials could start on etcd 3.7](voters_use_a_flag_that_etcd_3_7_lacks.md) | One more run of `etcd --version` when a voter starts. |
 | [A purge that waits for room stops the schedules of the captures that it has already refreshed](waiting_purge_stops_other_captures_schedules.md) |  |
 | [Two seeds that were lost never get back into the cluster on empty disks](wiped_seeds_never_rejoin.md) |  |
+| [While a zone drops 30% of its packets, a write takes about 10 s](writes_crawl_beside_a_lossy_zone.md) | Each node makes 13 small calls a second. Links that are saturated for long can pass for lossy. |
+| [Writes stall while a zone drops half its packets](writes_stall_beside_a_lossy_zone.md) |  |
 
 ## Mended: refused wrongly
 
@@ -830,6 +831,7 @@ Each has a page: how it showed, its cause, its fix and its test. 767 are mended,
 | [With only a named scenario in the search path, no capture was found](scenario_alone_in_search_path_finds_nothing.md) |  |
 | [A declared scenario whose subquery counts a captured table's rows was refused once that table was dropped](scenario_cannot_count_a_dropped_table.md) | One more stored column for each folded table of variables. Where the counts are needed, the time grows with the dropped table's rows: 0.25 s for 12 million. Under `count_changes = on` that is so for every scenario, which was before answered at once, with a notice that its rows could not be counted. |
 | [A join without rows failed on an unread column of the second of two materialised queries](second_unread_query_fails_beside_an_empty_join.md) | Otherwise the unread columns of the second query raise no error, as in version 0.2.2. |
+| [A new cluster waits for `cluster init` if a seed is spelt otherwise than its `--peer`](seeds_by_host_name_no_longer_found_a_cluster.md) |  |
 | [`generate_series` was refused in the select list of `DISTINCT ON`](series_under_distinct_on_is_refused.md) |  |
 | [`SHOW POLYNOMIAL` doubled with each step](show_polynomial_doubles_with_each_step.md) |  |
 | [A large join was refused for memory under `shrink_thresholds`](shrunk_thresholds_refuse_a_join.md) | Tests that shrink the thresholds over larger tables cross fewer boundaries of batches. |

@@ -1,6 +1,6 @@
 # While one node of five runs on a failed disk, every write on the other nodes takes ten seconds, for as long as that node runs
 
-State: open
+State: mended
 Class: faults
 Found by: a tester (a model) of the cluster
 
@@ -8,10 +8,8 @@ Found by: a tester (a model) of the cluster
 
 **Cause.** `Write::conclude` waits for `Map::voters_possible()` voters. That counts every node that is up, also one that cannot run etcd.
 
-**Fix.** None yet. Count the nodes that can vote.
+**Fix.** The leader tells when no further voter is in sight, and a write then waits only for those that work ([who can do the job](../who-can-do-the-job.md)). It still needs four.
 
-**Way round.** Stop that node.
-
-**Test.** `bugs/open/faults/every_write_waits_ten_seconds_for_a_failed_disk.py`.
+**Test.** `no_write_waits_for_a_node_that_is_up_and_cannot_vote` in `simulation/voting.rs`.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # One disk of five that is below its reserve has every write that is sent to its node refused with `53100`
 
-State: open
+State: mended
 Class: faults
 Found by: a tester (a model) of the promises
 
@@ -8,10 +8,8 @@ Found by: a tester (a model) of the promises
 
 **Cause.** `Replicator::stage_bytes`, and probably the loader, put each new file on the coordinator's own disk first.
 
-**Fix.** None yet. Stage on any nodes that have room.
+**Fix.** A node whose disk refuses a new segment serves it from memory until three others have it (`Fetcher::offer`). That goes for rows, terms, lists and manifests.
 
-**Way round.** Send writes to another node.
+**Test.** `a_node_without_room_commits_on_the_disks_of_others` in `simulation/staging.rs`, and `a_full_disk_costs_no_copy_and_no_answer` on real nodes.
 
-**Test.** `bugs/open/faults/one_short_disk_refuses_its_clients_writes.py`.
-
-**Cost.** None.
+**Cost.** Each job on such a node stages one segment at a time.

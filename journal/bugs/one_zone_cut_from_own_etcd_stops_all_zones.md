@@ -1,6 +1,6 @@
 # With `--etcd`, one zone that cannot reach etcd stops every read and write in the other zones too, for as long as it lasts
 
-State: open
+State: mended
 Class: faults
 Found by: a tester (a model) of zones and etcd
 
@@ -8,10 +8,8 @@ Found by: a tester (a model) of zones and etcd
 
 **Cause.** `errand::delegates` names a group's first three nodes, whatever their zones. `CatalogClient::race` asks nobody else while those answer pings, and they never give an errand up.
 
-**Fix.** None yet. Choose delegates across zones, and go round one that cannot reach etcd.
+**Fix.** A node's first three delegates lie in three zones. In a cluster of up to 48 nodes, one whose three delegates are all overdue also asks the operator's etcd itself.
 
-**Way round.** Stop that zone's nodes.
-
-**Test.** `bugs/open/faults/one_zone_cut_from_own_etcd_stops_all_zones.py`.
+**Test.** `nodes_that_are_cut_from_an_operators_etcd_stop_no_others` in `simulation/zones.rs`.
 
 **Cost.** None.

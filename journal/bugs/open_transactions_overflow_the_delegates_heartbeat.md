@@ -1,6 +1,6 @@
 # With no fault at all, nodes lose their leases and refuse reads, once a few thousand names change beside open transactions
 
-State: open
+State: mended
 Class: faults
 Found by: a tester (a model) of the cluster
 
@@ -8,10 +8,8 @@ Found by: a tester (a model) of the cluster
 
 **Cause.** A heartbeat lists each superseded manifest that its node holds. `Delegate::take_batch` bounds a batch by count, etcd refuses one of over 1.5 MiB, and it is sent again without end.
 
-**Fix.** None yet. Pack requests by their bytes. A heartbeat that is too large should pin all since its oldest revision.
+**Fix.** A heartbeat lists the latest 64, and gives the first and last stamp of the rest. What is superseded later is still released. A delegate cuts its batches at 512 KiB.
 
-**Way round.** Set `idle_in_transaction_session_timeout`.
+**Test.** `a_heartbeat_stays_small_and_keeps_all_that_its_node_holds` in `simulation/delegates.rs`.
 
-**Test.** `bugs/open/faults/open_transactions_overflow_the_delegates_heartbeat.py`.
-
-**Cost.** None.
+**Cost.** Beside a node that holds over 64 old versions, others of that time keep their room as long.

@@ -1,6 +1,6 @@
 # After a power cut just as a vote has passed to another node, the catalog never starts, though every node is back on its own disk
 
-State: open
+State: mended
 Class: faults
 Found by: a tester (a model) of the cluster
 
@@ -8,8 +8,8 @@ Found by: a tester (a model) of the cluster
 
 **Cause.** etcd had not flushed its commit index, so it still counts six voters and needs four. `who_resumes` in `cluster/src/voters/resume.rs` goes by the saved membership of five, and starts three.
 
-**Fix.** None yet. Start enough voters for the membership that etcd will begin with.
+**Fix.** Each voter reports whether its log has noted the commit of its last change of members. If the best has not, and a quorum has elected nobody, one more starts, provided that every quorum then has a log with that change. Otherwise the log names `cluster recover`.
 
-**Test.** `bugs/open/faults/power_cut_after_a_voters_removal_stops_the_catalog.py`.
+**Test.** `a_fourth_voter_resumes_if_etcd_still_counts_six…` in `voters/resume.rs`, and `a_change_of_members_is_open_until…` in `etcd/log.rs`.
 
-**Cost.** None.
+**Cost.** Such a start takes about 25 s.

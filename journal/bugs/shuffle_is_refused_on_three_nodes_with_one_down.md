@@ -1,6 +1,6 @@
 # On three nodes in three zones, the loss of one has every query that shuffles refused, after 50 s
 
-State: open
+State: mended
 Class: faults
 Found by: a tester (a model) of the cluster
 
@@ -8,10 +8,8 @@ Found by: a tester (a model) of the cluster
 
 **Cause.** A shuffle stages its scratch segments as a commit does, and `Replicator::replicate` demands three copies.
 
-**Fix.** None yet. Scratch files should take the copies that can be had.
+**Fix.** A shuffle's segments get three copies if they can, and else those that can be had. Commits and temporary tables need three, as before.
 
-**Way round.** Run four nodes or more.
-
-**Test.** `bugs/open/faults/shuffle_is_refused_on_three_nodes_with_one_down.py`.
+**Test.** `only_a_shuffles_rows_do_with_two_copies` in `simulation/staging.rs`.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # Three full disks in two placement groups have a shuffle refused
 
-State: open
+State: mended
 Class: faults
 Found by: a tester (a model) of the promises
 
@@ -8,8 +8,8 @@ Found by: a tester (a model) of the promises
 
 **Cause.** `Roll::note` remembers two full nodes of the whole cluster, and not of each group.
 
-**Fix.** None yet.
+**Fix.** A node without room now [stages on others](one_short_disk_refuses_its_clients_writes.md). One that still fails, as when it must spill, is left out however many there are, and the first error of each costs no attempt.
 
-**Test.** `bugs/open/faults/three_full_disks_in_two_groups_refuse_a_shuffle.py` is expected to fail.
+**Test.** `every_full_disk_is_left_out_and_is_news_once` in `dataflow/src/exchange/roll.rs`.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # On six nodes with one dead, a voter that is retired never leaves, and nothing says what it waits for
 
-State: open
+State: mended
 Class: faults
 Found by: a tester (a model) of zones and etcd
 
@@ -8,10 +8,8 @@ Found by: a tester (a model) of zones and etcd
 
 **Cause.** `succession::next_step` removes a leaving voter only while more than five work. The dead node counts towards those that are wanted, and there is no successor.
 
-**Fix.** None yet. Count only the nodes that can vote, or else refuse and say why.
+**Fix.** When no successor has been in sight for 10 s, the voter goes if the others can take writes ([who can do the job](../who-can-do-the-job.md)). Otherwise the leader's log names the remedies.
 
-**Way round.** Retire the dead node first.
+**Test.** `a_voter_retires_beside_dead_nodes_if_the_others_can_take_writes` in `simulation/voting.rs`.
 
-**Test.** `bugs/open/faults/voter_never_retires_beside_a_dead_node.py`.
-
-**Cost.** None.
+**Cost.** The catalog then has four voters until a node comes, as health shows.

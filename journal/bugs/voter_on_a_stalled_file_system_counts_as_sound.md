@@ -1,6 +1,6 @@
 # A voter whose own file system stalls counts as sound
 
-State: open
+State: mended
 Class: faults
 Found by: a tester (a model) of the promises
 
@@ -8,8 +8,8 @@ Found by: a tester (a model) of the promises
 
 **Cause.** A voter counts as working if its etcd knows a leader, which takes no write. The watchdog probes only `store`.
 
-**Fix.** None yet. A voter whose log does not keep up should lose its seat. Killing the node ends it.
+**Fix.** A voter whose log has not reached in 5 s an index that another has told of counts as out of touch (`Known::check_pace`). That is judged as calls come in, so no disk holds it up. Health stops counting it, and a spare node takes its seat.
 
-**Test.** `bugs/open/faults/voter_on_a_stalled_file_system_counts_as_sound.py` is expected to fail.
+**Test.** `no_write_waits_for_a_node_that_is_up_and_cannot_vote` in `simulation/voting.rs`.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # While a zone drops 30% of its packets, a write takes about 10 s
 
-State: open
+State: mended
 Class: faults
 Found by: a tester (a model) of overload
 
@@ -8,10 +8,9 @@ Found by: a tester (a model) of overload
 
 **Cause.** Nothing remembers who has just held up a write. `make_known` waits up to a lease, twice a commit, for each node that counts as up, and one heartbeat makes it so. `Write::conclude` also waits its whole timeout for five voters.
 
-**Fix.** None yet. Count the nodes that can do the job, and remember which have just failed at it. No live lease may be skipped.
+**Fix.** A node whose links keep losing packets steps aside as one that limps does, and a whole zone of three may do so ([who can do the job](../who-can-do-the-job.md)). No lease is skipped: the node waives its own.
+The script then counted 71 commits, and 73 beside dead links. The first came after 18 s.
 
-**Way round.** Cut the zone off, or stop its nodes.
+**Test.** `a_node_blames_itself_only…` in `control/links.rs`, `a_whole_zone_may_step_aside…` in `placement/zones.rs`, and `bugs/timed/writes_crawl_beside_a_lossy_zone.py`.
 
-**Test.** `bugs/open/faults/writes_crawl_beside_a_lossy_zone.py`.
-
-**Cost.** None.
+**Cost.** Each node makes 13 small calls a second. Links that are saturated for long can pass for lossy.

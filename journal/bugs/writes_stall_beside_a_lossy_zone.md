@@ -1,6 +1,6 @@
 # Writes stall while a zone drops half its packets
 
-State: open
+State: mended
 Class: faults
 Found by: the promise check, in three runs of three
 
@@ -8,6 +8,8 @@ Found by: the promise check, in three runs of three
 
 **Likely cause.** That of [the same with 30%](writes_crawl_beside_a_lossy_zone.md).
 
-**Fix.** None yet.
+**Fix.** The same.
 
-**Test.** The episode `zone_drops_half_its_packets` shows it, and its judge allows it. `bugs/open/faults/writes_crawl_beside_a_lossy_zone.py` is expected to fail at 30%.
+**Test.** The episode `zone_drops_half_its_packets` now demands a write during the loss.
+
+**Cost.** None.

@@ -87,6 +87,7 @@ impl Cluster {
     }
 
     /// The same cluster, in which [`Cluster::stage`] asks the nodes at these addresses for copies before any others.
+    /// A scratch segment then does with the copies that can be had.
     pub fn preferring(&self, addresses: BTreeSet<String>) -> Cluster {
         Cluster { preferred: Arc::new(addresses), ..self.clone() }
     }
@@ -511,12 +512,13 @@ impl Cluster {
     /// Syncs a segment on three nodes. Any node may stage for any place.
     pub async fn stage(&self, write: WriteId, place: Place, writer: SegmentWriter) -> Result<Staged> {
         let segment = Segment(blocking(move || Ok(writer.finish(write.0, place.tag())?)).await?);
-        self.timed(self.node.replicator.stage(segment, self.ping_timeout, &self.preferred)).await
+        self.timed(self.node.replicator.stage(segment, None, self.ping_timeout, &self.preferred)).await
     }
 
     /// The same for a segment that is in memory.
     pub async fn stage_bytes(&self, write: WriteId, place: Place, content: Bytes) -> Result<Staged> {
-        self.timed(self.node.replicator.stage_bytes(write, place, content)).await
+        self.timed(self.node.replicator.stage_bytes_among(write, place, content, self.ping_timeout, &self.preferred))
+            .await
     }
 
     /// Stages the tree that these edits make of another, or of none. The caller must hold a snapshot that has `base`.

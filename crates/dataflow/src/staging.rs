@@ -2,9 +2,10 @@
 
 use std::io::Write;
 
+use bytes::Bytes;
 use cluster::{Place, Staged, WriteId};
-use exact::{Error, Result};
-use futures::future::BoxFuture;
+use exact::{Code, Error, Result};
+use futures::future::{BoxFuture, ok};
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
@@ -61,8 +62,18 @@ impl Staging {
             self.done.push(oldest.ok_or_else(|| Error::internal("a segment in flight is gone"))?);
         }
         let (cluster, write) = (self.dataflow.cluster.clone(), self.write);
-        let mut writer = cluster.writer().map_err(from_cluster)?;
-        writer.write_all(content).map_err(from_io)?;
+        let written = cluster.writer().map_err(from_cluster);
+        let writer = match written.and_then(|mut it| it.write_all(content).map(|()| it).map_err(from_io)) {
+            // Other nodes fetch it from memory, so only one is under way at a time.
+            Err(error) if error.code == Code::DISK_FULL => {
+                let content = Bytes::copy_from_slice(content);
+                let staging = async move { cluster.stage_bytes(write, place, content).await.map_err(from_cluster) };
+                let staged = coordinate(staging).await?;
+                self.in_flight.push_back(ok((staged, rows)).boxed());
+                return Ok(());
+            }
+            writer => writer?,
+        };
         let staging = async move { Ok((cluster.stage(write, place, writer).await.map_err(from_cluster)?, rows)) };
         self.in_flight.push_back(coordinate(staging).boxed());
         Ok(())

@@ -33,7 +33,7 @@ pub(super) struct Cache {
     pub notices: BTreeMap<String, Noticed>,
     /// Proposals that are newer than the view.
     pub warnings: Vec<Warning>,
-    /// The latest warning that this node has confirmed as a bystander.
+    /// The latest warning that this node may have confirmed as a bystander.
     pub stood_by: Revision,
     pub last_reader: Option<Instant>,
     pub sightings: Sightings,

@@ -38,6 +38,7 @@ use super::mirror::{Depths, Mirror, MirrorDigests, MirrorUpdate, heading};
 use super::{Catalog, Outcome, Read, Transaction, catalog_is_unreachable};
 use crate::Result;
 use crate::context::Context;
+use crate::encoding::encode;
 use crate::placement::HEARTBEAT;
 
 /// How long a routine heartbeat waits for the others, which were told to come at the same moment.
@@ -45,6 +46,8 @@ const GATHER_FOR: Duration = Duration::from_millis(30);
 /// Those that come late share the next batch.
 const ROUTINE_BATCHES_APART: Duration = Duration::from_millis(250);
 const BATCH_MAX: usize = 256;
+/// A third of what etcd takes in one request.
+const BATCH_BYTES_MAX: usize = 512 << 10;
 /// To look for changes costs etcd a pass over the state. Not to costs a second transaction, if there are any.
 const CHANGES_EXPECTED_FOR: Duration = Duration::from_secs(5);
 /// A delegate that nobody has asked for so long has no members.
@@ -169,11 +172,13 @@ impl Delegate {
         let most = BATCH_MAX.min(self.backend.conditions_max() / 2);
         let mut queue = self.queue.lock();
         queue.waiting.retain(|waiting| !waiting.reply.is_closed());
-        let (mut count, mut changed) = (0, BTreeSet::new());
+        let (mut count, mut bytes, mut changed) = (0, 0, BTreeSet::new());
         // etcd refuses a transaction that could change one key twice.
         let fits = |waiting: &mut Waiting| {
             count += 1;
-            count <= most && waiting.transaction.changes.iter().all(|(key, _)| changed.insert(key.clone()))
+            bytes += encode(&waiting.transaction).len();
+            let has_room = count == 1 || (count <= most && bytes <= BATCH_BYTES_MAX);
+            has_room && waiting.transaction.changes.iter().all(|(key, _)| changed.insert(key.clone()))
         };
         let batch = Vec::from_iter(queue.waiting.extract_if(.., fits));
         queue.is_served = !batch.is_empty();

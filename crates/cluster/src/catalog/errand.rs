@@ -7,7 +7,8 @@
 //! | otherwise | the first node of its group that is up, those of the next two groups, the next two of its own, whoever served it last, and itself |
 //!
 //! The next is asked as soon as one is silent or declines. It is also asked when one is overdue, but only until three are
-//! at it. Those are delegates already, so a catalog that is slow or away gets no new clients.
+//! at it. Those are delegates already, so a catalog that is slow or away gets no new clients. Where there are zones, the three lie in
+//! three. A small cluster on an operator's etcd has no voters to mark three that are cut off as down, so its nodes then ask it themselves.
 //!
 //! A delegate serves only a member that would have called the same catalog. Where the nodes run the voters, the two must
 //! follow the same recovery and know a voter in common. On an operator's etcd, each must be on the other's list of
@@ -30,10 +31,12 @@ use super::view::View;
 use super::{Outcome, Transaction};
 use crate::context::RETRY_AFTER;
 use crate::placement::{GroupId, HEARTBEAT, Map};
-use crate::{Error, Result};
+use crate::{Error, NodeId, Result};
 
 /// One more than may be lost.
 const DELEGATES_AT_ONCE: usize = 3;
+/// So many clients are no burden to an operator's etcd.
+const DIRECT_CLIENTS_MAX: usize = 48;
 const OVERDUE_AFTER_MIN: Duration = Duration::from_secs(1);
 const OVERDUE_AFTER_MAX: Duration = Duration::from_secs(3);
 /// How long a stand-in is asked first.
@@ -83,17 +86,20 @@ pub(super) struct Route {
     pub next_heartbeat: Option<Instant>,
 }
 
-/// The nodes that a map names as a node's delegates, best first.
+/// The nodes that a map names as a node's delegates, best first. One may come twice.
 fn delegates(view: &View, turn: u64) -> Vec<String> {
-    let mut groups = BTreeMap::<GroupId, Vec<&String>>::new();
-    for member in view.map.members.values().filter(|member| member.is_up() && member.takes_shards()) {
-        groups.entry(member.group).or_default().push(&member.address);
+    let mut groups = BTreeMap::<GroupId, Vec<NodeId>>::new();
+    for (node, member) in view.map.members.iter().filter(|(_, member)| member.is_up() && member.takes_shards()) {
+        groups.entry(member.group).or_default().push(*node);
     }
     let any_group = || groups.keys().nth(turn as usize % groups.len().max(1)).copied();
     let home = view.me.map(|me| view.map.members[&me].group).or_else(any_group).unwrap_or_default();
-    let firsts = groups.range(home..).chain(groups.range(..home)).map(|(_, nodes)| nodes[0]).take(DELEGATES_AT_ONCE);
-    let stand_ins = groups.get(&home).into_iter().flatten().copied().take(DELEGATES_AT_ONCE).skip(1);
-    firsts.chain(stand_ins).cloned().collect()
+    let firsts = groups.range(home..).chain(groups.range(..home)).map(|(_, nodes)| nodes[0]);
+    let stand_ins = groups.get(&home).into_iter().flatten().copied().skip(1);
+    let mut zones = BTreeSet::new();
+    let spread = firsts.clone().chain(stand_ins.clone()).filter(|node| zones.insert(view.map.zone(*node)));
+    let others = firsts.take(DELEGATES_AT_ONCE).chain(stand_ins.take(DELEGATES_AT_ONCE - 1));
+    spread.take(DELEGATES_AT_ONCE).chain(others).map(|node| view.map.address(node).to_owned()).collect()
 }
 
 fn unexpected() -> Error {
@@ -250,12 +256,14 @@ impl CatalogClient {
     async fn race(&self, candidates: Vec<String>, call: &CatalogCall) -> Option<Result<CatalogAnswer>> {
         let overdue_after = (self.route.lock().took * 3).clamp(OVERDUE_AFTER_MIN, OVERDUE_AFTER_MAX);
         let (mut answers, mut silences) = (FuturesUnordered::new(), FuturesUnordered::new());
-        let (mut unasked, mut at_it) = (candidates.iter().peekable(), BTreeSet::new());
+        let (mut unasked, mut at_it) = (Vec::from_iter(&candidates), BTreeSet::new());
+        let may_go_round = self.backend.voting().is_none() && self.view().map.members.len() <= DIRECT_CLIENTS_MAX;
+        let goes_round = |candidate: &String| may_go_round && *candidate == self.context.settings.address;
         let mut next_at = Instant::now();
         loop {
-            let may_ask = at_it.len() < DELEGATES_AT_ONCE && unasked.peek().is_some();
-            if let Some(candidate) = unasked.next_if(|_| may_ask && next_at <= Instant::now()) {
-                let asked = Instant::now();
+            let next = unasked.iter().position(|candidate| at_it.len() < DELEGATES_AT_ONCE || goes_round(candidate));
+            if let Some(next) = next.filter(|_| next_at <= Instant::now()) {
+                let (candidate, asked) = (unasked.remove(next), Instant::now());
                 answers.push(async move { (candidate, asked, self.ask_delegate(candidate, call.clone()).await) });
                 silences.push(self.silence_of(candidate));
                 at_it.insert(candidate);
@@ -274,7 +282,7 @@ impl CatalogClient {
                     None => candidate,
                 },
                 Some(candidate) = silences.next() => candidate,
-                () = sleep_until(next_at), if may_ask => continue,
+                () = sleep_until(next_at), if next.is_some() => continue,
             };
             if at_it.remove(failed) || answers.is_empty() {
                 next_at = Instant::now();

@@ -34,6 +34,8 @@ use crate::{Error, Result};
 
 /// A node that has had no reader for so long is a bystander.
 const BYSTANDER_AFTER: Duration = Duration::from_secs(120);
+/// Keeps a heartbeat to a few kilobytes, however many names change beside an open transaction.
+const PINS_LISTED_MAX: usize = 64;
 
 /// This node's way to the catalog: transactions, and a cached view that the lease lets it trust.
 pub(crate) struct CatalogClient {
@@ -337,7 +339,8 @@ impl CatalogClient {
         let began = self.now();
         let Settings { incarnation, folder_lock, authority, .. } = self.context.settings;
         let old = self.view();
-        let superseded = old.state.superseded.iter().map(|(_, _, superseded)| superseded.manifest);
+        let held = Vec::from_iter(old.state.superseded.iter().filter(|(.., it)| self.pins.is_pinned(&it.manifest)));
+        let (unlisted, listed) = held.split_at(held.len().saturating_sub(PINS_LISTED_MAX));
         let fitness = self.cache.lock().fitness;
         let heartbeat = Heartbeat {
             label: self.context.settings.label.clone(),
@@ -347,7 +350,8 @@ impl CatalogClient {
             fitness,
             busy_for: (self.context.settings.busy_for)(),
             seen: old.revision,
-            pinned: superseded.filter(|manifest| self.pins.is_pinned(manifest)).collect(),
+            pinned: listed.iter().map(|(.., superseded)| superseded.manifest).collect(),
+            pinned_between: unlisted.first().zip(unlisted.last()).map(|((first, ..), (last, ..))| (*first, *last)),
             writes: self.running_writes.lock().clone().into_iter().collect(),
             standing: *self.context.standing.lock(),
             process: Some(Process { incarnation, folder_lock, authority }),
@@ -401,6 +405,10 @@ impl CatalogClient {
         if cache.remembered_until(self.now()).is_none() {
             cache.watched_from = view.revision;
             cache.sightings = Sightings::default();
+        }
+        // Another process may have held this address's lease meanwhile, and have confirmed a warning as a bystander.
+        if !cache.is_recent(self.now()) {
+            cache.stood_by = cache.stood_by.max(view.revision);
         }
         cache.sightings.note(view.revision);
         cache.renewed = Some(began);

@@ -132,8 +132,10 @@ pub struct Heartbeat {
     pub busy_for: Duration,
     /// The revision that its cache had reached. The two lists are complete as of then.
     pub seen: Revision,
-    /// The superseded manifests that its readers hold.
+    /// The superseded manifests that its readers hold, or the latest of them.
     pub pinned: Vec<Segment>,
+    /// The first and last stamp of those that are too many to list. All that were superseded between them count as held.
+    pub pinned_between: Option<(Revision, Revision)>,
     /// The keys of the writes that it coordinates, with their progress.
     pub writes: Vec<(String, f32)>,
     #[serde(default)]
@@ -170,7 +172,7 @@ pub struct Standing {
 pub enum Fitness {
     #[default]
     Fit,
-    /// Its machine hardly lets it run.
+    /// Its machine hardly lets it run, or its network loses packets.
     Limping,
     /// It is about to exit.
     Leaving,

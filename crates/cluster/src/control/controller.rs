@@ -459,17 +459,18 @@ impl Controller<'_> {
     /// A manifest that is `carried` has its segments kept by later ones of its name. So while it is read, the first of
     /// those that is not carried stays too.
     fn unread_manifests<'a>(&self, view: &'a View, kept_before: Revision) -> Vec<&'a String> {
-        let mut pinned: BTreeSet<_> = self.live_heartbeats(view).flat_map(|(_, heartbeat)| &heartbeat.pinned).collect();
+        let pinned: BTreeSet<_> = self.live_heartbeats(view).flat_map(|(_, heartbeat)| &heartbeat.pinned).collect();
+        let spans: BTreeSet<_> = self.live_heartbeats(view).filter_map(|(_, it)| it.pinned_between).collect();
+        let is_spanned = |stamp: Revision| spans.iter().any(|(first, last)| (*first..=*last).contains(&stamp));
         // One that has another name is safe, and will be listed as superseded again when it loses that.
-        for pin in view.state.pins() {
-            pinned.remove(&pin.id);
-        }
+        let named = BTreeSet::from_iter(view.state.pins().iter().map(|pin| pin.id));
         let seen_by_all = self.seen_by_all(view);
         let mut relied_on = BTreeSet::new();
         let mut released = Vec::new();
         for (stamp, key, superseded) in &view.state.superseded {
+            let is_pinned = pinned.contains(&superseded.manifest) || is_spanned(*stamp);
             let is_read = *stamp > seen_by_all
-                || pinned.contains(&superseded.manifest)
+                || (is_pinned && !named.contains(&superseded.manifest))
                 || superseded.manifest.write().0 < kept_before;
             let keeps_earlier = !superseded.carried && relied_on.remove(&superseded.name);
             if is_read && superseded.carried {

@@ -9,10 +9,12 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
 
+use super::links::Links;
 use crate::catalog::lease::CatalogClient;
 use crate::catalog::record::{self, Fitness};
 use crate::catalog::{Read, Transaction};
 use crate::context::RETRY_AFTER;
+use crate::transport::peers::Peers;
 
 /// A few of the controller's rounds. If the whole cluster is stopping, there may be none.
 const LEAVE_WITHIN: Duration = Duration::from_secs(3);
@@ -52,14 +54,19 @@ pub(crate) async fn leave(catalog: &CatalogClient) {
     catalog.backend.hand_over().await;
 }
 
-/// Has the node step aside for as long as its machine hardly lets it run.
-pub(crate) async fn watch_for_limping(catalog: Arc<CatalogClient>) {
+/// Has the node step aside for as long as its machine hardly lets it run, or its network loses packets.
+pub(crate) async fn watch_for_limping(catalog: Arc<CatalogClient>, peers: Arc<Peers>) {
+    let links = Links::default();
+    tokio::join!(biased; links.keep_calling(&catalog, &peers), step_aside_while_limping(&catalog, &links));
+}
+
+async fn step_aside_while_limping(catalog: &CatalogClient, links: &Links) {
     let mut is_aside = false;
     let mut contrary_windows = 0;
     loop {
         let settings = &catalog.context.settings;
-        let should_be_aside =
-            limps_for_a_window(&*settings.busy_for).await && catalog.view().map.can_do_without(&settings.address);
+        let limps = limps_for_a_window(&*settings.busy_for).await || links.are_lossy();
+        let should_be_aside = limps && catalog.view().map.can_do_without(&settings.address);
         contrary_windows = if should_be_aside == is_aside { 0 } else { contrary_windows + 1 };
         if contrary_windows == if is_aside { WINDOWS_TO_RETURN } else { WINDOWS_TO_STEP_ASIDE } {
             is_aside = should_be_aside;

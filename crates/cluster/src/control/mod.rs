@@ -5,6 +5,7 @@
 pub(crate) mod controller;
 pub(crate) mod fitness;
 pub(crate) mod health;
+mod links;
 pub(crate) mod lookout;
 pub(crate) mod retirement;
 pub(crate) mod watchdog;

@@ -1,6 +1,7 @@
 //! The real etcd, folder and network, as the voters' supervision needs them.
 
 use std::hash::{BuildHasher, RandomState};
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -18,7 +19,7 @@ use crate::transport::address::Address;
 use crate::transport::grpc::Connections;
 use crate::voters::history::History;
 use crate::voters::host::{Aside, CaughtUp, Change, Exit, Host, Start, Status};
-use crate::voters::membership::{DiskReport, EtcdMember, MemberId, Membership, Question, Report};
+use crate::voters::membership::{DiskReport, EtcdMember, LastChange, MemberId, Membership, Question, Report};
 use crate::{Error, Result};
 
 pub(super) const VOTER_METHOD: &str = "/whatif.Peer/Voter";
@@ -75,6 +76,10 @@ impl Host for Local {
         self.connections.invoke(node, VOTER_METHOD, question).await
     }
 
+    async fn resolve(&self, node: &str) -> Result<Vec<SocketAddr>> {
+        Ok(tokio::net::lookup_host(node).await?.collect())
+    }
+
     async fn save_membership(&self, membership: &Membership) -> Result<()> {
         // Written twice, so that damage shows.
         let content = encode(&(membership, membership));
@@ -97,8 +102,8 @@ impl Host for Local {
         Ok(self.in_folder(|folder| log::read_end(&process::log_folder(folder))).await??)
     }
 
-    async fn members_changed_at(&self) -> Result<u64> {
-        Ok(self.in_folder(|folder| log::members_changed_at(&process::log_folder(folder))).await??)
+    async fn last_change(&self) -> Result<LastChange> {
+        Ok(self.in_folder(|folder| log::last_change(&process::log_folder(folder))).await??)
     }
 
     async fn name_reign(&self, term: u64) -> Result<Option<Reign>> {

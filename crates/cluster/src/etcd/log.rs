@@ -13,7 +13,7 @@ use prost::Message;
 
 use crate::catalog::mark::LogEnd;
 use crate::disk::folder::replace_file;
-use crate::voters::membership::MemberId;
+use crate::voters::membership::{LastChange, MemberId};
 
 const METADATA: i64 = 1;
 const ENTRY: i64 = 2;
@@ -92,18 +92,25 @@ pub(super) fn read_end(folder: &Path) -> io::Result<Option<(MemberId, LogEnd)>> 
 
 /// The index after which the entries of a term begin, if the newest file shows that.
 pub(super) fn term_began_after(folder: &Path, term: u64) -> io::Result<Option<u64>> {
-    Ok(newest_entries(folder)?.into_iter().find(|entry| entry.term == term).and_then(|it| it.index.checked_sub(1)))
+    let file = newest_file(folder)?;
+    Ok(decoded::<Entry>(&file, ENTRY).find(|entry| entry.term == term).and_then(|it| it.index.checked_sub(1)))
 }
 
-/// The index of the last change of members in the newest file, or 0.
-pub(super) fn members_changed_at(folder: &Path) -> io::Result<u64> {
-    Ok(newest_entries(folder)?.into_iter().rfind(|entry| entry.kind != 0).map_or(0, |entry| entry.index))
+/// The last change of members in the newest file.
+pub(super) fn last_change(folder: &Path) -> io::Result<LastChange> {
+    let file = newest_file(folder)?;
+    let index = decoded::<Entry>(&file, ENTRY).filter(|entry| entry.kind != 0).last().map_or(0, |entry| entry.index);
+    let committed = decoded::<HardState>(&file, STATE).last().map_or(0, |state| state.commit);
+    Ok(LastChange { index, is_open: index > committed })
 }
 
-fn newest_entries(folder: &Path) -> io::Result<Vec<Entry>> {
-    let content = files(folder, "wal")?.pop().map(fs::read).transpose()?.unwrap_or_default();
-    let entries = records(&content).filter(|(record, _)| record.kind == ENTRY);
-    Ok(entries.filter_map(|(record, _)| Entry::decode(&record.data[..]).ok()).collect())
+fn newest_file(folder: &Path) -> io::Result<Vec<u8>> {
+    Ok(files(folder, "wal")?.pop().map(fs::read).transpose()?.unwrap_or_default())
+}
+
+fn decoded<T: Message + Default>(file: &[u8], kind: i64) -> impl Iterator<Item = T> {
+    let records = records(file).filter(move |(record, _)| record.kind == kind);
+    records.filter_map(|(record, _)| T::decode(&record.data[..]).ok())
 }
 
 /// Writes the empty log of a new member. Left to do that itself, etcd would first call on every other member, and wait
@@ -246,5 +253,17 @@ mod tests {
         File::options().write(true).open(&path).unwrap().write_all_at(rest, end).unwrap();
         assert_eq!(commit_all(folder.path()).unwrap().0, 1);
         assert_eq!(fs::read(path.with_extension(format!("from-{end}"))).unwrap(), rest);
+    }
+
+    #[test]
+    fn a_change_of_members_is_open_until_the_log_has_noted_its_commit() {
+        let folder = tempfile::tempdir().unwrap();
+        for (commit, is_open) in [(8, true), (9, false)] {
+            let change = (ENTRY, Entry { kind: 1, term: 2, index: 9 }.encode_to_vec());
+            let state = (STATE, HardState { term: 2, vote: 1, commit }.encode_to_vec());
+            let content = [change, state].map(|(kind, data)| framed(&Record { kind, checksum: 0, data }));
+            fs::write(folder.path().join(FIRST_FILE), content.concat()).unwrap();
+            assert_eq!(last_change(folder.path()).unwrap(), LastChange { index: 9, is_open });
+        }
     }
 }

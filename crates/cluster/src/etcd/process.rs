@@ -198,40 +198,51 @@ pub(super) fn prepare(folder: &Path, tls: Option<&Tls>) -> Result<()> {
 /// Removes etcd's data. It loses its name first, so that a crash cannot leave half a log.
 pub(super) fn discard(folder: &Path) -> Result<()> {
     let (data, discarded) = (data_folder(folder), folder.join("discarded"));
-    if discarded.try_exists()? {
-        fs::remove_dir_all(&discarded)?;
-    }
+    clear_away(&discarded)?;
     if data.try_exists()? {
         fs::rename(data, &discarded)?;
         sync_folder(folder)?;
-        fs::remove_dir_all(&discarded)?;
+        clear_away(&discarded)?;
     }
     Ok(())
 }
 
+/// Frees a folder's name. What a damaged file system will not remove gets another, lest it keep the node from voting.
+fn clear_away(folder: &Path) -> Result<()> {
+    if folder.try_exists()?
+        && let Err(error) = fs::remove_dir_all(folder)
+    {
+        let remains = free_name(&folder.with_file_name("set-aside-damaged"))?;
+        fs::rename(folder, &remains)?;
+        tracing::warn!(%error, at = %remains.display(), "a former log of the voter cannot be removed");
+    }
+    Ok(())
+}
+
+/// This one, with a number if it is taken.
+fn free_name(wanted: &Path) -> Result<PathBuf> {
+    let (mut name, mut number) = (wanted.to_owned(), 1);
+    while name.try_exists()? {
+        (name, number) = (wanted.to_owned(), number + 1);
+        name.as_mut_os_string().push(format!("-{number}"));
+    }
+    Ok(name)
+}
+
 /// Keeps etcd's data under another name. Tells where, if there was any.
 pub(super) fn set_aside(folder: &Path, why: Aside) -> Result<Option<PathBuf>> {
-    if log::files(&log_folder(folder), "wal")?.is_empty() {
+    if log::files(&log_folder(folder), "wal").is_ok_and(|files| files.is_empty()) {
         return discard(folder).map(|()| None);
     }
     let aside = match why {
         Aside::Unproven => folder.join("set-aside-unproven"),
-        Aside::Refuted => {
-            let suffixes = std::iter::once(String::new()).chain((2u64..).map(|number| format!("-{number}")));
-            let mut names = suffixes.map(|suffix| folder.join(format!("set-aside-refuted{suffix}")));
-            loop {
-                let name = names.next().expect("the numbers do not run out");
-                if !name.try_exists()? {
-                    break name;
-                }
-            }
-        }
+        Aside::Refuted => free_name(&folder.join("set-aside-refuted"))?,
     };
     if let Err(error) = log::shrink(&log_folder(folder)) {
         tracing::warn!(%error, "a log that is set aside keeps its room");
     }
-    if matches!(why, Aside::Unproven) && aside.try_exists()? {
-        fs::remove_dir_all(&aside)?;
+    if matches!(why, Aside::Unproven) {
+        clear_away(&aside)?;
     }
     fs::rename(data_folder(folder), &aside)?;
     sync_folder(folder)?;
@@ -321,7 +332,19 @@ mod tests {
         log::create(&log, 1, 7).unwrap();
         fs::rename(&log, &moved).unwrap();
         std::os::unix::fs::symlink(&log, &log).unwrap();
-        assert!(set_aside(folder.path(), Aside::Unproven).is_err());
-        assert_eq!(log::read_end(&moved).unwrap().unwrap().0, 1);
+        let aside = set_aside(folder.path(), Aside::Unproven).unwrap().unwrap();
+        assert_eq!(log::read_end(&aside.join("moved")).unwrap().unwrap().0, 1);
+        log::create(&log, 2, 7).unwrap();
+    }
+
+    #[test]
+    fn a_former_log_that_cannot_be_removed_is_in_nobodys_way() {
+        let folder = tempfile::tempdir().unwrap();
+        for name in ["set-aside-unproven", "discarded"] {
+            fs::write(folder.path().join(name), "no folder").unwrap();
+        }
+        log::create(&log_folder(folder.path()), 1, 7).unwrap();
+        set_aside(folder.path(), Aside::Unproven).unwrap();
+        discard(folder.path()).unwrap();
     }
 }

@@ -122,12 +122,14 @@ impl Map {
         self.members.values().filter(|member| !member.retiring).count()
     }
 
-    /// Whether the others can do without this node. When many limp, the trouble is not theirs.
+    /// Whether the others can do without this node. When many limp, the trouble is not theirs, unless they are one zone of three.
     pub fn can_do_without(&self, address: &str) -> bool {
         let others = || self.members.values().filter(|member| member.address != address);
         let up = others().filter(|member| member.is_up()).count();
         let down = others().filter(|member| member.liveness == Liveness::Down).count();
-        losses_survived(up + 1) == 2 && down <= self.members.len() / NODES_FOR_EACH_ASIDE
+        let zone = self.find(address).and_then(|node| self.zone(node)).filter(|_| self.votes_a_zone_max().is_some());
+        let is_one_zone = zone.is_some() && others().all(|member| member.is_up() || member.zone.as_deref() == zone);
+        losses_survived(up + 1) == 2 && (down <= self.members.len() / NODES_FOR_EACH_ASIDE || is_one_zone)
     }
 
     /// How many copies a commit needs. Nodes that are down do not lower it.

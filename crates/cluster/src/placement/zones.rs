@@ -298,6 +298,15 @@ mod tests {
     }
 
     #[test]
+    fn a_whole_zone_may_step_aside_but_no_node_beside_it() {
+        for (sizes, may) in [(&[3, 3, 3][..], true), (&[3, 6], false), (&[3, 2, 1], false)] {
+            let mut map = zoned(sizes);
+            map.members.values_mut().take(2).for_each(|member| member.liveness = Liveness::Down);
+            assert_eq!(["node2", "node3"].map(|node| map.can_do_without(node)), [may, false], "{sizes:?}");
+        }
+    }
+
+    #[test]
     fn three_of_five_voters_in_one_zone_do_not_survive_it() {
         let map = zoned(&[3, 3, 3]);
         assert!(map.survives_a_zone(&[0, 1, 3, 4, 6], 5));

@@ -5,6 +5,7 @@
 //!
 //! Copies belong with the holders of the segment's shard. If a holder is away or has no room, another node
 //! takes its copy, in a zone that has none if it can, and repair brings it home later. A commit never has fewer copies for that.
+//! Only a shuffle's rows, which can be made again, do with the copies that can be had.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -19,7 +20,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use super::fetch::Fetcher;
 use super::given_up::GivenUp;
-use super::scratch::ScratchWrites;
+use super::scratch::{ScratchWrites, is_scratch};
 use super::surplus::Surplus;
 use crate::catalog::lease::CatalogClient;
 use crate::catalog::record::Revision;
@@ -81,15 +82,30 @@ impl Replicator {
     }
 
     pub async fn stage_bytes(&self, write: WriteId, place: Place, content: Bytes) -> Result<Staged> {
-        let segment = Segment(SegmentId::of(write.0, place.tag(), &content));
-        self.store(segment, content).await?;
-        self.stage(segment, PingTimeout::Long, &NOBODY).await
+        self.stage_bytes_among(write, place, content, PingTimeout::Long, &NOBODY).await
     }
 
-    /// Gives a segment that is synced here the rest of its copies, on the `preferred` nodes if they will do.
+    pub async fn stage_bytes_among(
+        &self,
+        write: WriteId,
+        place: Place,
+        content: Bytes,
+        ping_timeout: PingTimeout,
+        preferred: &BTreeSet<String>,
+    ) -> Result<Staged> {
+        let segment = Segment(SegmentId::of(write.0, place.tag(), &content));
+        let unstored = match self.store(segment, content.clone()).await {
+            Err(Error::DiskFull(_)) if self.catalog.view().map.members.len() > 1 => Some(content),
+            stored => stored.map(|()| None)?,
+        };
+        self.stage(segment, unstored, ping_timeout, preferred).await
+    }
+
+    /// Gives a segment its copies, on the `preferred` nodes if they will do. It is synced here, or else `unstored` for want of room.
     pub async fn stage(
         &self,
         segment: Segment,
+        unstored: Option<Bytes>,
         ping_timeout: PingTimeout,
         preferred: &BTreeSet<String>,
     ) -> Result<Staged> {
@@ -99,7 +115,11 @@ impl Replicator {
             return Err(Error::Invalid(format!("there is no {:?}", segment.place())));
         }
         let small = segment.bytes() <= CHUNK_BYTES && view.map.copies() > 1;
-        let content = if small { self.disk.read_range(segment, 0, CHUNK_BYTES).await? } else { None };
+        let _offer = unstored.clone().map(|content| self.fetcher.offer(segment, content));
+        let content = match unstored {
+            None if small => self.disk.read_range(segment, 0, CHUNK_BYTES).await?,
+            content => content.filter(|_| small),
+        };
         let sources = vec![self.context.settings.address.clone()];
         let copies = self.replicate(segment, Vec::new(), sources, content, ping_timeout, preferred).await?;
         if segment.place() != Place::Replicated && view.me.is_none_or(|me| !copies.contains(&me)) {
@@ -204,6 +224,7 @@ impl Replicator {
         preferred: &BTreeSet<String>,
     ) -> Result<Vec<NodeId>> {
         let request = Request::Keep { segment, sources, content };
+        let is_shuffled = is_scratch(&segment) && !preferred.is_empty();
         let overdue_after = OVERDUE_AFTER + Duration::from_secs_f64(segment.bytes() as f64 / OVERDUE_BYTES_A_SECOND);
         let (mut deadline, mut backoff) = (None, self.context.settings.backoff());
         loop {
@@ -211,7 +232,8 @@ impl Replicator {
             let home = segment.home(map.shard_count());
             copies.retain(|node| map.members.get(node).is_some_and(Member::keeps_copies));
             let mut untried = map.copy_targets(&segment);
-            untried.retain(|node| !copies.contains(node));
+            let is_away = |node| self.peers.suspicion(&map, node) > 0 && !preferred.contains(map.address(node));
+            untried.retain(|node| !(copies.contains(node) || (is_shuffled && is_away(*node))));
             // Adds the best node to those that have a copy or are making one.
             let mut ask_another = |hoped: &mut Vec<NodeId>| {
                 let places = untried.iter().enumerate().filter_map(|(place, &node)| {
@@ -254,7 +276,7 @@ impl Replicator {
                     None => break,
                 }
             }
-            if map.are_enough(home, &copies) {
+            if map.are_enough(home, &copies) || (is_shuffled && !copies.is_empty()) {
                 return Ok(copies);
             }
             if deadline.is_none_or(|at| Instant::now() >= at) {

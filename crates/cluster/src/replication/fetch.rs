@@ -69,6 +69,8 @@ pub(crate) struct Fetcher {
     pub search: Arc<Search>,
     /// For each segment that is being fetched, so that it is fetched once.
     locks: Mutex<BTreeMap<Segment, Weak<tokio::sync::Mutex<()>>>>,
+    /// See [`Fetcher::offer`].
+    offered: Mutex<BTreeMap<Segment, Weak<Bytes>>>,
     bulk_chunks: Semaphore,
     chunks_giving_way: Semaphore,
     /// See [`Fetcher::keep_no_more`].
@@ -89,6 +91,7 @@ impl Fetcher {
             peers: peers.clone(),
             search: Search::new(catalog, peers),
             locks: Mutex::default(),
+            offered: Mutex::default(),
             bulk_chunks: Semaphore::new(BULK_CHUNKS_IN_FLIGHT),
             chunks_giving_way: Semaphore::new(BULK_CHUNKS_IN_FLIGHT),
             keeps_no_more: AtomicBool::default(),
@@ -135,7 +138,20 @@ impl Fetcher {
         Box::pin(self.borrow(segment)).await
     }
 
+    /// Lets other nodes fetch a segment that is only in memory here, for as long as the result is held.
+    pub fn offer(&self, segment: Segment, content: Bytes) -> Arc<Bytes> {
+        let mut offered = self.offered.lock();
+        offered.retain(|_, content| content.strong_count() > 0);
+        let content = offered.get(&segment).and_then(Weak::upgrade).unwrap_or_else(|| Arc::new(content));
+        offered.insert(segment, Arc::downgrade(&content));
+        content
+    }
+
     pub async fn read_chunk(&self, segment: Segment, offset: u64, gives_way: bool) -> Result<Reply> {
+        if let Some(content) = self.offered.lock().get(&segment).and_then(Weak::upgrade) {
+            let [start, end] = [offset, offset.saturating_add(CHUNK_BYTES)].map(|at| at.min(segment.bytes()) as usize);
+            return Ok(Reply::Chunk(content.slice(start..end)));
+        }
         OptionFuture::from(gives_way.then(|| self.peers.door.give_way())).await;
         let chunk = self.context.pulse.watch(segment, self.disk.read_range(segment, offset, CHUNK_BYTES)).await?;
         Ok(chunk.map_or(Reply::Declined, Reply::Chunk))

@@ -121,3 +121,48 @@ fn members_keep_their_leases_when_two_delegates_fail() {
         });
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_heartbeat_stays_small_and_keeps_all_that_its_node_holds() {
+    let world = World::found_with(SeedableRng::seed_from_u64(0), 3, false).await;
+    let (writer, reader) = (node(&world, 0), node(&world, 1));
+    let replace_all = async || {
+        for name in 0..150 {
+            replace(&writer, &name.to_string()).await.unwrap();
+        }
+        sleep(2 * LEASE).await;
+    };
+    replace_all().await;
+    let held = reader.catalog.view().state.pins();
+    replace_all().await;
+    replace_all().await;
+    assert_eq!(writer.catalog.view().state.superseded.len(), held.len());
+    let bytes = world.catalog.lock()[&record::heartbeat_key("1")].value.len();
+    assert!(bytes < 6000, "{bytes} bytes");
+    drop(held);
+    sleep(2 * LEASE).await;
+    assert!(writer.catalog.view().state.superseded.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bystander_that_restarts_during_a_commit_does_not_answer_the_old_way() {
+    let world = two_groups(1, false).await;
+    world.harm(2, |machine| machine.has_bad_delegates = true);
+    let restarting = async {
+        loop {
+            sleep(Duration::from_secs(2)).await;
+            world.kill(3);
+            world.start(3);
+        }
+    };
+    let writing = async {
+        for _ in 0..10 {
+            assert!(write_and_check(&world).await);
+        }
+    };
+    tokio::select! {
+        biased;
+        () = restarting => {}
+        () = writing => {}
+    }
+}

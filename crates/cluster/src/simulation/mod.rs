@@ -30,6 +30,7 @@ mod quorum;
 mod reading;
 mod senders;
 mod shedding;
+mod staging;
 mod stepping_aside;
 mod stranded;
 mod traffic;

@@ -5,6 +5,7 @@
 //! disks that are started together do lose writes here. A node has one core, which handshakes and calls queue for.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -22,7 +23,7 @@ use crate::disk::folder::Folder;
 use crate::voters::history::History;
 use crate::voters::host::{Aside, CaughtUp, Change, Exit, Host, Start, Status};
 use crate::voters::known::Known;
-use crate::voters::membership::{DiskReport, EtcdMember, MemberId, Membership, Question, Report};
+use crate::voters::membership::{DiskReport, EtcdMember, LastChange, MemberId, Membership, Question, Report};
 use crate::voters::supervisor::Supervisor;
 use crate::{Error, Result};
 
@@ -60,6 +61,11 @@ pub struct Machine {
     pub is_behind_cut: bool,
     /// As the map is to have it.
     pub is_ailing: bool,
+    pub is_retiring: bool,
+    /// Its etcd logs nothing, but still knows its leader.
+    pub is_stalled: bool,
+    /// Its log can be neither read nor removed.
+    pub has_bad_log: bool,
     /// For each answer to a client. It keeps up with its leader all the same.
     pub etcd_takes: Duration,
     /// The nodes that have called it, and its etcd.
@@ -70,7 +76,8 @@ pub struct Machine {
 
 pub struct Model {
     pub machines: Vec<Machine>,
-    pub seeds: usize,
+    /// A name such as `host-1+2` leads to those machines.
+    pub seeds: Vec<String>,
     pub founders: usize,
     leaders: BTreeSet<usize>,
     /// How often a member has been added.
@@ -82,7 +89,7 @@ pub struct Model {
 impl Model {
     pub fn new(seed: u64, zones: Vec<Option<String>>) -> Model {
         let machines = Vec::from_iter(zones.into_iter().map(|zone| Machine { zone, ..Machine::default() }));
-        let (seeds, random) = (machines.len().min(5), StdRng::seed_from_u64(seed));
+        let (seeds, random) = ((0..machines.len().min(5)).map(address).collect(), StdRng::seed_from_u64(seed));
         Model { founders: machines.len(), machines, seeds, leaders: BTreeSet::new(), additions: 0, calls: 0, random }
     }
 
@@ -146,7 +153,7 @@ impl Model {
     }
 
     fn replicate(&mut self, leader: usize) {
-        for (node, _) in Vec::from_iter(self.followers(leader)) {
+        for (node, _) in Vec::from_iter(self.followers(leader).filter(|(node, _)| !self.machines[*node].is_stalled)) {
             let log = Log { id: self.running(node).unwrap().id, ..self.running(leader).unwrap().clone() };
             self.machines[node].disk.log = Some(log);
         }
@@ -176,7 +183,7 @@ impl Port {
             return;
         }
         let (disk, zone) = self.machine(|machine| (machine.disk.clone(), machine.zone.clone()));
-        let seeds = (0..self.model.lock().seeds).map(address).collect();
+        let seeds = self.model.lock().seeds.clone();
         let founders = self.model.lock().founders;
         let known = Known {
             peering: Arc::new(Peering { address: address(self.node), seeds, founders, zone, ..Peering::default() }),
@@ -215,7 +222,8 @@ impl Port {
     }
 
     fn log<T: Default>(&self, look: impl FnOnce(&Log) -> T) -> Result<T> {
-        Ok(self.machine(|machine| machine.disk.log.as_ref().map(look).unwrap_or_default()))
+        let read = |machine: &mut Machine| machine.disk.log.as_ref().map(look).unwrap_or_default();
+        self.machine(|machine| (!machine.has_bad_log).then(|| read(machine))).ok_or_else(unreachable)
     }
 }
 
@@ -245,7 +253,8 @@ impl Host for Port {
     type Process = ();
 
     async fn ask(&self, node: &str, question: Question) -> Result<Report> {
-        let to = machine_at(node);
+        // No certificate has a node's other name.
+        let to = node.parse().map_err(|_| unreachable())?;
         self.travel(to).await;
         let (turn, (node, stop)) = {
             let model = &mut *self.model.lock();
@@ -261,13 +270,18 @@ impl Host for Port {
         tokio::spawn(until(stop, node.answer(question))).await.unwrap().ok_or_else(unreachable)
     }
 
+    async fn resolve(&self, node: &str) -> Result<Vec<SocketAddr>> {
+        let machines = node.trim_start_matches("host-").split('+');
+        Ok(machines.map(|machine| SocketAddr::from(([127, 0, 0, 1], machine_at(machine) as u16))).collect())
+    }
+
     async fn save_membership(&self, membership: &Membership) -> Result<()> {
         self.machine(|machine| machine.disk.membership = membership.clone());
         Ok(())
     }
 
     async fn look_at_disk(&self) -> Result<DiskReport> {
-        self.log(|log| DiskReport { progress: log.end.index, ..DiskReport::default() })
+        Ok(DiskReport { progress: self.log(|log| log.end.index).unwrap_or(0), ..DiskReport::default() })
     }
 
     async fn is_short_of_room(&self) -> Result<bool> {
@@ -282,8 +296,8 @@ impl Host for Port {
         self.log(|log| Some((log.id, log.end)))
     }
 
-    async fn members_changed_at(&self) -> Result<u64> {
-        self.log(|log| log.members_changed_at)
+    async fn last_change(&self) -> Result<LastChange> {
+        self.log(|log| LastChange { index: log.members_changed_at, is_open: false })
     }
 
     async fn name_reign(&self, term: u64) -> Result<Option<Reign>> {
@@ -292,6 +306,7 @@ impl Host for Port {
     }
 
     async fn remove_log(&self, _: Option<Aside>) -> Result<()> {
+        self.log(|_| ())?;
         self.machine(|machine| machine.disk.log = None);
         Ok(())
     }
@@ -329,6 +344,9 @@ impl Host for Port {
     async fn catch_up(&self, node: &str) -> Result<CaughtUp> {
         let node = machine_at(node);
         self.etcd(node).await?;
+        if self.model.lock().machines[node].is_stalled {
+            return std::future::pending().await;
+        }
         let mut model = self.model.lock();
         model.append(node, |_| ())?;
         let Log { end: LogEnd { term, index }, history, .. } = model.running(node).unwrap().clone();

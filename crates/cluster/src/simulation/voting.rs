@@ -71,6 +71,7 @@ impl Site {
             let leader = leader.filter(|&leader| self.0.lock().machines[leader].etcd_takes < SECOND);
             for (index, member) in map.members.values_mut().enumerate() {
                 member.is_ailing = self.0.lock().machines[index].is_ailing;
+                member.retiring = self.0.lock().machines[index].is_retiring;
                 let node = self.node(index).filter(|node| node.opened.is_cancelled());
                 match node {
                     Some(node) if leader.is_some_and(|leader| self.0.lock().reaches(index, leader)) => {
@@ -393,4 +394,53 @@ async fn the_only_spare_node_keeps_the_vote_of_one_that_ails() {
     sleep(60 * SECOND).await;
     assert_eq!(site.voters(), [0, 1, 2, 3, 5].into());
     assert_eq!(site.0.lock().additions, 4 + 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_seed_under_another_name_counts_if_that_leads_only_to_founders() {
+    for (seed, is_founded) in [("host-2", true), ("host-1+2", true), ("host-3", false), ("host-2+3", false)] {
+        let mut model = Model::new(0, vec![None; 3]);
+        model.seeds[2] = seed.into();
+        let site = Site(Arc::new(Mutex::new(model)));
+        site.boot().await;
+        sleep(20 * SECOND).await;
+        assert_eq!(site.0.lock().machines[0].disk.log.is_some(), is_founded, "{seed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_write_waits_for_a_node_that_is_up_and_cannot_vote() {
+    for (nodes, is_stalled) in [(5, false), (5, true), (7, false), (7, true)] {
+        let site = Site::found(0, &[nodes]).await;
+        let set_fault = |has_fault: bool| {
+            let machine = &mut site.0.lock().machines[3];
+            (machine.is_stalled, machine.has_bad_log) = (has_fault && is_stalled, has_fault && !is_stalled);
+            machine.runs_etcd &= !machine.has_bad_log;
+        };
+        set_fault(true);
+        sleep(20 * SECOND).await;
+        for _ in 0..100 {
+            assert_eq!(
+                timeout(SECOND, site.node(1).unwrap().is_at_strength()).await,
+                Ok(true),
+                "{nodes}, {is_stalled}"
+            );
+            assert!(!site.node(3).unwrap().known.lock().voting().votes_here && site.is_whole() == (nodes > 5));
+            sleep(SECOND).await;
+        }
+        set_fault(false);
+        site.within(10, "healing", Site::is_whole).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_voter_retires_beside_dead_nodes_if_the_others_can_take_writes() {
+    let site = Site::found(0, &[7]).await;
+    (5..7).for_each(|node| site.0.lock().kill(node));
+    for retiring in [0, 4] {
+        site.0.lock().machines[retiring].is_retiring = true;
+        sleep(40 * SECOND).await;
+        assert_eq!(site.voters(), [1, 2, 3, 4].into());
+        assert!(site.write(1, 0).await);
+    }
 }

@@ -9,7 +9,8 @@ use rand::SeedableRng;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::client::{self, all_shards, listing};
-use super::world::World;
+use super::crowds::replace;
+use super::world::{World, machine_at};
 use super::{CALM_BETWEEN_ROUNDS, HEALS_WITHIN, await_copies, await_tidy, describe, healthy, paused_runtime};
 use crate::placement::COPIES;
 use crate::{Decision, Place, Segment};
@@ -99,4 +100,28 @@ async fn a_substitute_is_in_a_zone_without_a_copy_and_one_zone_alone_takes_no_wr
     }
     [5, 8].into_iter().for_each(|node| world.fill_disk(node));
     assert!(matches!(stage(0, "more rows").await, Err(crate::Error::DiskFull(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn nodes_that_are_cut_from_an_operators_etcd_stop_no_others() {
+    for (nodes, has_zones) in [(9, true), (9, false), (51, true)] {
+        let world = World::found_with(SeedableRng::seed_from_u64(0), nodes, false).await;
+        let map = world.serving(0).unwrap().catalog.view().map;
+        let cut = map.members.keys().filter(|node| {
+            let group = map.group(map.members[node].group, 0);
+            group[..group.len() / 3].contains(node)
+        });
+        let cut = Vec::from_iter(cut.map(|node| machine_at(map.address(*node))));
+        for node in (0..nodes).filter(|_| has_zones) {
+            world.kill(node);
+            let zone = if cut.contains(&node) { 2 } else { node % 2 };
+            world.harm(node, |machine| machine.zone = Some(zone.to_string()));
+            world.start(node);
+        }
+        sleep(Duration::from_secs(40)).await;
+        cut.iter().for_each(|&node| world.harm(node, |machine| machine.is_cut_from_voters = true));
+        sleep(Duration::from_secs(25)).await;
+        let last = (0..nodes).rfind(|node| !cut.contains(node)).unwrap();
+        assert_eq!(replace(&world.serving(last).unwrap(), "table").await, Ok(()), "{nodes} nodes");
+    }
 }

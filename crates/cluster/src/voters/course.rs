@@ -19,6 +19,8 @@ const FAILED_STARTS_MAX: u32 = 3;
 const DAMAGE_DOUBTED_AFTER: Duration = FORGETS_AFTER.saturating_mul(3);
 /// An etcd that exits within this time cannot run on its log, as when that lacks what it has told its leader it had.
 const STARTED_WITHIN: Duration = Duration::from_secs(10);
+/// How long a voter may take to log what another has, and its node to see that.
+const KEEPS_UP_WITHIN: Duration = Duration::from_secs(5);
 
 #[derive(Debug, PartialEq)]
 pub(super) enum Action {
@@ -141,12 +143,22 @@ impl Known {
             (*id, *has_leader) = (status.map(|status| status.id).or(*id), self.leader.is_some());
         }
         if self.leader.is_some() {
-            (self.failed_starts, self.members_changed_at) = (0, None);
+            (self.failed_starts, self.last_change) = (0, None);
         }
+        self.check_pace(None, Instant::now());
+    }
+
+    /// An etcd whose log does not keep up counts as out of touch, whatever it last said: on a stalled disk it still knows its
+    /// leader. `told` is an index that another voter has reached.
+    pub(super) fn check_pace(&mut self, told: Option<u64>, now: Instant) {
+        let VoterState::Running { has_leader, .. } = &mut self.state else { return };
+        self.owed = self.owed.into_iter().chain(told.map(|index| (index, now))).find(|(index, _)| *index > self.reach);
+        *has_leader &= self.owed.is_none_or(|(_, since)| now - since < KEEPS_UP_WITHIN);
     }
 
     /// Takes the membership from this node's etcd, which knows best while it has a leader.
     pub(super) fn adopt(&mut self, membership: &Membership) {
+        self.reach = self.reach.max(membership.as_of);
         let log = &mut self.memory.log;
         log.electorate = membership.voters().map(|voter| voter.id).collect();
         log.is_learning = false;
@@ -195,9 +207,30 @@ impl Known {
     /// Whether the empty nodes are more than any loss that a cluster survives. A silent seed may be running the cluster.
     fn is_plainly_new(&self, reports: &Reports) -> bool {
         // A seed may go by another name than its own.
-        let has_called = |seed: &String| self.callers.contains_key(reports.get(seed).map_or(seed, |it| &it.node));
+        let has_called = |seed: &String| match reports.get(seed) {
+            Some(report) => self.callers.contains_key(&report.node),
+            None => self.callers.contains_key(seed) || self.leads_only_to_callers(seed),
+        };
         let zones = BTreeSet::from_iter(self.callers.values().filter_map(|caller| caller.zone.as_ref()));
         let is_evident = self.peering.seeds.iter().all(has_called) && zones.len() != 1;
         self.founding.is_allowed() && (is_evident || self.peering.is_fresh)
+    }
+
+    /// A name's addresses of an IP version that no caller uses are no nodes'.
+    fn leads_only_to_callers(&self, seed: &String) -> bool {
+        let sockets = |node| self.sockets.get(node).into_iter().flatten();
+        let callers = BTreeSet::from_iter(self.callers.keys().flat_map(sockets));
+        let mut ends = sockets(seed).filter(|end| callers.iter().any(|it| it.is_ipv4() == end.is_ipv4())).peekable();
+        ends.peek().is_some() && ends.all(|end| callers.contains(end))
+    }
+
+    /// The addresses to look up, if a seed that seems to be missing may be among the callers.
+    pub(super) fn yet_to_resolve(&self) -> Vec<String> {
+        let missing = Vec::from_iter(self.peering.seeds.iter().filter(|seed| !self.callers.contains_key(*seed)));
+        if missing.is_empty() || !self.has_its_founders() {
+            return Vec::new();
+        }
+        let unknown = self.callers.keys().filter(|caller| self.sockets.get(*caller).is_none_or(Vec::is_empty));
+        missing.into_iter().chain(unknown).cloned().collect()
     }
 }

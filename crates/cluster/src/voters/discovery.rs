@@ -62,12 +62,14 @@ impl Known {
             reach: self.reach,
             is_returning: self.could_return(&self.membership.history),
             electorate: self.memory.log.electorate.clone(),
-            members_changed_at: self.members_changed_at.unwrap_or(u64::MAX),
+            members_changed_at: self.last_change.map_or(u64::MAX, |change| change.index),
+            has_open_change: self.last_change.is_some_and(|change| change.is_open),
             testimony: if is_founding { Testimony::Founding } else { self.testimony() },
             is_open: self.is_open && self.voting().votes_here,
             is_slow: self.is_slow && matches!(self.state, VoterState::Running { .. }),
             is_leaving: self.is_leaving,
             nodes: self.map.as_ref().map_or(self.callers.len(), |map| map.members.len()),
+            best_strength: self.best_strength.filter(|_| self.voting().votes_here),
         }
     }
 

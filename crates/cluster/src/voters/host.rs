@@ -1,11 +1,12 @@
 //! What supervision needs of a machine: a network, a folder, and an etcd that it can start, ask and stop.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use async_trait::async_trait;
 
 use super::history::History;
-use super::membership::{DiskReport, EtcdMember, MemberId, Membership, Question, Report};
+use super::membership::{DiskReport, EtcdMember, LastChange, MemberId, Membership, Question, Report};
 use crate::Result;
 use crate::catalog::mark::{LogEnd, Mark, Reign};
 
@@ -72,6 +73,8 @@ pub(crate) trait Host: Send + Sync + 'static {
     type Process: Send + Sync;
 
     async fn ask(&self, node: &str, question: Question) -> Result<Report>;
+    /// Where an address leads.
+    async fn resolve(&self, node: &str) -> Result<Vec<SocketAddr>>;
 
     async fn save_membership(&self, membership: &Membership) -> Result<()>;
     async fn look_at_disk(&self) -> Result<DiskReport>;
@@ -80,8 +83,7 @@ pub(crate) trait Host: Send + Sync + 'static {
     /// Takes the room that a running etcd will need next.
     async fn allocate_ahead(&self) -> Result<()>;
     async fn read_log(&self) -> Result<Option<(MemberId, LogEnd)>>;
-    /// The index of the log's last change of members.
-    async fn members_changed_at(&self) -> Result<u64>;
+    async fn last_change(&self) -> Result<LastChange>;
     /// The reign of a term under a new name, once the log has an entry of that term.
     async fn name_reign(&self, term: u64) -> Result<Option<Reign>>;
     async fn remove_log(&self, aside: Option<Aside>) -> Result<()>;

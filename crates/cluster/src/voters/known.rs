@@ -1,6 +1,7 @@
 //! All that a node knows of the catalog's voters, its own included.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -8,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::history::{Extents, History};
-use super::membership::{DiskReport, EtcdMember, MemberId, Membership, VoterState};
+use super::membership::{DiskReport, EtcdMember, LastChange, MemberId, Membership, VoterState};
 use crate::Result;
 use crate::catalog::Voting;
 use crate::catalog::ledger::checksum;
@@ -54,7 +55,9 @@ pub(crate) struct Known {
     pub map: Option<Arc<Map>>,
     /// The nodes that have asked for a report. Not kept once there is a map.
     pub callers: BTreeMap<String, Caller>,
-    /// Whether one of those has told of a cluster's id, which comes with its first map.
+    /// Where their addresses and the seeds' lead. Only a founder that misses a seed looks that up.
+    pub sockets: BTreeMap<String, Vec<SocketAddr>>,
+    /// Whether a caller has told of a cluster's id, which comes with its first map.
     pub has_heard_of_a_map: bool,
     /// The nodes of other clusters that have been met at this one's addresses.
     pub strangers: BTreeMap<String, Stranger>,
@@ -70,10 +73,14 @@ pub(crate) struct Known {
     pub disk: DiskReport,
     /// The index that the running etcd's log reaches at least.
     pub reach: u64,
+    /// An index that another voter has told of, and when.
+    pub owed: Option<(u64, Instant)>,
+    /// How many voters work, if this one leads and can get no more.
+    pub best_strength: Option<usize>,
     /// Whether this process has begun its log, or seen it have all that a leader had. It is then no old image.
     pub knows_its_log: bool,
-    /// The index of the last change of members in its log. It is read anew whenever the leader is lost.
-    pub members_changed_at: Option<u64>,
+    /// That of its log. It is read anew whenever the leader is lost.
+    pub last_change: Option<LastChange>,
     /// Why the catalog does not start, if only an operator can tell that it may.
     pub doubt: Option<String>,
     /// Whether the running etcd has failed to answer in time.

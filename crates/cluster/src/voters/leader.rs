@@ -12,19 +12,24 @@ use super::history::History;
 use super::host::Change;
 use super::known::Known;
 use super::membership::{EtcdMember, MemberId, Membership, Report, Reports, VoterState};
+use super::prospects::Prospects;
 use super::succession::{Condition, Seat, Step, is_short, next_step};
 use super::troubles::{Sighting, Troubles};
 use crate::catalog::mark::Reign;
-use crate::placement::{Member, Zone, voters_wanted};
+use crate::placement::{Member, Zone, voters_for_a_change, voters_wanted};
 
 /// How many nodes are asked whether they could take a member.
 const CANDIDATES_ASKED: usize = 5;
 /// A vote moves to another zone only after so long without trouble, lest a zone that keeps failing pass votes round.
 const SPREAD_AFTER: Duration = Duration::from_secs(3);
+/// How long no further voter must have been in sight before writes go on without it, and before one retires without it.
+const WRITES_GO_ON_AFTER: Duration = Duration::from_secs(2);
+const RETIRES_WITHOUT_SUCCESSOR_AFTER: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Leader {
     troubles: Troubles,
+    prospects: Prospects,
     /// Since when no voter has been in trouble, and no search has failed.
     calm_since: Option<Instant>,
     /// Moves the search on, past nodes that could not take a member.
@@ -49,9 +54,45 @@ pub(super) struct Plan {
     pub takes_mark: bool,
     /// Whether there is more to do soon.
     pub is_busy: bool,
+    /// What only an operator can mend.
+    pub problem: Option<String>,
+}
+
+impl Stock {
+    fn members(&self) -> impl Iterator<Item = (&EtcdMember, &Seat)> {
+        self.membership.members.iter().zip(&self.seats)
+    }
+
+    fn working(&self) -> impl Iterator<Item = &Seat> {
+        self.seats.iter().filter(|seat| !seat.is_learner && seat.condition == Condition::Works)
+    }
+
+    /// The members that do not vote now, and may soon.
+    fn coming(&self) -> impl Iterator<Item = &String> {
+        let is_coming = |seat: &Seat| seat.is_learner || seat.condition == Condition::Troubled || seat.can_rejoin;
+        self.members().filter(move |(_, seat)| is_coming(seat)).map(|(member, _)| &member.address)
+    }
+
+    /// For a retiring voter that no node can succeed. It goes if the others can take writes, and else this tells what it waits for.
+    fn step_without_successor(&self, known: &Known) -> Result<Step, String> {
+        let retires = |member: &EtcdMember| known.node_at(&member.address).is_some_and(|node| node.retiring);
+        let Some((member, seat)) = self.members().find(|(member, _)| retires(member)) else { return Ok(Step::Rest) };
+        let others = self.working().filter(|other| other.id != seat.id).count();
+        if others >= voters_for_a_change(self.wanted) && !seat.is_last_elsewhere {
+            return Ok(Step::Remove(seat.id));
+        }
+        Err(format!(
+            "node {} cannot retire, since no other can take its vote. Add a node, or start or retire those that are down",
+            member.address
+        ))
+    }
 }
 
 impl Leader {
+    pub fn step_down(&mut self, known: &mut Known) {
+        (*self, known.best_strength) = Default::default();
+    }
+
     /// A voter that has been silent gets less time while the members change, or every step of its replacement would wait.
     pub fn patience(&self, member: &EtcdMember, now: Instant) -> Duration {
         let is_hurried = self.is_changing && self.troubles.is_silent(member, now) && !member.learner;
@@ -105,16 +146,25 @@ impl Leader {
     /// `reports` are those of the candidates. It opens the catalog once all its voters work.
     pub fn decide(&mut self, known: &mut Known, stock: &Stock, reports: &Reports, now: Instant) -> Plan {
         let Stock { membership, seats, wanted, candidates } = stock;
-        let spare = candidates.iter().find(|node| reports.get(*node).is_some_and(|it| can_join(it, membership)));
-        let step = if known.is_leaving { Step::Wait } else { next_step(seats, *wanted, spare.is_some()) };
+        let mut spares = candidates.iter().filter(|node| reports.get(*node).is_some_and(|it| can_join(it, membership)));
+        let coming = Vec::from_iter(stock.coming().chain(spares.clone()));
+        let spare = spares.find(|node| self.prospects.may_try(node, now));
+        let lacks_voters = stock.working().filter(|seat| seat.stays()).count() < *wanted;
+        let hopeless_for = self.prospects.hopeless_for(lacks_voters, &coming, now);
+        known.best_strength = (hopeless_for > WRITES_GO_ON_AFTER).then(|| stock.working().count());
+        let step = match next_step(seats, *wanted, spare.is_some()) {
+            _ if known.is_leaving => Ok(Step::Wait),
+            Step::Rest if hopeless_for > RETIRES_WITHOUT_SUCCESSOR_AFTER => stock.step_without_successor(known),
+            step => Ok(step),
+        };
+        let (problem, step) = (step.as_ref().err().cloned(), step.unwrap_or(Step::Rest));
         let member = |id| membership.members.iter().find(|it| it.id == id).expect("a seat is a member").clone();
         if (spare.is_none() && !candidates.is_empty()) || matches!(step, Step::Remove(id) if member(id).learner) {
             self.failed_candidates += 1;
             self.calm_since = self.calm_since.and(Some(now));
         }
         self.is_changing = !matches!(step, Step::Rest | Step::Wait) || seats.iter().any(|seat| seat.is_learner);
-        known.is_open |=
-            seats.iter().filter(|it| !it.is_learner && it.condition == Condition::Works).count() >= *wanted;
+        known.is_open |= stock.working().count() >= *wanted;
         let changes = match step {
             Step::Rest | Step::Wait => Vec::new(),
             Step::Add => vec![Change::Add(spare.expect("there is a spare").clone())],
@@ -129,7 +179,7 @@ impl Leader {
         };
         self.has_marked &= changes.is_empty();
         let takes_mark = step == Step::Rest && !self.has_marked && known.map.is_some() && self.troubles.is_empty();
-        Plan { changes, takes_mark, is_busy: step != Step::Rest || !known.is_open }
+        Plan { changes, takes_mark, is_busy: step != Step::Rest || !known.is_open, problem }
     }
 
     fn seat(
@@ -142,6 +192,11 @@ impl Leader {
     ) -> Seat {
         let node = known.node_at(&member.address);
         let (condition, is_given_up) = self.troubles.judge(member, seen, node.is_some_and(|it| !it.is_up()), look);
+        let has_failed = if member.learner { condition < Condition::Troubled } else { condition == Condition::Absent };
+        // A node that is silent may merely be restarting.
+        if has_failed && seen.report.is_some() {
+            self.prospects.note_failure(&member.address, look.end);
+        }
         // Votes are not passed round among nodes whose disks are all bad.
         let has_successor =
             known.map.as_ref().is_some_and(|map| all.voters().count() > voters_wanted(map.node_count()));

@@ -1,10 +1,11 @@
 //! Finding out how many voters have all that the catalog has.
 
+use std::future::ready;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::discovery::REPORT_WITHIN;
 use super::host::{CaughtUp, Host};
@@ -14,6 +15,9 @@ use crate::placement::voters_for_a_change;
 
 /// A reign that is not noted by then never will be, as when its record is damaged.
 const REIGN_NOTED_WITHIN: Duration = Duration::from_secs(10);
+/// Voters that are all well have answered by then.
+const LEADER_ASKED_AFTER: Duration = Duration::from_millis(50);
+const LEADER_ANSWERS_WITHIN: Duration = Duration::from_millis(500);
 
 impl Known {
     /// After a recovery, a later reign may have a lower term.
@@ -27,7 +31,24 @@ impl<H: Host> Supervisor<H> {
     /// Whether every voter that the cluster should have, and could have now, is in touch with a leader.
     pub async fn is_at_strength(&self) -> bool {
         let map = self.known.lock().map.clone();
-        self.caught_up(map.map_or(0, |map| map.voters_possible())).await.is_some()
+        let as_many_as_can_vote = async {
+            sleep(LEADER_ASKED_AFTER).await;
+            self.caught_up(self.best_strength().await?).await
+        };
+        tokio::select! {
+            biased;
+            Some(_) = self.caught_up(map.map_or(0, |map| map.voters_possible())) => true,
+            Some(_) = as_many_as_can_vote => true,
+            else => false,
+        }
+    }
+
+    /// A node that is up may still be unable to vote, which only the leader knows (`prospects`).
+    async fn best_strength(&self) -> Option<usize> {
+        let voters = self.known.lock().guides();
+        let reports = FuturesUnordered::from_iter(voters.into_iter().map(|voter| self.reports(vec![voter])));
+        let mut told = reports.filter_map(|reports| ready(reports.values().find_map(|report| report.best_strength)));
+        timeout(LEADER_ANSWERS_WITHIN, told.next()).await.ok()?
     }
 
     /// Whether more voters than a bare quorum have all that the catalog has now. This node is then a witness of that.

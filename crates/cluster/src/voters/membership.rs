@@ -119,6 +119,8 @@ pub(crate) struct Report {
     pub electorate: Vec<MemberId>,
     /// The index of the last change of members in its log. It is the highest of all until the log has been read.
     pub members_changed_at: u64,
+    /// See [`LastChange::is_open`].
+    pub has_open_change: bool,
     pub testimony: Testimony,
     /// Whether it votes in a catalog that nodes may join.
     pub is_open: bool,
@@ -128,6 +130,17 @@ pub(crate) struct Report {
     pub is_leaving: bool,
     /// How many nodes it knows of.
     pub nodes: usize,
+    /// How many voters work, if it leads and can get no more.
+    pub best_strength: Option<usize>,
+}
+
+/// A log's last change of members.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct LastChange {
+    /// 0 if there is none.
+    pub index: u64,
+    /// Whether the log has yet to note that it is committed. etcd then starts with the members from before it.
+    pub is_open: bool,
 }
 
 /// What a look at a voter's folder tells.

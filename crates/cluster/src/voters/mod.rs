@@ -30,6 +30,7 @@ mod leader;
 mod margin;
 pub(crate) mod membership;
 mod proof;
+mod prospects;
 pub(crate) mod resume;
 mod rounds;
 pub(crate) mod strangers;

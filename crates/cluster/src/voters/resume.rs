@@ -43,6 +43,8 @@ pub(crate) enum Obstacle {
         missing: Vec<String>,
     },
     FormerQuorum,
+    /// The best log counts its votes among more voters than can safely start.
+    OpenChange,
 }
 
 impl Obstacle {
@@ -76,6 +78,7 @@ impl Obstacle {
                 missing.join(", ")
             ),
             Obstacle::FormerQuorum => "does not start: too many logs are from before the voters were last changed",
+            Obstacle::OpenChange => "does not start: it stopped while a voter was being removed, and elects no leader",
         };
         format!(
             "the catalog {problem}. Start the other nodes on their own disks or, if those are gone for good, run {recover}"
@@ -148,8 +151,23 @@ pub(crate) fn who_resumes(
     }
     // If the last change of members is missing from the membership, its quorum is one too few, and elects no one.
     let is_too_few = attendance.has_later_change && running.len() == quorum && waited > 2 * FORGETS_AFTER;
-    let needed = quorum + usize::from(is_too_few);
+    // So it is if the membership has a removal that etcd does not know to be committed.
+    let is_stuck = !attendance.has_later_change && running.len() == quorum && waited > FORGETS_AFTER;
+    let open_change = open_change(membership, reports).filter(|_| is_stuck);
+    // Nothing was acknowledged after that. A quorum can now pass one log by, so two must reach it.
+    if open_change.is_some_and(|at| stopped.is_empty() || running.iter().filter(|reach| **reach >= at).count() < 2) {
+        return Err(Obstacle::OpenChange);
+    }
+    let needed = quorum + usize::from(is_too_few || open_change.is_some());
     Ok(stopped.into_iter().map(|(_, address, ..)| address.clone()).take(needed.saturating_sub(running.len())).collect())
+}
+
+/// The index of the last change of members, if the best log that runs has yet to note that it is committed.
+fn open_change(membership: &Membership, reports: &BTreeMap<String, Report>) -> Option<u64> {
+    let logs = membership.voters().filter_map(|voter| reports.get(&voter.address));
+    let running = logs.filter(|report| matches!(report.state, VoterState::Running { .. }));
+    let best = running.max_by_key(|report| (report.reach, !report.has_open_change))?;
+    best.has_open_change.then_some(best.members_changed_at)
 }
 
 /// Also names the members that are missing. `is_reached` tells whether a log that can start ends there or later.
@@ -287,6 +305,19 @@ mod tests {
         let mut reports = stopped(&[9; 5]);
         (1..4).for_each(|id| start(&mut reports, id));
         assert_eq!(at_once(&reports), Ok(vec![]));
+    }
+
+    #[test]
+    fn a_fourth_voter_resumes_if_etcd_still_counts_six_and_no_quorum_would_lack_the_removal() {
+        for (indexes, fourth) in [([9, 9, 9, 8, 8], Ok(vec![3])), ([9, 8, 8, 1, 1], Err(Obstacle::OpenChange))] {
+            let mut reports = stopped(&indexes);
+            (0..3).for_each(|id| start(&mut reports, id));
+            for report in reports.values_mut().filter(|report| report.reach == 9) {
+                (report.members_changed_at, report.has_open_change) = (9, true);
+            }
+            let membership = Membership { as_of: 9, ..membership() };
+            assert_eq!(who_resumes(&membership, &reports, 5, Duration::MAX, None).map(numbers), fourth);
+        }
     }
 
     #[test]

@@ -125,10 +125,10 @@ impl<H: Host> Supervisor<H> {
             if leads {
                 return self.lead(leader).await;
             }
-            *leader = Leader::default();
+            leader.step_down(&mut self.known.lock());
             return if votes { self.unseat_orphaned_leader(own).await.map(|()| false) } else { Ok(true) };
         }
-        *leader = Leader::default();
+        leader.step_down(&mut self.known.lock());
         if state == VoterState::Idle {
             let guide = self.known.lock().guides().into_iter().take(1).collect();
             let reports = self.reports(guide).await;
@@ -137,15 +137,25 @@ impl<H: Host> Supervisor<H> {
             }
         }
         self.look_at_disk().await?;
-        if self.known.lock().members_changed_at.is_none() {
+        if self.known.lock().last_change.is_none() {
             // A node whose disk has failed must still find the voters.
-            let index = self.host.members_changed_at().await.ok();
-            self.known.lock().members_changed_at = index;
+            let change = self.host.last_change().await.ok();
+            self.known.lock().last_change = change;
         }
+        self.resolve_seeds().await;
         let (membership, reports) = self.survey().await;
         let mut process = self.process.lock().await;
         let actions = self.known.lock().set_course(state, &membership, &reports, Instant::now());
         self.take(actions, &mut process).await.map(|()| true)
+    }
+
+    async fn resolve_seeds(&self) {
+        let resolve = async |node: String| {
+            let sockets = within(REPORT_WITHIN, self.host.resolve(&node)).await.unwrap_or_default();
+            self.known.lock().sockets.insert(node, sockets);
+        };
+        let nodes = self.known.lock().yet_to_resolve();
+        join_all(nodes.into_iter().map(resolve)).await;
     }
 
     async fn take(&self, actions: Vec<Action>, process: &mut Option<H::Process>) -> Result<()> {
@@ -293,8 +303,9 @@ impl<H: Host> Supervisor<H> {
         let stock = leader.take_stock(&self.known.lock(), membership, sightings, asked..Instant::now());
         let reports = self.reports(stock.candidates.clone()).await;
         let process = self.process.lock().await;
-        let Plan { changes, takes_mark, is_busy } =
+        let Plan { changes, takes_mark, is_busy, problem } =
             self.note(|known| leader.decide(known, &stock, &reports, Instant::now()));
+        problem.iter().for_each(|problem| self.complain(problem));
         for change in &changes {
             self.change(change).await?;
         }

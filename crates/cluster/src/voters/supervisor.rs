@@ -209,7 +209,11 @@ impl<H: Host> Supervisor<H> {
         });
         advice.iter().for_each(|advice| self.complain(advice));
         if is_meant && self.hear(&call.from, call.membership.clone(), call.secured, call.is_led).await {
-            self.note(|known| known.is_open |= call.is_open);
+            self.note(|known| {
+                known.is_open |= call.is_open;
+                let is_fellow = call.is_led && call.membership.history.epoch == known.memory.log.epoch;
+                known.check_pace(is_fellow.then_some(call.membership.as_of), Instant::now());
+            });
             if call.is_leaving {
                 self.rechecked.notify_one();
             }
@@ -240,6 +244,7 @@ impl<H: Host> Supervisor<H> {
         *process = Some(self.host.start(start)?);
         self.note(|known| {
             known.reach = if let VoterState::Stopped(_, end) = known.state { end.index } else { 0 };
+            known.owed = None;
             known.memory.log.is_learning |= is_learning;
             known.state = VoterState::Running { id, has_leader: false };
         });

@@ -20,7 +20,7 @@ use super::grid::{Grid, ONE_HOP_NODES_MAX};
 use crate::node::Dataflow;
 use crate::tasks::{Job, JobTask, Request};
 
-/// Of one placement group. With one more, a shard could be left without a holder.
+/// Of one placement group. With one more, a shard could be left without a holder. Full disks are left out however many they are.
 const LEFT_OUT_MAX: usize = 2;
 const DISK_FAULTS_KEPT: usize = 256;
 
@@ -37,12 +37,14 @@ pub(super) struct Roll {
     faults: VecDeque<Fault>,
     /// Nodes that have said that their disks are full. That is no guess, so no other fault displaces it.
     full: Vec<Fault>,
+    /// All that ever have.
+    were_full: BTreeSet<String>,
 }
 
 impl Roll {
     pub fn new(exchange: u64) -> Roll {
-        let (grid, groups, faults, full) = Default::default();
-        Roll { exchange, grid, groups, is_explained: true, faults, full }
+        let (grid, groups, faults, full, were_full) = Default::default();
+        Roll { exchange, grid, groups, is_explained: true, faults, full, were_full }
     }
 
     /// For each shard, a node that has all of it and has just answered. Unless the roll has been told why the last attempt
@@ -95,18 +97,19 @@ impl Roll {
         self.explain(BTreeSet::new());
     }
 
-    /// Tells the error that has ended the attempt, in case it has been [`signed`].
-    pub fn note(&mut self, error: &Error) {
-        if let Some(node) = self.grid.nodes().iter().find(|node| error.message.ends_with(&signature(node))) {
-            self.full.insert(0, [node.clone()].into());
-            self.full.truncate(LEFT_OUT_MAX);
-            self.explain(BTreeSet::new());
-        }
+    /// Tells the error that has ended the attempt, in case it has been [`signed`]. Gives whether that is news.
+    pub fn note(&mut self, error: &Error) -> bool {
+        let signer = self.grid.nodes().iter().find(|node| error.message.ends_with(&signature(node)));
+        let Some(node) = signer.cloned() else { return false };
+        self.full.insert(0, [node.clone()].into());
+        self.explain(BTreeSet::new());
+        self.were_full.insert(node)
     }
 
     fn left_out(&self) -> Option<Vec<String>> {
-        let faults = || self.full.iter().chain(&self.faults);
-        to_blame(faults()).or_else(|| to_blame_in_groups(faults().collect(), &self.groups))
+        let full = Vec::from_iter(self.full.iter().flatten().cloned());
+        let others = self.faults.iter().filter(|fault| !full.iter().any(|node| fault.contains(node))).collect();
+        to_blame(self.full.iter().chain(&self.faults)).or_else(|| to_blame_in_groups(full, others, &self.groups))
     }
 
     async fn holders(&mut self, dataflow: &Dataflow, latency: LatencyClass) -> Result<Vec<String>> {
@@ -138,8 +141,11 @@ fn blame_at_most(count: usize, faults: &[&Fault]) -> Option<Vec<String>> {
 }
 
 /// The same where more nodes will do, since they are in several placement groups. Those with the most faults go first.
-fn to_blame_in_groups(mut faults: Vec<&Fault>, groups: &BTreeMap<String, u32>) -> Option<Vec<String>> {
-    let mut blamed: Vec<String> = vec![];
+fn to_blame_in_groups(
+    mut blamed: Vec<String>,
+    mut faults: Vec<&Fault>,
+    groups: &BTreeMap<String, u32>,
+) -> Option<Vec<String>> {
     while !faults.is_empty() {
         let may_go = |node: &&String| {
             blamed.iter().filter(|other| groups.get(*other) == groups.get(*node)).count() < LEFT_OUT_MAX
@@ -286,6 +292,16 @@ mod tests {
         }
         roll.explain([["c".to_owned()].into()].into());
         assert_eq!(roll.left_out().unwrap(), ["b", "a"]);
+    }
+
+    #[test]
+    fn every_full_disk_is_left_out_and_is_news_once() {
+        let mut roll = Roll::new(1);
+        let nodes = ["a", "b", "c", "d", "e"];
+        roll.grid = Arc::new(Grid::new(&nodes.map(|node| (0, node.into())), ONE_HOP_NODES_MAX));
+        let mut note = |node| roll.note(&Error::new(Code::DISK_FULL, signature(node)));
+        assert!(nodes.into_iter().all(&mut note) && !note("a"));
+        assert_eq!(roll.left_out().unwrap().into_iter().sorted().dedup().join(""), "abcde");
     }
 
     #[test]

@@ -39,7 +39,7 @@ use crate::node::Dataflow;
 const FAILURES_MIN: u32 = 5;
 /// So many of them are owed beside the watch's alarms, which may all be false: one for each of two nodes, and the last.
 const REAL_FAILURES_MIN: u32 = 3;
-/// One for each of two nodes, and two for errors that do not say whose disk it is.
+/// For errors that do not say whose disk it is, or name one that was known to be full.
 const FULL_DISKS_MAX: u32 = 4;
 /// One for each of two nodes in trouble, and two false alarms. After that the attempts are patient even if an analyst waits,
 /// since the nodes may only be busy.
@@ -142,8 +142,7 @@ impl<E: Exchange> Rounds<E> {
             let ((senders, sending), nodes) = (plan(&grid), grid.nodes().len());
             match self.attempt(grid, senders.clone(), sending, latency, &mut failures).await {
                 Err(error) if error.code == Code::DISK_FULL && full_disks < FULL_DISKS_MAX => {
-                    self.roll.note(&error);
-                    full_disks += 1;
+                    full_disks += u32::from(!self.roll.note(&error));
                 }
                 Err(error) if error.code == Code::UNREACHABLE => {
                     failures.add();

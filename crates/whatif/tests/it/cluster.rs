@@ -483,6 +483,8 @@ fn a_full_disk_costs_no_copy_and_no_answer() -> Result<()> {
     client.execute("SET merge_limit_terms = 0")?;
     client.execute(&capture("later", 2))?;
     assert_eq!(factors(&service, 0..5, "later")?, [Some(2)]);
+    service.connect(4)?.execute("CREATE TABLE sent_there AS SELECT 7")?;
+    assert_eq!(client.execute("SELECT * FROM sent_there")?.golden_rows(), [["7"]]);
     service.restart(4)?;
     await_health(&service, 0)
 }

@@ -124,14 +124,16 @@ fn a_gather_stands_in_for_a_scenario_whose_shuffle_cannot_be_staged() {
     client.execute("SET merge_limit_terms = 0").unwrap();
     let query = "SELECT count(DISTINCT up % 1000) FROM numbers";
     client.execute(&format!("CREATE CAPTURE kinds AS {query} ALLOW (UPDATE numbers SET up)")).unwrap();
-    // Every shard has a copy on one of the nodes with a full disk.
-    for node in 2..NODES {
-        service.kill(node).unwrap();
-        service.restart_with(node, &[("FAILPOINTS", "store::write=return")]).unwrap();
-        service.wait_until_listening(node).unwrap();
+    // Every shard has a copy on one of the nodes with a full disk. Then no disk has room.
+    for full in [2..NODES, 0..2] {
+        for node in full {
+            service.kill(node).unwrap();
+            service.restart_with(node, &[("FAILPOINTS", "store::write=return")]).unwrap();
+            service.wait_until_listening(node).unwrap();
+        }
+        let answer = connect(&service, 0).execute("WHAT IF (UPDATE numbers SET up = up * 2) SELECT * FROM kinds");
+        assert_eq!(answer.unwrap().golden_rows(), [["500"]]);
     }
-    let answer = client.execute("WHAT IF (UPDATE numbers SET up = up * 2) SELECT * FROM kinds");
-    assert_eq!(answer.unwrap().golden_rows(), [["500"]]);
 }
 
 #[test]
