@@ -96,6 +96,10 @@ class Node:
         self._command[0] = str(binary)
 
     @property
+    def pid(self) -> int:
+        return self._process.pid
+
+    @property
     def running(self):
         return self.exit_status is None
 

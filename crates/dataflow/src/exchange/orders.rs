@@ -31,7 +31,7 @@ use crate::pools::Priority;
 
 /// The head of a message. Its body is what the senders are told, or a parcel's rows.
 #[derive(Serialize, Deserialize)]
-enum Head {
+pub(super) enum Head {
     Order(Order),
     Parcel(Label),
 }

@@ -356,9 +356,11 @@ mod tests {
             }
             for (index, strips) in packed.by_block(&strips) {
                 let (bits, mut twin) = (packed.planes(index).0, [0; 2600]);
-                let count = unpack_portably(bits, 5, 1 << 20, strips, &mut twin);
-                assert_eq!(unpack(bits, (5, 1 << 20), strips, &mut narrow), count);
-                assert_eq!(narrow[..count], twin[..count]);
+                for (least, span) in [(5, 1 << 20), (0, u32::MAX)] {
+                    let count = unpack_portably(bits, least, span, strips, &mut twin);
+                    assert_eq!(unpack(bits, (least, span), strips, &mut narrow), count);
+                    assert_eq!(narrow[..count], twin[..count]);
+                }
             }
         }
     }

@@ -233,16 +233,22 @@ fn each_scenario_takes_the_shortest_way_and_gets_the_same_answer() -> Result<()>
         ("UPDATE calls SET discount = 0.5 WHERE call_id BETWEEN 300000 AND 300900", "level 0", "skipped"),
         ("UPDATE calls SET discount = 0.5 WHERE seconds > 9 AND call_id IN (7, 4711)", "level 0", "skipped"),
     ];
-    for (statement, level, way) in ways {
-        let scenario = format!("WHAT IF ({statement}) SELECT * FROM c ORDER BY 1, 2");
-        larkspur.client.execute("RESET ALL")?;
-        let explained = larkspur.client.execute(&format!("EXPLAIN {scenario}"))?.golden_rows().concat().join("\n");
-        assert!(explained.contains(level) && explained.contains(way), "{explained}");
-        let quick = larkspur.client.execute(&scenario)?;
-        larkspur.client.execute("SET long_scan_terms = '1000M'")?;
-        larkspur.client.execute("SET fast_paths = off")?;
-        assert!(quick.equals(&larkspur.client.execute(&scenario)?, true), "{statement}");
-    }
+    ways.into_iter().try_for_each(|(statement, level, way)| assert_way(&mut larkspur, statement, level, way))?;
+    // One kernel cannot do two aggregations.
+    larkspur.client.execute("RESET ALL")?;
+    larkspur.finest(&format!("SELECT region, max(revenue) FROM ({}) months GROUP BY 1", revenue()), allow)?;
+    assert_way(&mut larkspur, "UPDATE calls SET discount = 0.5 WHERE seconds < 100", "level 0", "Factorised")
+}
+
+fn assert_way(larkspur: &mut Larkspur, statement: &str, level: &str, way: &str) -> Result<()> {
+    let scenario = format!("WHAT IF ({statement}) SELECT * FROM c ORDER BY 1, 2");
+    larkspur.client.execute("RESET ALL")?;
+    let explained = larkspur.client.execute(&format!("EXPLAIN {scenario}"))?.golden_rows().concat().join("\n");
+    assert!(explained.contains(level) && explained.contains(way), "{explained}");
+    let quick = larkspur.client.execute(&scenario)?;
+    larkspur.client.execute("SET long_scan_terms = '1000M'")?;
+    larkspur.client.execute("SET fast_paths = off")?;
+    assert!(quick.equals(&larkspur.client.execute(&scenario)?, true), "{statement}");
     Ok(())
 }
 

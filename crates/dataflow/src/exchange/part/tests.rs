@@ -1,4 +1,4 @@
-//! The parts of several nodes, in one process.
+//! The parts of several nodes, in one process and over real sockets.
 
 use std::time::Duration;
 
@@ -6,14 +6,17 @@ use arrow::array::{ArrayRef, AsArray, Int64Array};
 use arrow::datatypes::Int64Type;
 use async_trait::async_trait;
 use bytes::Bytes;
+use cluster::{Cluster, Config, PEER_PORTS, Peering};
 use exact::{Code, Error};
 use futures::future::try_join_all;
 use itertools::Itertools;
+use tables::{decode, encode};
 
 use super::*;
 use crate::exchange::broken;
 use crate::exchange::grid::tests::grid;
 use crate::exchange::inbox::{Cargo, Label};
+use crate::exchange::orders::Head;
 
 const SHARDS: i64 = 23;
 const BATCHES: i64 = 5;
@@ -33,8 +36,36 @@ enum Fault {
     ParcelIsLost,
 }
 
+#[derive(Clone)]
+struct Host {
+    address: String,
+    cluster: Cluster,
+    inboxes: Arc<Inboxes>,
+}
+
+async fn hosts(count: u16) -> (Vec<Host>, tempfile::TempDir) {
+    let (folder, ip) = (tempfile::tempdir().unwrap(), [127, rand::random_range(1..255), rand::random::<u8>(), 1]);
+    let seeds = (0..count).map(|node| format!("{}:{}", ip.iter().join("."), 23_000 + node * PEER_PORTS)).collect_vec();
+    let open = async |address: &String| {
+        let (seeds, founders) = (seeds.clone(), seeds.len());
+        let peering = Peering { address: address.clone(), seeds, founders, is_fresh: true, ..Peering::default() };
+        let config = Config { peering: Some(peering), ..Config::alone(folder.path().join(address)) };
+        let (cluster, inboxes) = (Cluster::open(config).await.unwrap(), Arc::<Inboxes>::default());
+        let host = Host { address: address.clone(), cluster, inboxes: inboxes.clone() };
+        host.cluster.serve_bulk(move |head, cargo| {
+            let inboxes = inboxes.clone();
+            async move {
+                let Head::Parcel(label) = decode(&head).unwrap() else { panic!("nobody gives orders") };
+                Some(encode(&inboxes.deliver(label, Cargo::Encoded(cargo)).await))
+            }
+        });
+        host
+    };
+    (futures::future::join_all(seeds.iter().map(open)).await, folder)
+}
+
 struct Network {
-    inboxes: Vec<Arc<Inboxes>>,
+    hosts: Vec<Host>,
     fault: Fault,
     failed: parking_lot::Mutex<Vec<(usize, usize, usize, bool)>>,
 }
@@ -48,7 +79,7 @@ impl Post for Network {
             Fault::ParcelIsLost if to == FAULTY_NODE && label.number == 0 => return Ok(Ok(())),
             _ => {}
         }
-        let answer = self.inboxes[to].deliver(label, Cargo::Encoded(cargo)).await;
+        let answer = self.hosts[label.from].cluster.carry(&self.hosts[to].address, label, cargo).await?;
         let (mut failed, lane) = (self.failed.lock(), (label.hop, label.from, to, label.is_last));
         if self.fault == Fault::AnswersAreLost && !failed.contains(&lane) {
             failed.push(lane);
@@ -59,13 +90,12 @@ impl Post for Network {
 }
 
 /// From four nodes up, they take two hops.
-fn parts(nodes: usize, fault: Fault) -> Vec<Part> {
-    let inboxes = (0..nodes).map(|_| Arc::default()).collect_vec();
-    let post = Arc::new(Network { inboxes: inboxes.clone(), fault, failed: Default::default() });
-    let (attempt, thresholds) = (AttemptId { exchange: 1, number: 1 }, Thresholds::shrunk_by(64));
-    let grid = Arc::new(grid(nodes, SHARDS as usize, 3));
+fn parts(hosts: &[Host], fault: Fault) -> Vec<Part> {
+    let post = Arc::new(Network { hosts: hosts.to_vec(), fault, failed: Default::default() });
+    let (attempt, thresholds) = (AttemptId { exchange: rand::random(), number: 1 }, Thresholds::shrunk_by(64));
+    let grid = Arc::new(grid(hosts.len(), SHARDS as usize, 3));
     let part = |(node, inboxes)| Part { attempt, grid: grid.clone(), node, thresholds, inboxes, post: post.clone() };
-    inboxes.into_iter().enumerate().map(part).collect()
+    hosts.iter().map(|host| host.inboxes.clone()).enumerate().map(part).collect()
 }
 
 fn overflow() -> Error {
@@ -80,7 +110,7 @@ async fn push(outbox: &Outbox, numbers: std::ops::Range<i64>) -> Result<()> {
 }
 
 /// The numbers that were received, node after node. Each node sends its own.
-async fn exchange(nodes: usize, fault: Fault) -> Result<Vec<i64>> {
+async fn exchange(hosts: &[Host], fault: Fault) -> Result<Vec<i64>> {
     let run = async |part: Part| {
         let (node, grid) = (part.node, part.grid.clone());
         let send = async move |outbox: Arc<Outbox>| {
@@ -113,34 +143,37 @@ async fn exchange(nodes: usize, fault: Fault) -> Result<Vec<i64>> {
         assert_eq!((sent as i64, received as usize), (BATCHES * BATCH_ROWS, numbers.len()));
         Result::<_>::Ok(numbers)
     };
-    Ok(try_join_all(parts(nodes, fault).into_iter().map(run)).await?.concat())
+    Ok(try_join_all(parts(hosts, fault).into_iter().map(run)).await?.concat())
 }
 
-#[tokio::test]
+#[tokio::test(flavor = "multi_thread")]
 async fn every_row_reaches_the_holder_of_its_shard_once_and_in_order() {
+    let (hosts, _folder) = hosts(11).await;
     for (nodes, fault) in [1, 2, 5, 11].into_iter().cartesian_product([Fault::None, Fault::AnswersAreLost]) {
-        let received = exchange(nodes, fault).await.unwrap();
+        let received = exchange(&hosts[..nodes], fault).await.unwrap();
         let paths = received.iter().into_group_map_by(|number| (*number / (BATCHES * BATCH_ROWS), *number % SHARDS));
         assert!(paths.values().all(|numbers| numbers.is_sorted()));
         assert!(received.into_iter().sorted().eq(0..nodes as i64 * BATCHES * BATCH_ROWS));
     }
 }
 
-#[tokio::test]
+#[tokio::test(flavor = "multi_thread")]
 async fn an_error_arrives_whole() {
+    let (hosts, _folder) = hosts(5).await;
     for nodes in [3, 5] {
-        assert_eq!(exchange(nodes, Fault::Error).await, Err(overflow()));
+        assert_eq!(exchange(&hosts[..nodes], Fault::Error).await, Err(overflow()));
     }
 }
 
-#[tokio::test]
+#[tokio::test(flavor = "multi_thread")]
 async fn a_crash_at_either_end_a_dead_node_or_a_lost_parcel_gives_no_result() {
+    let (hosts, _folder) = hosts(5).await;
     for nodes in [3, 5] {
         for fault in [Fault::SenderCrashes, Fault::ReceiverCrashes] {
-            assert!(exchange(nodes, fault).await.unwrap_err().is_crash());
+            assert!(exchange(&hosts[..nodes], fault).await.unwrap_err().is_crash());
         }
         for fault in [Fault::NodeIsDead, Fault::ParcelIsLost] {
-            assert_eq!(exchange(nodes, fault).await.unwrap_err().code, Code::UNREACHABLE);
+            assert_eq!(exchange(&hosts[..nodes], fault).await.unwrap_err().code, Code::UNREACHABLE);
         }
     }
 }
@@ -148,7 +181,9 @@ async fn a_crash_at_either_end_a_dead_node_or_a_lost_parcel_gives_no_result() {
 /// One node sends far more than a node should hold, and the last takes nothing until it has stopped.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_sender_waits_for_its_slowest_receiver() {
-    const FLOOD_MIB: u64 = 40;
+    const FLOOD_MIB: u64 = 400;
+    const HELD_MAX_MIB: u64 = 20;
+    let (hosts, _folder) = hosts(5).await;
     for nodes in [2, 5] {
         let sent_mib = &AtomicU64::new(0);
         let run = async |part: Part| {
@@ -168,14 +203,15 @@ async fn a_sender_waits_for_its_slowest_receiver() {
             };
             part.run(&[Type::Int8], send, receive).await.map(|[_, (seen_mib, _)]| seen_mib)
         };
-        let seen_mib = try_join_all(parts(nodes, Fault::None).into_iter().map(run)).await.unwrap();
-        assert!(seen_mib.iter().all(|mib| *mib < FLOOD_MIB / 2), "{seen_mib:?}");
+        let seen_mib = try_join_all(parts(&hosts[..nodes], Fault::None).into_iter().map(run)).await.unwrap();
+        assert!(seen_mib.iter().all(|mib| *mib < HELD_MAX_MIB), "{seen_mib:?}");
     }
 }
 
-#[tokio::test]
+#[tokio::test(flavor = "multi_thread")]
 async fn a_later_attempt_ends_an_earlier_one_whichever_comes_first() {
-    let earlier = parts(2, Fault::None).remove(0);
+    let (hosts, _folder) = hosts(3).await;
+    let earlier = parts(&hosts[..2], Fault::None).remove(0);
     let later = Part { attempt: AttemptId { number: 2, ..earlier.attempt }, ..earlier.clone() };
     let run = async |part: &Part| {
         let endless = || std::future::pending::<Result<()>>();
