@@ -5,7 +5,7 @@
 //!
 //! | Part | Changed by | If another has changed it meanwhile |
 //! |---|---|---|
-//! | content | `CREATE OR REPLACE` | it is replaced all the same, since the new owes nothing to it |
+//! | content | `CREATE OR REPLACE` | it is replaced all the same, unless that would take it back to older rows |
 //! | content | `REFRESH`, `ALTER … ALLOW`, `ACCEPT` | `40001`, and the session runs it again |
 //! | schedule | `REFRESH EVERY`, `MANUALLY` | the later holds |
 //! | owner, grants and comments | transactions (`tables::commit`) | `40001` |
@@ -31,7 +31,8 @@ use crate::build::Occasion;
 #[derive(Clone)]
 pub(crate) enum Intent {
     /// To give it content that owes nothing to what it has. `annotations` are for an entry that starts afresh.
-    Create { or_replace: bool, annotations: Annotations, from: Making },
+    /// It was prepared to take the place of the `old` entry.
+    Create { or_replace: bool, annotations: Annotations, from: Making, old: Option<Arc<Entry>> },
     /// To make the `old` capture again, from the tables of today. `views` are those that its names now mean, if it goes by them.
     Refresh { old: Arc<Entry>, occasion: Occasion, views: Option<ViewsRead> },
     /// To give the `old` capture more classes, or the `old` scenario's names their meanings of today.
@@ -41,10 +42,9 @@ pub(crate) enum Intent {
 /// What new content is made of.
 #[derive(Clone)]
 pub(crate) enum Making {
-    /// A query over these views. It was prepared to take the place of the `old` entry.
+    /// A query over these views.
     Query {
         views: ViewsRead,
-        old: Option<Arc<Entry>>,
     },
     Clone {
         source: Arc<Entry>,
@@ -88,13 +88,13 @@ impl Intent {
         let theirs = current.and_then(Entry::origin);
         let upkeep = theirs.map_or(&Upkeep::ByHand, |theirs| &theirs.upkeep);
         ours.upkeep = match self {
-            Intent::Create { from: Making::Query { views, .. }, .. } => upkeep.after_making(Some(views)),
+            Intent::Create { from: Making::Query { views }, .. } => upkeep.after_making(Some(views)),
             Intent::Create { .. } => Upkeep::Clone,
             Intent::Refresh { views, .. } => upkeep.after_making(views.as_ref()),
             Intent::Revise { .. } => upkeep.clone(),
         };
         // Stored scenarios go along with the capture that is in fact replaced.
-        if let Intent::Create { from: Making::Query { old, .. }, .. } = self
+        if let Intent::Create { from: Making::Query { .. }, old, .. } = self
             && !old.as_deref().zip(current).is_some_and(|(old, current)| current.has_content_of(old))
         {
             ours.superseded = match theirs {
@@ -107,8 +107,11 @@ impl Intent {
 
     async fn holders(&self, call: &Call, current: Option<&Entry>, tables: &[PinnedTable]) -> Result<Holders> {
         let (owner, annotations) = match self {
-            Intent::Create { or_replace, annotations, from } => {
+            Intent::Create { or_replace, annotations, from, old } => {
                 check_may_create(call, from, *or_replace, current)?;
+                if let Some(current) = current.filter(|current| has_passed(current, old.as_deref(), tables)) {
+                    return Err(overtaken(current, "made from later rows"));
+                }
                 match current {
                     Some(current) if call.keeps_owner(&current.owner).await? => (&current.owner, &current.annotations),
                     _ => (&call.user.reference(), annotations),
@@ -189,6 +192,17 @@ fn check_may_create(call: &Call, from: &Making, or_replace: bool, current: Optio
         Some(current) => Err(current.already_exists().with_hint("CREATE OR REPLACE CAPTURE replaces a capture.")),
         None => Ok(()),
     }
+}
+
+/// Whether a capture has, since it was the `old` one, come to a version of one of these tables that may be a later one.
+fn has_passed(current: &Entry, old: Option<&Entry>, tables: &[PinnedTable]) -> bool {
+    let [now, before] =
+        [Some(current), old].map(|entry| entry.and_then(Entry::origin).map_or(&[][..], |it| &it.tables));
+    let reaches = |a: &PinnedTable, b: &PinnedTable| a.id == b.id && a.in_lake == b.in_lake && a.number >= b.number;
+    now.iter().any(|theirs| {
+        tables.iter().any(|ours| ours.id == theirs.id || ours.name == theirs.name)
+            && !before.iter().chain(tables).any(|known| reaches(known, theirs))
+    })
 }
 
 /// The current entry, if it has the content from which the statement has worked.

@@ -32,8 +32,12 @@ pub async fn create(call: &Call, create: &CreateScenario, text: String) -> Resul
     write_out(&call.transaction, create.what_if.clone(), Some(create), &mut vec![]).await?;
 
     let entry = Entry::new(call.user.reference(), language::Table::of_fields(name, &[]), vec![], body);
-    let intent =
-        Intent::Create { or_replace: create.or_replace, annotations: Default::default(), from: Making::Statements };
+    let intent = Intent::Create {
+        or_replace: create.or_replace,
+        annotations: Default::default(),
+        from: Making::Statements,
+        old: None,
+    };
     publish(call, call.begin(Kind::Scenario, name).await?, vec![(Publication::of(entry), intent)]).await
 }
 

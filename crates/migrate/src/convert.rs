@@ -33,7 +33,14 @@ pub(crate) fn entry(old: &v1::Entry, identities: &Identities) -> Result<Entry> {
         v1::Body::Scenario(text) => Body::Scenario(NamedScenario { text, names: identities.asked(old) }),
         v1::Body::View(view) => {
             let (inputs, asked) = (identities.inputs(&view), identities.asked(old));
-            Body::View(View { query: view.query, inputs, asked, refusal: view.refusal, has_lasting_types: false })
+            Body::View(View {
+                query: view.query,
+                inputs,
+                asked,
+                refusal: view.refusal,
+                has_lasting_types: false,
+                is_written: false,
+            })
         }
         v1::Body::Schema => Body::Schema,
     };

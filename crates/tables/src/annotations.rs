@@ -41,7 +41,7 @@ pub struct Annotations {
     pub grants: Grants,
     /// Of a schema: the grants that its new relations start with, by the role that makes them.
     pub default_grants: Vec<(RoleRef, Grants)>,
-    /// Grows with each `GRANT` and `REVOKE`, so that one which found nothing to do in an old snapshot still conflicts.
+    /// Grows with each statement that sets these or the owner, so that one which found nothing to do in an old snapshot still conflicts.
     pub revision: u64,
     pub comment: Option<String>,
     column_comments: Vec<(Commented, String)>,

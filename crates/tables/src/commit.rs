@@ -221,7 +221,8 @@ impl Merge<'_> {
 
     /// The change to a name that is no table's, if the transaction has left its content alone. A capture keeps its pins.
     async fn only_annotated(&self, name: &str, ours: Option<&Entry>) -> Result<Option<Change>> {
-        let Some(ours) = ours.filter(|ours| ours.kind() != Kind::Table) else { return Ok(None) };
+        let is_written = |ours: &Entry| ours.view().is_some_and(|view| view.is_written);
+        let Some(ours) = ours.filter(|ours| ours.kind() != Kind::Table && !is_written(ours)) else { return Ok(None) };
         let is_alike = |base: &Found| base.entry.has_content_of(ours);
         let Some(base) = Found::readable_among(self.base, name).await?.filter(is_alike) else { return Ok(None) };
         let theirs = Found::among(self.now, name).await?.filter(|theirs| theirs.entry.id == ours.id);

@@ -64,24 +64,26 @@ impl Publication {
             changes.extend(room_for(entry, names, |_| false).await?.map(|other| (other, Change::Keep)));
         }
         for table in tables {
-            let id = table.entry.id;
-            if let Some(now) = Found::with_id_among(names, id, &table.entry.table.name).await? {
-                if now.entry.table_version().purged_in > table.entry.table_version().number {
-                    let message = format!("\"{}\" was purged while it was captured", now.entry.table.name);
-                    return Err(
-                        Error::new(CONFLICT, message).with_hint("Nothing was changed. It is safe to try again.")
-                    );
-                }
-                let pin = match table.snapshot.clone() {
-                    None if table.entry.external().is_some() => table.entry.as_pin().manifest([])?,
-                    version => Change::Alias(version.expect("a capture reads only what is committed")),
-                };
-                changes.insert(now.entry.table.name.clone(), Change::Keep);
-                changes.insert(pin_name(id, name), pin);
+            let (id, was) = (table.entry.id, &table.entry.table.name);
+            // Of a table that is gone, nobody can tell whether it was purged first.
+            let now = Found::with_id_among(names, id, was).await?.ok_or_else(|| overtaken(was, "dropped"))?;
+            if now.entry.table_version().purged_in > table.entry.table_version().number {
+                return Err(overtaken(&now.entry.table.name, "purged"));
             }
+            let pin = match table.snapshot.clone() {
+                None if table.entry.external().is_some() => table.entry.as_pin().manifest([])?,
+                version => Change::Alias(version.expect("a capture reads only what is committed")),
+            };
+            changes.insert(now.entry.table.name.clone(), Change::Keep);
+            changes.insert(pin_name(id, name), pin);
         }
         Ok(())
     }
+}
+
+fn overtaken(table: &str, how: &str) -> Error {
+    Error::new(CONFLICT, format!("\"{table}\" was {how} while it was captured"))
+        .with_hint("Nothing was changed. It is safe to try again.")
 }
 
 /// Commits captures or scenarios, all or none.

@@ -123,6 +123,9 @@ pub struct View {
     /// reads a capture or a question, whose types may change under it.
     #[serde(default)]
     pub has_lasting_types: bool,
+    /// Whether the transaction that holds it has written its query, though perhaps the same as before.
+    #[serde(skip)]
+    pub is_written: bool,
 }
 
 /// Statements that have a name.

@@ -23,6 +23,7 @@ impl Transaction {
         }
         Ok(View {
             has_lasting_types: false,
+            is_written: false,
             inputs: self.bind(&query, &read).await?,
             asked: self.bind(&query, &asked).await?,
             query,

@@ -14,8 +14,8 @@ pub async fn clone(call: &Call, scope: &Scope, clone: &CloneCapture) -> Result<(
     let Body::Capture(origin, polynomials) = &source.entry.body else { unreachable!("it is a capture") };
     let annotations = call.admit_new(Kind::Capture, name).await?;
     let from = Making::Clone { source: source.entry.clone() };
-    let intent = Intent::Create { or_replace: clone.or_replace, annotations, from };
     let current = call.transaction.find(name).await?.map(|found| found.entry);
+    let intent = Intent::Create { or_replace: clone.or_replace, annotations, from, old: current.clone() };
     intent.check(call, current.as_deref(), &origin.tables).await?;
     // A purge that has listed its captures would miss this one, and report success.
     if call.transaction.is_unpurged(origin).await? {

@@ -64,8 +64,8 @@ pub async fn create(
     }
     let annotations = call.admit_new(Kind::Capture, &create.name.text).await?;
     let old = call.transaction.find(&create.name.text).await?.map(|found| found.entry);
-    let from = Making::Query { views: schedule::views_read(&call.transaction, &written.definition()).await?, old };
-    let intent = Intent::Create { or_replace: create.or_replace, annotations, from };
+    let from = Making::Query { views: schedule::views_read(&call.transaction, &written.definition()).await? };
+    let intent = Intent::Create { or_replace: create.or_replace, annotations, from, old };
     let made = Made { intent, at: now(call), definition: written.definition() };
     let bound = prepare(call.clone(), scope.clone(), create.clone(), made).await?;
     make(call, vec![bound]).await.map(|()| None)

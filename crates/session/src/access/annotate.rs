@@ -25,7 +25,7 @@ pub(crate) async fn annotate(call: &Call, annotate: &Annotate) -> Result<Outcome
         }
         Annotate::Owner { object, to } => {
             let (entry, owner) = (owned(call, &find(call, object).await?).await?, role_to_act_as(call, to).await?);
-            call.transaction.put(entry.given_to(owner), vec![]);
+            put_annotated(call, entry.given_to(owner));
             format!("ALTER {}", object.kind.to_string().to_uppercase())
         }
         Annotate::Reassign { from, to } => reassign(call, from, to).await.map(|()| "REASSIGN OWNED".to_owned())?,
@@ -39,11 +39,16 @@ pub(crate) async fn annotate(call: &Call, annotate: &Annotate) -> Result<Outcome
                 Some(column) => entry.comment_on_column(entry.table.position(column)?, text.clone()),
                 None => entry.annotations.comment.clone_from(text),
             }
-            call.transaction.put(entry, vec![]);
+            put_annotated(call, entry);
             "COMMENT".to_owned()
         }
     };
     Ok(Outcome::Done(tag))
+}
+
+fn put_annotated(call: &Call, mut entry: Entry) {
+    entry.annotations.revision += 1;
+    call.transaction.put(entry, vec![]);
 }
 
 /// What the statement names, if the user may name it.
@@ -105,7 +110,7 @@ async fn reassign(call: &Call, from: &[Name], to: &Name) -> Result<()> {
     for entry in call.transaction.entries().await? {
         let owner = call.authority.now(&entry.owner).await?.map(|owner| owner.reference());
         if roles.contains(&owner) && !is_temporary(&entry.table.name) {
-            call.transaction.put(owned(call, &entry).await?.given_to(to.clone()), vec![]);
+            put_annotated(call, owned(call, &entry).await?.given_to(to.clone()));
         }
     }
     Ok(())
@@ -182,8 +187,7 @@ impl Granting<'_> {
         }
         // A statement by itself has read the newest grants. A block may have missed the one that it means to revoke.
         if !entry.is_annotated_as(old) || !self.call.is_autocommit {
-            entry.annotations.revision += 1;
-            self.call.transaction.put(entry, vec![]);
+            put_annotated(self.call, entry);
         }
         self.warn_of_joins(old).await
     }
@@ -219,13 +223,12 @@ impl Granting<'_> {
         schema.expect(Kind::Schema)?;
         self.call.require(&self.call.user, Some(Privilege::Create), schema).await?;
         let mut schema = Entry::clone(schema);
-        schema.annotations.revision += 1;
         let defaults = &mut schema.annotations.default_grants;
         let mut grants = defaults.extract_if(.., |(role, _)| role == creator).next().map(|it| it.1).unwrap_or_default();
         self.forget_dropped_roles(&mut grants).await?;
         self.privileges(Kind::Table)?.into_iter().for_each(|privilege| self.apply(&mut grants, privilege, None));
         defaults.push((creator.clone(), grants));
-        self.call.transaction.put(schema, vec![]);
+        put_annotated(self.call, schema);
         Ok(())
     }
 

@@ -134,7 +134,40 @@ async fn a_replacement_keeps_what_others_did_while_it_ran() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_clone_keeps_what_others_did_while_it_was_made() {
-    check_pairs(SET_UP, CLONE, &writes(false)).await;
+    let brings_later_rows = |other: &str| other.starts_with("REFRESH") || other.contains("100 * a");
+    check_pairs(SET_UP, CLONE, &writes(false).map(|(other, _)| (other, brings_later_rows(other)))).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_capture_goes_back_to_rows_that_were_refreshed_or_purged_away() {
+    let reload = "CREATE TABLE s.next AS TABLE s.t; DROP TABLE s.t; ALTER TABLE s.next RENAME TO t";
+    let swap = "ALTER TABLE s.t RENAME TO kept; CREATE TABLE s.t AS SELECT 9 AS a";
+    let [inserted, swapped] =
+        ["INSERT INTO s.t VALUES (4)", swap].map(|it| format!("{it}; REFRESH CAPTURE s.c, s.source"));
+    let erased = format!("DELETE FROM s.t WHERE a = 1; PURGE TABLE s.t; {reload}");
+    for slow in [REPLACE, CLONE] {
+        check_pairs(SET_UP, slow, &[(&inserted, true), (&swapped, true), (&erased, true)]).await;
+        check_pairs(&format!("{SET_UP}; DROP CAPTURE s.c"), slow, &[(&erased, true)]).await;
+    }
+}
+
+#[tokio::test]
+async fn a_block_that_sets_what_its_snapshot_had_is_not_taken_for_idle() {
+    let node = Node::start().await;
+    let (mut ann, mut bob) = (client(&node), client(&node));
+    ann.run(SET_UP).await;
+    for (setting, first, second) in [
+        ("CREATE OR REPLACE VIEW s.v AS SELECT", "1 AS n", "2 AS n"),
+        ("ALTER TABLE s.t OWNER TO", "grace", "whatif"),
+        ("ALTER VIEW s.v OWNER TO", "grace", "whatif"),
+        ("COMMENT ON CAPTURE s.c IS", "NULL", "'new'"),
+        ("COMMENT ON COLUMN s.t.a IS", "'old'", "'new'"),
+        ("ALTER TABLE s.t ALTER COLUMN a SET DEFAULT", "1", "2"),
+    ] {
+        ann.run(&format!("{setting} {first}; BEGIN; TABLE s.t")).await;
+        bob.run(&format!("{setting} {second}")).await;
+        assert_eq!(ann.code(&format!("{setting} {first}; COMMIT")).await, "40001", "{setting}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
