@@ -1,5 +1,23 @@
 # What the fixes cost
 
+## From 0.4 to 0.5
+
+The survey of `speed/`, on one core with 5 million rows and seed 5301. b1025e53 and b87ff484 ran in turn on an otherwise idle machine, three times each.
+A figure is the gain over a rerun in DuckDB, in each run. No scenario failed.
+
+| | b1025e53 | b87ff484 |
+|---|---|---|
+| All, median | 64.1, 76.8, 65.1 | 67.6, 66.5, 74.1 |
+| All, slowest tenth | 7.6, 8.2, 8.3 | 8.1, 7.7, 7.8 |
+| Larkspur, median | 133, 117, 115 | 131, 140, 125 |
+| Larkspur, slowest tenth | 13.0, 14.4, 13.3 | 12.4, 11.8, 10.5 |
+| cliffs, median | 53, 52, 50 | 44, 51, 53 |
+| tariffs, median | 57, 46, 55 | 55, 53, 55 |
+
+Only for Larkspur's slowest tenth are the ranges apart. The cause was not sought.
+
+## After 0.2
+
 Version 0.2 (014bd24, old) against cb966b7 (new), on Larkspur's captures and scenarios. Later commits were not measured.
 
 The geometric mean of the scenarios rose by 18%, from 2.9 to 3.4 ms, and their sum by 7%; the ranges of both are apart. Eleven of the
