@@ -1,23 +1,24 @@
 # The workbench has some smaller faults
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester (a model) of the workbench
 
-**How it showed.** 
+**How it showed.** Each had a cause of its own.
 
-- For a user who has only the capture, every quantity's lever is a percentage, so typing 0.5 for a discount gives `discount * 1.005`. The lever does show "+0.5%".
-- Ids are shown and summed as amounts, and an empty total reads "null". Goal seek meets the baseline at −0.01%.
-- A filter lacks the values that only the scenario makes.
-- Ticks carry into the next capture that is made, and "Pick by" alone makes no lever.
-- The fixed Total column cuts figures at 1,280 pixels, many tabs hide their marks of staleness, and "Failed to fetch" outlasts a retry.
-- A file with 400 long headings is refused, since its statements do not fit in an address.
-- With one node of three dead, "Losses survived" can still read 1.
+| Fault | Fix |
+|---|---|
+| For a user who has only the capture, every quantity's lever was a percentage. Its kind is guessed from the column's bounds, which she is not told. | Without bounds nothing is guessed: the lever has both fields. |
+| Ids were summed as amounts. | A stored integer that is named as an id is no measure. |
+| An empty total read "null". | It reads "none". |
+| A filter lacked the values that only the scenario makes. | It lists those of both sides. |
+| Ticks carried into the next capture, and "Pick by" alone made no lever. | They are cleared, and the form says what is missing. |
+| "Failed to fetch" outlasted a retry. | A retry asks again for all that has failed. |
+| With one node of three dead, "Losses survived" read 1. | It reads "unknown" unless the cluster is whole. |
+| The fixed Total column cut figures, and many tabs hid their marks of staleness. | The column scrolls, and the tabs wrap. |
 
-**Cause.** Each has its own. The lever's kind is guessed from the column's least and greatest value, which such a user is not told.
+[Two more are open](workbench_refuses_a_file_of_many_long_headings.md).
 
-**Fix.** None yet. **Any SQL** sets a value outright.
+**Test.** `clients/workbench.py` has one for each row but the last.
 
-**Test.** `test_an_empty_total_is_not_called_null` in `clients/workbench.py` is expected to fail. The others have none.
-
-**Cost.** None.
+**Cost.** While a filter is shown, each new scenario is asked once more, for its values.

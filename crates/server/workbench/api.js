@@ -75,6 +75,11 @@ export const upload = (sql, data, signal) =>
 export const records = ({ columns, rows }) =>
   rows.map((row) => Object.fromEntries(columns.map(({ name }, index) => [name, row[index]])));
 
+const RETRY = "retry";
+
+/** Asks every question again that has failed, since one cause fails them together. */
+const retry = () => dispatchEvent(new Event(RETRY));
+
 /**
  * The latest outcome of `question.sql`, which runs again when it or `round` changes. The outcome has the question that it
  * answers, so figures are never drawn under a newer question's headings. One request is out at a time and then only the
@@ -105,7 +110,11 @@ export function useAnswer(question, round = 0) {
     if (!state.running) catchUp();
   }, [question?.sql, round, tries]);
   useEffect(() => () => ((state.wanted = null), state.running?.control.abort()), []);
-  const retry = () => setTries(tries + 1);
+  useLayoutEffect(() => {
+    const askAgain = () => outcome.error && setTries((count) => count + 1);
+    addEventListener(RETRY, askAgain);
+    return () => removeEventListener(RETRY, askAgain);
+  }, [outcome.error]);
   function cancel() {
     state.wanted = null;
     state.running?.control.abort();

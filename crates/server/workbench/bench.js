@@ -17,6 +17,7 @@ import { Overview, SideBySide } from "./views/pivot.js";
 import { RowByRow } from "./views/rows.js";
 import { Sweep } from "./views/sweep.js";
 import { Tornado } from "./views/tornado.js";
+import { under } from "./views/view.js";
 import { Waterfall } from "./views/waterfall.js";
 
 const VIEWS = new Map([
@@ -74,11 +75,13 @@ function Described({ capture, catalog, reload }) {
     .toReversed()
     .sort((a, b) => !b.no_total - !a.no_total || isInteger(a.type) - isInteger(b.type));
   const measure = measures.find(({ name }) => name === draft.measure) ?? measures[0];
-  const filterable = capture.columns.map((column) => ({ ...column, home: capture, captured_at: capture.version }));
   const view = VIEWS.has(draft.view) ? draft.view : "Overview";
   const statements = statementsOf(draft.steps, capture);
   // Views are asked again when the capture or a named scenario has changed under them.
   const round = capture.version + catalog.scenarios.map((own) => own.statements);
+  const sides = [...new Set([capture.relation, under(capture, statements)])].map((side) => `SELECT * FROM ${side}`);
+  const home = { relation: `(${sides.join(" UNION ALL ")}) AS sides` };
+  const filterable = capture.columns.map((column) => ({ ...column, home, captured_at: round }));
   const { obstacle: unfiltered, ...filtered } = useFiltering(draft.filters ?? [], capture, statements, round);
   const scope = {
     capture,

@@ -1,6 +1,6 @@
 // What exists: the tables, captures and named scenarios that the user may see, and what a capture is made of.
 import { records, run, runCompared } from "./api.js";
-import { isFigure, isInteger, quote } from "./sql.js";
+import { isFigure, isId, isInteger, isMeasure, quote } from "./sql.js";
 
 const SAMPLE_ROWS = 10_000;
 
@@ -61,7 +61,7 @@ export async function describe(capture, catalog) {
     columns,
     tables,
     keys: keys.map((key, index) => ({ ...key, distinct: Number(sample?.rows[0][index + 1] ?? 0) })),
-    measures: columns.filter(({ role, type }) => isFigure(type) && role !== "key"),
+    measures: columns.filter(isMeasure),
     classes: classesOf(description, tables, catalog, capture),
   };
 }
@@ -96,7 +96,7 @@ function columnOf(row, relation, tables, definition) {
     row.use === "set" &&
     row.values &&
     (row.action === "set" || row.class.toLowerCase().includes(`${quote(name)} in (`));
-  const isKey = Boolean(relation) && isInteger(row.type) && (holders.length > 1 || /(^|_)(id|key|code)$/.test(name));
+  const isKey = Boolean(relation) && isInteger(row.type) && (holders.length > 1 || isId({ ...row, name }));
   const home = isKey && holders.length ? holders.at(-1) : { relation };
   const homeName = home.columns && nameIn(home);
   return { ...row, name, hasDomain, isKey, home, homeName, values: row.values && JSON.parse(row.values) };

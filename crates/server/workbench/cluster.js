@@ -9,6 +9,8 @@ const RUNNING_MS = 1000;
 const RUNNING = `SELECT pid, usename, node, query, memory_bytes, round(extract(epoch FROM now() - query_start), 1) AS seconds
 FROM pg_stat_activity WHERE state = 'active' AND pid <> pg_backend_pid() ORDER BY query_start`;
 
+const isWhole = ({ under_replicated, nodes, nodes_up }) => under_replicated === "0" && nodes === nodes_up;
+
 export function Cluster({ captures, health: result, ticks }) {
   const health = result && records(result)[0];
   const nodes = useSql("SELECT * FROM whatif.nodes ORDER BY id", ticks);
@@ -37,7 +39,7 @@ export function Cluster({ captures, health: result, ticks }) {
           value=${health.missing_voters}
           tone=${health.missing_voters !== "0" && "fall"}
         />
-        <${Tile} label="Losses survived" value=${health.losses_survived} />
+        <${Tile} label="Losses survived" value=${isWhole(health) ? health.losses_survived : "unknown"} />
       </div>`
     }
     <${Running} />
@@ -86,7 +88,7 @@ export function Health({ outcome: { result, error } }) {
   if (error) return html`<span class="health bad" title=${error.message}>unreachable</span>`;
   if (!result) return null;
   const [{ under_replicated, nodes, nodes_up }] = records(result);
-  const isWell = under_replicated === "0" && nodes === nodes_up;
+  const isWell = isWhole({ under_replicated, nodes, nodes_up });
   return html`<span class="health ${isWell ? "" : "bad"}"
     >${nodes_up} of ${nodes} up${under_replicated === "0" ? "" : ", repairing"}</span
   >`;

@@ -67,7 +67,7 @@ export const ungrouped = (text) =>
 
 /** To two places, or to two digits where that would make a zero of it. */
 export function amount(text) {
-  if (text === null) return "null";
+  if (text === null) return "none";
   const isTiny = sign(text) && !sign(round(text, 2));
   return grouped(round(text, isTiny ? text.split(".")[1].search(/[1-9]/) + 2 : 2));
 }

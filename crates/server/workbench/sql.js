@@ -19,6 +19,10 @@ export const isInteger = (type) => /^(smallint|integer|bigint)/.test(type);
 export const isNumber = (type) => isInteger(type) || type.startsWith("numeric");
 export const isFloat = (type) => /^(real|double precision)/.test(type);
 export const isFigure = (type) => isNumber(type) || isFloat(type);
+export const isId = ({ name, type }) => isInteger(type) && /(^|_)(id|key|code)$/.test(name);
+/** Whether a result's column can be added up. */
+export const isMeasure = (column) =>
+  isFigure(column.type) && column.role !== "key" && !(column.role === "stored" && isId(column));
 export const isText = (type) => /^(text|char|varchar)/.test(type);
 export const isDecimal = (value) => /^-?\d+(\.\d+)?$/.test(value);
 export const isGiven = (value) => value !== undefined && value !== "";

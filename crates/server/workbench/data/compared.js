@@ -1,7 +1,7 @@
 // A typed `WHAT IF (…) SELECT`, beside the same query without its scenario.
 import { percentage } from "../decimal.js";
 import { Export, Labelled, Tick, Totals, elapsed, toggled } from "../parts.js";
-import { isFigure, isInteger } from "../sql.js";
+import { isInteger, isMeasure } from "../sql.js";
 import { Rows } from "../tables.js";
 import { html, useMemo, useState } from "../vendor/libraries.js";
 import { paired, placesOf, totalOf } from "./pairs.js";
@@ -20,7 +20,7 @@ export function Compared({ result, children }) {
   const [ticked, setTicked] = useState([]);
   const [chosen, setChosen] = useState();
   const keys = placesOf(columns, ({ role }, place) => role === "key" || ticked.includes(place));
-  const figures = placesOf(columns, ({ type }, place) => isFigure(type) && !keys.includes(place));
+  const figures = placesOf(columns, (column, place) => isMeasure(column) && !keys.includes(place));
   const first = useMemo(() => firstOf(figures, result), [result, ticked]);
   const figure = figures.includes(chosen) ? chosen : first;
   const total = useMemo(() => figure !== undefined && totalOf(result, figure), [result, figure]);

@@ -9,6 +9,7 @@ import { html } from "../vendor/libraries.js";
 
 const ESTIMATE_DELAY_MS = 400;
 const UNTICKED = { set: [], by: [], deletes: false, inserts: false };
+const BLANK = { name: "", ticks: [], whyNot: false };
 
 /** A table's lines of `ALLOW`. */
 function linesOf({ relation, columns }, { set, by, deletes, inserts }) {
@@ -22,7 +23,7 @@ function linesOf({ relation, columns }, { set, by, deletes, inserts }) {
 }
 
 export function NewCapture({ query, catalog, reload, onOpen }) {
-  const [form, setForm] = useKept("new capture", { name: "", ticks: [], whyNot: false });
+  const [form, setForm] = useKept("new capture", BLANK);
   const creating = useAction();
   const ticks = new Map(form.ticks);
   const ticksOf = ({ name }) => ticks.get(name) ?? UNTICKED;
@@ -37,6 +38,7 @@ export function NewCapture({ query, catalog, reload, onOpen }) {
   const estimate = useSql(useSettled(wanted, ESTIMATE_DELAY_MS));
   async function create(signal) {
     await run(sql, signal);
+    setForm(BLANK);
     const [[schema]] = (await run("SELECT current_schema()")).rows;
     await reload();
     onOpen(schema === "public" ? form.name : `${schema}.${form.name}`);
@@ -97,6 +99,7 @@ function Ticks({ table, ticks, onChange }) {
       onChange=${(isOn) => onChange({ ...ticks, [part]: isOn })}
       >${label} rows<//
     >`;
+  const isIdle = ticks.by.length > 0 && !ticks.set.length && !ticks.deletes;
   return html`<div>
     <table class="figures">
       <thead>
@@ -117,6 +120,7 @@ function Ticks({ table, ticks, onChange }) {
       </tbody>
     </table>
     <div class="toolbar">${rows("deletes", "Remove")}${rows("inserts", "Add")}</div>
+    ${isIdle && html`<p class="caution">Nothing of ${table.name} may change yet, so there is nothing to pick rows for.</p>`}
   </div>`;
 }
 

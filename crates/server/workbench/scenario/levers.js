@@ -19,13 +19,27 @@ export function Lever({ step, line, edit, inserted }) {
     const part = isProportional(step, column, line) ? "percent" : "to";
     const value = step[part][column.name];
     // A column has one value, so none is left behind the one that is shown.
-    const set = (own, value) => ({ ...step[own], [column.name]: own === part ? value : undefined });
-    const props = { column, value, onChange: (own) => edit({ to: set("to", own), percent: set("percent", own) }) };
+    function propsOf(moved) {
+      const set = (own, value) => ({ ...step[own], [column.name]: own === moved ? value : undefined });
+      const onChange = (own) => edit({ to: set("to", own), percent: set("percent", own) });
+      return { column, value: step[moved][column.name], onChange };
+    }
     const Control = controlOf(step, column, line);
+    // Without the column's bounds, nothing tells a price from a fraction.
+    const hasBoth = line.action === "update" && isQuantity(column) && column.least === null;
     const isRounded = part === "percent" && isGiven(value) && isInteger(column.type);
     return html`<div class="control ${isGiven(value) && "set"}">
       <code title=${column.name}>${column.name}</code>
-      <${Control} unset=${column.default ?? "as is"} added=${inserted(column)} ...${props} />
+      ${
+        hasBoth
+          ? html`<${Percent} unset="by %" ...${propsOf("percent")} /><span class="quiet">or set it to</span>
+              <${Field}
+                label=${`${column.name}, exactly`}
+                value=${step.to[column.name]}
+                onChange=${propsOf("to").onChange}
+              />`
+          : html`<${Control} unset=${column.default ?? "as is"} added=${inserted(column)} ...${propsOf(part)} />`
+      }
       ${isRounded && html`<p class="caution">${column.name} holds whole numbers, so each new value is rounded.</p>`}
     </div>`;
   }
@@ -37,7 +51,7 @@ export function Lever({ step, line, edit, inserted }) {
 const Slider = ({ column, onChange, ...range }) =>
   html`<input type="range" aria-label=${column.name} onInput=${(event) => onChange(event.target.value)} ...${range} />`;
 
-function Percent({ column, value = "", onChange }) {
+function Percent({ column, value = "", unset, onChange }) {
   const shown = isDecimal(value) ? `${value > 0 ? "+" : ""}${grouped(String(value))}%` : value;
   const read = (typed) => ungrouped(typed.replace(/[+%\s]/g, "")).replace(/^-?(?=\.)/, "$&0");
   return html`<${Slider}
@@ -50,7 +64,7 @@ function Percent({ column, value = "", onChange }) {
     <${Field}
       label=${`${column.name}, in percent`}
       class="figure"
-      placeholder="as is"
+      placeholder=${unset}
       aria-invalid=${isGiven(value) && !isDecimal(value)}
       value=${shown}
       onChange=${(typed) => onChange(read(typed))}

@@ -3,7 +3,7 @@
 import csv
 import io
 import sys
-from unittest import TestCase, expectedFailure, main
+from unittest import TestCase, main
 
 import psycopg
 import pyarrow
@@ -402,10 +402,65 @@ class Drafts(Workbench):
         self.page.route("**/api/sql", lambda _: None)
         expect(self.page.locator("nav")).to_contain_text("unreachable")
 
-    @expectedFailure
-    def test_an_empty_total_is_not_called_null(self):
-        self.run_sql(f"{HALVED} SELECT sum(rate) FROM plans WHERE false")
-        self.assertNotEqual(self.tile("Scenario").inner_text(), "null")
+    def test_a_user_who_has_only_the_capture_can_set_a_value_outright(self):
+        self.make("CREATE USER guest PASSWORD 'secret'; GRANT SELECT ON takings TO guest", "DROP USER guest")
+        self.page.evaluate("sessionStorage.clear(), sessionStorage.authorization = `Basic ${btoa('guest:secret')}`")
+        self.page.reload()
+        self.click("takings")
+        self.enter("price, exactly", "0.5")
+        expect(self.tile("Scenario")).to_have_text("8.50")
+        self.enter("price, in percent", "10")
+        expect(self.tile("Difference")).to_have_text("+7.00")
+        expect(self.field("price, exactly")).to_have_value("")
+
+    def test_a_filter_offers_a_value_that_only_the_scenario_makes(self):
+        self.click("Any SQL")
+        self.field("Statement").fill("UPDATE wares SET shop = 'north' WHERE kind = 'b'")
+        self.click("Apply")
+        results = self.page.locator(".results")
+        results.get_by_label("Add a filter").select_option("shop")
+        results.get_by_label("shop", exact=True).select_option("north")
+        expect(self.tile("Scenario")).to_have_text("22.00")
+
+    def test_trying_again_asks_again_for_all_that_has_failed(self):
+        expect(self.tile("Baseline")).to_have_text("77.00")
+        failure = {"error": {"message": "out of reach"}}
+        self.page.route("**/api/sql", lambda it: it.fulfill(json=failure) if "1.10" in it.request.post_data else it.fallback())
+        self.slide("price", "10")
+        expect(self.field("Statement 1").get_by_role("alert")).to_have_text("out of reach")
+        expect(self.button("Try again")).to_be_visible()
+        self.page.unroute("**/api/sql")
+        self.click("Try again")
+        expect(self.page.get_by_role("alert")).to_have_count(0)
+
+    def test_ticks_must_make_a_lever_and_stay_with_their_capture(self):
+        self.addCleanup(self.database.execute, "DROP CAPTURE IF EXISTS fees")
+        self.run_sql("SELECT sum(fee) FROM wares")
+        self.click("Make a capture…")
+        self.field("Pick by wares.shop").check()
+        self.expect_text("Nothing of wares may change yet")
+        self.field("Change wares.fee").check()
+        self.enter("The capture's name", "fees")
+        expect(self.tile("Baseline")).to_have_text("7")
+        self.click("Data")
+        if not self.field("New capture").count():
+            self.click("Make a capture…")
+        expect(self.field("Change wares.fee")).not_to_be_checked()
+
+    def test_ids_are_not_added_up(self):
+        self.run_sql(f"{DOUBLED} SELECT plan_id, name, rate FROM plans")
+        expect(self.field("Sum of").locator("option")).to_have_text(["rate"])
+
+    def test_no_loss_is_said_to_be_survived_while_copies_are_missing(self):
+        damaged = "SELECT 3 AS nodes, 2 AS nodes_up, 9 AS under_replicated, 8 AS missing_copies, 1 AS losses_survived"
+        self.page.route(
+            "**/api/sql",
+            lambda it: it.fallback(post_data={"sql": damaged} if "whatif.health" in it.request.post_data else None),
+        )
+        self.page.reload()
+        self.page.get_by_role("button", name="Cluster").click()
+        expect(self.tile("Nodes up")).to_have_text("2 of 3")
+        expect(self.tile("Losses survived")).to_have_text("unknown")
 
 
 class Typed(Workbench):
@@ -441,7 +496,7 @@ class Typed(Workbench):
         self.run_sql(f"{HALVED} SELECT -(SELECT rate FROM plans WHERE name = 'Basic') AS profit")
         self.expect_text("+50.00%")
         self.run_sql(f"{HALVED} SELECT sum(rate) FROM plans WHERE false")
-        expect(self.tile("Scenario")).to_have_text("null")
+        expect(self.tile("Scenario")).to_have_text("none")
 
     def test_a_float_is_a_measure(self):
         self.run_sql(f"{HALVED} SELECT name, (rate / 1000000)::float8 AS tiny FROM plans WHERE name = 'Basic'")
