@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 781 are mended, and 62 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 788 are mended, and 62 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -18,7 +18,6 @@ Each has a page: how it showed, its cause, its fix and its test. 781 are mended,
 | [`SEEK` can miss a turn between two values that it tried, and still gives a verdict](seek_misses_a_turn_between_two_values.md) | wrong |
 | [`sources()` leaves out the rows that reach a cell through a window's frame](sources_leave_out_a_windows_frame.md) | wrong |
 | [`trace()` says that a filter drops nothing, if the column asked about comes from a subquery that looks up a range](trace_hides_drops_before_a_correlated_lookup.md) | wrong |
-| [The workbench has some smaller faults](workbench_has_small_faults.md) | wrong |
 | [Seven of 999 machines vanished under overload, perhaps out of memory](machines_vanish_under_overload.md) | crash |
 | [A node can be resident at a quarter above `--memory-mib`](resident_memory_passes_the_limit.md) | crash |
 | [`PURGE` succeeds though a node that was retired while dead still has the rows](dead_nodes_disk_keeps_purged_rows.md) | security |
@@ -59,6 +58,7 @@ Each has a page: how it showed, its cause, its fix and its test. 781 are mended,
 | [A constant fails in the unread column of a subquery that limits or picks its rows](unread_constant_fails_under_a_limit.md) | refused |
 | [Where over 16 operators can affect a row, `WHY NOT` may stop early or give `53400`](why_not_gives_up_past_sixteen_operators.md) | refused |
 | [`WHY NOT` is refused for a capture that calls `age()` with one argument, even about a row that is present](why_not_refuses_a_query_with_age.md) | refused |
+| [The workbench cannot upload a file with 400 long headings](workbench_refuses_a_file_of_many_long_headings.md) | refused |
 | [Some captures cost over ten times their query, and some scenarios are slower than their rerun](costs_pass_their_bounds.md) | slow |
 | [A join off the key that takes 18 s on 24 machines did not end in 150 s on 999](join_off_the_key_is_slow_on_a_thousand_nodes.md) | slow |
 | [Long linear sums take about half as long again as in 0.2.3](long_linear_scans_are_slower.md) | slow |
@@ -129,6 +129,8 @@ Each has a page: how it showed, its cause, its fix and its test. 781 are mended,
 | [A recovery from a log with a damaged record leaves the voters with different databases](recovery_from_a_cut_log_splits_the_voters.md) | If the log was shorter than 10,000 entries, that voter takes snapshots more often until it next starts. |
 | [A recovery goes on from a voter with a damaged database, and gives up the sound one](recovery_goes_on_from_a_damaged_database.md) | One more read of the catalog in a recovery. After such damage the command must be run twice. |
 | [`CREATE OR REPLACE CAPTURE` undoes the `ALTER CAPTURE`s that were acknowledged while it ran](replace_undoes_a_schedule_and_an_owner.md) | Each attempt to commit looks up the owner and its rights. |
+| [A transaction commits without a statement that sets what its snapshot had](replaced_view_is_left_out_of_its_commit.md) | Such a block gets `40001`. |
+| [`CREATE OR REPLACE CAPTURE` undoes a `REFRESH` that was acknowledged while it ran](replacement_undoes_an_acknowledged_refresh.md) | A replacement that five such refreshes overtake gets `40001`. A schedule waits for it. |
 | [Backups that were tried out at other addresses joined the original, and took its rows with them](restore_drill_takes_the_originals_rows.md) | One small file. A node that moves, and whose seeds are all new, needs a living node among them. It once found its cluster without. |
 | [A restore takes an empty cluster's backup for the latest](restore_takes_another_clusters_backup.md) | A restore without a number reads the record of every backup. |
 | [A retired node joined again when its machine next booted, and took data with it](retired_node_rejoins_at_its_next_boot.md) | Two small files in the folder. A folder that was retired under 0.2 has neither. |
@@ -153,6 +155,7 @@ Each has a page: how it showed, its cause, its fix and its test. 781 are mended,
 | [Two old disks and a laggard forget a load while the two voters that have it are away](two_old_disks_and_two_away.md) | Three voters that have restarted wait for a fourth, or for the operator. |
 | [Two recoveries that begin in one second pass for one](two_recoveries_share_an_epoch.md) |  |
 | [After a recovery that did not finish, the next went on from the same log, though a better one answered](unfinished_recovery_makes_its_log_look_best.md) | An optional field in `voter/memory`. |
+| [The steps of the upgrade to 0.5, taken as written, give clones the rows of today](upgrade_steps_in_their_order_destroy_clones.md) |  |
 | [A statement on users does not commit what came before it in its message](user_statement_loses_earlier_writes_of_its_message.md) |  |
 | [One flipped bit in one voter's database made a table vanish, and its files were deleted](voter_bit_flip_reaches_answers.md) | New keys, and 16 bytes after each record, which 0.2 ignores. A commit reads the whole state where it read the names, and each such read hashes all names. |
 | [A voter whose disk is full is struck from the catalog with no successor](voter_dropped_for_a_full_disk.md) | Reports have new fields, which 0.2 ignores. |
@@ -387,6 +390,7 @@ Each has a page: how it showed, its cause, its fix and its test. 781 are mended,
 | [SEEK and SWEEP went by whole numbers if the input went into an INSERT or into a table that was asked directly](seek_takes_whole_steps.md) |  |
 | [`SERIALIZABLE` commits although a system view that it read has changed](serializable_ignores_system_views.md) | More `40001` under `SERIALIZABLE`. Other commits wait for the two steps of one that has listed names. Serializable commits that looked up the same schema take turns. A block's snapshot is now also taken by `whatif.captures`. |
 | [`SERIALIZABLE` commits although a view or a named scenario that it read has been replaced](serializable_ignores_views_and_scenarios.md) |  |
+| [`SERIALIZABLE` overlooks a change to the grants or comments of a table that it has read](serializable_misses_changed_grants.md) | A serializable writer gets `40001` beside a `GRANT` on a table that it has read. |
 | [`set_config` gives its argument back, and not the setting's value](set_config_gives_its_argument_back.md) |  |
 | [`set_config(name, NULL, …)` succeeds and does nothing](set_config_to_null_keeps_the_scenario.md) |  |
 | [After SET scenario, INSERT … SELECT from a capture stored the baseline](set_scenario_is_ignored_by_writes.md) |  |
@@ -469,6 +473,7 @@ Each has a page: how it showed, its cause, its fix and its test. 781 are mended,
 | [Exports had unnamed columns and unmarked subtotals, or only 2,000 rows](workbench_exports_what_it_draws_from.md) | Such an export is a further request. |
 | [A workbench lever that was filtered on the empty text changed all rows](workbench_filter_on_empty_string.md) |  |
 | [With a filter on a figure, the workbench showed a rise for a price cut](workbench_filters_each_side_by_its_own_figure.md) | Such a filter adds a semi-join to each side, and two requests. |
+| [The workbench has some smaller faults](workbench_has_small_faults.md) | While a filter is shown, each new scenario is asked once more, for its values. |
 | [A write committed without a report, and a paused server was shown as up](workbench_keeps_silent_about_outcomes.md) |  |
 | [A lever was left out when its class was made wider, and a scenario was saved without it](workbench_leaves_out_a_lever.md) |  |
 | [After a refresh, a lever read "as is" while its value still applied](workbench_lever_hides_its_value.md) |  |
@@ -610,6 +615,7 @@ Each has a page: how it showed, its cause, its fix and its test. 781 are mended,
 | [`PURGE` succeeded and erased nothing while another table's manifest was lost](purge_succeeds_beside_a_lost_manifest.md) | No purge succeeds until what is unreadable has been restored or dropped. |
 | [While one node repaired its disk, no node removed purged or dropped files](purge_waits_for_a_repair.md) |  |
 | [A `PURGE` that fails with an ordinary error has taken effect in part](refused_purge_takes_effect.md) | A new code, and a new column. |
+| [A capture that is made beside a `PURGE` and a reload has the erased rows](reload_lets_a_capture_bring_back_purged_rows.md) | After a plain `DROP TABLE` such a statement gets `42P01`, where it used to commit a capture without its table. |
 | [`RESET ALL` undoes `SET ROLE`, so a pool's connection gets its login's rights back](reset_all_gives_up_the_role.md) |  |
 | [A backup that falls inside a `PURGE` restores a capture that keeps the erased customer](restored_purge_is_never_finished.md) | A new field in a backup's record. |
 | [A retired node's disk kept the replicated tables, and no `PURGE` reached them](retired_disk_keeps_purged_rows.md) | A retiring node may exit up to 15 s later. Its disk is no longer a fourth copy of the replicated tables. |
@@ -795,6 +801,7 @@ Each has a page: how it showed, its cause, its fix and its test. 781 are mended,
 | [The reference says that anyone can use a named scenario, but it takes a grant](named_scenario_is_not_for_anyone.md) |  |
 | [No capture could be made while `pg_temp` was first in the search path](no_capture_while_pg_temp_is_first.md) |  |
 | [An older capture that is in doubt cannot be read once its tables are dropped](older_capture_in_doubt_is_lost_with_its_tables.md) | An accepted capture may give a number in place of an error. |
+| [One `REFRESH` of many captures takes a table past its bound on captures](one_refresh_passes_the_bound_on_a_tables_captures.md) |  |
 | [A subquery failed though a one-time test that is written after it is false](one_time_test_comes_after_a_subquery.md) |  |
 | [A one-time test failed in a branch or a side of a join that PostgreSQL rules out while it plans](one_time_test_fails_in_a_part_that_is_ruled_out.md) | Where PostgreSQL does make the test beside such conditions, it raises its error here only if some row asks for it, as in version 0.2.2. |
 | [A subquery was run though an earlier one-time test had failed](one_time_test_overtakes_its_guard.md) | Over no rows such a test raises no error, as in 0.2.1. That is part of `inner_one_time_test_raises_no_error`. |

@@ -130,7 +130,8 @@ impl Doubts {
         };
         let Rerun::Refused(Error { message, hint, .. }) = self.rerun() else {
             return Error::new(Code::UNDECLARED, doubt)
-                .with_hint(format!("REFRESH CAPTURE makes them again, from the tables of today. {ACCEPT}"));
+                .with_hint(format!("REFRESH CAPTURE makes them again, from the tables of today. ALTER CAPTURE name ALLOW (…) does so from the \
+                 captured versions. {ACCEPT}"));
         };
         let advice = hint.as_deref().unwrap_or_default();
         Error::new(Code::UNDECLARED, format!("{doubt}: {message}"))

@@ -162,17 +162,17 @@ pub(crate) fn pins_of_table(names: &Names, table: Id) -> Vec<String> {
     names.starting_with(&pin_name(table, "")).map(str::to_owned).collect()
 }
 
-/// Fails unless the table can have one more pin. A `REVOKE`, `PURGE` or `DROP` changes all its pins in one commit, and must stay
+/// Fails unless the table can have these `new` pins. A `REVOKE`, `PURGE` or `DROP` changes all its pins in one commit, and must stay
 /// possible. Analysts leave a quarter of the room, so that they keep no administrator from capturing the table.
-pub(crate) fn check_room_for_pin(
+pub(crate) fn check_room_for_pins(
     cluster: &Cluster,
     names: &Names,
     table: &Entry,
-    pin: &str,
+    new: &[String],
     may_fill: bool,
 ) -> Result<()> {
     let pins = pins_of_table(names, table.id);
-    let all = pins.iter().map(String::as_str).chain([pin]);
+    let all = pins.iter().chain(new).map(String::as_str);
     let spare = all.clone().step_by(3).filter(|_| !may_fill);
     if cluster.lots(all.chain(spare), |name| Weight::of_removal(name)).len() == 1 {
         return Ok(());

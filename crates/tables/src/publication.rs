@@ -3,6 +3,8 @@
 //! One may take hours to make. So what is staged is only its content, and each attempt to commit has the statement merge
 //! that with what the name stands for then.
 
+use std::collections::BTreeMap;
+
 use async_trait::async_trait;
 use cluster::{Change, Cluster, Decision, Names, Staged, Write, WriteId};
 use exact::{Error, Result};
@@ -14,7 +16,7 @@ use crate::entry::{Entry, Found};
 use crate::errors::{CONFLICT, from_cluster, to_cluster};
 use crate::listing::Listing;
 use crate::needs::Grounds;
-use crate::pins::{check_room_for_pin, pin_name, pins_of_capture};
+use crate::pins::{check_room_for_pins, pin_name, pins_of_capture};
 
 /// A capture or a scenario that is ready to be committed.
 pub struct Publication {
@@ -115,13 +117,16 @@ pub async fn publish(
     let decide = async |names: Names| {
         statement.begin_attempt(id, &at_stake).await;
         let (mut decision, mut merged) = (Decision::default(), listings.clone());
+        let mut new_pins = BTreeMap::<_, Vec<_>>::new();
         for (place, (each, listing)) in all.iter().zip(&mut merged).enumerate() {
             let current = Found::among(&names, &each.entry.table.name).await?;
             let grounds = statement.merge(place, &mut listing.entry, current.as_ref().map(|it| &*it.entry)).await?;
             for Found { entry: table, .. } in &each.tables {
                 let pin = pin_name(table.id, &each.entry.table.name);
                 if !names.contains(&pin) {
-                    check_room_for_pin(cluster, &names, table, &pin, statement.is_administrators())?;
+                    let new = new_pins.entry(table.id).or_default();
+                    new.push(pin);
+                    check_room_for_pins(cluster, &names, table, new, statement.is_administrators())?;
                 }
             }
             each.decide(listing, current, &names, &mut decision).await?;

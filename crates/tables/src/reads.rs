@@ -90,11 +90,11 @@ fn is_same(base: &Found, now: &Found, aspect: Aspect) -> bool {
     let [old, new] = [base, now].map(|found| &*found.entry);
     match aspect {
         _ if base.is(now) => true,
+        _ if !old.is_annotated_as(new) => false,
         // Its files may have been merged.
         Aspect::Contents => PinnedTable::of(old).is_some_and(|version| version.is(new)),
         Aspect::Definition => {
-            matches!(old.kind(), Kind::Table | Kind::Capture)
-                && (old.kind(), &old.owner, &old.table) == (new.kind(), &new.owner, &new.table)
+            matches!(old.kind(), Kind::Table | Kind::Capture) && (old.kind(), &old.table) == (new.kind(), &new.table)
         }
     }
 }

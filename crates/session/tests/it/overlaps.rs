@@ -209,6 +209,18 @@ async fn no_purge_changes_a_clone_whatever_schedules_it_has_had() {
 }
 
 #[tokio::test]
+async fn a_clone_is_protected_and_made_again_without_a_change_to_its_figures_or_holders() {
+    let node = Node::start().await;
+    let mut admin = client(&node);
+    admin.run(&format!("{SET_UP}; {ALLOW}; GRANT SELECT ON s.t TO ann; GRANT CREATE ON SCHEMA s TO ann")).await;
+    admin.run(&format!("ALTER CAPTURE s.c OWNER TO ann; {SCHEDULE}")).await;
+    let protected = state(&mut admin).await.replacen("|f|", "|t|", 1);
+    admin.run(&format!("SET ROLE ann; CREATE OR REPLACE CAPTURE s.c CLONE s.c; {SCHEDULE}; RESET ROLE; {ALLOW}")).await;
+    assert_eq!(admin.code("PURGE TABLE s.t").await, "WI004");
+    assert_eq!(state(&mut admin).await, protected);
+}
+
+#[tokio::test]
 async fn a_grant_on_its_table_leaves_a_refresh_incremental() {
     let node = Node::start().await;
     let mut ann = client(&node);
@@ -326,6 +338,28 @@ async fn a_table_with_as_many_captures_as_it_takes_can_be_revoked_and_dropped() 
     }
     assert_eq!(admin.code(&format!("CREATE CAPTURE {schema}.{long}more CLONE c")).await, "53400");
     admin.run("REFRESH CAPTURE c; REVOKE SELECT ON t FROM bob; DROP TABLE t").await;
+    // Nor can one refresh bring more to a table that has its name, though each alone would fit.
+    admin.run("CREATE TABLE t (a integer); GRANT SELECT ON t TO eve; REFRESH CAPTURE c").await;
+    for number in 10..made {
+        admin.run(&format!("CREATE CAPTURE {schema}.{}{number} CLONE c", "d".repeat(58))).await;
+    }
+    let older = Vec::from_iter((0..20).map(|number| format!("{schema}.{long}{number}")));
+    assert_eq!(admin.code(&format!("REFRESH CAPTURE {}", older.join(", "))).await, "53400");
+    admin.run(&format!("REFRESH CAPTURE {}", older[0])).await;
+}
+
+#[tokio::test]
+async fn a_serializable_writer_has_read_the_grants_and_comments_of_what_it_has_read() {
+    let node = Node::start().await;
+    let (mut ann, mut bob) = (client(&node), client(&node));
+    ann.run(&format!("{SET_UP}; CREATE TABLE log (n integer)")).await;
+    for change in ["GRANT SELECT ON s.t TO bob", "COMMENT ON TABLE s.t IS 'sales'", "ALTER TABLE s.t OWNER TO grace"] {
+        for read in ["TABLE s.t", "CREATE TABLE IF NOT EXISTS s.t (a integer)"] {
+            ann.run(&format!("BEGIN ISOLATION LEVEL SERIALIZABLE; {read}; INSERT INTO log VALUES (1)")).await;
+            bob.run(&format!("BEGIN; {change}; COMMIT")).await;
+            assert_eq!(ann.code("COMMIT").await, "40001", "{change} after {read}");
+        }
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
