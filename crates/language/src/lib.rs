@@ -42,7 +42,7 @@ pub use parse::{
     HasColumn, casts_to_date, columns_written, identifiers, long_names, notice_of_truncation,
     ordered_date_in_statement, ordered_date_in_string, parse, truncated, with_names_truncated,
 };
-pub use query::{FEEDS_NOTHING, Field, Query, Recipient};
+pub use query::{FEEDS_NOTHING, Field, Query, Recipient, feeding_nothing};
 pub use relaxable::{Operator, OperatorKind, Relaxable, Wording, string_literal};
 pub use rights::{Annotate, Granted, MembershipChange, Object, PUBLIC, Privilege, PrivilegeChange};
 pub use scenario::{BoundChange, BoundMerge, Change, Edit, Effect, JoinedChange, Scenario};

@@ -69,3 +69,13 @@ pub enum Recipient {
 
 /// Stands before the name of a table, in a plan that is bound for tracing, where its rows feed nothing. No name has it.
 pub const FEEDS_NOTHING: char = '\0';
+
+/// The plan with [`FEEDS_NOTHING`] before the name of each of its tables.
+pub fn feeding_nothing(mut plan: Plan) -> Plan {
+    plan.walk_mut(&mut |node| {
+        if let Plan::Scan { source: algebra::Source::Named(name), .. } = node {
+            name.insert(0, FEEDS_NOTHING);
+        }
+    });
+    plan
+}

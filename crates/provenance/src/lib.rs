@@ -23,7 +23,7 @@
 //! | Asking | `admit` and `implied` check a scenario; `footprint` finds its level; `evaluate` and `gates` make its plan |
 //! | Refreshing | `refresh` takes a real change up through the definitions of the terms, and knows what their plans presume |
 //! | Asking many at once | `axis` makes one plan for a family of scenarios |
-//! | Tracing | `lineage` finds the rows that fed an answer, and `twins` tells identical ones apart |
+//! | Tracing | `lineage` finds the rows that fed an answer, `frames` those that a window has read, and `twins` tells identical ones apart |
 
 mod admit;
 mod axis;
@@ -34,6 +34,7 @@ mod clustering;
 mod estimate;
 mod evaluate;
 mod footprint;
+mod frames;
 mod gates;
 mod implied;
 mod levels;

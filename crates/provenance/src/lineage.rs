@@ -6,7 +6,8 @@
 //! If nothing above needs what such an operator computes, it is left out, so a question about a group's key is a plain
 //! filter that can reach the scan.
 //!
-//! A window's row is fed by its own input row, and not by the others in its frame. Nothing feeds a `NOT EXISTS`.
+//! A window's row is fed by its own input row, and by those that its calls read. The latter are traced in two steps: from the result to
+//! the window's rows, and from the rows of their frames to the table. Nothing feeds a `NOT EXISTS`.
 
 use std::collections::HashMap;
 
@@ -14,6 +15,7 @@ use algebra::{ColumnStatistics, Fresh, JoinKind, Plan, SortKey, Source, Sources}
 use exact::{Column, Columns, Expr, Function, Result, Type};
 use language::{FEEDS_NOTHING, Table};
 
+use crate::frames::Frame;
 use crate::twins::Twins;
 
 /// The rows of `table` that fed the plan's, each as often as the table has it. The result is optimised.
@@ -43,27 +45,22 @@ pub fn lineage(
         let twin_numbers = ColumnStatistics { distinct: 1, nullable: false, range: None };
         sizes.entry(source.clone()).and_modify(|statistics| statistics.columns.push(twin_numbers));
     }
+    // What is known of the stored rows need not hold of the edited ones.
+    for column in sizes.values_mut().flat_map(|statistics| &mut statistics.columns) {
+        (column.nullable, column.range) = (true, None);
+    }
     let mut tracer = Tracer { source: &source, row: &row, fresh };
-    let branches = tracer.traced(&plan, &Columns::new());
+    let branches = tracer.traced_with_frames(&plan, &used_in(plan.clone()), &sizes)?;
     let mut fresh = tracer.fresh;
 
     // A row may have fed several, and two rows may be the same. So the traced rows only pick among the table's own.
     let own: Vec<_> = row.iter().map(|column| fresh.column(column.ty)).collect();
     let fed: Vec<_> = row.iter().map(|column| fresh.column(column.ty)).collect();
     let to_own: HashMap<_, _> = row.iter().copied().zip(own.iter().copied()).collect();
-    // What is known of the stored rows need not hold of the edited ones.
-    for column in sizes.values_mut().flat_map(|statistics| &mut statistics.columns) {
-        (column.nullable, column.range) = (true, None);
-    }
     let mut narrowing = vec![];
     let mut inputs = vec![];
     for branch in branches {
-        let mut branch = branch.keep(row.clone());
-        branch.walk_mut(&mut |node| {
-            if let Plan::Scan { source: Source::Named(name), .. } = node {
-                name.retain(|character| character != FEEDS_NOTHING);
-            }
-        });
+        let branch = with_plain_names(branch.keep(row.clone()));
         let mut conditions = conditions_on(&algebra::optimize(branch.clone(), &sizes)?, &row);
         conditions.rename(&to_own);
         narrowing.push(Expr::all(conditions.exprs().into_iter().cloned()));
@@ -92,6 +89,22 @@ pub fn test_for_twins(plan: &Plan, table: &Table) -> Result<Option<Plan>> {
     let mut twins = Twins { table, fresh: &mut tracer.fresh };
     let told_apart = twins.told_apart(plan.clone())?;
     twins.are_read_in(&told_apart).then(|| twins.any()).transpose()
+}
+
+fn with_plain_names(mut plan: Plan) -> Plan {
+    plan.walk_mut(&mut |node| {
+        if let Plan::Scan { source: Source::Named(name), .. } = node {
+            name.retain(|character| character != FEEDS_NOTHING);
+        }
+    });
+    plan
+}
+
+/// The columns, at any depth, on which the plan's rows depend.
+fn used_in(plan: Plan) -> Columns {
+    let mut used = Columns::from_iter(plan.columns());
+    algebra::prune(plan).walk(&mut |node| used.extend(node.reads()));
+    used
 }
 
 /// A filter with those conditions of the plan that come straight after the scan of `row`, and cannot fail.
@@ -147,6 +160,65 @@ impl Tracer<'_> {
             keys.extend(self.row.iter().copied().map(SortKey::ascending));
         }
         Some(operator)
+    }
+
+    /// Plans that have all the rows which fed the plan's, also through the frames of the windows whose results are `used`.
+    fn traced_with_frames(&mut self, plan: &Plan, used: &Columns, sizes: &Sources) -> Result<Vec<Plan>> {
+        let (mut branches, mut frames) = (self.traced(plan, &Columns::new()), vec![]);
+        plan.walk(&mut |node| frames.extend(Frame::all_of(node, used)));
+        frames.retain(|frame| frame.input.sources().contains(self.source));
+        for frame in frames {
+            let Some(rows) = self.rows_read_through(&frame, plan, sizes)? else { continue };
+            let used = used_in(frame.input.clone().keep(frame.read.iter().copied().collect()));
+            branches.extend(self.traced_with_frames(&rows, &used, sizes)?);
+        }
+        Ok(branches)
+    }
+
+    /// The rows in the frames of those of a window's rows that fed the plan's. These are traced as if they were a table's.
+    fn rows_read_through(&mut self, frame: &Frame, plan: &Plan, sizes: &Sources) -> Result<Option<Plan>> {
+        let (spanned, ends) = frame.with_spans(&mut self.fresh)?;
+        let (source, columns, mut above) = (Source::Terms(0), spanned.columns(), plan.clone());
+        above.walk_mut(&mut |node| {
+            if matches!(node, Plan::Window { window, .. } if window == frame.window) {
+                let own = node.columns();
+                let columns = columns.iter().copied().enumerate().filter(|(_, column)| own.contains(column)).collect();
+                *node = Plan::Scan { source: source.clone(), columns };
+            }
+        });
+        let row = Vec::from_iter(columns.iter().map(|column| self.fresh.column(column.ty)));
+        let mut tracer = Tracer { source: &source, row: &row, fresh: self.fresh.clone() };
+        let branches = tracer.traced(&above, &Columns::new());
+        self.fresh = tracer.fresh;
+
+        let in_row: HashMap<_, _> = columns.iter().copied().zip(row.iter().copied()).collect();
+        let keys = &frame.window.partition;
+        let (mut spans, mut partitions) = (vec![], vec![]);
+        for branch in branches {
+            let mut branch = with_plain_names(branch.keep(row.clone()));
+            let mut conditions = conditions_on(&algebra::optimize(branch.clone(), sizes)?, &row);
+            conditions.rename(&in_row.iter().map(|(own, carried)| (*carried, *own)).collect());
+            let is_on_keys = |condition: &&Expr| condition.columns().iter().all(|column| keys.contains(column));
+            partitions.push(Expr::all(conditions.exprs().into_iter().filter(is_on_keys).cloned()));
+            branch.walk_mut(&mut |node| match node {
+                Plan::Scan { source: own, columns } if *own == source => {
+                    let rows = spanned.renumbered(&mut self.fresh);
+                    let copies = rows.columns();
+                    let rows = columns.iter().fold(rows, |rows, (at, column)| rows.extend(*column, copies[*at].into()));
+                    *node = rows.keep(node.columns());
+                }
+                _ => {}
+            });
+            for ends in &ends {
+                let span = keys.iter().chain(ends).map(|column| in_row[column]);
+                let (rows, copies) = span.fold((branch.clone(), vec![]), |(rows, copies), column| {
+                    let copy = self.fresh.column(column.ty);
+                    (rows.extend(copy, column.into()), [copies, vec![copy]].concat())
+                });
+                spans.push(rows.keep(copies).renumbered(&mut self.fresh));
+            }
+        }
+        (!spans.is_empty()).then(|| frame.rows_in(spans, Expr::any(partitions), &mut self.fresh)).transpose()
     }
 
     /// For each scan of the table, the plan's rows beside those that fed them through that scan. Each result has the

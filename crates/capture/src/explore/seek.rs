@@ -1,11 +1,12 @@
 //! `SEEK`: the value of one input that brings a result nearest to a target.
 //!
 //! A range may have millions of values, so it is surveyed at evenly spaced ones, and then the stretch in which the result
-//! passes the target is halved until its ends are neighbours. That finds the nearest value only if the result is
-//! monotone, which trying cannot prove; but whenever the values tried disprove it, the verdict says so.
+//! passes the target is halved until its ends are neighbours. The result may do anything between two values
+//! that were tried. So where that finds nothing, all the others are tried too, and no verdict claims more than the tries have shown.
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 
 use dataflow::Batches;
 use exact::{Code, Error, Numeric, Result, Type, Value};
@@ -20,6 +21,15 @@ use super::{Subject, collect, ticks};
 /// Into how many stretches the survey cuts the range.
 const STRETCHES: u64 = 32;
 const HALVINGS_AHEAD: u32 = 5;
+/// In a range of no more values, a nearer one is looked for also once the result has passed the target.
+const SHORT_RANGE: u64 = 4096;
+/// Bounds the memory of the results.
+const TRIES_MAX: usize = 1 << 20;
+const TRIES_AT_ONCE: usize = 8192;
+/// A range is tried whole if, at the pace so far, that takes no longer.
+const WHOLE_RANGE_TIME: Duration = Duration::from_secs(60);
+/// For how long any other is tried.
+const PART_OF_RANGE_TIME: Duration = Duration::from_secs(3);
 
 pub(super) fn check_number(fields: &[Field]) -> Result<()> {
     match fields {
@@ -47,10 +57,9 @@ pub(super) async fn answer(subject: Subject, axis: &Axis, target: &Select, field
     let (survey, mut tried) = (survey.collect_vec(), Tried { results: BTreeMap::new(), target });
     trials.look_ahead(&survey).await?;
     tried.results = trials.results(survey).await?;
-    while let Some((low, high)) = tried.crossing().filter(|(low, high)| high - low > 1) {
-        trials.look_ahead(&midpoints(low, high, HALVINGS_AHEAD)).await?;
-        tried.results.extend(trials.results(vec![low.midpoint(high)]).await?);
-    }
+    trials.halve(&mut tried).await?;
+    trials.try_the_rest(&mut tried).await?;
+    trials.halve(&mut tried).await?;
     let (index, result) = tried.nearest();
     let (verdict, detail) = tried.verdict(&ticks);
     let [result, target] = [result, &tried.target].map(|number| Value::Numeric(number.clone()));
@@ -67,6 +76,11 @@ fn midpoints(low: u64, high: u64, halvings: u32) -> Vec<u64> {
     [vec![middle], midpoints(low, middle, halvings - 1), midpoints(middle, high, halvings - 1)].concat()
 }
 
+/// The places after the first in a range of so many, in ever finer steps.
+fn coarse_to_fine(count: u64) -> impl Iterator<Item = u64> {
+    (0..=count.ilog2()).rev().flat_map(move |power| (1 << power..count).step_by(1 << power).step_by(2))
+}
+
 /// Asks for results, by the input's place in its range.
 struct Trials<'a> {
     subject: Subject,
@@ -78,6 +92,52 @@ struct Trials<'a> {
 impl Trials<'_> {
     fn points(&self, indexes: &[u64]) -> Vec<Point> {
         indexes.iter().map(|index| Point::at(vec![self.ticks.at(*index)])).collect()
+    }
+
+    /// Narrows the first stretch in which the result reaches the target down to two neighbours.
+    async fn halve(&mut self, tried: &mut Tried) -> Result<()> {
+        while let Some((low, high)) = tried.crossing().filter(|(low, high)| high - low > 1) {
+            self.look_ahead(&midpoints(low, high, HALVINGS_AHEAD)).await?;
+            tried.results.extend(self.results(vec![low.midpoint(high)]).await?);
+        }
+        Ok(())
+    }
+
+    /// Tries the other values until the target is reached, or they would take too long. One that has no result is passed over.
+    async fn try_the_rest(&mut self, tried: &mut Tried) -> Result<()> {
+        let (count, side) = (self.ticks.count, tried.nearest().1.compare(&tried.target));
+        let settles = |own: Ordering| own.is_eq() || (own != side && count > SHORT_RANGE);
+        if tried.results.values().any(|result| settles(result.compare(&tried.target))) {
+            return Ok(());
+        }
+        let (mut rest, start, mut asked) = (coarse_to_fine(count).take(TRIES_MAX), Instant::now(), 0.0);
+        loop {
+            let untried = rest.by_ref().filter(|index| !tried.results.contains_key(index));
+            let indexes = untried.take(TRIES_AT_ONCE.min(4 * tried.results.len())).collect_vec();
+            if indexes.is_empty() {
+                return Ok(());
+            }
+            let mut answers = self.subject.at_each(self.points(&indexes));
+            for index in indexes {
+                let rows = answers.next().await.expect("each point has an answer");
+                match async { number(rows?, "result").await }.await {
+                    Ok(result) => {
+                        let own = result.compare(&tried.target);
+                        tried.results.insert(index, result);
+                        if settles(own) {
+                            return Ok(());
+                        }
+                    }
+                    Err(error) if error.code == Code::UNDECLARED || error.code.is_about_data() => {}
+                    Err(error) => return Err(error),
+                }
+                asked += 1.0;
+                let is_on_course = start.elapsed() <= WHOLE_RANGE_TIME.mul_f64(asked / count as f64);
+                if start.elapsed() > PART_OF_RANGE_TIME && !(is_on_course && count <= TRIES_MAX as u64) {
+                    return Ok(());
+                }
+            }
+        }
     }
 
     /// Gets these answers in one pass, unless it has the first.
@@ -176,6 +236,8 @@ impl Tried {
                     shown(&ticks.at(high))
                 ),
             )
+        } else if (self.results.len() as u64) < ticks.count {
+            ("not_found", format!("No value that was tried reaches the target, but another may: {tried}."))
         } else {
             ("unreachable", format!("The result stays on one side of the target; {tried}."))
         }

@@ -68,6 +68,8 @@ pub(super) struct Trace {
     copies: HashMap<Column, Column>,
     /// The columns that depend on the grouping set. Nothing stands for one that does so in another way than [`BySet`] tells.
     by_set: HashMap<Column, Option<BySet>>,
+    /// The sums that count as keys only because nothing else tells their rows apart.
+    sums_as_keys: Vec<Column>,
 }
 
 impl Trace {
@@ -129,6 +131,11 @@ impl Trace {
                 self.set_origins(plan.defines(), Origin::Figure(NoTotal::Relative));
                 inputs.remove(0)
             }
+            Plan::Limit { count, .. } if matches!(count.literal(), Some(Value::Int(..=1))) => {
+                let sums = plan.columns().into_iter().filter(|column| self.sums_as_keys.contains(column));
+                self.set_origins(sums.collect(), Origin::Regrouped);
+                Rows::from(&[&inputs[0]], inputs[0].identity.clone())
+            }
             Plan::Filter { .. } | Plan::Limit { .. } => Rows::from(&[&inputs[0]], inputs[0].identity.clone()),
             Plan::Series { column, .. } => {
                 self.origins.insert(*column, Origin::Key);
@@ -141,7 +148,9 @@ impl Trace {
                 if keys.iter().all(|key| self.origin(*key) == Origin::Regrouped) && has_all_groups(plan.inputs()[0]) {
                     // Several groups' sums are told apart by nothing but themselves.
                     let sums = plan.columns().into_iter().filter(|own| self.origin(*own) == Origin::Regrouped);
-                    self.set_origins(sums.collect(), Origin::Key);
+                    let sums = sums.collect_vec();
+                    self.sums_as_keys.extend(&sums);
+                    self.set_origins(sums, Origin::Key);
                 }
                 let rows = Rows::from(&[&inputs[0]], Some(keys.clone()));
                 if inputs[0].subtotals == Subtotals::Coming {
@@ -191,6 +200,9 @@ impl Trace {
 
     fn extend(&mut self, column: Column, value: &Expr) {
         self.origins.insert(column, self.origin_of(value));
+        if self.origin(column) == Origin::Key && value.columns().iter().any(|read| self.sums_as_keys.contains(read)) {
+            self.sums_as_keys.push(column);
+        }
         if let Some(copied) = copied(value) {
             self.copies.insert(column, self.original(copied));
         }

@@ -4,7 +4,7 @@
 //! since decorrelation leaves it no rows of its own to count.
 
 use algebra::Plan;
-use exact::{Expr, Function, Result, Type};
+use exact::{Expr, Function, Result};
 use sqlparser::ast;
 
 use super::Binder;
@@ -12,6 +12,7 @@ use super::naming::position;
 use super::relax::{Conjunct, KeyEqualities, OperatorLabel, key_equalities, looked_up, named, subject};
 use super::scope::Scope;
 use crate::build::decorrelate::depends;
+use crate::build::mark::mark;
 use crate::{Operator, OperatorKind, Parameter, Select, parse};
 
 /// A query with its marks.
@@ -39,6 +40,7 @@ pub(super) struct Marking {
 
 impl Traceable {
     /// If the condition is a mark: its number, its keys, and the conjunct that it stands for, which for a join is `true`.
+    /// A number that is none of `marks` ties a subquery's join to the subquery's copies of the outer rows.
     pub fn mark_in<'e>(&self, condition: &'e Expr) -> Option<(usize, Vec<&'e Expr>, &'e Expr)> {
         let Expr::Call { function: Function::Case, args, .. } = condition else { return None };
         let [keys @ .., Expr::Parameter(..), Expr::Parameter(number, _), conjunct] = &args[..] else { return None };
@@ -48,18 +50,14 @@ impl Traceable {
 }
 
 impl Marking {
-    /// `CASE WHEN $mark THEN key IS NULL … WHEN $mark THEN $mark ELSE conjunct END`. No simplification sees through it,
-    /// and the keys follow the conjunct wherever its columns are renamed. The parameter is always false.
     fn mark(&mut self, place: Place, keys: Vec<(String, Expr)>, conjunct: Expr) -> Expr {
-        let parameter = Expr::Parameter(self.first + self.found.len(), Type::Bool);
+        let number = self.first + self.found.len();
         let (names, keys): (Vec<_>, Vec<_>) = keys.into_iter().unzip();
         let Place { kind, position, label, is_lateral } = place;
         let operator =
             Operator { name: String::new(), kind, subject: None, position: position.unwrap_or(0), keys: vec![] };
         self.found.push((Mark { operator, keys: names, is_lateral }, label));
-        let results = keys.into_iter().map(crate::build::expr::is_null).chain([parameter.clone()]);
-        let args = results.flat_map(|result| [parameter.clone(), result]).chain([conjunct]).collect();
-        Expr::Call { function: Function::Case, args, ty: Type::Bool }
+        mark(number, keys, conjunct)
     }
 
     pub(super) fn start_again(&mut self) {
@@ -89,6 +87,7 @@ impl Binder<'_> {
     pub fn traceable(mut self, text: &str, parameters: &[Parameter]) -> Result<Traceable> {
         self.typing.parameters = Some(parameters.to_vec());
         self.marking = Some(Marking { first: parameters.len(), found: vec![] });
+        self.builder.marks_outer_rows = true;
         let plan = self.query(&Select::of(parse::query(text)?))?.plan;
         let Marking { first, found } = self.marking.expect("it was set above");
         let (marks, labels): (Vec<Mark>, Vec<_>) = found.into_iter().unzip();
@@ -99,7 +98,9 @@ impl Binder<'_> {
 
     pub(super) fn without_marks<T>(&mut self, bind: impl FnOnce(&mut Self) -> T) -> T {
         let marking = self.marking.take();
+        self.builder.marks_outer_rows = false;
         let bound = bind(self);
+        self.builder.marks_outer_rows = marking.is_some();
         self.marking = marking;
         bound
     }

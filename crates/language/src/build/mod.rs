@@ -11,6 +11,7 @@
 //! | `repeatable` | the same rows from each copy of a part that is computed twice |
 //! | `pull_up` | a subquery's column computed only where PostgreSQL would compute it |
 //! | `recipe` | the same for a column that has a subquery of its own |
+//! | `mark` | the conditions by which `trace()` finds its places |
 
 pub mod aggregate;
 pub mod decorrelate;
@@ -18,6 +19,7 @@ pub mod expr;
 pub mod fence;
 pub mod grouping;
 pub mod inherit;
+pub mod mark;
 mod pull_up;
 mod recipe;
 pub mod repeatable;
@@ -59,6 +61,8 @@ pub struct PlanBuilder {
     sorted_sources: BTreeSet<Source>,
     /// Whether the plan is for tracing lineage: see [`PlanBuilder::feeding_nothing`].
     pub is_for_tracing: bool,
+    /// Whether a subquery's copies of its outer rows get a [`mark`].
+    pub marks_outer_rows: bool,
     /// Counts against [`MAX_COPIED_PARTS`].
     copied_parts: usize,
 }
@@ -116,15 +120,8 @@ impl PlanBuilder {
 
     /// A part whose rows are no source of the result's: a copy that only helps to compute a subquery, or a subquery that
     /// is asked to have no row. For tracing, its tables get names that say so.
-    pub fn feeding_nothing(&self, mut plan: Plan) -> Plan {
-        if self.is_for_tracing {
-            plan.walk_mut(&mut |node| {
-                if let Plan::Scan { source: Source::Named(name), .. } = node {
-                    name.insert(0, crate::FEEDS_NOTHING);
-                }
-            });
-        }
-        plan
+    pub fn feeding_nothing(&self, plan: Plan) -> Plan {
+        if self.is_for_tracing { crate::feeding_nothing(plan) } else { plan }
     }
 
     /// The same plan with columns of its own.

@@ -14,6 +14,7 @@ const VERDICTS = {
   exact: "Met exactly",
   nearest: "Nearest",
   unreachable: "Out of reach",
+  not_found: "Not found",
   not_monotone: "Rises and falls",
 };
 

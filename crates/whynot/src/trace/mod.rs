@@ -26,7 +26,7 @@ use provenance::across;
 pub use self::count::{Count, Tally, fields};
 use self::count::{Fates, number};
 use self::keys::{carry_keys, conjuncts, links_and_filters, spelled_keys};
-use self::wanted::{Wanted, is_over, renaming, substitute};
+use self::wanted::{Wanted, beside, brought, is_over, renaming, substitute};
 
 /// The plans for one question.
 pub struct Trace<'a> {
@@ -90,10 +90,26 @@ impl<'a> Trace<'a> {
         plan
     }
 
+    /// The right side of a join, for any left rows. A subquery has a copy of those that get to it, which gives way to their values.
+    fn for_any_rows(&self, right: &Plan, on: &[Expr]) -> Plan {
+        let mut right = right.clone();
+        for (number, values, _) in on.iter().filter_map(|condition| self.query.mark_in(condition)) {
+            right.walk_mut(&mut |node| {
+                if let Plan::Filter { input, conditions } = node
+                    && conditions.iter().any(|it| self.query.mark_in(it).is_some_and(|(own, ..)| own == number))
+                {
+                    let row = values.iter().map(|value| (*value).clone()).collect();
+                    *node = Plan::Values { columns: input.columns(), rows: vec![row] };
+                }
+            });
+        }
+        self.unmarked(&right)
+    }
+
     /// The mark and its keys, if the condition is that of a join, or else of a filter.
     fn mark(&self, condition: &Expr, of_join: bool) -> Option<(&'a Mark, Vec<Expr>)> {
         let (number, keys, _) = self.query.mark_in(condition)?;
-        let mark = &self.query.marks[number];
+        let mark = self.query.marks.get(number)?;
         let keys = keys.into_iter().map(|key| self.plain(key)).collect();
         ((mark.operator.kind == OperatorKind::Join) == of_join).then_some((mark, keys))
     }
@@ -187,23 +203,30 @@ impl<'a> Trace<'a> {
         mut wanted: Wanted,
     ) -> Result<Plan> {
         let marked = on.iter().find_map(|condition| self.mark(condition, true));
+        let open = self.for_any_rows(right, on);
         let on = Vec::from_iter(on.iter().map(|it| self.plain(it)).filter(|condition| *condition != true.into()));
         if kind == JoinKind::Inner {
             carry_keys(&mut wanted, right, &on);
         }
         let implied = if kind == JoinKind::Full { vec![] } else { across(&wanted.conditions, left, &on) };
-        let partner = self.unmarked(right).filter(implied.clone());
+        let [partner, open] = [self.unmarked(right), open].map(|rows| rows.filter(implied.clone()));
         let (links, filters) = match kind {
             JoinKind::Inner if self.goal != Goal::Partners => links_and_filters(&on, [left, right]),
             _ => (on.clone(), vec![]),
         };
-        let ours = self.rows(left, wanted.clone().before_joining(kind, partner.clone(), &links))?;
+        let ours = self.rows(left, wanted.clone().before_joining(kind, open.clone(), &links))?;
 
         let own = wanted.conditions.iter().filter(|condition| is_over(condition, &right.columns()));
         let narrowing = Vec::from_iter(own.cloned().chain(implied));
-        let has_marks = right.contains(&|node| node.exprs().iter().any(|expr| self.query.mark_in(expr).is_some()));
+        let is_operator = |expr| self.query.mark_in(expr).is_some_and(|(number, ..)| number < self.query.marks.len());
+        let mut has_marks = false;
+        right.walk(&mut |node| has_marks |= node.exprs().into_iter().any(is_operator));
         let theirs = match &marked {
-            None | Some((Mark { is_lateral: true, .. }, _)) if kind != JoinKind::Full => partner,
+            None | Some((Mark { is_lateral: true, .. }, _)) if kind != JoinKind::Full => {
+                // Relaxed rows need not get to a subquery as the query has it.
+                let is_relaxed = self.goal == Goal::Partners && !wanted.reads().is_disjoint(&brought(kind, right));
+                if is_relaxed { beside(&open, &ours, &mut self.fresh) } else { partner }
+            }
             _ if kind == JoinKind::Full || (has_marks && self.goal != Goal::Partners) => {
                 let mut wanted = wanted.clone();
                 if kind != JoinKind::Full {

@@ -17,8 +17,36 @@ pub(super) struct Wanted {
 struct Partner {
     /// One that keeps every left row.
     kind: JoinKind,
+    /// Its `VALUES` may read the left rows: see [`beside`].
     rows: Plan,
     on: Vec<Expr>,
+}
+
+/// The columns that a join adds to its left rows.
+pub(super) fn brought(kind: JoinKind, right: &Plan) -> Columns {
+    Columns::from_iter(if let JoinKind::Mark(mark) = kind { vec![mark] } else { right.columns() })
+}
+
+/// What this operator of a partner reads of the left rows.
+fn outer_columns(operator: &Plan) -> Columns {
+    if matches!(operator, Plan::Values { .. }) { operator.reads() } else { Columns::new() }
+}
+
+/// A partner's rows for these left ones. A `VALUES` that reads them gives its row once for each.
+pub(super) fn beside(partner: &Plan, left: &Plan, fresh: &mut Fresh) -> Plan {
+    let mut partner = partner.clone();
+    partner.walk_mut(&mut |node| {
+        if !outer_columns(node).is_empty() {
+            let mut rows = left.renumbered(fresh);
+            let copies = renaming(&left.columns(), &rows.columns());
+            for (column, mut value) in node.columns().into_iter().zip(node.exprs().into_iter().cloned()) {
+                substitute(&mut value, &copies);
+                rows = rows.extend(column, value);
+            }
+            *node = rows.keep(node.columns());
+        }
+    });
+    partner
 }
 
 pub(super) fn is_over(expr: &Expr, columns: &[Column]) -> bool {
@@ -47,6 +75,13 @@ impl Wanted {
     pub fn with(mut self, values: &HashMap<Column, Expr>) -> Wanted {
         let on = self.partners.iter_mut().flat_map(|partner| &mut partner.on);
         self.conditions.iter_mut().chain(on).for_each(|expr| substitute(expr, values));
+        for partner in &mut self.partners {
+            partner.rows.walk_mut(&mut |node| {
+                if !outer_columns(node).is_empty() {
+                    node.exprs_mut().into_iter().for_each(|expr| substitute(expr, values));
+                }
+            });
+        }
         self
     }
 
@@ -71,8 +106,8 @@ impl Wanted {
     fn needed_by(&self, conditions: &[Expr]) -> (Vec<&Partner>, Columns) {
         let (mut needed, mut read) = (vec![], Columns::from_iter(conditions.iter().flat_map(Expr::columns)));
         for partner in self.partners.iter().rev() {
-            let brought = if let JoinKind::Mark(mark) = partner.kind { vec![mark] } else { partner.rows.columns() };
-            if brought.iter().any(|column| read.contains(column)) {
+            if !read.is_disjoint(&brought(partner.kind, &partner.rows)) {
+                partner.rows.walk(&mut |node| read.extend(outer_columns(node)));
                 read.extend(partner.on.iter().flat_map(Expr::columns));
                 needed.insert(0, partner);
             }
@@ -99,13 +134,16 @@ impl Wanted {
             && later.iter().all(|condition| is_over(condition, &partner.columns()))
             && later.iter().any(rejects_nulls)
         {
-            let (fitting, mut on) = (partner.clone().filter(later).renumbered(fresh), on.clone());
+            let (fitting, mut on) = (beside(partner, &rows, fresh).filter(later).renumbered(fresh), on.clone());
             on.iter_mut()
                 .for_each(|condition| substitute(condition, &renaming(&partner.columns(), &fitting.columns())));
             return rows.join(JoinKind::Semi, fitting, on);
         }
         let values = if keys.is_empty() { Plan::unit() } else { rows.clone().aggregate(keys.clone(), vec![]) };
-        let joined = partners.iter().fold(values, |rows, it| rows.join(it.kind, it.rows.clone(), it.on.clone()));
+        let joined = partners.iter().fold(values, |rows, partner| {
+            let theirs = beside(&partner.rows, &rows, fresh);
+            rows.join(partner.kind, theirs, partner.on.clone())
+        });
         let fitting = joined.filter(later).keep(keys.clone()).renumbered(fresh);
         let on = same(&keys, &fitting.columns());
         rows.join(JoinKind::Semi, fitting, on)

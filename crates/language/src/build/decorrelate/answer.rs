@@ -158,7 +158,7 @@ impl Decorrelator<'_> {
         });
         let results = results.collect();
         let kind = if on.is_empty() { JoinKind::Inner } else { JoinKind::Left };
-        *plan = plan.take().join(kind, rows.aggregate(keys, aggregates), on);
+        *plan = self.join(plan.take(), kind, rows.aggregate(keys, aggregates), on);
         Ok(results)
     }
 }

@@ -6,10 +6,12 @@
 
 use algebra::{JoinKind, Plan, Window};
 use exact::{Aggregate, Column, Expr, Fold, Function, Result, Type, WindowCall, WindowFunction};
+use itertools::Itertools;
 
 use super::answer::or_of_no_rows;
 use super::{Decorrelator, depends};
 use crate::build::expr::{bigint, boolean_call, identity, is_null, substitute};
+use crate::build::mark::{FIRST_OF_OUTER_ROWS, mark};
 use crate::build::repeatable::unsteady_columns;
 
 pub(super) struct CorrelationDomain {
@@ -62,8 +64,8 @@ impl Decorrelator<'_> {
     }
 
     /// As little of `left` as has all values of these columns and of the guards.
-    fn source_of(&self, mut left: &Plan, columns: &[Column]) -> Plan {
-        let read: Vec<_> = columns.iter().copied().chain(self.guards.iter().flat_map(Expr::columns)).collect();
+    fn source_of(&mut self, mut left: &Plan, columns: &[Column]) -> Plan {
+        let read: Vec<_> = columns.iter().copied().chain(self.guards.iter().flat_map(Expr::columns)).unique().collect();
         // The joins of earlier subqueries add no values, and copying them would double the plan each time.
         while let Plan::Join { kind: JoinKind::Left | JoinKind::Mark(_), left: input, .. } | Plan::Extend { input, .. } =
             left
@@ -71,7 +73,13 @@ impl Decorrelator<'_> {
         {
             left = input;
         }
-        self.builder.feeding_nothing(left.clone())
+        let rows = self.builder.feeding_nothing(left.clone());
+        if !self.builder.marks_outer_rows {
+            return rows;
+        }
+        let number = FIRST_OF_OUTER_ROWS + self.builder.column(Type::Bool).id as usize;
+        self.marks.push(mark(number, read.iter().copied().map(Expr::from).collect(), true.into()));
+        rows.aggregate(read, Vec::new()).filter(vec![mark(number, Vec::new(), true.into())])
     }
 
     /// Notes that the outer rows are computed a second time, as far as this plan over them needs.

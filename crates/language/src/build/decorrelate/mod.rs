@@ -39,12 +39,14 @@ pub struct Decorrelator<'b> {
     builder: &'b mut PlanBuilder,
     /// What holds of the outer rows for which the subquery's value is read. See [`guard`].
     guards: Vec<Expr>,
+    /// For the next join: the marks of the copies that have been made of its outer rows.
+    marks: Vec<Expr>,
 }
 
 impl Decorrelator<'_> {
     /// For a subquery whose value is read for every outer row.
     pub fn new(builder: &mut PlanBuilder) -> Decorrelator<'_> {
-        Decorrelator { builder, guards: Vec::new() }
+        Decorrelator { builder, guards: Vec::new(), marks: Vec::new() }
     }
 
     /// For a subquery whose value is read only for the rows of `outer` that pass these guards.
@@ -54,14 +56,14 @@ impl Decorrelator<'_> {
         guards: Vec<Expr>,
         first_switch: Option<usize>,
     ) -> Decorrelator<'b> {
-        Decorrelator { builder, guards: guard::usable(guards, outer, first_switch) }
+        Decorrelator { builder, guards: guard::usable(guards, outer, first_switch), marks: Vec::new() }
     }
 
     /// A join that is no `FULL` one.
     pub fn dependent_join(&mut self, left: Plan, kind: JoinKind, right: Plan, on: Vec<Expr>) -> Result<Plan> {
         let outer = left.columns();
         if !depends(&right, &outer) {
-            return Ok(left.join(kind, right, self.guarded(on, &outer)));
+            return Ok(self.join(left, kind, right, self.guarded(on, &outer)));
         }
         if let (JoinKind::Inner, Plan::Series { input, column, series }) = (kind, &right)
             && **input == Plan::unit()
@@ -79,7 +81,12 @@ impl Decorrelator<'_> {
             }
         };
         conditions.extend(on);
-        Ok(left.join(kind, right, self.guarded(conditions, &outer)))
+        Ok(self.join(left, kind, right, self.guarded(conditions, &outer)))
+    }
+
+    fn join(&mut self, outer: Plan, kind: JoinKind, subquery: Plan, mut on: Vec<Expr>) -> Plan {
+        on.append(&mut self.marks);
+        outer.join(kind, subquery, on)
     }
 
     /// Prepares `rows` to be aggregated for all rows of `left` at once. Gives the group keys, and the conditions that
