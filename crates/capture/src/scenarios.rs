@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use exact::{Code, Error, Result};
 use itertools::Itertools;
-use language::{Class, Command, CreateScenario, Mention, Name, Statement, WhatIf};
-use statement::Call;
+use language::{Class, Command, CreateScenario, Declaration, Mention, Name, Statement, Step, WhatIf};
+use statement::{Call, Scope};
 use tables::{Binding, Body, Entry, Kind, NamedScenario, Publication, Transaction, unknown};
 
 use crate::build::in_definition;
@@ -80,14 +80,18 @@ async fn bind(transaction: &Transaction, what_if: &WhatIf, text: String, before:
 }
 
 /// The lines of `ALLOW` that these named scenarios need on the tables that a capture `reads`. The client is told them.
-pub(crate) async fn lines_needed(call: &Call, names: &[Name], reads: impl Fn(&Entry) -> bool) -> Result<Vec<String>> {
+/// Those for the parameters of its `declaration` take the place of their old ones.
+pub(crate) async fn lines_needed(call: &Call, names: &[Name], mut declaration: Declaration, reads: impl Fn(&Entry) -> bool) -> Result<Vec<String>> {
     let (transaction, mut all) = (&call.transaction, vec![]);
     for name in names {
         let (mut lines, mut used) = (vec![], vec![]);
         let what_if = written_out(transaction, WhatIf::default().after(name.clone()), &mut used).await?;
         used.iter().try_for_each(|scenario| call.user.check(Some(language::Privilege::Usage), scenario))?;
         for step in what_if.steps() {
-            let Some(target) = step.table() else { continue };
+            let Some(target) = step.table() else {
+                lines.extend(admit_setting(call, step, &mut declaration));
+                continue;
+            };
             let (now, as_written) = match transaction.reference(&target.text).await? {
                 Some(reference) if reference.namesake.as_deref().is_some_and(&reads) => {
                     return Err(reference.mismatch().at(name.position));
@@ -107,6 +111,17 @@ pub(crate) async fn lines_needed(call: &Call, names: &[Name], reads: impl Fn(&En
         all.extend(lines);
     }
     Ok(all)
+}
+
+/// Gives the parameter's new line, if the value that the step sets it to may have been outside its domain.
+fn admit_setting(call: &Call, step: &Step, declaration: &mut Declaration) -> Option<String> {
+    let place = declaration.parameters.iter().position(|parameter| step.parameter() == Some(&parameter.name))?;
+    // It has no value yet if it reads a subquery or a sweep's input.
+    let value = call.binder(&Scope::default()).setting(step, declaration).ok().flatten().map(|(_, value)| value);
+    let parameter = &mut declaration.parameters[place];
+    let before = parameter.domain.clone();
+    parameter.admit(value);
+    (parameter.domain != before).then(|| parameter.line())
 }
 
 /// The statements, with the named scenarios among them written out. Those are added to the `used`.

@@ -174,6 +174,11 @@ impl Step {
         matches!(self.verb, Verb::Set(_))
     }
 
+    /// The parameter that it sets, if it is a `SET`.
+    pub fn parameter(&self) -> Option<&str> {
+        self.is_setting().then_some(&self.target.text)
+    }
+
     /// Whether it is `SET $parameter = DEFAULT`.
     pub fn sets_default(&self) -> bool {
         matches!(self.verb, Verb::Set(None))

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use algebra::{Plan, SortKey, Source};
 use dataflow::{Input, Inputs};
-use exact::{Code, Error, Result};
+use exact::{Code, Error, Result, Type};
 use lake::{Caveat, Reading};
 use language::{Answer, Declaration, Declared, Mention, Name, Table, WhatIf};
 use tables::{Entry, Found, Kind, PinnedTable, Reference, Transaction, unknown};
@@ -30,6 +30,19 @@ pub struct Scope {
     pub results: BTreeMap<String, ResultShape>,
     /// Of the questions that a sweep or a search asks at each of its points.
     pub reaches: BTreeMap<String, Arc<Reach>>,
+    /// The tables of which `stored` has a version that a capture has pinned.
+    pub pinned: BTreeMap<String, Pinned>,
+}
+
+/// Whose version of a table is read, and how that shows the columns of today.
+#[derive(Clone)]
+pub struct Pinned {
+    pub capture: Found,
+    /// By which the capture knows the table.
+    pub name: String,
+    /// Those of today's columns that it has: the position of each there, and a type that holds its values.
+    positions: Vec<usize>,
+    types: Vec<Type>,
 }
 
 /// What a question in `FROM` takes from the statement around it, at any depth.
@@ -194,15 +207,25 @@ impl crate::Call {
                 let takes = |all: Vec<Mention>| all.iter().any(|it| it.name == *name && it.columns_taken > 0);
                 let by_place =
                     has_hidden_readers || texts.iter().any(|text| Mention::all_within(text).map_or(true, takes));
-                // The statement has been described with the columns of today, so those that it reads must be the same.
+                // The statement has been described with the columns of today, so those that it reads must be shown as such.
                 let (old, new) = (&then.entry.table.columns, &now.entry.table.columns);
-                let mut fits = !by_place || old.len() <= new.len();
-                for (at, column) in new.iter().enumerate().filter(|(_, it)| by_place || words.contains(&it.name)) {
+                // Only a scan can move a column.
+                let keeps_places = has_hidden_readers || (by_place && words.contains("insert"));
+                let (mut fits, mut positions, mut types) = (!keeps_places || old.len() <= new.len(), vec![], vec![]);
+                for (at, column) in new.iter().enumerate() {
+                    let is_read = by_place || words.contains(&column.name);
                     let Some(place) = old.iter().position(|it| it.name == column.name) else {
+                        if !is_read {
+                            continue;
+                        }
                         let what = format!("column \"{}\" of \"{name}\" is newer than capture \"{own}\"", column.name);
                         return Err(refusal(Code::UNKNOWN_COLUMN, capture, what));
                     };
-                    fits &= old[place].ty == column.ty && (!by_place || place == at);
+                    let own = old[place].ty;
+                    let shown = if is_read && !has_hidden_readers && holds(column.ty, own) { column.ty } else { own };
+                    fits &= !is_read || (shown == column.ty && (!keeps_places || place == at));
+                    positions.push(place);
+                    types.push(shown);
                 }
                 if !fits {
                     let what =
@@ -210,6 +233,8 @@ impl crate::Call {
                     return Err(refusal(Code::AMBIGUOUS_COLUMN, capture, what));
                 }
                 *now = then;
+                let version = Pinned { capture: capture.clone(), name: pinned.name.clone(), positions, types };
+                scope.pinned.insert(name.clone(), version);
             }
         }
         Ok(())
@@ -251,6 +276,14 @@ impl crate::Call {
     }
 }
 
+/// Whether a cast to `wider` rounds no value of this type.
+fn holds(wider: Type, ty: Type) -> bool {
+    match (ty.as_numeric(), wider) {
+        (Type::Decimal { scale, .. }, Type::Decimal { scale: more, .. }) => scale <= more,
+        _ => ty.is_number() && (wider == Type::Numeric || (ty.is_integer() && wider.is_integer())),
+    }
+}
+
 impl language::Relations for Scope {
     fn relation(&self, name: &str) -> Option<&Table> {
         let stored = self.stored.get(name).map(|found| &found.entry.table);
@@ -260,6 +293,16 @@ impl language::Relations for Scope {
 
     fn order(&self, name: &str) -> &[SortKey] {
         self.results.get(name).map_or(&[], |shape| &shape.order)
+    }
+
+    fn listed(&self, name: &str) -> Option<&[usize]> {
+        Some(&self.pinned.get(name)?.positions)
+    }
+
+    fn widened(&self, name: &str, position: usize) -> Option<Type> {
+        let Pinned { positions, types, .. } = self.pinned.get(name)?;
+        let shown = types[positions.iter().position(|own| *own == position)?];
+        (shown != self.relation(name)?.columns[position].ty).then_some(shown)
     }
 
     fn declared(&self, name: &str, position: usize) -> Option<Declared> {

@@ -77,6 +77,31 @@ impl Relaxations {
         suspects
     }
 
+    /// Each conjunct of a filter that is only a switch and a test, with a plan that has a row if that test holds one back.
+    pub fn holding_back(&self, plan: &Plan) -> Result<Vec<(Expr, Plan)>> {
+        let is_plain = |expr: &Expr| !expr.can_fail() && !expr.contains(&|part| self.operator_of(part).is_some());
+        let (mut filters, mut tests) = (vec![], vec![]);
+        plan.walk(&mut |node| {
+            if let Plan::Filter { input, conditions } = node {
+                filters.push((input, conditions));
+            }
+        });
+        for (input, conditions) in filters {
+            for condition in conditions {
+                if let Expr::Call { function: Function::Or, args, .. } = condition
+                    && self.operator_of(&args[0]).is_some()
+                    && args[1..].iter().all(is_plain)
+                {
+                    let fails = Expr::call(Function::Case, vec![Expr::any(args[1..].to_vec()), false.into(), true.into()])?;
+                    let others = conditions.iter().filter(|other| is_plain(other)).cloned();
+                    let held_back = (**input).clone().filter(others.chain([fails]).collect());
+                    tests.push((condition.clone(), self.envelope(&held_back, Set::EMPTY, self.all())?));
+                }
+            }
+        }
+        Ok(tests)
+    }
+
     /// The operators with which a call that can fail leaves the plan, when they go first or last.
     pub fn fallible(&self, plan: &Plan) -> Result<Set> {
         let calls_left = |relaxed: Set| -> Result<usize> {

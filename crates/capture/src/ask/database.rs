@@ -149,6 +149,12 @@ impl<'a> Database<'a> {
         }
     }
 
+    /// The capture whose version of this table is read, and its name for the table.
+    fn pinned_by(&self, name: &str) -> Option<(&'a Found, &'a str)> {
+        let own = self.captured.map(|(found, _)| found).zip(self.captured_name(name));
+        own.or_else(|| self.scope.pinned.get(name).map(|pinned| (&pinned.capture, pinned.name.as_str())))
+    }
+
     pub(super) fn edits_to(&self, name: &str) -> Vec<&Edit> {
         let (changes, name) = match self.captured_name(name) {
             Some(captured) => (&self.scenario.changes, captured),
@@ -189,8 +195,9 @@ impl<'a> Database<'a> {
             |input: Option<Input>| input.iter().filter_map(Input::relation).any(|it| it.external.is_some());
         let mut stand_ins = Inputs::new();
         for table in plan.sources() {
-            if let (Source::Named(name), Some((found, capture))) = (&table, self.captured)
-                && let Some(captured_name) = self.captured_name(name)
+            if let Source::Named(name) = &table
+                && let Some((found, captured_name)) = self.pinned_by(name)
+                && let Some(capture) = Capture::of(&found.entry)?
                 && self.input(name).await.map_or_else(|error| error.code == Code::UNDECLARED, is_external)
             {
                 let source = Source::Named(format!("whatif.variables of {name}"));
@@ -284,7 +291,11 @@ impl Relations for Database<'_> {
     }
 
     fn listed(&self, name: &str) -> Option<&[usize]> {
-        Some(self.renamed?.listed.get(name)?)
+        if self.is_captured(name) { Some(self.renamed?.listed.get(name)?) } else { self.scope.listed(name) }
+    }
+
+    fn widened(&self, name: &str, position: usize) -> Option<exact::Type> {
+        self.scope.widened(name, position).filter(|_| !self.is_captured(name))
     }
 
     fn declared(&self, name: &str, position: usize) -> Option<Declared> {

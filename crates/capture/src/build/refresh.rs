@@ -140,7 +140,14 @@ async fn check_views_still_fit(call: &Call, origin: &Origin, tables: &Scope) -> 
 pub async fn alter(call: &Call, scope: &Scope, alter: &AlterCapture) -> Result<()> {
     let (old, origin) = own_capture(call, scope, &alter.name)?;
     let reads = |table: &Entry| origin.tables.iter().any(|own| own.id == table.id || own.name == table.table.name);
-    let needed = crate::scenarios::lines_needed(call, &alter.scenarios, reads).await?;
+    let mut needed = vec![];
+    if !alter.scenarios.is_empty() {
+        let create = CreateCapture::parse(&origin.over_tables)?.allowing(&alter.lines)?;
+        let tables = pinned_tables(call, old, origin, &create).await?;
+        check_names_are_as_captured(call, origin, alter).await?;
+        let so_far = bind(&with_arguments(call, origin), &tables, &create, &origin.captured_at).map_err(in_definition)?;
+        needed = crate::scenarios::lines_needed(call, &alter.scenarios, so_far.declaration, reads).await?;
+    }
     let alter = &AlterCapture { lines: [&alter.lines[..], &needed].concat(), ..alter.clone() };
     let create = CreateCapture::parse(&origin.over_tables)?.allowing(&alter.lines)?;
     let definition = CreateCapture::parse(&origin.definition)?.allowing(&alter.lines)?.definition();

@@ -18,6 +18,7 @@ use whynot::Set;
 use super::{Inquiry, Reads};
 use crate::ask;
 use crate::build::switches;
+use crate::data_error::unless_about_data;
 use crate::stored::Artefact;
 
 pub(super) struct Trials {
@@ -43,16 +44,34 @@ impl Trials {
     ) -> Result<Trials> {
         let relaxations = &inquiry.relaxations;
         // A question such as `g * 2 = 2` can fail, and would stay above the groups, where it rules out no operator.
-        let early = (relaxations.matching(plan.clone(), question, ask::filtered_early), false);
+        let early = relaxations.matching(plan.clone(), question, ask::filtered_early);
         let plan = relaxations.matching(plan, question, |rows, condition| rows.filter(vec![condition]));
-        for (plan, preserves_errors) in [early, (plan.clone(), false), (plan.clone(), true)] {
+        for (plan, preserves_errors) in [(early.clone(), false), (plan.clone(), false), (plan.clone(), true)] {
             let Reads::Terms(found, polynomials) = inquiry.reads else { break };
             match Trials::focused(inquiry, (found, polynomials), plan, declaration, preserves_errors).await {
                 Err(error) if error.code.may_depend_on_rows() || error.code == Code::OUT_OF_MEMORY => {}
                 trials => return trials,
             }
         }
-        Ok(Trials { cost: cost(&plan, inquiry.terms), plan, at_hand: Inputs::new(), suspects: relaxations.all() })
+        let trials = Trials { cost: cost(&plan, inquiry.terms), plan, at_hand: Inputs::new(), suspects: relaxations.all() };
+        Ok(Trials { suspects: trials.suspects_by_running(inquiry, early).await?, ..trials })
+    }
+
+    /// The operators of the plan, but for those that hold back no row, whichever others are relaxed.
+    async fn suspects_by_running(&self, inquiry: &Inquiry<'_>, mut plan: Plan) -> Result<Set> {
+        let (mut idle, mut busy) = (vec![], vec![]);
+        for (condition, held_back) in unless_about_data(inquiry.relaxations.holding_back(&plan))?.unwrap_or_default() {
+            match self.has_row_or_fails(inquiry, held_back).await? {
+                true => busy.push(condition),
+                false => idle.push(condition),
+            }
+        }
+        plan.walk_mut(&mut |node| {
+            if let Plan::Filter { conditions, .. } = node {
+                conditions.retain(|condition| busy.contains(condition) || !idle.contains(condition));
+            }
+        });
+        Ok(inquiry.relaxations.suspects(&plan, &|_, _| Bounds::ANY))
     }
 
     async fn focused(
@@ -123,6 +142,10 @@ impl Trials {
 
     async fn may_have_row(&self, inquiry: &Inquiry<'_>, plan: Plan) -> Result<bool> {
         inquiry.spend(self.cost);
+        self.has_row_or_fails(inquiry, plan).await
+    }
+
+    async fn has_row_or_fails(&self, inquiry: &Inquiry<'_>, plan: Plan) -> Result<bool> {
         let has_row = async {
             let mut batches = inquiry.run(plan, &self.at_hand).await?;
             while let Some(batch) = batches.try_next().await? {

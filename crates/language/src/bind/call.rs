@@ -46,9 +46,7 @@ impl Binder<'_> {
             return self.present(ty);
         } else if matches!(name, "current_timestamp" | "localtimestamp") {
             return Err(Error::unsupported(format_args!("{name} with a precision")));
-        } else if name == "age"
-            && let [since] = plain_arguments(name, call)?[..]
-        {
+        } else if let Some(since) = start_of_age_today(call) {
             let operands = vec![self.present(Type::Date)?.into(), self.operand(since)?];
             return self.typing.apply(Function::Age, operands);
         }
@@ -193,6 +191,13 @@ pub(crate) fn type_of_present(call: &ast::Function) -> Option<Type> {
         "current_date" => Some(Type::Date),
         _ => None,
     }
+}
+
+/// The argument of an `age` that is measured up to the current date, if it is one.
+pub(crate) fn start_of_age_today(call: &ast::Function) -> Option<&ast::Expr> {
+    let name = Name::of_relation(&call.name).text;
+    let is_age = name.strip_prefix("pg_catalog.").unwrap_or(&name) == "age" && call.over.is_none();
+    if is_age && let [since] = plain_arguments("age", call).ok()?[..] { Some(since) } else { None }
 }
 
 /// The arguments of a call that has none of an aggregate's trimmings.

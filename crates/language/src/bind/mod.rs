@@ -63,7 +63,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use algebra::{Plan, SortKey, Source};
 use exact::{Code, Columns, Error, Expr, Result, Type, Value};
 
-pub(crate) use self::call::type_of_present;
+pub(crate) use self::call::{start_of_age_today, type_of_present};
 pub(crate) use self::change::{assigned_from_row, column_default, free_constant, partition_key};
 use self::cte::Ctes;
 pub use self::dates::Dates;
@@ -97,6 +97,11 @@ pub trait Relations {
 
     /// The positions of the columns that it shows in `FROM`, in the order of `*`, unless that is all in their own.
     fn listed(&self, _name: &str) -> Option<&[usize]> {
+        None
+    }
+
+    /// The type that it shows the column at this position in, unless that is the column's own.
+    fn widened(&self, _name: &str, _position: usize) -> Option<Type> {
         None
     }
 
@@ -338,6 +343,13 @@ impl<'a> Binder<'a> {
     }
 
     fn whole_relation(&mut self, name: &Name) -> Result<Query> {
+        if self.relations.listed(&name.text).is_some() {
+            let (mut plan, shown) = self.scan(name)?;
+            let (names, values): (Vec<_>, _) = shown.into_iter().unzip();
+            let columns = self.builder.materialize(&mut plan, values);
+            let fields = names.into_iter().zip(&columns).map(|(name, column)| self.field(name, *column)).collect();
+            return Ok(Query { plan: plan.keep(columns), fields });
+        }
         let table = self.table(name)?;
         let columns = self.columns_of(name)?.0;
         let fields = table.columns.iter().zip(&columns).map(|(own, column)| self.field(own.name.clone(), *column));

@@ -89,6 +89,12 @@ impl VisitorMut for Editor<'_> {
             && let Some(literal) = self.present(call)
         {
             *expr = verbatim(literal, Name::of_relation(&call.name).position);
+        } else if let Expr::Function(call) = expr
+            && crate::bind::start_of_age_today(call).is_some()
+            && let (Some(today), ast::FunctionArguments::List(list)) = (self.captured_at(exact::Type::Date), &mut call.args)
+        {
+            let today = verbatim(today, Name::of_relation(&call.name).position);
+            list.args.insert(0, ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(today)));
         }
         ControlFlow::Continue(())
     }
@@ -108,7 +114,10 @@ impl VisitorMut for Editor<'_> {
 impl<'a> Editor<'a> {
     /// For a call that gives the current time, a literal of what it gave when the capture was made.
     fn present(&self, call: &ast::Function) -> Option<String> {
-        let ty = crate::bind::type_of_present(call)?;
+        self.captured_at(crate::bind::type_of_present(call)?)
+    }
+
+    fn captured_at(&self, ty: exact::Type) -> Option<String> {
         Some(Value::Timestamp(self.wording.now?).cast(Type::Timestamptz, ty).ok()?.to_sql(ty))
     }
 
